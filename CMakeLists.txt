@@ -1,0 +1,20 @@
+cmake_minimum_required(VERSION 3.25)
+project(emberline VERSION 1.0.0 LANGUAGES CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+# Fused multiply-adds would make a seed's result depend on the processor.
+add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers -ffp-contract=off)
+
+include(CTest)
+include(cmake/dependencies.cmake)
+include(cmake/layers.cmake)
+
+# Lowest layer first: each may use only those before it.
+foreach(layer core table scenario radio record sim store field airlink daemon cluster cli)
+  if(EXISTS ${PROJECT_SOURCE_DIR}/src/${layer}/CMakeLists.txt)
+    add_subdirectory(src/${layer})
+  endif()
+endforeach()

@@ -1,0 +1,1 @@
+emberline_layer(core OpenSSL::Crypto PkgConfig::ISAL PkgConfig::XXHASH Boost::headers fmt::fmt)

@@ -1,0 +1,42 @@
+// The words that every layer shares. docs/architecture.md has the glossary.
+#pragma once
+
+#include <array>
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+namespace emberline {
+
+using Bytes = std::vector<std::uint8_t>;
+using ByteView = std::span<const std::uint8_t>;
+
+enum class NodeId : std::uint16_t {};  // 1 to 65535
+inline constexpr NodeId no_node{0};
+enum class BootId : std::uint64_t {};  // one run of one node, drawn at random
+enum class MeshId : std::uint64_t {};
+using MeshKey = std::array<std::uint8_t, 16>;
+enum class Role : std::uint8_t { relay, console };
+
+// A node's own clock. It starts anywhere at each boot, and drifts.
+using Duration = std::chrono::microseconds;
+struct NodeClock {};
+using Instant = std::chrono::time_point<NodeClock, Duration>;
+
+// A Lamport time. It also follows mesh time, one unit a tick, but only speed depends on that.
+using Stamp = std::int64_t;
+inline constexpr Duration stamp_tick{8850};
+
+using LogIndex = std::uint64_t;  // the first entry is 1
+using LogHash = std::uint64_t;   // covers an entry and all before it
+using ViewNumber = std::uint32_t;
+using Lane = std::uint8_t;  // a source's place in its views; it keeps it for life
+using Seat = std::uint8_t;  // a voter's place in one view
+
+inline constexpr std::size_t consoles_max = 32;
+inline constexpr std::size_t voters_max = 9;
+inline constexpr std::size_t command_bytes_max = 1024;
+
+}  // namespace emberline

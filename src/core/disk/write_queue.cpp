@@ -1,0 +1,51 @@
+#include "core/disk/write_queue.h"
+
+#include <utility>
+
+#include "core/base/require.h"
+
+namespace emberline {
+
+WriteId WriteQueue::put(std::string key, Bytes value) {
+    open_.records.insert_or_assign(std::move(key), std::move(value));
+    return open_.id;
+}
+
+WriteId WriteQueue::erase(std::string key) {
+    open_.records.insert_or_assign(std::move(key), std::nullopt);
+    return open_.id;
+}
+
+WriteId WriteQueue::put_entry(LogIndex index, Bytes entry) {
+    open_.entries.insert_or_assign(index, std::move(entry));
+    return open_.id;
+}
+
+bool WriteQueue::has_batch_ready() const {
+    return !under_way_ && !(open_.records.empty() && open_.entries.empty());
+}
+
+std::optional<WriteBatch> WriteQueue::take_batch() {
+    if (!has_batch_ready()) {
+        return std::nullopt;
+    }
+    under_way_ = std::exchange(open_, WriteBatch{.id = open_.id + 1});
+    return under_way_;
+}
+
+void WriteQueue::on_durable(WriteId id) {
+    require(under_way_ && under_way_->id == id, "only the batch under way becomes durable");
+    durable_ = id;
+    under_way_.reset();
+    failing_ = false;
+}
+
+void WriteQueue::on_failed(WriteId id) {
+    require(under_way_ && under_way_->id == id, "only the batch under way fails");
+    open_.records.merge(under_way_->records);  // merge() keeps the newer of two values
+    open_.entries.merge(under_way_->entries);
+    under_way_.reset();
+    failing_ = true;
+}
+
+}  // namespace emberline

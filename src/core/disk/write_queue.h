@@ -1,0 +1,31 @@
+#pragma once
+
+#include "core/port/disk.h"
+
+namespace emberline {
+
+// Gathers the writes of a node's parts into batches. Whatever depends on a write keeps its id, and waits
+// for is_durable().
+class WriteQueue {
+public:
+    WriteId put(std::string key, Bytes value);
+    WriteId erase(std::string key);
+    WriteId put_entry(LogIndex index, Bytes entry);
+    [[nodiscard]] bool is_durable(WriteId id) const { return id <= durable_; }
+
+    [[nodiscard]] bool has_batch_ready() const;
+    // The open batch, unless it is empty or another is under way.
+    [[nodiscard]] std::optional<WriteBatch> take_batch();
+    void on_durable(WriteId id);
+    // The failed writes join the open batch, so nothing later becomes durable without them.
+    void on_failed(WriteId id);
+    [[nodiscard]] bool is_failing() const { return failing_; }
+
+private:
+    WriteBatch open_{.id = 1};
+    std::optional<WriteBatch> under_way_;
+    WriteId durable_ = 0;
+    bool failing_ = false;
+};
+
+}  // namespace emberline

@@ -1,0 +1,55 @@
+// What ordering needs from the log and from a console's queue.
+#pragma once
+
+#include <optional>
+
+#include "core/order/parcel.h"
+
+namespace emberline {
+
+struct LogPosition {
+    LogIndex index = 0;
+    LogHash hash = 0;
+    bool operator==(const LogPosition&) const = default;
+};
+
+class OrderLog {
+public:
+    virtual ~OrderLog() = default;
+    // The next command in the order. It joins the write batch that saves the new frontier.
+    virtual void append(NodeId console, const Parcel& parcel) = 0;
+    // Goes on from a checkpoint, leaving a gap.
+    virtual void jump_to(LogPosition position) = 0;
+    [[nodiscard]] virtual LogPosition tip() const = 0;
+    // No gap, damage or late start: a node may vote only then.
+    [[nodiscard]] virtual bool is_whole() const = 0;
+};
+
+// Names a stamped command across its console's boots.
+struct CommandId {
+    BootId boot{};
+    ViewNumber admitted = 0;
+    Stamp stamp = 0;
+    bool operator==(const CommandId&) const = default;
+};
+
+struct Draft {
+    ParcelKind kind = ParcelKind::plain;
+    Bytes body;
+};
+
+class OrderQueue {
+public:
+    virtual ~OrderQueue() = default;
+    // This boot became a source. `last` is this console's last command in the log, if it has any.
+    virtual void on_admitted(Instant now, std::optional<CommandId> last) = 0;
+    [[nodiscard]] virtual bool has_next() const = 0;
+    // Takes the next command, and queues the write that records `id` for it. Nothing if all have expired.
+    [[nodiscard]] virtual std::optional<Draft> stamp_next(Instant now, CommandId id) = 0;
+    // This source's commands up to `through` are stable, or within a decided cut.
+    virtual void on_accepted(Instant now, Stamp through) = 0;
+    // The source was dropped. The next on_admitted() settles its unaccepted commands.
+    virtual void on_dropped(Instant now) = 0;
+};
+
+}  // namespace emberline

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "core/base/bits.h"
+#include "core/transport.h"
+
+namespace emberline {
+
+// Where a node stands. Every frame says this much of its sender.
+struct Standing {
+    ViewNumber view = 0;
+    std::uint64_t frontier_parcels = 0;
+    std::uint8_t notices = 0;  // the low bits of its bulletin's digest
+    bool operator==(const Standing&) const = default;
+};
+
+enum class Urgency : std::uint8_t {
+    none,
+    background,  // refill: it should leave live traffic its share
+    pressing,    // the order, here or at a neighbour, waits for it
+};
+
+// All that live forwarding does not carry, for any transport: it spreads notices, fetches a checkpoint for
+// a node that has fallen behind, and refills gaps in the log. The transport decides when it may speak.
+class Repair {
+public:
+    explicit Repair(const TransportContext& context);
+    ~Repair();
+    Repair(const Repair&) = delete;
+    Repair& operator=(const Repair&) = delete;
+
+    [[nodiscard]] Standing standing() const;
+    // Called for every good frame, so it is cheap.
+    void hear_standing(Instant now, NodeId neighbour, const Standing& theirs);
+    // Takes what a neighbour's compose() wrote. False if it is malformed.
+    bool hear(Instant now, NodeId neighbour, BitReader& message);
+    // Forwarders flood new notices at once; other nodes speak only for neighbours that stay behind.
+    void set_forwarder(bool forwarder);
+
+    // Looks at the bulletin, the log and the timers. Called after every event, so it is cheap.
+    [[nodiscard]] Urgency poll(Instant now);
+    // When poll() may next give another answer with no other event.
+    [[nodiscard]] std::optional<Instant> next_deadline() const;
+    // Adds the most useful message to `out`, which may grow by repair_message_bytes_max.
+    Purpose compose(Instant now, BitWriter& out);
+
+private:
+    class Parts;
+    std::unique_ptr<Parts> parts_;
+};
+
+inline constexpr std::size_t repair_message_bytes_max = 226;
+
+}  // namespace emberline
