@@ -1,0 +1,70 @@
+// One total order from many sources: docs/ordering.md.
+#pragma once
+
+#include <memory>
+
+#include "core/base/config.h"
+#include "core/base/random.h"
+#include "core/disk/write_queue.h"
+#include "core/order/bulletin.h"
+#include "core/order/order_feed.h"
+#include "core/order/order_host.h"
+#include "core/order/order_status.h"
+
+namespace emberline {
+
+// The references outlive the Order. Its records' keys start with "order/".
+struct OrderContext {
+    const NodeConfig& config;
+    BootId boot;
+    Seed seed;
+    WriteQueue& writes;
+    Bulletin& bulletin;
+    OrderLog& log;      // already recovered
+    OrderQueue* queue;  // null at a relay
+};
+
+// Ordering's share of a founder's first data folder; none for other nodes.
+[[nodiscard]] Records order_founding_records(const NodeConfig& config);
+
+class Order final : public OrderFeed {
+public:
+    Order(const OrderContext& context, const Recovered& recovered, Instant now);
+    ~Order() override;
+    Order(const Order&) = delete;
+    Order& operator=(const Order&) = delete;
+
+    // Every topic but receipts. Its consequences show after settle() or step().
+    void hear_notice(Instant now, const Notice& notice);
+    // Call this after every event; with no news it costs a few comparisons. True if something changed
+    // that the transport must hear of through on_change().
+    bool step(Instant now);
+    [[nodiscard]] std::optional<Instant> next_deadline() const;
+
+    // The console stamps no more, and leaves the order without stalling it, until sign_on() or a restart.
+    void sign_off();
+    void sign_on();
+    [[nodiscard]] OrderStatus status(Instant now) const;
+
+    [[nodiscard]] const Lineup& lineup() const override;
+    [[nodiscard]] const Marks& marks() const override;
+    [[nodiscard]] std::optional<std::uint64_t> count_at(Lane lane, Stamp stamp) const override;
+    [[nodiscard]] std::uint64_t backlog() const override;
+    void hear_parcel(Parcel parcel) override;
+    void hear_mark(Lane lane, Mark mark) override;
+    void hear_held(Seat seat, Stamp held) override;
+    void hear_tally(Tally tally) override;
+    void set_siting(const Siting& siting) override;
+    void settle(Instant now, Stamp mesh_time) override;
+    [[nodiscard]] bool can_stamp() const override;
+    void stamp_one(Instant now) override;
+    [[nodiscard]] std::vector<Parcel> take_released() override;
+    [[nodiscard]] Bytes checkpoint() const override;
+    void adopt(Instant now, ByteView checkpoint) override;
+
+private:
+    class Parts;
+    std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace emberline

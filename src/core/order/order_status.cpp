@@ -1,0 +1,49 @@
+#include "core/order/order_status.h"
+
+#include <fmt/format.h>
+
+namespace emberline {
+
+namespace {
+std::string list(const std::vector<NodeId>& nodes) {
+    std::string text;
+    for (const NodeId node : nodes) {
+        text += fmt::format("{}{}", text.empty() ? "" : ", ", static_cast<unsigned>(node));
+    }
+    return text.empty() ? "none" : text;
+}
+}  // namespace
+
+std::string describe_pause(const OrderStatus& status) {
+    const std::string nodes = list(status.waiting_for);
+    switch (status.pause) {
+        case Pause::none:
+            break;
+        case Pause::founding:
+            return fmt::format("The mesh is not founded yet. Founders not heard from: {}.", nodes);
+        case Pause::catching_up:
+            return "This node lacks commands that others have, and is fetching them.";
+        case Pause::sources:
+            return fmt::format("Waiting for the clocks of consoles: {}.", nodes);
+        case Pause::voters:
+            return fmt::format("Waiting for a majority of voters. Not confirmed by: {}.", nodes);
+        case Pause::changing_view:
+            return fmt::format("The voters are deciding whom to go on with. Not heard from: {}.", nodes);
+    }
+    return {};
+}
+
+std::string describe(Alarm alarm) {
+    switch (alarm) {
+        case Alarm::second_copy:
+            return "Another copy of this console is live. This one waits until that one is switched off.";
+        case Alarm::no_free_lane:
+            return fmt::format("{} consoles are admitted already. This one waits until one signs off.",
+                               consoles_max);
+        case Alarm::records_damaged:
+            return "Saved ordering records were damaged. This node has rejoined as if it had been wiped.";
+    }
+    return {};
+}
+
+}  // namespace emberline

@@ -1,0 +1,50 @@
+// What ordering can tell an operator.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "core/base/types.h"
+
+namespace emberline {
+
+enum class Pause : std::uint8_t {
+    none,
+    founding,       // too few founders have answered
+    catching_up,    // this node lacks parcels that others have
+    sources,        // some consoles' clocks lag
+    voters,         // too few voters have confirmed
+    changing_view,  // the voters are deciding whom to go on with
+};
+
+enum class Admission : std::uint8_t { not_a_console, asking, admitted, signing_off, signed_off };
+
+enum class Alarm : std::uint8_t {
+    second_copy,      // another live boot of this console is its source
+    no_free_lane,     // consoles_max consoles are admitted already
+    records_damaged,  // ordering's records were lost, so this node starts as if wiped
+};
+
+struct OrderStatus {
+    ViewNumber view = 0;
+    std::vector<NodeId> sources;
+    std::vector<NodeId> voters;
+    bool voter = false;
+
+    Pause pause = Pause::none;
+    std::vector<NodeId> waiting_for;  // consoles or voters; while founding, the missing founders
+    std::optional<Instant> paused_since;
+
+    Admission admission = Admission::not_a_console;
+    bool cut_off = false;  // this console has waited for the mesh, and heard nothing new, for a while
+
+    std::vector<NodeId> voters_lost;
+    int voters_to_spare = 0;  // how many more may be lost; below zero there is no quorum
+    std::vector<Alarm> alarms;
+};
+
+// Why delivery is paused and for whom it waits, as a sentence; empty if it is not paused.
+[[nodiscard]] std::string describe_pause(const OrderStatus& status);
+[[nodiscard]] std::string describe(Alarm alarm);
+
+}  // namespace emberline
