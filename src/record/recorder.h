@@ -1,0 +1,77 @@
+// Writes a run's record. The simulator and the process cluster tell it what their clients saw.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "core/transport.h"
+#include "record/report.h"
+#include "scenario/scenario.h"
+
+namespace emberline {
+
+using Digest = std::uint64_t;
+[[nodiscard]] Digest digest_of(ByteView payload);
+
+// One entry handed to a node's application.
+struct Delivery {
+    TrueTime at{};
+    NodeId node{};
+    std::uint32_t boot = 1;  // counts that node's starts
+    LogIndex index = 0;
+    NodeId console{};  // with the stamp, this names the command
+    Stamp stamp = 0;
+    Digest digest = 0;  // of the bytes that this node handed over
+};
+
+// One transmission.
+struct FrameRecord {
+    TrueTime at{};  // its start
+    NodeId node{};
+    std::size_t bytes = 0;
+    Purpose purpose = Purpose::data;
+    std::span<const NodeId> received_by;  // needed only with RecordOptions::frames
+};
+
+struct RecordOptions {
+    std::filesystem::path folder;  // empty: write nothing, only judge
+    bool frames = false;           // also write frames.csv
+};
+
+// `command` is a place in Scenario::commands. Events may come in any order, except that each node's
+// deliveries come in time order. Not thread-safe.
+class Recorder {
+public:
+    // Refuses, with InputError, a folder that holds anything but an earlier record. `scenario` is copied.
+    Recorder(const Scenario& scenario, RecordOptions options);
+    ~Recorder();
+    Recorder(const Recorder&) = delete;
+    Recorder& operator=(const Recorder&) = delete;
+
+    // The command, with command_payload()'s bytes, was offered to a console that was up and not paused.
+    void submitted(std::size_t command);
+    void refused(std::size_t command);
+    // Its console gave it this stamp; again if it restamps. Optional, but it tells equal payloads apart.
+    void stamped(std::size_t command, TrueTime at, Stamp stamp);
+    // Its client heard "accepted".
+    void accepted(std::size_t command, TrueTime at, std::optional<Stamp> stamp);
+    void delivered(const Delivery& delivery);
+    void transmitted(const FrameRecord& frame);
+
+    // Ends a whole run: writes the record and report.json, and judges.
+    Report finish();
+    // Ends one machine's share of a run, for merge_records(): it judges nothing.
+    void finish_part();
+
+private:
+    class State;
+    std::unique_ptr<State> state_;
+};
+
+// Joins the parts written on several machines into one record in `folder`, and judges it.
+Report merge_records(std::span<const std::filesystem::path> parts, const std::filesystem::path& folder);
+
+// Judges the record in `folder` from its files alone.
+[[nodiscard]] Report check_record(const std::filesystem::path& folder);
+
+}  // namespace emberline

@@ -1,0 +1,1 @@
+emberline_layer(scenario emberline_core)

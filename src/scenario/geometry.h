@@ -1,0 +1,22 @@
+// Where nodes are, and who can hear whom on a silent channel. The medium and the judge both use this.
+#pragma once
+
+#include "scenario/scenario.h"
+
+namespace emberline {
+
+inline constexpr double sinr_path_loss_exponent = 3.5;
+inline constexpr double sinr_reception_db = 6;  // over noise and interference; also the mean at range_m
+inline constexpr double sinr_shadowing_sigma_db = 4;
+
+[[nodiscard]] double distance_m(Point from, Point to);
+[[nodiscard]] Point position_at(const ScenarioNode& node, TrueTime time);
+
+// A pair's fixed shadowing under sinr, the same in both directions.
+[[nodiscard]] double shadowing_db(std::uint64_t seed, NodeId one, NodeId other);
+// Mean received power over noise under sinr, before shadowing.
+[[nodiscard]] double mean_signal_db(double distance, double range_m);
+// How far apart a pair may be and still hear each other: range_m, scaled by their shadowing under sinr.
+[[nodiscard]] double reach_m(const Scenario& scenario, NodeId one, NodeId other);
+
+}  // namespace emberline

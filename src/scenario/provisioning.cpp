@@ -1,0 +1,44 @@
+#include "scenario/provisioning.h"
+
+#include <algorithm>
+
+#include "scenario/streams.h"
+
+namespace emberline {
+
+std::vector<Founder> pick_founders(std::span<const RosterEntry> roster, Random& random) {
+    // Neighbouring ids tend to be dropped side by side, and would burn together: so draw lots.
+    std::vector<std::tuple<bool, std::uint64_t, NodeId>> lots;
+    for (const RosterEntry& entry : roster) {
+        lots.emplace_back(entry.role == Role::console, random.next(), entry.id);
+    }
+    std::ranges::sort(lots);
+    lots.resize(std::min(lots.size(), voters_max));
+
+    std::vector<Founder> founders;
+    for (const auto& [is_console, lot, id] : lots) {
+        founders.push_back({id, BootId{random.next()}});
+    }
+    std::ranges::sort(founders, {}, &Founder::node);
+    return founders;
+}
+
+std::vector<NodeConfig> provision_run(const Scenario& scenario) {
+    std::vector<RosterEntry> roster;
+    for (const ScenarioNode& node : scenario.nodes) {
+        roster.push_back({node.id, node.role});
+    }
+    Random random = stream_of(scenario.seed, Stream::provisioning);
+    const MeshId mesh{random.next()};
+    MeshKey key{};
+    std::ranges::generate(key, [&] { return static_cast<std::uint8_t>(random.next()); });
+    const std::vector<Founder> founders = pick_founders(roster, random);
+
+    std::vector<NodeConfig> configs;
+    for (const RosterEntry& entry : roster) {
+        configs.push_back({entry.id, entry.role, mesh, key, founders});
+    }
+    return configs;
+}
+
+}  // namespace emberline

@@ -1,0 +1,33 @@
+#include "scenario/scenario.h"
+
+#include <algorithm>
+
+#include "core/base/require.h"
+#include "scenario/streams.h"
+
+namespace emberline {
+
+std::optional<std::size_t> Scenario::find(NodeId id) const {
+    const auto found = std::ranges::lower_bound(nodes, id, {}, &ScenarioNode::id);
+    if (found == nodes.end() || found->id != id) {
+        return std::nullopt;
+    }
+    return static_cast<std::size_t>(found - nodes.begin());
+}
+
+std::size_t Scenario::index_of(NodeId id) const {
+    const auto index = find(id);
+    if (!index) {
+        invariant_broken("the node is in the scenario");
+    }
+    return *index;
+}
+
+Bytes command_payload(const Scenario& scenario, std::size_t command) {
+    Random random = stream_of(scenario.seed, Stream::payload, command);
+    Bytes payload(scenario.commands.at(command).bytes);
+    std::ranges::generate(payload, [&] { return static_cast<std::uint8_t>(random.next()); });
+    return payload;
+}
+
+}  // namespace emberline

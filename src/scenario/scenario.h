@@ -1,0 +1,106 @@
+// A run's field, radio, load and faults. docs/scenarios.md describes the files.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string_view>
+
+#include "core/base/types.h"
+
+namespace emberline {
+
+// True time since the end of the warm-up. No node ever sees it.
+using TrueTime = Duration;
+inline constexpr TrueTime forever = TrueTime::max();
+// Nodes first boot at random times within this much of the warm-up's start.
+inline constexpr Duration boot_spread = std::chrono::seconds{10};
+
+constexpr double to_seconds(Duration time) {
+    return std::chrono::duration<double>{time}.count();
+}
+constexpr Duration from_seconds(double seconds) {
+    return std::chrono::round<Duration>(std::chrono::duration<double>{seconds});
+}
+
+struct Point {
+    double x_m = 0;
+    double y_m = 0;
+    bool operator==(const Point&) const = default;
+};
+
+struct Waypoint {
+    TrueTime at{};
+    Point place;
+};
+
+struct ScenarioNode {
+    NodeId id{};
+    Role role = Role::relay;
+    Point place;                  // until time 0
+    std::vector<Waypoint> moves;  // in time order, none before time 0
+};
+
+struct Link {
+    NodeId from{};
+    NodeId to{};
+    double loss = 0;
+};
+
+enum class RadioModel : std::uint8_t { disc, sinr };
+
+struct RadioSpec {
+    RadioModel model = RadioModel::disc;
+    double range_m = 0;
+    double loss_min = 0;  // each directed link draws its loss uniformly from loss_min to loss_max
+    double loss_max = 0;
+    std::optional<Duration> burst;           // the mean length of a spell of loss
+    std::optional<std::vector<Link>> links;  // in place of range and loss; the model is then disc
+};
+
+struct OfferedCommand {
+    TrueTime at{};
+    NodeId console{};
+    std::size_t bytes = 0;
+};
+
+enum class FaultKind : std::uint8_t { crash, wipe, rollback, pause, partition, jam, mute, disk_full };
+inline constexpr std::array<std::string_view, 8> fault_kind_names{
+    "crash", "wipe", "rollback", "pause", "partition", "jam", "mute", "disk_full"};
+
+struct Fault {
+    TrueTime at{};
+    TrueTime until = forever;  // exclusive
+    FaultKind kind = FaultKind::crash;
+    std::vector<NodeId> nodes;  // sorted, without repeats
+    Duration age{};             // of the data folder that a rollback restores
+
+    [[nodiscard]] bool is_active(TrueTime time) const { return at <= time && time < until; }
+    [[nodiscard]] bool cuts_power() const {
+        return kind == FaultKind::crash || kind == FaultKind::wipe || kind == FaultKind::rollback;
+    }
+};
+
+struct Scenario {
+    std::uint64_t seed = 1;
+    Duration warmup = std::chrono::seconds{120};
+    Duration duration = std::chrono::seconds{300};
+    RadioSpec radio;
+    std::vector<ScenarioNode> nodes;       // sorted by id
+    std::vector<OfferedCommand> commands;  // in time order
+    std::vector<Fault> faults;             // in order of their start
+
+    // A node's place in `nodes`.
+    [[nodiscard]] std::optional<std::size_t> find(NodeId id) const;
+    [[nodiscard]] std::size_t index_of(NodeId id) const;  // of a node that exists
+};
+
+// Reads a scenario's TOML file, or the scenario.toml in a folder. Throws InputError.
+[[nodiscard]] Scenario load_scenario(const std::filesystem::path& path);
+
+// Writes scenario.toml and its tables into `folder`. Loading them gives the same scenario.
+void save_scenario(const Scenario& scenario, const std::filesystem::path& folder);
+
+// The payload of scenario.commands[command]: random bytes, the same on every machine.
+[[nodiscard]] Bytes command_payload(const Scenario& scenario, std::size_t command);
+
+}  // namespace emberline
