@@ -1,0 +1,147 @@
+#include "daemon/client/api_client.h"
+
+#include <fmt/format.h>
+
+#include <array>
+#include <boost/asio/connect.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http.hpp>
+#include <nlohmann/json.hpp>
+
+#include "daemon/http/host_port.h"
+
+namespace emberline {
+namespace {
+
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+using boost::system::error_code;
+using Tcp = asio::ip::tcp;
+
+constexpr std::size_t read_bytes = 16 * 1024;
+
+class Call : public std::enable_shared_from_this<Call> {
+public:
+    Call(asio::io_context& context, std::string url, ReplyHandler on_reply, LineHandler on_line)
+        : resolver_(context),
+          socket_(context),
+          url_(std::move(url)),
+          on_reply_(std::move(on_reply)),
+          on_line_(std::move(on_line)) {
+        parser_.body_limit(std::numeric_limits<std::uint64_t>::max());  // a followed log has no end
+        input_.reserve(read_bytes);                                     // Beast reads as much as fits
+    }
+
+    void start(const std::string& token, ApiRequest request) {
+        const HostPort peer = parse_url(url_);
+        request_.method_string(request.method);
+        request_.target(request.target);
+        request_.set(http::field::host, to_string(peer));
+        request_.set(http::field::authorization, "Bearer " + token);
+        request_.keep_alive(false);
+        request_.body() = std::move(request.body);
+        request_.prepare_payload();
+        resolver_.async_resolve(peer.host, std::to_string(peer.port), then(&Call::connect));
+    }
+
+private:
+    // A completion handler that ends the call on an error, and otherwise takes the next step.
+    template <typename Result>
+    std::function<void(error_code, const Result&)> then(void (Call::*step)(const Result&)) {
+        return [self = shared_from_this(), step](error_code error, const Result& result) {
+            if (error && error != http::error::need_buffer) {
+                self->reply_.failure =
+                    fmt::format("{} {}: {}", self->reply_.status == 0 ? "no answer from" : "lost", self->url_,
+                                error.message());
+                self->finish();
+            } else {
+                std::invoke(step, *self, result);
+            }
+        };
+    }
+
+    void connect(const Tcp::resolver::results_type& endpoints) {
+        asio::async_connect(socket_, endpoints, then(&Call::write));
+    }
+
+    void write(const Tcp::endpoint& /*peer*/) { http::async_write(socket_, request_, then(&Call::read)); }
+
+    void read(const std::size_t& /*bytes*/) {
+        parser_.get().body().data = piece_.data();
+        parser_.get().body().size = piece_.size();
+        http::async_read_some(socket_, input_, parser_, then(&Call::take_piece));
+    }
+
+    void take_piece(const std::size_t& bytes) {
+        if (parser_.is_header_done()) {
+            reply_.status = parser_.get().result_int();
+        }
+        reply_.body.append(piece_.data(), piece_.size() - parser_.get().body().size);
+        const bool wanted = !on_line_ || !reply_.ok() || hand_over_lines();
+        if (wanted && !parser_.is_done()) {
+            read(bytes);
+        } else {
+            finish();
+        }
+    }
+
+    bool hand_over_lines() {
+        std::string_view rest = reply_.body;
+        for (auto end = rest.find('\n'); end != std::string_view::npos; end = rest.find('\n')) {
+            if (!on_line_(rest.substr(0, end))) {
+                return false;
+            }
+            rest.remove_prefix(end + 1);
+        }
+        reply_.body.erase(0, reply_.body.size() - rest.size());
+        return true;
+    }
+
+    void finish() {
+        error_code ignored;
+        socket_.close(ignored);
+        on_reply_(std::move(reply_));
+    }
+
+    Tcp::resolver resolver_;
+    Tcp::socket socket_;
+    std::string url_;
+    ReplyHandler on_reply_;
+    LineHandler on_line_;
+    http::request<http::string_body> request_;
+    boost::beast::flat_buffer input_;
+    http::response_parser<http::buffer_body> parser_;
+    std::array<char, read_bytes> piece_{};
+    ApiReply reply_;
+};
+
+}  // namespace
+
+std::string ApiReply::problem() const {
+    if (!failure.empty()) {
+        return failure;
+    }
+    const auto answer = nlohmann::json::parse(body, nullptr, false);
+    const std::string fallback = fmt::format("the answer was HTTP status {}", status);
+    return answer.is_object() ? answer.value("message", fallback) : fallback;
+}
+
+void start_call(asio::io_context& context, const NodeAddress& node, ApiRequest request, ReplyHandler on_reply,
+                LineHandler on_line) {
+    std::make_shared<Call>(context, node.url, std::move(on_reply), std::move(on_line))
+        ->start(node.token, std::move(request));
+}
+
+ApiReply call_node(const NodeAddress& node, ApiRequest request, LineHandler on_line) {
+    asio::io_context context;
+    ApiReply result;
+    start_call(
+        context, node, std::move(request), [&](ApiReply reply) { result = std::move(reply); },
+        std::move(on_line));
+    context.run();
+    return result;
+}
+
+}  // namespace emberline

@@ -1,0 +1,48 @@
+// A client of a node's HTTP API, which docs/api.md describes.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <string_view>
+
+namespace boost::asio {
+class io_context;
+}
+
+namespace emberline {
+
+struct NodeAddress {
+    std::string url;  // http://HOST:PORT
+    std::string token;
+};
+
+struct ApiRequest {
+    std::string method = "GET";
+    std::string target;  // the path and query, such as /v1/log?from=1
+    std::string body;
+};
+
+struct ApiReply {
+    unsigned status = 0;  // 0 if no answer came
+    std::string body;
+    std::string failure;  // why the exchange did not finish; empty if it did
+
+    [[nodiscard]] bool ok() const { return failure.empty() && status / 100 == 2; }
+    // The failure, or the node's own words for its refusal.
+    [[nodiscard]] std::string problem() const;
+};
+
+// Gets each line of a successful answer as it arrives, without its newline. Returning false hangs up.
+using LineHandler = std::function<bool(std::string_view line)>;
+using ReplyHandler = std::function<void(ApiReply)>;
+
+// Makes one request on a connection of its own, and calls `on_reply` exactly once, when it has ended.
+// With `on_line`, a successful answer's body goes there and not into the reply.
+void start_call(boost::asio::io_context& context, const NodeAddress& node, ApiRequest request,
+                ReplyHandler on_reply, LineHandler on_line = {});
+
+// The same, blocking.
+[[nodiscard]] ApiReply call_node(const NodeAddress& node, ApiRequest request, LineHandler on_line = {});
+
+}  // namespace emberline
