@@ -1,0 +1,51 @@
+// What a node's program needs of a radio and a clock. docs/radio-port.md says how to put a modem behind it.
+#pragma once
+
+#include <functional>
+
+#include "core/transport.h"
+
+namespace emberline {
+
+// The node, as its radio sees it. After each call, it passes its sends and writes to the port.
+class RadioClient {
+public:
+    virtual ~RadioClient() = default;
+
+    virtual void on_frame(Instant now, const Reception& reception) = 0;
+    virtual void on_noise(Instant now, Noise noise) = 0;
+    virtual void on_send_skipped(Instant now) = 0;
+    virtual void on_timer(Instant now) = 0;
+
+    // The port asks again after every call and every task.
+    [[nodiscard]] virtual std::optional<Instant> next_deadline() const = 0;
+    [[nodiscard]] virtual RadioSettings radio_settings() const = 0;
+};
+
+// The port owns the node's clock, so it makes every call into the node. All of it runs on one thread.
+class RadioPort {
+public:
+    using Task = std::function<void(Instant now)>;
+
+    virtual ~RadioPort() = default;
+
+    // Starts the calls. The client must stay alive while the event loop runs.
+    virtual void attach(RadioClient& client) = 0;
+    // The clock's latest reading, also before attach(). It never goes back. Outside a call it may be old.
+    [[nodiscard]] virtual Instant now() const = 0;
+    // False while the radio does not answer.
+    [[nodiscard]] virtual bool working() const = 0;
+
+    // Only during RadioClient::on_timer.
+    virtual void transmit(const Send& send) = 0;
+    // Runs outside work, such as a submit, with a fresh reading of the clock. Tasks keep their order,
+    // and run even if the radio does not work.
+    virtual void soon(Task task) = 0;
+
+    // Bracket each disk write, one at a time. `report` runs once the write's real duration has passed on the
+    // node's clock, which matters where that clock is not the wall's.
+    virtual void write_started() = 0;
+    virtual void write_finished(Task report) = 0;
+};
+
+}  // namespace emberline
