@@ -31,11 +31,17 @@ struct FrameRecord {
     std::size_t bytes = 0;
     Purpose purpose = Purpose::data;
     std::span<const NodeId> received_by;  // needed only with RecordOptions::frames
+    // Its fate at the nodes within reach, as the medium counts it.
+    std::uint32_t arrived = 0;
+    std::uint32_t collided = 0;
+    std::uint32_t lost = 0;
+    std::uint32_t unheard = 0;
 };
 
 struct RecordOptions {
     std::filesystem::path folder;  // empty: write nothing, only judge
     bool frames = false;           // also write frames.csv
+    bool deliveries = true;        // write deliveries.csv, without which the record cannot be checked again
 };
 
 // `command` is a place in Scenario::commands. Events may come in any order, except that each node's

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "core/base/types.h"
+#include "core/port/radio.h"
 
 namespace emberline {
 
@@ -55,6 +56,9 @@ struct RadioSpec {
     double loss_max = 0;
     std::optional<Duration> burst;           // the mean length of a spell of loss
     std::optional<std::vector<Link>> links;  // in place of range and loss; the model is then disc
+    // A worse radio than the standard one, to measure what it would cost. Never a better one.
+    Duration turnaround = radio_turnaround;
+    Duration timing_error = timestamp_error_max;
 };
 
 struct OfferedCommand {

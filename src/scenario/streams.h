@@ -1,11 +1,21 @@
-// The independent streams of chance that a scenario itself draws from its seed.
+// The independent streams of chance that a run draws from its scenario's seed.
 #pragma once
 
 #include "core/base/random.h"
 
 namespace emberline {
 
-enum class Stream : std::uint8_t { payload, shadowing, provisioning };
+enum class Stream : std::uint8_t {
+    payload,
+    shadowing,
+    provisioning,
+    boot,
+    clock,
+    link_loss,
+    air,
+    node,
+    disk
+};
 
 // Each step mixes fully, so neighbouring seeds and items give unrelated streams.
 inline Random stream_of(std::uint64_t seed, Stream stream, std::uint64_t item = 0) {
