@@ -16,3 +16,8 @@ if(BUILD_TESTING)
   find_package(rapidcheck REQUIRED)
   include(GoogleTest)
 endif()
+
+# libcsv ships neither a CMake package nor a pkg-config file.
+find_library(CSV_LIBRARY csv REQUIRED)
+add_library(CSV::CSV UNKNOWN IMPORTED)
+set_target_properties(CSV::CSV PROPERTIES IMPORTED_LOCATION ${CSV_LIBRARY})

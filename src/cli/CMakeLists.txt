@@ -1,0 +1,10 @@
+emberline_layer(cli emberline_table CLI11::CLI11 nlohmann_json::nlohmann_json)
+foreach(layer scenario radio record sim store field airlink daemon cluster)
+  if(TARGET emberline_${layer})
+    target_link_libraries(emberline_cli PUBLIC emberline_${layer})
+  endif()
+endforeach()
+set_source_files_properties(frame/program.cpp PROPERTIES COMPILE_DEFINITIONS EMBERLINE_VERSION="${PROJECT_VERSION}")
+
+add_executable(emberline main.cpp)
+target_link_libraries(emberline PRIVATE emberline_cli)

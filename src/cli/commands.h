@@ -1,0 +1,18 @@
+// Each subcommand lives in the file of its name.
+#pragma once
+
+#include "cli/frame/command.h"
+
+namespace emberline {
+
+// Deploy
+
+// Operate
+
+// Simulate
+
+// Run many processes
+
+// Judge
+
+}  // namespace emberline

@@ -1,0 +1,146 @@
+// The only file that includes CLI11.
+#include <CLI/CLI.hpp>
+#include <iostream>
+
+#include "cli/frame/command.h"
+#include "core/base/formats.h"
+
+namespace emberline {
+namespace {
+
+constexpr std::string_view exit_codes_help =
+    "Exit codes: 0 done, 1 the answer is no, 2 bad input, 3 unreachable, 4 not decided yet, 5 failed.";
+
+std::string footer(const std::string& example) {
+    return fmt::format("Example:\n  {}\n\n{}", CLI::detail::find_and_replace(example, "\n", "\n  "),
+                       exit_codes_help);
+}
+
+// The subcommand as far as it was understood, such as "emberline cluster".
+std::string understood_part(const CLI::App& app) {
+    std::string words = app.get_name();
+    for (auto chosen = app.get_subcommands(); !chosen.empty(); chosen = chosen.front()->get_subcommands()) {
+        words += " " + chosen.front()->get_name();
+    }
+    return words;
+}
+
+ExitCode parse_and_run(CLI::App& app, const Invocation& invocation, int argc, const char* const* argv) {
+    try {
+        app.parse(argc, argv);
+    } catch (const CLI::Success& help_or_version) {
+        app.exit(help_or_version);
+        return ExitCode::ok;
+    } catch (const CLI::ParseError& error) {
+        throw InputError(fmt::format("{} (see `{} --help`)", error.what(), understood_part(app)));
+    }
+    if (!invocation.chosen) {
+        std::cerr << app.help();
+        return ExitCode::bad_input;
+    }
+    Output output{invocation.json};
+    return invocation.chosen(output);
+}
+
+}  // namespace
+
+Option& Option::required() {
+    option_->required()->default_str("");
+    return *this;
+}
+
+Option& Option::value_name(const std::string& name) {
+    option_->type_name(name);
+    return *this;
+}
+
+Option& Option::environment(const std::string& variable) {
+    option_->envname(variable);
+    return *this;
+}
+
+Option& Option::one_of(const std::vector<std::string>& words) {
+    option_->check(CLI::IsMember(words));
+    return *this;
+}
+
+Option& Option::between(double low, double high) {
+    option_->check([low, high](const std::string& text) {
+        const std::optional<double> value = parse_number<double>(trimmed(text));
+        const bool fits = value && *value >= low && *value <= high;
+        return fits ? "" : fmt::format("{} is not a number from {} to {}", in_quotes(text), low, high);
+    });
+    return *this;
+}
+
+Option& Option::excludes(const Option& other) {
+    option_->excludes(other.option_);
+    return *this;
+}
+
+Option& Option::needs(const Option& other) {
+    option_->needs(other.option_);
+    return *this;
+}
+
+Command Command::subcommand(const CommandHelp& help) {
+    return {*app_->add_subcommand(help.name, help.summary)->footer(footer(help.example)), *invocation_};
+}
+
+void Command::on_run(CommandAction action) {
+    app_->add_flag("--json", invocation_->json, "Print the result as JSON");
+    // A nested subcommand's callback runs before its parent's, and wins.
+    app_->callback([invocation = invocation_, action = std::move(action)] {
+        if (!invocation->chosen) {
+            invocation->chosen = action;
+        }
+    });
+}
+
+Option Command::flag(const std::string& names, bool& target, const std::string& help) {
+    return Option{app_->add_flag(names, target, help)};
+}
+
+Option Command::add_option(const std::string& names, const std::string& help, const OptionShape& shape,
+                           const std::function<void(const std::string&)>& assign) {
+    const auto assign_all = [assign](const CLI::results_t& texts) {
+        std::for_each(texts.begin(), texts.end(), assign);
+        return true;
+    };
+    CLI::Option* const added = app_->add_option(names, assign_all, help);
+    added->type_name(shape.value_name)->default_str(shape.default_text);
+    if (shape.repeats && added->get_positional()) {
+        added->expected(1, -1)->allow_extra_args();
+    }
+    if (shape.repeats) {
+        added->take_all();
+    }
+    return Option{added};
+}
+
+int run_program(const CommandHelp& help, const std::function<void(Command)>& add_commands, int argc,
+                const char* const* argv) {
+    Invocation invocation;
+    const auto fail = [&](ExitCode code, const std::exception& error) {
+        const bool json = std::find(argv, argv + argc, std::string_view{"--json"}) != argv + argc;
+        Output{json}.error(help.name, error.what());
+        return static_cast<int>(code);
+    };
+    try {
+        CLI::App app{help.summary, help.name};
+        app.footer(footer(help.example))->require_subcommand(0, 1);
+        app.set_version_flag(
+            "--version", fmt::format("{} {} (wire format {}, disk format {})", help.name, EMBERLINE_VERSION,
+                                     wire_format_version, disk_format_version));
+        add_commands(Command{app, invocation});
+        return static_cast<int>(parse_and_run(app, invocation, argc, argv));
+    } catch (const CommandFailure& error) {
+        return fail(error.code(), error);
+    } catch (const InputError& error) {
+        return fail(ExitCode::bad_input, error);
+    } catch (const std::exception& error) {
+        return fail(ExitCode::failed, error);
+    }
+}
+
+}  // namespace emberline

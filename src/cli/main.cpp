@@ -1,0 +1,27 @@
+#include "cli/commands.h"
+
+namespace emberline {
+namespace {
+
+// In the order in which --help lists them.
+void add_commands([[maybe_unused]] Command program) {
+    // Deploy
+
+    // Operate
+
+    // Simulate
+
+    // Run many processes
+
+    // Judge
+}
+
+}  // namespace
+}  // namespace emberline
+
+int main(int argc, char** argv) {
+    return emberline::run_program({.name = "emberline",
+                                   .summary = "Totally ordered, durable broadcast for a lossy radio mesh.",
+                                   .example = "emberline plan site.csv --map site.svg"},
+                                  emberline::add_commands, argc, argv);
+}

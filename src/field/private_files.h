@@ -1,0 +1,16 @@
+// Small files that hold secrets: readable by their owner alone, and whole after a power cut.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+namespace emberline {
+
+void create_private_folder(const std::filesystem::path& folder);
+void write_private_file(const std::filesystem::path& path, std::string_view text);
+void remove_for_good(const std::filesystem::path& path);
+// Throws InputError if it is missing, or far too large to be ours.
+[[nodiscard]] std::string read_small_file(const std::filesystem::path& path);
+
+}  // namespace emberline

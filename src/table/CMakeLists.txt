@@ -1,0 +1,1 @@
+emberline_layer(table emberline_core CSV::CSV)

@@ -1,0 +1,207 @@
+#include "table/csv_reader.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
+#include <cctype>
+
+#include "core/base/require.h"
+#include "table/text.h"
+
+namespace emberline {
+namespace {
+
+constexpr std::size_t title_rows_max = 50;  // a screenful of notes above the header
+
+std::string letters_and_digits(std::string_view name) {
+    std::string result;
+    for (const char each : name) {
+        if (const auto byte = static_cast<unsigned char>(each); std::isalnum(byte) != 0) {
+            result += static_cast<char>(std::tolower(byte));
+        }
+    }
+    return result;
+}
+
+std::string_view first_name(std::string_view names) {
+    return names.substr(0, names.find('|'));
+}
+
+// The cells that bear the earliest of `names` that any of them bears.
+std::vector<std::size_t> cells_named(const std::vector<std::string>& header, std::string_view names) {
+    std::vector<std::size_t> found;
+    while (found.empty() && !names.empty()) {
+        const std::string wanted = letters_and_digits(first_name(names));
+        for (std::size_t cell = 0; cell < header.size(); ++cell) {
+            if (letters_and_digits(header[cell]) == wanted) {
+                found.push_back(cell);
+            }
+        }
+        names.remove_prefix(std::min(names.size(), first_name(names).size() + 1));
+    }
+    return found;
+}
+
+// "1,234" is a fraction in some countries and a thousand and more in others.
+bool may_group_thousands(std::string_view text) {
+    constexpr std::size_t group_digits = 3;
+    text.remove_prefix(text.starts_with('-') ? 1 : 0);
+    const std::size_t comma = text.find(',');
+    return comma <= group_digits && text.size() == comma + 1 + group_digits && !text.starts_with('0');
+}
+
+}  // namespace
+
+CsvReader::CsvReader(std::filesystem::path path, std::initializer_list<std::string_view> required)
+    : path_(std::move(path)) {
+    find_header(required);
+}
+
+void CsvReader::find_header(std::initializer_list<std::string_view> required) {
+    std::vector<std::string_view> fewest_missing;
+    std::transform(required.begin(), required.end(), std::back_inserter(fewest_missing), first_name);
+    for (const char delimiter : {',', ';', '\t'}) {
+        delimiter_ = delimiter;
+        rows_ = std::make_unique<RowStream>(path_, delimiter);
+        for (std::size_t row = 0; row <= title_rows_max && rows_->next(); ++row) {
+            take_header();
+            std::vector<std::string_view> missing;
+            for (const std::string_view names : required) {
+                if (cells_named(header_, names).empty()) {
+                    missing.push_back(first_name(names));
+                }
+            }
+            if (missing.empty()) {
+                return;
+            }
+            if (missing.size() < fewest_missing.size()) {
+                fewest_missing = missing;
+            }
+        }
+    }
+    throw InputError(fmt::format("{}: found no header row with the column{} {}", path_.string(),
+                                 fewest_missing.size() == 1 ? "" : "s", fmt::join(fewest_missing, ", ")));
+}
+
+void CsvReader::take_header() {
+    header_.clear();
+    for (std::size_t cell = 0; cell < rows_->cell_count(); ++cell) {
+        header_.emplace_back(rows_->cell(cell));
+    }
+    header_line_ = rows_->line();
+}
+
+std::optional<Column> CsvReader::find_column(std::string_view names) const {
+    const std::vector<std::size_t> found = cells_named(header_, names);
+    if (found.size() > 1) {
+        throw InputError(fmt::format("{}, line {}: two columns are called {}", path_.string(), header_line_,
+                                     in_quotes(header_[found.front()])));
+    }
+    return found.empty() ? std::nullopt : std::optional{Column{found.front()}};
+}
+
+Column CsvReader::column(std::string_view names) const {
+    if (const std::optional<Column> found = find_column(names)) {
+        return *found;
+    }
+    throw InputError(
+        fmt::format("{}, line {}: there is no column {}", path_.string(), header_line_, first_name(names)));
+}
+
+bool CsvReader::next() {
+    while (rows_->next()) {
+        for (std::size_t cell = header_.size(); cell < rows_->cell_count(); ++cell) {
+            if (!rows_->cell(cell).empty()) {
+                fail(fmt::format(
+                    "{} is past the header's {} columns; put quotes around a value that holds '{}'",
+                    in_quotes(rows_->cell(cell)), header_.size(), delimiter_));
+            }
+        }
+        if (!repeats_header()) {
+            return true;
+        }
+    }
+    if (const std::optional<std::size_t> misquoted = rows_->misquoted_line()) {
+        throw InputError(fmt::format("{}, line {}: a quotation mark is out of place or never closed",
+                                     path_.string(), *misquoted));
+    }
+    return false;
+}
+
+// As where two files were joined.
+bool CsvReader::repeats_header() const {
+    for (std::size_t cell = 0; cell < header_.size(); ++cell) {
+        if (rows_->cell(cell) != header_[cell]) {
+            return false;
+        }
+    }
+    return true;
+}
+
+std::string_view CsvReader::text(Column column) const {
+    return rows_->cell(static_cast<std::size_t>(column));
+}
+
+double CsvReader::number(Column column, double low, double high) const {
+    const std::optional<double> plain = parse_number<double>(text(column));
+    const double value = plain ? *plain : spreadsheet_number(column);
+    if (value < low || value > high) {
+        fail(column, high == std::numeric_limits<double>::max()
+                         ? fmt::format("must be at least {}", low)
+                         : fmt::format("must be from {} to {}", low, high));
+    }
+    return value;
+}
+
+// Spreadsheets separate cells with semicolons exactly where they write decimals with a comma.
+double CsvReader::spreadsheet_number(Column column) const {
+    std::string spelled{text(column)};
+    if (delimiter_ != ';' && may_group_thousands(spelled)) {
+        fail(column, "is ambiguous; write it with a decimal point and no thousands separator");
+    }
+    std::replace(spelled.begin(), spelled.end(), ',', '.');
+    if (const std::optional<double> value = parse_number<double>(spelled)) {
+        return *value;
+    }
+    fail(column, "is not a number; write it like 1234.5");
+}
+
+std::optional<double> CsvReader::optional_number(Column column) const {
+    return text(column).empty() ? std::nullopt : std::optional{number(column)};
+}
+
+std::int64_t CsvReader::integer(Column column, std::int64_t low, std::int64_t high) const {
+    std::string_view digits = text(column);
+    // A spreadsheet may show 7 as 7.0 or 7,00; but 7.000 may be seven thousand.
+    for (const std::string_view zeros : {".0", ",0", ".00", ",00"}) {
+        digits.remove_suffix(digits.ends_with(zeros) ? zeros.size() : 0);
+    }
+    const std::optional<std::int64_t> value = parse_number<std::int64_t>(digits);
+    if (!value || *value < low || *value > high) {
+        fail(column, fmt::format("must be a whole number from {} to {}, in plain digits", low, high));
+    }
+    return *value;
+}
+
+std::size_t CsvReader::choice(Column column, std::initializer_list<std::string_view> words) const {
+    const auto* const found = std::find_if(words.begin(), words.end(), [&](std::string_view word) {
+        return boost::algorithm::iequals(word, text(column));
+    });
+    if (found == words.end()) {
+        fail(column, fmt::format("must be {}", fmt::join(words, " or ")));
+    }
+    return static_cast<std::size_t>(found - words.begin());
+}
+
+void CsvReader::fail(std::string_view why) const {
+    throw InputError(fmt::format("{}, line {}: {}", path_.string(), line(), why));
+}
+
+void CsvReader::fail(Column column, std::string_view why) const {
+    const std::string name = printable(header_[static_cast<std::size_t>(column)]);
+    fail(text(column).empty() ? fmt::format("{} is empty", name)
+                              : fmt::format("{} {} {}", name, in_quotes(text(column)), why));
+}
+
+}  // namespace emberline
