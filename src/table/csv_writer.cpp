@@ -37,7 +37,7 @@ void CsvWriter::write_header(std::initializer_list<std::string_view> header) {
 }
 
 CsvWriter& CsvWriter::text(std::string_view value) {
-    const std::string safe = (looks_like_formula(value) ? "'" : "") + std::string{value};
+    const std::string safe = fmt::format("{}{}", looks_like_formula(value) ? "'" : "", value);
     if (safe.find_first_of(",;\t\"\r\n") == std::string::npos && trimmed(safe) == safe) {
         return plain(safe);
     }
