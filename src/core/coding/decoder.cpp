@@ -1,0 +1,109 @@
+#include "core/coding/decoder.h"
+
+#include <algorithm>
+
+#include "core/base/require.h"
+
+namespace emberline {
+
+namespace {
+
+constexpr std::size_t usual_terms_max = 64;  // more than this spill onto the heap
+using ScratchTerms = boost::container::small_vector<Term, usual_terms_max>;
+
+template <class Terms>
+void add_terms(Terms& sum, Factor factor, std::span<const Term> terms) {
+    auto at = sum.begin();
+    for (const Term& term : terms) {
+        at = std::ranges::lower_bound(at, sum.end(), term.column, {}, &Term::column);
+        const Factor scaled = multiply(factor, term.factor);
+        if (at == sum.end() || at->column != term.column) {
+            at = sum.insert(at, Term{term.column, scaled});
+        } else if ((at->factor ^= scaled) == 0) {
+            at = sum.erase(at);
+        }
+    }
+}
+
+std::span<const Term> terms_of(const Combination& combination) {
+    return {combination.terms.data(), combination.terms.size()};
+}
+
+}  // namespace
+
+void Combination::add(Factor factor, const Combination& other) {
+    if (factor == 0) {
+        return;
+    }
+    add_terms(terms, factor, terms_of(other));
+    symbol.resize(other.symbol.size());
+    add_scaled(symbol, factor, other.symbol);
+}
+
+std::optional<Column> Decoder::add(std::span<const Term> terms, ByteView symbol,
+                                   std::vector<Column>& solved) {
+    require(symbol.size() <= symbol_bytes_, "a symbol fits its decoder");
+    // Most combinations bring nothing new, so the terms are reduced before any symbol is touched.
+    ScratchTerms rest;
+    boost::container::small_vector<std::pair<Factor, const Combination*>, usual_terms_max> used;
+    auto row = rows_.begin();
+    for (const Term& term : terms) {
+        if (row != rows_.end() && row->first < term.column && ++row != rows_.end() &&
+            row->first < term.column) {
+            row = rows_.lower_bound(term.column);
+        }
+        if (row == rows_.end() || row->first != term.column) {
+            add_terms(rest, 1, {&term, 1});
+        } else {
+            add_terms(rest, term.factor, terms_of(row->second).subspan(1));
+            used.emplace_back(term.factor, &row->second);
+        }
+    }
+    if (rest.empty()) {
+        return std::nullopt;
+    }
+
+    Combination reduced{{rest.begin(), rest.end()}, Bytes(symbol.begin(), symbol.end())};
+    reduced.symbol.resize(symbol_bytes_);
+    for (const auto& [factor, known] : used) {
+        add_scaled(reduced.symbol, factor, known->symbol);
+    }
+    Combination added;
+    added.add(inverse(rest.front().factor), reduced);
+
+    const Column pivot = rest.front().column;
+    clear_column(added, solved);
+    (added.is_solved() ? solved : unsolved_).push_back(pivot);
+    rows_.emplace(pivot, std::move(added));
+    return pivot;
+}
+
+void Decoder::clear_column(const Combination& row, std::vector<Column>& solved) {
+    const Column pivot = row.terms.front().column;
+    std::erase_if(unsolved_, [&](Column other_pivot) {
+        Combination& other = rows_.at(other_pivot);
+        const auto term = std::ranges::lower_bound(other.terms, pivot, {}, &Term::column);
+        if (term != other.terms.end() && term->column == pivot) {
+            other.add(term->factor, row);
+        }
+        if (other.is_solved()) {
+            solved.push_back(other_pivot);
+        }
+        return other.is_solved();
+    });
+}
+
+void Decoder::forget(const std::function<bool(Column)>& is_unwanted) {
+    const auto kept_end = std::remove_if(rows_.begin(), rows_.end(), [&](const auto& row) {
+        return std::ranges::any_of(row.second.terms, is_unwanted, &Term::column);
+    });
+    rows_.erase(kept_end, rows_.end());
+    std::erase_if(unsolved_, [&](Column pivot) { return !rows_.contains(pivot); });
+}
+
+const Bytes* Decoder::solution(Column column) const {
+    const auto row = rows_.find(column);
+    return row != rows_.end() && row->second.is_solved() ? &row->second.symbol : nullptr;
+}
+
+}  // namespace emberline

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+#include <boost/container/small_vector.hpp>
+#include <functional>
+#include <optional>
+
+#include "core/coding/galois.h"
+
+namespace emberline {
+
+using Column = std::uint64_t;  // names one source symbol; lower columns are solved first
+
+struct Term {
+    Column column = 0;
+    Factor factor = 0;
+    bool operator==(const Term&) const = default;
+};
+
+// A linear combination of source symbols. Its terms rise by column, and no factor is zero.
+struct Combination {
+    boost::container::small_vector<Term, 1> terms;
+    Bytes symbol;
+
+    // this += factor * other
+    void add(Factor factor, const Combination& other);
+    [[nodiscard]] bool is_solved() const { return terms.size() == 1; }
+};
+
+// Gauss-Jordan elimination, one combination at a time. Each row starts with its pivot, with factor 1, and
+// no other row names that column. Rows can be mixed and sent on before they are solved.
+class Decoder {
+public:
+    using Rows = boost::container::flat_map<Column, Combination>;
+
+    explicit Decoder(std::size_t symbol_bytes) : symbol_bytes_(symbol_bytes) {}
+
+    // Returns the new row's pivot, or nothing if the combination follows from the rows. A symbol may be
+    // short: it is filled up with zeros. The columns that this solves are appended to `solved`.
+    std::optional<Column> add(std::span<const Term> terms, ByteView symbol, std::vector<Column>& solved);
+    // Drops every row that names such a column.
+    void forget(const std::function<bool(Column)>& is_unwanted);
+
+    [[nodiscard]] const Rows& rows() const { return rows_; }
+    [[nodiscard]] const Bytes* solution(Column column) const;
+    [[nodiscard]] std::size_t unsolved_rows() const { return unsolved_.size(); }
+
+private:
+    void clear_column(const Combination& row, std::vector<Column>& solved);
+
+    std::size_t symbol_bytes_;
+    Rows rows_;
+    std::vector<Column> unsolved_;  // the pivots of rows with more than one term
+};
+
+}  // namespace emberline
