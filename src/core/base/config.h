@@ -11,6 +11,13 @@ struct Founder {
     bool operator==(const Founder&) const = default;
 };
 
+// The entries that a successor mesh's log begins with, and their hash in the successor's chain.
+struct Inheritance {
+    LogIndex entries = 0;  // 0 in a mesh that succeeds none
+    LogHash hash = 0;
+    bool operator==(const Inheritance&) const = default;
+};
+
 // All that provisioning tells a node.
 struct NodeConfig {
     NodeId id{};
@@ -18,6 +25,7 @@ struct NodeConfig {
     MeshId mesh{};
     MeshKey key{};
     std::vector<Founder> founders;
+    Inheritance inheritance;
 };
 
 }  // namespace emberline

@@ -1,0 +1,42 @@
+// The log, as an application sees it.
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "core/base/types.h"
+
+namespace emberline {
+
+// What became of a command's condition. Every node that can judge it judges it alike.
+enum class Verdict : std::uint8_t {
+    applies,     // it has no condition, or its condition holds
+    overridden,  // another entry named one of its targets first: nobody may act on it
+    unknown,     // this node started late, and lacks the history to tell
+};
+inline constexpr std::array<std::string_view, 3> verdict_names{"applies", "overridden", "unknown"};
+
+inline constexpr std::size_t targets_max = 8;  // each target's receipt floods the mesh
+inline constexpr std::uint8_t waited_unknown = 255;
+
+struct Entry {
+    LogIndex index = 0;
+    NodeId console{};
+    Stamp stamp = 0;
+    Bytes payload;
+    LogHash hash = 0;
+    std::vector<NodeId> targets;  // rising
+    std::optional<LogIndex> if_quiet_since;
+    // Seconds at its console before it was stamped, or waited_unknown. Only commands with targets carry it.
+    std::uint8_t waited_s = 0;
+    Verdict verdict = Verdict::applies;  // the hash covers every field but this one
+    bool operator==(const Entry&) const = default;
+};
+
+// How old an entry is as it is handed over.
+struct Freshness {
+    std::optional<Duration> age;  // rounded up; nothing if unknown
+    bool catch_up = true;         // not live: later entries may supersede it already
+};
+
+}  // namespace emberline

@@ -1,0 +1,60 @@
+// What a node says of itself.
+#pragma once
+
+#include <string>
+
+#include "core/transport.h"
+
+namespace emberline {
+
+enum class PauseCause : std::uint8_t {
+    halted,        // its log and a neighbour's differ
+    disk_failing,  // it delivers only what it has saved
+    cut_off,       // it hears nobody
+    founding,      // the mesh has no first view yet
+    refilling,     // its log has a gap
+    view_change,   // the voters are deciding who is waited for
+    consoles,      // it waits for some consoles' clocks or commands
+    voters,        // it waits for a majority of voters
+};
+inline constexpr std::array<std::string_view, 8> pause_cause_names{
+    "halted", "disk_failing", "cut_off", "founding", "refilling", "view_change", "consoles", "voters"};
+
+struct Pause {
+    PauseCause cause{};
+    std::string reason;  // in words, naming the nodes waited for
+    std::vector<NodeId> waiting_for;
+    Duration lasted{};
+};
+
+struct NodeStatus {
+    LogIndex first_index = 1;  // above 1 after a late start
+    LogIndex delivered = 0;
+    ViewNumber view = 0;
+    bool voter = false;
+    bool source = false;
+    bool halted = false;
+    TransportStatus transport;
+
+    std::string summary;              // one sentence
+    std::optional<Pause> pause;       // nothing while delivery runs, or there is nothing to deliver
+    std::vector<std::string> alarms;  // what a technician should look at, in words
+    bool cut_off = false;
+    bool disk_failing = false;
+
+    std::vector<NodeId> voters;
+    std::vector<NodeId> voters_missing;  // not keeping up, as far as this node can tell
+    int voters_to_spare = 0;             // how many more may be lost; negative without a majority
+    std::vector<NodeId> sources;         // the consoles that may stamp
+
+    LogPosition tip;                     // the newest entry known, and its hash
+    std::uint64_t entries_missing = 0;   // still to refill
+    std::uint64_t entries_refilled = 0;  // in this boot
+    std::uint64_t backlog = 0;           // commands known to be on their way
+
+    std::size_t queued = 0;    // this console's commands not yet stamped
+    std::size_t pending = 0;   // and those stamped, but not yet accepted
+    bool signing_off = false;  // asked to; it is safe to switch off once `source` is false
+};
+
+}  // namespace emberline
