@@ -28,11 +28,8 @@ Tables make_tables() {
     }
     // Bit i of a factor stands for the generator's i-th power.
     std::array<std::uint8_t, field_size> element{};
-    std::uint8_t power = 1;
-    for (std::size_t bit = 1; bit < field_size; bit *= 2, power = gf_mul(power, generator)) {
-        for (std::size_t lower = 0; lower < bit; ++lower) {
-            element[bit + lower] = element[lower] ^ power;
-        }
+    for (std::size_t factor = 1; factor < field_size; ++factor) {
+        element[factor] = gf_mul(element[factor / 2], generator) ^ (factor % 2);
     }
     const auto factor_of = [&](std::uint8_t byte) {
         return static_cast<Factor>(std::ranges::find(element, byte) - element.begin());
