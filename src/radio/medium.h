@@ -22,8 +22,8 @@ struct AirRecord {
     std::uint32_t unheard = 0;   // the station was sending, paused or down
 };
 
-// The calls come from within Medium::advance_to(), and may call anything of the medium but that.
-// Medium::now() is the event's true time. Views last for the call.
+// The calls come from within Medium::advance_to() and release(), and may call anything of the medium but
+// those. Medium::time_at() is the event's true time. Views last for the call.
 class MediumListener {
 public:
     virtual ~MediumListener() = default;
@@ -41,10 +41,15 @@ enum class SendVerdict : std::uint8_t {
     bad_length,   // empty, or over frame_bytes_max
     too_soon,     // less than radio_turnaround from now
     overlaps,     // it starts before the station's previous send ends
+    too_many,     // sends_waiting_max are waiting already
 };
-inline constexpr std::array<std::string_view, 5> send_verdict_names{
-    "taken", "the station is off", "the frame's length is out of range", "it starts within the turnaround",
-    "it starts before the previous send ends"};
+inline constexpr std::size_t sends_waiting_max = 16;
+inline constexpr std::array<std::string_view, 6> send_verdict_names{"taken",
+                                                                    "the station is off",
+                                                                    "the frame's length is out of range",
+                                                                    "it starts within the turnaround",
+                                                                    "it starts before the previous send ends",
+                                                                    "too many sends are waiting"};
 
 class Medium {
 public:
@@ -63,8 +68,9 @@ public:
 
     // All of the following take effect at now().
 
-    // Gives the station a new clock. It reports no noise until asked.
-    void power_on(Station station);
+    // Gives the station a new clock, or the one that it `kept` through a restart of the medium. It reports
+    // no noise until asked.
+    void power_on(Station station, std::optional<DriftingClock> kept = std::nullopt);
     // Forgets its waiting sends. Nobody receives a frame that it has on air.
     void power_off(Station station);
     // A paused station is deaf, and its waiting sends are dropped. Its clock runs.
@@ -74,6 +80,16 @@ public:
     void configure(Station station, const RadioSettings& settings);
     // Anything but `taken` is a breach of the radio port, and nothing goes on air.
     [[nodiscard]] SendVerdict send(Station station, Send send);
+
+    // For a driver whose nodes think while the medium moves on. A held station stays at its present time:
+    // its events are kept, and its sends count as asked for then. The medium must not be advanced more than
+    // radio_turnaround past a held station, or the station's sends start late.
+    void hold(Station station);
+    // Hands over the kept events up to `until`, and stops if the listener holds the station again. If it
+    // does not, and `until` is not after now(), the station is left held at `until`, as for a timer.
+    void release(Station station, TrueTime until = forever);
+    // now(), or earlier while the station is held or being released.
+    [[nodiscard]] TrueTime time_at(Station station) const;
 
     // A partition, jam or mute beyond the scenario's.
     void add_fault(Fault fault);

@@ -34,13 +34,17 @@ Point position_at(const ScenarioNode& node, TrueTime time) {
             last.place.y_m + part * (next->place.y_m - last.place.y_m)};
 }
 
+double standard_normal(Random& random) {
+    // Box and Muller's transform.
+    const double radius = std::sqrt(-2 * std::log(1 - random.fraction()));
+    return radius * std::cos(2 * std::numbers::pi * random.fraction());
+}
+
 double shadowing_db(std::uint64_t seed, NodeId one, NodeId other) {
     const auto low = static_cast<std::uint64_t>(std::min(one, other));
     const auto high = static_cast<std::uint64_t>(std::max(one, other));
     Random random = stream_of(seed, Stream::shadowing, low << 16U | high);
-    // Box and Muller's transform.
-    const double radius = std::sqrt(-2 * std::log(1 - random.fraction()));
-    return sinr_shadowing_sigma_db * radius * std::cos(2 * std::numbers::pi * random.fraction());
+    return sinr_shadowing_sigma_db * standard_normal(random);
 }
 
 double mean_signal_db(double distance, double range_m) {

@@ -1,6 +1,7 @@
 // Where nodes are, and who can hear whom on a silent channel. The medium and the judge both use this.
 #pragma once
 
+#include "core/base/random.h"
 #include "scenario/scenario.h"
 
 namespace emberline {
@@ -12,6 +13,7 @@ inline constexpr double sinr_shadowing_sigma_db = 4;
 [[nodiscard]] double distance_m(Point from, Point to);
 [[nodiscard]] Point position_at(const ScenarioNode& node, TrueTime time);
 
+[[nodiscard]] double standard_normal(Random& random);
 // A pair's fixed shadowing under sinr, the same in both directions.
 [[nodiscard]] double shadowing_db(std::uint64_t seed, NodeId one, NodeId other);
 // Mean received power over noise under sinr, before shadowing.

@@ -33,7 +33,7 @@ struct Reception {
 };
 
 // A spell of busy carrier in which no frame was received, as polling every carrier_window would show
-// it. Reported when it ends.
+// it: the first and last polls that found it busy, each up to a window late. Reported at the next poll.
 struct Noise {
     Instant started;
     Instant ended;

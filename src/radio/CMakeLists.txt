@@ -1,0 +1,1 @@
+emberline_layer(radio emberline_scenario)
