@@ -19,3 +19,7 @@ foreach(layer core table scenario radio record sim store field airlink daemon cl
     add_subdirectory(src/${layer})
   endif()
 endforeach()
+
+if(BUILD_TESTING)
+  include(cmake/fuzzers.cmake)
+endif()
