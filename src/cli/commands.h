@@ -14,5 +14,6 @@ namespace emberline {
 // Run many processes
 
 // Judge
+void add_check_command(Command program);
 
 }  // namespace emberline

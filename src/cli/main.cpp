@@ -14,6 +14,7 @@ void add_commands([[maybe_unused]] Command program) {
     // Run many processes
 
     // Judge
+    add_check_command(program);
 }
 
 }  // namespace

@@ -10,7 +10,6 @@
 
 namespace emberline {
 
-using Digest = std::uint64_t;
 [[nodiscard]] Digest digest_of(ByteView payload);
 
 // One entry handed to a node's application.
@@ -48,7 +47,7 @@ struct RecordOptions {
 // deliveries come in time order. Not thread-safe.
 class Recorder {
 public:
-    // Refuses, with InputError, a folder that holds anything but an earlier record. `scenario` is copied.
+    // Refuses, with InputError, to overwrite files that are not an earlier record's. `scenario` is copied.
     Recorder(const Scenario& scenario, RecordOptions options);
     ~Recorder();
     Recorder(const Recorder&) = delete;
@@ -64,18 +63,13 @@ public:
     void delivered(const Delivery& delivery);
     void transmitted(const FrameRecord& frame);
 
-    // Ends a whole run: writes the record and report.json, and judges.
+    // Ends the run: writes the record and report.json, and judges.
     Report finish();
-    // Ends one machine's share of a run, for merge_records(): it judges nothing.
-    void finish_part();
 
 private:
-    class State;
+    struct State;
     std::unique_ptr<State> state_;
 };
-
-// Joins the parts written on several machines into one record in `folder`, and judges it.
-Report merge_records(std::span<const std::filesystem::path> parts, const std::filesystem::path& folder);
 
 // Judges the record in `folder` from its files alone.
 [[nodiscard]] Report check_record(const std::filesystem::path& folder);

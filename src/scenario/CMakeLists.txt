@@ -1,1 +1,1 @@
-emberline_layer(scenario emberline_core)
+emberline_layer(scenario emberline_table tomlplusplus::tomlplusplus)

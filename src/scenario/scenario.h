@@ -48,6 +48,7 @@ struct Link {
 };
 
 enum class RadioModel : std::uint8_t { disc, sinr };
+inline constexpr std::array<std::string_view, 2> radio_model_names{"disc", "sinr"};
 
 struct RadioSpec {
     RadioModel model = RadioModel::disc;
@@ -97,6 +98,8 @@ struct Scenario {
     [[nodiscard]] std::optional<std::size_t> find(NodeId id) const;
     [[nodiscard]] std::size_t index_of(NodeId id) const;  // of a node that exists
 };
+
+inline constexpr std::string_view scenario_file_name = "scenario.toml";
 
 // Reads a scenario's TOML file, or the scenario.toml in a folder. Throws InputError.
 [[nodiscard]] Scenario load_scenario(const std::filesystem::path& path);

@@ -50,6 +50,10 @@ CsvWriter& CsvWriter::number(double value, int decimals) {
     return plain(fmt::format("{:.{}f}", value, decimals));
 }
 
+CsvWriter& CsvWriter::number(double value) {
+    return plain(fmt::to_string(value));
+}
+
 CsvWriter& CsvWriter::plain(std::string_view cell) {
     row_ += cell;
     row_ += ',';

@@ -21,6 +21,7 @@ public:
     // Text that a spreadsheet would run as a formula gets a leading apostrophe.
     CsvWriter& text(std::string_view value);
     CsvWriter& number(double value, int decimals);
+    CsvWriter& number(double value);  // the fewest digits that read back as the same value
     CsvWriter& integer(std::integral auto value) { return plain(std::to_string(value)); }
     CsvWriter& empty() { return plain({}); }
     void end_row();

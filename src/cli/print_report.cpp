@@ -1,0 +1,12 @@
+#include "cli/print_report.h"
+
+#include <nlohmann/json.hpp>
+
+namespace emberline {
+
+ExitCode print_report(Output& output, const Report& report) {
+    output.result(nlohmann::json::parse(report_json(report)), summary_text(report));
+    return report.passed() ? ExitCode::ok : ExitCode::negative;
+}
+
+}  // namespace emberline

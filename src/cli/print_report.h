@@ -1,0 +1,11 @@
+#pragma once
+
+#include "cli/frame/command.h"
+#include "record/report.h"
+
+namespace emberline {
+
+// How every subcommand that judges a run ends.
+ExitCode print_report(Output& output, const Report& report);
+
+}  // namespace emberline

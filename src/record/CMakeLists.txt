@@ -1,0 +1,1 @@
+emberline_layer(record emberline_radio nlohmann_json::nlohmann_json)

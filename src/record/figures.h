@@ -1,0 +1,25 @@
+// The figures that follow from the commands' timings and the transmissions.
+#pragma once
+
+#include "record/report.h"
+
+namespace emberline {
+
+[[nodiscard]] Spread spread_of(std::vector<double> values);
+
+// From the first command that the scenario offers to its last, in seconds.
+struct LoadSpan {
+    double from = 0;
+    double until = 0;
+};
+[[nodiscard]] LoadSpan load_span(const Scenario& scenario);
+
+// Both need report.timings and report.counts.
+void add_time_figures(const Scenario& scenario, Report& report);
+void add_air_figures(const Record& record, TrueTime last_delivery, Report& report);
+
+// The stretch of the run that `time` falls in, by which transmissions are summed for files and plots.
+[[nodiscard]] Duration air_bin_width(const Scenario& scenario);
+[[nodiscard]] TrueTime air_bin_start(TrueTime time, Duration width);
+
+}  // namespace emberline

@@ -1,0 +1,129 @@
+#include "record/files.h"
+
+#include <fmt/format.h>
+
+#include "core/base/require.h"
+#include "table/files.h"
+#include "table/text.h"
+
+namespace emberline {
+namespace {
+
+namespace fs = std::filesystem;
+using fmt::underlying;
+
+constexpr int time_decimals = 6;
+
+void put_seconds(CsvWriter& table, std::optional<double> seconds) {
+    if (!seconds) {
+        table.empty();
+    } else if (*seconds == never) {
+        table.text("inf");
+    } else {
+        table.number(*seconds, time_decimals);
+    }
+}
+
+void put_time(CsvWriter& table, std::optional<TrueTime> time) {
+    put_seconds(table, time ? std::optional{to_seconds(*time)} : std::nullopt);
+}
+
+std::string digest_text(Digest digest) {
+    return fmt::format("{:016x}", digest);
+}
+
+void write_commands(const fs::path& folder, std::span<const CommandRow> commands) {
+    CsvWriter table{folder / commands_file,
+                    {"command", "console", "digest", "submitted_s", "accepted_s", "stamped_s", "refused"}};
+    for (const CommandRow& row : commands) {
+        table.integer(row.id).integer(underlying(row.console)).text(digest_text(row.digest));
+        put_time(table, row.submitted);
+        put_time(table, row.accepted);
+        put_time(table, row.stamped);
+        table.integer(row.refused ? 1 : 0).end_row();
+    }
+    table.finish();
+}
+
+void write_airtime(const fs::path& folder, const Rows<AirRow>& air) {
+    CsvWriter table{folder / airtime_file,
+                    {"t_s", "purpose", "frames", "bytes", "arrived", "collided", "lost", "unheard"}};
+    air([&](const AirRow& row) {
+        const AirTally& sum = row.tally;
+        put_time(table, row.at);
+        table.text(purpose_names[underlying(row.purpose)]).integer(sum.frames).integer(sum.bytes);
+        table.integer(sum.arrived).integer(sum.collided).integer(sum.lost).integer(sum.unheard).end_row();
+    });
+    table.finish();
+}
+
+void write_latency(const fs::path& folder, std::span<const CommandTiming> timings) {
+    CsvWriter table{folder / latency_file,
+                    {"command", "console", "submitted_s", "to_stamped_s", "to_accepted_s",
+                     "to_first_delivery_s", "to_everywhere_s", "last_node"}};
+    for (const CommandTiming& timing : timings) {
+        table.integer(timing.id).integer(underlying(timing.console)).number(timing.submitted, time_decimals);
+        for (const auto wait : {timing.stamped, timing.accepted, timing.first_delivery, timing.everywhere}) {
+            put_seconds(table, wait);
+        }
+        table.text(timing.last_node == no_node ? "" : fmt::to_string(underlying(timing.last_node))).end_row();
+    }
+    table.finish();
+}
+
+}  // namespace
+
+void start_record(const fs::path& folder, const Scenario& scenario) {
+    std::error_code error;
+    fs::create_directories(folder, error);
+    if (error) {
+        throw InputError{
+            fmt::format("{}: cannot make this folder: {}", printable(folder.string()), error.message())};
+    }
+    const bool holds_record = fs::exists(folder / scenario_copy_folder);
+    for (const std::string_view file :
+         {commands_file, deliveries_file, frames_file, airtime_file, latency_file, report_file, page_file}) {
+        if (!holds_record && fs::exists(folder / file)) {
+            throw InputError{
+                fmt::format("{} is not part of an earlier record, and the run would overwrite it: "
+                            "choose another output folder",
+                            printable((folder / file).string()))};
+        }
+        fs::remove(folder / file);
+    }
+    save_scenario(scenario, folder / scenario_copy_folder);
+}
+
+CsvWriter open_frames(const fs::path& folder) {
+    return {folder / frames_file, {"t_s", "node", "bytes", "received_by", "purpose"}};
+}
+
+void write_frame(CsvWriter& table, const AirRow& frame, NodeId sender, std::span<const NodeId> received_by) {
+    std::string receivers;
+    for (const NodeId receiver : received_by) {
+        receivers += receivers.empty() ? "" : " ";
+        receivers += std::to_string(underlying(receiver));
+    }
+    put_time(table, frame.at);
+    table.integer(underlying(sender)).integer(frame.tally.bytes).text(receivers);
+    table.text(purpose_names[underlying(frame.purpose)]).end_row();
+}
+
+void write_deliveries(const fs::path& folder, const Record& record) {
+    CsvWriter table{folder / deliveries_file, {"t_s", "node", "boot", "index", "command", "digest"}};
+    record.deliveries([&](const DeliveryRow& row) {
+        put_time(table, row.at);
+        table.integer(underlying(row.node)).integer(row.boot).integer(row.index).integer(row.command);
+        table.text(digest_text(row.digest)).end_row();
+    });
+    table.finish();
+}
+
+void write_results(const fs::path& folder, const Record& record, const Report& report) {
+    write_commands(folder, record.commands);
+    write_airtime(folder, record.air);
+    write_latency(folder, report.timings);
+    write_text_file(folder / report_file, report_json(report));
+}
+
+}  // namespace emberline

@@ -1,0 +1,40 @@
+#include "record/report.h"
+#include "record/wording.h"
+
+namespace emberline {
+namespace {
+
+constexpr int label_width = 17;
+constexpr int cell_width = 11;
+constexpr int promise_width = 24;
+
+std::string table_text(const TextTable& table) {
+    if (table.size() == 1) {
+        return "";
+    }
+    std::string text;
+    for (const std::vector<std::string>& row : table) {
+        text += fmt::format("{:<{}}{:>{}}\n", row.front(), label_width,
+                            fmt::join(row.begin() + 1, row.end(), ""), cell_width);
+    }
+    return text + "\n";
+}
+
+}  // namespace
+
+std::string summary_text(const Report& report) {
+    std::string text = table_text(waiting_table(report)) + table_text(airtime_table(report));
+    for (const auto& [name, value] : figure_lines(report)) {
+        text += fmt::format("{:<{}}{}\n", name, label_width, value);
+    }
+    text += "\n";
+    for (std::size_t promise = 0; promise < report.promises.size(); ++promise) {
+        const PromiseVerdict& verdict = report.promises[promise];
+        text += fmt::format("promise {}  {:<{}}{:<{}} {}\n", promise + 1, verdict.name, promise_width,
+                            judgement_names[static_cast<std::size_t>(verdict.judgement)], cell_width,
+                            verdict.detail);
+    }
+    return text + (report.passed() ? "PASSED\n" : "FAILED\n");
+}
+
+}  // namespace emberline

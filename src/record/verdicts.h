@@ -1,0 +1,13 @@
+// The two promises that bound a figure, and the conditions under which they are made.
+#pragma once
+
+#include "record/report.h"
+
+namespace emberline {
+
+inline constexpr double cost_promised = 0.6;
+
+[[nodiscard]] PromiseVerdict catch_up_verdict(const Scenario& scenario, const Report& report);
+[[nodiscard]] PromiseVerdict cost_verdict(const Scenario& scenario, const Report& report);
+
+}  // namespace emberline

@@ -1,0 +1,125 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "scenario/settings.h"
+#include "scenario/tables.h"
+
+namespace emberline {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr double default_range_m = 520;
+constexpr double default_loss = 0.3;
+constexpr double range_min_m = 0.001;
+constexpr double microsecond_s = 1e-6;
+constexpr Duration radio_delay_max = std::chrono::seconds{1};
+
+std::optional<Duration> seconds_in(const Settings& settings, std::string_view key, double low) {
+    const auto seconds = settings.number(key, low, scenario_seconds_max);
+    return seconds ? std::optional{from_seconds(*seconds)} : std::nullopt;
+}
+
+// The standard radio is the best that a scenario may ask for.
+Duration radio_delay_in(const Settings& radio, std::string_view key, Duration standard) {
+    return Duration{radio.integer(key, standard.count(), radio_delay_max.count()).value_or(standard.count())};
+}
+
+RadioSpec radio_of(const Settings& settings) {
+    const std::vector<double> loss =
+        settings.has("loss") ? settings.numbers("loss", 0, 1) : std::vector{default_loss};
+    if (loss.empty() || loss.size() > 2 || loss.front() > loss.back()) {
+        settings.fail("loss", "must be one number, or the lowest and the highest, as in [0.1, 0.4]");
+    }
+    RadioSpec radio{
+        .model = static_cast<RadioModel>(settings.choice("model", radio_model_names).value_or(0)),
+        .range_m = settings.number("range_m", range_min_m, scenario_metres_max).value_or(default_range_m),
+        .loss_min = loss.front(),
+        .loss_max = loss.back(),
+        .turnaround = radio_delay_in(settings, "turnaround_us", radio_turnaround),
+        .timing_error = radio_delay_in(settings, "timing_error_us", timestamp_error_max)};
+    if (const auto burst_ms = settings.number("burst_ms", microsecond_s * 1000, scenario_seconds_max)) {
+        radio.burst = from_seconds(*burst_ms / 1000);
+    }
+    if (settings.has("links") && radio.model != RadioModel::disc) {
+        settings.fail("links", R"(collide as under model = "disc", and cannot be used with "sinr")");
+    }
+    return radio;
+}
+
+std::vector<NodeId> nodes_of(const Settings& fault, const Scenario& scenario) {
+    std::vector<NodeId> nodes;
+    for (const double number : fault.numbers("nodes", 1, node_id_max)) {
+        const auto id = static_cast<std::uint16_t>(number);
+        if (id != number || !scenario.find(NodeId{id})) {
+            fault.fail("nodes", fmt::format("has {}, which is not one of the scenario's nodes", number));
+        }
+        nodes.push_back(NodeId{id});
+    }
+    std::ranges::sort(nodes);
+    nodes.erase(std::ranges::unique(nodes).begin(), nodes.end());
+    return nodes;
+}
+
+Fault fault_of(const Settings& settings, const Scenario& scenario) {
+    for (const std::string_view key : {"at_s", "kind", "nodes"}) {
+        settings.expect(key);
+    }
+    Fault fault{.at = seconds_in(settings, "at_s", -to_seconds(scenario.warmup)).value_or(TrueTime{}),
+                .kind = static_cast<FaultKind>(settings.choice("kind", fault_kind_names).value_or(0)),
+                .nodes = nodes_of(settings, scenario),
+                .age = seconds_in(settings, "age_s", 0).value_or(Duration{})};
+    if (const auto length = seconds_in(settings, "for_s", microsecond_s)) {
+        fault.until = fault.at + *length;
+    }
+    if (fault.kind == FaultKind::rollback) {
+        settings.expect("age_s");
+    } else if (settings.has("age_s")) {
+        settings.fail("age_s", R"(is only for kind = "rollback")");
+    }
+    return fault;
+}
+
+void read_tables(const Settings& top, const Settings& radio, const fs::path& folder, Scenario& scenario) {
+    const Settings field = top.table("field", {"nodes", "moves"});
+    const Settings load = top.table("load", {"commands"});
+    read_nodes(folder / field.text("nodes").value_or("nodes.csv"), !radio.has("links"), scenario);
+    if (const auto moves = field.text("moves")) {
+        read_moves(folder / *moves, scenario);
+    }
+    if (const auto links = radio.text("links")) {
+        read_links(folder / *links, scenario);
+    }
+    const fs::path commands = folder / load.text("commands").value_or("commands.csv");
+    if (load.has("commands") || fs::exists(commands)) {
+        read_commands(commands, scenario);
+    }
+}
+
+}  // namespace
+
+Scenario load_scenario(const fs::path& path) {
+    std::error_code unreadable;
+    const fs::path file = fs::is_directory(path, unreadable) ? path / scenario_file_name : path;
+    const toml::table document = Settings::parse(file);
+    const Settings top{document, "", {"seed", "warmup_s", "duration_s", "radio", "field", "load", "fault"}};
+    const Settings radio = top.table(
+        "radio", {"model", "range_m", "loss", "burst_ms", "links", "turnaround_us", "timing_error_us"});
+
+    Scenario scenario{.radio = radio_of(radio)};
+    using Limits = std::numeric_limits<std::int64_t>;
+    if (const auto seed = top.integer("seed", Limits::min(), Limits::max())) {
+        scenario.seed = static_cast<std::uint64_t>(*seed);
+    }
+    scenario.warmup = seconds_in(top, "warmup_s", 0).value_or(scenario.warmup);
+    scenario.duration = seconds_in(top, "duration_s", microsecond_s).value_or(scenario.duration);
+    read_tables(top, radio, file.parent_path(), scenario);
+    for (const Settings& fault : top.tables("fault", {"at_s", "for_s", "kind", "nodes", "age_s"})) {
+        scenario.faults.push_back(fault_of(fault, scenario));
+    }
+    std::ranges::stable_sort(scenario.faults, {}, &Fault::at);
+    return scenario;
+}
+
+}  // namespace emberline

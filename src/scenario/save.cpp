@@ -1,0 +1,110 @@
+#include <toml++/toml.h>
+
+#include <sstream>
+
+#include "scenario/scenario.h"
+#include "table/csv_writer.h"
+#include "table/files.h"
+
+namespace emberline {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int time_decimals = 6;
+
+std::uint16_t number_of(NodeId id) {
+    return static_cast<std::uint16_t>(id);
+}
+
+void save_field(const Scenario& scenario, const fs::path& folder) {
+    CsvWriter nodes{folder / "nodes.csv", {"id", "role", "x_m", "y_m"}};
+    CsvWriter moves{folder / "moves.csv", {"t_s", "id", "x_m", "y_m"}};
+    for (const ScenarioNode& node : scenario.nodes) {
+        nodes.integer(number_of(node.id)).text(node.role == Role::console ? "console" : "relay");
+        nodes.number(node.place.x_m).number(node.place.y_m).end_row();
+        for (const Waypoint& move : node.moves) {
+            moves.number(to_seconds(move.at), time_decimals).integer(number_of(node.id));
+            moves.number(move.place.x_m).number(move.place.y_m).end_row();
+        }
+    }
+    nodes.finish();
+    moves.finish();
+}
+
+void save_commands(const Scenario& scenario, const fs::path& folder) {
+    CsvWriter table{folder / "commands.csv", {"t_s", "console", "bytes"}};
+    for (const OfferedCommand& command : scenario.commands) {
+        table.number(to_seconds(command.at), time_decimals).integer(number_of(command.console));
+        table.integer(command.bytes).end_row();
+    }
+    table.finish();
+}
+
+void save_links(std::span<const Link> links, const fs::path& folder) {
+    CsvWriter table{folder / "links.csv", {"from", "to", "loss"}};
+    for (const Link& link : links) {
+        table.integer(number_of(link.from)).integer(number_of(link.to)).number(link.loss).end_row();
+    }
+    table.finish();
+}
+
+toml::table radio_table(const RadioSpec& radio) {
+    toml::table table{{"model", radio_model_names[static_cast<std::size_t>(radio.model)]},
+                      {"turnaround_us", radio.turnaround.count()},
+                      {"timing_error_us", radio.timing_error.count()}};
+    if (radio.links) {
+        table.insert("links", "links.csv");
+    } else {
+        table.insert("range_m", radio.range_m);
+        table.insert("loss", toml::array{radio.loss_min, radio.loss_max});
+    }
+    if (radio.burst) {
+        table.insert("burst_ms", std::chrono::duration<double, std::milli>{*radio.burst}.count());
+    }
+    return table;
+}
+
+toml::table fault_table(const Fault& fault) {
+    toml::array nodes;
+    for (const NodeId id : fault.nodes) {
+        nodes.push_back(number_of(id));
+    }
+    toml::table table{{"at_s", to_seconds(fault.at)},
+                      {"kind", fault_kind_names[static_cast<std::size_t>(fault.kind)]},
+                      {"nodes", nodes}};
+    if (fault.until != forever) {
+        table.insert("for_s", to_seconds(fault.until - fault.at));
+    }
+    if (fault.kind == FaultKind::rollback) {
+        table.insert("age_s", to_seconds(fault.age));
+    }
+    return table;
+}
+
+}  // namespace
+
+void save_scenario(const Scenario& scenario, const fs::path& folder) {
+    fs::create_directories(folder);
+    save_field(scenario, folder);
+    save_commands(scenario, folder);
+    if (scenario.radio.links) {
+        save_links(*scenario.radio.links, folder);
+    }
+    toml::array faults;
+    for (const Fault& fault : scenario.faults) {
+        faults.push_back(fault_table(fault));
+    }
+    const toml::table document{{"seed", static_cast<std::int64_t>(scenario.seed)},
+                               {"warmup_s", to_seconds(scenario.warmup)},
+                               {"duration_s", to_seconds(scenario.duration)},
+                               {"radio", radio_table(scenario.radio)},
+                               {"field", toml::table{{"nodes", "nodes.csv"}, {"moves", "moves.csv"}}},
+                               {"load", toml::table{{"commands", "commands.csv"}}},
+                               {"fault", faults}};
+    std::ostringstream text;
+    text << document << '\n';
+    write_text_file(folder / scenario_file_name, text.str());
+}
+
+}  // namespace emberline

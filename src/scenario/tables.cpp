@@ -1,0 +1,113 @@
+#include "scenario/tables.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+#include "core/base/require.h"
+#include "table/text.h"
+
+namespace emberline {
+namespace {
+
+Point place_in(const CsvReader& table, Column x, Column y) {
+    return {table.number(x, -scenario_metres_max, scenario_metres_max),
+            table.number(y, -scenario_metres_max, scenario_metres_max)};
+}
+
+TrueTime time_in(const CsvReader& table, Column column) {
+    return from_seconds(table.number(column, 0, scenario_seconds_max));
+}
+
+}  // namespace
+
+NodeId known_node(const CsvReader& table, Column column, const Scenario& scenario) {
+    const auto id = static_cast<NodeId>(table.integer(column, 1, node_id_max));
+    if (!scenario.find(id)) {
+        table.fail(column, "is not one of the scenario's nodes");
+    }
+    return id;
+}
+
+void read_nodes(const std::filesystem::path& path, bool needs_positions, Scenario& scenario) {
+    CsvReader table{path, {"id", "role"}};
+    const Column id = table.column("id");
+    const Column role = table.column("role");
+    std::map<NodeId, std::size_t> lines;
+    std::size_t consoles = 0;
+    while (table.next()) {
+        ScenarioNode node{.id = static_cast<NodeId>(table.integer(id, 1, node_id_max)),
+                          .role = static_cast<Role>(table.choice(role, {"relay", "console"}))};
+        if (needs_positions || (table.find_column("x_m") && !table.text(table.column("x_m")).empty())) {
+            node.place = place_in(table, table.column("x_m"), table.column("y_m"));
+        }
+        if (const auto [earlier, is_new] = lines.emplace(node.id, table.line()); !is_new) {
+            table.fail(id, fmt::format("is already on line {}", earlier->second));
+        }
+        if (node.role == Role::console && ++consoles > consoles_max) {
+            table.fail(fmt::format("a mesh has at most {} consoles", consoles_max));
+        }
+        if (lines.size() > scenario_nodes_max) {
+            table.fail(fmt::format("a scenario has at most {} nodes", scenario_nodes_max));
+        }
+        scenario.nodes.push_back(std::move(node));
+    }
+    if (scenario.nodes.empty()) {
+        throw InputError{fmt::format("{}: it lists no nodes", printable(path.string()))};
+    }
+    std::ranges::sort(scenario.nodes, {}, &ScenarioNode::id);
+}
+
+void read_moves(const std::filesystem::path& path, Scenario& scenario) {
+    CsvReader table{path, {"t_s", "id", "x_m", "y_m"}};
+    const Column time = table.column("t_s");
+    const Column id = table.column("id");
+    const Column x = table.column("x_m");
+    const Column y = table.column("y_m");
+    while (table.next()) {
+        ScenarioNode& node = scenario.nodes[scenario.index_of(known_node(table, id, scenario))];
+        node.moves.push_back({time_in(table, time), place_in(table, x, y)});
+    }
+    for (ScenarioNode& node : scenario.nodes) {
+        std::ranges::stable_sort(node.moves, {}, &Waypoint::at);
+    }
+}
+
+void read_links(const std::filesystem::path& path, Scenario& scenario) {
+    CsvReader table{path, {"from", "to", "loss"}};
+    const Column from = table.column("from");
+    const Column to = table.column("to");
+    const Column loss = table.column("loss");
+    std::map<std::pair<NodeId, NodeId>, std::size_t> lines;
+    std::vector<Link>& links = scenario.radio.links.emplace();
+    while (table.next()) {
+        const Link link{known_node(table, from, scenario), known_node(table, to, scenario),
+                        table.number(loss, 0, 1)};
+        if (link.from == link.to) {
+            table.fail("a link must join two different nodes");
+        }
+        if (const auto [earlier, is_new] = lines.try_emplace({link.from, link.to}, table.line()); !is_new) {
+            table.fail(fmt::format("this link is already on line {}", earlier->second));
+        }
+        links.push_back(link);
+    }
+}
+
+void read_commands(const std::filesystem::path& path, Scenario& scenario) {
+    CsvReader table{path, {"t_s", "console", "bytes"}};
+    const Column time = table.column("t_s");
+    const Column console = table.column("console");
+    const Column bytes = table.column("bytes");
+    while (table.next()) {
+        const NodeId id = known_node(table, console, scenario);
+        if (scenario.nodes[scenario.index_of(id)].role != Role::console) {
+            table.fail(console, "is a relay, and only consoles take commands");
+        }
+        scenario.commands.push_back(
+            {time_in(table, time), id, static_cast<std::size_t>(table.integer(bytes, 1, command_bytes_max))});
+    }
+    std::ranges::stable_sort(scenario.commands, {}, &OfferedCommand::at);
+}
+
+}  // namespace emberline
