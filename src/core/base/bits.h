@@ -21,6 +21,10 @@ constexpr std::uint64_t zigzag(std::int64_t value) {
     return (static_cast<std::uint64_t>(value) << 1U) ^ static_cast<std::uint64_t>(value < 0 ? -1 : 0);
 }
 
+constexpr std::int64_t unzigzag(std::uint64_t value) {
+    return static_cast<std::int64_t>(value >> 1U) ^ -static_cast<std::int64_t>(value & 1U);
+}
+
 class BitWriter {
 public:
     void bits(std::uint64_t value, unsigned width);  // the low `width` bits, at most 64
@@ -63,10 +67,7 @@ public:
         const std::uint64_t value = number(order);
         return value <= bound ? value : fail();
     }
-    std::int64_t signed_number(unsigned order = 0) {
-        const std::uint64_t value = number(order);
-        return static_cast<std::int64_t>(value >> 1U) ^ -static_cast<std::int64_t>(value & 1U);
-    }
+    std::int64_t signed_number(unsigned order = 0) { return unzigzag(number(order)); }
     ByteView raw(std::size_t length);
     ByteView blob() { return raw(number(blob_length_order)); }
     ByteView rest() { return raw(bits_left() / 8); }

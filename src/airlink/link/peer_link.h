@@ -1,0 +1,53 @@
+// A peer's end of the link to the medium: it joins, rejoins, and repeats what may have been lost.
+#pragma once
+
+#include <boost/asio/ip/udp.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <functional>
+
+#include "airlink/link/envelope.h"
+#include "airlink/link/messages.h"
+#include "airlink/link/timing.h"
+
+namespace emberline::airlink {
+
+class PeerLink {
+public:
+    // Gets each turn once. The medium waits until answer() is called, which may be later.
+    using TurnHandler = std::function<void(Turn)>;
+
+    PeerLink(boost::asio::io_context& loop, const boost::asio::ip::udp::endpoint& medium, const MeshKey& key,
+             PeerId peer);
+
+    void start(TurnHandler on_turn);
+    void answer(Answer answer);
+    // Asks for a turn before the last answer's deadline. Asking again repeats the request.
+    void ask_for_turn();
+
+    // How long the medium has not been heard, by the wall clock.
+    [[nodiscard]] WallDuration silence() const { return WallClock::now() - last_heard_; }
+    [[nodiscard]] bool connected() const { return turn_number_ > 0 && silence() < peer_patience; }
+
+private:
+    void await_datagram();
+    void on_message(MediumMessage message);
+    void on_turn(Turn turn);
+    void begin_session(JoinTicket ticket);
+    void keep_alive();
+    void speak();
+
+    boost::asio::ip::udp::socket socket_;
+    boost::asio::steady_timer keepalive_;
+    boost::asio::ip::udp::endpoint medium_;
+    Envelope envelope_;
+    TurnHandler on_turn_;
+    std::array<std::uint8_t, datagram_bytes_max> received_{};
+
+    PeerMessage state_;
+    std::uint64_t turn_number_ = 0;
+    std::optional<TrueTime> last_turn_;
+    WallTime last_heard_ = WallClock::now();
+    WallTime last_spoke_;
+};
+
+}  // namespace emberline::airlink
