@@ -1,23 +1,10 @@
 #pragma once
 
 #include "core/base/bits.h"
+#include "core/repair/standing.h"
 #include "core/transport.h"
 
 namespace emberline {
-
-// Where a node stands. Every frame says this much of its sender.
-struct Standing {
-    ViewNumber view = 0;
-    std::uint64_t frontier_parcels = 0;
-    std::uint8_t notices = 0;  // the low bits of its bulletin's digest
-    bool operator==(const Standing&) const = default;
-};
-
-enum class Urgency : std::uint8_t {
-    none,
-    background,  // refill: it should leave live traffic its share
-    pressing,    // the order, here or at a neighbour, waits for it
-};
 
 // All that live forwarding does not carry, for any transport: it spreads notices, fetches a checkpoint for
 // a node that has fallen behind, and refills gaps in the log. The transport decides when it may speak.
@@ -31,10 +18,13 @@ public:
     [[nodiscard]] Standing standing() const;
     // Called for every good frame, so it is cheap.
     void hear_standing(Instant now, NodeId neighbour, const Standing& theirs);
-    // Takes what a neighbour's compose() wrote. False if it is malformed.
+    // Takes what a neighbour's compose() wrote, after that frame's standing. False if it is malformed.
     bool hear(Instant now, NodeId neighbour, BitReader& message);
     // Forwarders flood new notices at once; other nodes speak only for neighbours that stay behind.
     void set_forwarder(bool forwarder);
+    // Live forwarding took something new towards the parcels that the frontier waits for. While it does, a
+    // node that lags waits for it, and asks for no checkpoint.
+    void on_live_progress(Instant now);
 
     // Looks at the bulletin, the log and the timers. Called after every event, so it is cheap.
     [[nodiscard]] Urgency poll(Instant now);

@@ -1,0 +1,55 @@
+#pragma once
+
+#include "core/repair/notice_gossip.h"
+
+namespace emberline {
+
+// Mends what a flood missed. When a neighbour's standing differs from ours, we list the notices that we
+// know, and neighbours send the rest. The list's frame also shows our standing to a neighbour that does not
+// know that it is behind.
+class AntiEntropy {
+public:
+    AntiEntropy(NodeId self, NoticeGossip& gossip, Seed seed) : self_(self), gossip_(gossip), random_(seed) {}
+
+    // Tells of our own standing, after every event.
+    void follow(Instant now, const Standing& ours);
+    void hear_standing(Instant now, NodeId neighbour, const Standing& theirs);
+    void hear_inventory(Instant now, NodeId neighbour, BitReader& in);
+
+    [[nodiscard]] std::optional<Instant> due() const;
+    void compose(Instant now, BitWriter& out);
+
+private:
+    // How two standings differ. It stays the same while both nodes learn the same notices, so a difference
+    // that cannot be mended keeps its backoff.
+    struct Difference {
+        std::int64_t views = 0;
+        std::uint8_t notices = 0;
+        std::uint64_t parcels_behind = 0;
+        bool operator==(const Difference&) const = default;
+    };
+
+    struct Dispute {
+        Difference difference;
+        NodeId neighbour{};  // the last to show it
+        Instant heard;
+        bool they_lag = false;
+        unsigned tries = 0;
+        Instant quiet_until;
+        std::optional<Instant> due;
+    };
+
+    Dispute& dispute_over(Instant now, const Difference& difference);
+    void count_try(Instant now);
+
+    NodeId self_;
+    NoticeGossip& gossip_;
+    Random random_;
+    Standing ours_;
+    Instant notices_changed_;
+    Instant frontier_moved_;
+    std::vector<Dispute> disputes_;
+    std::size_t next_page_ = 0;  // nonzero while a long inventory is under way
+};
+
+}  // namespace emberline

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <algorithm>
+
+#include "core/base/random.h"
+
+namespace emberline {
+
+// Waits that stay short for a few tries, since a lost frame is the usual cause, and then double, since
+// whatever else it is will not be mended by asking.
+struct Backoff {
+    Duration first{};
+    unsigned quick_tries = 0;
+    Duration longest{};
+
+    [[nodiscard]] Duration after(unsigned tries, Random& random) const {
+        Duration wait = first;
+        for (unsigned i = quick_tries; i < tries && wait < longest; ++i) {
+            wait = std::min(2 * wait, longest);
+        }
+        return random.between(wait, wait + wait / 2);
+    }
+};
+
+}  // namespace emberline

@@ -1,0 +1,229 @@
+#include "core/repair/checkpoints.h"
+
+#include <xxhash.h>
+
+#include "core/repair/backoff.h"
+#include "core/repair/message_kind.h"
+
+namespace emberline {
+
+namespace {
+
+using namespace std::chrono_literals;
+
+// Live coding keeps about this much of the past.
+constexpr std::uint64_t live_reach_parcels = 200;
+constexpr Duration live_reach = 4s;
+// How long live traffic gets to move a frontier that lags.
+constexpr Duration patience = 1200ms;
+// Less, when the frontier has stood for longer than live coding reaches and the lag is more than one step.
+constexpr Duration patience_after_cut = 200ms;
+constexpr std::uint64_t step_parcels_max = 8;
+constexpr Backoff retry{.first = 250ms, .quick_tries = 8, .longest = 20s};
+// Whoever adopts a checkpoint must still be within reach of live coding.
+constexpr Duration fresh_for = 700ms;
+constexpr Duration transfer_lifetime = 3s;
+constexpr std::size_t transfers_max = 4;
+
+constexpr unsigned hash_bits = 64;
+constexpr unsigned index_order = 12;
+// Enough to tell how far off a checkpoint is. A wrong guess costs frames only: ordering judges the contents.
+constexpr unsigned view_bits = 8;
+constexpr unsigned parcels_bits = 24;
+
+BlobId id_of(ByteView checkpoint) {
+    return static_cast<BlobId>(XXH3_64bits(checkpoint.data(), checkpoint.size()));
+}
+
+// The value nearest to `ours` that ends in the next `width` bits.
+std::uint64_t read_near(BitReader& in, std::uint64_t ours, unsigned width) {
+    const std::uint64_t span = std::uint64_t{1} << width;
+    const std::uint64_t ahead = (in.bits(width) - ours) % span;
+    return ahead < span / 2 || ours < span - ahead ? ours + ahead : ours + ahead - span;
+}
+
+}  // namespace
+
+Checkpoints::Checkpoints(const TransportContext& context, Seed seed)
+    : self_(context.config.id),
+      order_(context.order),
+      log_(context.log),
+      random_(seed),
+      moved_(context.now - live_reach),
+      progressed_(moved_),
+      quiet_until_(context.now) {}
+
+void Checkpoints::follow(Instant now, const Standing& ours) {
+    const bool moved = ours.frontier_parcels != ours_.frontier_parcels;
+    ours_ = ours;
+    if (moved) {
+        moved_ = progressed_ = now;
+        tries_ = 0;
+        quiet_until_ = std::min(quiet_until_, now + retry.first);
+    }
+    if (leader_ && (moved || !is_ahead(leader_->standing))) {
+        leader_.reset();
+    }
+    while (!transfers_.empty() && now - transfers_.front().began > transfer_lifetime) {
+        transfers_.pop_front();
+    }
+}
+
+bool Checkpoints::is_ahead(const Standing& theirs) const {
+    return std::pair{theirs.view, theirs.frontier_parcels} > std::pair{ours_.view, ours_.frontier_parcels};
+}
+
+bool Checkpoints::is_out_of_reach(const Standing& theirs) const {
+    return theirs.view > std::uint64_t{ours_.view} + 1 ||
+           theirs.frontier_parcels > ours_.frontier_parcels + live_reach_parcels;
+}
+
+bool Checkpoints::would_adopt(Instant now, const Standing& theirs) const {
+    return is_ahead(theirs) && (is_out_of_reach(theirs) || now - progressed_ >= patience || tries_ > 0 ||
+                                now - moved_ >= live_reach);
+}
+
+void Checkpoints::hear_standing(Instant now, NodeId neighbour, const Standing& theirs) {
+    if (!is_ahead(theirs)) {
+        return;
+    }
+    if (!leader_ && now >= quiet_until_) {
+        quiet_until_ = now + random_.between({}, patience_after_cut);
+    }
+    leader_ = Leader{neighbour, theirs, leader_ ? leader_->since : now};
+}
+
+std::optional<Instant> Checkpoints::request_due() const {
+    if (!leader_) {
+        return std::nullopt;
+    }
+    if (is_out_of_reach(leader_->standing)) {
+        return quiet_until_;
+    }
+    const bool was_cut = leader_->since - progressed_ >= live_reach &&
+                         leader_->standing.frontier_parcels > ours_.frontier_parcels + step_parcels_max;
+    const Instant stuck =
+        was_cut ? leader_->since + patience_after_cut : std::max(leader_->since, progressed_) + patience;
+    // Live traffic that keeps arriving, but never moves the frontier, must not hold a request back for ever.
+    return std::max(quiet_until_, std::min(stuck, leader_->since + live_reach));
+}
+
+void Checkpoints::compose_request(Instant now, BitWriter& out) {
+    quiet_until_ = now + retry.after(++tries_, random_);
+    const LogPosition tip = log_.tip();
+    const Transfer* begun = nearest_to_whole();
+    write_kind(out, MessageKind::checkpoint_request);
+    out.bits(static_cast<std::uint64_t>(leader_ ? leader_->node : no_node), node_id_bits);
+    out.number(tip.index, index_order);
+    out.bits(tip.hash, hash_bits);
+    out.bits(begun != nullptr ? begun->blob.id() : 0, blob_id_bits);
+    out.number(begun != nullptr ? begun->blob.missing() : 0);
+}
+
+void Checkpoints::hear_request(Instant now, NodeId neighbour, BitReader& in) {
+    const bool names_us = static_cast<NodeId>(in.bits(node_id_bits)) == self_;
+    const LogPosition tip{in.number(index_order), in.bits(hash_bits)};
+    Transfer* begun = find(static_cast<BlobId>(in.bits(blob_id_bits)));
+    const std::size_t missing = in.number();
+    if (!in.ok()) {
+        return;
+    }
+    // A checkpoint would hide a fork from the node that adopts it.
+    log_.hear_tip(neighbour, tip);
+    if (begun != nullptr && begun->blob.missing() == 0 && missing > 0) {
+        begun->debt.raise_to(with_spares(std::min(missing, begun->blob.symbols())), now, names_us);
+    } else if (names_us) {
+        Transfer& fresh = fresh_checkpoint(now);
+        fresh.debt.raise_to(with_spares(fresh.blob.symbols()) + 1, now, true);
+    } else {
+        quiet_until_ = std::max(quiet_until_, now + retry.after(0, random_));
+    }
+}
+
+Checkpoints::Transfer& Checkpoints::fresh_checkpoint(Instant now) {
+    for (Transfer& transfer : transfers_) {
+        if (transfer.blob.missing() == 0 && now - transfer.began < fresh_for) {
+            return transfer;
+        }
+    }
+    const Bytes checkpoint = order_.checkpoint();
+    const BlobId id = id_of(checkpoint);
+    transfers_.remove_if([&](const Transfer& transfer) { return transfer.blob.id() == id; });
+    return begin(now, CodedBlob(id, checkpoint), ours_);
+}
+
+Checkpoints::Transfer& Checkpoints::begin(Instant now, CodedBlob blob, const Standing& standing) {
+    if (transfers_.size() == transfers_max) {
+        transfers_.erase(
+            std::ranges::max_element(transfers_, {}, [](const Transfer& one) { return one.blob.missing(); }));
+    }
+    return transfers_.emplace_back(Transfer{std::move(blob), standing, now});
+}
+
+Checkpoints::Transfer* Checkpoints::find(BlobId id) {
+    const auto found = std::ranges::find(transfers_, id, [](const Transfer& one) { return one.blob.id(); });
+    return found == transfers_.end() ? nullptr : &*found;
+}
+
+Checkpoints::Transfer* Checkpoints::nearest_to_whole() {
+    Transfer* best = nullptr;
+    for (Transfer& transfer : transfers_) {
+        const std::size_t missing = transfer.blob.missing();
+        if (missing > 0 && (best == nullptr || missing < best->blob.missing())) {
+            best = &transfer;
+        }
+    }
+    return best;
+}
+
+void Checkpoints::hear_symbol(Instant now, BitReader& in) {
+    const Standing theirs{static_cast<ViewNumber>(read_near(in, ours_.view, view_bits)),
+                          read_near(in, ours_.frontier_parcels, parcels_bits)};
+    const BlobSymbol symbol = read_blob_symbol(in);
+    Transfer* transfer = find(symbol.id);
+    // Only a node that has itself fallen behind needs a checkpoint, or has neighbours that do.
+    const bool wanted = would_adopt(now, theirs);
+    if (!in.ok() || (transfer == nullptr && !wanted)) {
+        return;
+    }
+    if (transfer == nullptr) {
+        transfer = &begin(now, CodedBlob(symbol.id, symbol.length), theirs);
+    }
+    if (!wanted || !transfer->blob.add(symbol)) {
+        transfer->debt.on_copy_heard();
+        return;
+    }
+    quiet_until_ = std::max(quiet_until_, now + retry.after(0, random_));
+    transfer->debt.add_frame(now, true);
+    if (transfer->blob.missing() == 0) {
+        adopt(now, *transfer);
+    }
+}
+
+void Checkpoints::adopt(Instant now, Transfer& transfer) {
+    const Bytes checkpoint = transfer.blob.contents();
+    const bool intact = id_of(checkpoint) == transfer.blob.id();
+    if (intact) {
+        order_.adopt(now, checkpoint);
+        transfer.debt.add_frame(now, true);
+    }
+    transfers_.remove_if(
+        [&](const Transfer& one) { return one.blob.missing() > 0 || (&one == &transfer && !intact); });
+}
+
+bool Checkpoints::owes_symbol(Instant now) const {
+    return std::ranges::any_of(transfers_, [&](const Transfer& one) { return one.debt.is_due(now); });
+}
+
+void Checkpoints::compose_symbol(Instant now, BitWriter& out) {
+    Transfer& transfer = *std::ranges::min_element(transfers_, {}, [&](const Transfer& one) {
+        return std::pair{!one.debt.is_due(now), one.blob.missing()};
+    });
+    transfer.debt.on_sent();
+    write_kind(out, MessageKind::checkpoint_symbol);
+    out.bits(transfer.standing.view, view_bits);
+    out.bits(transfer.standing.frontier_parcels, parcels_bits);
+    transfer.blob.write(out, random_);
+}
+
+}  // namespace emberline

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <list>
+
+#include "core/repair/coded_blob.h"
+#include "core/repair/debt.h"
+#include "core/repair/standing.h"
+#include "core/transport.h"
+
+namespace emberline {
+
+// Fetches a checkpoint when this node has fallen behind live traffic, and serves them. Nodes that are behind
+// pass a checkpoint on unasked, so a whole region needs only the requests made at its edge.
+class Checkpoints {
+public:
+    Checkpoints(const TransportContext& context, Seed seed);
+
+    // Tells of our own standing, after every event.
+    void follow(Instant now, const Standing& ours);
+    void on_live_progress(Instant now) { progressed_ = now; }
+    void hear_standing(Instant now, NodeId neighbour, const Standing& theirs);
+
+    void hear_request(Instant now, NodeId neighbour, BitReader& in);
+    void hear_symbol(Instant now, BitReader& in);
+
+    [[nodiscard]] std::optional<Instant> request_due() const;
+    void compose_request(Instant now, BitWriter& out);
+    [[nodiscard]] bool owes_symbol(Instant now) const;
+    void compose_symbol(Instant now, BitWriter& out);
+
+private:
+    struct Transfer {
+        CodedBlob blob;
+        Standing standing;  // of the node that took the checkpoint
+        Instant began;
+        Debt debt;
+    };
+
+    // A neighbour that is ahead of us.
+    struct Leader {
+        NodeId node{};
+        Standing standing;
+        Instant since;  // when we first heard any such, since our frontier last moved
+    };
+
+    [[nodiscard]] bool is_ahead(const Standing& theirs) const;
+    [[nodiscard]] bool is_out_of_reach(const Standing& theirs) const;
+    [[nodiscard]] bool would_adopt(Instant now, const Standing& theirs) const;
+    [[nodiscard]] Transfer* find(BlobId id);
+    [[nodiscard]] Transfer* nearest_to_whole();
+    Transfer& begin(Instant now, CodedBlob blob, const Standing& standing);
+    Transfer& fresh_checkpoint(Instant now);
+    void adopt(Instant now, Transfer& transfer);
+
+    NodeId self_;
+    OrderFeed& order_;
+    LogFeed& log_;
+    Random random_;
+    Standing ours_;
+    Instant moved_;       // our frontier or view
+    Instant progressed_;  // those, or live traffic towards them
+    std::optional<Leader> leader_;
+    unsigned tries_ = 0;
+    Instant quiet_until_;
+    std::list<Transfer> transfers_;  // oldest first
+};
+
+}  // namespace emberline

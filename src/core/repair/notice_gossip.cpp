@@ -1,0 +1,255 @@
+#include "core/repair/notice_gossip.h"
+
+#include <set>
+#include <utility>
+
+#include "core/base/deadline.h"
+#include "core/repair/message_kind.h"
+#include "core/repair/notice_codec.h"
+#include "core/repair/repair.h"
+
+namespace emberline {
+
+namespace {
+
+using namespace std::chrono_literals;
+
+// Long enough for the forwarders nearby to have had a chance each.
+constexpr Duration second_turn_min = 120ms;
+constexpr Duration second_turn_max = 240ms;
+// Outlasts a flood. After that a refusal is cheap to repeat, and may no longer be true.
+constexpr Duration refusal_lifetime = 5s;
+// Rumours that are not in the bulletin. Past this, the one heard longest ago goes.
+constexpr std::size_t strays_max = 64;
+constexpr std::size_t past_digests_max = 8;
+
+// A message of short notices starts with a byte for its kind and their count.
+constexpr unsigned count_bits = 8 - message_kind_bits;
+constexpr std::size_t notices_per_message_max = (1U << count_bits) - 1;
+constexpr std::size_t short_notice_bytes_max = repair_message_bytes_max - 1;
+
+BlobId id_of(const Notice& notice) {
+    return static_cast<BlobId>(fingerprint(notice));
+}
+
+}  // namespace
+
+void NoticeGossip::follow_bulletin(Instant now) {
+    const Bulletin& bulletin = feed_.bulletin();
+    if (bulletin.digest() == followed_digest_) {
+        return;
+    }
+    followed_digest_ = bulletin.digest();
+    past_digests_.push_back(std::exchange(digest_, 0));
+    if (past_digests_.size() > past_digests_max) {
+        past_digests_.pop_front();
+    }
+
+    std::set<BlobId> posted;
+    for (const auto& [key, notice] : bulletin.notices()) {
+        const BlobId id = id_of(notice);
+        posted.insert(id);
+        digest_ ^= static_cast<std::uint8_t>(1 + id % std::numeric_limits<std::uint8_t>::max());
+        hold(now, id, notice);
+    }
+    for (auto& [id, old] : rumours_) {
+        if (old.state == State::held && !posted.contains(id)) {
+            old.state = State::refused;
+            old.touched = now;
+            old.debt.cancel();
+        }
+    }
+    prune();
+}
+
+void NoticeGossip::hold(Instant now, BlobId id, const Notice& notice) {
+    const auto [place, is_ours] = rumours_.try_emplace(id);
+    Rumour& held = place->second;
+    if (std::exchange(held.state, State::held) == State::held) {
+        return;
+    }
+    held.topic = notice.key.topic;
+    held.encoded = encode_notice(notice);
+    held.blob.reset();
+    if (held.encoded.size() > short_notice_bytes_max) {
+        held.blob.emplace(id, std::exchange(held.encoded, {}));
+    }
+    if (is_ours) {
+        // Nobody else has it yet, so one collision must not end the flood.
+        resend(now, id, true);
+        held.debt.add_frame(now, true);
+    }
+}
+
+void NoticeGossip::forget_refusals() {
+    std::erase_if(rumours_, [](const auto& item) { return item.second.state == State::refused; });
+    prune();
+}
+
+bool NoticeGossip::had_digest(std::uint8_t digest) const {
+    return std::ranges::find(past_digests_, digest) != past_digests_.end();
+}
+
+std::vector<BlobId> NoticeGossip::known(Instant now) const {
+    std::vector<BlobId> ids;
+    for (const auto& [id, one] : rumours_) {
+        if (one.state == State::held ||
+            (one.state == State::refused && now - one.touched < refusal_lifetime)) {
+            ids.push_back(id);
+        }
+    }
+    return ids;
+}
+
+std::vector<BlobId> NoticeGossip::held() const {
+    std::vector<BlobId> ids;
+    for (const auto& [id, one] : rumours_) {
+        if (one.state == State::held) {
+            ids.push_back(id);
+        }
+    }
+    return ids;
+}
+
+Instant NoticeGossip::turn(Instant now, bool eager) {
+    return eager ? now : now + random_.between(second_turn_min, second_turn_max);
+}
+
+void NoticeGossip::resend(Instant now, BlobId id, bool eager) {
+    Rumour& wanted = rumours_.at(id);
+    wanted.debt.raise_to(with_spares(wanted.blob ? wanted.blob->symbols() : 1), turn(now, eager), eager);
+    if (std::ranges::find(owed_, id) == owed_.end()) {
+        owed_.push_back(id);
+    }
+}
+
+void NoticeGossip::owe_forward(Instant now, BlobId id) {
+    rumours_.at(id).debt.add_frame(turn(now, forwarder_), forwarder_);
+    if (std::ranges::find(owed_, id) == owed_.end()) {
+        owed_.push_back(id);
+    }
+}
+
+NoticeGossip::Rumour& NoticeGossip::rumour(Instant now, BlobId id) {
+    Rumour& found = rumours_[id];
+    found.touched = now;
+    return found;
+}
+
+void NoticeGossip::offer(Instant now, const Notice& notice) {
+    feed_.hear_notice(now, notice);
+    const auto& posted = feed_.bulletin().notices();
+    if (const auto same = posted.find(notice.key); same == posted.end() || same->second != notice) {
+        Rumour& refused = rumour(now, id_of(notice));
+        refused.state = State::refused;
+        refused.debt.cancel();
+    }
+    follow_bulletin(now);
+}
+
+void NoticeGossip::hear_notices(Instant now, BitReader& in) {
+    for (std::uint64_t left = in.bits(count_bits); left > 0; --left) {
+        in.raw(0);
+        const Notice notice = read_notice(in);
+        if (!in.ok()) {
+            break;
+        }
+        const BlobId id = id_of(notice);
+        if (Rumour& heard = rumour(now, id); heard.state == State::held) {
+            heard.debt.on_copy_heard();
+        } else {
+            owe_forward(now, id);
+            offer(now, notice);
+        }
+    }
+    prune();
+}
+
+void NoticeGossip::hear_symbol(Instant now, BitReader& in) {
+    const BlobSymbol symbol = read_blob_symbol(in);
+    if (!in.ok()) {
+        return;
+    }
+    Rumour& heard = rumour(now, symbol.id);
+    if (!heard.blob && heard.state != State::held) {
+        heard.blob.emplace(symbol.id, symbol.length);
+    }
+    // Symbols go on before the notice is whole, or each hop would wait for all of them.
+    if (heard.blob && heard.blob->add(symbol)) {
+        owe_forward(now, symbol.id);
+    } else {
+        heard.debt.on_copy_heard();
+    }
+    if (heard.state != State::held && heard.blob->missing() == 0) {
+        const Bytes contents = heard.blob->contents();
+        BitReader whole(contents);
+        if (const Notice notice = read_notice(whole); whole.ok() && id_of(notice) == symbol.id) {
+            offer(now, notice);
+        } else {
+            rumours_.erase(symbol.id);
+        }
+    }
+    prune();
+}
+
+void NoticeGossip::prune() {
+    const auto age_order = [](const auto& item) {
+        return std::pair{item.second.state == State::held, item.second.touched};
+    };
+    while (rumours_.size() > feed_.bulletin().notices().size() + strays_max) {
+        rumours_.erase(std::ranges::min_element(rumours_, {}, age_order));
+    }
+    std::erase_if(owed_, [&](BlobId id) { return !rumours_.contains(id) || !rumours_.at(id).debt.due(); });
+}
+
+Urgency NoticeGossip::urgency(Instant now) const {
+    Urgency urgency = Urgency::none;
+    for (const BlobId id : owed_) {
+        if (const Rumour& one = rumours_.at(id); one.debt.is_due(now)) {
+            urgency =
+                std::max(urgency, one.topic < Topic::volunteer ? Urgency::pressing : Urgency::background);
+        }
+    }
+    return urgency;
+}
+
+std::optional<Instant> NoticeGossip::deadline(Instant now) const {
+    std::optional<Instant> first;
+    for (const BlobId id : owed_) {
+        first = earliest({first, if_after(now, rumours_.at(id).debt.due())});
+    }
+    return first;
+}
+
+void NoticeGossip::compose(Instant now, BitWriter& out) {
+    std::vector<Rumour*> queue;
+    for (const BlobId id : owed_) {
+        queue.push_back(&rumours_.at(id));
+    }
+    std::ranges::stable_sort(queue, {}, [&](const Rumour* one) {
+        return std::pair{!one->debt.is_due(now), one->topic};
+    });
+    if (queue.front()->blob) {
+        write_kind(out, MessageKind::notice_symbol);
+        queue.front()->blob->write(out, random_);
+        queue.front()->debt.on_sent();
+    } else {
+        // Notices that are not due yet ride along: the frame counts the same.
+        Bytes packed;
+        std::size_t count = 0;
+        for (Rumour* one : queue) {
+            if (!one->blob && count < notices_per_message_max &&
+                packed.size() + one->encoded.size() <= short_notice_bytes_max) {
+                packed.insert(packed.end(), one->encoded.begin(), one->encoded.end());
+                ++count;
+                one->debt.on_sent();
+            }
+        }
+        write_kind(out, MessageKind::notices);
+        out.bits(count, count_bits);
+        out.raw(packed);
+    }
+    prune();
+}
+
+}  // namespace emberline

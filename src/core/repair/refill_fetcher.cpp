@@ -1,0 +1,123 @@
+#include "core/repair/refill_fetcher.h"
+
+#include <utility>
+
+#include "core/base/deadline.h"
+#include "core/repair/backoff.h"
+
+namespace emberline {
+
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration first_report_delay_max = 100ms;
+// While symbols arrive. Neighbours steer by these, and each takes a chance to listen from the reporter.
+constexpr Duration report_interval = 150ms;
+constexpr Backoff retry{.first = 300ms, .quick_tries = 6, .longest = 20s};
+// A neighbour that lacks the same has asked for both of us, and will pass on what it gets.
+constexpr Backoff deference{.first = 1s, .longest = 1s};
+
+}  // namespace
+
+bool RefillFetcher::follow_log(Instant now) {
+    const std::optional<IndexRange> gap = log_.first_gap();
+    if (gap == gap_) {
+        return false;
+    }
+    gap_ = gap;
+    plan_blocks();
+    if (!gap_) {
+        report_due_.reset();
+        fruitless_reports_ = 0;
+    } else {
+        report_due_ =
+            earliest({report_due_,
+                      now + (report_due_ ? report_interval : random_.between({}, first_report_delay_max))});
+    }
+    return true;
+}
+
+void RefillFetcher::plan_blocks() {
+    std::map<BlockNumber, RefillBlock> old = std::exchange(blocks_, {});
+    if (!gap_) {
+        return;
+    }
+    const IndexRange reach{gap_->first, std::max(gap_->last, log_.tip().index)};
+    const BlockNumber first = block_of(reach.first);
+    for (BlockNumber number = first; number < first + wanted_blocks_max; ++number) {
+        EntrySet wanted = columns_in(number, reach);
+        for (Column column = 0; column < block_entries; ++column) {
+            wanted[column] = wanted[column] && !log_.has_entry(index_of(number, column));
+        }
+        if (auto kept = old.extract(number); kept && kept.mapped().wanted() == wanted) {
+            blocks_.insert(std::move(kept));
+        } else {
+            blocks_.try_emplace(number, number, wanted);
+        }
+    }
+}
+
+bool RefillFetcher::hear_symbol(Instant now, BlockNumber block, Layer layer, Combination symbol) {
+    const auto found = blocks_.find(block);
+    if (found == blocks_.end() || !found->second.add(log_, layer, std::move(symbol))) {
+        return false;
+    }
+    if (found->second.wanted().none()) {
+        // If the log refused an entry, its gap has not changed, and the entry must be asked for again.
+        gap_ = log_.first_gap();
+        plan_blocks();
+    }
+    fruitless_reports_ = 0;
+    has_news_ = true;
+    report_due_ = gap_ ? earliest({report_due_, now + report_interval}) : std::nullopt;
+    return true;
+}
+
+void RefillFetcher::hear_wants(Instant now, const Wants& theirs) {
+    if (!report_due_ || has_news_ || theirs.blocks.empty() || blocks_.empty()) {
+        return;
+    }
+    const auto& [number, ours] = *blocks_.begin();
+    const bool covers_ours = theirs.first_block() == number && theirs.blocks.front().layer == ours.layer() &&
+                             theirs.blocks.front().deficit >= ours.deficit();
+    // Only so often: the neighbour may be one that nobody can serve.
+    if (covers_ours && fruitless_reports_ < retry.quick_tries) {
+        report_due_ = std::max(*report_due_, now + deference.after(0, random_));
+        ++fruitless_reports_;
+    }
+}
+
+const RefillBlock* RefillFetcher::block(BlockNumber number) const {
+    const auto found = blocks_.find(number);
+    return found == blocks_.end() ? nullptr : &found->second;
+}
+
+Wants RefillFetcher::wants() const {
+    Wants wants;
+    for (const auto& [number, block] : blocks_) {
+        for (Column column = 0; column < block_entries; ++column) {
+            if (block.wanted()[column]) {
+                wants.range.last = index_of(number, column);
+                wants.range.first = wants.range.first == 0 ? wants.range.last : wants.range.first;
+            }
+        }
+    }
+    for (BlockNumber number = wants.first_block();
+         wants.range.first > 0 && number <= block_of(wants.range.last); ++number) {
+        wants.blocks.push_back({blocks_.at(number).layer(), blocks_.at(number).deficit()});
+    }
+    return wants;
+}
+
+void RefillFetcher::on_reported(Instant now) {
+    if (report_due_) {
+        const bool was_due = *report_due_ <= now;
+        fruitless_reports_ += was_due && !has_news_ ? 1 : 0;
+        const Instant next = now + retry.after(fruitless_reports_, random_);
+        report_due_ = has_news_ ? next : std::max(*report_due_, next);
+        has_news_ = false;
+    }
+}
+
+}  // namespace emberline

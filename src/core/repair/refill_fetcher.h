@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+
+#include "core/repair/wants.h"
+
+namespace emberline {
+
+// The side of refill that lacks entries: it decodes them, and decides when to say what it still lacks.
+class RefillFetcher {
+public:
+    RefillFetcher(LogFeed& log, Seed seed) : log_(log), random_(seed) {}
+
+    // Catches up with the log's gaps, after every event. True if they changed.
+    bool follow_log(Instant now);
+    // True if it told us something new.
+    bool hear_symbol(Instant now, BlockNumber block, Layer layer, Combination symbol);
+    void hear_wants(Instant now, const Wants& theirs);
+
+    [[nodiscard]] const RefillBlock* block(BlockNumber number) const;
+    [[nodiscard]] Wants wants() const;
+    // When our wants need a frame of their own. They ride on our other repair frames, which puts it off.
+    [[nodiscard]] std::optional<Instant> report_due() const { return report_due_; }
+    void on_reported(Instant now);
+
+private:
+    void plan_blocks();
+
+    LogFeed& log_;
+    Random random_;
+    std::optional<IndexRange> gap_;
+    std::map<BlockNumber, RefillBlock> blocks_;  // consecutive
+    std::optional<Instant> report_due_;
+    unsigned fruitless_reports_ = 0;
+    bool has_news_ = false;  // a symbol came since our last report
+};
+
+}  // namespace emberline

@@ -1,0 +1,128 @@
+#include "core/repair/refill_server.h"
+
+namespace emberline {
+
+namespace {
+
+using namespace std::chrono_literals;
+
+// Deep in a healed region, a neighbour's one report must last until the entries arrive here.
+constexpr Duration client_lifetime = 10s;
+constexpr std::size_t clients_max = 24;
+// The share of our frames that reach a neighbour.
+constexpr double sent_worth = 0.6;
+// Each frame that we overhear stands for the others that we do not, and that the neighbour may.
+constexpr double overheard_worth = 1.0;
+constexpr double surplus_min = 0.3;
+// So many neighbours may answer one report at once. A block that lacks fewer symbols gets only some of them.
+constexpr double rival_servers = 4;
+
+}  // namespace
+
+void RefillServer::hear_wants(Instant now, NodeId neighbour, const Wants& wants) {
+    clients_.erase(neighbour);
+    reconsider();
+    if (wants.blocks.empty()) {
+        return;
+    }
+    if (clients_.size() == clients_max) {
+        clients_.erase(
+            std::ranges::min_element(clients_, {}, [](const auto& item) { return item.second.heard; }));
+    }
+    Client& client = clients_[neighbour] = {.wants = wants, .heard = now};
+    for (const BlockWant& want : wants.blocks) {
+        client.deficits.push_back(static_cast<double>(want.deficit));
+    }
+}
+
+void RefillServer::overhear(NodeId sender, BlockNumber block, Layer layer) {
+    discount(sender, block, layer, overheard_worth);
+}
+
+void RefillServer::discount(NodeId sender, BlockNumber block, Layer layer, double symbols) {
+    for (auto& [node, client] : clients_) {
+        const std::size_t place = block - client.wants.first_block();
+        if (node != sender && place < client.deficits.size() && client.wants.blocks[place].layer == layer) {
+            client.deficits[place] -= symbols;
+            reconsider();
+        }
+    }
+}
+
+bool RefillServer::has_offer(Instant now) {
+    if (!offers_) {
+        std::erase_if(clients_, [&](const auto& item) { return now - item.second.heard > client_lifetime; });
+        offers_ = find_offers();
+    }
+    return !offers_->empty();
+}
+
+std::vector<RefillServer::Offer> RefillServer::find_offers() const {
+    std::vector<Offer> offers;
+    for (const auto& [node, client] : clients_) {
+        for (std::size_t place = 0; place < client.deficits.size(); ++place) {
+            if (client.deficits[place] < surplus_min) {
+                continue;
+            }
+            const BlockNumber block = client.wants.first_block() + place;
+            Offer offer{block, client.wants.blocks[place].layer, columns_in(block, client.wants.range)};
+            const std::size_t we_lack = offer.columns.count() - symbols_held(offer);
+            offer.surplus = client.deficits[place] - static_cast<double>(we_lack);
+            if (offer.surplus >= surplus_min) {
+                offers.push_back(offer);
+            }
+        }
+    }
+    // For each block and layer, the client that lacks most: what serves it serves the others.
+    std::ranges::stable_sort(offers, {}, [](const Offer& one) {
+        return std::tuple{one.block, one.layer, -one.surplus};
+    });
+    const auto repeats = std::ranges::unique(offers, {}, [](const Offer& one) {
+        return std::pair{one.block, one.layer};
+    });
+    offers.erase(repeats.begin(), repeats.end());
+    return offers;
+}
+
+const Combination* RefillServer::partial_row(const Offer& offer, Column column) const {
+    const RefillBlock* block = fetcher_.block(offer.block);
+    if (block == nullptr || block->layer() != offer.layer) {
+        return nullptr;
+    }
+    const auto row = block->rows().find(column);
+    return row == block->rows().end() ? nullptr : &row->second;
+}
+
+std::size_t RefillServer::symbols_held(const Offer& offer) const {
+    std::size_t held = 0;
+    for (Column column = 0; column < block_entries; ++column) {
+        if (offer.columns[column] &&
+            (log_.has_entry(index_of(offer.block, column)) || partial_row(offer, column) != nullptr)) {
+            ++held;
+        }
+    }
+    return held;
+}
+
+RefillSymbol RefillServer::take_symbol() {
+    const std::vector<Offer> offers = offers_ ? *offers_ : find_offers();
+    const auto drawn = std::ranges::find_if(
+        offers, [&](const Offer& one) { return random_.chance(one.surplus / rival_servers); });
+    const Offer& offer = drawn == offers.end() ? offers.front() : *drawn;
+
+    RefillSymbol symbol{offer.block, offer.layer};
+    for (Column column = 0; column < block_entries; ++column) {
+        if (!offer.columns[column]) {
+            continue;
+        }
+        if (const Combination* row = partial_row(offer, column); row != nullptr) {
+            mix_in(symbol.combination, *row, random_);
+        } else if (const auto logged = logged_symbol(log_, index_of(offer.block, column), offer.layer)) {
+            mix_in(symbol.combination, *logged, random_);
+        }
+    }
+    discount(no_node, offer.block, offer.layer, sent_worth);
+    return symbol;
+}
+
+}  // namespace emberline

@@ -1,0 +1,188 @@
+#include "core/repair/repair.h"
+
+#include "core/base/deadline.h"
+#include "core/base/require.h"
+#include "core/repair/anti_entropy.h"
+#include "core/repair/checkpoints.h"
+#include "core/repair/message_kind.h"
+#include "core/repair/refill.h"
+
+namespace emberline {
+
+class Repair::Parts {
+public:
+    explicit Parts(const TransportContext& context)
+        : order_(context.order),
+          seeds_(Seed{~static_cast<std::uint64_t>(context.seed)}),  // apart from the transport's own stream
+          gossip_(context.notices, seeds_.split()),
+          anti_entropy_(context.config.id, gossip_, seeds_.split()),
+          checkpoints_(context, seeds_.split()),
+          refill_(context.log, seeds_),
+          now_(context.now) {}
+
+    [[nodiscard]] Standing standing() const {
+        return {order_.lineup().number, order_.marks().frontier.parcels, gossip_.digest()};
+    }
+
+    void set_forwarder(bool forwarder) { gossip_.set_forwarder(forwarder); }
+    void on_live_progress(Instant now) { checkpoints_.on_live_progress(now); }
+
+    void hear_standing(Instant now, NodeId neighbour, const Standing& theirs) {
+        follow(now);
+        sender_ = theirs;
+        anti_entropy_.hear_standing(now, neighbour, theirs);
+        checkpoints_.hear_standing(now, neighbour, theirs);
+    }
+
+    bool hear(Instant now, NodeId neighbour, BitReader& in) {
+        follow(now);
+        const Standing before = ours_;
+        dispatch(now, neighbour, in);
+        follow(now);
+        if (ours_ != before) {
+            // The message may have brought only part of what its sender has.
+            hear_standing(now, neighbour, sender_);
+        }
+        return in.ok();
+    }
+
+    Urgency poll(Instant now) {
+        follow(now);
+        refill_.follow_log(now);
+        if (is_due(now, checkpoints_.request_due()) || checkpoints_.owes_symbol(now) ||
+            is_due(now, anti_entropy_.due())) {
+            return Urgency::pressing;
+        }
+        const bool refilling = is_due(now, refill_.report_due()) || refill_.owes_symbol(now);
+        return std::max(gossip_.urgency(now), refilling ? Urgency::background : Urgency::none);
+    }
+
+    [[nodiscard]] std::optional<Instant> next_deadline() const {
+        return earliest({gossip_.deadline(now_), if_after(now_, anti_entropy_.due()),
+                         if_after(now_, checkpoints_.request_due()), if_after(now_, refill_.report_due())});
+    }
+
+    Purpose compose(Instant now, BitWriter& out) {
+        follow(now);
+        refill_.follow_log(now);
+        const std::size_t bytes_before = out.bytes().size();
+        const Purpose purpose = compose_most_useful(now, out);
+        require(out.bytes().size() - bytes_before <= repair_message_bytes_max,
+                "a repair message fits its bound");
+        return purpose;
+    }
+
+private:
+    void follow(Instant now) {
+        now_ = now;
+        if (order_.lineup().number != ours_.view) {
+            gossip_.forget_refusals();
+        }
+        gossip_.follow_bulletin(now);
+        ours_ = standing();
+        anti_entropy_.follow(now, ours_);
+        checkpoints_.follow(now, ours_);
+    }
+
+    void dispatch(Instant now, NodeId neighbour, BitReader& in) {
+        switch (static_cast<MessageKind>(in.bits(message_kind_bits))) {
+            case MessageKind::notices:
+                return gossip_.hear_notices(now, in);
+            case MessageKind::notice_symbol:
+                return gossip_.hear_symbol(now, in);
+            case MessageKind::inventory:
+                return anti_entropy_.hear_inventory(now, neighbour, in);
+            case MessageKind::checkpoint_request:
+                return checkpoints_.hear_request(now, neighbour, in);
+            case MessageKind::checkpoint_symbol:
+                checkpoints_.hear_symbol(now, in);
+                refill_.follow_log(now);
+                return refill_.hear_rider(now, neighbour, in, 0);
+            case MessageKind::wants:
+                return refill_.hear_wants(now, neighbour, in);
+            case MessageKind::refill_symbol:
+                return refill_.hear_symbol(now, neighbour, in);
+        }
+        in.fail();
+    }
+
+    Purpose compose_most_useful(Instant now, BitWriter& out) {
+        const Urgency notices = gossip_.urgency(now);
+        if (notices == Urgency::pressing) {
+            gossip_.compose(now, out);
+            return Purpose::notice;
+        }
+        if (is_due(now, checkpoints_.request_due())) {
+            checkpoints_.compose_request(now, out);
+            return Purpose::request;
+        }
+        if (checkpoints_.owes_symbol(now)) {
+            const std::size_t end_bit = message_end_bit(out);
+            checkpoints_.compose_symbol(now, out);
+            refill_.write_rider(now, out, 0, end_bit - out.bit_count());
+            return Purpose::refill;
+        }
+        if (is_due(now, anti_entropy_.due())) {
+            anti_entropy_.compose(now, out);
+            return Purpose::notice;
+        }
+        if (notices == Urgency::background) {
+            gossip_.compose(now, out);
+            return Purpose::notice;
+        }
+        if (refill_.owes_symbol(now) && !is_due(now, refill_.report_due())) {
+            refill_.compose_symbol(now, out);
+            return Purpose::refill;
+        }
+        refill_.compose_wants(now, out);
+        return Purpose::request;
+    }
+
+    OrderFeed& order_;
+    Random seeds_;
+    NoticeGossip gossip_;
+    AntiEntropy anti_entropy_;
+    Checkpoints checkpoints_;
+    Refill refill_;
+    Instant now_;
+    Standing ours_;
+    Standing sender_;  // of the frame being heard
+};
+
+Repair::Repair(const TransportContext& context) : parts_(std::make_unique<Parts>(context)) {}
+
+Repair::~Repair() = default;
+
+Standing Repair::standing() const {
+    return parts_->standing();
+}
+
+void Repair::hear_standing(Instant now, NodeId neighbour, const Standing& theirs) {
+    parts_->hear_standing(now, neighbour, theirs);
+}
+
+bool Repair::hear(Instant now, NodeId neighbour, BitReader& message) {
+    return parts_->hear(now, neighbour, message);
+}
+
+void Repair::set_forwarder(bool forwarder) {
+    parts_->set_forwarder(forwarder);
+}
+
+void Repair::on_live_progress(Instant now) {
+    parts_->on_live_progress(now);
+}
+
+Urgency Repair::poll(Instant now) {
+    return parts_->poll(now);
+}
+
+std::optional<Instant> Repair::next_deadline() const {
+    return parts_->next_deadline();
+}
+
+Purpose Repair::compose(Instant now, BitWriter& out) {
+    return parts_->compose(now, out);
+}
+
+}  // namespace emberline
