@@ -1,0 +1,283 @@
+#include "core/mpl/mpl.h"
+
+#include <utility>
+#include <variant>
+
+#include "core/base/deadline.h"
+#include "core/mpl/envelope.h"
+#include "core/mpl/mark_riders.h"
+#include "core/mpl/message_set.h"
+#include "core/mpl/stamp_codec.h"
+#include "core/repair/repair.h"
+
+namespace emberline {
+
+namespace {
+
+using namespace std::chrono_literals;
+
+// About half a frame: long enough to part the nodes that one busy carrier held back.
+constexpr Duration backoff_max = 4ms;
+// Repair speaks at most about as often as it may in a slotted frame.
+constexpr Duration repair_gap_min = 30ms;
+constexpr Duration repair_gap_max = 90ms;
+constexpr Duration repair_jitter_max = 30ms;
+// Lets a console's stamps show in the backlog before it makes more.
+constexpr Duration stamp_gap_min = 20ms;
+constexpr Duration neighbour_lifetime = 60s;
+
+constexpr unsigned kind_bits = 2;
+constexpr unsigned time_order = 16;
+constexpr unsigned frontier_order = 10;
+constexpr unsigned digest_bits = 8;
+
+struct Summary {};
+struct RepairMessage {
+    Bytes bytes;
+    Purpose purpose{};
+};
+// A frame's kind on air is its index here.
+using Cargo = std::variant<MessageId, Summary, RepairMessage>;
+enum class Kind : std::uint8_t { message, summary, repair };
+
+class Mpl final : public Transport {
+public:
+    Mpl(const TransportContext& context, const MplSettings& settings)
+        : settings_(settings),
+          order_(context.order),
+          random_(Random(context.seed).split()),
+          envelope_(context.config, random_.split()),
+          messages_(context.order, settings.data, random_.split()),
+          riders_(context.order),
+          repair_(context),
+          control_(settings.control),
+          time_origin_(context.now),
+          radio_free_at_(context.now),
+          repair_free_at_(context.now),
+          stamped_at_(context.now) {
+        control_.reset(context.now, random_);
+    }
+
+    void on_frame(Instant now, const Reception& reception) override {
+        const std::optional<NodeId> sender = envelope_.open(reception.frame, body_);
+        if (sender && hear(now, *sender, reception.started)) {
+            ++status_.frames_received;
+            status_.last_heard = neighbours_[*sender] = now;
+        } else {
+            ++(Envelope::is_other_format(reception.frame) ? status_.frames_other_format
+                                                          : status_.frames_rejected);
+        }
+        on_change(now);
+    }
+
+    void on_noise(Instant /*now*/, Noise /*noise*/) override {}
+
+    void on_send_skipped(Instant now) override {
+        if (const auto* id = std::get_if<MessageId>(&last_cargo_)) {
+            messages_.requeue(*id);
+        } else if (auto* message = std::get_if<RepairMessage>(&last_cargo_)) {
+            repair_retry_ = std::move(*message);
+        } else {
+            summary_queued_ = true;
+        }
+        radio_free_at_ = now;
+        contend(now);
+    }
+
+    void on_change(Instant now) override {
+        keep_time_with(now, order_.marks().holding.through);
+        order_.settle(now, mesh_time(now));
+        if (is_due(now, admission_time())) {
+            order_.stamp_one(now);
+            stamped_at_ = now;
+        }
+        if (messages_.refresh(now)) {
+            control_.reset(now, random_);
+        }
+        if (repair_.poll(now) == Urgency::none) {
+            repair_at_.reset();
+        } else if (!repair_at_) {
+            repair_at_ = std::max(repair_free_at_, now + random_.between({}, repair_jitter_max));
+        }
+        contend(now);
+    }
+
+    std::optional<Send> on_timer(Instant now) override {
+        messages_.advance(now);
+        summary_queued_ |= control_.advance(now, random_);
+        on_change(now);
+        if (!is_due(now, sense_at_)) {
+            return std::nullopt;
+        }
+        sense_at_.reset();
+        std::optional<Send> send;
+        if (std::optional<Cargo> cargo = take_cargo(now)) {
+            last_cargo_ = std::move(*cargo);
+            send = compose(now + radio_turnaround);
+            radio_free_at_ = now + air_time(send->transmission.frame.size()) + 2 * radio_turnaround;
+        }
+        on_change(now);
+        return send;
+    }
+
+    [[nodiscard]] std::optional<Instant> next_deadline() const override {
+        return earliest({sense_at_ ? sense_at_ : repair_at_, messages_.deadline(), control_.deadline(),
+                         repair_.next_deadline(), admission_time()});
+    }
+
+    [[nodiscard]] RadioSettings radio_settings() const override { return {}; }
+    [[nodiscard]] Stamp mesh_time(Instant now) const override { return (now - time_origin_) / stamp_tick; }
+
+    [[nodiscard]] TransportStatus status(Instant now) const override {
+        TransportStatus status = status_;
+        status.neighbours = static_cast<std::size_t>(std::ranges::count_if(
+            neighbours_, [&](const auto& heard) { return now - heard.second < neighbour_lifetime; }));
+        status.forwarder = true;
+        return status;
+    }
+
+private:
+    // Mesh time jumps to any time heard ahead of it.
+    void keep_time_with(Instant at, Stamp time) {
+        time_origin_ = std::min(time_origin_, at - time * stamp_tick);
+    }
+
+    [[nodiscard]] std::optional<Instant> admission_time() const {
+        if (!order_.can_stamp()) {
+            return std::nullopt;
+        }
+        const std::uint64_t excess =
+            order_.backlog() - std::min(order_.backlog(), settings_.admission_window);
+        return stamped_at_ + stamp_gap_min + settings_.admission_pace * static_cast<Duration::rep>(excess);
+    }
+
+    void contend(Instant now) {
+        if (!sense_at_ &&
+            (messages_.has_queued() || summary_queued_ || repair_retry_ || is_due(now, repair_at_))) {
+            sense_at_ = std::max(now, radio_free_at_) + random_.between({}, backoff_max);
+        }
+    }
+
+    std::optional<Cargo> take_cargo(Instant now) {
+        if (repair_retry_) {
+            return *std::exchange(repair_retry_, std::nullopt);
+        }
+        if (is_due(now, repair_at_)) {
+            repair_at_.reset();
+            repair_free_at_ = now + random_.between(repair_gap_min, repair_gap_max);
+            BitWriter message;
+            const Purpose purpose = repair_.compose(now, message);
+            return RepairMessage{std::move(message).take(), purpose};
+        }
+        if (std::exchange(summary_queued_, false) && !control_.is_suppressed()) {
+            return Summary{};
+        }
+        return messages_.take_queued();
+    }
+
+    Send compose(Instant at) {
+        const Stamp time = mesh_time(at);
+        const Standing standing = repair_.standing();
+        BitWriter out;
+        out.bits(last_cargo_.index(), kind_bits);
+        out.number(static_cast<std::uint64_t>(time), time_order);
+        out.number(standing.view);
+        out.number(standing.frontier_parcels, frontier_order);
+        out.bits(standing.notices, digest_bits);
+
+        Purpose purpose = Purpose::marks;
+        if (const auto* id = std::get_if<MessageId>(&last_cargo_)) {
+            messages_.write_message(out, *id, time);
+            purpose = Purpose::data;
+        } else if (const auto* message = std::get_if<RepairMessage>(&last_cargo_)) {
+            out.raw(message->bytes);
+            purpose = message->purpose;
+        } else {
+            messages_.write_summary(out, time);
+        }
+        if (!std::holds_alternative<RepairMessage>(last_cargo_)) {
+            riders_.write(out, time, Envelope::body_bytes_max * 8 - out.bit_count());
+        }
+        return {{at, envelope_.seal(out.bytes()), true}, purpose};
+    }
+
+    bool hear(Instant now, NodeId sender, Instant started) {
+        BitReader in(body_);
+        const auto kind = static_cast<Kind>(in.bits(kind_bits));
+        const auto time = static_cast<Stamp>(in.number_up_to(stamp_max, time_order));
+        const Standing theirs{
+            static_cast<ViewNumber>(in.number_up_to(std::numeric_limits<ViewNumber>::max())),
+            in.number(frontier_order), static_cast<std::uint8_t>(in.bits(digest_bits))};
+        if (!in.ok() || kind > Kind::repair) {
+            return false;
+        }
+        keep_time_with(started, time);
+        repair_.hear_standing(now, sender, theirs);
+        if (kind == Kind::repair) {
+            BitReader message(in.rest());
+            return repair_.hear(now, sender, message);
+        }
+        if (theirs.view != order_.lineup().number) {
+            return true;
+        }
+        if (kind == Kind::message) {
+            hear_message(now, in, time);
+        } else {
+            hear_summary(now, in, time, theirs);
+        }
+        return in.ok();
+    }
+
+    void hear_message(Instant now, BitReader& in, Stamp time) {
+        if (messages_.hear_message(now, in, time)) {
+            control_.reset(now, random_);
+            repair_.on_live_progress(now);
+        }
+        riders_.hear(in, time, messages_.newest());
+    }
+
+    void hear_summary(Instant now, BitReader& in, Stamp time, const Standing& theirs) {
+        const bool messages_differ = messages_.hear_summary(now, in, time);
+        const bool marks_differ = riders_.hear(in, time, messages_.newest());
+        const bool settled =
+            order_.backlog() == 0 && theirs.frontier_parcels == order_.marks().frontier.parcels;
+        if (!messages_differ && (settled || !marks_differ)) {
+            control_.hear_agreement();
+        }
+        // Marks have no message of their own, so summaries stay frequent while anyone waits for them.
+        if (messages_differ || !settled) {
+            control_.reset(now, random_);
+        }
+    }
+
+    MplSettings settings_;
+    OrderFeed& order_;
+    Random random_;
+    Envelope envelope_;
+    MessageSet messages_;
+    MarkRiders riders_;
+    Repair repair_;
+    Trickle control_;
+
+    Instant time_origin_;
+    Instant radio_free_at_;
+    Instant repair_free_at_;
+    Instant stamped_at_;
+    std::optional<Instant> sense_at_;
+    std::optional<Instant> repair_at_;
+    bool summary_queued_ = false;
+    std::optional<RepairMessage> repair_retry_;
+    Cargo last_cargo_;
+
+    Bytes body_;
+    std::map<NodeId, Instant> neighbours_;
+    TransportStatus status_;
+};
+
+}  // namespace
+
+std::unique_ptr<Transport> make_mpl(const TransportContext& context, const MplSettings& settings) {
+    return std::make_unique<Mpl>(context, settings);
+}
+
+}  // namespace emberline
