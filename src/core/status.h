@@ -20,7 +20,7 @@ enum class PauseCause : std::uint8_t {
 inline constexpr std::array<std::string_view, 8> pause_cause_names{
     "halted", "disk_failing", "cut_off", "founding", "refilling", "view_change", "consoles", "voters"};
 
-struct Pause {
+struct PauseReport {
     PauseCause cause{};
     std::string reason;  // in words, naming the nodes waited for
     std::vector<NodeId> waiting_for;
@@ -36,9 +36,9 @@ struct NodeStatus {
     bool halted = false;
     TransportStatus transport;
 
-    std::string summary;              // one sentence
-    std::optional<Pause> pause;       // nothing while delivery runs, or there is nothing to deliver
-    std::vector<std::string> alarms;  // what a technician should look at, in words
+    std::string summary;               // one sentence
+    std::optional<PauseReport> pause;  // nothing while delivery runs, or there is nothing to deliver
+    std::vector<std::string> alarms;   // what a technician should look at, in words
     bool cut_off = false;
     bool disk_failing = false;
 
