@@ -1,0 +1,43 @@
+#pragma once
+
+#include <functional>
+
+#include "core/port/disk.h"
+#include "store/seal.h"
+#include "store/sqlite.h"
+
+namespace emberline {
+
+[[nodiscard]] std::uint64_t record_checksum(std::string_view key, ByteView value);
+
+// One connection to the tables of records and entries. Reads give nothing for what is absent or damaged.
+// Other failures throw SqliteError.
+class Database {
+public:
+    explicit Database(const std::filesystem::path& file);
+    // Makes a whole database in `file` from what `fill` puts there, and syncs it.
+    static void create(const std::filesystem::path& file, const std::function<void(Database&)>& fill);
+
+    [[nodiscard]] std::optional<Seal> read_seal();
+    [[nodiscard]] std::optional<Bytes> read_entry(LogIndex index);
+    // Every sound record that can be reached. `damaged` says that it met others.
+    [[nodiscard]] Recovered read_records();
+
+    enum class Extent : std::uint8_t { records, whole_file };
+    // Checksums do not cover SQLite's own structure, where a key out of order hides rows written later.
+    [[nodiscard]] bool is_well_formed(Extent extent);
+
+    // Makes the changes whole or not at all, and returns once they are synced.
+    void commit(const std::function<void()>& changes);
+    void put_seal(const Seal& seal);
+    void put_record(std::string_view key, ByteView value);
+    void erase_record(std::string_view key);
+    void put_entry(LogIndex index, ByteView entry);
+
+private:
+    void put_row(std::string_view key, ByteView stored);
+
+    Connection connection_;
+};
+
+}  // namespace emberline

@@ -1,0 +1,96 @@
+#include "store/sqlite.h"
+
+#include <fmt/format.h>
+#include <sqlite3.h>
+
+#include <system_error>
+
+namespace emberline {
+namespace {
+
+// Connections hold each other up only while one recovers the write-ahead log.
+constexpr int busy_wait_ms = 2000;
+
+[[noreturn]] void fail(sqlite3* handle) {
+    const int system_cause = errno;  // sqlite3_system_errno() misses the failures of a commit
+    const int code = sqlite3_errcode(handle);
+    std::string what = sqlite3_errmsg(handle);
+    if ((code == SQLITE_IOERR || code == SQLITE_CANTOPEN) && system_cause != 0) {
+        what += fmt::format(" ({})", std::generic_category().message(system_cause));
+    }
+    // Our statements are fixed, so a plain error or a broken constraint means that the schema was damaged.
+    // So does a refusal to write, since the file was opened for writing: a byte of its header says so.
+    const bool damage = code == SQLITE_CORRUPT || code == SQLITE_NOTADB || code == SQLITE_ERROR ||
+                        code == SQLITE_CONSTRAINT || code == SQLITE_MISMATCH || code == SQLITE_TOOBIG ||
+                        code == SQLITE_READONLY;
+    throw SqliteError(what, damage);
+}
+
+void check(sqlite3* handle, int code) {
+    if (code != SQLITE_OK) {
+        fail(handle);
+    }
+}
+
+}  // namespace
+
+Query::Query(sqlite3_stmt* statement) : statement_(statement, sqlite3_reset) {}
+
+Query& Query::bind(std::uint64_t number) {
+    check(sqlite3_db_handle(statement_.get()),
+          sqlite3_bind_int64(statement_.get(), ++bound_, static_cast<sqlite3_int64>(number)));
+    return *this;
+}
+
+Query& Query::bind(ByteView bytes) {
+    const void* data = bytes.empty() ? static_cast<const void*>("") : bytes.data();  // null would bind NULL
+    check(sqlite3_db_handle(statement_.get()),
+          sqlite3_bind_blob64(statement_.get(), ++bound_, data, bytes.size(), SQLITE_STATIC));
+    return *this;
+}
+
+bool Query::step() {
+    errno = 0;
+    const int code = sqlite3_step(statement_.get());
+    if (code != SQLITE_ROW && code != SQLITE_DONE) {
+        fail(sqlite3_db_handle(statement_.get()));
+    }
+    return code == SQLITE_ROW;
+}
+
+ByteView Query::bytes_at(int column) const {
+    const auto* data = static_cast<const std::uint8_t*>(sqlite3_column_blob(statement_.get(), column));
+    return {data, static_cast<std::size_t>(sqlite3_column_bytes(statement_.get(), column))};
+}
+
+Connection::Connection(const std::filesystem::path& file) : handle_(nullptr, sqlite3_close) {
+    sqlite3* handle = nullptr;
+    // unix-excl keeps the write-ahead log's index in this process's memory, so a read takes no file lock.
+    const int code =
+        sqlite3_open_v2(file.c_str(), &handle, SQLITE_OPEN_READWRITE | SQLITE_OPEN_NOMUTEX, "unix-excl");
+    handle_.reset(handle);
+    check(handle, code);
+    check(handle, sqlite3_busy_timeout(handle, busy_wait_ms));
+}
+
+void Connection::execute(const char* statements) {
+    check(handle_.get(), sqlite3_exec(handle_.get(), statements, nullptr, nullptr, nullptr));
+}
+
+Query Connection::query(std::string_view statement) {
+    auto found = statements_.find(statement);
+    if (found == statements_.end()) {
+        sqlite3_stmt* compiled = nullptr;
+        check(handle_.get(), sqlite3_prepare_v2(handle_.get(), statement.data(),
+                                                static_cast<int>(statement.size()), &compiled, nullptr));
+        found = statements_.try_emplace(statement, compiled, sqlite3_finalize).first;
+    }
+    return Query{found->second.get()};
+}
+
+void Connection::roll_back() noexcept {
+    // It fails only if the error already ended the transaction.
+    sqlite3_exec(handle_.get(), "ROLLBACK", nullptr, nullptr, nullptr);
+}
+
+}  // namespace emberline

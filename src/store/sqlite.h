@@ -1,0 +1,57 @@
+// Ownership and errors for SQLite's C interface.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <stdexcept>
+#include <string_view>
+
+#include "core/base/types.h"
+
+struct sqlite3;
+struct sqlite3_stmt;
+
+namespace emberline {
+
+class SqliteError : public std::runtime_error {
+public:
+    SqliteError(const std::string& what, bool damage) : std::runtime_error(what), damage_(damage) {}
+    // The file's content is wrong, so trying again cannot help.
+    [[nodiscard]] bool is_damage() const { return damage_; }
+
+private:
+    bool damage_;
+};
+
+// One run of a statement. Bound values must outlive it.
+class Query {
+public:
+    explicit Query(sqlite3_stmt* statement);
+
+    Query& bind(std::uint64_t number);
+    Query& bind(ByteView bytes);
+    bool step();  // true while there is a row
+    [[nodiscard]] ByteView bytes_at(int column) const;
+
+private:
+    std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)> statement_;  // reset, not finalized
+    int bound_ = 0;
+};
+
+// For one thread at a time.
+class Connection {
+public:
+    explicit Connection(const std::filesystem::path& file);  // it must exist, and may be empty
+
+    void execute(const char* statements);
+    // `statement` must be a literal: it is compiled once, and found again by its text.
+    [[nodiscard]] Query query(std::string_view statement);
+    void roll_back() noexcept;
+
+private:
+    std::unique_ptr<sqlite3, int (*)(sqlite3*)> handle_;
+    std::map<std::string_view, std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)>> statements_;
+};
+
+}  // namespace emberline

@@ -1,0 +1,265 @@
+#include "store/store.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "core/base/require.h"
+#include "store/database.h"
+
+namespace emberline {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* database_name = "node.db";
+constexpr const char* journal_name = "node.db-wal";
+constexpr const char* draft_name = "rebuilt.db";
+constexpr const char* damaged_prefix = "damaged-";
+constexpr const char* seal_name = "seal";
+constexpr std::chrono::minutes check_interval{10};  // a check of a long log holds writes up for seconds
+
+fs::path usable_folder(const fs::path& folder) {
+    std::error_code error;
+    if (fs::create_directories(folder, error)) {
+        fs::permissions(folder, fs::perms::owner_all);
+        sync_folder(folder / "..");
+    }
+    if (error) {
+        throw InputError(fmt::format("cannot use {} as a data folder: {}", folder.string(), error.message()));
+    }
+    const fs::path database = folder / database_name;
+    if (::access(database.c_str(), R_OK | W_OK) != 0 && errno == EACCES) {
+        throw InputError(fmt::format("this user may not read and write {}", database.string()));
+    }
+    return folder;
+}
+
+std::optional<Seal> read_seal_copy(const fs::path& path) {
+    std::ifstream in{path, std::ios::binary};
+    return decode_seal(Bytes{std::istreambuf_iterator<char>{in}, {}});
+}
+
+}  // namespace
+
+Store::Store(const fs::path& folder, MeshId mesh, NodeId node)
+    : folder_(usable_folder(folder)),
+      lock_(folder, O_RDONLY | O_DIRECTORY),
+      seal_{.mesh = mesh, .node = node} {
+    if (!lock_.try_lock()) {
+        throw InputError(fmt::format("another emberline process is using {}", folder.string()));
+    }
+    const std::optional<Seal> copy = read_seal_copy(folder_ / seal_name);
+    if (copy) {
+        check_owner(*copy);
+    }
+    if (fs::exists(folder_ / database_name)) {
+        try {
+            open();
+            inspect(copy);
+        } catch (const SqliteError& error) {
+            if (!error.is_damage()) {
+                throw InputError(
+                    fmt::format("cannot read the data in {}: {}", folder.string(), error.what()));
+            }
+            damage_ = fmt::format("{} is unreadable: {}", database_name, error.what());
+            reader_.reset();
+            writer_.reset();
+        }
+    } else if (fs::exists(folder_ / seal_name)) {
+        damage_ = fmt::format("{} is missing", database_name);
+    }
+    if (copy) {
+        seal_.commits = std::max(seal_.commits, copy->commits);
+        seal_.highest_index = std::max(seal_.highest_index, copy->highest_index);
+    }
+    damage_pending_ = !damage_.empty();
+    needs_rebuild_ = needs_rebuild_ || damage_pending_ || !writer_;
+}
+
+Store::~Store() = default;
+
+void Store::open() {
+    auto writer = std::make_unique<Database>(folder_ / database_name);
+    auto reader = std::make_unique<Database>(folder_ / database_name);
+    writer_ = std::move(writer);
+    reader_ = std::move(reader);
+}
+
+void Store::check_owner(const Seal& seal) const {
+    if (seal.format != disk_format_version) {
+        throw InputError(fmt::format("{} is in disk format {}, and this version of emberline uses format {}",
+                                     folder_.string(), seal.format, disk_format_version));
+    }
+    if (seal.mesh != seal_.mesh) {
+        throw InputError(fmt::format("{} belongs to mesh {:016x}, and the bundle is for mesh {:016x}",
+                                     folder_.string(), fmt::underlying(seal.mesh),
+                                     fmt::underlying(seal_.mesh)));
+    }
+    if (seal.node != seal_.node) {
+        throw InputError(fmt::format(
+            "{} belongs to node {}, and the bundle is for node {}; to copy a log, use `emberline log export`",
+            folder_.string(), fmt::underlying(seal.node), fmt::underlying(seal_.node)));
+    }
+}
+
+void Store::inspect(const std::optional<Seal>& copy) {
+    const std::optional<Seal> saved = writer_->read_seal();
+    if (saved) {
+        check_owner(*saved);
+        seal_ = *saved;
+    }
+    needs_rebuild_ = !writer_->is_well_formed(Database::Extent::records);
+    const Recovered found = writer_->read_records();
+    for (const auto& [key, value] : found.records) {
+        records_digest_ += record_checksums_[key] = record_checksum(key, value);
+    }
+    if (!saved || found.damaged || saved->records_digest != records_digest_) {
+        damage_ = fmt::format("{} has lost some of its records", database_name);
+    } else if (copy && copy->commits > saved->commits) {
+        damage_ =
+            fmt::format("{} has lost its last {} writes", database_name, copy->commits - saved->commits);
+    }
+}
+
+Recovered Store::recover() {
+    return {.records = writer_ ? writer_->read_records().records : Records{}, .damaged = damage_pending_};
+}
+
+std::optional<Bytes> Store::read_entry(LogIndex index) const {
+    const std::scoped_lock lock{reader_mutex_};
+    std::optional<Bytes> entry;
+    try {
+        entry = reader_ ? reader_->read_entry(index) : std::nullopt;
+    } catch (const SqliteError& error) {
+        spdlog::debug("cannot read entry {}: {}", index, error.what());  // it is refilled like any lost one
+    }
+    if (!entry) {
+        read_missed_ = true;
+    }
+    return entry;
+}
+
+// An entry that is gone may be a sign of worse, which a refill would write into.
+bool Store::fails_check() {
+    const auto now = std::chrono::steady_clock::now();
+    if (now < next_check_ || !read_missed_.exchange(false)) {
+        return false;
+    }
+    next_check_ = now + check_interval;
+    return !writer_->is_well_formed(Database::Extent::whole_file);
+}
+
+void Store::write(const WriteBatch& batch) {
+    needs_rebuild_ = needs_rebuild_ || fails_check();
+    if (!needs_rebuild_) {
+        try {
+            commit(batch);
+            return;
+        } catch (const SqliteError& error) {
+            if (!error.is_damage()) {
+                throw;
+            }
+            spdlog::error("{} is damaged: {}", database_name, error.what());
+            needs_rebuild_ = true;
+        }
+    }
+    rebuild();
+    commit(batch);
+}
+
+void Store::commit(const WriteBatch& batch) {
+    // The digest follows what was asked for, whether or not this attempt works: the next one repeats it.
+    for (const auto& [key, value] : batch.records) {
+        std::uint64_t& kept = record_checksums_[key];
+        records_digest_ -= kept;
+        if (value) {
+            records_digest_ += kept = record_checksum(key, *value);
+        } else {
+            record_checksums_.erase(key);
+        }
+    }
+    Seal next = seal_;
+    ++next.commits;
+    next.records_digest = records_digest_;
+    writer_->commit([&] {
+        for (const auto& [key, value] : batch.records) {
+            value ? writer_->put_record(key, *value) : writer_->erase_record(key);
+        }
+        for (const auto& [index, entry] : batch.entries) {
+            writer_->put_entry(index, entry);
+            next.highest_index = std::max(next.highest_index, index);
+        }
+        writer_->put_seal(next);
+    });
+    seal_ = next;
+    damage_pending_ = false;
+    copy_seal();
+}
+
+// The copy is never synced, and is written after the commit, so it can lag but never lead.
+void Store::copy_seal() noexcept {
+    try {
+        if (!seal_copy_) {
+            seal_copy_.emplace(folder_ / seal_name, O_WRONLY | O_CREAT);
+        }
+        const Bytes stored = encode_seal(seal_);
+        seal_copy_->write_at_start(std::string{stored.begin(), stored.end()});
+    } catch (const std::exception& error) {
+        spdlog::warn("{}", error.what());
+    }
+}
+
+// SQLite cannot write past a damaged page, so what is sound moves to a new file. The first file is made
+// in the same way, from nothing.
+void Store::rebuild() {
+    const fs::path draft = folder_ / draft_name;
+    try {
+        Database::create(draft, [&](Database& to) { copy_sound_rows(to); });
+    } catch (...) {
+        std::error_code ignored;
+        fs::remove(draft, ignored);  // the disk may be full of it
+        throw;
+    }
+    const std::scoped_lock lock{reader_mutex_};
+    reader_.reset();
+    writer_.reset();
+    // In this order, a power cut leaves the old pair or no database, never a database with the wrong journal.
+    for (const std::string name : {database_name, journal_name}) {
+        if (fs::exists(folder_ / name)) {
+            File{folder_ / seal_name, O_WRONLY | O_CREAT}.sync();  // so a missing database reads as damage
+            fs::rename(folder_ / name, folder_ / (damaged_prefix + name));
+            sync_folder(folder_);
+            spdlog::warn("rebuilt {}; the old one is kept as {}{}", name, damaged_prefix, name);
+        }
+    }
+    fs::rename(draft, folder_ / database_name);
+    sync_folder(folder_);
+    open();
+    needs_rebuild_ = false;
+}
+
+void Store::copy_sound_rows(Database& to) {
+    // Damage must show again at the next boot unless a commit comes first, and a missing seal shows it.
+    // Damage found later than the boot shows through the digest.
+    if (!damage_pending_ && (writer_ || seal_.commits == 0)) {
+        to.put_seal(seal_);
+    }
+    if (!writer_) {
+        return;
+    }
+    for (const auto& [key, value] : writer_->read_records().records) {
+        to.put_record(key, value);
+    }
+    // Each entry is looked up alone, so that a damaged page costs only those beneath it.
+    for (LogIndex index = 1; index <= seal_.highest_index; ++index) {
+        if (const std::optional<Bytes> entry = writer_->read_entry(index)) {
+            to.put_entry(index, *entry);
+        }
+    }
+}
+
+}  // namespace emberline

@@ -1,0 +1,267 @@
+#include "store/store.h"
+
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <csignal>
+#include <fstream>
+#include <thread>
+
+#include "core/base/random.h"
+#include "core/base/require.h"
+#include "store/database.h"
+
+namespace {
+std::atomic<bool> syncs_fail = false;
+std::atomic<int> syncs = 0;
+}  // namespace
+
+// Stands in for the C library's, so that SQLite's syncs can be counted and made to fail.
+extern "C" int fdatasync(int descriptor) {  // NOLINT(readability-inconsistent-declaration-parameter-name)
+    ++syncs;
+    if (syncs_fail) {
+        errno = EIO;
+        return -1;
+    }
+    return static_cast<int>(syscall(SYS_fdatasync, descriptor));
+}
+
+namespace emberline {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr MeshId mesh{0xabc};
+constexpr NodeId node{7};
+
+Bytes entry_at(LogIndex index) {
+    return Bytes(100 + index % 150, static_cast<std::uint8_t>(index));
+}
+
+WriteBatch batch_of_entries(LogIndex first, LogIndex last) {
+    WriteBatch batch{.records = {{"tip", entry_at(last)}}};
+    for (LogIndex index = first; index <= last; ++index) {
+        batch.entries[index] = entry_at(index);
+    }
+    return batch;
+}
+
+void overwrite(const fs::path& path, std::size_t offset, const std::string& bytes) {
+    std::fstream file{path, std::ios::in | std::ios::out | std::ios::binary};
+    file.seekp(static_cast<std::streamoff>(offset)) << bytes;
+}
+
+class StoreTest : public testing::Test {
+protected:
+    void TearDown() override { fs::remove_all(root); }
+    Store open() { return {folder, mesh, node}; }
+    // What a kill would leave behind at this moment.
+    void keep_crash_image() { fs::copy(folder, root / "image"); }
+    void restore_crash_image() {
+        fs::remove_all(folder);
+        fs::copy(root / "image", folder);
+    }
+
+    fs::path root = fs::temp_directory_path() / ("emberline-store-" + std::to_string(getpid()));
+    fs::path folder = root / "data";
+};
+
+TEST_F(StoreTest, KeepsRecordsAndEntriesAcrossAKill) {
+    {
+        Store store = open();
+        EXPECT_TRUE(store.is_blank());
+        store.write({.records = {{"kept", Bytes{1}}, {"empty", Bytes{}}, {"erased", Bytes{3}}}});
+        store.write(
+            {.records = {{"kept", Bytes{2}}, {"erased", std::nullopt}}, .entries = {{5, entry_at(5)}}});
+        keep_crash_image();
+    }
+    restore_crash_image();
+    Store store = open();
+    EXPECT_FALSE(store.is_blank());
+    EXPECT_FALSE(store.recover().damaged);
+    EXPECT_EQ(store.recover().records, (Records{{"kept", {2}}, {"empty", {}}}));
+    EXPECT_EQ(store.read_entry(5), entry_at(5));
+    EXPECT_EQ(store.read_entry(4), std::nullopt);
+}
+
+TEST_F(StoreTest, RefusesAFolderInUseOrOfAnotherOwner) {
+    {
+        Store store = open();
+        store.write(batch_of_entries(1, 1));
+        EXPECT_THAT([&] { open(); }, ThrowsMessage<InputError>(HasSubstr("another emberline process")));
+    }
+    for (const bool with_seal_copy : {true, false}) {
+        if (!with_seal_copy) {
+            fs::remove(folder / "seal");
+        }
+        EXPECT_THAT([&] { Store(folder, MeshId{1}, node); },
+                    ThrowsMessage<InputError>(HasSubstr("mesh 0000000000000abc")));
+        EXPECT_THAT([&] { Store(folder, mesh, NodeId{8}); },
+                    ThrowsMessage<InputError>(HasSubstr("belongs to node 7")));
+    }
+    EXPECT_EQ(open().read_entry(1), entry_at(1));
+}
+
+TEST_F(StoreTest, NamesBothFormatsWhenTheFolderHasAnother) {
+    fs::create_directories(folder);
+    Database::create(folder / "node.db", [](Database& database) { database.put_seal({.format = 99}); });
+    EXPECT_THAT(
+        [&] { open(); },
+        ThrowsMessage<InputError>(HasSubstr("disk format 99, and this version of emberline uses format 1")));
+}
+
+TEST_F(StoreTest, SyncsEveryWriteAndReportsAFailedSync) {
+    {
+        Store store = open();
+        store.write(batch_of_entries(1, 1));
+        const int before = syncs;
+        store.write(batch_of_entries(2, 2));
+        EXPECT_EQ(syncs, before + 1);
+
+        syncs_fail = true;
+        EXPECT_THAT([&] { store.write(batch_of_entries(3, 3)); },
+                    ThrowsMessage<std::runtime_error>(HasSubstr("Input/output error")));
+        syncs_fail = false;
+        EXPECT_EQ(store.read_entry(3), std::nullopt);
+        store.write(batch_of_entries(3, 4));
+    }
+    Store store = open();
+    EXPECT_EQ(store.damage(), "");
+    EXPECT_EQ(store.read_entry(3), entry_at(3));
+}
+
+// While it lives, no file takes a write.
+class FullDisk {
+public:
+    FullDisk() {
+        std::signal(SIGXFSZ, SIG_IGN);
+        getrlimit(RLIMIT_FSIZE, &before_);
+        const rlimit nothing{0, before_.rlim_max};
+        setrlimit(RLIMIT_FSIZE, &nothing);
+    }
+    ~FullDisk() { setrlimit(RLIMIT_FSIZE, &before_); }
+
+private:
+    rlimit before_{};
+};
+
+TEST_F(StoreTest, OpensAndReadsOnAFullDiskThenWritesAgain) {
+    for (const LogIndex index : {1U, 2U}) {  // a new folder, then a used one
+        std::optional<FullDisk> full{std::in_place};
+        Store store = open();
+        EXPECT_THROW(store.write(batch_of_entries(index, index)), std::runtime_error);
+        EXPECT_EQ(store.read_entry(1).has_value(), index == 2);
+        full.reset();
+        EXPECT_EQ(store.damage(), "");
+        store.write(batch_of_entries(index, index));
+    }
+    EXPECT_EQ(open().recover().records, (Records{{"tip", entry_at(2)}}));
+    EXPECT_EQ(open().damage(), "");
+}
+
+TEST_F(StoreTest, NoticesThatADamagedJournalLostWrites) {
+    {
+        Store store = open();
+        for (LogIndex index = 1; index <= 20; ++index) {
+            store.write(batch_of_entries(index, index));
+        }
+        keep_crash_image();
+    }
+    restore_crash_image();
+    overwrite(folder / "node.db-wal", fs::file_size(folder / "node.db-wal") / 2, "damage");
+    EXPECT_THAT(open().damage(), HasSubstr("lost its last"));
+    EXPECT_TRUE(open().recover().damaged) << "until a write has answered it";
+    open().write(batch_of_entries(1, 20));
+    EXPECT_EQ(open().damage(), "");
+}
+
+TEST_F(StoreTest, NeverTakesALostDatabaseForANewOne) {
+    open().write(batch_of_entries(1, 3));
+    fs::resize_file(folder / "node.db", 0);
+    EXPECT_TRUE(open().recover().damaged);
+    fs::remove(folder / "node.db");
+    EXPECT_THAT(open().damage(), HasSubstr("missing"));
+    EXPECT_FALSE(open().is_blank());
+}
+
+TEST_F(StoreTest, DamageAnywhereGivesNoWrongBytesAndIsMendedByRefilling) {
+    constexpr LogIndex count = 60;
+    WriteBatch whole = batch_of_entries(1, count);
+    for (LogIndex key = 1; key <= 12; ++key) {
+        whole.records["queue/" + std::to_string(key)] = entry_at(key);
+    }
+    open().write(whole);
+    const Records records = open().recover().records;
+    keep_crash_image();
+    const std::size_t size = fs::file_size(folder / "node.db");
+
+    Random random{Seed{1}};
+    for (std::size_t trial = 0; trial < 600; ++trial) {
+        restore_crash_image();
+        // The file's header and each page's first bytes hold the structure, so most trials aim there.
+        const std::size_t page_start = random.below(size / 1024) * 1024;
+        const std::size_t offset =
+            trial < 110 ? trial : page_start + random.below(trial % 2 == 0 ? 16 : 1024);
+        SCOPED_TRACE("damage at " + std::to_string(offset));
+        overwrite(folder / "node.db", offset,
+                  std::string(trial % 5 == 0 ? 700 : 1, static_cast<char>(random.next())));
+        {
+            Store store = open();
+            const Recovered found = store.recover();
+            ASSERT_TRUE(found.damaged || found.records == records);
+            ASSERT_TRUE(std::ranges::includes(records, found.records));
+            for (LogIndex index = 1; index <= count; ++index) {
+                ASSERT_EQ(store.read_entry(index).value_or(entry_at(index)), entry_at(index));
+            }
+            store.write(whole);
+        }
+        Store store = open();
+        ASSERT_EQ(store.damage(), "");
+        ASSERT_EQ(store.recover().records, records);
+        for (LogIndex index = 1; index <= count; ++index) {
+            ASSERT_EQ(store.read_entry(index), entry_at(index));
+        }
+    }
+}
+
+TEST_F(StoreTest, ARebuildKeepsTheEntriesBeyondADamagedPage) {
+    open().write(batch_of_entries(1, 1000));
+    overwrite(folder / "node.db", fs::file_size(folder / "node.db") / 2048 * 1024, std::string(1024, '\0'));
+    Store store = open();
+    WriteBatch refill;
+    for (LogIndex index = 1; index <= 1000; ++index) {
+        if (!store.read_entry(index)) {
+            refill.entries[index] = entry_at(index);
+        }
+    }
+    EXPECT_THAT(refill.entries.size(), testing::AllOf(testing::Gt(0), testing::Lt(10)));
+    store.write(refill);
+    EXPECT_TRUE(fs::exists(folder / "damaged-node.db"));
+    for (LogIndex index = 1; index <= 1000; ++index) {
+        ASSERT_EQ(store.read_entry(index), entry_at(index));
+    }
+}
+
+TEST_F(StoreTest, ReadsEverySavedEntryWhileAnotherThreadWrites) {
+    constexpr LogIndex count = 600;  // enough for the journal to start over
+    Store store = open();
+    std::atomic<LogIndex> saved = 0;
+    const std::jthread writer{[&] {
+        for (LogIndex index = 1; index <= count; ++index) {
+            store.write(batch_of_entries(index, index));
+            saved = index;
+        }
+    }};
+    for (LogIndex index = 0; index < count;) {
+        index = saved;
+        ASSERT_TRUE(index == 0 || store.read_entry(index) == entry_at(index));
+    }
+}
+
+}  // namespace
+}  // namespace emberline
