@@ -6,6 +6,9 @@
 namespace emberline {
 
 // Deploy
+void add_plan_command(Command program);
+void add_provision_command(Command program);
+void add_install_command(Command program);
 
 // Operate
 

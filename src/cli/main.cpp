@@ -4,8 +4,11 @@ namespace emberline {
 namespace {
 
 // In the order in which --help lists them.
-void add_commands([[maybe_unused]] Command program) {
+void add_commands(Command program) {
     // Deploy
+    add_plan_command(program);
+    add_provision_command(program);
+    add_install_command(program);
 
     // Operate
 

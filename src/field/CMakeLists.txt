@@ -1,1 +1,1 @@
-emberline_layer(field emberline_table nlohmann_json::nlohmann_json)
+emberline_layer(field emberline_table emberline_scenario nlohmann_json::nlohmann_json PkgConfig::GEOGRAPHIC)

@@ -1,7 +1,11 @@
 #include "field/bundle.h"
 
 #include <fmt/core.h>
+#include <unistd.h>
 
+#include <utility>
+
+#include "core/base/names.h"
 #include "core/base/require.h"
 #include "field/mesh_document.h"
 #include "field/private_files.h"
@@ -11,8 +15,13 @@ namespace {
 
 // It names the mesh and the node, so an entry left behind by another bundle counts for nothing.
 std::string founder_entry_text(const NodeConfig& config) {
-    return fmt::format("Node {} founds mesh {:016x}. Its first start uses this file up. Never restore it.\n",
-                       static_cast<unsigned>(config.id), static_cast<std::uint64_t>(config.mesh));
+    return fmt::format("Node {} founds mesh {}. Its first start uses this file up. Never restore it.\n",
+                       static_cast<unsigned>(config.id), hex_name(config.mesh));
+}
+
+bool has_founder_entry(const std::filesystem::path& folder, const NodeConfig& config) {
+    const std::filesystem::path entry = folder / bundle_founder_file;
+    return exists(entry) && read_small_file(entry) == founder_entry_text(config);
 }
 
 std::string read_token(const std::filesystem::path& path) {
@@ -36,7 +45,7 @@ void write_bundle(const std::filesystem::path& folder, const Bundle& bundle) {
     write_private_file(folder / bundle_token_file, bundle.api_token + '\n');
     nlohmann::json document = mesh_to_json(bundle);
     document["node"] = bundle.config.id;
-    document["role"] = role_to_json(bundle.config.role);
+    document["role"] = role_name(bundle.config.role);
     write_document(folder / bundle_config_file, std::move(document));
 }
 
@@ -48,13 +57,33 @@ Bundle read_bundle(const std::filesystem::path& folder) {
         bundle.config.role = role_from_json(document.at("role"));
     });
     bundle.api_token = read_token(folder / bundle_token_file);
-    const std::filesystem::path entry = folder / bundle_founder_file;
-    bundle.founder_entry = exists(entry) && read_small_file(entry) == founder_entry_text(bundle.config);
+    bundle.founder_entry = has_founder_entry(folder, bundle.config);
     return bundle;
 }
 
 void spend_founder_entry(const std::filesystem::path& folder) {
     remove_for_good(folder / bundle_founder_file);
+}
+
+Bundle install_bundle(const std::filesystem::path& source, const std::filesystem::path& folder) {
+    Bundle bundle = read_bundle(source);
+    if (is_symlink(folder) || (exists(folder) && equivalent(source, folder))) {
+        throw InputError(fmt::format("cannot install into {}: it is a link, or the source", folder.string()));
+    }
+    // Installing twice before the first start must not lose the entry that the first time moved.
+    const bool moved_before = has_founder_entry(folder, bundle.config);
+    const bool moving = std::exchange(bundle.founder_entry, moved_before);
+    write_bundle(folder, bundle);
+    if (moving) {
+        // A power cut between these two loses a founder; in the other order it would double one.
+        spend_founder_entry(source);
+        bundle.founder_entry = true;
+        write_bundle(folder, bundle);
+    }
+    if (::geteuid() == 0) {
+        hand_to_parents_owner(folder);
+    }
+    return bundle;
 }
 
 }  // namespace emberline

@@ -13,19 +13,11 @@ inline constexpr std::string_view bundle_config_file = "node.json";
 inline constexpr std::string_view bundle_token_file = "api-token";  // the token alone, for clients
 inline constexpr std::string_view bundle_founder_file = "founder-entry";
 
-// The log that a successor mesh starts from.
-struct Predecessor {
-    MeshId mesh{};
-    LogIndex index = 0;
-    LogHash hash = 0;
-    bool operator==(const Predecessor&) const = default;
-};
-
 struct Bundle {
     NodeConfig config;
     std::string api_token;
-    bool founder_entry = false;  // only in a founder's first bundle, until spend_founder_entry()
-    std::optional<Predecessor> predecessor;
+    bool founder_entry = false;         // only in a founder's first bundle, until spend_founder_entry()
+    std::optional<MeshId> predecessor;  // the mesh whose log is config.inheritance
 };
 
 // Creates `folder`, and syncs it. Any founder's entry there is replaced by what `bundle` says.
@@ -36,5 +28,9 @@ void write_bundle(const std::filesystem::path& folder, const Bundle& bundle);
 // Removes the entry for good, and syncs. A node with one first saves founding_records() if its data folder
 // is empty, then calls this, and only then starts: so no founder ever speaks twice from an empty disk.
 void spend_founder_entry(const std::filesystem::path& folder);
+
+// Copies a bundle to the folder that the node will read, for the owner of that folder's parent. A founder's
+// entry is moved, not copied, so installing from the same source again makes no second founder.
+Bundle install_bundle(const std::filesystem::path& source, const std::filesystem::path& folder);
 
 }  // namespace emberline

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <xxhash.h>
 
+#include "core/base/names.h"
 #include "core/base/require.h"
 #include "field/private_files.h"
 #include "field/secrets.h"
@@ -14,12 +15,6 @@ using nlohmann::json;
 
 constexpr int document_format = 1;
 
-// As text, because many JSON readers round numbers of 64 bits.
-template <typename Number>
-std::string to_hex(Number value) {
-    return fmt::format("{:016x}", static_cast<std::uint64_t>(value));
-}
-
 template <typename Number>
 Number from_hex(const json& value) {
     constexpr int base = 16;
@@ -29,21 +24,22 @@ Number from_hex(const json& value) {
 // A changed digit in a key, an id or a founder would otherwise make a node that quietly misbehaves.
 std::string checksum(const json& document) {
     const std::string text = document.dump();
-    return to_hex(XXH3_64bits(text.data(), text.size()));
+    return hex_name(XXH3_64bits(text.data(), text.size()));
 }
 
 }  // namespace
 
 json mesh_to_json(const Bundle& bundle) {
-    json document{{"mesh", to_hex(bundle.config.mesh)},
+    json document{{"mesh", hex_name(bundle.config.mesh)},
                   {"key", key_to_hex(bundle.config.key)},
                   {"founders", json::array()}};
     for (const Founder& founder : bundle.config.founders) {
-        document["founders"].push_back({{"node", founder.node}, {"boot", to_hex(founder.boot)}});
+        document["founders"].push_back({{"node", founder.node}, {"boot", hex_name(founder.boot)}});
     }
-    if (const auto& before = bundle.predecessor) {
-        document["predecessor"] = {
-            {"mesh", to_hex(before->mesh)}, {"index", before->index}, {"hash", to_hex(before->hash)}};
+    if (bundle.predecessor) {
+        document["predecessor"] = {{"mesh", hex_name(*bundle.predecessor)},
+                                   {"entries", bundle.config.inheritance.entries},
+                                   {"hash", hex_name(bundle.config.inheritance.hash)}};
     }
     return document;
 }
@@ -57,8 +53,9 @@ Bundle mesh_from_json(const json& document) {
             {node_from_json(founder.at("node")), from_hex<BootId>(founder.at("boot"))});
     }
     if (const auto before = document.find("predecessor"); before != document.end()) {
-        bundle.predecessor = {from_hex<MeshId>(before->at("mesh")), before->at("index").get<LogIndex>(),
-                              from_hex<LogHash>(before->at("hash"))};
+        bundle.predecessor = from_hex<MeshId>(before->at("mesh"));
+        bundle.config.inheritance = {before->at("entries").get<LogIndex>(),
+                                     from_hex<LogHash>(before->at("hash"))};
     }
     return bundle;
 }
@@ -68,11 +65,7 @@ NodeId node_from_json(const json& value) {
 }
 
 Role role_from_json(const json& value) {
-    return value.get<std::string>() == role_to_json(Role::console) ? Role::console : Role::relay;
-}
-
-std::string_view role_to_json(Role role) {
-    return role == Role::console ? "console" : "relay";
+    return value.get<std::string>() == role_name(Role::console) ? Role::console : Role::relay;
 }
 
 void write_document(const std::filesystem::path& path, json document) {

@@ -1,4 +1,4 @@
-// The JSON that bundles and the provisioning ledger share. Its readers throw InputError.
+// The JSON that bundles and the mesh's register share. Its readers throw InputError.
 #pragma once
 
 #include <functional>
@@ -14,7 +14,6 @@ namespace emberline {
 
 [[nodiscard]] NodeId node_from_json(const nlohmann::json& value);
 [[nodiscard]] Role role_from_json(const nlohmann::json& value);
-[[nodiscard]] std::string_view role_to_json(Role role);
 
 // Both add a checksum and a format version. Any failure of `read` becomes an InputError that names the file.
 void write_document(const std::filesystem::path& path, nlohmann::json document);

@@ -15,7 +15,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::uintmax_t small_file_bytes_max = std::uintmax_t{1} << 24U;  // a ledger of 65,535 nodes fits
+constexpr std::uintmax_t small_file_bytes_max = std::uintmax_t{1} << 24U;  // a register of 65,535 nodes fits
 
 class OpenFile {
 public:
@@ -73,6 +73,17 @@ void write_private_file(const fs::path& path, std::string_view text) {
 void remove_for_good(const fs::path& path) {
     if (fs::remove(path)) {
         sync_folder_of(path);
+    }
+}
+
+void hand_to_parents_owner(const fs::path& folder) {
+    struct stat parent {};
+    bool worked = ::stat((folder / "..").c_str(), &parent) == 0;
+    for (const fs::directory_entry& file : fs::directory_iterator{folder}) {
+        worked = worked && ::lchown(file.path().c_str(), parent.st_uid, parent.st_gid) == 0;
+    }
+    if (!worked || ::lchown(folder.c_str(), parent.st_uid, parent.st_gid) != 0) {
+        throw std::system_error(errno, std::generic_category(), "cannot hand over " + folder.string());
     }
 }
 

@@ -91,7 +91,7 @@ public:
         return *static_cast<State*>(invocation_->states.emplace_back(std::make_shared<State>()).get());
     }
 
-    // `names` is "--out", "-o,--out" or, for a positional, "DIR". T is a number, string or path, or an
+    // `names` is "--out", "-o,--out" or, for a positional, "DIR". T is a number, id, string or path, or an
     // optional or vector of one. --help shows what `target` holds now as the default.
     template <typename T>
     Option option(const std::string& names, T& target, const std::string& help) {

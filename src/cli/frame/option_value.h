@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "core/base/require.h"
+#include "core/base/types.h"
 #include "table/text.h"
 
 namespace emberline {
@@ -44,6 +45,17 @@ struct OptionValue {
     }
 };
 
+template <>
+struct OptionValue<NodeId> {
+    static OptionShape shape(NodeId /*initial*/) { return {.value_name = "ID"}; }
+    static void assign(NodeId& target, const std::string& name, const std::string& text) {
+        target = NodeId{parse_number<std::uint16_t>(trimmed(text)).value_or(0)};
+        if (target == no_node) {
+            throw InputError(fmt::format("{}: {} is not a node id from 1 to 65535", name, in_quotes(text)));
+        }
+    }
+};
+
 template <typename T>
 struct OptionValue<std::optional<T>> {
     static OptionShape shape(const std::optional<T>& initial) {
@@ -54,7 +66,7 @@ struct OptionValue<std::optional<T>> {
     }
 };
 
-// Give the option again for each value, or separate numbers with commas.
+// Give the option again for each value, or separate numbers and ids with commas.
 template <typename T>
 struct OptionValue<std::vector<T>> {
     static OptionShape shape(const std::vector<T>& /*initial*/) {
@@ -62,7 +74,7 @@ struct OptionValue<std::vector<T>> {
     }
     static void assign(std::vector<T>& target, const std::string& name, const std::string& text) {
         for (std::size_t start = 0; start <= text.size();) {
-            const std::size_t comma = std::is_arithmetic_v<T> ? text.find(',', start) : std::string::npos;
+            const std::size_t comma = std::is_scalar_v<T> ? text.find(',', start) : std::string::npos;
             const std::size_t end = std::min(comma, text.size());
             OptionValue<T>::assign(target.emplace_back(), name, text.substr(start, end - start));
             start = end + 1;

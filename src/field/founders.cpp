@@ -1,0 +1,69 @@
+#include "field/founders.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "field/secrets.h"
+#include "scenario/geometry.h"
+#include "scenario/provisioning.h"
+
+namespace emberline {
+namespace {
+
+Point centre_of(std::span<const Unit> units) {
+    Point centre;
+    for (const Unit& unit : units) {
+        centre.x_m += unit.place->x_m / static_cast<double>(units.size());
+        centre.y_m += unit.place->y_m / static_cast<double>(units.size());
+    }
+    return centre;
+}
+
+void sort_along_longer_side(std::span<Unit> units) {
+    const Point centre = centre_of(units);
+    double wider_than_tall = 0;
+    for (const Unit& unit : units) {
+        wider_than_tall += std::abs(unit.place->x_m - centre.x_m) - std::abs(unit.place->y_m - centre.y_m);
+    }
+    const auto side = wider_than_tall > 0 ? &Point::x_m : &Point::y_m;
+    std::ranges::stable_sort(units, {}, [side](const Unit& unit) { return *unit.place.*side; });
+}
+
+// Cuts the units into `count` compact groups of equal size, and takes the one nearest each group's centre.
+void spread(std::span<Unit> units, std::size_t count, std::vector<RosterEntry>& chosen) {
+    if (count == 1) {
+        const auto off_centre = [centre = centre_of(units)](const Unit& unit) {
+            return distance_m(centre, *unit.place);
+        };
+        const Unit& middle = *std::ranges::min_element(units, {}, off_centre);
+        chosen.push_back({middle.id, middle.role});
+        return;
+    }
+    sort_along_longer_side(units);
+    const std::size_t first_count = count / 2;
+    const std::size_t first_size = units.size() * first_count / count;
+    spread(units.first(first_size), first_count, chosen);
+    spread(units.subspan(first_size), count - first_count, chosen);
+}
+
+}  // namespace
+
+std::vector<Founder> choose_founders(std::span<const Unit> candidates) {
+    std::vector<RosterEntry> shortlist;
+    std::vector<Unit> placed_relays;
+    for (const Unit& unit : candidates) {
+        shortlist.push_back({unit.id, unit.role});
+        if (unit.role == Role::relay && unit.place) {
+            placed_relays.push_back(unit);
+        }
+    }
+    const auto relays = static_cast<std::size_t>(std::ranges::count(candidates, Role::relay, &Unit::role));
+    if (placed_relays.size() >= voters_max && 2 * placed_relays.size() > relays) {
+        shortlist.clear();
+        spread(placed_relays, voters_max, shortlist);
+    }
+    Random random{Seed{fresh_number()}};
+    return pick_founders(shortlist, random);
+}
+
+}  // namespace emberline

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "core/base/config.h"
+#include "field/roster.h"
+
+namespace emberline {
+
+// Founders with fresh boot ids, sorted by id. If most relays have places, each founder stands in the middle
+// of an equal share of them, so that a fire or a cut takes founders only as fast as it takes nodes.
+// Otherwise they are drawn by lot.
+[[nodiscard]] std::vector<Founder> choose_founders(std::span<const Unit> candidates);
+
+}  // namespace emberline

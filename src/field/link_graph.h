@@ -1,0 +1,29 @@
+// Questions about an undirected graph whose vertices are numbered from 0.
+#pragma once
+
+#include <cstddef>
+#include <span>
+#include <utility>
+#include <vector>
+
+namespace emberline {
+
+using GraphEdge = std::pair<std::size_t, std::size_t>;
+
+struct Pieces {
+    std::size_t count = 0;
+    std::vector<bool> in_largest;  // by vertex
+};
+
+struct PieceShape {
+    std::size_t diameter = 0;
+    // By vertex: how many others its removal would part from the largest remainder of the piece.
+    std::vector<std::size_t> cuts_off;
+};
+
+[[nodiscard]] Pieces find_pieces(std::size_t vertices, std::span<const GraphEdge> edges);
+// Of the piece that holds `member`.
+[[nodiscard]] PieceShape measure_piece(std::size_t vertices, std::span<const GraphEdge> edges,
+                                       std::size_t member);
+
+}  // namespace emberline

@@ -1,0 +1,122 @@
+#include "field/place_columns.h"
+
+#include <fmt/core.h>
+
+#include <GeographicLib/AzimuthalEquidistant.hpp>
+#include <GeographicLib/DMS.hpp>
+#include <algorithm>
+
+#include "scenario/geometry.h"
+#include "table/text.h"
+
+namespace emberline {
+namespace {
+
+using GeographicLib::DMS;
+
+constexpr std::string_view east_names = "x_m|x|easting_m|easting|east_m";
+constexpr std::string_view north_names = "y_m|y|northing_m|northing|north_m";
+constexpr std::string_view longitude_names = "longitude|longitude_deg|lon|lon_deg|long|lng";
+constexpr std::string_view latitude_names = "latitude|latitude_deg|lat|lat_deg";
+
+constexpr double longitude_max = 180;
+constexpr double latitude_max = 90;
+constexpr double coordinate_max_m = 4e7;  // once around the Earth, so any national grid fits
+// The projection's error is still under 0.05% here. A unit farther out has a wrong sign or swapped columns.
+constexpr double field_radius_max_m = 300'000;
+
+std::size_t count_numbers(std::string_view text) {
+    constexpr std::string_view numeral = "0123456789.,";
+    std::size_t count = 0;
+    for (std::size_t at = text.find_first_of(numeral); at != std::string_view::npos; ++count) {
+        at = text.find_first_of(numeral, text.find_first_not_of(numeral, at));
+    }
+    return count;
+}
+
+double read_angle(const CsvReader& table, Column column, DMS::flag axis) {
+    const double limit = axis == DMS::LATITUDE ? latitude_max : longitude_max;
+    std::string text{table.text(column)};
+    if (text.find_first_not_of("0123456789+-.,") == std::string::npos || parse_number<double>(text)) {
+        return table.number(column, -limit, limit);
+    }
+    // The library allows no spaces, and closing one between two digits would change the number.
+    const std::size_t numbers = count_numbers(text);
+    std::erase(text, ' ');
+    std::ranges::replace(text, ',', '.');
+    try {
+        DMS::flag hemisphere = DMS::NONE;
+        const double angle = DMS::Decode(text, hemisphere);
+        const bool signed_twice = hemisphere != DMS::NONE && text.find('-') != std::string::npos;
+        if ((hemisphere == DMS::NONE || hemisphere == axis) && std::abs(angle) <= limit && !signed_twice &&
+            count_numbers(text) == numbers) {
+            return angle;
+        }
+    } catch (const GeographicLib::GeographicErr&) {  // NOLINT(bugprone-empty-catch): reported below
+    }
+    table.fail(column, axis == DMS::LATITUDE ? "is not a latitude like 38.5103 or 38°30'37\"N"
+                                             : "is not a longitude like -122.4786 or 122°28'43\"W");
+}
+
+// Unlike a mean, one wrong row cannot move it, and the 180th meridian cannot throw it across the globe.
+double median(std::vector<double> values) {
+    const auto middle = values.begin() + std::ssize(values) / 2;
+    std::ranges::nth_element(values, middle);
+    return *middle;
+}
+
+}  // namespace
+
+PlaceColumns::PlaceColumns(const CsvReader& table)
+    : in_degrees_(table.find_column(longitude_names) || table.find_column(latitude_names)) {
+    if (in_degrees_) {
+        east_ = table.column(longitude_names);
+        north_ = table.column(latitude_names);
+    } else if (table.find_column(east_names) || table.find_column(north_names)) {
+        east_ = table.column(east_names);
+        north_ = table.column(north_names);
+    }
+}
+
+std::optional<Point> PlaceColumns::read(const CsvReader& table) const {
+    if (!east_ || (table.text(*east_).empty() && table.text(*north_).empty())) {
+        return std::nullopt;
+    }
+    if (in_degrees_) {
+        const double latitude = read_angle(table, *north_, DMS::LATITUDE);
+        return Point{read_angle(table, *east_, DMS::LONGITUDE), latitude};
+    }
+    return Point{table.number(*east_, -coordinate_max_m, coordinate_max_m),
+                 table.number(*north_, -coordinate_max_m, coordinate_max_m)};
+}
+
+void PlaceColumns::convert_to_metres(Roster& roster) const {
+    std::vector<double> longitudes;
+    std::vector<double> latitudes;
+    for (const Unit& unit : roster.units) {
+        if (in_degrees_ && unit.place) {
+            longitudes.push_back(unit.place->x_m);
+            latitudes.push_back(unit.place->y_m);
+        }
+    }
+    if (longitudes.empty()) {
+        return;
+    }
+    const double middle_longitude = median(longitudes);
+    const double middle_latitude = median(latitudes);
+    const GeographicLib::AzimuthalEquidistant projection;
+    for (Unit& unit : roster.units) {
+        if (!unit.place) {
+            continue;
+        }
+        const auto [longitude, latitude] = *unit.place;
+        projection.Forward(middle_latitude, middle_longitude, latitude, longitude, unit.place->x_m,
+                           unit.place->y_m);
+        if (const double distance = distance_m({}, *unit.place); distance > field_radius_max_m) {
+            roster.fail(unit, fmt::format("is {:.0f} km from the others; check its signs and columns",
+                                          distance / 1000));
+        }
+    }
+}
+
+}  // namespace emberline

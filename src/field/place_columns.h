@@ -1,0 +1,24 @@
+// The two columns that place a roster's units: metres on any flat grid, or degrees on the globe.
+#pragma once
+
+#include "field/roster.h"
+#include "table/csv_reader.h"
+
+namespace emberline {
+
+class PlaceColumns {
+public:
+    explicit PlaceColumns(const CsvReader& table);
+
+    // The current row's place, in the table's own unit. Nothing if the row or the table gives none.
+    [[nodiscard]] std::optional<Point> read(const CsvReader& table) const;
+    // Projects degrees onto a flat map around the middle of the field.
+    void convert_to_metres(Roster& roster) const;
+
+private:
+    std::optional<Column> east_;
+    std::optional<Column> north_;
+    bool in_degrees_ = false;
+};
+
+}  // namespace emberline

@@ -1,0 +1,141 @@
+#include "field/provision.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+#include "core/base/names.h"
+#include "core/base/require.h"
+#include "field/founders.h"
+#include "field/mesh_document.h"
+#include "field/private_files.h"
+#include "field/secrets.h"
+
+namespace emberline {
+namespace {
+
+namespace fs = std::filesystem;
+
+// All that is needed to add nodes later.
+struct Register {
+    Bundle mesh;
+    std::map<NodeId, Role> roles;
+};
+
+Register read_register(const fs::path& folder) {
+    Register result;
+    read_document(folder / register_file, [&result](const nlohmann::json& document) {
+        result.mesh = mesh_from_json(document);
+        for (const Role role : {Role::relay, Role::console}) {
+            for (const nlohmann::json& node : document.at("nodes").at(std::string{role_name(role)})) {
+                result.roles[node_from_json(node)] = role;
+            }
+        }
+    });
+    return result;
+}
+
+void write_register(const fs::path& folder, const Register& known) {
+    nlohmann::json document = mesh_to_json(known.mesh);
+    for (const Role role : {Role::relay, Role::console}) {
+        document["nodes"][std::string{role_name(role)}] = nlohmann::json::array();
+    }
+    for (const auto& [id, role] : known.roles) {
+        document["nodes"][std::string{role_name(role)}].push_back(id);
+    }
+    write_document(folder / register_file, std::move(document));
+}
+
+bool contains(std::span<const NodeId> ids, NodeId id) {
+    return std::ranges::find(ids, id) != ids.end();
+}
+
+void require_on_roster(const Roster& roster, std::span<const NodeId> ids) {
+    for (const NodeId id : ids) {
+        if (roster.find(id) == nullptr) {
+            throw InputError(fmt::format("node {} is not in {}", fmt::underlying(id), roster.path.string()));
+        }
+    }
+}
+
+// The register comes last, so an interrupted run registers nothing, and can be run again.
+Provisioned issue(Register known, std::span<const Unit> units, const fs::path& folder,
+                  const BundleProgress& progress) {
+    const bool founding = known.roles.empty();
+    Provisioned result{.mesh = known.mesh.config.mesh};
+    for (const Founder& founder : known.mesh.config.founders) {
+        result.founders.push_back(founder.node);
+    }
+    for (const Unit& unit : units) {
+        Bundle bundle = known.mesh;
+        bundle.config.id = unit.id;
+        bundle.config.role = unit.role;
+        bundle.api_token = fresh_token();
+        bundle.founder_entry = founding && contains(result.founders, unit.id);
+        write_bundle(bundle_folder(folder, unit.id), bundle);
+
+        const bool is_new = known.roles.insert_or_assign(unit.id, unit.role).second;
+        (is_new ? result.added : result.replaced).push_back(unit.id);
+        progress(result.added.size() + result.replaced.size(), units.size());
+    }
+    write_register(folder, known);
+    result.registered = known.roles.size();
+    return result;
+}
+
+}  // namespace
+
+fs::path bundle_folder(const fs::path& folder, NodeId id) {
+    return folder / std::to_string(fmt::underlying(id));
+}
+
+bool holds_mesh(const fs::path& folder) {
+    return exists(folder / register_file);
+}
+
+Bundle draw_mesh(const Roster& roster, std::span<const NodeId> not_founders) {
+    require_on_roster(roster, not_founders);
+    if (std::ranges::count(roster.units, Role::console, &Unit::role) == 0) {
+        throw InputError(
+            fmt::format("{} has no console, so it cannot be a new mesh. To add to a mesh, give the folder "
+                        "that holds its {}",
+                        roster.path.string(), register_file));
+    }
+    std::vector<Unit> candidates = roster.units;
+    std::erase_if(candidates, [&](const Unit& unit) { return contains(not_founders, unit.id); });
+    if (candidates.empty()) {
+        throw InputError("no node is left to found the mesh");
+    }
+    return {.config = {
+                .mesh = MeshId{fresh_number()}, .key = fresh_key(), .founders = choose_founders(candidates)}};
+}
+
+Provisioned found_mesh(const Bundle& mesh, const Roster& roster, const fs::path& folder,
+                       const BundleProgress& progress) {
+    if (exists(folder) && !(is_directory(folder) && fs::is_empty(folder))) {
+        throw InputError(
+            fmt::format("{} is not an empty folder, and a new mesh needs one of its own", folder.string()));
+    }
+    create_private_folder(folder);
+    return issue({.mesh = mesh}, roster.units, folder, progress);
+}
+
+Provisioned extend_mesh(const Roster& roster, std::span<const NodeId> replace, const fs::path& folder,
+                        const BundleProgress& progress) {
+    require_on_roster(roster, replace);
+    Register known = read_register(folder);
+    std::vector<Unit> wanted;
+    for (const Unit& unit : roster.units) {
+        const auto registered = known.roles.find(unit.id);
+        if (registered == known.roles.end() || contains(replace, unit.id)) {
+            wanted.push_back(unit);
+        } else if (registered->second != unit.role) {
+            roster.fail(unit, fmt::format("was provisioned as a {}; to change that, add --replace {}",
+                                          role_name(registered->second), fmt::underlying(unit.id)));
+        }
+    }
+    return issue(std::move(known), wanted, folder, progress);
+}
+
+}  // namespace emberline

@@ -1,0 +1,39 @@
+// A provisioning folder holds one mesh: its register, and a bundle for each node, named by its id.
+// Whatever is wrong with the roster or the folder throws InputError before anything is written.
+#pragma once
+
+#include <functional>
+
+#include "field/bundle.h"
+#include "field/roster.h"
+
+namespace emberline {
+
+inline constexpr std::string_view register_file = "mesh.json";
+
+using BundleProgress = std::function<void(std::size_t written, std::size_t total)>;
+
+struct Provisioned {
+    MeshId mesh{};
+    std::vector<NodeId> founders;
+    std::vector<NodeId> added;
+    std::vector<NodeId> replaced;
+    std::size_t registered = 0;  // all the nodes that the mesh now has
+};
+
+[[nodiscard]] std::filesystem::path bundle_folder(const std::filesystem::path& folder, NodeId id);
+[[nodiscard]] bool holds_mesh(const std::filesystem::path& folder);
+
+// A fresh id, key and founders, as a bundle for no node. For a successor mesh, fill in its predecessor and
+// inheritance before found_mesh().
+[[nodiscard]] Bundle draw_mesh(const Roster& roster, std::span<const NodeId> not_founders = {});
+
+// Writes every unit's bundle into a new or empty folder. Only this ever writes a founder's entry.
+Provisioned found_mesh(const Bundle& mesh, const Roster& roster, const std::filesystem::path& folder,
+                       const BundleProgress& progress);
+
+// Writes bundles for the roster's units that the folder's mesh does not have yet, and anew for `replace`.
+Provisioned extend_mesh(const Roster& roster, std::span<const NodeId> replace,
+                        const std::filesystem::path& folder, const BundleProgress& progress);
+
+}  // namespace emberline

@@ -1,0 +1,74 @@
+#include "field/roster.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+#include "core/base/names.h"
+#include "core/base/require.h"
+#include "field/place_columns.h"
+#include "table/csv_writer.h"
+
+namespace emberline {
+namespace {
+
+constexpr std::string_view id_names = "id|node id|node|unit id|unit";
+constexpr std::string_view role_names = "role|type|kind";
+
+Unit read_unit(const CsvReader& table, Column id, Column role) {
+    return {.id = NodeId{static_cast<std::uint16_t>(table.integer(id, 1, UINT16_MAX))},
+            .role = table.choice(role, {"relay", "console"}) == 0 ? Role::relay : Role::console,
+            .line = table.line()};
+}
+
+}  // namespace
+
+const Unit* Roster::find(NodeId id) const {
+    const auto found = std::ranges::lower_bound(units, id, {}, &Unit::id);
+    return found != units.end() && found->id == id ? &*found : nullptr;
+}
+
+void Roster::fail(const Unit& unit, std::string_view why) const {
+    throw InputError(
+        fmt::format("{}, line {}: node {} {}", path.string(), unit.line, fmt::underlying(unit.id), why));
+}
+
+Roster read_roster(const std::filesystem::path& path) {
+    CsvReader table{path, {id_names, role_names}};
+    const Column id = table.column(id_names);
+    const Column role = table.column(role_names);
+    const PlaceColumns places{table};
+
+    Roster roster{.path = path};
+    std::map<NodeId, std::size_t> lines;
+    std::size_t consoles = 0;
+    while (table.next()) {
+        Unit unit = read_unit(table, id, role);
+        unit.place = places.read(table);
+        if (const auto [first, is_new] = lines.emplace(unit.id, unit.line); !is_new) {
+            roster.fail(unit, fmt::format("is already on line {}", first->second));
+        }
+        if (unit.role == Role::console && ++consoles > consoles_max) {
+            roster.fail(unit, fmt::format("is one console too many: a mesh has at most {}", consoles_max));
+        }
+        roster.units.push_back(unit);
+    }
+    if (roster.units.empty()) {
+        throw InputError(fmt::format("{} has a header but no nodes", path.string()));
+    }
+    std::ranges::sort(roster.units, {}, &Unit::id);
+    places.convert_to_metres(roster);
+    return roster;
+}
+
+void write_site_plan(const Roster& roster) {
+    CsvWriter table{roster.path, {"id", "role", "x_m", "y_m"}};
+    for (const Unit& unit : roster.units) {
+        table.integer(fmt::underlying(unit.id)).text(role_name(unit.role));
+        table.number(unit.place.value().x_m, 1).number(unit.place.value().y_m, 1).end_row();
+    }
+    table.finish();
+}
+
+}  // namespace emberline
