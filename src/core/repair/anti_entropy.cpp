@@ -102,6 +102,8 @@ void AntiEntropy::count_try(Instant now) {
             // In a quiet mesh no further frame may come to show that the answer was lost.
             const bool unprompted = !dispute.they_lag && dispute.tries < retry.quick_tries;
             dispute.due = unprompted ? std::optional{dispute.quiet_until} : std::nullopt;
+        } else if (dispute.tries >= retry.quick_tries) {
+            dispute.quiet_until = now + retry.after(dispute.tries, random_);
         }
     }
 }

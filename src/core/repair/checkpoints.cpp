@@ -64,9 +64,7 @@ void Checkpoints::follow(Instant now, const Standing& ours) {
     if (leader_ && (moved || !is_ahead(leader_->standing))) {
         leader_.reset();
     }
-    while (!transfers_.empty() && now - transfers_.front().began > transfer_lifetime) {
-        transfers_.pop_front();
-    }
+    transfers_.remove_if([&](const Transfer& one) { return now - one.used > transfer_lifetime; });
 }
 
 bool Checkpoints::is_ahead(const Standing& theirs) const {
@@ -157,7 +155,7 @@ Checkpoints::Transfer& Checkpoints::begin(Instant now, CodedBlob blob, const Sta
         transfers_.erase(
             std::ranges::max_element(transfers_, {}, [](const Transfer& one) { return one.blob.missing(); }));
     }
-    return transfers_.emplace_back(Transfer{std::move(blob), standing, now});
+    return transfers_.emplace_back(Transfer{std::move(blob), standing, now, now});
 }
 
 Checkpoints::Transfer* Checkpoints::find(BlobId id) {
@@ -195,6 +193,7 @@ void Checkpoints::hear_symbol(Instant now, BitReader& in) {
     }
     quiet_until_ = std::max(quiet_until_, now + retry.after(0, random_));
     transfer->debt.add_frame(now, true);
+    transfer->used = now;
     if (transfer->blob.missing() == 0) {
         adopt(now, *transfer);
     }
@@ -220,6 +219,7 @@ void Checkpoints::compose_symbol(Instant now, BitWriter& out) {
         return std::pair{!one.debt.is_due(now), one.blob.missing()};
     });
     transfer.debt.on_sent();
+    transfer.used = now;
     write_kind(out, MessageKind::checkpoint_symbol);
     out.bits(transfer.standing.view, view_bits);
     out.bits(transfer.standing.frontier_parcels, parcels_bits);

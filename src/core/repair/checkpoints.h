@@ -33,6 +33,7 @@ private:
         CodedBlob blob;
         Standing standing;  // of the node that took the checkpoint
         Instant began;
+        Instant used;
         Debt debt;
     };
 

@@ -16,6 +16,8 @@ constexpr double overheard_worth = 1.0;
 constexpr double surplus_min = 0.3;
 // So many neighbours may answer one report at once. A block that lacks fewer symbols gets only some of them.
 constexpr double rival_servers = 4;
+// Most symbols mix what all clients lack. The rest suit one alone, whose log may end before the others' do.
+constexpr double shared_symbol_chance = 0.8;
 
 }  // namespace
 
@@ -73,14 +75,9 @@ std::vector<RefillServer::Offer> RefillServer::find_offers() const {
             }
         }
     }
-    // For each block and layer, the client that lacks most: what serves it serves the others.
     std::ranges::stable_sort(offers, {}, [](const Offer& one) {
         return std::tuple{one.block, one.layer, -one.surplus};
     });
-    const auto repeats = std::ranges::unique(offers, {}, [](const Offer& one) {
-        return std::pair{one.block, one.layer};
-    });
-    offers.erase(repeats.begin(), repeats.end());
     return offers;
 }
 
@@ -104,12 +101,29 @@ std::size_t RefillServer::symbols_held(const Offer& offer) const {
     return held;
 }
 
-RefillSymbol RefillServer::take_symbol() {
-    const std::vector<Offer> offers = offers_ ? *offers_ : find_offers();
-    const auto drawn = std::ranges::find_if(
-        offers, [&](const Offer& one) { return random_.chance(one.surplus / rival_servers); });
-    const Offer& offer = drawn == offers.end() ? offers.front() : *drawn;
+RefillServer::Offer RefillServer::draw_offer(const std::vector<Offer>& offers) {
+    const auto same_symbols = [](const Offer& one, const Offer& other) {
+        return one.block == other.block && one.layer == other.layer;
+    };
+    // The first offer of each block and layer is to the client that lacks most.
+    Offer drawn = offers.front();
+    for (std::size_t i = 0; i < offers.size(); ++i) {
+        if ((i == 0 || !same_symbols(offers[i - 1], offers[i])) &&
+            random_.chance(offers[i].surplus / rival_servers)) {
+            drawn = offers[i];
+            break;
+        }
+    }
+    if (random_.chance(shared_symbol_chance)) {
+        for (const Offer& other : offers) {
+            drawn.columns |= same_symbols(drawn, other) ? other.columns : EntrySet{};
+        }
+    }
+    return drawn;
+}
 
+RefillSymbol RefillServer::take_symbol() {
+    const Offer offer = draw_offer(offers_ ? *offers_ : find_offers());
     RefillSymbol symbol{offer.block, offer.layer};
     for (Column column = 0; column < block_entries; ++column) {
         if (!offer.columns[column]) {

@@ -41,6 +41,7 @@ private:
     };
 
     [[nodiscard]] std::vector<Offer> find_offers() const;
+    [[nodiscard]] Offer draw_offer(const std::vector<Offer>& offers);
     [[nodiscard]] std::size_t symbols_held(const Offer& offer) const;
     [[nodiscard]] const Combination* partial_row(const Offer& offer, Column column) const;
     void discount(NodeId sender, BlockNumber block, Layer layer, double symbols);

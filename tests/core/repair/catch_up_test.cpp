@@ -1,0 +1,151 @@
+#include <gtest/gtest.h>
+
+#include "core/repair/coded_blob.h"
+#include "core/repair/repair_mesh.h"
+
+namespace emberline::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t usual_entry_bytes = piece_bytes + packed_entry_overhead;
+
+std::vector<Bytes> log_of(std::size_t count, std::size_t entry_bytes = usual_entry_bytes) {
+    std::vector<Bytes> entries;
+    while (entries.size() < count) {
+        entries.push_back(random_bytes(entries.size(), entry_bytes));
+    }
+    return entries;
+}
+
+auto has_log(const std::vector<Bytes>& entries) {
+    return [&entries](const FakeNode& node) {
+        return node.is_whole_through(entries.size()) &&
+               std::ranges::equal(node.entries, entries, {}, [](const auto& item) { return item.second; });
+    };
+}
+
+bool everyone(std::size_t /*place*/) {
+    return true;
+}
+
+TEST(CatchUp, ALoneNodeAdoptsACheckpointAndRefillsPastItsWindow) {
+    RepairMesh mesh(5, 5);
+    const std::vector<Bytes> entries = log_of(600);
+    mesh.write_log(entries, [](std::size_t place) { return place != 12; });
+    EXPECT_TRUE(mesh.run_until_all(60s, has_log(entries)));
+    EXPECT_EQ(mesh.node(12).adoptions, 1);
+    EXPECT_EQ(mesh.node(11).adoptions, 0);
+}
+
+TEST(CatchUp, ARegionInAQuietMeshIsServedFromItsEdgeWithFewRequests) {
+    RepairMesh mesh(20, 10);
+    const std::vector<Bytes> entries = log_of(50);
+    mesh.write_log(entries, [](std::size_t place) { return place % 20 < 5; });
+    EXPECT_TRUE(mesh.run_until_all(30s, has_log(entries)));
+    EXPECT_LT(mesh.take_count(Purpose::request), 150 * 2);
+}
+
+TEST(CatchUp, WorksAcrossASingleLink) {
+    RepairMesh mesh(2, 1);
+    const std::vector<Bytes> entries = log_of(100);
+    mesh.write_log(entries, [](std::size_t place) { return place == 0; });
+    EXPECT_TRUE(mesh.run_until_all(120s, has_log(entries)));
+}
+
+TEST(CatchUp, EntriesOfEveryLengthArriveIntact) {
+    RepairMesh mesh(8, 3);
+    std::vector<Bytes> entries;
+    for (const std::size_t bytes : {1, 2, 209, 210, 211, 420, 421, 1033, 1034}) {
+        entries.push_back(random_bytes(bytes, bytes));
+        entries.emplace_back(bytes, 0);
+        entries.push_back(random_bytes(bytes, 30));
+    }
+    mesh.write_log(entries, [](std::size_t place) { return place == 0; });
+    EXPECT_TRUE(mesh.run_until_all(120s, has_log(entries)));
+}
+
+TEST(CatchUp, OneFrameServesNeighboursThatLackDifferentEntries) {
+    const std::vector<Bytes> entries = log_of(15);
+    RepairMesh logs(9, 1);
+    logs.write_log(entries, everyone);
+    Instant now;
+    std::deque<Repair> repairs;
+    for (std::size_t place = 0; place < logs.size(); ++place) {
+        logs.node(place).lose_entry(place);
+        EXPECT_EQ(repairs.emplace_back(logs.node(place).context(now)).poll(now), Urgency::none);
+    }
+    const auto hear = [&](std::size_t listener, std::size_t sender, const BitWriter& message) {
+        BitReader in(message.bytes());
+        repairs[listener].hear_standing(now, logs.node(sender).config.id, repairs[sender].standing());
+        EXPECT_TRUE(repairs[listener].hear(now, logs.node(sender).config.id, in));
+    };
+
+    now += 1s;
+    for (std::size_t place = 1; place < logs.size(); ++place) {
+        BitWriter wants;
+        EXPECT_EQ(repairs[place].compose(now, wants), Purpose::request);
+        hear(0, place, wants);
+    }
+    BitWriter symbol;
+    EXPECT_EQ(repairs[0].compose(now, symbol), Purpose::refill);
+    for (std::size_t place = 1; place < logs.size(); ++place) {
+        hear(place, 0, symbol);
+    }
+    EXPECT_TRUE(logs.all(has_log(entries)));
+}
+
+TEST(CatchUp, TwoDamagedLogsMendEachOther) {
+    RepairMesh mesh(2, 1);
+    const std::vector<Bytes> entries = log_of(40);
+    mesh.write_log(entries, everyone);
+    for (LogIndex index = 1; index <= entries.size(); ++index) {
+        mesh.node(index % 2).lose_entry(index);
+    }
+    EXPECT_TRUE(mesh.run_until_all(120s, has_log(entries)));
+}
+
+TEST(CatchUp, AGapThatNobodyCanFillIsAskedForRarely) {
+    RepairMesh mesh(3, 3);
+    mesh.write_log(log_of(10), everyone);
+    for (std::size_t place = 0; place < mesh.size(); ++place) {
+        mesh.node(place).lose_entry(4);
+    }
+    mesh.run_for(120s);
+    mesh.take_count(Purpose::request);
+    mesh.run_for(60s);
+    EXPECT_LE(mesh.take_count(Purpose::request), 3 * mesh.size());
+    EXPECT_EQ(mesh.take_count(Purpose::refill), 0);
+}
+
+TEST(CatchUp, ANodeTwoViewsBehindFetchesTheLargestCheckpoint) {
+    RepairMesh mesh(2, 1);
+    mesh.node(0).view.number = 2;
+    mesh.node(0).checkpoint_bytes = blob_bytes_max - 1;
+    EXPECT_TRUE(mesh.run_until_all(120s, [](const FakeNode& node) { return node.view.number == 2; }));
+}
+
+TEST(CatchUp, AFrontierThatLagsButMovesAsksForNothing) {
+    RepairMesh mesh(3, 3);
+    mesh.set_hello_interval(200ms);
+    for (std::size_t step = 0; step < 40; ++step) {
+        mesh.write_log(log_of(step + 30, 1), [](std::size_t place) { return place != 4; });
+        mesh.write_log(log_of(step + 1, 1), [](std::size_t place) { return place == 4; });
+        mesh.run_for(500ms);
+    }
+    EXPECT_EQ(mesh.take_count(Purpose::request), 0);
+}
+
+TEST(CatchUp, AServerComparesLogsBeforeItServes) {
+    RepairMesh mesh(2, 1);
+    const std::vector<Bytes> entries = log_of(20);
+    mesh.write_log(log_of(5), everyone);
+    mesh.write_log(entries, [](std::size_t place) { return place == 0; });
+    const LogPosition tip = mesh.node(1).tip();
+    ASSERT_TRUE(mesh.run_until_all(120s, has_log(entries)));
+    ASSERT_FALSE(mesh.node(0).tips_heard.empty());
+    EXPECT_EQ(mesh.node(0).tips_heard.front(), tip);
+}
+
+}  // namespace
+}  // namespace emberline::testing
