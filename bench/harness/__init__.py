@@ -1,0 +1,1 @@
+"""Runs benchmark scenarios, and sets their figures beside the targets."""

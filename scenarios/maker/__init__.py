@@ -1,0 +1,1 @@
+"""Draws the fields, loads and faults of the benchmark scenarios."""

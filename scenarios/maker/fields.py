@@ -1,0 +1,142 @@
+"""Where the nodes lie, and how the consoles drive."""
+
+import itertools
+import math
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+from random import Random
+
+Point = tuple[float, float]
+Waypoint = tuple[float, int, Point]  # time, node id, place
+
+NODES = 600
+CONSOLES = 12
+AREA_PER_NODE_M2 = 40e6 / NODES
+DRIVING_M_PER_S = 8.0
+# Each gives about 12 neighbours on its kind of field.
+PLANNED_RANGE_M = 540
+SCATTER_RANGE_M = 520
+DROP_ERROR_M = 60
+POST_RADIUS_M = 50
+
+
+@dataclass(frozen=True)
+class Field:
+    places: list[Point]  # by node id - 1; consoles come first
+    range_m: float
+    consoles: int = CONSOLES
+
+    @property
+    def relays(self) -> range:
+        return range(self.consoles, len(self.places))
+
+    def relays_near(self, place: Point) -> list[int]:
+        return [i for i in self.relays if math.dist(place, self.places[i]) <= self.range_m]
+
+    def nearest_relay_ids(self, place: Point, count: int) -> list[int]:
+        """Nearest first."""
+        return [i + 1 for i in sorted(self.relays, key=lambda i: math.dist(place, self.places[i]))[:count]]
+
+    def hops_from(self, start: int) -> dict[int, int]:
+        """Over relays only, nearest first."""
+        hops, queue = {start: 0}, [start]
+        for relay in queue:
+            new = [i for i in self.relays_near(self.places[relay]) if i not in hops]
+            hops.update(dict.fromkeys(new, hops[relay] + 1))
+            queue.extend(new)
+        return hops
+
+    def is_connected(self) -> bool:
+        consoles_covered = all(len(self.relays_near(place)) >= 2 for place in self.places[:self.consoles])
+        return consoles_covered and len(self.hops_from(self.consoles)) == len(self.relays)
+
+    def hops_wide(self) -> int:
+        """Measured from the relay farthest from the first, which can fall a hop short of the diameter."""
+        farthest = list(self.hops_from(self.consoles))[-1]
+        return max(self.hops_from(farthest).values())
+
+
+def connected(draw: Callable[[], Field]) -> Field:
+    while not (field := draw()).is_connected():
+        pass
+    return field
+
+
+def dropped(rng: Random, aims: list[Point], range_m: float) -> Field:
+    rng.shuffle(aims)
+    return Field([(rng.gauss(x, DROP_ERROR_M), rng.gauss(y, DROP_ERROR_M)) for x, y in aims], range_m)
+
+
+def planned_drop(rng: Random, count: int = NODES, barred: Callable[[Point], bool] = lambda _: False) -> Field:
+    """A round zone, dropped on a hexagonal plan: about 17 hops at 600 nodes."""
+    row = math.sqrt(3) / 2
+    step = math.sqrt(AREA_PER_NODE_M2 / row)
+    grid = [(step * (i + j % 2 / 2), step * row * j) for i in range(-40, 41) for j in range(-40, 41)]
+    aims = sorted(itertools.filterfalse(barred, grid), key=lambda place: math.hypot(*place))[:count]
+    return dropped(rng, aims, PLANNED_RANGE_M)
+
+
+def scatter(rng: Random) -> Field:
+    """A square, dropped at random: about 22 hops, with holes and thin necks."""
+    half = math.sqrt(AREA_PER_NODE_M2 * NODES) / 2
+    return Field([(rng.uniform(-half, half), rng.uniform(-half, half)) for _ in range(NODES)], SCATTER_RANGE_M)
+
+
+def flight_lines(rng: Random) -> Field:
+    """Close together along each line, while the next line is barely within reach."""
+    lines, gap_m = 13, 480
+    step = AREA_PER_NODE_M2 / gap_m
+    return dropped(rng, [(step * (i // lines), gap_m * (i % lines)) for i in range(NODES)], SCATTER_RANGE_M)
+
+
+def clusters(rng: Random) -> Field:
+    """Nine dense villages, joined by single files of relays."""
+    gap_m, radius_m, road_relays = 2400, 700, 5
+    centres = [(gap_m * i, gap_m * j) for i in range(3) for j in range(3)]
+    aims: list[Point] = []
+    for (x0, y0), (x1, y1) in itertools.combinations(centres, 2):
+        if math.dist((x0, y0), (x1, y1)) == gap_m:
+            parts = [(radius_m + (gap_m - 2 * radius_m) * k / (road_relays - 1)) / gap_m for k in range(road_relays)]
+            aims += [(x0 + (x1 - x0) * part, y0 + (y1 - y0) * part) for part in parts]
+    for centre in itertools.islice(itertools.cycle(centres), NODES - len(aims)):
+        aims.append(place_within(rng, centre, radius_m))
+    return dropped(rng, aims, SCATTER_RANGE_M)
+
+
+def lake(rng: Random) -> Field:
+    """A ring around 4 km of water."""
+    return planned_drop(rng, barred=lambda place: math.hypot(*place) < 2000)
+
+
+def ridge(rng: Random) -> Field:
+    """Two halves that hear each other only through two passes, each about two relays wide."""
+    return planned_drop(rng, barred=lambda place: abs(place[0]) < 450 and abs(abs(place[1]) - 1800) > 250)
+
+
+def place_within(rng: Random, centre: Point, radius_m: float) -> Point:
+    distance, angle = radius_m * math.sqrt(rng.random()), rng.uniform(0, math.tau)
+    return centre[0] + distance * math.cos(angle), centre[1] + distance * math.sin(angle)
+
+
+def with_consoles_at(rng: Random, field: Field, post: Point) -> Field:
+    parked = [place_within(rng, post, POST_RADIUS_M) for _ in range(field.consoles)]
+    return replace(field, places=parked + field.places[field.consoles:])
+
+
+def with_neighbours(field: Field, mean: int) -> Field:
+    """The same places, with the range that gives this many neighbours on average."""
+    distances = sorted(math.dist(one, other) for one, other in itertools.combinations(field.places, 2))
+    return replace(field, range_m=round(distances[mean * len(field.places) // 2]))
+
+
+def drives(rng: Random, field: Field, duration_s: float) -> list[Waypoint]:
+    """Every console drives from relay to neighbouring relay, so it never leaves coverage."""
+    waypoints = []
+    for console in range(field.consoles):
+        time, place = 0.0, field.places[console]
+        while time < duration_s:
+            goal = field.places[rng.choice(field.relays_near(place))]
+            time += max(1.0, math.dist(place, goal) / DRIVING_M_PER_S)
+            place = goal
+            waypoints.append((time, console + 1, goal))
+    return waypoints
