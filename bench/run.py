@@ -59,7 +59,8 @@ def contenders_of(args: argparse.Namespace) -> list[Contender]:
         name, _, path = given.rpartition("=")
         contenders.append(Contender(name or "emberline", (path, *subcommand)))
     names = [] if args.baselines == "none" else args.baselines.split(",")
-    return contenders + [Contender(name, (args.baseline_program, name, *recording), True) for name in names]
+    return contenders + [Contender(name, (args.baseline_program, "sim", "--transport", name, *recording), True)
+                         for name in names]
 
 
 def document_of(results: list[Result]) -> list[dict[str, Any]]:

@@ -103,7 +103,8 @@ class Catalogue:
         return {
             **{f"nodes-{count}": planned(count) for count in (100, 300, 600, 1000, 3000)},
             **{f"degree-{mean}": planned(NODES, partial(fields.with_neighbours, mean=mean)) for mean in (8, 12, 20)},
-            **{f"consoles-{count}": planned(NODES, partial(replace, consoles=count)) for count in (1, 4, 12, 32)},
+            **{f"consoles-{count}": planned(NODES, partial(fields.with_consoles, count=count))
+               for count in (1, 4, 12, 32)},
         }
 
     def examples(self) -> Recipes:
@@ -118,7 +119,7 @@ class Catalogue:
 
     def small(self) -> Field:
         rng = self.rng("small")
-        return connected(lambda: replace(fields.planned_drop(rng, 30), consoles=3))
+        return connected(lambda: fields.with_consoles(fields.planned_drop(rng, 30), 3))
 
     def on_own_field(self, name: str, draw: Callable[[Random], Field]) -> Recipe:
         return Recipe(connected(partial(draw, self.rng(name))), TEN_A_SECOND)

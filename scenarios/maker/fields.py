@@ -118,6 +118,10 @@ def place_within(rng: Random, centre: Point, radius_m: float) -> Point:
     return centre[0] + distance * math.cos(angle), centre[1] + distance * math.sin(angle)
 
 
+def with_consoles(field: Field, count: int) -> Field:
+    return replace(field, consoles=count)
+
+
 def with_consoles_at(rng: Random, field: Field, post: Point) -> Field:
     parked = [place_within(rng, post, POST_RADIUS_M) for _ in range(field.consoles)]
     return replace(field, places=parked + field.places[field.consoles:])
