@@ -18,5 +18,6 @@ void add_install_command(Command program);
 
 // Judge
 void add_check_command(Command program);
+void add_report_command(Command program);
 
 }  // namespace emberline

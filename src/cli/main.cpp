@@ -18,6 +18,7 @@ void add_commands(Command program) {
 
     // Judge
     add_check_command(program);
+    add_report_command(program);
 }
 
 }  // namespace

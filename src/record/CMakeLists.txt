@@ -1,1 +1,2 @@
 emberline_layer(record emberline_radio nlohmann_json::nlohmann_json)
+emberline_embed(emberline_record page/report.css)

@@ -11,14 +11,14 @@ constexpr double goodput_allowance_s = 5;
 // More would not show in a plot.
 constexpr int air_bins_max = 1000;
 
-Spread spread_of_step(std::span<const CommandTiming> timings, std::optional<double> CommandTiming::*step) {
-    std::vector<double> waits;
-    for (const CommandTiming& timing : timings) {
-        if (const std::optional<double> wait = timing.*step) {
-            waits.push_back(*wait);
-        }
+Spread spread_of(std::span<const double> sorted) {
+    if (sorted.empty()) {
+        return {};
     }
-    return spread_of(std::move(waits));
+    const auto percentile = [&](std::size_t percent) {
+        return sorted[(sorted.size() * percent + 99) / 100 - 1];
+    };
+    return {sorted.size(), percentile(50), percentile(90), percentile(99), sorted.back()};
 }
 
 std::size_t count_everywhere(std::span<const CommandTiming> timings, double from, double until) {
@@ -66,22 +66,23 @@ std::vector<ConsoleFigures> consoles_of(std::span<const CommandTiming> timings, 
     std::vector<ConsoleFigures> consoles;
     for (const auto& [id, own] : by_console) {
         consoles.push_back({id, own.size(), count_everywhere(own, load.from, load.until),
-                            spread_of_step(own, &CommandTiming::everywhere)});
+                            spread_of(sorted_waits(own, &CommandTiming::everywhere))});
     }
     return consoles;
 }
 
 }  // namespace
 
-Spread spread_of(std::vector<double> values) {
-    if (values.empty()) {
-        return {};
+std::vector<double> sorted_waits(std::span<const CommandTiming> timings,
+                                 std::optional<double> CommandTiming::*step) {
+    std::vector<double> waits;
+    for (const CommandTiming& timing : timings) {
+        if (const std::optional<double> wait = timing.*step) {
+            waits.push_back(*wait);
+        }
     }
-    std::ranges::sort(values);
-    const auto percentile = [&](std::size_t percent) {
-        return values[(values.size() * percent + 99) / 100 - 1];
-    };
-    return {values.size(), percentile(50), percentile(90), percentile(99), values.back()};
+    std::ranges::sort(waits);
+    return waits;
 }
 
 LoadSpan load_span(const Scenario& scenario) {
@@ -93,10 +94,9 @@ LoadSpan load_span(const Scenario& scenario) {
 }
 
 void add_time_figures(const Scenario& scenario, Report& report) {
-    report.stamped = spread_of_step(report.timings, &CommandTiming::stamped);
-    report.accepted = spread_of_step(report.timings, &CommandTiming::accepted);
-    report.first_delivery = spread_of_step(report.timings, &CommandTiming::first_delivery);
-    report.everywhere = spread_of_step(report.timings, &CommandTiming::everywhere);
+    for (const WaitingStep& step : waiting_steps) {
+        report.*step.spread = spread_of(sorted_waits(report.timings, step.wait));
+    }
     report.goodput = goodput_of(report.timings, load_span(scenario));
     report.last_nodes = last_nodes_of(report.timings, report.everywhere.p99);
     report.consoles = consoles_of(report.timings, load_span(scenario));

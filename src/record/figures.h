@@ -5,7 +5,21 @@
 
 namespace emberline {
 
-[[nodiscard]] Spread spread_of(std::vector<double> values);
+struct WaitingStep {
+    std::string_view name;
+    std::optional<double> CommandTiming::*wait;
+    Spread Report::*spread;
+};
+inline constexpr std::array<WaitingStep, 4> waiting_steps{{
+    {"stamped", &CommandTiming::stamped, &Report::stamped},
+    {"accepted", &CommandTiming::accepted, &Report::accepted},
+    {"first delivery", &CommandTiming::first_delivery, &Report::first_delivery},
+    {"everywhere", &CommandTiming::everywhere, &Report::everywhere},
+}};
+
+// Of the commands for which this step is known, shortest first.
+[[nodiscard]] std::vector<double> sorted_waits(std::span<const CommandTiming> timings,
+                                               std::optional<double> CommandTiming::*step);
 
 // From the first command that the scenario offers to its last, in seconds.
 struct LoadSpan {

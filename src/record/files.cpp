@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "core/base/names.h"
 #include "core/base/require.h"
 #include "table/files.h"
 #include "table/text.h"
@@ -28,15 +29,11 @@ void put_time(CsvWriter& table, std::optional<TrueTime> time) {
     put_seconds(table, time ? std::optional{to_seconds(*time)} : std::nullopt);
 }
 
-std::string digest_text(Digest digest) {
-    return fmt::format("{:016x}", digest);
-}
-
 void write_commands(const fs::path& folder, std::span<const CommandRow> commands) {
     CsvWriter table{folder / commands_file,
                     {"command", "console", "digest", "submitted_s", "accepted_s", "stamped_s", "refused"}};
     for (const CommandRow& row : commands) {
-        table.integer(row.id).integer(underlying(row.console)).text(digest_text(row.digest));
+        table.integer(row.id).integer(underlying(row.console)).text(hex_name(row.digest));
         put_time(table, row.submitted);
         put_time(table, row.accepted);
         put_time(table, row.stamped);
@@ -114,7 +111,7 @@ void write_deliveries(const fs::path& folder, const Record& record) {
     record.deliveries([&](const DeliveryRow& row) {
         put_time(table, row.at);
         table.integer(underlying(row.node)).integer(row.boot).integer(row.index).integer(row.command);
-        table.text(digest_text(row.digest)).end_row();
+        table.text(hex_name(row.digest)).end_row();
     });
     table.finish();
 }

@@ -65,6 +65,7 @@ Report judge(const Record& record) {
     }
 
     const Findings lost = arrivals.conclude(order, report);
+    report.last_delivery = to_seconds(arrivals.last_delivery());
     add_time_figures(scenario, report);
     add_air_figures(record, arrivals.last_delivery(), report);
     const Spell stall = longest_stall(record, connectivity, arrivals);

@@ -93,6 +93,7 @@ struct Report {
     double mean_neighbours = 0;
     double duration = 0;
     std::uint64_t deliveries = 0;
+    double last_delivery = 0;
     CommandCounts counts;
 
     Spread everywhere;

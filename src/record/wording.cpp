@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "record/figures.h"
+
 namespace emberline {
 namespace {
 
@@ -26,12 +28,9 @@ std::string last_nodes_text(const Report& report) {
 
 TextTable waiting_table(const Report& report) {
     TextTable table{{"from submit to", "p50", "p90", "p99", "max"}};
-    for (const auto& [step, spread] : {std::pair{"stamped", report.stamped},
-                                       {"accepted", report.accepted},
-                                       {"first delivery", report.first_delivery},
-                                       {"everywhere", report.everywhere}}) {
-        if (spread.count > 0) {
-            table.push_back({step, seconds_text(spread.p50), seconds_text(spread.p90),
+    for (const WaitingStep& step : waiting_steps) {
+        if (const Spread& spread = report.*step.spread; spread.count > 0) {
+            table.push_back({std::string{step.name}, seconds_text(spread.p50), seconds_text(spread.p90),
                              seconds_text(spread.p99), seconds_text(spread.max)});
         }
     }

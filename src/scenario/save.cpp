@@ -2,6 +2,7 @@
 
 #include <sstream>
 
+#include "core/base/names.h"
 #include "scenario/scenario.h"
 #include "table/csv_writer.h"
 #include "table/files.h"
@@ -21,7 +22,7 @@ void save_field(const Scenario& scenario, const fs::path& folder) {
     CsvWriter nodes{folder / "nodes.csv", {"id", "role", "x_m", "y_m"}};
     CsvWriter moves{folder / "moves.csv", {"t_s", "id", "x_m", "y_m"}};
     for (const ScenarioNode& node : scenario.nodes) {
-        nodes.integer(number_of(node.id)).text(node.role == Role::console ? "console" : "relay");
+        nodes.integer(number_of(node.id)).text(role_name(node.role));
         nodes.number(node.place.x_m).number(node.place.y_m).end_row();
         for (const Waypoint& move : node.moves) {
             moves.number(to_seconds(move.at), time_decimals).integer(number_of(node.id));
