@@ -13,6 +13,8 @@ void add_install_command(Command program);
 // Operate
 
 // Simulate
+void add_sim_command(Command program);
+void add_swarm_command(Command program);
 
 // Run many processes
 

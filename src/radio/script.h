@@ -19,6 +19,9 @@ enum class ActionKind : std::uint8_t {
     restore_disk,  // only while down: replace the data folder by the copy named `item`, needed no more
     submit,        // only while up and not paused; `item` is a place in Scenario::commands
 };
+inline constexpr std::array<std::string_view, 10> action_kind_names{
+    "boot",      "power_off", "pause",     "resume",       "fill_disk",
+    "free_disk", "wipe_disk", "copy_disk", "restore_disk", "submit"};
 
 struct Action {
     TrueTime at{};

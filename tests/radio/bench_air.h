@@ -42,8 +42,10 @@ public:
         }
     }
 
-    SendVerdict send(Station station, TrueTime at, std::size_t bytes = frame_bytes_max, bool if_clear = false) {
-        return medium.send(station, {{Instant{at}, Bytes(bytes, static_cast<std::uint8_t>(station)), if_clear}});
+    SendVerdict send(Station station, TrueTime at, std::size_t bytes = frame_bytes_max,
+                     bool if_clear = false) {
+        return medium.send(station,
+                           {{Instant{at}, Bytes(bytes, static_cast<std::uint8_t>(station)), if_clear}});
     }
     void finish() { medium.advance_to(medium.now() + 1s); }
     // Sends one frame alone, and lets it end.
@@ -73,7 +75,8 @@ private:
     void on_noise(Station station, Instant /*now*/, Noise spell) override { noise[station].push_back(spell); }
     void on_send_skipped(Station station, Instant /*now*/) override { skipped.push_back(station); }
     void on_transmitted(const AirRecord& record) override {
-        fates.push_back({record.started, record.received_by.size(), record.collided, record.lost, record.unheard});
+        fates.push_back(
+            {record.started, record.received_by.size(), record.collided, record.lost, record.unheard});
     }
 };
 

@@ -85,7 +85,8 @@ TEST(Clocks, EachBootStartsAnywhereAndKeepsItsStationsDrift) {
 TEST(Clocks, ADeadlineIsNeverEarlyAndNeverAMicrosecondLate) {
     Random random{Seed{1}};
     for (int trial = 0; trial < frames; ++trial) {
-        const DriftingClock clock{-5s, Instant{77h}, static_cast<std::int64_t>(random.below(80'001)) - 40'000};
+        const DriftingClock clock{-5s, Instant{77h},
+                                  static_cast<std::int64_t>(random.below(80'001)) - 40'000};
         const Instant reading = clock.origin + random.between(1us, 100h);
         EXPECT_GE(clock.reading_at(clock.time_of(reading)), reading);
         EXPECT_LT(clock.reading_at(clock.time_of(reading) - 1us), reading);

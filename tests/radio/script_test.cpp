@@ -15,8 +15,6 @@ Fault fault(FaultKind kind, TrueTime at, TrueTime until, Duration age = {}) {
 
 // One console's actions, with its first boot at some time before -10 s shown as "first".
 std::vector<std::string> story_of(std::vector<Fault> faults, const std::vector<TrueTime>& offers = {}) {
-    constexpr std::array names{"boot", "off",  "pause", "resume",  "fill",
-                               "free", "wipe", "copy",  "restore", "submit"};
     Scenario scenario = stations_at({0});
     scenario.warmup = 20s;
     scenario.faults = std::move(faults);
@@ -27,7 +25,7 @@ std::vector<std::string> story_of(std::vector<Fault> faults, const std::vector<T
     for (const Action& action : script_of(scenario)) {
         story.push_back(fmt::format(
             "{} {}{}{}", action.at == first_boot_time(scenario, 0) ? "first" : std::to_string(action.at / 1s),
-            names.at(static_cast<std::size_t>(action.kind)), action.install ? " install" : "",
+            action_kind_names.at(static_cast<std::size_t>(action.kind)), action.install ? " install" : "",
             action.disk_full ? " full" : ""));
     }
     return story;
@@ -45,30 +43,33 @@ TEST(Script, NodesBootAllOverTheFirstTenSeconds) {
 TEST(Script, OverlappingAndAdjoiningPowerCutsAreOneOutage) {
     EXPECT_THAT(story_of({fault(FaultKind::crash, 10s, 30s), fault(FaultKind::wipe, 20s, 25s),
                           fault(FaultKind::crash, 30s, 40s)}),
-                ElementsAre("first boot install", "10 off", "20 wipe", "40 boot"));
+                ElementsAre("first boot install", "10 power_off", "20 wipe_disk", "40 boot"));
 }
 
 TEST(Script, APauseAndAFullDiskOutlastARestart) {
     EXPECT_THAT(story_of({fault(FaultKind::pause, 5s, 30s), fault(FaultKind::disk_full, 6s, 31s),
                           fault(FaultKind::crash, 10s, 20s)}),
-                ElementsAre("first boot install", "5 pause", "6 fill", "10 off", "20 boot full", "20 pause",
-                            "30 resume", "31 free"));
+                ElementsAre("first boot install", "5 pause", "6 fill_disk", "10 power_off", "20 boot full",
+                            "20 pause", "30 resume", "31 free_disk"));
 }
 
 TEST(Script, ARollbackRestoresACopyOrAnEmptyFolder) {
-    EXPECT_THAT(story_of({fault(FaultKind::rollback, 10s, 20s, 7s), fault(FaultKind::rollback, 30s, forever, 60s)}),
-                ElementsAre("first boot install", "3 copy", "10 off", "10 restore", "20 boot", "30 off", "30 wipe"));
+    EXPECT_THAT(
+        story_of({fault(FaultKind::rollback, 10s, 20s, 7s), fault(FaultKind::rollback, 30s, forever, 60s)}),
+        ElementsAre("first boot install", "3 copy_disk", "10 power_off", "10 restore_disk", "20 boot",
+                    "30 power_off", "30 wipe_disk"));
 }
 
 TEST(Script, OnlyAWipeTakesTheFoundersEntryFromANodeThatHasNotBooted) {
     EXPECT_THAT(story_of({fault(FaultKind::crash, -20s, 5s)}), ElementsAre("5 boot install"));
-    EXPECT_THAT(story_of({fault(FaultKind::wipe, -20s, 5s)}), ElementsAre("-20 wipe", "5 boot"));
+    EXPECT_THAT(story_of({fault(FaultKind::wipe, -20s, 5s)}), ElementsAre("-20 wipe_disk", "5 boot"));
 }
 
 TEST(Script, ACommandOfferedToAConsoleThatIsDownOrPausedIsNotSubmitted) {
-    EXPECT_THAT(story_of({fault(FaultKind::crash, 10s, 20s), fault(FaultKind::pause, 30s, forever)},
-                         {9s, 10s, 20s, 30s}),
-                ElementsAre("first boot install", "9 submit", "10 off", "20 boot", "20 submit", "30 pause"));
+    EXPECT_THAT(
+        story_of({fault(FaultKind::crash, 10s, 20s), fault(FaultKind::pause, 30s, forever)},
+                 {9s, 10s, 20s, 30s}),
+        ElementsAre("first boot install", "9 submit", "10 power_off", "20 boot", "20 submit", "30 pause"));
 }
 
 }  // namespace

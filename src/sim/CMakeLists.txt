@@ -1,0 +1,1 @@
+emberline_layer(sim emberline_radio emberline_record Threads::Threads)

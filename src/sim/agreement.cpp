@@ -1,0 +1,74 @@
+#include "sim/agreement.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "core/base/require.h"
+
+namespace emberline {
+namespace {
+
+std::string describe(const Agreement::Command& command) {
+    return fmt::format("console {}'s command at stamp {} (digest {:016x})",
+                       static_cast<unsigned>(command.console), command.stamp, command.digest);
+}
+
+}  // namespace
+
+bool Agreement::take_submission(NodeId console, Digest digest) {
+    const auto found = undelivered_.find({console, digest});
+    if (found == undelivered_.end()) {
+        return may_repeat_.contains(console);
+    }
+    if (--found->second == 0) {
+        undelivered_.erase(found);
+    }
+    return true;
+}
+
+void Agreement::withdrawn(NodeId console, Digest digest) {
+    require(take_submission(console, digest), "a command that was delivered is never reported as void");
+}
+
+void Agreement::accepted(const Command& command) {
+    if (log_.empty() || log_.back() < command) {
+        awaited_.insert(command);
+    } else if (!std::ranges::binary_search(log_, command)) {
+        invariant_broken(fmt::format("{} was accepted, but the order has skipped it", describe(command)));
+    }
+}
+
+void Agreement::delivered(const Entry& entry, Digest digest) {
+    const Command command{entry.stamp, entry.console, digest};
+    require(entry.index >= 1 && entry.index <= log_.size() + 1, "no node delivers past a gap");
+    if (entry.index > log_.size()) {
+        return extend(command, entry);
+    }
+    const Command& agreed = log_[entry.index - 1];
+    if (command != agreed || entry.hash != hashes_[entry.index - 1]) {
+        invariant_broken(fmt::format("the logs fork at index {}: {} here, {} elsewhere", entry.index,
+                                     describe(command), describe(agreed)));
+    }
+    Verdict& verdict = verdicts_[entry.index - 1];
+    verdict = verdict == Verdict::unknown ? entry.verdict : verdict;
+    require(entry.verdict == verdict || entry.verdict == Verdict::unknown, "nodes judge a condition alike");
+}
+
+void Agreement::extend(const Command& command, const Entry& entry) {
+    if (!log_.empty() && command <= log_.back()) {
+        invariant_broken(fmt::format("{} follows {}", describe(command), describe(log_.back())));
+    }
+    if (!take_submission(command.console, command.digest)) {
+        invariant_broken(fmt::format("{} is a repeat, is void or was never submitted", describe(command)));
+    }
+    awaited_.erase(command);
+    if (!awaited_.empty() && *awaited_.begin() < command) {
+        invariant_broken(fmt::format("{} was accepted, but the order skips it", describe(*awaited_.begin())));
+    }
+    log_.push_back(command);
+    hashes_.push_back(entry.hash);
+    verdicts_.push_back(entry.verdict);
+}
+
+}  // namespace emberline

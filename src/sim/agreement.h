@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "core/log/entry.h"
+#include "record/recorder.h"
+
+namespace emberline {
+
+// Checks one mesh's answers as they are given, and throws BrokenInvariant at the first wrong one. The
+// record's judge sees a whole run afterwards; this stops at the step that went wrong, with the nodes intact.
+class Agreement {
+public:
+    // An entry of the one log. Field order is delivery order.
+    struct Command {
+        Stamp stamp = 0;
+        NodeId console{};
+        Digest digest = 0;
+        auto operator<=>(const Command&) const = default;
+    };
+
+    void submitted(NodeId console, Digest digest) { ++undelivered_[{console, digest}]; }
+    // It expired or was cancelled, so nobody may deliver it.
+    void withdrawn(NodeId console, Digest digest);
+    void accepted(const Command& command);
+    void delivered(const Entry& entry, Digest digest);
+    // Copying a running console's disk may repeat its queued commands: a stated limit.
+    void allow_repeats(NodeId console) { may_repeat_.insert(console); }
+
+    // The longest log that any node has delivered.
+    [[nodiscard]] const std::vector<Command>& log() const { return log_; }
+    [[nodiscard]] const std::vector<Verdict>& verdicts() const { return verdicts_; }
+
+private:
+    void extend(const Command& command, const Entry& entry);
+    [[nodiscard]] bool take_submission(NodeId console, Digest digest);
+
+    std::vector<Command> log_;
+    std::vector<LogHash> hashes_;
+    std::vector<Verdict> verdicts_;
+    std::map<std::pair<NodeId, Digest>, std::size_t> undelivered_;
+    std::set<Command> awaited_;  // accepted, and past the log's end
+    std::set<NodeId> may_repeat_;
+};
+
+}  // namespace emberline

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "core/console/command.h"
+#include "radio/medium.h"
+#include "record/recorder.h"
+
+namespace emberline {
+
+// What clients and the air saw in a simulation. A `label` is the caller's name for a submission: for one
+// from a script, its place in Scenario::commands.
+class SimulationObserver {
+public:
+    virtual ~SimulationObserver() = default;
+    virtual void on_submitted(std::size_t /*label*/, const SubmitResult& /*result*/) {}
+    // Its state or stamp changed.
+    virtual void on_progress(std::size_t /*label*/, TrueTime /*at*/, const CommandUpdate& /*update*/) {}
+    virtual void on_delivered(Station /*station*/, const Delivery& /*delivery*/, const Entry& /*entry*/) {}
+    virtual void on_transmitted(const AirRecord& /*record*/) {}
+};
+
+}  // namespace emberline

@@ -1,0 +1,117 @@
+#include "sim/progress.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace emberline {
+namespace {
+
+using Problem = std::optional<std::string>;
+
+Problem blame(Mesh& mesh, NodeId node, std::string_view what) {
+    return fmt::format("node {} {}; it says: {}", static_cast<unsigned>(node), what,
+                       mesh.status(node).summary);
+}
+
+Problem lag_of(Mesh& mesh, NodeId node) {
+    const LogIndex longest = mesh.host(node).agreement().log().size();
+    if (mesh.delivered_count(node) < longest) {
+        return blame(mesh, node, fmt::format("has delivered {} of {}", mesh.delivered_count(node), longest));
+    }
+    const NodeStatus status = mesh.status(node);
+    if (status.halted) {
+        return blame(mesh, node, "has halted");
+    }
+    if (status.queued + status.pending > 0) {
+        return blame(mesh, node,
+                     fmt::format("has {} commands queued and {} pending", status.queued, status.pending));
+    }
+    return std::nullopt;
+}
+
+// Reading the log back also makes a node find its damage, and refill it.
+Problem gap_in_log_of(Mesh& mesh, NodeId node) {
+    Agreement& agreement = mesh.host(node).agreement();
+    std::size_t missing = 0;
+    mesh.simulation().call(mesh.station_of(node), [&](Node& reader, Instant now) {
+        for (LogIndex index = reader.status(now).first_index; index <= agreement.log().size(); ++index) {
+            if (const std::optional<Entry> entry = reader.entry(index)) {
+                agreement.delivered(*entry, digest_of(entry->payload));
+            } else {
+                ++missing;
+            }
+        }
+    });
+    return missing == 0 ? std::nullopt
+                        : blame(mesh, node, fmt::format("cannot read {} entries back", missing));
+}
+
+Problem lost_command_of(Mesh& mesh, NodeId console, bool forgetful) {
+    std::multiset<Digest> logged;
+    for (const Agreement::Command& command : mesh.host(console).agreement().log()) {
+        if (command.console == console) {
+            logged.insert(command.digest);
+        }
+    }
+    for (const auto& [label, command] : mesh.submitted()) {
+        const CommandState state = command.progress.state;
+        const bool saved = state == CommandState::queued || state == CommandState::pending ||
+                           state == CommandState::in_doubt;
+        if (command.console != console || (state != CommandState::accepted && (!saved || forgetful))) {
+            continue;
+        }
+        const auto found = logged.find(command.digest);
+        if (found == logged.end()) {
+            return blame(mesh, console,
+                         fmt::format("has lost the command of {:.3f} s, last seen {}", to_seconds(command.at),
+                                     command_state_names.at(static_cast<std::size_t>(state))));
+        }
+        logged.erase(found);
+    }
+    return std::nullopt;
+}
+
+Problem first_of(const std::vector<NodeId>& nodes, const std::function<Problem(NodeId)>& check) {
+    for (const NodeId node : nodes) {
+        if (Problem problem = check(node)) {
+            return problem;
+        }
+    }
+    return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<std::string> demand_progress(Mesh& mesh, const std::vector<NodeId>& nodes, Duration limit,
+                                           const std::set<NodeId>& forgetful) {
+    std::vector<NodeId> consoles = nodes;
+    std::erase_if(consoles, [&](NodeId node) { return mesh.host(node).config().role != Role::console; });
+    std::map<NodeId, Mesh::Label> probes;
+    // A console may refuse for a while, as until it has seen that its disk works again.
+    const auto unaccepted_probe_of = [&](NodeId console) -> Problem {
+        if (!probes.contains(console) || mesh.submitted().at(probes[console]).refusal) {
+            probes[console] = mesh.submit(console, fmt::format("probe {}", mesh.submitted().size()));
+        }
+        return mesh.submitted().at(probes[console]).accepted_at
+                   ? std::nullopt
+                   : blame(mesh, console, "does not get a new command accepted");
+    };
+    std::ranges::for_each(consoles, unaccepted_probe_of);
+
+    // The cheap checks come first, and each runs only once those before it pass.
+    Problem problem;
+    const auto is_whole = [&] {
+        problem = first_of(consoles, unaccepted_probe_of);
+        problem = problem ? problem : first_of(nodes, [&](NodeId node) { return lag_of(mesh, node); });
+        problem = problem ? problem : first_of(consoles, [&](NodeId console) {
+            return lost_command_of(mesh, console, forgetful.contains(console));
+        });
+        problem = problem ? problem : first_of(nodes, [&](NodeId node) { return gap_in_log_of(mesh, node); });
+        return !problem;
+    };
+    mesh.run_until(is_whole, limit);
+    return problem;
+}
+
+}  // namespace emberline

@@ -1,0 +1,187 @@
+#include "sim/simulated_host.h"
+
+#include <fmt/core.h>
+
+#include <utility>
+
+#include "core/base/require.h"
+
+namespace emberline {
+namespace {
+
+// A node that asks for this many timers without letting time pass would spin for ever.
+constexpr std::size_t timers_at_once_max = 10'000;
+
+}  // namespace
+
+SimulatedHost::SimulatedHost(HostContext context, SimulatedDisk disk, Random random)
+    : context_(std::move(context)), disk_(std::move(disk)), random_(random) {}
+
+Node& SimulatedHost::running_node() {
+    require(node_ && !paused_, "only a running node is called");
+    return *node_;
+}
+
+Instant SimulatedHost::local_now() const {
+    return context_.medium.clock(context_.station).reading_at(context_.medium.now());
+}
+
+void SimulatedHost::boot(bool install) {
+    require(!node_, "only a node that is down boots");
+    if (install) {
+        disk_.folder.records = founding_records(context_.config);
+    }
+    ++boots_;
+    context_.medium.power_on(context_.station);
+    const auto watched_transport = [this](const TransportContext& seams) {
+        order_ = &seams.order;
+        notices_ = &seams.notices;
+        return context_.transport(seams);
+    };
+    node_ = std::make_unique<Node>(context_.config, disk_.recover(), disk_, random_.split(), local_now(),
+                                   watched_transport);
+    // The application resumes from its own cursor, so it also gets what was saved just before a power cut.
+    deliverable_ = status().delivered;
+    static_cast<void>(hand_over());
+    carry_out_effects();
+}
+
+void SimulatedHost::power_off() {
+    node_.reset();
+    disk_.lose_power();
+    context_.medium.power_off(context_.station);
+    paused_ = false;
+    deadline_.reset();
+    sync_outcome_.reset();
+    timer_due_ = forever;
+    sync_due_ = forever;
+}
+
+void SimulatedHost::set_paused(bool paused) {
+    paused_ = paused;
+    context_.medium.set_paused(context_.station, paused);
+}
+
+SubmitResult SimulatedHost::submit(Submission submission, std::size_t label) {
+    const Digest digest = digest_of(submission.payload);
+    SubmitResult result = running_node().submit(local_now(), std::move(submission));
+    context_.observer.on_submitted(label, result);
+    if (!result.refusal && !result.repeated) {
+        context_.agreement.submitted(context_.config.id, digest);
+        require(watched_.try_emplace(result.command.ticket, Watched{label, digest}).second,
+                "a ticket is issued once");
+    }
+    carry_out_effects();
+    return result;
+}
+
+void SimulatedHost::fire_timer() {
+    const TrueTime now = context_.medium.now();
+    timers_at_once_ = std::exchange(last_timer_, now) == now ? timers_at_once_ + 1 : 0;
+    require(timers_at_once_ < timers_at_once_max, "a node's deadline moves on once its timer has fired");
+    call([](Node& node, Instant local) { node.on_timer(local); });
+}
+
+void SimulatedHost::finish_sync() {
+    if (!sync_outcome_) {
+        sync_outcome_ = disk_.sync();
+    }
+    if (paused_) {
+        return;
+    }
+    sync_due_ = forever;
+    if (*std::exchange(sync_outcome_, std::nullopt)) {
+        node_->on_durable(local_now(), write_);
+        static_cast<void>(hand_over());  // an entry that the application waits for may be whole again
+    } else {
+        node_->on_write_failed(local_now(), write_, "no space left on the device");
+    }
+    carry_out_effects();
+}
+
+void SimulatedHost::carry_out_effects() {
+    for (bool again = true; again;) {
+        Effects effects = node_->take_effects();
+        if (effects.send) {
+            transmit(std::move(*effects.send));
+        }
+        if (effects.write) {
+            require(sync_due_ == forever, "a node has one write under way at most");
+            write_ = effects.write->id;
+            sync_due_ = context_.medium.now() + sync_time;
+            disk_.start_write(std::move(*effects.write));
+        }
+        for (const CommandUpdate& update : effects.updates) {
+            follow(update);
+        }
+        again = false;
+        if (effects.delivered) {
+            if (effects.delivered->first > std::max(deliverable_, disk_.folder.cursor) + 1) {
+                require(effects.delivered->first == status().first_index, "only a late start skips entries");
+                disk_.folder.cursor = effects.delivered->first - 1;
+            }
+            deliverable_ = std::max(deliverable_, effects.delivered->last);
+            again = !hand_over();
+        }
+    }
+    context_.medium.configure(context_.station, node_->radio_settings());
+    note_deadline();
+}
+
+void SimulatedHost::transmit(Send send) {
+    const SendVerdict verdict = context_.medium.send(context_.station, std::move(send));
+    if (verdict != SendVerdict::taken) {
+        invariant_broken(fmt::format("the radio refused a send: {}",
+                                     send_verdict_names.at(static_cast<std::size_t>(verdict))));
+    }
+}
+
+void SimulatedHost::follow(const CommandUpdate& update) {
+    const auto found = watched_.find(update.ticket);
+    if (found == watched_.end()) {
+        return;
+    }
+    Watched& watched = found->second;
+    if (update.state == watched.state && update.stamp == watched.stamp) {
+        return;
+    }
+    watched.state = update.state;
+    watched.stamp = update.stamp;
+    context_.observer.on_progress(watched.label, context_.medium.now(), update);
+    if (update.state == CommandState::accepted) {
+        require(update.stamp.has_value(), "an accepted command has a stamp");
+        context_.agreement.accepted({*update.stamp, context_.config.id, watched.digest});
+    } else if (update.state == CommandState::expired || update.state == CommandState::cancelled) {
+        context_.agreement.withdrawn(context_.config.id, watched.digest);
+    }
+    if (is_settled(update.state)) {
+        watched_.erase(found);
+    }
+}
+
+// False if the disk has lost an entry, which the node then starts to refill.
+bool SimulatedHost::hand_over() {
+    for (LogIndex& cursor = disk_.folder.cursor; cursor < deliverable_; ++cursor) {
+        const std::optional<Entry> entry = node_->entry(cursor + 1);
+        if (!entry) {
+            return false;
+        }
+        require(entry->index == cursor + 1, "an entry has the index that was asked for");
+        const Delivery delivery{
+            context_.medium.now(), context_.config.id,       boots_, entry->index, entry->console,
+            entry->stamp,          digest_of(entry->payload)};
+        context_.observer.on_delivered(context_.station, delivery, *entry);
+        context_.agreement.delivered(*entry, delivery.digest);
+    }
+    return true;
+}
+
+void SimulatedHost::note_deadline() {
+    const std::optional<Instant> deadline = node_->next_deadline();
+    if (deadline != deadline_) {
+        deadline_ = deadline;
+        timer_due_ = deadline ? context_.medium.clock(context_.station).time_of(*deadline) : forever;
+    }
+}
+
+}  // namespace emberline

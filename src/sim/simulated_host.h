@@ -1,0 +1,94 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "core/node.h"
+#include "sim/agreement.h"
+#include "sim/observer.h"
+#include "sim/simulated_disk.h"
+
+namespace emberline {
+
+// The references outlive the host.
+struct HostContext {
+    Station station = 0;
+    NodeConfig config;
+    const TransportFactory& transport;
+    Medium& medium;
+    Agreement& agreement;
+    SimulationObserver& observer;
+};
+
+// One node's machine, with the client and the application that use it: what the daemon is to a real node.
+// Calls that reach the node belong to the Simulation, which keeps track of the deadlines.
+class SimulatedHost {
+public:
+    SimulatedHost(HostContext context, SimulatedDisk disk, Random random);
+
+    void boot(bool install);
+    void power_off();
+    void set_paused(bool paused);
+    SubmitResult submit(Submission submission, std::size_t label);
+    void fire_timer();
+    void finish_sync();
+
+    template <typename Work>
+    void call(const Work& work) {
+        work(running_node(), local_now());
+        carry_out_effects();
+    }
+
+    [[nodiscard]] TrueTime timer_due() const { return paused_ ? forever : timer_due_; }
+    [[nodiscard]] TrueTime sync_due() const { return paused_ && sync_outcome_ ? forever : sync_due_; }
+
+    [[nodiscard]] bool is_up() const { return node_ != nullptr; }
+    [[nodiscard]] bool is_paused() const { return paused_; }
+    [[nodiscard]] std::uint32_t boots() const { return boots_; }
+    [[nodiscard]] const NodeConfig& config() const { return context_.config; }
+    [[nodiscard]] SimulatedDisk& disk() { return disk_; }
+    [[nodiscard]] Agreement& agreement() { return context_.agreement; }
+    // Only while it is up.
+    [[nodiscard]] NodeStatus status() const { return node_->status(local_now()); }
+    [[nodiscard]] const OrderFeed& order() const { return *order_; }
+    [[nodiscard]] const Bulletin& bulletin() const { return notices_->bulletin(); }
+
+private:
+    // A command that its client still watches, also across the console's restarts.
+    struct Watched {
+        std::size_t label = 0;
+        Digest digest = 0;
+        CommandState state = CommandState::saving;
+        std::optional<Stamp> stamp;
+    };
+
+    [[nodiscard]] Node& running_node();
+    [[nodiscard]] Instant local_now() const;
+    void carry_out_effects();
+    void transmit(Send send);
+    void follow(const CommandUpdate& update);
+    [[nodiscard]] bool hand_over();
+    void note_deadline();
+
+    HostContext context_;
+    SimulatedDisk disk_;
+    Random random_;
+    std::unique_ptr<Node> node_;
+    const OrderFeed* order_ = nullptr;
+    const NoticeFeed* notices_ = nullptr;
+    std::uint32_t boots_ = 0;
+    bool paused_ = false;
+
+    std::optional<Instant> deadline_;
+    TrueTime timer_due_ = forever;
+    TrueTime last_timer_ = TrueTime::min();
+    std::size_t timers_at_once_ = 0;
+
+    WriteId write_ = 0;
+    TrueTime sync_due_ = forever;
+    std::optional<bool> sync_outcome_;  // kept until a paused node can be told
+
+    LogIndex deliverable_ = 0;  // the end of the node's saved prefix
+    std::unordered_map<Ticket, Watched> watched_;
+};
+
+}  // namespace emberline

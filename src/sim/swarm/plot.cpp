@@ -1,0 +1,172 @@
+#include "sim/swarm/plot.h"
+
+#include <algorithm>
+
+#include "scenario/geometry.h"
+#include "scenario/provisioning.h"
+#include "sim/swarm/draw.h"
+#include "sim/swarm/plot_field.h"
+
+// The odds and ranges here are a test's workload, not design constants: they only need to be varied.
+namespace emberline {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t small_mesh_nodes_max = 16;  // enough that voters have stand-ins
+
+class Plotter {
+public:
+    Plotter(Random& random, Plot& plot) : random_(random), plot_(plot), scenario_(plot.scenario) {
+        for (const ScenarioNode& node : scenario_.nodes) {
+            everyone_.push_back(node.id);
+            if (node.role == Role::console) {
+                consoles_.push_back(node.id);
+            }
+        }
+        const std::vector<Founder> founders = provision_run(scenario_).front().founders;
+        for (const Founder& founder : founders) {
+            founders_.push_back(founder.node);
+        }
+    }
+
+    void draw_load() {
+        const double rate = draw_scale(random_, 0.1, 8);
+        const auto offer = [&](TrueTime at, NodeId console) {
+            const std::size_t bytes_max = random_.chance(0.8) ? piece_bytes : command_bytes_max;
+            const std::size_t bytes = random_.chance(0.7) ? piece_bytes : draw_count(random_, 1, bytes_max);
+            scenario_.commands.push_back({at, console, bytes});
+        };
+        for (auto left = static_cast<int>(rate * to_seconds(scenario_.duration)); left > 0; --left) {
+            const TrueTime at = any_time();
+            offer(at, draw_one(random_, consoles_));
+        }
+        const TrueTime burst = any_time();
+        for (std::size_t left = random_.chance(0.2) ? draw_count(random_, 5, 60) : 0; left > 0; --left) {
+            offer(burst, consoles_.front());
+        }
+        std::ranges::stable_sort(scenario_.commands, {}, &OfferedCommand::at);
+    }
+
+    // Each seed uses only some kinds, since with all at once the frequent ones hide the others' effects.
+    void draw_faults() {
+        std::vector<FaultKind> kinds;
+        for (std::size_t kind = 0; kind < fault_kind_names.size(); ++kind) {
+            kinds.push_back(static_cast<FaultKind>(kind));
+        }
+        shuffle(random_, kinds);
+        kinds.resize(draw_count(random_, 1, kinds.size()));
+        if (plot_.reckless) {
+            std::ranges::replace(kinds, FaultKind::rollback, FaultKind::wipe);
+            kinds.push_back(FaultKind::wipe);
+        }
+        // Most bugs need a fault to strike while the mesh still deals with the one before.
+        TrueTime at = any_time();
+        for (auto left = static_cast<int>(draw_scale(random_, 1, 25)); left > 0; --left) {
+            at = random_.chance(0.5) ? at + draw_span(random_, 1ms, 5s) : any_time();
+            const FaultKind kind = draw_one(random_, kinds);
+            const std::vector<NodeId> victims = draw_victims();
+            const Duration length = draw_span(random_, random_.chance(0.2) ? 5ms : 500ms, 30s);
+            const std::size_t repeats = random_.chance(0.1) ? draw_count(random_, 2, 6) : 1;
+            const Duration period = length + draw_span(random_, 10ms, 10s);
+            for (std::size_t repeat = 0; repeat < repeats; ++repeat) {
+                add_fault(kind, at + period * repeat, length, victims);
+            }
+        }
+        std::ranges::stable_sort(scenario_.faults, {}, &Fault::at);
+    }
+
+    void draw_twists() {
+        if (!plot_.reckless && !scenario_.radio.links && random_.chance(0.15)) {
+            const NodeId twin = add_spare(draw_one(random_, random_.chance(0.6) ? consoles_ : founders_));
+            const TrueTime at = any_time();
+            add_twist(at, random_.chance(0.5) ? TwistKind::blank_twin : TwistKind::copied_twin, twin);
+            add_twist(random_.between(at, scenario_.duration), TwistKind::twin_stops, twin);
+        }
+        if (!scenario_.radio.links && random_.chance(0.15)) {
+            const NodeId replayer = add_spare(everyone_.front());
+            sprinkle(TwistKind::replay, {replayer}, 300);
+        }
+        for (const TwistKind kind : {TwistKind::damage_entry, TwistKind::damage_record}) {
+            if (random_.chance(0.15)) {
+                sprinkle(kind, everyone_, 6);
+            }
+        }
+        if (random_.chance(0.3)) {
+            sprinkle(TwistKind::rich_command, consoles_, 40);
+        }
+        std::ranges::stable_sort(plot_.twists, {}, &Twist::at);
+    }
+
+private:
+    TrueTime any_time() { return random_.between(0s, scenario_.duration); }
+
+    std::vector<NodeId> draw_victims() {
+        std::vector<NodeId> victims =
+            draw_one(random_, std::array{everyone_, everyone_, founders_, consoles_});
+        shuffle(random_, victims);
+        const double share = random_.fraction();
+        if (share < 0.2) {  // a region
+            const Point centre = place_of(victims.front());
+            std::ranges::stable_sort(victims, {},
+                                     [&](NodeId node) { return distance_m(centre, place_of(node)); });
+        }
+        if (share < 0.9) {
+            victims.resize(share < 0.5 ? draw_count(random_, 1, victims.size()) : 1);
+        }
+        std::ranges::sort(victims);
+        return victims;
+    }
+
+    [[nodiscard]] Point place_of(NodeId node) const {
+        return scenario_.nodes[scenario_.index_of(node)].place;
+    }
+
+    void add_fault(FaultKind kind, TrueTime at, Duration length, const std::vector<NodeId>& victims) {
+        if (at < scenario_.duration) {
+            const Duration age = kind == FaultKind::rollback ? draw_span(random_, 10ms, 40s) : 0s;
+            scenario_.faults.push_back({at, std::min(at + length, scenario_.duration), kind, victims, age});
+        }
+    }
+
+    NodeId add_spare(NodeId copy_of) {
+        plot_.spares.push_back({copy_of, place_of(draw_one(random_, everyone_))});
+        return spare_node(plot_.spares.size() - 1);
+    }
+
+    void add_twist(TrueTime at, TwistKind kind, NodeId node) { plot_.twists.push_back({at, kind, node}); }
+
+    void sprinkle(TwistKind kind, const std::vector<NodeId>& nodes, std::size_t most) {
+        for (std::size_t left = draw_count(random_, 1, most); left > 0; --left) {
+            const TrueTime at = any_time();
+            add_twist(at, kind, draw_one(random_, nodes));
+        }
+    }
+
+    Random& random_;
+    Plot& plot_;
+    Scenario& scenario_;
+    std::vector<NodeId> everyone_;
+    std::vector<NodeId> consoles_;
+    std::vector<NodeId> founders_;
+};
+
+}  // namespace
+
+Plot draw_plot(std::uint64_t seed, std::optional<std::size_t> nodes) {
+    Random random{Random{Seed{seed}}.split()};
+    const std::size_t count = nodes.value_or(draw_count(random, 1, small_mesh_nodes_max));
+    Plot plot = draw_field(random, count, random.between(15s, 50s));
+    // With a short warm-up, the faults strike while the mesh is being founded.
+    const Duration founding = count > small_mesh_nodes_max ? 60s : 20s;
+    plot.scenario.warmup = boot_spread + (random.chance(0.2) ? 0s : founding);
+    plot.reckless = random.chance(0.05);
+
+    Plotter plotter{random, plot};
+    plotter.draw_load();
+    plotter.draw_faults();
+    plotter.draw_twists();
+    return plot;
+}
+
+}  // namespace emberline

@@ -1,0 +1,39 @@
+// All that one seed of the fault search decides before its run starts.
+#pragma once
+
+#include "sim/mesh.h"
+
+namespace emberline {
+
+// What a scenario has no words for.
+enum class TwistKind : std::uint8_t {
+    blank_twin,     // a spare boots as a second copy of a node, with an empty disk
+    copied_twin,    // or with a copy of that node's
+    twin_stops,     // for good
+    damage_entry,   // at any time
+    damage_record,  // found at the node's next boot, so it is done just before that
+    replay,         // a spare repeats frames that were on air earlier
+    rich_command,   // one with targets, an expiry, urgency or a condition
+};
+inline constexpr std::array<std::string_view, 7> twist_names{
+    "blank_twin", "copied_twin", "twin_stops", "damage_entry", "damage_record", "replay", "rich_command"};
+
+struct Twist {
+    TrueTime at{};
+    TwistKind kind{};
+    NodeId node{};
+};
+
+struct Plot {
+    std::string layout;
+    Scenario scenario;  // every fault and journey has ended by its duration, and the field is connected then
+    std::vector<Spare> spares;
+    std::vector<Twist> twists;  // in time order
+    // Wipes ignore the voters' limits, and nothing is rolled back. Order must hold; progress need not.
+    bool reckless = false;
+};
+
+// Without `nodes`, the seed draws a small mesh.
+[[nodiscard]] Plot draw_plot(std::uint64_t seed, std::optional<std::size_t> nodes);
+
+}  // namespace emberline

@@ -1,0 +1,184 @@
+#include "sim/swarm/trial.h"
+
+#include <fmt/core.h>
+
+#include "sim/progress.h"
+#include "sim/swarm/draw.h"
+#include "sim/swarm/watch.h"
+
+namespace emberline {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Far beyond every stated recovery time, even with a console's longest wait for readmission and a whole log
+// to refill. The search is for meshes that are stuck; benchmarks measure the slow ones.
+constexpr Duration recovery_limit = 180s;
+constexpr Duration watching_interval = 500ms;
+constexpr std::size_t frames_kept_max = 256;
+
+class Trial {
+public:
+    Trial(std::uint64_t seed, const TrialOptions& options, TrialResult& result)
+        : plot_(draw_plot(seed, options.nodes)),
+          random_(Seed{~seed}),
+          mesh_(plot_.scenario, {{options.transport}, plot_.spares}),
+          watch_(mesh_, options, budget_, result),
+          result_(result) {
+        mesh_.on_action = [this](const Action& action) { return allows(action); };
+        mesh_.on_air = [this](const AirRecord& record) { overhear(record); };
+    }
+
+    void run() {
+        watch_.describe(plot_);
+        try {
+            for (const Twist& twist : plot_.twists) {
+                run_to(twist.at);
+                play(twist);
+            }
+            run_to(plot_.scenario.duration);
+            heal();
+        } catch (const std::exception& broken) {
+            result_.failure = broken.what();
+        }
+        watch_.see_end();
+        result_.simulated = mesh_.now() + plot_.scenario.warmup;
+    }
+
+private:
+    void run_to(TrueTime time) {
+        while (mesh_.now() < time) {
+            mesh_.run_for(std::min(watching_interval, time - mesh_.now()));
+            watch_nodes();
+        }
+    }
+
+    void watch_nodes() {
+        for (const NodeId node : mesh_.nodes()) {
+            watch_.see_node(node);
+        }
+    }
+
+    void heal() {
+        if (past_limits_) {
+            watch_.reach(Branch::too_many_wipes);
+            return run_to(mesh_.now() + plot_.scenario.duration);
+        }
+        const TrueTime healed = mesh_.now();
+        if (const auto problem = demand_progress(mesh_, mesh_.nodes(), recovery_limit, forgetful_)) {
+            result_.failure = fmt::format("{} s after the heal, {}", recovery_limit / 1s, *problem);
+        }
+        result_.recovery = mesh_.now() - healed;
+        watch_nodes();
+    }
+
+    // A wipe or rollback that the voters cannot bear is struck out, which leaves a plain crash.
+    bool allows(const Action& action) {
+        const NodeId node = mesh_.nodes()[action.station];
+        if ((action.kind == ActionKind::wipe_disk && !afford(node, Staleness::wiped)) ||
+            (action.kind == ActionKind::restore_disk && !afford(node, Staleness::rolled_back))) {
+            return false;
+        }
+        if (action.kind == ActionKind::boot && to_damage_.erase(node) > 0 && afford(node, Staleness::wiped)) {
+            watch_.say(node, "a record is damaged");
+            watch_.reach(Branch::records_damaged, mesh_.host(node).disk().damage_record());
+        }
+        watch_.see_action(action);
+        return true;
+    }
+
+    bool afford(NodeId node, Staleness staleness) {
+        if (!budget_.spend(node, staleness)) {
+            if (!plot_.reckless) {
+                return false;
+            }
+            past_limits_ = true;
+        }
+        watch_.reach(staleness == Staleness::wiped ? Branch::voter_wiped : Branch::voter_rolled_back,
+                     budget_.is_voter(node));
+        forgetful_.insert(node);
+        return true;
+    }
+
+    void play(const Twist& twist) {
+        SimulatedHost& host = mesh_.host(twist.node);
+        bool played = false;
+        switch (twist.kind) {
+            case TwistKind::blank_twin:
+            case TwistKind::copied_twin:
+                played = afford(host.config().id, Staleness::rolled_back);
+                if (played) {
+                    mesh_.boot_twin(twist.node, twist.kind == TwistKind::copied_twin);
+                    watch_.reach(Branch::twin_booted);
+                }
+                break;
+            case TwistKind::twin_stops:
+                played = host.is_up();
+                mesh_.crash(twist.node);
+                break;
+            case TwistKind::damage_entry:
+                // It may be one of the few copies, as on a wiped disk.
+                played = afford(twist.node, Staleness::wiped) && host.disk().damage_entry();
+                watch_.reach(Branch::entry_damaged, played);
+                break;
+            case TwistKind::damage_record:
+                to_damage_.insert(twist.node);
+                break;
+            case TwistKind::replay:
+                watch_.reach(Branch::frame_replayed,
+                             !frames_.empty() && mesh_.transmit(twist.node, draw_one(random_, frames_)));
+                break;
+            case TwistKind::rich_command:
+                if (host.is_up() && !host.is_paused()) {
+                    mesh_.submit(twist.node, draw_rich_command(mesh_.delivered_count(twist.node)));
+                }
+                break;
+        }
+        if (played) {
+            watch_.say(host.config().id, twist_names.at(static_cast<std::size_t>(twist.kind)));
+        }
+    }
+
+    Submission draw_rich_command(LogIndex seen) {
+        const std::string text = fmt::format("order {:x}", random_.next());
+        Submission submission{.payload = Bytes(text.begin(), text.end()), .urgent = random_.chance(0.3)};
+        submission.expiry = random_.chance(0.5) ? std::optional{draw_span(random_, 1s, 30s)} : std::nullopt;
+        // Few targets, so that commands meet on them.
+        submission.targets = {random_.chance(0.7) ? mesh_.nodes().back() : draw_one(random_, mesh_.nodes())};
+        submission.if_quiet_since = random_.chance(0.3) ? std::optional{seen} : std::nullopt;
+        return submission;
+    }
+
+    // Keeps an even sample of all frames so far.
+    void overhear(const AirRecord& record) {
+        watch_.see_frame(record);
+        const std::size_t place = random_.below(++frames_seen_);
+        if (frames_.size() < frames_kept_max) {
+            frames_.emplace_back(record.frame.begin(), record.frame.end());
+        } else if (place < frames_kept_max) {
+            frames_[place].assign(record.frame.begin(), record.frame.end());
+        }
+    }
+
+    const Plot plot_;
+    Random random_;
+    Mesh mesh_;
+    VoterBudget budget_;
+    Watch watch_;
+    TrialResult& result_;
+    std::set<NodeId> forgetful_;
+    std::set<NodeId> to_damage_;
+    bool past_limits_ = false;
+    std::vector<Bytes> frames_;
+    std::size_t frames_seen_ = 0;
+};
+
+}  // namespace
+
+TrialResult run_trial(std::uint64_t seed, const TrialOptions& options) {
+    TrialResult result;
+    Trial{seed, options, result}.run();
+    return result;
+}
+
+}  // namespace emberline

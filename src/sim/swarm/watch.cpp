@@ -1,0 +1,149 @@
+#include "sim/swarm/watch.h"
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace emberline {
+namespace {
+
+std::string ids_of(const std::vector<NodeId>& nodes) {
+    std::string text;
+    for (const NodeId node : nodes) {
+        text += fmt::format(" {}", static_cast<unsigned>(node));
+    }
+    return text;
+}
+
+}  // namespace
+
+Watch::Watch(Mesh& mesh, const TrialOptions& options, VoterBudget& budget, TrialResult& result)
+    : mesh_(mesh), options_(options), budget_(budget), result_(result) {
+    for (const Founder& founder : mesh.host(mesh.nodes().front()).config().founders) {
+        newest_.seats.push_back(founder.node);
+    }
+    budget_.add_view(0, newest_.seats);
+}
+
+void Watch::reach(Branch branch, bool reached) {
+    if (reached) {
+        result_.reached.set(static_cast<std::size_t>(branch));
+    }
+}
+
+void Watch::say(NodeId node, std::string_view words) const {
+    if (options_.trace) {
+        options_.trace(
+            fmt::format("{:10.6f} node {}: {}", to_seconds(mesh_.now()), static_cast<unsigned>(node), words));
+    }
+}
+
+void Watch::describe(const Plot& plot) const {
+    if (!options_.trace) {
+        return;
+    }
+    const Scenario& scenario = plot.scenario;
+    options_.trace(fmt::format(
+        "{} of {} nodes, {} of them consoles; loss {} to {}; {} commands; founders{}; heals at {:.3f}",
+        plot.layout, scenario.nodes.size(),
+        std::ranges::count(scenario.nodes, Role::console, &ScenarioNode::role), scenario.radio.loss_min,
+        scenario.radio.loss_max, scenario.commands.size(), ids_of(newest_.seats),
+        to_seconds(scenario.duration)));
+    for (const Fault& fault : scenario.faults) {
+        options_.trace(
+            fmt::format("from {:.3f} to {:.3f}: {}{}", to_seconds(fault.at), to_seconds(fault.until),
+                        fault_kind_names.at(static_cast<std::size_t>(fault.kind)), ids_of(fault.nodes)));
+    }
+}
+
+void Watch::see_frame(const AirRecord& record) {
+    const auto salt = result_.fingerprint + static_cast<std::uint64_t>(record.started.count());
+    result_.fingerprint = XXH3_64bits_withSeed(record.frame.data(), record.frame.size(), salt);
+    const SimulatedHost& sender = mesh_.simulation().host(record.sender);
+    if (sender.is_up()) {
+        see_lineup(sender.config().id, sender.order().lineup());
+    }
+}
+
+void Watch::see_lineup(NodeId node, const Lineup& lineup) {
+    if (!budget_.add_view(lineup.number, lineup.seats) || lineup.number < newest_.number) {
+        return;
+    }
+    say(node, fmt::format("view {} from stamp {}; lanes{}; voters{}", lineup.number, lineup.start,
+                          ids_of(lineup.lanes), ids_of(lineup.seats)));
+    const auto has_lost = [](const std::vector<NodeId>& before, const std::vector<NodeId>& after) {
+        return std::ranges::any_of(
+            before, [&](NodeId one) { return one != no_node && std::ranges::count(after, one) == 0; });
+    };
+    reach(Branch::voter_replaced, has_lost(newest_.seats, lineup.seats));
+    reach(Branch::source_dropped, has_lost(newest_.lanes, lineup.lanes));
+    newest_ = lineup;
+}
+
+void Watch::see_action(const Action& action) {
+    const NodeId node = mesh_.nodes()[action.station];
+    if (action.kind != ActionKind::submit) {
+        say(node, action_kind_names.at(static_cast<std::size_t>(action.kind)));
+    }
+    if (action.kind == ActionKind::power_off) {
+        see_node(node);
+        reach(Branch::crash_in_a_write, mesh_.host(node).sync_due() != forever);
+        reach(Branch::every_node_down, std::ranges::all_of(mesh_.nodes(), [&](NodeId other) {
+                  return other == node || !mesh_.host(other).is_up();
+              }));
+    }
+}
+
+void Watch::see_node(NodeId node) {
+    const SimulatedHost& host = mesh_.host(node);
+    if (!host.is_up()) {
+        return;
+    }
+    see_lineup(node, host.order().lineup());
+    const NodeStatus status = host.status();
+    reach(Branch::log_refilled, status.entries_refilled > 0);
+    reach(Branch::disk_failing, status.disk_failing);
+    std::size_t proposals = 0;
+    for (const auto& [key, notice] : host.bulletin().notices()) {
+        // Founding always ends by force, so it does not count.
+        reach(Branch::forced_view_change, key.topic == Topic::acceptance && status.view > 0);
+        proposals += key.topic == Topic::proposal ? 1 : 0;
+    }
+    reach(Branch::second_ballot, proposals > 1);
+    if (options_.trace) {
+        const std::string_view pause =
+            status.pause ? pause_cause_names.at(static_cast<std::size_t>(status.pause->cause)) : "runs";
+        const std::string state = fmt::format("view {}{}{}, {}{}", status.view, status.voter ? ", voter" : "",
+                                              status.source ? ", source" : "", pause,
+                                              status.pause ? ids_of(status.pause->waiting_for) : "");
+        if (std::exchange(last_said_[node], state) != state) {
+            say(node, fmt::format("{}; delivered {}", state, status.delivered));
+        }
+    }
+}
+
+void Watch::see_end() {
+    for (const NodeId node : mesh_.running()) {
+        const NodeStatus status = mesh_.status(node);
+        const Marks& marks = mesh_.host(node).order().marks();
+        say(node, fmt::format("ends in view {} with {} delivered, {} queued, {} pending, {} neighbours, "
+                              "holding {}, stable {}: {} {}",
+                              status.view, status.delivered, status.queued, status.pending,
+                              status.transport.neighbours, marks.holding.through, marks.stable,
+                              status.summary, fmt::join(status.alarms, " ")));
+    }
+    for (const auto& [label, command] : mesh_.submitted()) {
+        reach(Branch::command_restamped, command.restamped);
+        reach(Branch::command_refused, command.refusal.has_value());
+        reach(Branch::command_in_doubt, command.progress.state == CommandState::in_doubt);
+        reach(Branch::command_expired, command.progress.state == CommandState::expired);
+        reach(Branch::command_cancelled, command.progress.state == CommandState::cancelled);
+    }
+    const Agreement& agreement = mesh_.host(mesh_.nodes().front()).agreement();
+    reach(Branch::command_overridden, std::ranges::count(agreement.verdicts(), Verdict::overridden) > 0);
+    result_.delivered = agreement.log().size();
+}
+
+}  // namespace emberline

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "sim/swarm/plot.h"
+#include "sim/swarm/trial.h"
+#include "sim/swarm/voter_budget.h"
+
+namespace emberline {
+
+// Looks on during a trial: it learns the views, notes the rare branches, and tells the story if asked.
+// It only reads, so a traced run is the same run.
+class Watch {
+public:
+    Watch(Mesh& mesh, const TrialOptions& options, VoterBudget& budget, TrialResult& result);
+
+    void reach(Branch branch, bool reached = true);
+    void say(NodeId node, std::string_view words) const;
+    void describe(const Plot& plot) const;
+
+    void see_frame(const AirRecord& record);
+    void see_action(const Action& action);
+    void see_node(NodeId node);
+    void see_end();
+
+private:
+    void see_lineup(NodeId node, const Lineup& lineup);
+
+    Mesh& mesh_;
+    const TrialOptions& options_;
+    VoterBudget& budget_;
+    TrialResult& result_;
+    Lineup newest_;
+    std::map<NodeId, std::string> last_said_;
+};
+
+}  // namespace emberline
