@@ -39,8 +39,9 @@ void MarkRiders::write(BitWriter& out, Stamp frame_time, std::size_t room_bits) 
     last_sent_.resize(rows);
     std::vector<std::size_t> by_news(rows);
     std::iota(by_news.begin(), by_news.end(), 0);
-    std::ranges::stable_sort(by_news, std::greater{},
-                             [&](std::size_t row) { return clock_in(marks, row) - last_sent_[row]; });
+    std::ranges::sort(by_news, {}, [&](std::size_t row) {
+        return std::pair{last_sent_[row] - clock_in(marks, row), row};
+    });
     std::vector<bool> rides(rows);
     for (const std::size_t row : by_news) {
         if (const std::size_t bits = row_bits(marks, row, frame_time); used + bits <= room_bits) {

@@ -1,6 +1,5 @@
 #include "core/repair/notice_gossip.h"
 
-#include <set>
 #include <utility>
 
 #include "core/base/deadline.h"
@@ -118,16 +117,12 @@ Instant NoticeGossip::turn(Instant now, bool eager) {
 void NoticeGossip::resend(Instant now, BlobId id, bool eager) {
     Rumour& wanted = rumours_.at(id);
     wanted.debt.raise_to(with_spares(wanted.blob ? wanted.blob->symbols() : 1), turn(now, eager), eager);
-    if (std::ranges::find(owed_, id) == owed_.end()) {
-        owed_.push_back(id);
-    }
+    owed_.insert(id);
 }
 
 void NoticeGossip::owe_forward(Instant now, BlobId id) {
     rumours_.at(id).debt.add_frame(turn(now, forwarder_), forwarder_);
-    if (std::ranges::find(owed_, id) == owed_.end()) {
-        owed_.push_back(id);
-    }
+    owed_.insert(id);
 }
 
 NoticeGossip::Rumour& NoticeGossip::rumour(Instant now, BlobId id) {
@@ -222,27 +217,27 @@ std::optional<Instant> NoticeGossip::deadline(Instant now) const {
 }
 
 void NoticeGossip::compose(Instant now, BitWriter& out) {
-    std::vector<Rumour*> queue;
-    for (const BlobId id : owed_) {
-        queue.push_back(&rumours_.at(id));
-    }
-    std::ranges::stable_sort(queue, {}, [&](const Rumour* one) {
-        return std::pair{!one->debt.is_due(now), one->topic};
+    std::vector<BlobId> queue(owed_.begin(), owed_.end());
+    std::ranges::sort(queue, {}, [&](BlobId id) {
+        const Rumour& one = rumours_.at(id);
+        return std::tuple{!one.debt.is_due(now), one.topic, one.debt.due(), id};
     });
-    if (queue.front()->blob) {
+    Rumour& first = rumours_.at(queue.front());
+    if (first.blob) {
         write_kind(out, MessageKind::notice_symbol);
-        queue.front()->blob->write(out, random_);
-        queue.front()->debt.on_sent();
+        first.blob->write(out, random_);
+        first.debt.on_sent();
     } else {
         // Notices that are not due yet ride along: the frame counts the same.
         Bytes packed;
         std::size_t count = 0;
-        for (Rumour* one : queue) {
-            if (!one->blob && count < notices_per_message_max &&
-                packed.size() + one->encoded.size() <= short_notice_bytes_max) {
-                packed.insert(packed.end(), one->encoded.begin(), one->encoded.end());
+        for (const BlobId id : queue) {
+            Rumour& one = rumours_.at(id);
+            if (!one.blob && count < notices_per_message_max &&
+                packed.size() + one.encoded.size() <= short_notice_bytes_max) {
+                packed.insert(packed.end(), one.encoded.begin(), one.encoded.end());
                 ++count;
-                one->debt.on_sent();
+                one.debt.on_sent();
             }
         }
         write_kind(out, MessageKind::notices);

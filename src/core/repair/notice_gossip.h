@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "core/repair/coded_blob.h"
 #include "core/repair/debt.h"
@@ -64,7 +65,7 @@ private:
     std::uint8_t digest_ = 0;
     std::deque<std::uint8_t> past_digests_;
     std::map<BlobId, Rumour> rumours_;
-    std::vector<BlobId> owed_;  // the rumours with a debt, oldest first
+    std::set<BlobId> owed_;  // the rumours with a debt
 };
 
 }  // namespace emberline

@@ -75,8 +75,8 @@ std::vector<RefillServer::Offer> RefillServer::find_offers() const {
             }
         }
     }
-    std::ranges::stable_sort(offers, {}, [](const Offer& one) {
-        return std::tuple{one.block, one.layer, -one.surplus};
+    std::ranges::sort(offers, {}, [](const Offer& one) {
+        return std::tuple{one.block, one.layer, -one.surplus, one.columns.to_ulong()};
     });
     return offers;
 }
