@@ -21,8 +21,14 @@ WriteId WriteQueue::put_entry(LogIndex index, Bytes entry) {
     return open_.id;
 }
 
-bool WriteQueue::has_batch_ready() const {
-    return !under_way_ && !(open_.records.empty() && open_.entries.empty());
+const Bytes* WriteQueue::find_entry(LogIndex index) const {
+    if (const auto entry = open_.entries.find(index); entry != open_.entries.end()) {
+        return &entry->second;
+    }
+    if (under_way_ && under_way_->entries.contains(index)) {
+        return &under_way_->entries.at(index);
+    }
+    return nullptr;
 }
 
 std::optional<WriteBatch> WriteQueue::take_batch() {

@@ -12,8 +12,15 @@ public:
     WriteId erase(std::string key);
     WriteId put_entry(LogIndex index, Bytes entry);
     [[nodiscard]] bool is_durable(WriteId id) const { return id <= durable_; }
+    // An entry that is not yet durable, or null.
+    [[nodiscard]] const Bytes* find_entry(LogIndex index) const;
+    [[nodiscard]] std::size_t unsaved_entries() const {
+        return open_.entries.size() + (under_way_ ? under_way_->entries.size() : 0);
+    }
 
-    [[nodiscard]] bool has_batch_ready() const;
+    [[nodiscard]] bool has_batch_ready() const {
+        return !under_way_ && !(open_.records.empty() && open_.entries.empty());
+    }
     // The open batch, unless it is empty or another is under way.
     [[nodiscard]] std::optional<WriteBatch> take_batch();
     void on_durable(WriteId id);

@@ -1,0 +1,162 @@
+#include "core/console/command_book.h"
+
+#include <utility>
+
+namespace emberline {
+
+namespace {
+// Twelve digits: two boots' tickets overlap about once in a hundred million.
+constexpr Ticket first_ticket_min = 100'000'000'000;
+constexpr Ticket first_ticket_spread = 800'000'000'000;
+}  // namespace
+
+CommandUpdate told_progress(const BookedCommand& command) {
+    CommandUpdate progress = command.progress;
+    progress.state = command.told;
+    if (command.told < CommandState::pending) {
+        progress.stamp.reset();
+    }
+    if (command.told != CommandState::cancelled) {
+        progress.cancelled_by.reset();
+    }
+    return progress;
+}
+
+CommandBook::CommandBook(const Records& records, WriteQueue& writes, Seed seed)
+    : writes_(writes), next_ticket_(first_ticket_min + Random{seed}.below(first_ticket_spread)) {
+    for (const auto& [key, bytes] : records) {
+        if (!key.starts_with(command_key_prefix)) {
+            continue;
+        }
+        std::optional<CommandRecord> record = decode_command(bytes);
+        if (record && key == command_key(record->progress.ticket) && !commands_.contains(record->sequence)) {
+            const CommandState state = record->progress.state;
+            insert({std::move(*record), state});
+        } else {
+            lost_records_ = true;
+            writes_.erase(key);
+        }
+    }
+    for (auto& [sequence, command] : commands_) {
+        if (is_settled(command.told)) {
+            settled_.push_back(&command);
+        }
+    }
+}
+
+BookedCommand& CommandBook::add(Instant now, Submission submission) {
+    while (settled_.size() > history_commands_max && is_settled(settled_.front()->told)) {
+        forget_oldest();
+    }
+    while (by_ticket_.contains(next_ticket_)) {
+        ++next_ticket_;
+    }
+    BookedCommand command;
+    command.sequence = commands_.empty() ? 0 : commands_.rbegin()->first + 1;
+    command.progress.ticket = next_ticket_++;
+    for (const NodeId target : submission.targets) {
+        command.progress.receipts.push_back({.target = target});
+    }
+    command.submission = std::move(submission);
+    command.submitted = now;
+    return insert(std::move(command));
+}
+
+BookedCommand& CommandBook::insert(BookedCommand command) {
+    const std::uint64_t sequence = command.sequence;
+    BookedCommand& kept = commands_.emplace(sequence, std::move(command)).first->second;
+    by_ticket_[kept.progress.ticket] = &kept;
+    if (!kept.submission.retry_key.empty()) {
+        by_retry_key_[kept.submission.retry_key] = &kept;
+    }
+    if (kept.id) {
+        by_stamp_.emplace(kept.id->stamp, &kept);
+    }
+    return kept;
+}
+
+void CommandBook::forget_oldest() {
+    BookedCommand& command = *settled_.front();
+    settled_.pop_front();
+    set_id(command, std::nullopt);
+    writes_.erase(command_key(command.progress.ticket));
+    by_retry_key_.erase(command.submission.retry_key);
+    by_ticket_.erase(command.progress.ticket);
+    commands_.erase(commands_.find(command.sequence));
+}
+
+void CommandBook::set_id(BookedCommand& command, std::optional<CommandId> id) {
+    if (command.id) {
+        auto stamped = by_stamp_.lower_bound(command.id->stamp);
+        while (stamped->second != &command) {
+            ++stamped;
+        }
+        by_stamp_.erase(stamped);
+    }
+    command.id = id;
+    command.progress.stamp = id ? std::optional{id->stamp} : std::nullopt;
+    if (id) {
+        by_stamp_.emplace(id->stamp, &command);
+    }
+}
+
+void CommandBook::set_state(BookedCommand& command, CommandState state) {
+    if (is_settled(state) && !is_settled(command.progress.state)) {
+        settled_.push_back(&command);
+    }
+    command.progress.state = state;
+    const WriteId write = writes_.put(command_key(command.progress.ticket), encode_command(command));
+    // "Accepted" rests on the voters' disks. Any other state is true only if a restart would find it.
+    if (state == CommandState::accepted) {
+        command.told = state;
+        updates_.push_back(told_progress(command));
+    } else {
+        untold_.push_back({write, command.progress.ticket, state});
+    }
+}
+
+void CommandBook::save(BookedCommand& command) {
+    set_state(command, command.progress.state);
+}
+
+void CommandBook::on_durable() {
+    for (; !untold_.empty() && writes_.is_durable(untold_.front().write); untold_.pop_front()) {
+        const auto command = by_ticket_.find(untold_.front().ticket);
+        if (command != by_ticket_.end() && command->second->told != CommandState::accepted) {
+            command->second->told = untold_.front().state;
+            updates_.push_back(told_progress(*command->second));
+        }
+    }
+}
+
+std::vector<CommandUpdate> CommandBook::take_updates() {
+    return std::exchange(updates_, {});
+}
+
+const BookedCommand* CommandBook::find(Ticket ticket) const {
+    const auto command = by_ticket_.find(ticket);
+    return command == by_ticket_.end() ? nullptr : command->second;
+}
+
+const BookedCommand* CommandBook::find_retry(const std::string& retry_key) const {
+    const auto command = by_retry_key_.find(retry_key);
+    return command == by_retry_key_.end() ? nullptr : command->second;
+}
+
+std::vector<BookedCommand*> CommandBook::find_stamped(Stamp stamp) const {
+    std::vector<BookedCommand*> commands;
+    for (auto [stamped, end] = by_stamp_.equal_range(stamp); stamped != end; ++stamped) {
+        commands.push_back(stamped->second);
+    }
+    return commands;
+}
+
+std::vector<CommandReport> CommandBook::newest(std::size_t count_max) const {
+    std::vector<CommandReport> reports;
+    for (auto newer = commands_.rbegin(); newer != commands_.rend() && reports.size() < count_max; ++newer) {
+        reports.push_back({newer->second.submission, told_progress(newer->second)});
+    }
+    return reports;
+}
+
+}  // namespace emberline

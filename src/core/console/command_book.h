@@ -1,0 +1,65 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "core/base/random.h"
+#include "core/console/command_record.h"
+#include "core/disk/write_queue.h"
+
+namespace emberline {
+
+struct BookedCommand : CommandRecord {
+    CommandState told = CommandState::saving;  // what its sender may know: it trails the disk
+    std::optional<Instant> submitted;          // nothing if that was in an earlier boot
+};
+
+// A console's commands, open and lately settled: it finds them, saves them and tells their senders.
+// A reference to a command lasts until it is settled and the next one is added.
+class CommandBook {
+public:
+    CommandBook(const Records& records, WriteQueue& writes, Seed seed);
+
+    BookedCommand& add(Instant now, Submission submission);
+    void set_id(BookedCommand& command, std::optional<CommandId> id);
+    void set_state(BookedCommand& command, CommandState state);
+    // Saves a change to its index, verdict or receipts.
+    void save(BookedCommand& command);
+
+    [[nodiscard]] const BookedCommand* find(Ticket ticket) const;
+    [[nodiscard]] const BookedCommand* find_retry(const std::string& retry_key) const;
+    [[nodiscard]] std::vector<BookedCommand*> find_stamped(Stamp stamp) const;
+    [[nodiscard]] std::map<std::uint64_t, BookedCommand>& by_sequence() { return commands_; }
+    [[nodiscard]] std::vector<CommandReport> newest(std::size_t count_max) const;
+    [[nodiscard]] bool has_lost_records() const { return lost_records_; }
+
+    void on_durable();
+    [[nodiscard]] bool has_updates() const { return !updates_.empty(); }
+    [[nodiscard]] std::vector<CommandUpdate> take_updates();
+
+private:
+    struct Untold {
+        WriteId write = 0;
+        Ticket ticket = 0;
+        CommandState state{};
+    };
+
+    BookedCommand& insert(BookedCommand command);
+    void forget_oldest();
+
+    WriteQueue& writes_;
+    Ticket next_ticket_;
+    std::map<std::uint64_t, BookedCommand> commands_;
+    std::map<Ticket, BookedCommand*> by_ticket_;
+    std::map<std::string, BookedCommand*> by_retry_key_;
+    std::multimap<Stamp, BookedCommand*>
+        by_stamp_;                        // a command in doubt may share its stamp with a later one
+    std::deque<BookedCommand*> settled_;  // oldest first
+    std::deque<Untold> untold_;
+    std::vector<CommandUpdate> updates_;
+    bool lost_records_ = false;
+};
+
+[[nodiscard]] CommandUpdate told_progress(const BookedCommand& command);
+
+}  // namespace emberline

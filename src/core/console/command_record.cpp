@@ -1,0 +1,157 @@
+#include "core/console/command_record.h"
+
+#include <fmt/core.h>
+
+#include <limits>
+
+#include "core/base/bits.h"
+#include "core/log/envelope.h"
+
+namespace emberline {
+
+namespace {
+
+constexpr unsigned boot_bits = 64;
+constexpr unsigned node_bits = 16;
+constexpr unsigned receipt_bits = 2;
+
+// Both map "nothing" to 0.
+template <typename Value>
+void write_optional(BitWriter& out, const std::optional<Value>& value) {
+    out.number(value ? static_cast<std::uint64_t>(*value) + 1 : 0);
+}
+
+template <typename Value>
+std::optional<Value> read_optional(BitReader& in, Value bound) {
+    const std::uint64_t value = in.number_up_to(static_cast<std::uint64_t>(bound) + 1);
+    return value > 0 ? std::optional{static_cast<Value>(value - 1)} : std::nullopt;
+}
+
+void write_id(BitWriter& out, const CommandId& id) {
+    out.bits(static_cast<std::uint64_t>(id.boot), boot_bits);
+    out.number(id.admitted);
+    out.number(static_cast<std::uint64_t>(id.stamp));
+}
+
+CommandId read_id(BitReader& in) {
+    return {.boot = static_cast<BootId>(in.bits(boot_bits)),
+            .admitted = static_cast<ViewNumber>(in.number_up_to(std::numeric_limits<ViewNumber>::max())),
+            .stamp = static_cast<Stamp>(in.number())};
+}
+
+void write_submission(BitWriter& out, const Submission& submission) {
+    out.flag(submission.urgent);
+    write_optional(out, submission.expiry ? std::optional{submission.expiry->count()} : std::nullopt);
+    write_optional(out, submission.if_quiet_since);
+    out.number(submission.targets.size());
+    for (const NodeId target : submission.targets) {
+        out.bits(static_cast<std::uint64_t>(target), node_bits);
+    }
+    out.blob(Bytes(submission.retry_key.begin(), submission.retry_key.end()));
+    out.blob(submission.payload);
+}
+
+Submission read_submission(BitReader& in) {
+    Submission submission{.expiry = std::nullopt, .urgent = in.flag()};
+    if (const auto expiry = read_optional(in, Duration{expiry_max}.count())) {
+        submission.expiry = Duration{*expiry};
+    }
+    submission.if_quiet_since = read_optional(in, log_index_max);
+    submission.targets.resize(in.number_up_to(targets_max));
+    for (NodeId& target : submission.targets) {
+        target = static_cast<NodeId>(in.bits(node_bits));
+    }
+    const ByteView retry_key = in.blob();
+    submission.retry_key.assign(retry_key.begin(), retry_key.end());
+    const ByteView payload = in.blob();
+    submission.payload.assign(payload.begin(), payload.end());
+    return submission;
+}
+
+void write_progress(BitWriter& out, const CommandUpdate& progress) {
+    out.number(progress.ticket);
+    out.number(static_cast<std::uint64_t>(progress.state));
+    write_optional(out, progress.index);
+    write_optional(out, progress.verdict);
+    write_optional(out, progress.cancelled_by);
+    for (const Receipt& receipt : progress.receipts) {
+        out.bits(static_cast<std::uint64_t>(receipt.state), receipt_bits);
+    }
+}
+
+CommandUpdate read_progress(BitReader& in, const std::vector<NodeId>& targets) {
+    constexpr auto state_max = static_cast<std::uint64_t>(CommandState::in_doubt);
+    CommandUpdate progress{.ticket = in.number_up_to(ticket_max),
+                           .state = static_cast<CommandState>(in.number_up_to(state_max)),
+                           .index = read_optional(in, log_index_max),
+                           .verdict = read_optional(in, Verdict::unknown),
+                           .cancelled_by = read_optional(in, ticket_max)};
+    for (const NodeId target : targets) {
+        progress.receipts.push_back({target, static_cast<ReceiptState>(in.bits(receipt_bits))});
+    }
+    return progress;
+}
+
+}  // namespace
+
+std::string command_key(Ticket ticket) {
+    return fmt::format("{}{}", command_key_prefix, ticket);
+}
+
+Bytes encode_command(const CommandRecord& record) {
+    BitWriter out;
+    out.number(record.sequence);
+    write_submission(out, record.submission);
+    write_progress(out, record.progress);
+    out.flag(record.id.has_value());
+    if (record.id) {
+        write_id(out, *record.id);
+    }
+    return std::move(out).take();
+}
+
+std::optional<CommandRecord> decode_command(ByteView bytes) {
+    BitReader in{bytes};
+    CommandRecord record{.sequence = in.number_up_to(ticket_max), .submission = read_submission(in)};
+    record.progress = read_progress(in, record.submission.targets);
+    if (in.flag()) {
+        record.id = read_id(in);
+        record.progress.stamp = record.id->stamp;
+    }
+    const CommandState state = record.progress.state;
+    if (!in.ok() || submission_fault(record.submission) || state == CommandState::saving ||
+        (state == CommandState::pending && !record.id)) {
+        return std::nullopt;
+    }
+    return record;
+}
+
+Bytes encode_command_id(const CommandId& id) {
+    BitWriter out;
+    write_id(out, id);
+    return std::move(out).take();
+}
+
+std::optional<CommandId> decode_command_id(ByteView bytes) {
+    BitReader in{bytes};
+    const CommandId id = read_id(in);
+    return in.ok() ? std::optional{id} : std::nullopt;
+}
+
+Entry entry_of(const Submission& submission) {
+    return {.payload = submission.payload,
+            .targets = submission.targets,
+            .if_quiet_since = submission.if_quiet_since};
+}
+
+std::optional<std::string> submission_fault(const Submission& submission) {
+    if (submission.retry_key.size() > retry_key_bytes_max) {
+        return fmt::format("a retry key is {} bytes at most", retry_key_bytes_max);
+    }
+    if (submission.expiry && (*submission.expiry <= Duration::zero() || *submission.expiry > expiry_max)) {
+        return "an expiry is above zero and a year at most";
+    }
+    return envelope_fault(entry_of(submission));
+}
+
+}  // namespace emberline

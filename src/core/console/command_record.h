@@ -1,0 +1,31 @@
+// A console's records on disk. Each stands alone, so one that is lost spoils no other.
+#pragma once
+
+#include "core/console/command.h"
+#include "core/order/order_host.h"
+
+namespace emberline {
+
+inline constexpr std::string_view command_key_prefix = "console/command/";
+inline constexpr const char* last_id_key = "console/last-id";
+inline constexpr Ticket ticket_max = (Ticket{1} << 53U) - 1;
+
+struct CommandRecord {
+    std::uint64_t sequence = 0;  // its place among this console's submissions
+    Submission submission;
+    CommandUpdate progress;       // its stamp is the id's
+    std::optional<CommandId> id;  // once stamped, unless a cut has proved that stamp void
+};
+
+[[nodiscard]] std::string command_key(Ticket ticket);
+[[nodiscard]] Bytes encode_command(const CommandRecord& record);
+[[nodiscard]] std::optional<CommandRecord> decode_command(ByteView bytes);
+[[nodiscard]] Bytes encode_command_id(const CommandId& id);
+[[nodiscard]] std::optional<CommandId> decode_command_id(ByteView bytes);
+
+// The entry that a submission would become, less what ordering gives it.
+[[nodiscard]] Entry entry_of(const Submission& submission);
+// Why this cannot be submitted, in words; nothing if it can.
+[[nodiscard]] std::optional<std::string> submission_fault(const Submission& submission);
+
+}  // namespace emberline

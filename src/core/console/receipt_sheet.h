@@ -1,0 +1,31 @@
+#pragma once
+
+#include "core/base/bits.h"
+#include "core/console/command.h"
+
+namespace emberline {
+
+inline constexpr std::size_t sheet_outcomes_max = 16;  // some 30 bytes
+
+struct EntryOutcome {
+    LogIndex index = 0;
+    Outcome outcome{};
+    bool operator==(const EntryOutcome&) const = default;
+};
+
+// One target's receipts, as its notice carries them. "Delivered" is a range, so one sheet serves any number
+// of commands, and a later sheet makes up for a lost one.
+struct ReceiptSheet {
+    LogIndex first = 1;    // the target's first index
+    LogIndex through = 0;  // it has delivered every entry from `first` to here
+    std::vector<EntryOutcome> outcomes;
+    bool operator==(const ReceiptSheet&) const = default;
+};
+
+[[nodiscard]] ReceiptState receipt_for(const ReceiptSheet& sheet, LogIndex index);
+
+// Indexes are written as distances below `ceiling`, which the notice's version gives.
+void write_sheet(BitWriter& out, const ReceiptSheet& sheet, LogIndex ceiling);
+[[nodiscard]] ReceiptSheet read_sheet(BitReader& in, LogIndex ceiling, std::size_t outcomes_max);
+
+}  // namespace emberline

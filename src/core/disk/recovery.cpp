@@ -1,0 +1,98 @@
+#include "core/disk/recovery.h"
+
+#include <fmt/core.h>
+
+#include "core/base/bits.h"
+#include "core/base/formats.h"
+#include "core/base/require.h"
+#include "core/log/envelope.h"
+
+namespace emberline {
+
+namespace {
+
+constexpr const char* identity_key = "identity";
+constexpr unsigned version_bits = 16;  // first in every format, so that any node can read it
+constexpr unsigned mesh_bits = 64;
+constexpr unsigned node_bits = 16;
+
+// The end of a run of readable entries from index 1, by bisection. Holes that it misses are refilled later.
+std::optional<LogPosition> find_surviving_entries(const LogReader& reader) {
+    std::optional<LogPosition> end;
+    LogIndex readable = 0;
+    for (LogIndex unreadable = log_index_max; readable + 1 < unreadable;) {
+        const LogIndex middle = readable + (unreadable - readable) / 2;
+        const std::optional<Bytes> bytes = reader.read_entry(middle);
+        if (const std::optional<StoredEntry> entry = bytes ? decode_stored(*bytes) : std::nullopt) {
+            end = LogPosition{middle, entry->hash};
+            readable = middle;
+        } else {
+            unreadable = middle;
+        }
+    }
+    return end;
+}
+
+void discard_protocol_records(Records& records, WriteQueue& writes) {
+    std::erase_if(records, [&](const Records::value_type& record) {
+        const bool discarded = record.first.starts_with("order/") || record.first.starts_with("log/");
+        if (discarded) {
+            writes.erase(record.first);
+        }
+        return discarded;
+    });
+}
+
+}  // namespace
+
+Records::value_type identity_record(const NodeConfig& config) {
+    BitWriter out;
+    out.bits(disk_format_version, version_bits);
+    out.bits(static_cast<std::uint64_t>(config.mesh), mesh_bits);
+    out.bits(static_cast<std::uint64_t>(config.id), node_bits);
+    return {identity_key, std::move(out).take()};
+}
+
+void check_identity(const NodeConfig& config, const Records& records) {
+    const auto identity = records.find(identity_key);
+    if (identity == records.end()) {
+        return;
+    }
+    BitReader in{identity->second};
+    if (const std::uint64_t version = in.bits(version_bits); version != disk_format_version) {
+        throw InputError(fmt::format("this data folder has disk format {}, and this program reads format {}",
+                                     version, disk_format_version));
+    }
+    if (const std::uint64_t mesh = in.bits(mesh_bits); static_cast<MeshId>(mesh) != config.mesh) {
+        throw InputError(
+            fmt::format("this data folder belongs to mesh {:016x}, and this node to mesh {:016x}", mesh,
+                        static_cast<std::uint64_t>(config.mesh)));
+    }
+    if (const std::uint64_t node = in.bits(node_bits); static_cast<NodeId>(node) != config.id) {
+        throw InputError(fmt::format(
+            "this data folder belongs to node {}, not node {}: to copy a log, export and import it", node,
+            static_cast<unsigned>(config.id)));
+    }
+}
+
+LogRecords recover_log(const NodeConfig& config, Recovered& recovered, const LogReader& reader,
+                       WriteQueue& writes) {
+    check_identity(config, recovered.records);
+    if (!recovered.records.contains(identity_key)) {
+        writes.put(identity_key, identity_record(config).second);
+    }
+    std::optional<LogRecords> intact = decode_log_records(config, recovered.records);
+    if (intact && !recovered.damaged) {
+        return std::move(*intact);
+    }
+    recovered.damaged = true;
+    discard_protocol_records(recovered.records, writes);
+    LogRecords blank = decode_log_records(config, {}).value();
+    blank.copy = find_surviving_entries(reader);
+    if (blank.copy) {
+        writes.put(log_copy_key, encode_position(*blank.copy));
+    }
+    return blank;
+}
+
+}  // namespace emberline

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "core/log/entry.h"
+
+namespace emberline {
+
+// Tells an entry's age from its stamp, when that can be trusted.
+//
+// Mesh time stands still while the whole field is without power, and a node cannot tell its own restart from
+// that. So an age is known only for stamps made after this boot has seen the mesh alive, with no leap in
+// mesh time since.
+class AgeGauge {
+public:
+    AgeGauge(Instant now, Stamp mesh_time);
+
+    // Call it about once a second, and before either piece of evidence.
+    void observe(Instant now, Stamp mesh_time);
+    // A view names this boot, so the mesh has run since the boot began.
+    void on_named();
+    // The order has reached `frontier`, in a view that began at `view_start`.
+    void on_ordered(Stamp frontier, Stamp view_start);
+    [[nodiscard]] bool has_evidence() const { return known_after_.has_value(); }
+
+    [[nodiscard]] Freshness freshness(Instant now, Stamp mesh_time, const Entry& entry) const;
+
+private:
+    [[nodiscard]] bool has_leapt(Instant now, Stamp mesh_time) const;
+
+    Instant observed_;
+    Stamp observed_time_;
+    Stamp steady_since_;
+    std::optional<Stamp> known_after_;
+};
+
+}  // namespace emberline

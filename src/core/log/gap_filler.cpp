@@ -1,0 +1,123 @@
+#include "core/log/gap_filler.h"
+
+namespace emberline {
+
+GapFiller::GapFiller(Shelf& shelf, WriteQueue& writes, std::optional<LogPosition> copy,
+                     EntryListener on_stored)
+    : shelf_(shelf), writes_(writes), copy_(copy), on_stored_(std::move(on_stored)) {}
+
+std::optional<IndexRange> GapFiller::wanted() const {
+    const LogState& state = shelf_.state();
+    if (state.gaps.empty() || state.fork || !shelf_.has_room()) {
+        return std::nullopt;
+    }
+    return gap_past_copy().value_or(state.gaps.ranges().front());
+}
+
+// A copy that ends inside a gap is proved by the entry after it, so that comes first.
+std::optional<IndexRange> GapFiller::gap_past_copy() const {
+    const std::optional<IndexRange> gap = copy_ ? shelf_.state().gaps.around(copy_->index) : std::nullopt;
+    if (!gap || gap->last == copy_->index) {
+        return std::nullopt;
+    }
+    return IndexRange{copy_->index + 1, gap->last};
+}
+
+void GapFiller::hear(LogIndex index, ByteView packed) {
+    const std::optional<IndexRange> gap = wanted();
+    if (!gap || index < gap->first || index - gap->first >= refill_window ||
+        !shelf_.state().gaps.around(index)) {
+        return;
+    }
+    if (std::optional<StoredEntry> entry = unpack(packed)) {
+        waiting_.insert_or_assign(index, std::move(*entry));
+        advance();
+    }
+}
+
+const StoredEntry* GapFiller::waiting(LogIndex index) const {
+    const auto entry = waiting_.find(index);
+    return entry == waiting_.end() ? nullptr : &entry->second;
+}
+
+void GapFiller::advance() {
+    try_copy();
+    while (take_next()) {
+    }
+    if (const std::optional<IndexRange> gap = wanted()) {
+        waiting_.erase(waiting_.begin(), waiting_.lower_bound(gap->first));
+        waiting_.erase(waiting_.lower_bound(gap->first + refill_window), waiting_.end());
+    } else {
+        waiting_.clear();
+    }
+}
+
+void GapFiller::try_copy() {
+    const LogState& state = shelf_.state();
+    if (!copy_ || gap_past_copy()) {
+        return;
+    }
+    if (state.gaps.empty() || copy_->index < state.gaps.ranges().front().first) {
+        if (state.tip.index >= copy_->index) {
+            drop_copy();
+        }
+        return;
+    }
+    const LogIndex end = std::min(copy_->index, state.gaps.ranges().back().last);
+    const std::optional<StoredEntry> entry = shelf_.peek(end);
+    if (entry && shelf_.continues({end, entry->hash}).value_or(false)) {
+        shelf_.change().gaps.remove_through(end);
+    } else {
+        copy_rejected_ = true;
+    }
+    drop_copy();
+}
+
+void GapFiller::drop_copy() {
+    copy_.reset();
+    writes_.erase(log_copy_key);
+}
+
+bool GapFiller::take_next() {
+    const std::optional<IndexRange> gap = wanted();
+    if (!gap || !waiting_.contains(gap->first)) {
+        return false;
+    }
+    const LogIndex index = gap->first;
+    const bool proves_copy = gap_past_copy().has_value();
+    const std::optional<LogHash> previous = proves_copy ? copy_->hash : shelf_.hash_at(index - 1);
+    if (!previous) {
+        return false;  // the gap has just grown backwards
+    }
+    StoredEntry entry = std::move(waiting_.extract(index).mapped());
+    const std::optional<LogHash> hash = complete_hash(*previous, entry);
+    if (!hash || (index == gap->last && !shelf_.continues({index, *hash}).value_or(true))) {
+        on_mismatch(index);
+        return false;
+    }
+    entry.hash = *hash;
+    shelf_.put(index, entry);
+    shelf_.change().gaps.remove_through(index);
+    ++entries_refilled_;
+    last_mismatch_ = 0;
+    if (proves_copy) {
+        drop_copy();
+    }
+    on_stored_(index, entry);
+    return true;
+}
+
+// A halt is for good, so one entry spoilt in a neighbour's memory must not cause it: it is fetched again.
+void GapFiller::on_mismatch(LogIndex index) {
+    if (last_mismatch_ != index) {
+        last_mismatch_ = index;
+    } else if (gap_past_copy()) {
+        copy_rejected_ = true;
+        last_mismatch_ = 0;
+        drop_copy();
+    } else {
+        shelf_.halt({.index = index});
+    }
+}
+
+}  // namespace emberline

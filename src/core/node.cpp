@@ -1,0 +1,177 @@
+#include "core/node.h"
+
+#include <fmt/core.h>
+
+#include <utility>
+
+#include "core/base/deadline.h"
+#include "core/disk/recovery.h"
+#include "core/node_parts.h"
+
+namespace emberline {
+
+namespace {
+
+Instant next_on_grid(const WakeGrid& grid, Instant time) {
+    const Duration past = (time - grid.origin) % grid.period;  // negative before the origin
+    return past > Duration::zero() ? time - past + grid.period : time - past;
+}
+
+}  // namespace
+
+Records founding_records(const NodeConfig& config) {
+    Records records = order_founding_records(config);
+    if (!records.empty()) {
+        records.insert(identity_record(config));
+    }
+    return records;
+}
+
+Node::Node(NodeConfig config, Recovered recovered, const LogReader& log, Seed seed, Instant now,
+           const TransportFactory& transport)
+    : parts_(std::make_unique<Parts>(std::move(config), std::move(recovered), log, Random{seed}, now,
+                                     transport)) {}
+
+Node::~Node() = default;
+
+SubmitResult Node::submit(Instant now, Submission submission) {
+    if (!parts_->console_) {
+        return refused(Refusal::not_a_console,
+                       fmt::format("node {} is a relay, and only consoles send commands",
+                                   static_cast<unsigned>(parts_->config_.id)));
+    }
+    SubmitResult result =
+        parts_->console_->queue().submit(now, std::move(submission), parts_->obstacle_to_commands());
+    parts_->follow_up_change(now);
+    return result;
+}
+
+void Node::sign_off(Instant now) {
+    if (parts_->console_ && parts_->sign_off_ == Parts::SignOff::no) {
+        parts_->sign_off_ = Parts::SignOff::draining;
+        parts_->follow_up_change(now);
+    }
+}
+
+void Node::sign_on(Instant now) {
+    if (std::exchange(parts_->sign_off_, Parts::SignOff::no) == Parts::SignOff::leaving) {
+        parts_->order_.sign_on();
+        parts_->follow_up_change(now);
+    }
+}
+
+bool Node::report_outcome(Instant now, LogIndex index, Outcome outcome) {
+    const std::optional<Entry> named = entry(index);
+    if (!named || std::ranges::count(named->targets, parts_->config_.id) == 0) {
+        return false;
+    }
+    parts_->receipt_writer_.report(now, {index, outcome});
+    return true;
+}
+
+void Node::start_at_present(Instant now) {
+    parts_->ledger_.start_at_present();
+    parts_->follow_up_change(now);
+}
+
+void Node::on_frame(Instant now, const Reception& reception) {
+    parts_->transport_->on_frame(now, reception);
+    parts_->follow_up(now);
+}
+
+void Node::on_noise(Instant now, Noise noise) {
+    parts_->transport_->on_noise(now, noise);
+}
+
+void Node::on_send_skipped(Instant now) {
+    parts_->transport_->on_send_skipped(now);
+    parts_->follow_up(now);
+}
+
+void Node::on_timer(Instant now) {
+    if (is_due(now, parts_->own_deadline())) {
+        parts_->run_timers(now);
+    }
+    if (!parts_->send_ && is_due(now, parts_->transport_->next_deadline())) {
+        parts_->send_ = parts_->transport_->on_timer(now);
+    }
+    parts_->follow_up(now);
+}
+
+void Node::on_durable(Instant now, WriteId write) {
+    parts_->on_durable(now, write);
+}
+
+void Node::on_write_failed(Instant now, WriteId write, std::string cause) {
+    parts_->on_write_failed(now, write, std::move(cause));
+}
+
+Effects Node::take_effects() {
+    Parts& parts = *parts_;
+    if (parts.ledger_.needs_step()) {
+        parts.spread_changes(parts.latest_);  // a reader has found damage
+    }
+    Effects effects{.send = std::exchange(parts.send_, std::nullopt),
+                    .delivered = parts.ledger_.take_delivered()};
+    if (parts.writes_.has_batch_ready() && !parts.retry_at_) {
+        effects.write = parts.writes_.take_batch();
+    }
+    if (parts.console_ && parts.console_->book().has_updates()) {
+        effects.updates = parts.console_->book().take_updates();
+    }
+    return effects;
+}
+
+std::optional<Instant> Node::next_deadline() const {
+    const std::optional<Instant> of_transport = parts_->transport_->next_deadline();
+    const std::optional<Instant> own = parts_->own_deadline();
+    if (!own || is_due(*own, of_transport)) {
+        return of_transport;
+    }
+    const std::optional<WakeGrid> grid = radio_settings().grid;
+    return earliest({of_transport, grid ? next_on_grid(*grid, *own) : *own});
+}
+
+RadioSettings Node::radio_settings() const {
+    return parts_->transport_->radio_settings();
+}
+
+std::optional<Entry> Node::entry(LogIndex index) {
+    return parts_->ledger_.entry(index);
+}
+
+Freshness Node::freshness(Instant now, const Entry& entry) const {
+    if (entry.index <= parts_->config_.inheritance.entries) {
+        return {};  // its stamp is in another mesh's time
+    }
+    Freshness freshness = parts_->ages_.freshness(now, parts_->transport_->mesh_time(now), entry);
+    freshness.catch_up = freshness.catch_up || entry.index < parts_->ledger_.first_live();
+    return freshness;
+}
+
+std::optional<CommandReport> Node::command(Ticket ticket) const {
+    const BookedCommand* command = parts_->console_ ? parts_->console_->book().find(ticket) : nullptr;
+    if (command == nullptr) {
+        return std::nullopt;
+    }
+    return CommandReport{command->submission, told_progress(*command)};
+}
+
+std::vector<CommandReport> Node::commands(std::size_t count_max) const {
+    return parts_->console_ ? parts_->console_->book().newest(count_max) : std::vector<CommandReport>{};
+}
+
+NodeStatus Node::status(Instant now) const {
+    const Parts& parts = *parts_;
+    NodeStatus status = describe_node(now, parts.config_.id, parts.ledger_, parts.order_.status(now),
+                                      parts.transport_->status(now), parts.troubles_);
+    status.backlog = parts.order_.backlog();
+    if (parts.console_) {
+        status.queued = parts.console_->queue().queued();
+        status.pending = parts.console_->queue().pending();
+        status.signing_off = parts.sign_off_ != Parts::SignOff::no;
+    }
+    return status;
+}
+
+}  // namespace emberline

@@ -1,0 +1,175 @@
+#include "core/node_parts.h"
+
+#include <fmt/core.h>
+
+#include "core/base/deadline.h"
+#include "core/disk/recovery.h"
+
+namespace emberline {
+
+namespace {
+
+// A hiccup costs little, and a disk that stays full is not hammered.
+constexpr Duration retry_delay_min = std::chrono::milliseconds{50};
+constexpr Duration retry_delay_max = std::chrono::seconds{2};
+constexpr Duration look_interval = std::chrono::seconds{1};
+
+void time_spell(std::optional<Instant>& since, bool lasts, Instant now) {
+    since = lasts ? std::optional{since.value_or(now)} : std::nullopt;
+}
+
+}  // namespace
+
+Node::Parts::Parts(NodeConfig config, Recovered recovered, const LogReader& reader, Random random,
+                   Instant now, const TransportFactory& transport)
+    : config_(std::move(config)),
+      boot_(BootId{random.next()}),
+      ledger_(recover_log(config_, recovered, reader, writes_), reader, writes_,
+              [this](LogIndex index, const StoredEntry& entry) { on_entry(index, entry); }),
+      receipt_board_(bulletin_),
+      receipt_writer_(config_.id, ledger_, recovered.records, writes_),
+      console_(config_.role == Role::console
+                   ? std::make_unique<Console>(recovered.records, writes_, receipt_board_, random.split())
+                   : nullptr),
+      order_({config_, boot_, random.split(), writes_, bulletin_, ledger_,
+              console_ ? &console_->queue() : nullptr},
+             recovered, now),
+      transport_(transport({config_, boot_, random.split(), now, order_, ledger_, *this})),
+      ages_(now, transport_->mesh_time(now)),
+      troubles_{.booted = now,
+                .commands_lost = console_ && (recovered.damaged || console_->book().has_lost_records())},
+      latest_(now),
+      next_look_(now) {
+    if (const std::optional<Notice>& notice = receipt_writer_.last_notice()) {
+        offer_receipts(*notice);
+    }
+    follow_log(now);
+    follow_up_change(now);
+}
+
+void Node::Parts::follow_up_change(Instant now) {
+    latest_ = now;
+    order_.settle(now, transport_->mesh_time(now));
+    order_.step(now);
+    spread_changes(now);
+}
+
+void Node::Parts::spread_changes(Instant now) {
+    do {
+        if (ledger_.needs_step()) {
+            follow_log(now);
+        }
+        if (sign_off_ == SignOff::draining && console_->queue().queued() + console_->queue().pending() == 0) {
+            sign_off_ = SignOff::leaving;
+            order_.sign_off();
+        }
+        if (order_.lineup().number != view_seen_) {
+            look_at_mesh_time(now);
+        }
+        transport_->on_change(now);
+    } while (order_.step(now) || ledger_.needs_step());
+}
+
+void Node::Parts::follow_log(Instant now) {
+    ledger_.step();
+    receipt_board_.retire_outdated(ledger_.tip().index);
+    receipt_writer_.on_log_changed(now);
+    time_spell(troubles_.gap_since, !ledger_.state().gaps.empty(), now);
+    time_spell(troubles_.halted_since, ledger_.is_halted(), now);
+    if (console_ && ledger_.is_halted()) {
+        console_->queue().halt();
+    }
+    if (!ages_.has_evidence()) {
+        look_at_mesh_time(now);
+    }
+}
+
+void Node::Parts::look_at_mesh_time(Instant now) {
+    next_look_ = now + look_interval;
+    view_seen_ = order_.lineup().number;
+    ages_.observe(now, transport_->mesh_time(now));
+    if (ages_.has_evidence()) {
+        return;
+    }
+    ages_.on_ordered(order_.marks().frontier.through, order_.lineup().start);
+    if (const OrderStatus order = order_.status(now); order.voter || order.admission == Admission::admitted) {
+        ages_.on_named();
+    }
+}
+
+std::optional<Instant> Node::Parts::own_deadline() const {
+    return earliest({order_.next_deadline(), receipt_writer_.next_deadline(), retry_at_,
+                     console_ ? console_->queue().next_expiry() : std::nullopt});
+}
+
+void Node::Parts::run_timers(Instant now) {
+    if (is_due(now, retry_at_)) {
+        retry_at_.reset();
+    }
+    if (console_) {
+        console_->queue().expire(now);
+    }
+    if (const std::optional<Notice> notice = receipt_writer_.take_notice(now)) {
+        offer_receipts(*notice);
+    }
+    follow_up_change(now);
+}
+
+void Node::Parts::hear_notice(Instant now, const Notice& notice) {
+    if (notice.key.topic != Topic::receipt) {
+        order_.hear_notice(now, notice);
+        return;
+    }
+    if (notice.key.author == config_.id) {
+        receipt_writer_.hear_own(now, notice);
+    }
+    offer_receipts(notice);
+}
+
+void Node::Parts::offer_receipts(const Notice& notice) {
+    if (const std::optional<ReceiptSheet> sheet = receipt_board_.offer(notice); sheet && console_) {
+        console_->on_receipts(notice.key.author, *sheet);
+    }
+}
+
+void Node::Parts::on_entry(LogIndex index, const StoredEntry& entry) {
+    if (console_ && entry.console == config_.id && index > config_.inheritance.entries) {
+        console_->on_own_entry(index, entry);
+    }
+}
+
+void Node::Parts::on_durable(Instant now, WriteId write) {
+    writes_.on_durable(write);
+    troubles_.disk.reset();
+    retry_delay_ = {};
+    if (console_) {
+        console_->book().on_durable();
+    }
+    follow_log(now);
+    follow_up_change(now);
+}
+
+void Node::Parts::on_write_failed(Instant now, WriteId write, std::string cause) {
+    writes_.on_failed(write);
+    troubles_.disk = DiskFault{std::move(cause), troubles_.disk ? troubles_.disk->since : now};
+    retry_delay_ = std::clamp(2 * retry_delay_, retry_delay_min, retry_delay_max);
+    retry_at_ = now + retry_delay_;
+    follow_up_change(now);
+}
+
+std::optional<SubmitResult> Node::Parts::obstacle_to_commands() const {
+    if (ledger_.is_halted()) {
+        return refused(Refusal::halted,
+                       "this console has halted, because its log differs from a neighbour's");
+    }
+    if (troubles_.disk) {
+        return refused(Refusal::disk_failing,
+                       fmt::format("this console's disk is failing ({})", troubles_.disk->cause));
+    }
+    if (sign_off_ != SignOff::no) {
+        return refused(Refusal::signed_off, "this console has signed off");
+    }
+    return std::nullopt;
+}
+
+}  // namespace emberline

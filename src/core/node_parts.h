@@ -1,0 +1,73 @@
+// The inside of a Node: its parts, and what passes between them.
+#pragma once
+
+#include "core/console/console.h"
+#include "core/console/receipt_writer.h"
+#include "core/log/age_gauge.h"
+#include "core/node.h"
+#include "core/order/order.h"
+#include "core/status_words.h"
+
+namespace emberline {
+
+class Node::Parts final : public NoticeFeed {
+public:
+    Parts(NodeConfig config, Recovered recovered, const LogReader& reader, Random random, Instant now,
+          const TransportFactory& transport);
+
+    [[nodiscard]] const Bulletin& bulletin() const override { return bulletin_; }
+    void hear_notice(Instant now, const Notice& notice) override;
+
+private:
+    friend class Node;
+
+    enum class SignOff : std::uint8_t { no, draining, leaving };
+
+    // Ends every event of the transport's. One that brings no news gets no further than these comparisons.
+    void follow_up(Instant now) {
+        latest_ = now;
+        if (order_.step(now) || ledger_.needs_step()) {
+            spread_changes(now);
+        }
+        if (now >= next_look_) {
+            look_at_mesh_time(now);
+        }
+    }
+    // Ends every other event.
+    void follow_up_change(Instant now);
+    void spread_changes(Instant now);
+    void follow_log(Instant now);
+    void look_at_mesh_time(Instant now);
+    void run_timers(Instant now);
+    // The earliest timer above the transport.
+    [[nodiscard]] std::optional<Instant> own_deadline() const;
+
+    void on_entry(LogIndex index, const StoredEntry& entry);
+    void offer_receipts(const Notice& notice);
+    void on_durable(Instant now, WriteId write);
+    void on_write_failed(Instant now, WriteId write, std::string cause);
+    [[nodiscard]] std::optional<SubmitResult> obstacle_to_commands() const;
+
+    NodeConfig config_;
+    BootId boot_;
+    WriteQueue writes_;
+    Ledger ledger_;
+    Bulletin bulletin_;
+    ReceiptBoard receipt_board_;
+    ReceiptWriter receipt_writer_;
+    std::unique_ptr<Console> console_;  // null at a relay
+    Order order_;
+    std::unique_ptr<Transport> transport_;
+    AgeGauge ages_;
+    Troubles troubles_;
+
+    Instant latest_;  // the last event's time
+    Instant next_look_;
+    ViewNumber view_seen_ = 0;
+    std::optional<Send> send_;
+    std::optional<Instant> retry_at_;  // no write leaves before then
+    Duration retry_delay_{};
+    SignOff sign_off_ = SignOff::no;
+};
+
+}  // namespace emberline
