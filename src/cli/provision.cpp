@@ -7,6 +7,7 @@
 #include "cli/commands.h"
 #include "cli/frame/wording.h"
 #include "core/base/names.h"
+#include "field/founders.h"
 
 namespace emberline {
 namespace {
@@ -55,6 +56,11 @@ ExitCode run_provision(const ProvisionOptions& options, Output& output) {
     if (!founding && !options.not_founders.empty()) {
         throw InputError(fmt::format(
             "the mesh in {} has its founders; to found again, give a new folder as --out", folder));
+    }
+    if (founding && roster.units.size() > voters_max && !can_spread_founders(roster.units)) {
+        output.note(
+            "Too few relays have places (x_m and y_m, or latitude and longitude) to spread the founders "
+            "over the field, so they are drawn by lot.");
     }
     const auto progress = [&output](std::size_t written, std::size_t total) {
         output.progress(static_cast<double>(written) / static_cast<double>(total), "writing bundles");

@@ -10,6 +10,13 @@
 namespace emberline {
 namespace {
 
+std::vector<Unit> placed_relays(std::span<const Unit> units) {
+    std::vector<Unit> relays;
+    std::ranges::copy_if(units, std::back_inserter(relays),
+                         [](const Unit& unit) { return unit.role == Role::relay && unit.place; });
+    return relays;
+}
+
 Point centre_of(std::span<const Unit> units) {
     Point centre;
     for (const Unit& unit : units) {
@@ -48,19 +55,21 @@ void spread(std::span<Unit> units, std::size_t count, std::vector<RosterEntry>& 
 
 }  // namespace
 
+bool can_spread_founders(std::span<const Unit> candidates) {
+    const std::size_t placed = placed_relays(candidates).size();
+    const auto relays = static_cast<std::size_t>(std::ranges::count(candidates, Role::relay, &Unit::role));
+    return placed >= voters_max && 2 * placed > relays;
+}
+
 std::vector<Founder> choose_founders(std::span<const Unit> candidates) {
     std::vector<RosterEntry> shortlist;
-    std::vector<Unit> placed_relays;
-    for (const Unit& unit : candidates) {
-        shortlist.push_back({unit.id, unit.role});
-        if (unit.role == Role::relay && unit.place) {
-            placed_relays.push_back(unit);
+    if (can_spread_founders(candidates)) {
+        std::vector<Unit> relays = placed_relays(candidates);
+        spread(relays, voters_max, shortlist);
+    } else {
+        for (const Unit& unit : candidates) {
+            shortlist.push_back({unit.id, unit.role});
         }
-    }
-    const auto relays = static_cast<std::size_t>(std::ranges::count(candidates, Role::relay, &Unit::role));
-    if (placed_relays.size() >= voters_max && 2 * placed_relays.size() > relays) {
-        shortlist.clear();
-        spread(placed_relays, voters_max, shortlist);
     }
     Random random{Seed{fresh_number()}};
     return pick_founders(shortlist, random);

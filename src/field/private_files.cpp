@@ -9,6 +9,7 @@
 #include <system_error>
 
 #include "core/base/require.h"
+#include "store/files.h"
 
 namespace emberline {
 namespace {
@@ -17,38 +18,8 @@ namespace fs = std::filesystem;
 
 constexpr std::uintmax_t small_file_bytes_max = std::uintmax_t{1} << 24U;  // a register of 65,535 nodes fits
 
-class OpenFile {
-public:
-    OpenFile(const fs::path& path, int flags)
-        : path_(path), descriptor_(::open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR)) {
-        check(descriptor_ >= 0);
-    }
-    ~OpenFile() { ::close(descriptor_); }
-    OpenFile(const OpenFile&) = delete;
-    OpenFile& operator=(const OpenFile&) = delete;
-
-    void write(std::string_view text) const {
-        while (!text.empty()) {
-            const ssize_t written = ::write(descriptor_, text.data(), text.size());
-            check(written > 0);
-            text.remove_prefix(static_cast<std::size_t>(written));
-        }
-    }
-    void sync() const { check(::fsync(descriptor_) == 0); }
-
-private:
-    void check(bool worked) const {
-        if (!worked) {
-            throw std::system_error(errno, std::generic_category(), "cannot write " + path_.string());
-        }
-    }
-
-    fs::path path_;
-    int descriptor_;
-};
-
 void sync_folder_of(const fs::path& path) {
-    OpenFile{fs::weakly_canonical(fs::absolute(path)).parent_path(), O_RDONLY | O_DIRECTORY}.sync();
+    sync_folder(fs::weakly_canonical(fs::absolute(path)).parent_path());
 }
 
 }  // namespace
@@ -63,8 +34,8 @@ void create_private_folder(const fs::path& folder) {
 void write_private_file(const fs::path& path, std::string_view text) {
     const fs::path draft = path.string() + ".new";
     fs::remove(draft);
-    const OpenFile file{draft, O_WRONLY | O_CREAT | O_EXCL};
-    file.write(text);
+    const File file{draft, O_WRONLY | O_CREAT | O_EXCL};
+    file.write_at_start(text);
     file.sync();
     fs::rename(draft, path);
     sync_folder_of(path);

@@ -7,6 +7,7 @@
 #include <cctype>
 
 #include "core/base/require.h"
+#include "table/spelled_number.h"
 #include "table/text.h"
 
 namespace emberline {
@@ -41,14 +42,6 @@ std::vector<std::size_t> cells_named(const std::vector<std::string>& header, std
         names.remove_prefix(std::min(names.size(), first_name(names).size() + 1));
     }
     return found;
-}
-
-// "1,234" is a fraction in some countries and a thousand and more in others.
-bool may_group_thousands(std::string_view text) {
-    constexpr std::size_t group_digits = 3;
-    text.remove_prefix(text.starts_with('-') ? 1 : 0);
-    const std::size_t comma = text.find(',');
-    return comma <= group_digits && text.size() == comma + 1 + group_digits && !text.starts_with('0');
 }
 
 }  // namespace
@@ -144,8 +137,7 @@ std::string_view CsvReader::text(Column column) const {
 }
 
 double CsvReader::number(Column column, double low, double high) const {
-    const std::optional<double> plain = parse_number<double>(text(column));
-    const double value = plain ? *plain : spreadsheet_number(column);
+    const double value = unambiguous_number(column);
     if (value < low || value > high) {
         fail(column, high == std::numeric_limits<double>::max()
                          ? fmt::format("must be at least {}", low)
@@ -154,17 +146,27 @@ double CsvReader::number(Column column, double low, double high) const {
     return value;
 }
 
-// Spreadsheets separate cells with semicolons exactly where they write decimals with a comma.
-double CsvReader::spreadsheet_number(Column column) const {
-    std::string spelled{text(column)};
-    if (delimiter_ != ';' && may_group_thousands(spelled)) {
+// Spreadsheets separate cells with semicolons where they write decimals with a comma, but people do so
+// elsewhere too. So there either mark is decimal, unless the table's other numbers speak against it.
+double CsvReader::unambiguous_number(Column column) const {
+    const std::optional<SpelledNumber> number = parse_spelled_number(text(column));
+    if (!number) {
+        fail(column, "is not a number; write it like 1234.5");
+    }
+    if (delimiter_ != ';' && number->decimal_mark == ',' && number->mark_may_group) {
         fail(column, "is ambiguous; write it with a decimal point and no thousands separator");
     }
-    std::replace(spelled.begin(), spelled.end(), ',', '.');
-    if (const std::optional<double> value = parse_number<double>(spelled)) {
-        return *value;
+    if (delimiter_ == ';' && number->decimal_mark != '\0') {
+        if (!first_decimal_) {
+            first_decimal_ = {number->decimal_mark, line()};
+        } else if (first_decimal_->mark != number->decimal_mark) {
+            fail(column,
+                 fmt::format("is ambiguous, as line {} has '{}'; use one decimal mark and no thousands "
+                             "separator",
+                             first_decimal_->line, first_decimal_->mark));
+        }
     }
-    fail(column, "is not a number; write it like 1234.5");
+    return number->value;
 }
 
 std::optional<double> CsvReader::optional_number(Column column) const {

@@ -45,16 +45,22 @@ public:
     [[noreturn]] void fail(Column column, std::string_view why) const;  // FILE, line N: id "x" why
 
 private:
+    struct Decimal {
+        char mark;
+        std::size_t line;
+    };
+
     void find_header(std::initializer_list<std::string_view> required);
     void take_header();
     [[nodiscard]] bool repeats_header() const;
-    [[nodiscard]] double spreadsheet_number(Column column) const;
+    [[nodiscard]] double unambiguous_number(Column column) const;
 
     std::filesystem::path path_;
     std::unique_ptr<RowStream> rows_;
     char delimiter_ = ',';
     std::vector<std::string> header_;
     std::size_t header_line_ = 0;
+    mutable std::optional<Decimal> first_decimal_;
 };
 
 }  // namespace emberline

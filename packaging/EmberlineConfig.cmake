@@ -1,0 +1,10 @@
+# find_package(Emberline) gives the target Emberline::core.
+include(CMakeFindDependencyMacro)
+find_dependency(Boost 1.81)
+find_dependency(fmt)
+find_dependency(OpenSSL 3)
+find_dependency(PkgConfig)
+pkg_check_modules(ISAL REQUIRED IMPORTED_TARGET libisal)
+pkg_check_modules(XXHASH REQUIRED IMPORTED_TARGET libxxhash)
+
+include(${CMAKE_CURRENT_LIST_DIR}/EmberlineTargets.cmake)

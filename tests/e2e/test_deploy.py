@@ -1,0 +1,74 @@
+"""Planning and provisioning from the command line, and what all subcommands share."""
+
+import re
+from xml.etree import ElementTree
+
+import pytest
+
+SPREADSHEET = """\ufeffRidge fire, day 2;;;\r
+;;;\r
+Node ID;Role;Latitude;Longitude\r
+1;Console;45,000;-122,0\r
+2;Relay;45,004;-122,0\r
+3;Relay;45,008;-122,0\r
+4;Relay;45,012;-122,0\r
+"""
+
+
+def test_a_spreadsheet_is_planned_provisioned_and_installed(cli, tmp_path):
+    (tmp_path / "site.csv").write_text(SPREADSHEET)
+
+    plan = cli("plan", "site.csv", "--map", "site.svg", "--json")
+    assert (plan["connected"], plan["hops_wide"]) == (True, 3)
+    assert [point["node"] for point in plan["weak_points"]] == [2, 3]
+    titles = ElementTree.parse(tmp_path / "site.svg").iterfind(".//{*}title")
+    assert [title.text for title in titles] == ["console 1", "relay 2", "relay 3", "relay 4"]
+
+    mesh = cli("provision", "site.csv", "--json")
+    assert mesh["added"] == [1, 2, 3, 4]
+    first = cli("install", "bundles/2", "--to", "unit", "--json")
+    assert (first["mesh"], first["founder_entry"]) == (mesh["mesh"], True)
+    assert not cli("install", "bundles/2", "--to", "another", "--json")["founder_entry"]
+    assert cli("provision", "site.csv", "--replace", "3,4", "--json")["replaced"] == [3, 4]
+
+
+def test_a_split_plan_fails_and_names_who_is_cut_off(cli, tmp_path):
+    (tmp_path / "site.csv").write_text(SPREADSHEET + "9;Relay;45,1;-122\r\n")
+    assert "Cut off: 9." in cli("plan", "site.csv", code=1).stdout
+
+
+def test_generating_repeats_by_seed_and_never_overwrites(cli, tmp_path):
+    for name, seed in (("one.csv", 5), ("same.csv", 5), ("other.csv", 6)):
+        assert cli("plan", name, "--generate", "hex", "--seed", seed, "--json")["nodes"] == 600
+    assert "exists already" in cli("plan", "one.csv", "--generate", "lines", code=2).stderr
+    one, same, other = ((tmp_path / name).read_text() for name in ("one.csv", "same.csv", "other.csv"))
+    assert one == same != other
+
+
+@pytest.mark.parametrize("extra_row, options, words", [
+    ("2;Relay;45;-122\r\n", [], "line 8: node 2 is already on line 5"),
+    ("", ["--replace", "2"], "needs the mesh's own folder"),
+    ("", ["--not-founders", "77"], "node 77 is not in site.csv"),
+    ("", ["--not-founders", "-1"], "is not a node id"),
+    ("", ["--colour"], "--colour"),
+])
+def test_a_refused_provisioning_names_the_cause_and_writes_nothing(cli, tmp_path, extra_row, options, words):
+    (tmp_path / "site.csv").write_text(SPREADSHEET + extra_row)
+    assert words in cli("provision", "site.csv", *options, "--json", code=2)["error"]
+    assert not (tmp_path / "bundles").exists()
+
+
+def test_every_subcommand_has_an_example_and_json(cli):
+    def check(*words):
+        page = cli(*words, "--help").stdout
+        assert re.search(r"Example:\n.*emberline " + " ".join(words), page, re.DOTALL), words
+        listing = page.partition("Subcommands:\n")[2].partition("\n\n")[0]
+        subcommands = re.findall(r"^  (\S+)", listing, re.MULTILINE)
+        assert subcommands or "--json" in page, words
+        return 1 + sum(check(*words, name) for name in subcommands)
+
+    assert check() > 3
+
+
+def test_the_version_names_both_formats(cli):
+    assert re.fullmatch(r"emberline [\d.]+ \(wire format \d+, disk format \d+\)\n", cli("--version").stdout)
