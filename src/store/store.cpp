@@ -7,6 +7,7 @@
 
 #include <fstream>
 
+#include "core/base/names.h"
 #include "core/base/require.h"
 #include "store/database.h"
 
@@ -95,9 +96,8 @@ void Store::check_owner(const Seal& seal) const {
                                      folder_.string(), seal.format, disk_format_version));
     }
     if (seal.mesh != seal_.mesh) {
-        throw InputError(fmt::format("{} belongs to mesh {:016x}, and the bundle is for mesh {:016x}",
-                                     folder_.string(), fmt::underlying(seal.mesh),
-                                     fmt::underlying(seal_.mesh)));
+        throw InputError(fmt::format("{} belongs to mesh {}, and the bundle is for mesh {}", folder_.string(),
+                                     hex_name(seal.mesh), hex_name(seal_.mesh)));
     }
     if (seal.node != seal_.node) {
         throw InputError(fmt::format(

@@ -6,11 +6,12 @@
 #include <boost/asio/connect.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
 #include <nlohmann/json.hpp>
 
-#include "daemon/http/host_port.h"
+#include "daemon/http/url.h"
 
 namespace emberline {
 namespace {
@@ -27,6 +28,7 @@ public:
     Call(asio::io_context& context, std::string url, ReplyHandler on_reply, LineHandler on_line)
         : resolver_(context),
           socket_(context),
+          timer_(context),
           url_(std::move(url)),
           on_reply_(std::move(on_reply)),
           on_line_(std::move(on_line)) {
@@ -43,6 +45,14 @@ public:
         request_.keep_alive(false);
         request_.body() = std::move(request.body);
         request_.prepare_payload();
+        if (request.patience) {
+            timer_.expires_after(*request.patience);
+            timer_.async_wait([self = shared_from_this()](error_code error) {
+                if (!error && self->reply_.status == 0) {
+                    self->socket_.close(error);
+                }
+            });
+        }
         resolver_.async_resolve(peer.host, std::to_string(peer.port), then(&Call::connect));
     }
 
@@ -52,10 +62,7 @@ private:
     std::function<void(error_code, const Result&)> then(void (Call::*step)(const Result&)) {
         return [self = shared_from_this(), step](error_code error, const Result& result) {
             if (error && error != http::error::need_buffer) {
-                self->reply_.failure =
-                    fmt::format("{} {}: {}", self->reply_.status == 0 ? "no answer from" : "lost", self->url_,
-                                error.message());
-                self->finish();
+                self->fail(error);
             } else {
                 std::invoke(step, *self, result);
             }
@@ -66,7 +73,10 @@ private:
         asio::async_connect(socket_, endpoints, then(&Call::write));
     }
 
-    void write(const Tcp::endpoint& /*peer*/) { http::async_write(socket_, request_, then(&Call::read)); }
+    void write(const Tcp::endpoint& /*peer*/) {
+        reply_.connected = true;
+        http::async_write(socket_, request_, then(&Call::read));
+    }
 
     void read(const std::size_t& /*bytes*/) {
         parser_.get().body().data = piece_.data();
@@ -99,7 +109,15 @@ private:
         return true;
     }
 
+    void fail(error_code error) {
+        reply_.failure =
+            fmt::format("{} {}: {}", reply_.status == 0 ? "no answer from" : "lost the connection to", url_,
+                        error == asio::error::operation_aborted ? "timed out" : error.message());
+        finish();
+    }
+
     void finish() {
+        timer_.cancel();
         error_code ignored;
         socket_.close(ignored);
         on_reply_(std::move(reply_));
@@ -107,6 +125,7 @@ private:
 
     Tcp::resolver resolver_;
     Tcp::socket socket_;
+    asio::steady_timer timer_;
     std::string url_;
     ReplyHandler on_reply_;
     LineHandler on_line_;

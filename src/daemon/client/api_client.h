@@ -1,8 +1,9 @@
 // A client of a node's HTTP API, which docs/api.md describes.
 #pragma once
 
-#include <cstdint>
+#include <chrono>
 #include <functional>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -21,12 +22,14 @@ struct ApiRequest {
     std::string method = "GET";
     std::string target;  // the path and query, such as /v1/log?from=1
     std::string body;
+    std::optional<std::chrono::milliseconds> patience;  // for the answer to begin; nothing: no limit
 };
 
 struct ApiReply {
     unsigned status = 0;  // 0 if no answer came
     std::string body;
-    std::string failure;  // why the exchange did not finish; empty if it did
+    std::string failure;     // why the exchange did not finish; empty if it did
+    bool connected = false;  // if not, the node cannot have seen the request
 
     [[nodiscard]] bool ok() const { return failure.empty() && status / 100 == 2; }
     // The failure, or the node's own words for its refusal.

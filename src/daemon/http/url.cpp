@@ -1,4 +1,4 @@
-#include "daemon/http/host_port.h"
+#include "daemon/http/url.h"
 
 #include <fmt/format.h>
 
@@ -25,6 +25,10 @@ std::string to_string(const HostPort& place) {
     const bool is_ipv6 = place.host.find(':') != std::string::npos;
     return is_ipv6 ? fmt::format("[{}]:{}", place.host, place.port)
                    : fmt::format("{}:{}", place.host, place.port);
+}
+
+std::string url_encoded(std::string_view text) {
+    return boost::urls::encode(text, boost::urls::unreserved_chars);
 }
 
 }  // namespace emberline

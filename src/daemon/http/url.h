@@ -14,5 +14,6 @@ struct HostPort {
 // Reads http://HOST[:PORT]; the scheme may be left out. Throws InputError.
 [[nodiscard]] HostPort parse_url(std::string_view url);
 [[nodiscard]] std::string to_string(const HostPort& place);
+[[nodiscard]] std::string url_encoded(std::string_view text);
 
 }  // namespace emberline

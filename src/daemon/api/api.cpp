@@ -1,0 +1,138 @@
+#include "daemon/api/api.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "core/base/require.h"
+#include "daemon/api/documents.h"
+#include "daemon/api/guard.h"
+#include "daemon/api/metrics.h"
+#include "daemon/api/query_options.h"
+#include "embedded/console_css.h"
+#include "embedded/console_html.h"
+#include "embedded/console_js.h"
+#include "table/text.h"
+
+namespace emberline {
+namespace {
+
+// The page's files hold no data, and a browser cannot send a token for them.
+std::optional<HttpResponse> page_file(std::string_view path) {
+    const auto file = [](std::string_view type, std::string_view content) {
+        return HttpResponse{.content_type = type, .body = std::string{content}};
+    };
+    if (path == "/") {
+        return file("text/html; charset=utf-8", embedded::console_html);
+    }
+    if (path == "/console.js") {
+        return file("text/javascript; charset=utf-8", embedded::console_js);
+    }
+    if (path == "/console.css") {
+        return file("text/css; charset=utf-8", embedded::console_css);
+    }
+    return std::nullopt;
+}
+
+// If `path` fits `pattern`, the number that stands for its #, or 0 if it has none.
+std::optional<std::uint64_t> match(std::string_view pattern, std::string_view path) {
+    const std::size_t hole = pattern.find('#');
+    if (hole == std::string_view::npos) {
+        return pattern == path ? std::optional<std::uint64_t>{0} : std::nullopt;
+    }
+    if (path.size() < pattern.size() || !path.starts_with(pattern.substr(0, hole)) ||
+        !path.ends_with(pattern.substr(hole + 1))) {
+        return std::nullopt;
+    }
+    return parse_number<std::uint64_t>(path.substr(hole, path.size() - pattern.size() + 1));
+}
+
+}  // namespace
+
+Api::Api(NodeHost& host, std::string token, std::vector<std::string> host_names)
+    : host_(host),
+      token_(std::move(token)),
+      host_names_(std::move(host_names)),
+      commands_(host),
+      log_(host),
+      routes_(make_routes()) {}
+
+std::vector<Api::Route> Api::make_routes() {
+    const auto report = [this](Outcome outcome) {
+        return [this, outcome](const Call& call) {
+            log_.report(call.request, call.number, outcome, call.exchange);
+        };
+    };
+    const auto status_after = [this](void (Node::*order)(Instant)) {
+        return [this, order](const Call& call) { answer_status(call, order); };
+    };
+    return {
+        {"POST", "/v1/commands", [this](const Call& call) { commands_.submit(call.request, call.exchange); }},
+        {"GET", "/v1/commands", [this](const Call& call) { commands_.list(call.request, call.exchange); }},
+        {"GET", "/v1/commands/#",
+         [this](const Call& call) { commands_.show(call.request, call.number, call.exchange); }},
+        {"GET", "/v1/log", [this](const Call& call) { log_.read(call.request, call.exchange); }},
+        {"POST", "/v1/log/#/done", report(Outcome::done)},
+        {"POST", "/v1/log/#/failed", report(Outcome::failed)},
+        {"GET", "/v1/status", status_after(nullptr)},
+        {"POST", "/v1/sign-off", status_after(&Node::sign_off)},
+        {"POST", "/v1/sign-on", status_after(&Node::sign_on)},
+        {"POST", "/v1/start-at-present", status_after(&Node::start_at_present)},
+        {"GET", "/metrics", [this](const Call& call) { answer_metrics(call); }},
+    };
+}
+
+void Api::handle(const HttpRequest& request, const ExchangePointer& exchange) {
+    try {
+        std::optional<HttpResponse> answer = check_site(request, host_names_);
+        if (!answer && request.method == "GET") {
+            answer = page_file(request.path);
+        }
+        if (!answer) {
+            answer = check_token(request, token_);
+        }
+        answer ? exchange->reply(std::move(*answer)) : route(request, exchange);
+    } catch (const InputError& error) {
+        exchange->reply(error_response(HttpStatus::bad_request, "invalid", error.what()));
+    }
+}
+
+void Api::route(const HttpRequest& request, const ExchangePointer& exchange) {
+    std::vector<std::string_view> methods;
+    for (const Route& candidate : routes_) {
+        if (const std::optional<std::uint64_t> number = match(candidate.path, request.path)) {
+            if (candidate.method == request.method) {
+                candidate.action({request, exchange, *number});
+                return;
+            }
+            methods.push_back(candidate.method);
+        }
+    }
+    if (methods.empty()) {
+        exchange->reply(error_response(
+            HttpStatus::not_found, "not_found",
+            fmt::format("there is no {}; try /v1/commands, /v1/log or /v1/status", in_quotes(request.path))));
+    } else {
+        exchange->reply(error_response(HttpStatus::method_not_allowed, "wrong_method",
+                                       fmt::format("{} takes {}", request.path, fmt::join(methods, " or "))));
+    }
+}
+
+void Api::answer_status(const Call& call, void (Node::*order)(Instant)) {
+    const QueryOptions none{call.request, {}};
+    host_.soon([this, order, exchange = call.exchange](Node& node, Instant now) {
+        if (order != nullptr) {
+            std::invoke(order, node, now);
+        }
+        exchange->reply({.body = to_line(status_document(host_.config(), host_.status(now), now))});
+    });
+}
+
+void Api::answer_metrics(const Call& call) {
+    host_.soon([this, exchange = call.exchange](Node&, Instant now) {
+        exchange->reply(
+            {.content_type = metrics_type, .body = metrics_text(host_.status(now), host_.counters())});
+    });
+}
+
+}  // namespace emberline

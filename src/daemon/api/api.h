@@ -1,0 +1,44 @@
+#pragma once
+
+#include "daemon/api/command_routes.h"
+#include "daemon/api/log_routes.h"
+
+namespace emberline {
+
+// Guards each request, and hands it to its route. docs/api.md is the reference.
+class Api final : public NodeObserver {
+public:
+    Api(NodeHost& host, std::string token, std::vector<std::string> host_names);
+
+    void handle(const HttpRequest& request, const ExchangePointer& exchange);
+
+    void on_update(const CommandUpdate& update) override { commands_.on_update(update); }
+    void on_log_changed(Instant now) override { log_.on_log_changed(now); }
+
+private:
+    struct Call {
+        const HttpRequest& request;
+        const ExchangePointer& exchange;
+        std::uint64_t number = 0;  // what stands in the path where the route has a #
+    };
+    struct Route {
+        std::string_view method;
+        std::string_view path;
+        std::function<void(const Call&)> action;
+    };
+
+    [[nodiscard]] std::vector<Route> make_routes();
+    void route(const HttpRequest& request, const ExchangePointer& exchange);
+    // Gives the node an order, if there is one, and answers with its status.
+    void answer_status(const Call& call, void (Node::*order)(Instant));
+    void answer_metrics(const Call& call);
+
+    NodeHost& host_;
+    std::string token_;
+    std::vector<std::string> host_names_;
+    CommandRoutes commands_;
+    LogRoutes log_;
+    std::vector<Route> routes_;
+};
+
+}  // namespace emberline

@@ -1,0 +1,97 @@
+#include "daemon/api/command_goal.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace emberline {
+namespace {
+
+bool any_receipt_is(const CommandUpdate& progress, ReceiptState state) {
+    return std::ranges::find(progress.receipts, state, &Receipt::state) != progress.receipts.end();
+}
+
+Reach reach_once_accepted(const CommandReport& report, Goal goal) {
+    const CommandUpdate& progress = report.progress;
+    if (progress.verdict == Verdict::overridden) {
+        return Reach::overridden;
+    }
+    if (goal == Goal::confirmed) {
+        if (any_receipt_is(progress, ReceiptState::failed)) {
+            return Reach::failed;
+        }
+        return is_confirmed(progress) ? Reach::reached : Reach::not_yet;
+    }
+    if (report.submission.if_quiet_since && progress.verdict != Verdict::applies) {
+        return progress.verdict ? Reach::in_doubt : Reach::not_yet;
+    }
+    const bool delivered = progress.index && !any_receipt_is(progress, ReceiptState::unknown);
+    return goal == Goal::accepted || delivered ? Reach::reached : Reach::not_yet;
+}
+
+std::string describe_accepted(const CommandUpdate& progress) {
+    std::string words = is_confirmed(progress) ? "confirmed" : "accepted";
+    if (progress.index) {
+        words += fmt::format(" at index {}", *progress.index);
+    }
+    if (progress.verdict == Verdict::overridden) {
+        return words + ", but overridden: another command reached its target first, so nobody acts on it";
+    }
+    if (progress.verdict == Verdict::unknown) {
+        words += "; this console started late, and cannot judge its condition";
+    }
+    for (const Receipt& receipt : progress.receipts) {
+        words += fmt::format("; node {}: {}", fmt::underlying(receipt.target),
+                             receipt_state_names.at(static_cast<std::size_t>(receipt.state)));
+    }
+    return words;
+}
+
+}  // namespace
+
+Reach reach_of(const CommandReport& report, Goal goal) {
+    switch (report.progress.state) {
+        case CommandState::saving:
+            return Reach::not_yet;
+        case CommandState::queued:
+        case CommandState::pending:
+            return goal == Goal::queued ? Reach::reached : Reach::not_yet;
+        case CommandState::accepted:
+            return goal == Goal::queued ? Reach::reached : reach_once_accepted(report, goal);
+        case CommandState::expired:
+            return Reach::expired;
+        case CommandState::cancelled:
+            return Reach::cancelled;
+        case CommandState::in_doubt:
+            break;
+    }
+    return Reach::in_doubt;
+}
+
+bool is_confirmed(const CommandUpdate& progress) {
+    return !progress.receipts.empty() && std::ranges::all_of(progress.receipts, [](const Receipt& receipt) {
+        return receipt.state == ReceiptState::done;
+    });
+}
+
+std::string describe(const CommandUpdate& progress) {
+    switch (progress.state) {
+        case CommandState::saving:
+            return "not yet saved on this console";
+        case CommandState::queued:
+            return "queued on this console only";
+        case CommandState::pending:
+            return "sent, and not yet accepted";
+        case CommandState::accepted:
+            return describe_accepted(progress);
+        case CommandState::expired:
+            return "expired: no node will ever deliver it";
+        case CommandState::cancelled:
+            return "cancelled by an urgent command for its target: no node will ever deliver it";
+        case CommandState::in_doubt:
+            break;
+    }
+    return "in doubt: this console's disk is too old to tell; look for it in the log";
+}
+
+}  // namespace emberline

@@ -1,0 +1,30 @@
+// How far a command has come, against how far its sender wants to see it go.
+#pragma once
+
+#include "core/console/command.h"
+
+namespace emberline {
+
+// How long a request waits for its goal.
+inline constexpr std::chrono::seconds patience_default = 2 * expiry_default;  // long enough to hear "expired"
+inline constexpr std::chrono::seconds patience_max{3600};
+
+enum class Goal : std::uint8_t {
+    queued,
+    accepted,   // and its condition, if it has one, holds
+    delivered,  // in this console's log, and at every target
+    confirmed,  // every target's application reported it done
+};
+inline constexpr std::array<std::string_view, 4> goal_names{"queued", "accepted", "delivered", "confirmed"};
+
+enum class Reach : std::uint8_t { not_yet, reached, expired, cancelled, in_doubt, overridden, failed };
+inline constexpr std::array<std::string_view, 7> reach_names{
+    "timed_out", "reached", "expired", "cancelled", "in_doubt", "overridden", "failed"};
+
+[[nodiscard]] Reach reach_of(const CommandReport& report, Goal goal);
+// Never true without a receipt.
+[[nodiscard]] bool is_confirmed(const CommandUpdate& progress);
+// For an operator.
+[[nodiscard]] std::string describe(const CommandUpdate& progress);
+
+}  // namespace emberline

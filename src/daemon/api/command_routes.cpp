@@ -1,0 +1,197 @@
+#include "daemon/api/command_routes.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "core/base/require.h"
+#include "daemon/api/documents.h"
+#include "daemon/api/query_options.h"
+
+namespace emberline {
+namespace {
+
+constexpr std::uint64_t listed_default = 100;
+// A follower further behind has missed commands that the console has forgotten, and is cut off.
+constexpr std::size_t changes_max = queue_commands_max + queue_urgent_room + history_commands_max;
+
+Submission read_submission(const QueryOptions& options, const std::string& body) {
+    Submission submission{.payload = {body.begin(), body.end()},
+                          .retry_key = options.text("retry_key").value_or(""),
+                          .urgent = options.flag("urgent"),
+                          .targets = options.nodes("targets"),
+                          .if_quiet_since = options.whole_number("if_quiet_since", 0)};
+    if (options.text("expiry_s") == "never") {
+        submission.expiry.reset();
+    } else {
+        submission.expiry = options.seconds("expiry_s", expiry_max).value_or(expiry_default);
+    }
+    return submission;
+}
+
+HttpStatus status_of(Refusal refusal) {
+    switch (refusal) {
+        case Refusal::invalid:
+            return HttpStatus::bad_request;
+        case Refusal::queue_full:
+            return HttpStatus::too_many;
+        case Refusal::disk_failing:
+        case Refusal::halted:
+            return HttpStatus::unavailable;
+        default:
+            return HttpStatus::conflict;
+    }
+}
+
+// Only success is a 2xx, so that no client takes a command that still waits for an accepted one.
+HttpStatus status_of(Reach reach) {
+    switch (reach) {
+        case Reach::reached:
+            return HttpStatus::ok;
+        case Reach::not_yet:
+            return HttpStatus::timed_out;
+        case Reach::expired:
+        case Reach::cancelled:
+            return HttpStatus::gone;
+        default:
+            return HttpStatus::conflict;
+    }
+}
+
+HttpResponse unknown_ticket(Ticket ticket) {
+    return error_response(HttpStatus::not_found, "unknown_ticket",
+                          fmt::format("this node remembers no command {}", ticket));
+}
+
+}  // namespace
+
+CommandRoutes::Waiter CommandRoutes::read_wait(const QueryOptions& options, const ExchangePointer& exchange) {
+    const std::optional<std::size_t> goal = options.choice("wait", goal_names);
+    return {.exchange = exchange,
+            .goal = goal ? static_cast<Goal>(*goal) : Goal::accepted,
+            .patience = options.seconds("timeout_s", patience_max).value_or(patience_default)};
+}
+
+void CommandRoutes::submit(const HttpRequest& request, const ExchangePointer& exchange) {
+    const QueryOptions options{
+        request, {"retry_key", "expiry_s", "urgent", "targets", "if_quiet_since", "wait", "timeout_s"}};
+    Submission submission = read_submission(options, request.body);
+    Waiter wanted = read_wait(options, exchange);
+    if (wanted.goal == Goal::confirmed && submission.targets.empty()) {
+        throw InputError("only a command with targets can be confirmed");
+    }
+    // The place is taken first, so that a refusal for want of one means that nothing was submitted.
+    const auto waiter = waiters_.add(std::move(wanted));
+    if (!waiter) {
+        return;
+    }
+    host_.soon([this, waiter, submission = std::move(submission)](Node& node, Instant now) mutable {
+        const SubmitResult result = node.submit(now, std::move(submission));
+        if (result.refusal) {
+            waiter->exchange->reply(
+                error_response(status_of(*result.refusal),
+                               refusal_names.at(static_cast<std::size_t>(*result.refusal)), result.reason));
+        } else {
+            start_waiting(waiter, result.command.ticket);
+        }
+    });
+}
+
+void CommandRoutes::show(const HttpRequest& request, Ticket ticket, const ExchangePointer& exchange) {
+    const QueryOptions options{request, {"wait", "timeout_s"}};
+    if (!options.text("wait")) {
+        const std::optional<CommandReport> report = host_.node().command(ticket);
+        exchange->reply(report ? HttpResponse{.body = to_line(command_document(host_.config().id, *report))}
+                               : unknown_ticket(ticket));
+    } else if (const auto waiter = waiters_.add(read_wait(options, exchange))) {
+        start_waiting(waiter, ticket);
+    }
+}
+
+void CommandRoutes::start_waiting(const std::shared_ptr<Waiter>& waiter, Ticket ticket) {
+    waiter->ticket = ticket;
+    if (!answer(*waiter, false)) {
+        waiter->exchange->after(std::chrono::ceil<std::chrono::milliseconds>(waiter->patience),
+                                [this, waiter] { answer(*waiter, true); });
+    }
+}
+
+// False if there is nothing to say yet.
+bool CommandRoutes::answer(const Waiter& waiter, bool out_of_time) {
+    const Ticket ticket = waiter.ticket.value();
+    const std::optional<CommandReport> report = host_.node().command(ticket);
+    if (!report) {
+        waiter.exchange->reply(unknown_ticket(ticket));
+        return true;
+    }
+    const Reach reach = reach_of(*report, waiter.goal);
+    if (reach == Reach::not_yet && !out_of_time) {
+        return false;
+    }
+    Document document = command_document(host_.config().id, *report);
+    if (reach != Reach::reached) {
+        document["error"] = reach_names.at(static_cast<std::size_t>(reach));
+        document["message"] = describe(report->progress);
+    }
+    waiter.exchange->reply({.status = status_of(reach), .body = to_line(document)});
+    return true;
+}
+
+void CommandRoutes::list(const HttpRequest& request, const ExchangePointer& exchange) {
+    const QueryOptions options{request, {"follow", "limit"}};
+    const std::size_t count =
+        std::min(options.whole_number("limit", 0).value_or(listed_default), changes_max);
+    const auto follower = followers_.add({.exchange = exchange, .follows = options.flag("follow")});
+    if (!follower) {
+        return;
+    }
+    const std::vector<CommandReport> newest_first = host_.node().commands(count);
+    std::for_each(newest_first.rbegin(), newest_first.rend(),
+                  [&](const CommandReport& report) { note_change(*follower, report.progress.ticket); });
+    send_changes(follower);
+}
+
+void CommandRoutes::on_update(const CommandUpdate& update) {
+    for (const auto& waiter : waiters_) {
+        if (waiter->ticket == update.ticket) {
+            answer(*waiter, false);
+        }
+    }
+    for (const auto& follower : followers_) {
+        if (follower->follows) {
+            note_change(*follower, update.ticket);
+            if (!follower->busy) {
+                send_changes(follower);
+            }
+        }
+    }
+}
+
+void CommandRoutes::note_change(Follower& follower, Ticket ticket) {
+    if (follower.changed.size() >= changes_max) {
+        follower.exchange->abort();
+    } else if (follower.listed.insert(ticket).second) {
+        follower.changed.push_back(ticket);
+    }
+}
+
+void CommandRoutes::send_changes(const std::shared_ptr<Follower>& follower) {
+    std::string lines;
+    for (; !follower->changed.empty() && lines.size() < stream_part_bytes; follower->changed.pop_front()) {
+        follower->listed.erase(follower->changed.front());
+        if (const std::optional<CommandReport> report = host_.node().command(follower->changed.front())) {
+            lines += to_line(command_document(host_.config().id, *report));
+        }
+    }
+    follower->busy = true;
+    follower->exchange->stream(std::move(lines), [this, follower] {
+        follower->busy = false;
+        if (!follower->changed.empty()) {
+            send_changes(follower);
+        } else if (!follower->follows) {
+            follower->exchange->end_stream();
+        }
+    });
+}
+
+}  // namespace emberline

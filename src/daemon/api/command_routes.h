@@ -1,0 +1,51 @@
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "daemon/api/command_goal.h"
+#include "daemon/api/held_requests.h"
+#include "daemon/host/node_host.h"
+
+namespace emberline {
+
+class QueryOptions;
+
+// /v1/commands.
+class CommandRoutes {
+public:
+    explicit CommandRoutes(NodeHost& host) : host_(host) {}
+
+    void submit(const HttpRequest& request, const ExchangePointer& exchange);
+    void show(const HttpRequest& request, Ticket ticket, const ExchangePointer& exchange);
+    void list(const HttpRequest& request, const ExchangePointer& exchange);
+    void on_update(const CommandUpdate& update);
+
+private:
+    struct Waiter {
+        ExchangePointer exchange;
+        Goal goal = Goal::accepted;
+        Duration patience{};
+        std::optional<Ticket> ticket;
+    };
+    // It gets each changed command's newest state, so a slow one misses steps and never an outcome.
+    struct Follower {
+        ExchangePointer exchange;
+        bool follows = false;
+        bool busy = false;
+        std::deque<Ticket> changed;
+        std::set<Ticket> listed;  // those in `changed`
+    };
+
+    [[nodiscard]] static Waiter read_wait(const QueryOptions& options, const ExchangePointer& exchange);
+    void start_waiting(const std::shared_ptr<Waiter>& waiter, Ticket ticket);
+    bool answer(const Waiter& waiter, bool out_of_time);
+    static void note_change(Follower& follower, Ticket ticket);
+    void send_changes(const std::shared_ptr<Follower>& follower);
+
+    NodeHost& host_;
+    HeldRequests<Waiter> waiters_;
+    HeldRequests<Follower> followers_;
+};
+
+}  // namespace emberline

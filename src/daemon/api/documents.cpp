@@ -1,0 +1,195 @@
+#include "daemon/api/documents.h"
+
+#include <fmt/chrono.h>
+#include <openssl/evp.h>
+
+#include <charconv>
+#include <nlohmann/json.hpp>
+
+#include "core/base/formats.h"
+#include "core/base/names.h"
+#include "core/base/require.h"
+#include "daemon/api/command_goal.h"
+#include "table/text.h"
+
+namespace emberline {
+namespace {
+
+using Seconds = std::chrono::duration<double>;
+
+std::string to_base64(ByteView bytes) {
+    Bytes text((bytes.size() + 2) / 3 * 4 + 1);  // OpenSSL adds a terminator
+    const int length = EVP_EncodeBlock(text.data(), bytes.data(), static_cast<int>(bytes.size()));
+    return {text.begin(), text.begin() + length};
+}
+
+Bytes from_base64(const std::string& text) {
+    const Bytes digits{text.begin(), text.end()};
+    Bytes bytes(text.size());
+    const int padded = EVP_DecodeBlock(bytes.data(), digits.data(), static_cast<int>(digits.size()));
+    const auto length = padded - std::ranges::count(text, '=');  // OpenSSL decodes padding as zeros
+    if (length <= 0 || std::cmp_greater(length, command_bytes_max)) {
+        throw InputError("payload_base64 is not a command in base 64");
+    }
+    bytes.resize(static_cast<std::size_t>(length));
+    return bytes;
+}
+
+std::uint64_t from_hex(const std::string& text) {
+    constexpr int base = 16;
+    std::uint64_t value = 0;
+    const auto [stop, error] = std::from_chars(text.data(), text.data() + text.size(), value, base);
+    if (error != std::errc{} || stop != text.data() + text.size()) {
+        throw InputError(in_quotes(text) + " is not a hexadecimal number");
+    }
+    return value;
+}
+
+template <typename T>
+Document or_null(const std::optional<T>& value) {
+    return value ? Document(*value) : Document{};
+}
+
+Document seconds_or_null(std::optional<Duration> duration) {
+    return duration ? Document(Seconds{*duration}.count()) : Document{};
+}
+
+template <typename Enum, std::size_t count>
+std::string_view name_of(Enum value, const std::array<std::string_view, count>& names) {
+    return names.at(static_cast<std::size_t>(value));
+}
+
+void add_payload(Document& document, const Bytes& payload) {
+    document["text"] = printable(std::string{payload.begin(), payload.end()});
+    document["payload_base64"] = to_base64(payload);
+}
+
+Document pause_document(const NodeStatus& status) {
+    if (!status.pause) {
+        return {};
+    }
+    const auto since =
+        std::chrono::system_clock::to_time_t(std::chrono::system_clock::now() - status.pause->lasted);
+    return {{"cause", name_of(status.pause->cause, pause_cause_names)},
+            {"reason", status.pause->reason},
+            {"waiting_for", status.pause->waiting_for},
+            {"since", fmt::format("{:%FT%TZ}", fmt::gmtime(since))},
+            {"for_s", seconds_or_null(status.pause->lasted)}};
+}
+
+Document radio_document(const TransportStatus& radio, Instant now) {
+    return {{"neighbours", radio.neighbours},
+            {"last_heard_s", radio.last_heard ? seconds_or_null(now - *radio.last_heard) : Document{}},
+            {"forwarder", radio.forwarder},
+            {"frames_received", radio.frames_received},
+            {"frames_rejected", radio.frames_rejected},
+            {"frames_other_format", radio.frames_other_format}};
+}
+
+}  // namespace
+
+std::string to_line(const Document& document) {
+    return document.dump(-1, ' ', true, Document::error_handler_t::replace) + '\n';
+}
+
+Document entry_document(MeshId mesh, const Entry& entry, const Freshness& freshness) {
+    Document document;  // filled key by key, which is several times faster than from nested lists
+    document["mesh"] = hex_name(mesh);
+    document["index"] = entry.index;
+    document["console"] = entry.console;
+    add_payload(document, entry.payload);
+    document["targets"] = entry.targets;
+    document["if_quiet_since"] = or_null(entry.if_quiet_since);
+    document["verdict"] = name_of(entry.verdict, verdict_names);
+    document["age_s"] = seconds_or_null(freshness.age);
+    document["catch_up"] = freshness.catch_up;
+    document["stamp"] = entry.stamp;
+    document["waited_s"] = entry.waited_s;
+    document["hash"] = hex_name(entry.hash);
+    return document;
+}
+
+LogLine parse_log_line(std::string_view line) {
+    try {
+        const auto document = nlohmann::json::parse(line);
+        LogLine parsed{.mesh = MeshId{from_hex(document.at("mesh"))},
+                       .entry = {.index = document.at("index"),
+                                 .console = document.at("console"),
+                                 .stamp = document.at("stamp"),
+                                 .payload = from_base64(document.at("payload_base64")),
+                                 .hash = from_hex(document.at("hash")),
+                                 .targets = document.at("targets").get<std::vector<NodeId>>(),
+                                 .waited_s = document.at("waited_s")},
+                       .freshness = {.catch_up = document.at("catch_up")}};
+        if (const auto& since = document.at("if_quiet_since"); !since.is_null()) {
+            parsed.entry.if_quiet_since = since.get<LogIndex>();
+        }
+        if (const auto& age = document.at("age_s"); age.is_number()) {
+            parsed.freshness.age = std::chrono::round<Duration>(Seconds{age.get<double>()});
+        }
+        const auto* verdict = std::ranges::find(verdict_names, document.at("verdict").get<std::string>());
+        parsed.entry.verdict = verdict == verdict_names.end()
+                                   ? Verdict::unknown
+                                   : static_cast<Verdict>(verdict - verdict_names.begin());
+        return parsed;
+    } catch (const nlohmann::json::exception& error) {
+        throw InputError("not an entry of a log in JSON Lines: " + printable(error.what()));
+    }
+}
+
+Document command_document(NodeId console, const CommandReport& report) {
+    const CommandUpdate& progress = report.progress;
+    Document document{
+        {"ticket", progress.ticket},
+        {"console", console},
+        {"state", name_of(progress.state, command_state_names)},
+        {"summary", describe(progress)},
+        {"index", or_null(progress.index)},
+        {"stamp", or_null(progress.stamp)},
+        {"verdict", progress.verdict ? Document(name_of(*progress.verdict, verdict_names)) : Document{}},
+        {"cancelled_by", or_null(progress.cancelled_by)},
+        {"confirmed", is_confirmed(progress)},
+        {"receipts", Document::array()},
+        {"urgent", report.submission.urgent},
+        {"if_quiet_since", or_null(report.submission.if_quiet_since)},
+        {"retry_key", printable(report.submission.retry_key)}};
+    for (const Receipt& receipt : progress.receipts) {
+        document["receipts"].push_back(
+            {{"target", receipt.target}, {"state", name_of(receipt.state, receipt_state_names)}});
+    }
+    add_payload(document, report.submission.payload);
+    return document;
+}
+
+Document status_document(const NodeConfig& config, const NodeStatus& status, Instant now) {
+    return {{"node", config.id},
+            {"role", role_name(config.role)},
+            {"mesh", hex_name(config.mesh)},
+            {"summary", status.summary},
+            {"pause", pause_document(status)},
+            {"alarms", status.alarms},
+            {"cut_off", status.cut_off},
+            {"disk_failing", status.disk_failing},
+            {"halted", status.halted},
+            {"first_index", status.first_index},
+            {"delivered", status.delivered},
+            {"newest_index", status.tip.index},
+            {"entries_missing", status.entries_missing},
+            {"entries_refilled", status.entries_refilled},
+            {"backlog", status.backlog},
+            {"view", status.view},
+            {"voter", status.voter},
+            {"voters", status.voters},
+            {"voters_missing", status.voters_missing},
+            {"voters_to_spare", status.voters_to_spare},
+            {"source", status.source},
+            {"sources", status.sources},
+            {"queued", status.queued},
+            {"pending", status.pending},
+            {"signing_off", status.signing_off},
+            {"radio", radio_document(status.transport, now)},
+            {"wire_format", wire_format_version},
+            {"disk_format", disk_format_version}};
+}
+
+}  // namespace emberline

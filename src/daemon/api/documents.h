@@ -1,0 +1,30 @@
+// The JSON of the API's answers and of an exported log.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "core/base/config.h"
+#include "core/console/command.h"
+#include "core/status.h"
+
+namespace emberline {
+
+using Document = nlohmann::ordered_json;
+
+// One line, in ASCII, so that no terminal acts on any of it.
+[[nodiscard]] std::string to_line(const Document& document);
+
+[[nodiscard]] Document entry_document(MeshId mesh, const Entry& entry, const Freshness& freshness);
+[[nodiscard]] Document command_document(NodeId console, const CommandReport& report);
+[[nodiscard]] Document status_document(const NodeConfig& config, const NodeStatus& status, Instant now);
+
+// What entry_document() was made from.
+struct LogLine {
+    MeshId mesh{};
+    Entry entry;
+    Freshness freshness;
+};
+// Throws InputError.
+[[nodiscard]] LogLine parse_log_line(std::string_view line);
+
+}  // namespace emberline

@@ -1,0 +1,55 @@
+#include "daemon/api/guard.h"
+
+#include <fmt/format.h>
+#include <openssl/crypto.h>
+
+#include <boost/algorithm/string/predicate.hpp>
+#include <boost/asio/ip/address.hpp>
+
+#include "daemon/http/url.h"
+#include "table/text.h"
+
+namespace emberline {
+namespace {
+
+bool is_our_name(const std::string& host, const std::vector<std::string>& host_names) {
+    boost::system::error_code not_an_address;
+    boost::asio::ip::make_address(host, not_an_address);
+    const auto matches = [&](const std::string& name) { return boost::iequals(name, host); };
+    return !not_an_address || matches("localhost") || std::ranges::any_of(host_names, matches);
+}
+
+}  // namespace
+
+std::optional<HttpResponse> check_site(const HttpRequest& request,
+                                       const std::vector<std::string>& host_names) {
+    // Browsers always send a Host, so its absence is no danger.
+    if (!request.host.empty() && !is_our_name(parse_url(request.host).host, host_names)) {
+        return error_response(
+            HttpStatus::forbidden, "other_host",
+            fmt::format(
+                "this node does not answer to the name {}; use its address, or start it with --host-name",
+                in_quotes(request.host)));
+    }
+    if (!request.origin.empty() && !boost::iequals(request.origin, "http://" + request.host)) {
+        return error_response(HttpStatus::forbidden, "other_origin",
+                              "only this node's own page may call it from a browser");
+    }
+    return std::nullopt;
+}
+
+std::optional<HttpResponse> check_token(const HttpRequest& request, std::string_view token) {
+    constexpr std::string_view scheme = "Bearer ";
+    if (!boost::istarts_with(request.authorization, scheme)) {
+        return error_response(
+            HttpStatus::unauthorized, "no_token",
+            "send the header 'Authorization: Bearer TOKEN', with the api-token of this node's bundle");
+    }
+    const std::string_view given = trimmed(std::string_view{request.authorization}.substr(scheme.size()));
+    if (given.size() != token.size() || CRYPTO_memcmp(given.data(), token.data(), token.size()) != 0) {
+        return error_response(HttpStatus::unauthorized, "wrong_token", "that is not this node's token");
+    }
+    return std::nullopt;
+}
+
+}  // namespace emberline

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "daemon/api/held_requests.h"
+#include "daemon/host/node_host.h"
+
+namespace emberline {
+
+// /v1/log. A reader is only a cursor into the saved log, so it cannot hold the node up.
+class LogRoutes {
+public:
+    explicit LogRoutes(NodeHost& host) : host_(host) {}
+
+    void read(const HttpRequest& request, const ExchangePointer& exchange);
+    void report(const HttpRequest& request, LogIndex index, Outcome outcome, const ExchangePointer& exchange);
+    void on_log_changed(Instant now);
+
+private:
+    struct Reader {
+        ExchangePointer exchange;
+        std::optional<LogIndex> next;  // nothing: wherever the log begins
+        LogIndex last = 0;
+        std::uint64_t entries_left = 0;
+        bool follows = false;
+        bool begun = false;
+        bool busy = true;
+    };
+    using ReaderPointer = std::shared_ptr<Reader>;
+
+    void advance_soon(const ReaderPointer& reader);
+    void advance(const ReaderPointer& reader, Instant now);
+    [[nodiscard]] std::string take_lines(Reader& reader, Instant now);
+    [[nodiscard]] std::optional<HttpResponse> obstacle(Reader& reader, Instant now);
+    [[nodiscard]] bool is_behind(const Reader& reader) const;
+    [[nodiscard]] bool refuse_other_mesh(const std::optional<std::string>& mesh, Exchange& exchange) const;
+
+    NodeHost& host_;
+    HeldRequests<Reader> readers_;
+};
+
+}  // namespace emberline

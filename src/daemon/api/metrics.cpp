@@ -1,0 +1,57 @@
+#include "daemon/api/metrics.h"
+
+#include <fmt/format.h>
+
+namespace emberline {
+
+std::string metrics_text(const NodeStatus& status, const HostCounters& counters) {
+    std::string text;
+    const auto declare = [&](std::string_view name, std::string_view help) {
+        text += fmt::format("# HELP emberline_{0} {1}\n# TYPE emberline_{0} {2}\n", name, help,
+                            name.ends_with("_total") ? "counter" : "gauge");
+    };
+    const auto add = [&](std::string_view name, auto value, std::string_view help) {
+        declare(name, help);
+        text += fmt::format("emberline_{} {}\n", name, +value);  // the plus makes a number of a bool
+    };
+    const std::chrono::duration<double> paused_for = status.pause ? status.pause->lasted : Duration{};
+
+    add("delivered_index", status.delivered, "The last index that applications can read.");
+    add("first_index", status.first_index, "The first index in this node's log.");
+    add("entries_missing", status.entries_missing, "Entries still to refill.");
+    add("entries_refilled_total", status.entries_refilled, "Entries refilled from neighbours.");
+    add("backlog_commands", status.backlog, "Commands known to be on their way.");
+    add("queued_commands", status.queued, "This console's commands that are not yet stamped.");
+    add("pending_commands", status.pending, "This console's commands that are stamped and not yet accepted.");
+    add("paused_seconds", paused_for.count(), "How long delivery has been paused.");
+    add("cut_off", status.cut_off, "1 if this node does not hear the mesh.");
+    add("alarms", status.alarms.size(), "Things that a technician should look at.");
+    add("view", status.view, "The number of the newest view.");
+    add("voter", status.voter, "1 if this node votes.");
+    add("voters", status.voters.size(), "Voters in the newest view.");
+    add("voters_to_spare", status.voters_to_spare, "How many more voters may be lost.");
+    add("sources", status.sources.size(), "Consoles that may stamp.");
+    add("neighbours", status.transport.neighbours, "Nodes heard lately.");
+    add("forwarder", status.transport.forwarder, "1 if this node forwards live traffic.");
+    add("frames_received_total", status.transport.frames_received, "Good frames received.");
+    add("frames_rejected_total", status.transport.frames_rejected,
+        "Frames malformed, replayed or under another key.");
+    add("frames_other_format_total", status.transport.frames_other_format, "Frames of another wire format.");
+    add("disk_writes_total", counters.writes, "Synced writes.");
+    add("disk_writes_failed_total", counters.writes_failed, "Writes that failed.");
+    add("disk_write_seconds_total", counters.write_time.count(), "Time spent writing and syncing.");
+
+    declare("paused", "1 for the reason that delivery is paused.");
+    for (std::size_t cause = 0; cause < pause_cause_names.size(); ++cause) {
+        const bool holds = status.pause && status.pause->cause == static_cast<PauseCause>(cause);
+        text += fmt::format("emberline_paused{{cause=\"{}\"}} {}\n", pause_cause_names.at(cause), +holds);
+    }
+    declare("frames_sent_total", "Frames handed to the radio.");
+    for (std::size_t purpose = 0; purpose < purpose_names.size(); ++purpose) {
+        text += fmt::format("emberline_frames_sent_total{{purpose=\"{}\"}} {}\n", purpose_names.at(purpose),
+                            counters.frames_sent.at(purpose));
+    }
+    return text;
+}
+
+}  // namespace emberline

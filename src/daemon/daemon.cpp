@@ -1,0 +1,76 @@
+#include "daemon/daemon.h"
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/signal_set.hpp>
+#include <csignal>
+
+#include "daemon/api/api.h"
+#include "daemon/client/address_file.h"
+#include "daemon/host/data_folder.h"
+#include "daemon/host/scrubber.h"
+#include "daemon/http/server.h"
+#include "field/secrets.h"
+
+namespace emberline {
+namespace {
+
+// A node with a full disk still forwards and still answers, so this failure must not stop it.
+void publish_address(const std::filesystem::path& data, NodeId node, const NodeAddress& address) {
+    try {
+        write_address_file(data, node, address);
+    } catch (const std::system_error& error) {
+        spdlog::warn("clients will need --url and --token-file: {}", error.what());
+    }
+}
+
+void prepare_process() {
+    // A file that may not grow, or a log that nobody reads, is a failed write and no reason to die.
+    std::signal(SIGXFSZ, SIG_IGN);
+    std::signal(SIGPIPE, SIG_IGN);
+    spdlog::set_default_logger(spdlog::stderr_logger_mt("node"));
+    spdlog::set_pattern("%Y-%m-%d %T.%e %l: %v");
+}
+
+}  // namespace
+
+void run_daemon(const DaemonOptions& options, const ListeningHandler& on_listening) {
+    prepare_process();
+    boost::asio::io_context loop{1};
+    boost::asio::signal_set signals{loop, SIGTERM, SIGINT};
+    signals.async_wait([&](boost::system::error_code, int) { loop.stop(); });
+
+    // All that a wrong option can fail comes before a founder's entry is spent.
+    DataFolder folder{options.bundle, options.data};
+    const NodeConfig& config = folder.bundle.config;
+    const HostPort place = parse_url(options.listen);
+    HttpServer server{loop, place};
+    const std::unique_ptr<RadioPort> radio = open_medium_port(loop, config.id, options.medium);
+    folder.install();
+    if (!folder.store.damage().empty()) {
+        spdlog::error("{} is damaged: {}; this node will refill from its neighbours", options.data.string(),
+                      folder.store.damage());
+    }
+    if (!server.is_loopback()) {
+        spdlog::warn("the API is open to the network, where its token travels unencrypted");
+    }
+
+    NodeHost host{loop, config, folder.store, *radio, Seed{fresh_number()}};
+    std::vector<std::string> host_names = options.host_names;
+    host_names.push_back(place.host);
+    Api api{host, folder.bundle.api_token, std::move(host_names)};
+    Scrubber scrubber{loop, host};
+    host.start(api);
+    server.serve(command_bytes_max, [&](const HttpRequest& request, const ExchangePointer& exchange) {
+        api.handle(request, exchange);
+    });
+    publish_address(options.data, config.id, {server.url(), folder.bundle.api_token});
+    on_listening(config, server.url());
+
+    loop.run();
+    std::error_code ignored;
+    std::filesystem::remove(options.data / address_file_name, ignored);
+}
+
+}  // namespace emberline

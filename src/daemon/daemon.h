@@ -1,0 +1,23 @@
+// A node's whole process.
+#pragma once
+
+#include <vector>
+
+#include "airlink/medium_port.h"
+
+namespace emberline {
+
+struct DaemonOptions {
+    std::filesystem::path bundle;
+    std::filesystem::path data;
+    MediumAddress medium;
+    std::string listen = "127.0.0.1:7600";
+    std::vector<std::string> host_names;  // names by which clients may reach it, besides its addresses
+};
+
+using ListeningHandler = std::function<void(const NodeConfig& config, const std::string& url)>;
+
+// Returns after SIGTERM or SIGINT. Throws InputError if it cannot start.
+void run_daemon(const DaemonOptions& options, const ListeningHandler& on_listening);
+
+}  // namespace emberline

@@ -1,0 +1,32 @@
+#include "daemon/host/data_folder.h"
+
+#include "core/base/require.h"
+#include "core/node.h"
+
+namespace emberline {
+
+DataFolder::DataFolder(std::filesystem::path bundle_folder, const std::filesystem::path& data_folder)
+    : bundle_path(std::move(bundle_folder)),
+      bundle(read_bundle(bundle_path)),
+      store(data_folder, bundle.config.mesh, bundle.config.id) {}
+
+void DataFolder::demand_sound() const {
+    if (!store.damage().empty()) {
+        throw InputError("the data folder is damaged (" + store.damage() +
+                         "); start its node, which mends it");
+    }
+}
+
+void DataFolder::install() {
+    if (!bundle.founder_entry) {
+        return;
+    }
+    if (store.is_blank()) {
+        const Records records = founding_records(bundle.config);
+        store.write({.records = {records.begin(), records.end()}});
+    }
+    spend_founder_entry(bundle_path);
+    bundle.founder_entry = false;
+}
+
+}  // namespace emberline

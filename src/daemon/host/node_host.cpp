@@ -1,0 +1,136 @@
+#include "daemon/host/node_host.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/post.hpp>
+
+namespace emberline {
+
+NodeHost::NodeHost(boost::asio::io_context& loop, const NodeConfig& config, Store& store, RadioPort& radio,
+                   Seed seed)
+    : loop_(loop),
+      config_(config),
+      store_(store),
+      radio_(radio),
+      node_(config, store.recover(), store, seed, radio.now()),
+      delivered_(node_.status(radio.now()).delivered) {}
+
+NodeHost::~NodeHost() {
+    disk_thread_.join();
+}
+
+void NodeHost::start(NodeObserver& observer) {
+    observer_ = &observer;
+    radio_.attach(*this);
+    soon([](Node&, Instant) {});  // a boot has effects of its own
+}
+
+void NodeHost::soon(std::function<void(Node&, Instant)> task) {
+    radio_.soon([this, task = std::move(task)](Instant now) {
+        task(node_, now);
+        apply_effects(now);
+    });
+}
+
+std::optional<Entry> NodeHost::entry(LogIndex index) {
+    std::optional<Entry> found = node_.entry(index);
+    if (!found) {
+        soon([](Node&, Instant) {});
+    }
+    return found;
+}
+
+NodeStatus NodeHost::status(Instant now) const {
+    NodeStatus status = node_.status(now);
+    if (!store_.damage().empty()) {
+        status.alarms.push_back("The data folder was damaged when this node started: " + store_.damage() +
+                                ".");
+    }
+    if (!radio_.working()) {
+        status.summary = "The radio does not answer, so this node is cut off.";
+        status.cut_off = true;
+        if (!status.pause) {
+            status.pause = {.cause = PauseCause::cut_off, .reason = status.summary};
+        }
+    }
+    return status;
+}
+
+void NodeHost::on_frame(Instant now, const Reception& reception) {
+    node_.on_frame(now, reception);
+    apply_effects(now);
+}
+
+void NodeHost::on_noise(Instant now, Noise noise) {
+    node_.on_noise(now, noise);
+    apply_effects(now);
+}
+
+void NodeHost::on_send_skipped(Instant now) {
+    node_.on_send_skipped(now);
+    apply_effects(now);
+}
+
+void NodeHost::on_timer(Instant now) {
+    node_.on_timer(now);
+    apply_effects(now);
+}
+
+void NodeHost::apply_effects(Instant now) {
+    Effects effects = node_.take_effects();
+    if (effects.send) {
+        ++counters_.frames_sent.at(static_cast<std::size_t>(effects.send->purpose));
+        radio_.transmit(*effects.send);
+    }
+    if (effects.write) {
+        start_write(std::move(*effects.write));
+    }
+    for (const CommandUpdate& update : effects.updates) {
+        observer_->on_update(update);
+    }
+    if (effects.delivered) {
+        delivered_ = std::max(delivered_, effects.delivered->last);
+        observer_->on_log_changed(now);
+    }
+}
+
+void NodeHost::start_write(WriteBatch batch) {
+    radio_.write_started();
+    boost::asio::post(disk_thread_, [this, batch = std::move(batch)] {
+        const auto began = std::chrono::steady_clock::now();
+        std::optional<std::string> failure;
+        try {
+            store_.write(batch);
+        } catch (const std::runtime_error& error) {
+            failure = error.what();
+        }
+        boost::asio::post(loop_, [this, write = batch.id, failure,
+                                  took = std::chrono::steady_clock::now() - began] {
+            counters_.write_time += took;
+            radio_.write_finished([this, write, failure](Instant now) { finish_write(now, write, failure); });
+        });
+    });
+}
+
+void NodeHost::finish_write(Instant now, WriteId write, const std::optional<std::string>& failure) {
+    const bool was_failing = std::exchange(disk_failing_, failure.has_value());
+    if (failure) {
+        if (!was_failing) {
+            spdlog::error("cannot save, so this node only forwards until it can: {}", *failure);
+        }
+        ++counters_.writes_failed;
+        node_.on_write_failed(now, write, *failure);
+    } else {
+        if (was_failing) {
+            spdlog::info("the disk works again");
+        }
+        ++counters_.writes;
+        node_.on_durable(now, write);
+    }
+    apply_effects(now);
+    if (!failure) {
+        observer_->on_log_changed(now);
+    }
+}
+
+}  // namespace emberline

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/thread_pool.hpp>
+
+#include "airlink/radio_port.h"
+#include "core/node.h"
+#include "store/store.h"
+
+namespace emberline {
+
+// Counted since this boot.
+struct HostCounters {
+    std::array<std::uint64_t, purpose_names.size()> frames_sent{};
+    std::uint64_t writes = 0;
+    std::uint64_t writes_failed = 0;
+    std::chrono::duration<double> write_time{};
+};
+
+// Told of changes from inside the radio port's calls, so `now` is fresh.
+class NodeObserver {
+public:
+    virtual ~NodeObserver() = default;
+    virtual void on_update(const CommandUpdate& update) = 0;
+    virtual void on_log_changed(Instant now) = 0;  // it grew, or a lost entry may be back
+};
+
+// Runs a Node on a real radio and disk. Writes go to a thread of their own; all else is on the loop's.
+class NodeHost final : private RadioClient {
+public:
+    NodeHost(boost::asio::io_context& loop, const NodeConfig& config, Store& store, RadioPort& radio,
+             Seed seed);
+    ~NodeHost() override;  // waits for the write under way
+    NodeHost(const NodeHost&) = delete;
+    NodeHost& operator=(const NodeHost&) = delete;
+
+    void start(NodeObserver& observer);
+    // Runs `task` with a fresh reading of the clock, then carries out the node's effects.
+    void soon(std::function<void(Node&, Instant)> task);
+
+    [[nodiscard]] const Node& node() const { return node_; }
+    [[nodiscard]] const NodeConfig& config() const { return config_; }
+    [[nodiscard]] LogIndex delivered() const { return delivered_; }
+    // Nothing if the disk has lost it; the node then refills it.
+    [[nodiscard]] std::optional<Entry> entry(LogIndex index);
+    // The node's own, and what only its host knows.
+    [[nodiscard]] NodeStatus status(Instant now) const;
+    [[nodiscard]] const HostCounters& counters() const { return counters_; }
+
+private:
+    void on_frame(Instant now, const Reception& reception) override;
+    void on_noise(Instant now, Noise noise) override;
+    void on_send_skipped(Instant now) override;
+    void on_timer(Instant now) override;
+    [[nodiscard]] std::optional<Instant> next_deadline() const override { return node_.next_deadline(); }
+    [[nodiscard]] RadioSettings radio_settings() const override { return node_.radio_settings(); }
+
+    void apply_effects(Instant now);
+    void start_write(WriteBatch batch);
+    void finish_write(Instant now, WriteId write, const std::optional<std::string>& failure);
+
+    boost::asio::io_context& loop_;
+    NodeConfig config_;
+    Store& store_;
+    RadioPort& radio_;
+    Node node_;
+    NodeObserver* observer_ = nullptr;
+    LogIndex delivered_;
+    bool disk_failing_ = false;
+    HostCounters counters_;
+    boost::asio::thread_pool disk_thread_{1};
+};
+
+}  // namespace emberline

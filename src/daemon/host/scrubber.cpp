@@ -1,0 +1,40 @@
+#include "daemon/host/scrubber.h"
+
+namespace emberline {
+namespace {
+
+// A step holds the radio's thread for about a millisecond, and a 72-hour log takes six hours.
+constexpr LogIndex entries_per_step = 256;
+constexpr std::chrono::seconds step_interval{2};
+constexpr std::chrono::hours pass_interval{1};
+
+}  // namespace
+
+Scrubber::Scrubber(boost::asio::io_context& loop, NodeHost& host) : host_(host), timer_(loop) {
+    step_after(step_interval);
+}
+
+void Scrubber::step_after(std::chrono::seconds delay) {
+    timer_.expires_after(delay);
+    timer_.async_wait([this](boost::system::error_code error) {
+        if (!error) {
+            host_.soon([this](Node& node, Instant now) { step(node, now); });
+        }
+    });
+}
+
+void Scrubber::step(Node& node, Instant now) {
+    next_ = std::max(next_, node.status(now).first_index);
+    const LogIndex last = std::min(host_.delivered(), next_ + entries_per_step - 1);
+    for (; next_ <= last; ++next_) {
+        std::ignore = node.entry(next_);  // finding nothing is what starts a refill
+    }
+    if (next_ > host_.delivered()) {
+        next_ = 1;
+        step_after(pass_interval);
+    } else {
+        step_after(step_interval);
+    }
+}
+
+}  // namespace emberline

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <boost/asio/steady_timer.hpp>
+
+#include "daemon/host/node_host.h"
+
+namespace emberline {
+
+// Reads the whole log slowly, again and again, so that a damaged entry is refilled while other copies exist
+// and before an application needs it.
+class Scrubber {
+public:
+    Scrubber(boost::asio::io_context& loop, NodeHost& host);
+
+private:
+    void step_after(std::chrono::seconds delay);
+    void step(Node& node, Instant now);
+
+    NodeHost& host_;
+    boost::asio::steady_timer timer_;
+    LogIndex next_ = 1;
+};
+
+}  // namespace emberline

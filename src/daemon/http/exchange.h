@@ -1,0 +1,71 @@
+// One request and its answer, with none of the HTTP library's types.
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+
+namespace emberline {
+
+struct HttpRequest {
+    std::string method;
+    std::string path;
+    std::multimap<std::string, std::string> query;  // decoded
+    std::string host;
+    std::string origin;
+    std::string authorization;
+    std::string body;
+};
+
+enum class HttpStatus : std::uint16_t {
+    ok = 200,
+    bad_request = 400,
+    unauthorized = 401,
+    forbidden = 403,
+    not_found = 404,
+    method_not_allowed = 405,
+    conflict = 409,
+    gone = 410,
+    too_large = 413,
+    too_many = 429,
+    unavailable = 503,
+    timed_out = 504,
+};
+
+inline constexpr std::string_view json_type = "application/json";
+
+struct HttpResponse {
+    HttpStatus status = HttpStatus::ok;
+    std::string_view content_type = json_type;
+    std::string body;
+};
+
+// `code` is for programs and `message` for people.
+[[nodiscard]] HttpResponse error_response(HttpStatus status, std::string_view code, std::string_view message);
+
+// Ends with reply(), end_stream() or abort(), or when the client hangs up. Later calls do nothing.
+class Exchange {
+public:
+    virtual ~Exchange() = default;
+
+    virtual void reply(HttpResponse response) = 0;
+
+    // Declares that the answer will take a while. False, after refusing the request, if too many do.
+    // `on_end` runs when the exchange has ended, and never from inside a call to it.
+    [[nodiscard]] virtual bool hold(std::function<void()> on_end) = 0;
+    // Runs `action` if the exchange lasts that long. Not for streams.
+    virtual void after(std::chrono::milliseconds delay, std::function<void()> action) = 0;
+
+    // Sends a part of a successful answer in JSON Lines, maybe an empty one. Send the next after `on_sent`.
+    virtual void stream(std::string lines, std::function<void()> on_sent) = 0;
+    virtual void end_stream() = 0;
+    // Hangs up, so that the client can tell that the answer is not whole.
+    virtual void abort() = 0;
+};
+
+using ExchangePointer = std::shared_ptr<Exchange>;
+using HttpHandler = std::function<void(const HttpRequest&, const ExchangePointer&)>;
+
+}  // namespace emberline

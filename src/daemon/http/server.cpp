@@ -1,0 +1,64 @@
+#include "daemon/http/server.h"
+
+#include <fmt/format.h>
+
+#include "core/base/require.h"
+#include "daemon/http/session.h"
+
+namespace emberline {
+namespace {
+
+namespace ip = boost::asio::ip;
+using boost::system::error_code;
+
+// Out of descriptors or places, accepting again at once would spin. New clients wait in the kernel's queue.
+constexpr std::chrono::milliseconds accept_pause{50};
+
+ip::tcp::acceptor listen_at(boost::asio::io_context& loop, const HostPort& place) {
+    try {
+        return {loop, *ip::tcp::resolver{loop}.resolve(place.host, std::to_string(place.port)).begin()};
+    } catch (const boost::system::system_error& error) {
+        throw InputError(fmt::format("cannot listen on {}: {}", to_string(place), error.code().message()));
+    }
+}
+
+}  // namespace
+
+HttpServer::HttpServer(boost::asio::io_context& loop, const HostPort& place)
+    : acceptor_(listen_at(loop, place)), pause_(loop) {}
+
+void HttpServer::serve(std::size_t body_bytes_max, HttpHandler handler) {
+    service_ = std::make_shared<Service>(Service{std::move(handler), body_bytes_max});
+    accept();
+}
+
+std::string HttpServer::url() const {
+    const ip::tcp::endpoint local = acceptor_.local_endpoint();
+    const std::string loopback = local.address().is_v6() ? "::1" : "127.0.0.1";
+    return "http://" + to_string({local.address().is_unspecified() ? loopback : local.address().to_string(),
+                                  local.port()});
+}
+
+void HttpServer::accept() {
+    acceptor_.async_accept([this](error_code error, ip::tcp::socket socket) {
+        if (!error) {
+            serve_connection(std::move(socket), service_);
+        }
+        if (!error && service_->connections < connections_max) {
+            accept();
+        } else if (error != boost::asio::error::operation_aborted) {
+            accept_later();
+        }
+    });
+}
+
+void HttpServer::accept_later() {
+    pause_.expires_after(accept_pause);
+    pause_.async_wait([this](error_code error) {
+        if (!error) {
+            service_->connections < connections_max ? accept() : accept_later();
+        }
+    });
+}
+
+}  // namespace emberline
