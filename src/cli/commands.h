@@ -11,6 +11,12 @@ void add_provision_command(Command program);
 void add_install_command(Command program);
 
 // Operate
+void add_node_command(Command program);
+void add_send_command(Command program);
+void add_status_command(Command program);
+void add_log_command(Command program);
+void add_sign_off_command(Command program);
+void add_successor_command(Command program);
 
 // Simulate
 void add_sim_command(Command program);

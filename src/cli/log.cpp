@@ -1,0 +1,121 @@
+#include <iostream>
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.h"
+#include "cli/operate/log_file.h"
+#include "cli/operate/log_source.h"
+#include "core/log/transfer.h"
+
+namespace emberline {
+namespace {
+
+struct ShowOptions {
+    NodeTarget node;
+    LogRange range;
+    std::string format = "text";
+};
+
+struct ExportOptions {
+    NodeTarget node;
+    std::filesystem::path file;
+};
+
+struct ImportOptions {
+    std::filesystem::path file;
+    std::filesystem::path bundle;
+    std::filesystem::path data;
+};
+
+void add_show(Command& command) {
+    auto& options = command.state<ShowOptions>();
+    command.option("--from", options.range.from, "The first index to show").value_name("INDEX");
+    command.option("--limit", options.range.limit, "Stop after this many entries");
+    command.flag("-f,--follow", options.range.follow, "Wait for more, across the node's restarts");
+    command.option("--mesh", options.range.mesh, "Refuse any other mesh's log").value_name("ID");
+    command.option("--format", options.format, "--json means jsonl").one_of({"text", "csv", "jsonl"});
+    options.node.add_options(command);
+    options.node.add_stopped_option(command);
+    command.on_run([&options](Output& output) {
+        LogWriter writer{std::cout, output.wants_json() ? "jsonl" : options.format};
+        read_log(options.node, options.range, output, [&](const LogLine& line, LogIndex /*newest*/) {
+            writer.write(line);
+            if (options.range.follow) {
+                writer.flush();
+            }
+        });
+        writer.flush();
+        return ExitCode::ok;
+    });
+}
+
+void add_export(Command command) {
+    auto& options = command.state<ExportOptions>();
+    command
+        .option("FILE", options.file, "CSV if it ends in .csv; otherwise JSON Lines, which can be imported")
+        .required();
+    options.node.add_options(command);
+    options.node.add_stopped_option(command);
+    command.on_run([&options](Output& output) {
+        LogExport file{options.file, output};
+        read_log(options.node, {}, output,
+                 [&](const LogLine& line, LogIndex newest) { file.add(line, newest); });
+        const std::uint64_t count = file.finish();
+        output.result({{"entries", count}, {"file", options.file}},
+                      fmt::format("Wrote {} entries to {}", count, printable(options.file.string())));
+        return ExitCode::ok;
+    });
+}
+
+void add_import(Command command) {
+    auto& options = command.state<ImportOptions>();
+    command.option("FILE", options.file, "JSON Lines from `emberline log export`").required();
+    command.option("--bundle", options.bundle, "The stopped node's bundle").required();
+    command.option("--data", options.data, "Its data folder; made if missing").required();
+    command.on_run([&options](Output& output) {
+        DataFolder folder{options.bundle, options.data};
+        const std::uint64_t count = import_log(options.file, folder, output);
+        output.result(
+            {{"entries", count}},
+            fmt::format("Imported {} entries. The node delivers them once they match the mesh's hash.",
+                        count));
+        return ExitCode::ok;
+    });
+}
+
+void add_start_at_present(Command command) {
+    auto& node = command.state<NodeTarget>();
+    node.add_options(command);
+    node.add_stopped_option(command);
+    command.on_run([&node](Output& output) {
+        if (node.bundle()) {
+            DataFolder folder{*node.bundle(), node.data()};
+            folder.demand_sound();
+            folder.install();
+            folder.store.write(late_start_order());
+        } else {
+            std::ignore = node.ask("POST", "/v1/start-at-present");
+        }
+        output.result({{"start_at_present", true}},
+                      "This node will skip the entries that it lacks, for good. It will not vote, or judge a "
+                      "condition on them.");
+        return ExitCode::ok;
+    });
+}
+
+}  // namespace
+
+void add_log_command(Command program) {
+    Command command = program.subcommand(
+        {"log", "Show, follow, export or import the ordered log.", "emberline log --data data/7 --follow"});
+    add_show(command);
+    add_export(command.subcommand(
+        {"export", "Write a node's whole log to a file.", "emberline log export log.jsonl --data data/7"}));
+    add_import(command.subcommand(
+        {"import", "Give a stopped node a copy of the log, so that it need not fetch it by radio.",
+         "emberline log import log.jsonl --bundle bundles/8 --data data/8"}));
+    add_start_at_present(
+        command.subcommand({"start-at-present", "Make a replacement node skip the history that it lacks.",
+                            "emberline log start-at-present --data data/8"}));
+}
+
+}  // namespace emberline

@@ -1,0 +1,116 @@
+#include "cli/operate/log_file.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <boost/algorithm/string/predicate.hpp>
+
+#include "core/base/require.h"
+#include "core/log/transfer.h"
+#include "table/text.h"
+
+namespace emberline {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::size_t entries_per_write = 4096;    // a few megabytes at most
+constexpr std::size_t line_bytes_max = 16 * 1024;  // over twice the longest entry's
+constexpr std::string_view byte_order_mark = "\xef\xbb\xbf";
+
+[[noreturn]] void cannot(std::string_view action, const fs::path& path) {
+    throw InputError(
+        fmt::format("cannot {} {}: {}", action, path.string(), std::generic_category().message(errno)));
+}
+
+std::ofstream create_file(const fs::path& path) {
+    std::ofstream file{path, std::ios::binary};
+    if (!file) {
+        cannot("write", path);
+    }
+    return file;
+}
+
+// Any InputError, `on_entry`'s too, is given the file's name and line.
+void read_log_file(const fs::path& path, Output& output,
+                   const std::function<void(const LogLine&)>& on_entry) {
+    std::ifstream file{path, std::ios::binary};
+    std::error_code unknown_size;
+    const auto size = static_cast<double>(fs::file_size(path, unknown_size));
+    std::string buffer(line_bytes_max, '\0');
+    std::size_t number = 1;
+    for (double done = 0; file.getline(buffer.data(), std::ssize(buffer)); ++number) {
+        std::string_view text = buffer.c_str();
+        text = trimmed(text.substr(text.starts_with(byte_order_mark) ? byte_order_mark.size() : 0));
+        try {
+            if (!text.empty()) {
+                on_entry(parse_log_line(text));
+            }
+        } catch (const InputError& error) {
+            throw InputError(fmt::format("{}, line {}: {}", path.string(), number, error.what()));
+        }
+        done += static_cast<double>(file.gcount());
+        output.progress(done / size, "importing");
+    }
+    if (!file.is_open() || file.bad()) {
+        cannot("read", path);
+    }
+    if (!file.eof()) {
+        throw InputError(fmt::format("{}, line {}: too long to be an entry", path.string(), number));
+    }
+}
+
+}  // namespace
+
+LogExport::LogExport(const fs::path& path, Output& output)
+    : path_(path),
+      draft_(path.string() + ".part"),
+      output_(output),
+      file_(create_file(draft_)),
+      writer_(file_, boost::iequals(path.extension().string(), ".csv") ? "csv" : "jsonl") {}
+
+LogExport::~LogExport() {
+    std::error_code gone_already;
+    fs::remove(draft_, gone_already);
+}
+
+void LogExport::add(const LogLine& line, LogIndex newest) {
+    writer_.write(line);
+    if (++count_ % entries_per_write == 0) {
+        writer_.flush();
+        output_.progress(static_cast<double>(line.entry.index) / static_cast<double>(newest), "exporting");
+    }
+}
+
+std::uint64_t LogExport::finish() {
+    writer_.flush();
+    File{draft_, O_RDONLY}.sync();
+    fs::rename(draft_, path_);
+    sync_folder(fs::absolute(path_).parent_path());
+    return count_;
+}
+
+std::uint64_t import_log(const fs::path& path, DataFolder& folder, Output& output) {
+    folder.demand_sound();
+    std::optional<LogImport> import;
+    WriteBatch batch;
+    std::uint64_t count = 0;
+    read_log_file(path, output, [&](const LogLine& line) {
+        if (!import) {
+            folder.install();
+            import.emplace(folder.bundle.config, folder.store.recover(), folder.store, line.mesh);
+        }
+        import->add(line.entry, batch);
+        if (++count % entries_per_write == 0) {
+            folder.store.write(std::exchange(batch, {}));
+        }
+    });
+    if (!import) {
+        throw InputError(path.string() + " holds no entries");
+    }
+    import->finish(batch);
+    folder.store.write(batch);
+    return count;
+}
+
+}  // namespace emberline

@@ -1,0 +1,92 @@
+#include "cli/operate/log_source.h"
+
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "core/base/names.h"
+#include "core/log/transfer.h"
+#include "daemon/host/data_folder.h"
+#include "daemon/http/url.h"
+
+namespace emberline {
+namespace {
+
+constexpr std::chrono::milliseconds reconnect_interval{500};
+
+// Moves `range` past each entry that it hands over.
+void read_once(const NodeTarget& node, LogRange& range, const std::function<void(const LogLine&)>& on_entry) {
+    std::string target =
+        fmt::format("/v1/log?mesh={}&follow={}", url_encoded(range.mesh.value()), range.follow);
+    target += range.from ? fmt::format("&from={}", *range.from) : "";
+    target += range.limit ? fmt::format("&limit={}", *range.limit) : "";
+    const ApiReply reply = call_node(node.address(), {.target = target, .patience = answer_patience},
+                                     [&](std::string_view text) {
+                                         const LogLine line = parse_log_line(text);
+                                         on_entry(line);
+                                         range.from = line.entry.index + 1;
+                                         return !range.limit || --*range.limit > 0;
+                                     });
+    if (!reply.ok()) {
+        fail_with(reply);
+    }
+}
+
+void read_saved_log(DataFolder& folder, const LogRange& range, const EntryHandler& on_entry) {
+    const NodeConfig& config = folder.bundle.config;
+    if (range.mesh && *range.mesh != hex_name(config.mesh)) {
+        throw InputError(
+            fmt::format("that log is of mesh {}, not {}", hex_name(config.mesh), in_quotes(*range.mesh)));
+    }
+    folder.demand_sound();
+    SavedLog log{config, folder.store.recover(), folder.store};
+    const LogIndex first = range.from.value_or(log.first_index());
+    if (first < log.first_index()) {
+        throw InputError(
+            fmt::format("that node was started at index {}, and has no entry {}", log.first_index(), first));
+    }
+    for (LogIndex index = first; index <= log.delivered() && index - first != range.limit; ++index) {
+        on_entry({.mesh = config.mesh, .entry = log.entry(index)}, log.delivered());
+    }
+}
+
+std::unique_ptr<DataFolder> open_used_folder(const std::filesystem::path& bundle,
+                                             const std::filesystem::path& data) {
+    auto folder = std::filesystem::exists(data) ? std::make_unique<DataFolder>(bundle, data) : nullptr;
+    if (!folder || folder->store.is_blank()) {
+        throw InputError(fmt::format("no node has saved anything in {}", data.string()));
+    }
+    return folder;
+}
+
+}  // namespace
+
+void read_log(const NodeTarget& node, LogRange range, Output& output, const EntryHandler& on_entry) {
+    if (node.bundle()) {
+        if (range.follow) {
+            throw InputError("a stopped node's log cannot be followed; leave out --bundle");
+        }
+        read_saved_log(*open_used_folder(*node.bundle(), node.data()), range, on_entry);
+        return;
+    }
+    const nlohmann::json status = node.ask("GET", "/v1/status");
+    const LogIndex newest = status.at("delivered");
+    range.mesh = range.mesh.value_or(status.at("mesh").get<std::string>());
+    for (bool told = false;; std::this_thread::sleep_for(reconnect_interval)) {
+        try {
+            read_once(node, range, [&](const LogLine& line) {
+                told = false;
+                on_entry(line, newest);
+            });
+            return;
+        } catch (const CommandFailure& failure) {
+            if (!range.follow || failure.code() != ExitCode::unreachable) {
+                throw;
+            }
+            if (!std::exchange(told, true)) {
+                output.note(printable(failure.what()) + "; waiting for the node to come back");
+            }
+        }
+    }
+}
+
+}  // namespace emberline

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "cli/operate/node_target.h"
+#include "daemon/api/documents.h"
+
+namespace emberline {
+
+struct LogRange {
+    std::optional<LogIndex> from;  // nothing: where the node's log begins
+    std::optional<std::uint64_t> limit;
+    std::optional<std::string> mesh;  // refuse any other
+    bool follow = false;
+};
+
+// `newest` is the last index that the node had delivered when the reading began.
+using EntryHandler = std::function<void(const LogLine& line, LogIndex newest)>;
+
+// Reads a running node's log, or with --bundle a stopped one's. A followed log is taken up again, with no
+// gap or repeat, when its node comes back.
+void read_log(const NodeTarget& node, LogRange range, Output& output, const EntryHandler& on_entry);
+
+}  // namespace emberline

@@ -1,0 +1,84 @@
+#include "cli/operate/node_target.h"
+
+#include <nlohmann/json.hpp>
+
+#include "daemon/client/address_file.h"
+#include "daemon/http/exchange.h"
+#include "field/private_files.h"
+#include "table/csv_reader.h"
+
+namespace emberline {
+
+void NodeTarget::add_options(Command& command) {
+    const Option data = command.option("--data", data_, "The node's data folder");
+    Option cluster =
+        command.option("--cluster", cluster_, "Or the address file of `emberline cluster up`").excludes(data);
+    command.option("--node", node_, "The node in that file; the first console if left out").needs(cluster);
+    Option url = command.option("--url", url_, "Or the node's address")
+                     .value_name("URL")
+                     .excludes(data)
+                     .excludes(cluster);
+    url.needs(
+        command.option("--token-file", token_file_, "The api-token file in that node's bundle").needs(url));
+}
+
+void NodeTarget::add_stopped_option(Command& command) {
+    command.option("--bundle", bundle_, "If the node is stopped: its bundle, along with --data");
+}
+
+NodeAddress NodeTarget::address() const {
+    if (url_) {
+        return {.url = *url_, .token = std::string{trimmed(read_small_file(token_file_.value()))}};
+    }
+    if (cluster_) {
+        return address_in_cluster();
+    }
+    std::error_code error;
+    if (!std::filesystem::exists(data_ / address_file_name, error) && !error) {
+        throw CommandFailure(ExitCode::unreachable,
+                             fmt::format("no node is running in {}; name one with --data, --cluster or --url",
+                                         data_.string()));
+    }
+    return read_address_file(data_);
+}
+
+NodeAddress NodeTarget::address_in_cluster() const {
+    CsvReader table{cluster_.value(), {"id", "role", "url", "token"}};
+    while (table.next()) {
+        const bool wanted =
+            node_ ? table.integer(table.column("id"), 1, std::numeric_limits<std::uint16_t>::max()) == *node_
+                  : table.text(table.column("role")) == "console";
+        if (wanted) {
+            return {.url = std::string{table.text(table.column("url"))},
+                    .token = std::string{table.text(table.column("token"))}};
+        }
+    }
+    throw InputError(fmt::format("{} lists no {}", cluster_->string(),
+                                 node_ ? fmt::format("node {}", *node_) : "console"));
+}
+
+nlohmann::json NodeTarget::ask(const std::string& method, const std::string& target) const {
+    const ApiReply reply =
+        call_node(address(), {.method = method, .target = target, .patience = answer_patience});
+    if (!reply.ok()) {
+        fail_with(reply);
+    }
+    return nlohmann::json::parse(reply.body);
+}
+
+void fail_with(const ApiReply& reply) {
+    if (!reply.failure.empty()) {
+        throw CommandFailure(ExitCode::unreachable, reply.problem());
+    }
+    switch (static_cast<HttpStatus>(reply.status)) {
+        case HttpStatus::bad_request:
+        case HttpStatus::unauthorized:
+        case HttpStatus::forbidden:
+        case HttpStatus::too_large:
+            throw InputError(reply.problem());
+        default:
+            throw CommandFailure(ExitCode::negative, reply.problem());
+    }
+}
+
+}  // namespace emberline

@@ -1,0 +1,42 @@
+// Which node a client command talks to.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "cli/frame/command.h"
+#include "daemon/client/api_client.h"
+
+namespace emberline {
+
+// A frozen node still takes connections, so every request has a limit beyond its own wait.
+inline constexpr std::chrono::seconds answer_patience{15};
+
+class NodeTarget {
+public:
+    void add_options(Command& command);
+    // Adds --bundle, with which a command works on a stopped node's files.
+    void add_stopped_option(Command& command);
+
+    // Looked up afresh each time, since a restarted node may have another port.
+    [[nodiscard]] NodeAddress address() const;
+    // The node's JSON answer. Throws CommandFailure if it gives none, or refuses.
+    [[nodiscard]] nlohmann::json ask(const std::string& method, const std::string& target) const;
+
+    [[nodiscard]] const std::filesystem::path& data() const { return data_; }
+    [[nodiscard]] const std::optional<std::filesystem::path>& bundle() const { return bundle_; }
+
+private:
+    [[nodiscard]] NodeAddress address_in_cluster() const;
+
+    std::filesystem::path data_ = "/var/lib/emberline/data";
+    std::optional<std::filesystem::path> bundle_;
+    std::optional<std::filesystem::path> cluster_;
+    std::optional<std::uint16_t> node_;
+    std::optional<std::string> url_;
+    std::optional<std::filesystem::path> token_file_;
+};
+
+// Throws the CommandFailure that suits a reply that is not ok().
+[[noreturn]] void fail_with(const ApiReply& reply);
+
+}  // namespace emberline

@@ -1,0 +1,120 @@
+#include <fmt/format.h>
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.h"
+#include "cli/operate/node_target.h"
+#include "daemon/api/command_goal.h"
+#include "daemon/http/url.h"
+#include "field/secrets.h"
+
+namespace emberline {
+namespace {
+
+struct SendOptions {
+    NodeTarget node;
+    std::optional<std::string> text;
+    std::optional<std::filesystem::path> file;
+    std::vector<std::uint16_t> targets;
+    std::string expiry = std::to_string(expiry_default.count());
+    bool urgent = false;
+    std::optional<LogIndex> if_quiet_since;
+    std::optional<std::string> retry_key;
+    std::string wait = "accepted";
+    double timeout_s = patience_default.count();
+};
+
+std::string read_payload(const SendOptions& options) {
+    if (!options.file) {
+        return options.text ? *options.text : throw InputError("give the command's text, or --file");
+    }
+    std::ifstream in{*options.file, std::ios::binary};
+    std::string payload(command_bytes_max + 1, '\0');  // enough for the node to refuse it
+    in.read(payload.data(), std::ssize(payload));
+    if (!in.is_open() || in.bad()) {
+        throw InputError(fmt::format("cannot read {}: {}", options.file->string(),
+                                     std::generic_category().message(errno)));
+    }
+    payload.resize(static_cast<std::size_t>(in.gcount()));
+    return payload;
+}
+
+std::string submit_target(const SendOptions& options, const std::string& retry_key) {
+    std::string target = fmt::format("/v1/commands?retry_key={}&expiry_s={}&urgent={}&wait={}&timeout_s={}",
+                                     url_encoded(retry_key), url_encoded(options.expiry), options.urgent,
+                                     options.wait, options.timeout_s);
+    if (!options.targets.empty()) {
+        target += fmt::format("&targets={}", fmt::join(options.targets, ","));
+    }
+    if (options.if_quiet_since) {
+        target += fmt::format("&if_quiet_since={}", *options.if_quiet_since);
+    }
+    return target;
+}
+
+ExitCode send(const SendOptions& options, Output& output) {
+    // With a key, whoever gets no answer can ask again without making a second command.
+    const std::string retry_key = options.retry_key.value_or(fmt::format("send-{:016x}", fresh_number()));
+    const std::string retry_hint = fmt::format(
+        "It may still be delivered. To learn its fate without sending it twice, repeat this with --retry-key "
+        "{}",
+        printable(retry_key));
+    const auto patience =
+        std::chrono::ceil<std::chrono::seconds>(std::chrono::duration<double>{options.timeout_s});
+    const ApiReply reply = call_node(options.node.address(), {.method = "POST",
+                                                              .target = submit_target(options, retry_key),
+                                                              .body = read_payload(options),
+                                                              .patience = patience + answer_patience});
+    if (!reply.failure.empty() && reply.connected) {
+        throw CommandFailure(ExitCode::undecided, reply.failure + "\n" + retry_hint);
+    }
+    const auto command = nlohmann::json::parse(reply.body, nullptr, false);
+    if (!command.contains("ticket")) {
+        fail_with(reply);
+    }
+    output.result(command, fmt::format("Command {}: {}", command.at("ticket").dump(),
+                                       printable(command.value("summary", ""))));
+    const std::string error = command.value("error", "");
+    if (error == "timed_out" && command.at("state") != "accepted") {
+        output.note(retry_hint);
+    }
+    if (error == "timed_out" || error == "in_doubt") {
+        return ExitCode::undecided;
+    }
+    return reply.ok() ? ExitCode::ok : ExitCode::negative;
+}
+
+}  // namespace
+
+void add_send_command(Command program) {
+    Command command =
+        program.subcommand({"send", "Send a command from a console, and wait until it is accepted.",
+                            "emberline send 'sound siren 3'\n"
+                            "emberline send 'close gate 7' --to 7 --wait confirmed"});
+    auto& options = command.state<SendOptions>();
+    const Option text = command.option("TEXT", options.text, "The command");
+    command.option("--file", options.file, "Or take its bytes from a file, such as /dev/stdin")
+        .excludes(text);
+    command.option("--to", options.targets, "The nodes that should act on it and send receipts")
+        .value_name("ID,...");
+    command.option("--expiry", options.expiry, "Give up if it is unsent after this long")
+        .value_name("SECONDS|never");
+    command.flag("--urgent", options.urgent,
+                 "Go ahead of this console's queue, cancelling older commands for the same targets");
+    command
+        .option("--if-quiet-since", options.if_quiet_since,
+                "Apply only if no entry after this one named its targets")
+        .value_name("INDEX");
+    command.option("--retry-key", options.retry_key, "A repeat with the same key makes no second command")
+        .value_name("KEY");
+    command.option("--wait", options.wait, "How far to see it go")
+        .one_of({goal_names.begin(), goal_names.end()});
+    command.option("--timeout", options.timeout_s, "The longest wait")
+        .value_name("SECONDS")
+        .between(0, patience_max.count());
+    options.node.add_options(command);
+    command.on_run([&options](Output& output) { return send(options, output); });
+}
+
+}  // namespace emberline

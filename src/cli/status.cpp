@@ -1,0 +1,108 @@
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.h"
+#include "cli/frame/wording.h"
+#include "cli/operate/node_target.h"
+
+namespace emberline {
+namespace {
+
+struct StatusOptions {
+    NodeTarget node;
+    std::optional<std::uint64_t> ticket;
+    bool page = false;
+};
+
+std::string id_list(const nlohmann::json& ids) {
+    return ids.empty() ? "none" : listed(ids.get<std::vector<NodeId>>());
+}
+
+std::string log_words(const nlohmann::json& status) {
+    std::string words = "delivered through index " + status.at("delivered").dump();
+    if (status.at("first_index") > 1) {
+        words += ", from index " + status.at("first_index").dump();
+    }
+    if (status.at("entries_missing") > 0) {
+        words += fmt::format("; {} entries refilled, {} to go", status.at("entries_refilled").dump(),
+                             status.at("entries_missing").dump());
+    }
+    return words;
+}
+
+std::string voter_words(const nlohmann::json& status) {
+    std::string words = id_list(status.at("voters"));
+    if (!status.at("voters_missing").empty()) {
+        words += "; missing: " + id_list(status.at("voters_missing"));
+    }
+    const int spare = status.at("voters_to_spare");
+    return words + (spare < 0 ? "; too few remain" : fmt::format("; {} more may be lost", spare));
+}
+
+std::string status_words(const nlohmann::json& status) {
+    std::string words = fmt::format("Node {}, a {} in mesh {}\n{}\n", status.at("node").dump(),
+                                    printable(status.value("role", "")), printable(status.value("mesh", "")),
+                                    printable(status.value("summary", "")));
+    const auto add = [&](std::string_view label, const std::string& text) {
+        words += fmt::format("  {:10}{}\n", label, printable(text));
+    };
+    if (const auto& pause = status.at("pause"); !pause.is_null()) {
+        add("paused",
+            fmt::format("for {:.0f} s, since {}", pause.value("for_s", 0.0), pause.value("since", "")));
+        if (!pause.at("waiting_for").empty()) {
+            add("waits for", id_list(pause.at("waiting_for")));
+        }
+    }
+    for (const auto& alarm : status.at("alarms")) {
+        add("ALARM", alarm);
+    }
+    add("log", log_words(status));
+    add("voters", voter_words(status));
+    add("consoles", id_list(status.at("sources")));
+    add("radio", status.at("cut_off") == true
+                     ? "cut off"
+                     : "neighbours heard: " + status.at("radio").at("neighbours").dump());
+    if (status.at("role") == "console") {
+        add("commands",
+            fmt::format("{} queued, {} pending", status.at("queued").dump(), status.at("pending").dump()));
+    }
+    return words;
+}
+
+ExitCode show_status(const StatusOptions& options, Output& output) {
+    if (options.page) {
+        const NodeAddress address = options.node.address();
+        const std::string link = fmt::format("{}/#token={}", address.url, address.token);
+        output.result({{"page", link}}, printable(link));
+        return ExitCode::ok;
+    }
+    if (options.ticket) {
+        const nlohmann::json command =
+            options.node.ask("GET", fmt::format("/v1/commands/{}", *options.ticket));
+        output.result(
+            command, fmt::format("Command {}: {}", *options.ticket, printable(command.value("summary", ""))));
+        return ExitCode::ok;
+    }
+    const nlohmann::json status = options.node.ask("GET", "/v1/status");
+    output.result(status, status_words(status));
+    return status.at("pause").is_null() ? ExitCode::ok : ExitCode::negative;
+}
+
+}  // namespace
+
+void add_status_command(Command program) {
+    Command command = program.subcommand(
+        {"status", "Say how a node is, and why it waits. Exits with 1 while delivery is paused.",
+         "emberline status --data data/7"});
+    auto& options = command.state<StatusOptions>();
+    const Option ticket =
+        command.option("--command", options.ticket, "Show one command's state and receipts instead")
+            .value_name("TICKET");
+    command.flag("--page", options.page, "Print a link to the node's page instead; it holds the token")
+        .excludes(ticket);
+    options.node.add_options(command);
+    command.on_run([&options](Output& output) { return show_status(options, output); });
+}
+
+}  // namespace emberline
