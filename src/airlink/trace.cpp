@@ -36,6 +36,19 @@ bool read_bytes(std::ifstream& in, void* bytes, std::size_t length) {
 
 }  // namespace
 
+std::uint64_t fingerprint_of(const Scenario& scenario) {
+    BitWriter facts;
+    plain::put(facts, scenario.seed);
+    plain::put(facts, scenario.warmup);
+    plain::put(facts, scenario.duration);
+    plain::put(facts, scenario.commands);
+    plain::put(facts, scenario.faults);
+    for (const ScenarioNode& node : scenario.nodes) {
+        plain::put(facts, node.id);
+    }
+    return XXH3_64bits(facts.bytes().data(), facts.bytes().size());
+}
+
 std::uintmax_t read_trace(const std::filesystem::path& file, const trace::RowHandler& on_row) {
     std::ifstream in{file, std::ios::binary};
     if (!in) {
@@ -51,7 +64,7 @@ std::uintmax_t read_trace(const std::filesystem::path& file, const trace::RowHan
             break;
         }
         BitReader rows{batch};
-        for (std::uint32_t row = 0; on_row && row < header.rows; ++row) {
+        for (std::uint32_t row = 0; row < header.rows; ++row) {
             const auto decoded = plain::get<trace::Row>(rows);
             if (!rows.ok()) {
                 throw InputError(fmt::format("{} was written by another version", file.string()));
@@ -63,15 +76,25 @@ std::uintmax_t read_trace(const std::filesystem::path& file, const trace::RowHan
     return sound_bytes;
 }
 
-TraceWriter::TraceWriter(const std::filesystem::path& file, const trace::RowHandler& on_earlier_row)
+TraceWriter::TraceWriter(const std::filesystem::path& file, trace::Opened opened,
+                         const trace::RowHandler& on_earlier_row)
     : path_(file) {
+    const auto check = [&](const trace::Row& row) {
+        const auto* earlier = std::get_if<trace::Opened>(&row);
+        if (std::holds_alternative<trace::Ended>(row) || (earlier != nullptr && *earlier != opened)) {
+            throw InputError(
+                fmt::format("{} is the trace of another run; choose a new folder", file.string()));
+        }
+        on_earlier_row(row);
+    };
     if (std::filesystem::exists(file)) {
-        std::filesystem::resize_file(file, read_trace(file, on_earlier_row));
+        std::filesystem::resize_file(file, read_trace(file, check));
     }
     descriptor_ = ::open(file.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, DEFFILEMODE);
     if (descriptor_ < 0) {
         fail_to_write(path_);
     }
+    add(opened);
 }
 
 TraceWriter::~TraceWriter() {

@@ -13,6 +13,14 @@ namespace emberline {
 
 namespace trace {
 
+// The first row of each process, and its last if it reached the scenario's end.
+struct Opened {
+    std::uint64_t scenario = 0;  // its fingerprint
+    bool by_medium = false;
+    bool operator==(const Opened&) const = default;
+};
+struct Ended {};
+
 // From the medium.
 struct Transmitted {
     TrueTime at{};
@@ -34,7 +42,6 @@ struct Found {
     TrueTime at{};
     NodeId node{};
 };
-struct Ended {};
 
 // From a runner. `command` is a place in Scenario::commands.
 struct Booted {
@@ -65,7 +72,7 @@ struct Accepted {
 };
 
 // A Delivery's boot is left for the merge to count, since a replaced machine cannot know it.
-using Row = std::variant<Transmitted, Lost, Found, Ended, Booted, Played, Submitted, Refused, Stamped,
+using Row = std::variant<Opened, Transmitted, Lost, Found, Ended, Booted, Played, Submitted, Refused, Stamped,
                          Accepted, Delivery>;
 using RowHandler = std::function<void(const Row&)>;
 
@@ -74,14 +81,19 @@ using RowHandler = std::function<void(const Row&)>;
 // The trace's name in a process's --out folder.
 inline constexpr std::string_view trace_file_name = "trace.bin";
 
+// Tells apart the scenarios that people are likely to mix up.
+[[nodiscard]] std::uint64_t fingerprint_of(const Scenario& scenario);
+
 // Stops at a torn end, and returns the length of the sound part. Throws InputError if there is no such file.
 std::uintmax_t read_trace(const std::filesystem::path& file, const trace::RowHandler& on_row);
 
 // Failed writes throw std::system_error.
 class TraceWriter {
 public:
-    // Rows that the file already holds go to `on_earlier_row`.
-    explicit TraceWriter(const std::filesystem::path& file, const trace::RowHandler& on_earlier_row = {});
+    // Rows that the file already holds go to `on_earlier_row`. Throws InputError if they are of a finished
+    // run, or were opened otherwise.
+    TraceWriter(const std::filesystem::path& file, trace::Opened opened,
+                const trace::RowHandler& on_earlier_row);
     ~TraceWriter();
     TraceWriter(const TraceWriter&) = delete;
     TraceWriter& operator=(const TraceWriter&) = delete;

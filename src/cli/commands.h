@@ -23,6 +23,8 @@ void add_sim_command(Command program);
 void add_swarm_command(Command program);
 
 // Run many processes
+void add_medium_command(Command program);
+void add_cluster_command(Command program);
 
 // Judge
 void add_check_command(Command program);

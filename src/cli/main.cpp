@@ -15,6 +15,7 @@ void add_commands(Command program) {
     // Simulate
 
     // Run many processes
+    add_medium_command(program);
 
     // Judge
     add_check_command(program);

@@ -77,11 +77,15 @@ void PeerLink::begin_session(JoinTicket ticket) {
     speak();
 }
 
-void PeerLink::keep_alive() {
-    if (WallClock::now() - last_spoke_ >= keepalive_period) {
+void PeerLink::show_life() {
+    if (on_turn_ && WallClock::now() - last_spoke_ >= keepalive_period) {
         state_.wants_pulse = true;
         speak();
     }
+}
+
+void PeerLink::keep_alive() {
+    show_life();
     keepalive_.expires_at(last_spoke_ + keepalive_period);
     keepalive_.async_wait([this](auto error) {
         if (!error) {

@@ -23,6 +23,8 @@ public:
     void answer(Answer answer);
     // Asks for a turn before the last answer's deadline. Asking again repeats the request.
     void ask_for_turn();
+    // For work that keeps the event loop waiting: call it between the steps, or count as paused.
+    void show_life();
 
     // How long the medium has not been heard, by the wall clock.
     [[nodiscard]] WallDuration silence() const { return WallClock::now() - last_heard_; }

@@ -39,12 +39,8 @@ public:
         listen();
         if (!options.folder.empty()) {
             std::filesystem::create_directories(options.folder);
-            trace_.emplace(options.folder / trace_file_name, [this](const trace::Row& row) {
-                continues_trace_ = true;
-                if (std::holds_alternative<trace::Ended>(row)) {
-                    throw InputError(fmt::format("{} holds a finished run", options_.folder.string()));
-                }
-            });
+            trace_.emplace(options.folder / trace_file_name, trace::Opened{fingerprint_of(scenario), true},
+                           [this](const trace::Row&) { continues_trace_ = true; });
         }
         observer_.on_listening(boost::lexical_cast<std::string>(socket_.local_endpoint()));
     }
