@@ -61,7 +61,7 @@ bool MessageSet::refresh(Instant now) {
 
 void MessageSet::add(Instant now, MessageId id, Message message) {
     newest_ = std::max(newest_, id.stamp);
-    restart(now, id, messages_.try_emplace(id, std::move(message)).first->second);
+    restart(now, id, messages_.emplace(id, std::move(message)).first->second);
     if (messages_.size() > messages_max) {
         running_.erase(messages_.begin()->first);
         messages_.erase(messages_.begin());

@@ -87,21 +87,28 @@ private:
     void dispatch(Instant now, NodeId neighbour, BitReader& in) {
         switch (static_cast<MessageKind>(in.bits(message_kind_bits))) {
             case MessageKind::notices:
-                return gossip_.hear_notices(now, in);
+                gossip_.hear_notices(now, in);
+                return;
             case MessageKind::notice_symbol:
-                return gossip_.hear_symbol(now, in);
+                gossip_.hear_symbol(now, in);
+                return;
             case MessageKind::inventory:
-                return anti_entropy_.hear_inventory(now, neighbour, in);
+                anti_entropy_.hear_inventory(now, neighbour, in);
+                return;
             case MessageKind::checkpoint_request:
-                return checkpoints_.hear_request(now, neighbour, in);
+                checkpoints_.hear_request(now, neighbour, in);
+                return;
             case MessageKind::checkpoint_symbol:
                 checkpoints_.hear_symbol(now, in);
                 refill_.follow_log(now);
-                return refill_.hear_rider(now, neighbour, in, 0);
+                refill_.hear_rider(now, neighbour, in, 0);
+                return;
             case MessageKind::wants:
-                return refill_.hear_wants(now, neighbour, in);
+                refill_.hear_wants(now, neighbour, in);
+                return;
             case MessageKind::refill_symbol:
-                return refill_.hear_symbol(now, neighbour, in);
+                refill_.hear_symbol(now, neighbour, in);
+                return;
         }
         in.fail();
     }
