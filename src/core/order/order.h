@@ -13,6 +13,10 @@
 
 namespace emberline {
 
+namespace ordering {
+class Engine;
+}
+
 // The references outlive the Order. Its records' keys start with "order/".
 struct OrderContext {
     const NodeConfig& config;
@@ -63,8 +67,9 @@ public:
     void adopt(Instant now, ByteView checkpoint) override;
 
 private:
-    class Parts;
-    std::unique_ptr<Parts> parts_;
+    void set_signed_off(bool signed_off);
+
+    std::unique_ptr<ordering::Engine> engine_;
 };
 
 }  // namespace emberline

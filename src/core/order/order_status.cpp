@@ -42,6 +42,9 @@ std::string describe(Alarm alarm) {
                                consoles_max);
         case Alarm::records_damaged:
             return "Saved ordering records were damaged. This node has rejoined as if it had been wiped.";
+        case Alarm::views_conflict:
+            return "Two different views were decided, because too many voters had old disks. Logs may "
+                   "differ.";
     }
     return {};
 }

@@ -23,13 +23,14 @@ enum class Alarm : std::uint8_t {
     second_copy,      // another live boot of this console is its source
     no_free_lane,     // consoles_max consoles are admitted already
     records_damaged,  // ordering's records were lost, so this node starts as if wiped
+    views_conflict,   // two different views were decided: more voters had stale disks than is allowed for
 };
 
 struct OrderStatus {
     ViewNumber view = 0;
     std::vector<NodeId> sources;
     std::vector<NodeId> voters;
-    bool voter = false;
+    bool voter = false;  // named in this boot
 
     Pause pause = Pause::none;
     std::vector<NodeId> waiting_for;  // consoles or voters; while founding, the missing founders

@@ -1,0 +1,79 @@
+// The words of a forced end, which is single-decree Paxos (Lamport, "Paxos Made Simple").
+#pragma once
+
+#include <compare>
+
+#include "core/order/view.h"
+
+namespace emberline::ordering {
+
+// The boot is part of it because a leader that forgot its proposal must not make a second one.
+struct Ballot {
+    std::uint64_t round = 0;  // 0 is no ballot
+    BootId leader{};
+    auto operator<=>(const Ballot&) const = default;
+};
+
+[[nodiscard]] inline Seat leader_seat(const View& view, std::uint64_t round) {
+    return static_cast<Seat>((round - 1) % view.voters.size());
+}
+
+// How much of its past a voter can be trusted to remember.
+enum class Memory : std::uint8_t {
+    named,      // it is the boot that the view names
+    restarted,  // its disk lists that boot, but may be an old copy
+    blank,      // its disk does not
+};
+
+struct Proposal {
+    Ballot ballot;
+    Decision decision;
+};
+
+struct Acceptance {
+    Ballot ballot;
+    Memory memory = Memory::named;
+};
+
+struct Promise {
+    Ballot ballot;
+    Memory memory = Memory::named;
+    BootId boot{};
+    Tally held;
+    std::optional<Proposal> accepted;
+};
+
+// What a voter saves before it speaks.
+struct Vote {
+    ViewNumber view = 0;
+    Tally held;
+    Ballot promised;
+    std::optional<Proposal> accepted;
+};
+
+// Counts answers to one ballot, one from each voter.
+class Quorum {
+public:
+    explicit Quorum(const View& view) : voters_(view.voters.size()), majority_(view.majority()) {}
+    void add(Memory memory);
+
+    // An answer from a stale disk may hide an earlier one, so each such answer asks for one more.
+    [[nodiscard]] bool is_reached() const;
+    [[nodiscard]] bool could_be_surer() const { return restarted_ > 0 && answers_ < voters_; }
+
+private:
+    std::size_t voters_;
+    std::size_t majority_;
+    std::size_t answers_ = 0;
+    std::size_t restarted_ = 0;  // the blank ones included
+    std::size_t blank_ = 0;
+};
+
+void write(BitWriter& out, const Ballot& ballot);
+void write(BitWriter& out, const Proposal& proposal);
+void write(BitWriter& out, const Vote& vote);
+void read(BitReader& in, Ballot& ballot);
+void read(BitReader& in, Proposal& proposal);
+void read(BitReader& in, Vote& vote);
+
+}  // namespace emberline::ordering

@@ -1,0 +1,153 @@
+#include "core/order/codec.h"
+
+#include <limits>
+
+namespace emberline::ordering {
+
+namespace {
+constexpr unsigned node_bits = 16;
+constexpr unsigned boot_bits = 64;
+constexpr unsigned name_bits = 32;
+constexpr unsigned count_order = 2;
+constexpr unsigned stamp_order = 10;
+}  // namespace
+
+void write(BitWriter& out, std::uint64_t number) {
+    out.number(number, count_order);
+}
+
+void read(BitReader& in, std::uint64_t& number) {
+    number = in.number_up_to(stamp_max, count_order);
+}
+
+void write(BitWriter& out, Stamp stamp) {
+    out.number(static_cast<std::uint64_t>(stamp), stamp_order);
+}
+
+void read(BitReader& in, Stamp& stamp) {
+    stamp = static_cast<Stamp>(in.number_up_to(stamp_max, stamp_order));
+}
+
+void write(BitWriter& out, ViewNumber number) {
+    out.number(number);
+}
+
+void read(BitReader& in, ViewNumber& number) {
+    number = static_cast<ViewNumber>(in.number_up_to(std::numeric_limits<ViewNumber>::max()));
+}
+
+void write(BitWriter& out, NodeId node) {
+    out.bits(static_cast<std::uint64_t>(node), node_bits);
+}
+
+void read(BitReader& in, NodeId& node) {
+    node = static_cast<NodeId>(in.bits(node_bits));
+}
+
+void write(BitWriter& out, BootId boot) {
+    out.bits(static_cast<std::uint64_t>(boot), boot_bits);
+}
+
+void read(BitReader& in, BootId& boot) {
+    boot = BootId{in.bits(boot_bits)};
+}
+
+void write(BitWriter& out, const Tally& tally) {
+    write_all(out, tally.through, tally.parcels);
+}
+
+void read(BitReader& in, Tally& tally) {
+    read_all(in, tally.through, tally.parcels);
+}
+
+void write(BitWriter& out, const Parcel& parcel) {
+    out.number(parcel.lane);
+    write(out, parcel.stamp);
+    out.number(parcel.place);
+    out.number(static_cast<std::uint64_t>(parcel.kind));
+    out.blob(parcel.body);
+}
+
+void read(BitReader& in, Parcel& parcel) {
+    parcel.lane = static_cast<Lane>(in.number_up_to(consoles_max - 1));
+    read(in, parcel.stamp);
+    parcel.place = static_cast<std::uint16_t>(in.number_up_to(std::numeric_limits<std::uint16_t>::max()));
+    parcel.kind = static_cast<ParcelKind>(in.number_up_to(static_cast<std::uint64_t>(ParcelKind::control)));
+    const ByteView body = in.blob();
+    parcel.body.assign(body.begin(), body.end());
+}
+
+void write(BitWriter& out, const Member& member) {
+    write_all(out, member.node, member.boot);
+}
+
+void read(BitReader& in, Member& member) {
+    read_all(in, member.node, member.boot);
+}
+
+void write(BitWriter& out, const Source& source) {
+    write(out, source.member.node);
+    if (source.member.node != no_node) {
+        write_all(out, source.member.boot, source.admitted, source.count);
+    }
+}
+
+void read(BitReader& in, Source& source) {
+    read(in, source.member.node);
+    if (source.member.node != no_node) {
+        read_all(in, source.member.boot, source.admitted, source.count);
+    }
+}
+
+void write(BitWriter& out, const View& view) {
+    out.bits(view.name, name_bits);
+    write_all(out, view.number, view.start, view.sources, view.lanes_changed, view.voters);
+}
+
+void read(BitReader& in, View& view) {
+    view.name = static_cast<std::uint32_t>(in.bits(name_bits));
+    read_all(in, view.number, view.start, view.sources, view.lanes_changed);
+    read(in, view.voters, voters_max);
+    if (view.voters.empty()) {
+        in.fail();
+    }
+}
+
+void write(BitWriter& out, const Seating& seating) {
+    out.number(seating.seat);
+    write(out, seating.member);
+}
+
+void read(BitReader& in, Seating& seating) {
+    seating.seat = static_cast<Seat>(in.number_up_to(voters_max - 1));
+    read(in, seating.member);
+}
+
+void write(BitWriter& out, const Change& change) {
+    write_all(out, change.dropped, change.joined, change.seated);
+}
+
+void read(BitReader& in, Change& change) {
+    read_all(in, change.dropped, change.joined);
+    read(in, change.seated, voters_max);
+}
+
+void write(BitWriter& out, const Decision& decision) {
+    out.bits(decision.parent, name_bits);
+    write_all(out, decision.length, decision.counts, decision.change);
+}
+
+void read(BitReader& in, Decision& decision) {
+    decision.parent = static_cast<std::uint32_t>(in.bits(name_bits));
+    read_all(in, decision.length, decision.counts, decision.change);
+}
+
+void write(BitWriter& out, const Plan& plan) {
+    write_all(out, plan.view, plan.change);
+}
+
+void read(BitReader& in, Plan& plan) {
+    read_all(in, plan.view, plan.change);
+}
+
+}  // namespace emberline::ordering

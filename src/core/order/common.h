@@ -1,0 +1,23 @@
+#pragma once
+
+#include "core/order/board.h"
+#include "core/order/timeline.h"
+#include "core/order/voter_watch.h"
+
+namespace emberline::ordering {
+
+// What a node's roles (voter, source, planner, volunteer) all work on.
+struct Common {
+    Member self;
+    RecordKeeper& records;
+    const OrderLog& log;
+    Timeline& timeline;
+    Board& board;
+    const VoterWatch& voter_watch;
+
+    [[nodiscard]] const View& view() const { return timeline.view(); }
+    // Its disk has every command before this view, so replacing voters never thins out the old ones.
+    [[nodiscard]] bool may_vouch() const { return timeline.has_reached_view() && log.is_whole(); }
+};
+
+}  // namespace emberline::ordering

@@ -1,0 +1,59 @@
+#include "core/order/console_role.h"
+
+namespace emberline::ordering {
+
+ConsoleRole::ConsoleRole(const Common& common, OrderQueue& queue, std::uint64_t strikes, Instant now)
+    : common_(common), queue_(queue), applicant_(common, strikes, now) {}
+
+void ConsoleRole::start_view(Instant now) {
+    const View& view = common_.view();
+    if (source_ && !source_->stamper.survives_in(view)) {
+        source_->stamper.drop(now, view_);
+        source_.reset();
+        applicant_.on_dropped(now, signed_off_);
+    }
+    const std::optional<Lane> lane = view.lane_of(common_.self.node);
+    if (source_) {
+        source_->planner.start_view();
+    } else if (lane && view.sources[*lane].member == common_.self) {
+        source_.emplace(common_, queue_, *lane);
+        applicant_.on_admitted();
+    }
+    applicant_.start_view();
+    view_ = view.number;
+}
+
+void ConsoleRole::step(Timers& timers, Stamp mesh_time, std::vector<Parcel>& released) {
+    if (source_) {
+        applicant_.defend(timers);
+        source_->stamper.step(timers.now(), mesh_time, released);
+        source_->planner.step(timers, signed_off_);
+    } else if (!signed_off_) {
+        applicant_.ask(timers);
+    }
+}
+
+bool ConsoleRole::can_stamp() const {
+    return source_ && source_->stamper.has_room() &&
+           (source_->planner.has_control() || (!signed_off_ && queue_.has_next()));
+}
+
+void ConsoleRole::stamp_one(Instant now) {
+    if (!source_ || !can_stamp()) {
+        return;
+    }
+    if (source_->planner.has_control()) {
+        source_->stamper.stamp_control(source_->planner.take_control(signed_off_));
+    } else {
+        source_->stamper.stamp_command(now);
+    }
+}
+
+Admission ConsoleRole::admission() const {
+    if (signed_off_) {
+        return source_ ? Admission::signing_off : Admission::signed_off;
+    }
+    return source_ ? Admission::admitted : Admission::asking;
+}
+
+}  // namespace emberline::ordering

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "core/order/applicant.h"
+#include "core/order/order_status.h"
+#include "core/order/planner.h"
+#include "core/order/stamper.h"
+
+namespace emberline::ordering {
+
+// A console's life in the order: asking, then stamping and planning, until it is dropped or signs off.
+class ConsoleRole {
+public:
+    ConsoleRole(const Common& common, OrderQueue& queue, std::uint64_t strikes, Instant now);
+
+    void start_view(Instant now);
+    void step(Timers& timers, Stamp mesh_time, std::vector<Parcel>& released);
+    [[nodiscard]] bool has_news(Stamp mesh_time) const {
+        return source_ && (mesh_time > source_->stamper.clock() || source_->stamper.has_finished_write());
+    }
+
+    [[nodiscard]] bool can_stamp() const;
+    void stamp_one(Instant now);
+    void set_signed_off(bool signed_off) { signed_off_ = signed_off; }
+
+    [[nodiscard]] Admission admission() const;
+    [[nodiscard]] bool has_live_rival() const { return applicant_.has_live_rival(); }
+
+private:
+    struct OwnSource {
+        OwnSource(const Common& common, OrderQueue& queue, Lane lane)
+            : stamper(common, queue, lane), planner(common, lane) {}
+        Stamper stamper;
+        Planner planner;
+    };
+
+    const Common& common_;
+    OrderQueue& queue_;
+    Applicant applicant_;
+    std::optional<OwnSource> source_;
+    ViewNumber view_ = 0;
+    bool signed_off_ = false;
+};
+
+}  // namespace emberline::ordering

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "core/order/common.h"
+#include "core/order/order_status.h"
+
+namespace emberline::ordering {
+
+// Works out why delivery waits. Nothing in the protocol depends on it.
+class Diagnosis {
+public:
+    Diagnosis(const Common& common, Instant now) : common_(common), waiting_since_(now), last_news_(now) {}
+
+    void on_news(Instant now) { last_news_ = now; }
+    void update(Instant now);
+    [[nodiscard]] OrderStatus status(Instant now, Admission admission) const;
+
+private:
+    [[nodiscard]] bool is_waiting() const;
+    void explain_pause(OrderStatus& status) const;
+
+    const Common& common_;
+    Instant waiting_since_;
+    Instant last_news_;
+    std::uint64_t parcels_ = 0;
+    bool was_waiting_ = true;
+};
+
+}  // namespace emberline::ordering

@@ -1,0 +1,114 @@
+#include "core/order/engine.h"
+
+namespace emberline::ordering {
+
+Engine::Engine(const OrderContext& context, const Recovered& recovered, Instant now)
+    : records_(context.writes),
+      saved_(read_records(recovered.records, context.config)),
+      timeline_(saved_, records_, context.log),
+      board_(context.bulletin, saved_.ledger.view),
+      common_{{context.config.id, context.boot}, records_, context.log, timeline_, board_, voter_watch_},
+      volunteer_(common_, context.config.role, context.seed),
+      diagnosis_(common_, now),
+      deadline_(now),
+      was_damaged_(recovered.damaged) {
+    if (context.queue != nullptr) {
+        console_.emplace(common_, *context.queue, saved_.strikes, now);
+    }
+    if (saved_.decision) {
+        // The voters that hold the parcels before its cut may not know of it.
+        board_.post(*saved_.decision);
+    }
+    record_boot();
+    start_view(now, 0);
+    released_ = std::move(saved_.parcels);
+}
+
+void Engine::record_boot() {
+    std::vector<BootId>& boots = saved_.boots;
+    if (boots.size() == boots_kept) {
+        const Member oldest{common_.self.node, boots.front()};
+        boots.erase(boots.begin() + std::ranges::count(timeline_.view().voters, oldest));
+    }
+    boots.push_back(common_.self.boot);
+    records_.save_boots(boots);
+}
+
+Memory Engine::memory_of(BootId named) const {
+    if (named == common_.self.boot) {
+        return Memory::named;
+    }
+    return std::ranges::count(saved_.boots, named) > 0 ? Memory::restarted : Memory::blank;
+}
+
+void Engine::start_view(Instant now, Stamp void_after) {
+    const View& view = timeline_.view();
+    std::erase_if(released_, [&](const Parcel& parcel) {
+        return parcel.stamp > void_after && !view.keeps_source(board_.view(), parcel.lane);
+    });
+    board_.start_view(view);
+    volunteer_.start_view();
+    lag_watch_.restart(now);
+    voter_.reset();
+    if (const std::optional<Seat> seat = view.seat_of(common_.self.node)) {
+        voter_.emplace(common_, lag_watch_, *seat, memory_of(view.voters[*seat].boot),
+                       saved_.vote.view == view.number ? saved_.vote : Vote{.view = view.number});
+    }
+    if (console_) {
+        console_->start_view(now);
+    }
+}
+
+void Engine::follow_decisions(Instant now) {
+    for (;;) {
+        timeline_.advance();
+        if (timeline_.is_plan_stable() && !board_.decision()) {
+            board_.post(timeline_.planned_end());
+        }
+        const std::optional<Decision>& decision = board_.decision();
+        if (!decision || !timeline_.decide(*decision)) {
+            return;
+        }
+        start_view(now, timeline_.lineup().start);
+    }
+}
+
+void Engine::run_roles(Instant now) {
+    Timers timers{now};
+    if (console_) {
+        was_failing_ = records_.is_failing();
+        console_->step(timers, mesh_time_, released_);
+    }
+    if (voter_) {
+        was_whole_ = common_.log.is_whole();
+        voter_->step(timers);
+    }
+    volunteer_.step(timers);
+    deadline_ = timers.next();
+}
+
+void Engine::run(Instant now) {
+    do {
+        follow_decisions(now);
+        voter_watch_.update(now, timeline_);
+        // Most news is a mark at a plain relay, and concerns none of these.
+        if (board_.take_news() || voter_ || console_ || now >= deadline_) {
+            run_roles(now);
+        }
+    } while (timeline_.has_news() || board_.has_news());
+    diagnosis_.update(now);
+}
+
+void Engine::adopt(Instant now, const Checkpoint& checkpoint) {
+    follow_decisions(now);
+    timeline_.adopt(checkpoint);
+    if (board_.view().number != timeline_.view().number) {
+        start_view(now, 0);
+    }
+    if (checkpoint.decision && checkpoint.ledger.view.number == timeline_.view().number) {
+        board_.post(*checkpoint.decision);
+    }
+    run(now);
+}
+
+}  // namespace emberline::ordering

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "core/order/console_role.h"
+#include "core/order/diagnosis.h"
+#include "core/order/order.h"
+#include "core/order/volunteer.h"
+#include "core/order/voter.h"
+
+namespace emberline::ordering {
+
+// Holds ordering's parts together, and runs their rules whenever there is news or a timer is due.
+class Engine {
+public:
+    Engine(const OrderContext& context, const Recovered& recovered, Instant now);
+
+    [[nodiscard]] bool has_work(Instant now) const {
+        return timeline_.has_news() || board_.has_news() || now >= deadline_ ||
+               (console_ && (console_->has_news(mesh_time_) || records_.is_failing() != was_failing_)) ||
+               (voter_ && (voter_->has_finished_write() || common_.log.is_whole() != was_whole_));
+    }
+    void run(Instant now);
+    void adopt(Instant now, const Checkpoint& checkpoint);
+
+private:
+    friend class emberline::Order;  // the public face of this class
+
+    void record_boot();
+    [[nodiscard]] Memory memory_of(BootId named) const;
+    void start_view(Instant now, Stamp void_after);
+    void follow_decisions(Instant now);
+    void run_roles(Instant now);
+
+    RecordKeeper records_;
+    Saved saved_;
+    Timeline timeline_;
+    Board board_;
+    VoterWatch voter_watch_;
+    LagWatch lag_watch_;
+    Common common_;
+    Volunteer volunteer_;
+    Diagnosis diagnosis_;
+    std::optional<Voter> voter_;
+    std::optional<ConsoleRole> console_;
+    std::vector<Parcel> released_;
+    Instant deadline_;
+    Stamp mesh_time_ = 0;
+    bool was_damaged_;
+    bool was_whole_ = false;
+    bool was_failing_ = false;
+};
+
+}  // namespace emberline::ordering

@@ -1,0 +1,89 @@
+#include "core/order/lag_watch.h"
+
+namespace emberline::ordering {
+
+namespace {
+
+using namespace std::chrono_literals;
+
+struct Patience {
+    Duration least;
+    Duration most;
+
+    [[nodiscard]] Duration given(const RecentPeak& peak) const {
+        return std::clamp(2 * peak.get(), least, most);
+    }
+};
+
+// Under load every clock is on its way already. A lone parcel must first wake the far side of the mesh.
+constexpr Patience busy_clock_patience{1200ms, 6s};
+constexpr Patience quiet_clock_patience{3s, 6s};
+constexpr std::uint64_t busy_backlog = 8;
+// In overload, parcels trail the marks that count them by seconds.
+constexpr Patience parcel_patience{4s, 15s};
+
+constexpr Duration view_grace = 1500ms;
+constexpr Duration peak_window = 15s;
+constexpr Duration crossing_min = 1s;
+constexpr Duration crossing_max = 3s;
+
+}  // namespace
+
+void RecentPeak::add(Instant now, Duration wait) {
+    if (now >= window_end_) {
+        previous_ = std::exchange(current_, Duration{});
+        window_end_ = now + peak_window;
+    }
+    current_ = std::max(current_, wait);
+}
+
+void LagWatch::restart(Instant now) {
+    lanes_ = {};
+    laggards_ = 0;
+    grace_end_ = now + view_grace;
+}
+
+Duration LagWatch::crossing() const {
+    return std::clamp(clock_peak_.get(), crossing_min, crossing_max);
+}
+
+void LagWatch::track(Instant now, std::optional<Wait>& wait, Stamp reached, Stamp wanted,
+                     RecentPeak& peak) const {
+    if (wait && reached > wait->past) {
+        peak.add(now, now - wait->since);
+        wait.reset();
+    }
+    if (!wait && reached < wanted) {
+        wait = Wait{wanted - 1, std::max(now, grace_end_)};
+    }
+}
+
+LaneSet LagWatch::update(Timers& timers, const Timeline& timeline) {
+    laggards_ = 0;
+    if (timeline.backlog() == 0) {
+        lanes_ = {};
+        return 0;
+    }
+    const Instant now = timers.now();
+    const bool busy = timeline.backlog() >= busy_backlog;
+    LaneSet overdue = 0;
+    const auto judge = [&](std::size_t lane, const std::optional<Wait>& wait, Duration patience) {
+        overdue |= wait && timers.reached(wait->since + patience) ? bit(lane) : 0;
+        laggards_ |= wait && now >= wait->since + patience * 3 / 4 ? bit(lane) : 0;
+    };
+    for (std::size_t lane = 0; lane < timeline.view().sources.size(); ++lane) {
+        if (!timeline.view().has_source(lane)) {
+            continue;
+        }
+        LaneWaits& waits = lanes_[lane];
+        const Stamp proven = timeline.proven(lane);
+        const Stamp clock = std::max(timeline.marks().sources[lane].clock, proven);
+        track(now, waits.clock, clock, timeline.newest_work(), clock_peak_);
+        track(now, waits.parcels, proven, std::min(proven + 1, clock), parcel_peak_);
+        judge(lane, waits.clock, (busy ? busy_clock_patience : quiet_clock_patience).given(clock_peak_));
+        judge(lane, waits.parcels, parcel_patience.given(parcel_peak_));
+    }
+    return overdue;
+}
+
+}  // namespace emberline::ordering

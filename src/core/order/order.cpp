@@ -1,0 +1,134 @@
+#include "core/order/order.h"
+
+#include "core/order/codec.h"
+#include "core/order/engine.h"
+
+namespace emberline {
+
+using namespace ordering;
+
+Records order_founding_records(const NodeConfig& config) {
+    const auto founder = std::ranges::find(config.founders, config.id, &Founder::node);
+    return founder == config.founders.end() ? Records{} : boot_records({founder->boot});
+}
+
+Order::Order(const OrderContext& context, const Recovered& recovered, Instant now)
+    : engine_(std::make_unique<Engine>(context, recovered, now)) {}
+
+Order::~Order() = default;
+
+void Order::hear_notice(Instant now, const Notice& notice) {
+    engine_->diagnosis_.on_news(now);
+    engine_->board_.hear(notice);
+}
+
+bool Order::step(Instant now) {
+    if (!engine_->has_work(now)) {
+        return false;
+    }
+    engine_->run(now);
+    return true;
+}
+
+void Order::settle(Instant now, Stamp mesh_time) {
+    if (engine_->timeline_.has_news()) {
+        engine_->diagnosis_.on_news(now);
+    }
+    engine_->mesh_time_ = std::min(mesh_time, stamp_max / 2);
+    step(now);
+}
+
+std::optional<Instant> Order::next_deadline() const {
+    return engine_->deadline_ == Instant::max() ? std::nullopt : std::optional{engine_->deadline_};
+}
+
+void Order::sign_off() {
+    set_signed_off(true);
+}
+
+void Order::sign_on() {
+    set_signed_off(false);
+}
+
+void Order::set_signed_off(bool signed_off) {
+    if (engine_->console_) {
+        engine_->console_->set_signed_off(signed_off);
+        engine_->deadline_ = Instant::min();
+    }
+}
+
+OrderStatus Order::status(Instant now) const {
+    const std::optional<ConsoleRole>& console = engine_->console_;
+    OrderStatus status =
+        engine_->diagnosis_.status(now, console ? console->admission() : Admission::not_a_console);
+    if (console && console->has_live_rival()) {
+        status.alarms.push_back(Alarm::second_copy);
+    }
+    if (engine_->was_damaged_) {
+        status.alarms.push_back(Alarm::records_damaged);
+    }
+    return status;
+}
+
+const Lineup& Order::lineup() const {
+    return engine_->timeline_.lineup();
+}
+
+const Marks& Order::marks() const {
+    return engine_->timeline_.marks();
+}
+
+std::optional<std::uint64_t> Order::count_at(Lane lane, Stamp stamp) const {
+    return engine_->timeline_.count_at(lane, stamp);
+}
+
+std::uint64_t Order::backlog() const {
+    return engine_->timeline_.backlog();
+}
+
+void Order::hear_parcel(Parcel parcel) {
+    engine_->timeline_.add_parcel(std::move(parcel), false);
+}
+
+void Order::hear_mark(Lane lane, Mark mark) {
+    engine_->timeline_.hear_mark(lane, mark);
+}
+
+void Order::hear_held(Seat seat, Stamp held) {
+    engine_->timeline_.hear_held(seat, held);
+}
+
+void Order::hear_tally(Tally tally) {
+    engine_->timeline_.hear_tally(tally);
+}
+
+void Order::set_siting(const Siting& siting) {
+    engine_->volunteer_.set_siting(siting);
+}
+
+bool Order::can_stamp() const {
+    return engine_->console_ && engine_->console_->can_stamp();
+}
+
+void Order::stamp_one(Instant now) {
+    if (engine_->console_) {
+        engine_->console_->stamp_one(now);
+    }
+}
+
+std::vector<Parcel> Order::take_released() {
+    return std::exchange(engine_->released_, {});
+}
+
+Bytes Order::checkpoint() const {
+    return encode(engine_->timeline_.checkpoint());
+}
+
+void Order::adopt(Instant now, ByteView checkpoint) {
+    if (const std::optional<Checkpoint> decoded = decode<Checkpoint>(checkpoint)) {
+        engine_->diagnosis_.on_news(now);
+        engine_->adopt(now, *decoded);
+    }
+}
+
+}  // namespace emberline

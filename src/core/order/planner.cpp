@@ -1,0 +1,85 @@
+#include "core/order/planner.h"
+
+#include "core/order/agenda.h"
+#include "core/order/codec.h"
+
+namespace emberline::ordering {
+
+namespace {
+
+using namespace std::chrono_literals;
+
+// Consoles that start together should share one plan.
+constexpr Duration gather_time = 1s;
+// Time for one source's parcel or call to reach the next in line.
+constexpr Duration turn_time = 2s;
+// A lost voter shows at the second pulse that it misses. A pulse costs about two frames a node.
+constexpr Duration pulse_gap = 55s;
+// Time for a called voter to answer before it is replaced.
+constexpr Duration answer_time = 4s;
+// A voter that answers but stays behind must not cause a stream of calls.
+constexpr Duration call_gap = 30s;
+
+}  // namespace
+
+void Planner::start_view() {
+    planned_ = plan_due_ = false;
+    change_due_.reset();
+    voters_lost_.reset();
+}
+
+Duration Planner::turn() const {
+    Duration wait{};
+    for (std::size_t lane = 0; lane < lane_; ++lane) {
+        wait += common_.view().has_source(lane) ? turn_time : Duration{};
+    }
+    return wait;
+}
+
+void Planner::step(Timers& timers, bool signing_off) {
+    const Timeline& timeline = common_.timeline;
+    const Board& board = common_.board;
+    if (std::exchange(call_seen_, board.call().number) != board.call().number) {
+        call_standing_.reset();
+    }
+    const bool answered = silent_seats(board) == 0 || call_standing_.lasted(timers, true, answer_time);
+    const bool may_plan = !planned_ && !timeline.first_plan() && timeline.has_reached_view();
+    const bool due = change_due_.lasted(timers, is_change_due(board), gather_time + turn());
+    plan_due_ = may_plan && answered && (due || signing_off);
+
+    const std::uint64_t parcels = timeline.marks().frontier.parcels;
+    const bool idle = std::exchange(parcels_seen_, parcels) == parcels && timeline.backlog() == 0;
+    if (!idle) {
+        idle_.reset();
+    }
+    pulse_due_ = idle_.lasted(timers, timeline.backlog() == 0, pulse_gap + turn());
+    call_lost_voters(timers);
+}
+
+void Planner::call_lost_voters(Timers& timers) {
+    Board& board = common_.board;
+    static_cast<void>(timers.reached(common_.voter_watch.next_verdict()));
+    SeatSet lost = common_.voter_watch.lost(timers.now(), common_.timeline.marks());
+    for (const auto& [seat, promise] : board.promises()) {
+        lost &= ~bit(seat);
+    }
+    const SeatSet uncalled = lost & ~silent_seats(board);
+    const bool all_answered_before = (uncalled & ~board.call().seats) == 0;
+    if (voters_lost_.lasted(timers, uncalled != 0, turn() + (all_answered_before ? call_gap : Duration{}))) {
+        voters_lost_.reset();
+        board.post(Call{board.call().number + 1, lost});
+    }
+}
+
+Bytes Planner::take_control(bool signing_off) {
+    std::optional<Plan> plan;
+    if (plan_due_) {
+        plan = Plan{common_.view().number, next_change(common_.board, signing_off ? bit(lane_) : 0)};
+        planned_ = true;
+    }
+    plan_due_ = pulse_due_ = false;
+    idle_.reset();
+    return encode(plan);
+}
+
+}  // namespace emberline::ordering

@@ -1,0 +1,128 @@
+#include "core/order/rounds.h"
+
+#include "core/order/agenda.h"
+
+namespace emberline::ordering {
+
+namespace {
+// Promises in, the proposal out, acceptances in, and one to spare.
+constexpr int round_crossings = 4;
+// A leader that has not even promised by then is gone.
+constexpr int leaderless_round_crossings = 2;
+// Rounds lengthen until one is long enough, whatever the mesh's real speed.
+constexpr int rounds_failed_max = 30;
+// If any answer may come from an old disk, every further answer makes the outcome surer.
+constexpr int straggler_crossings = 2;
+}  // namespace
+
+bool Rounds::is_in_round(Seat seat, std::uint64_t round) const {
+    const auto promise = common_.board.promises().find(seat);
+    return promise != common_.board.promises().end() && promise->second.ballot.round >= round;
+}
+
+// Named voters agree on a leader unasked. A restarted one knows no boot to be live but its own.
+Ballot Rounds::first_ballot(Instant now) const {
+    const SeatSet lost = common_.voter_watch.lost(now, common_.timeline.marks());
+    const auto first_live = static_cast<Seat>(std::countr_one(lost));
+    if (memory_ != Memory::named || first_live >= seat_) {
+        return {seat_ + 1U, common_.self.boot};
+    }
+    return {first_live + 1U, common_.view().voters[first_live].boot};
+}
+
+Ballot Rounds::ballot_after(std::uint64_t round) const {
+    for (std::uint64_t next = round + 1;; ++next) {
+        const Seat leader = leader_seat(common_.view(), next);
+        if (leader == seat_) {
+            return {next, common_.self.boot};
+        }
+        if (is_in_round(leader, round)) {
+            return {next, common_.board.promises().at(leader).boot};
+        }
+    }
+}
+
+// The time runs only once a majority is in the round, so a cut-off voter cannot run ahead of the rest.
+bool Rounds::has_failed(Timers& timers, Ballot ballot, Duration crossing) {
+    if (ballot != timed_) {
+        timed_ = ballot;
+        rounds_failed_ =
+            std::min(rounds_failed_ + (std::exchange(saw_majority_, false) ? 1 : 0), rounds_failed_max);
+        majority_in_round_.reset();
+        quorum_.reset();
+    }
+    const View& view = common_.view();
+    std::size_t present = 0;
+    for (Seat seat = 0; seat < view.voters.size(); ++seat) {
+        present += is_in_round(seat, ballot.round) ? 1 : 0;
+    }
+    saw_majority_ = present >= view.majority();
+    const bool led = is_in_round(leader_seat(view, ballot.round), ballot.round);
+    const int crossings = led ? round_crossings + (memory_ == Memory::named ? 0 : straggler_crossings)
+                              : leaderless_round_crossings;
+    return majority_in_round_.lasted(timers, saw_majority_, crossing * (crossings + 2 * rounds_failed_));
+}
+
+Ballot Rounds::choose_ballot(Timers& timers, Ballot promised, Duration crossing) {
+    Ballot highest = promised;
+    for (const auto& [seat, promise] : common_.board.promises()) {
+        highest = std::max(highest, promise.ballot);
+    }
+    if (highest.round == 0) {
+        return first_ballot(timers.now());
+    }
+    return has_failed(timers, highest, crossing) ? ballot_after(highest.round) : highest;
+}
+
+std::optional<Decision> Rounds::choose_decision(Ballot ballot, LaneSet laggards) const {
+    Timeline& timeline = common_.timeline;
+    const Proposal* adopted = nullptr;
+    Tally cut = timeline.marks().frontier;
+    for (const auto& [seat, promise] : common_.board.promises()) {
+        if (promise.ballot != ballot) {
+            continue;
+        }
+        if (promise.accepted && (adopted == nullptr || promise.accepted->ballot > adopted->ballot)) {
+            adopted = &*promise.accepted;
+        }
+        if (promise.held.through > cut.through) {
+            cut = promise.held;
+        }
+    }
+    if (adopted != nullptr) {
+        return adopted->decision;
+    }
+    timeline.hear_tally(cut);
+    if (timeline.marks().holding.through < cut.through) {
+        return std::nullopt;
+    }
+    // A plan at the cut may be stable already, and then others have gone on by it.
+    if (const auto& plan = timeline.first_plan(); plan && plan->stamp <= cut.through) {
+        return timeline.planned_end();
+    }
+    return timeline.end_at(cut.through,
+                           next_change(common_.board, laggards | contested_lanes(common_.board)));
+}
+
+void Rounds::lead(Timers& timers, Ballot ballot, LaneSet laggards, Duration crossing) {
+    if (ballot <= proposed_ || leader_seat(common_.view(), ballot.round) != seat_ ||
+        ballot.leader != common_.self.boot) {
+        return;
+    }
+    Quorum quorum{common_.view()};
+    for (const auto& [seat, promise] : common_.board.promises()) {
+        if (promise.ballot == ballot) {
+            quorum.add(promise.memory);
+        }
+    }
+    if (!quorum_.lasted(timers, quorum.is_reached(),
+                        crossing * (quorum.could_be_surer() ? straggler_crossings : 0))) {
+        return;
+    }
+    if (std::optional<Decision> decision = choose_decision(ballot, laggards)) {
+        proposed_ = ballot;
+        common_.board.post(Proposal{ballot, std::move(*decision)});
+    }
+}
+
+}  // namespace emberline::ordering

@@ -1,0 +1,98 @@
+#include "core/order/stamper.h"
+
+#include "core/base/require.h"
+
+namespace emberline::ordering {
+
+namespace {
+// Eight seconds of the channel's peak rate. It bounds every node's pool while the order is paused.
+constexpr std::size_t unaccepted_max = 256;
+}  // namespace
+
+Stamper::Stamper(const Common& common, OrderQueue& queue, Lane lane)
+    : common_(common),
+      queue_(queue),
+      lane_(lane),
+      source_(common.view().sources[lane]),
+      head_start_end_(common.view().start.through + head_start) {}
+
+bool Stamper::survives_in(const View& view) const {
+    return view.has_source(lane_) && view.sources[lane_].is(source_);
+}
+
+void Stamper::drop(Instant now, ViewNumber last_view) {
+    for (const Unsaved& unsaved : unsaved_) {
+        common_.records.erase_parcel(unsaved.parcel);
+    }
+    if (!queue_knows_) {
+        return;
+    }
+    const std::optional<CommandId> last = common_.timeline.ledger().last_command(common_.self.node);
+    if (common_.view().number == last_view + 1) {
+        accept_through(now, common_.view().start.through);
+    } else if (last && last->boot == source_.member.boot && last->admitted == source_.admitted) {
+        accept_through(now, last->stamp);
+    }
+    queue_.on_dropped(now);
+}
+
+void Stamper::step(Instant now, Stamp mesh_time, std::vector<Parcel>& released) {
+    Timeline& timeline = common_.timeline;
+    // The console's last command is final only once the cut that dropped its last source is reached.
+    if (!queue_knows_ && timeline.has_reached_view()) {
+        queue_knows_ = true;
+        queue_.on_admitted(now, timeline.ledger().last_command(common_.self.node));
+    }
+    for (; has_finished_write(); unsaved_.pop_front()) {
+        const Parcel& parcel = released.emplace_back(std::move(unsaved_.front().parcel));
+        timeline.add_parcel(parcel, true);
+        timeline.hear_mark(lane_, {parcel.stamp, ++released_count_});
+    }
+    clock_ = std::max({clock_, mesh_time, timeline.newest_clock()});
+    // A clock needs no write: a source never outlives its boot.
+    timeline.hear_mark(lane_,
+                       {unsaved_.empty() ? clock_ : unsaved_.front().parcel.stamp - 1, released_count_});
+    accept_through(now, timeline.marks().stable);
+}
+
+void Stamper::accept_through(Instant now, Stamp through) {
+    const auto rest = std::ranges::upper_bound(unaccepted_, through);
+    if (rest != unaccepted_.begin()) {
+        unaccepted_.erase(unaccepted_.begin(), rest);
+        queue_.on_accepted(now, through);
+    }
+}
+
+bool Stamper::has_room() const {
+    return queue_knows_ && unaccepted_.size() < unaccepted_max && !common_.records.is_failing();
+}
+
+Stamp Stamper::next_stamp() const {
+    return std::max({clock_, head_start_end_, common_.timeline.newest_clock()}) + 1;
+}
+
+void Stamper::stamp_command(Instant now) {
+    const Stamp next = next_stamp();
+    if (std::optional<Draft> draft = queue_.stamp_next(now, {source_.member.boot, source_.admitted, next})) {
+        stamp(next, std::move(*draft));
+    }
+}
+
+void Stamper::stamp_control(Bytes body) {
+    stamp(next_stamp(), {ParcelKind::control, std::move(body)});
+}
+
+void Stamper::stamp(Stamp stamp, Draft draft) {
+    require(!draft.body.empty() && draft.body.size() <= command_bytes_max, "a parcel's body fits its bounds");
+    if (batch_of(stamp) != batch_of(last_stamp_)) {
+        batch_pieces_ = 0;
+    }
+    Parcel parcel{lane_, stamp, static_cast<std::uint16_t>(batch_pieces_), draft.kind, std::move(draft.body)};
+    batch_pieces_ += piece_count(parcel.body.size());
+    clock_ = last_stamp_ = stamp;
+    unaccepted_.push_back(stamp);
+    const WriteId write = common_.records.save_parcel(parcel);
+    unsaved_.push_back({std::move(parcel), write});
+}
+
+}  // namespace emberline::ordering

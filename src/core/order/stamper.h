@@ -1,0 +1,55 @@
+#pragma once
+
+#include <deque>
+
+#include "core/order/common.h"
+
+namespace emberline::ordering {
+
+// This console as a source, from its admission until it is dropped: its clock, and its unaccepted parcels.
+class Stamper {
+public:
+    Stamper(const Common& common, OrderQueue& queue, Lane lane);
+
+    [[nodiscard]] Lane lane() const { return lane_; }
+    [[nodiscard]] bool survives_in(const View& view) const;
+    // `last_view` is the last in which this source is known to have had its lane.
+    void drop(Instant now, ViewNumber last_view);
+
+    [[nodiscard]] Stamp clock() const { return clock_; }
+    [[nodiscard]] bool has_finished_write() const {
+        return !unsaved_.empty() && common_.records.is_durable(unsaved_.front().write);
+    }
+    // Raises and publishes the clock, reports acceptances, and adds newly saved parcels to `released`.
+    void step(Instant now, Stamp mesh_time, std::vector<Parcel>& released);
+
+    [[nodiscard]] bool has_room() const;
+    [[nodiscard]] bool has_unaccepted() const { return !unaccepted_.empty(); }
+    void stamp_command(Instant now);
+    void stamp_control(Bytes body);
+
+private:
+    struct Unsaved {
+        Parcel parcel;
+        WriteId write = 0;
+    };
+
+    [[nodiscard]] Stamp next_stamp() const;
+    void stamp(Stamp stamp, Draft draft);
+    void accept_through(Instant now, Stamp through);
+
+    const Common& common_;
+    OrderQueue& queue_;
+    Lane lane_;
+    Source source_;
+    bool queue_knows_ = false;
+    Stamp clock_ = 0;
+    Stamp head_start_end_;
+    Stamp last_stamp_ = 0;
+    std::size_t batch_pieces_ = 0;  // stamped in the batch of last_stamp_
+    std::uint64_t released_count_ = 0;
+    std::deque<Unsaved> unsaved_;
+    std::deque<Stamp> unaccepted_;
+};
+
+}  // namespace emberline::ordering

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "core/base/random.h"
+#include "core/order/common.h"
+#include "core/order/order_feed.h"
+#include "core/order/timers.h"
+
+namespace emberline::ordering {
+
+// Offers this node for an open seat. The chance of speaking doubles every second until enough offers have
+// been heard, so a mesh of any size sends only a few, and well-placed nodes start sooner.
+class Volunteer {
+public:
+    Volunteer(const Common& common, Role role, Seed seed) : common_(common), role_(role), random_(seed) {}
+
+    void set_siting(const Siting& siting) { siting_ = siting; }
+    void start_view();
+    void step(Timers& timers);
+
+private:
+    struct Turn {
+        std::uint64_t call = 0;
+        Instant at;
+    };
+
+    [[nodiscard]] std::uint64_t drawback() const;  // in doublings
+    [[nodiscard]] Duration draw_delay();
+
+    const Common& common_;
+    Role role_;
+    Random random_;
+    Siting siting_;
+    std::vector<NodeId> sited_voters_;
+    std::optional<Turn> turn_;
+};
+
+}  // namespace emberline::ordering

@@ -1,0 +1,133 @@
+#include "core/order/voter.h"
+
+#include "core/order/agenda.h"
+
+namespace emberline::ordering {
+
+namespace {
+
+using namespace std::chrono_literals;
+
+// A restarted voter first listens for a newer view, or for a ballot to follow.
+constexpr Duration listen_time = 1s;
+// How long a due change is left to the sources' plans. With no sources, it only gathers more requests.
+constexpr Duration gather_time = 1s;
+constexpr Duration plan_awaited = 8s;
+constexpr Duration plan_under_way = 30s;
+// Time for a live source to hear that its lane is contested, and for its answer to come back.
+constexpr int contest_crossings = 4;
+
+}  // namespace
+
+Voter::Voter(const Common& common, LagWatch& lag, Seat seat, Memory memory, Vote vote)
+    : common_(common),
+      lag_(lag),
+      seat_(seat),
+      memory_(memory),
+      vote_(std::move(vote)),
+      rounds_(common, seat, memory),
+      frozen_(memory != Memory::named) {}
+
+void Voter::step(Timers& timers) {
+    if (has_finished_write()) {
+        say(std::exchange(unsaid_, std::nullopt)->answer);
+    }
+    if (!common_.timeline.has_reached_view()) {
+        return;
+    }
+    const LaneSet overdue = lag_.update(timers, common_.timeline);
+    if (!common_.may_vouch() || unsaid_ || common_.board.decision()) {
+        return;
+    }
+    answer_call();
+    accept();
+    frozen_ = frozen_ || should_freeze(timers, overdue);
+    if (unsaid_) {
+        return;
+    }
+    if (!frozen_) {
+        confirm();
+    } else if (memory_ == Memory::named || restarted_.lasted(timers, true, listen_time)) {
+        promise(timers);
+    }
+}
+
+bool Voter::should_freeze(Timers& timers, LaneSet overdue) {
+    const View& view = common_.view();
+    const Board& board = common_.board;
+    const bool too_few_left = view.voters.size() - board.promises().size() < view.majority();
+    Duration wait = common_.timeline.first_plan() ? plan_under_way : plan_awaited;
+    if (view.sources.empty()) {
+        wait = gather_time;
+    }
+    return overdue != 0 || too_few_left || change_due_.lasted(timers, is_change_due(board), wait) ||
+           lane_contested_.lasted(timers, contested_lanes(board) != 0, contest_crossings * lag_.crossing());
+}
+
+void Voter::answer_call() {
+    if ((silent_seats(common_.board) & bit(seat_)) != 0 && !frozen_) {
+        common_.board.post(common_.self.node, Offer{common_.board.call().number, common_.self.boot});
+    }
+}
+
+void Voter::confirm() {
+    const Tally holding = common_.timeline.marks().holding;
+    if (holding.through > common_.timeline.marks().held[seat_]) {
+        save(Answer::held, holding);
+    }
+}
+
+void Voter::promise(Timers& timers) {
+    const Ballot ballot = rounds_.choose_ballot(timers, vote_.promised, lag_.crossing());
+    if (ballot > promise_said_) {
+        vote_.promised = ballot;
+        save(Answer::promise, common_.timeline.marks().frontier);
+    } else {
+        rounds_.lead(timers, ballot, lag_.laggards(), lag_.crossing());
+    }
+}
+
+void Voter::accept() {
+    const std::optional<Proposal>& proposal = common_.board.proposal();
+    if (!proposal || proposal->ballot < vote_.promised || proposal->ballot <= acceptance_said_) {
+        return;
+    }
+    // It holds the cut first, so that a decided cut can always be filled from a majority's disks.
+    const Tally cut = cut_of(common_.view(), proposal->decision);
+    common_.timeline.hear_tally(cut);
+    if (common_.timeline.marks().holding.through >= cut.through) {
+        frozen_ = true;
+        vote_.promised = proposal->ballot;
+        vote_.accepted = proposal;
+        save(Answer::acceptance, cut);
+    }
+}
+
+void Voter::save(Answer answer, Tally held) {
+    if (held.through >= vote_.held.through) {
+        vote_.held = held;
+    }
+    common_.timeline.save_pool_through(vote_.held.through);
+    unsaid_ = Unsaid{answer, common_.records.save_vote(vote_)};
+}
+
+void Voter::say(Answer answer) {
+    const NodeId self = common_.self.node;
+    switch (answer) {
+        case Answer::held:
+            common_.timeline.hear_held(seat_, vote_.held.through);
+            break;
+        case Answer::promise:
+            promise_said_ = vote_.promised;
+            common_.board.post(
+                self, Promise{vote_.promised, memory_, common_.self.boot, vote_.held, vote_.accepted});
+            break;
+        case Answer::acceptance:
+            // An acceptance is a promise too, and a notice that said so would be wasted.
+            acceptance_said_ = promise_said_ = vote_.promised;
+            common_.board.post(self, Acceptance{vote_.promised, memory_});
+            break;
+    }
+}
+
+}  // namespace emberline::ordering
