@@ -146,7 +146,9 @@ void CommandQueue::on_admitted(Instant now, std::optional<CommandId> last) {
     unsettled.insert(unsettled.end(), pending_.begin(), pending_.end());
     pending_.clear();
     for (BookedCommand* command : unsettled) {
-        if (disk_is_current) {
+        if (command->progress.index) {
+            book_.set_state(*command, CommandState::accepted);
+        } else if (disk_is_current) {
             send_again(now, *command);
         } else {
             book_.set_state(*command, CommandState::in_doubt);

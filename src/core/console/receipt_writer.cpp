@@ -92,7 +92,7 @@ void ReceiptWriter::hear_own(Instant now, const Notice& notice) {
 
 void ReceiptWriter::schedule(Instant soonest) {
     // A node that is refilling would post for every old entry that names it. One notice at the end does.
-    if (ledger_.state().judged == ledger_.tip() || ledger_.state().gaps.empty()) {
+    if (ledger_.state().judged == ledger_.tip()) {
         const Instant allowed = posted_ ? std::max(soonest, *posted_ + notice_interval) : soonest;
         due_ = std::min(due_.value_or(allowed), allowed);
     }

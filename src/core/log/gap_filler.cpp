@@ -53,24 +53,24 @@ void GapFiller::advance() {
 }
 
 void GapFiller::try_copy() {
-    const LogState& state = shelf_.state();
     if (!copy_ || gap_past_copy()) {
         return;
     }
-    if (state.gaps.empty() || copy_->index < state.gaps.ranges().front().first) {
-        if (state.tip.index >= copy_->index) {
-            drop_copy();
+    const std::vector<IndexRange>& gaps = shelf_.state().gaps.ranges();
+    const LogIndex end = gaps.empty() ? 0 : std::min(copy_->index, gaps.back().last);
+    // Each part is tried once: a gap that opens in it later is damage, which the copy shares.
+    if (end > copy_tried_through_ && end >= gaps.front().first) {
+        copy_tried_through_ = end;
+        const std::optional<StoredEntry> entry = shelf_.peek(end);
+        const std::optional<bool> matches = entry ? shelf_.continues({end, entry->hash}) : std::nullopt;
+        if (matches == true) {
+            shelf_.change().gaps.remove_through(end);
         }
-        return;
+        copy_rejected_ = matches == false;
     }
-    const LogIndex end = std::min(copy_->index, state.gaps.ranges().back().last);
-    const std::optional<StoredEntry> entry = shelf_.peek(end);
-    if (entry && shelf_.continues({end, entry->hash}).value_or(false)) {
-        shelf_.change().gaps.remove_through(end);
-    } else {
-        copy_rejected_ = true;
+    if (copy_rejected_ || shelf_.state().tip.index >= copy_->index) {
+        drop_copy();
     }
-    drop_copy();
 }
 
 void GapFiller::drop_copy() {

@@ -35,6 +35,7 @@ private:
     std::optional<LogPosition> copy_;
     EntryListener on_stored_;
     std::map<LogIndex, StoredEntry> waiting_;  // refill_window at most
+    LogIndex copy_tried_through_ = 0;
     LogIndex last_mismatch_ = 0;
     std::uint64_t entries_refilled_ = 0;
     bool copy_rejected_ = false;

@@ -1,0 +1,183 @@
+#include <gmock/gmock.h>
+
+#include "core/support/console_rig.h"
+
+namespace emberline {
+namespace {
+
+using namespace std::chrono_literals;
+using enum CommandState;
+using testing::HasSubstr;
+
+constexpr NodeId gate{7};
+constexpr NodeId siren{8};
+
+TEST(CommandQueue, TellsEachStateOnlyOnceItIsTrue) {
+    ConsoleRig console;
+    const Ticket ticket = console.offer(lasting("close")).command.ticket;
+    EXPECT_EQ(console.progress(ticket).state, saving);
+    EXPECT_EQ(console.state(ticket), queued);
+    EXPECT_FALSE(console.queue().has_next());
+    console.admit();
+    EXPECT_EQ(console.stamp().value().body, bytes_of("close"));
+    console.queue().on_accepted(console.now, console.source.stamp - 1);
+    EXPECT_EQ(console.state(ticket), pending);
+    console.queue().on_accepted(console.now, console.source.stamp);
+
+    std::vector<CommandState> told;
+    for (const CommandUpdate& update : console.console->book().take_updates()) {
+        told.push_back(update.state);
+    }
+    EXPECT_THAT(told, testing::ElementsAre(queued, pending, accepted));
+}
+
+TEST(CommandQueue, RefusesWhatCannotBeSentAndSaysWhy) {
+    ConsoleRig console;
+    const std::string longest(command_bytes_max, 'x');
+    EXPECT_EQ(console.offer(lasting(longest)).refusal, std::nullopt);
+    EXPECT_THAT(console.offer(lasting(longest + "x")).reason, HasSubstr("1024 bytes at most"));
+    EXPECT_THAT(console.offer(lasting(longest, {gate})).reason, HasSubstr("targets and condition take 4"));
+    EXPECT_THAT(console.offer(lasting("")).reason, HasSubstr("at least one byte"));
+    EXPECT_THAT(console.offer(lasting("x", {no_node})).reason, HasSubstr("1 to 65535"));
+    EXPECT_THAT(console.offer({.payload = {1}, .if_quiet_since = 3}).reason, HasSubstr("needs a target"));
+    EXPECT_THAT(console.offer({.payload = {1}, .expiry = 0s}).reason, HasSubstr("above zero"));
+    EXPECT_THAT(console.offer({.payload = {1}, .retry_key = longest}).reason, HasSubstr("retry key"));
+    EXPECT_EQ(console.queue().queued(), 1U);
+}
+
+TEST(CommandQueue, ARetryAfterARestartIsTheSameCommand) {
+    ConsoleRig console;
+    const Submission submission{.payload = {1}, .retry_key = "k", .targets = {siren, gate}};
+    const Ticket ticket = console.submit(submission);
+    console.boot();
+    const SubmitResult retry = console.offer(submission);
+    EXPECT_TRUE(retry.repeated);
+    EXPECT_EQ(retry.command.ticket, ticket);
+    EXPECT_EQ(console.offer({.payload = {2}, .retry_key = "k"}).refusal, Refusal::key_reused);
+    EXPECT_EQ(console.queue().queued(), 1U);
+}
+
+TEST(CommandQueue, AStampedCommandExpiresOnlyOnceACutProvesItVoid) {
+    ConsoleRig console;
+    console.admit();
+    const Ticket stamped = console.submit({.payload = {1}});
+    const Ticket unstamped = console.submit({.payload = {2}});
+    console.stamp();
+    console.queue().on_dropped(console.now);
+    EXPECT_EQ(console.queue().next_expiry(), console.now + 30s);
+    console.queue().expire(console.now += 30s);
+    EXPECT_EQ(console.state(unstamped), expired);
+    EXPECT_EQ(console.state(stamped), pending);
+    console.admit();
+    EXPECT_EQ(console.state(stamped), expired);
+    EXPECT_FALSE(console.queue().has_next());
+}
+
+TEST(CommandQueue, ARestartAcceptsWhatReachedTheLogAndSendsTheRestAgain) {
+    ConsoleRig console;
+    console.admit();
+    const Ticket logged = console.submit(lasting("a"));
+    const Ticket voided = console.submit(lasting("b"));
+    const Ticket of_unknown_age = console.submit({.payload = {1}, .expiry = 1h});
+    console.stamp();
+    const CommandId last = console.source;
+    console.stamp();
+    console.boot();
+    console.submit(lasting("c"));
+    console.admit(last);
+    EXPECT_EQ(console.state(logged), accepted);
+    EXPECT_EQ(console.state(voided), queued);
+    EXPECT_EQ(console.state(of_unknown_age), expired);
+    EXPECT_EQ(console.stamp().value().body, bytes_of("b"));
+    EXPECT_EQ(console.stamp().value().body, bytes_of("c"));
+}
+
+TEST(CommandQueue, AnOldDiskLeavesItsCommandsInDoubtRatherThanRepeatOrDenyThem) {
+    ConsoleRig console;
+    console.admit();
+    const Ticket delivered = console.submit({.payload = {1}, .targets = {gate}});
+    const MemoryDisk old = console.disk;
+    console.stamp();
+    const CommandId last = console.source;
+    console.disk = old;
+    console.boot();
+    const Ticket fresh = console.submit(urgent("new", {gate}));
+    console.queue().expire(console.now += 1h);
+    EXPECT_EQ(console.state(delivered), queued);
+
+    console.admit(last);
+    EXPECT_EQ(console.state(delivered), in_doubt);
+    console.boot();
+    console.admit(last);
+    EXPECT_EQ(console.state(fresh), queued);
+    EXPECT_EQ(console.queue().queued(), 1U);
+}
+
+TEST(CommandQueue, AnUrgentCommandGoesFirstAndCancelsOlderOnesForItsTarget) {
+    ConsoleRig console;
+    const Ticket open = console.submit(lasting("open", {gate}));
+    const Ticket sound = console.submit(lasting("sound", {siren}));
+    const Ticket close = console.submit(urgent("close", {gate}));
+    const Ticket later = console.submit(lasting("open again", {gate}));
+    console.admit();
+    console.stamp();
+    EXPECT_EQ(console.state(close), pending);
+    EXPECT_EQ(console.state(open), cancelled);
+    EXPECT_EQ(console.progress(open).cancelled_by, close);
+    EXPECT_EQ(console.state(sound), queued);
+    EXPECT_EQ(console.state(later), queued);
+}
+
+TEST(CommandQueue, AVoidCommandNeverFollowsTheUrgentOneThatCameAfterIt) {
+    ConsoleRig console;
+    console.admit();
+    const Ticket open = console.submit(lasting("open", {gate}));
+    console.stamp();
+    console.submit(urgent("close", {gate}));
+    EXPECT_EQ(console.state(open), pending);
+    console.boot();
+    console.admit();
+    EXPECT_EQ(console.state(open), cancelled);
+}
+
+TEST(CommandQueue, AFullQueueKeepsRoomForUrgentCommands) {
+    ConsoleRig console;
+    for (std::size_t count = 0; count < queue_commands_max; ++count) {
+        ASSERT_EQ(console.offer(lasting("routine")).refusal, std::nullopt);
+    }
+    EXPECT_EQ(console.offer(lasting("routine")).refusal, Refusal::queue_full);
+    for (std::size_t count = 0; count < queue_urgent_room; ++count) {
+        ASSERT_EQ(console.offer(urgent("run")).refusal, std::nullopt);
+    }
+    EXPECT_EQ(console.offer(urgent("run")).refusal, Refusal::queue_full);
+}
+
+TEST(CommandQueue, ForgetsOnlyTheOldestOutcomes) {
+    ConsoleRig console;
+    console.admit();
+    std::vector<Ticket> tickets;
+    for (std::size_t count = 0; count < history_commands_max + 100; ++count) {
+        tickets.push_back(console.submit(lasting("routine")));
+        console.stamp();
+        console.queue().on_accepted(console.now, console.source.stamp);
+    }
+    console.sync();
+    console.boot();
+    EXPECT_LE(console.disk.records.size(), history_commands_max + 2);
+    EXPECT_EQ(console.console->book().find(tickets.front()), nullptr);
+    EXPECT_EQ(console.state(tickets[100]), accepted);
+    EXPECT_EQ(console.console->book().newest(1).at(0).progress.ticket, tickets.back());
+}
+
+TEST(CommandQueue, ADamagedRecordSpoilsNoOtherAndIsReported) {
+    ConsoleRig console;
+    const Ticket lost = console.submit(lasting("a"));
+    const Ticket kept = console.submit(lasting("b"));
+    console.disk.records.at(command_key(lost)).resize(2);
+    console.boot();
+    EXPECT_TRUE(console.console->book().has_lost_records());
+    EXPECT_EQ(console.state(kept), queued);
+}
+
+}  // namespace
+}  // namespace emberline

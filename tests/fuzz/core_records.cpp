@@ -1,0 +1,79 @@
+// Any bytes, in any record, entry or receipt, are used or refused, and the log and queue work on.
+#include <fuzzer/FuzzedDataProvider.h>
+
+#include "../core/support/console_rig.h"
+#include "../core/support/log_rig.h"
+#include "core/base/require.h"
+#include "core/console/receipt_writer.h"
+
+namespace emberline {
+namespace {
+
+constexpr NodeId gate{7};
+constexpr LogIndex entries = 6;
+
+void fuzz_decoders(const Bytes& bytes) {
+    if (const std::optional<StoredEntry> stored = decode_stored(bytes)) {
+        require(decode_stored(encode_stored(*stored)) == stored, "a stored entry comes back");
+        require(open_entry(1, *stored).targets.size() <= targets_max, "targets are bounded");
+    }
+    if (const std::optional<StoredEntry> unpacked = unpack(bytes)) {
+        require(pack(*unpacked) == bytes, "an entry has one form on air");
+    }
+    if (const std::optional<CommandRecord> command = decode_command(bytes)) {
+        require(decode_command(encode_command(*command)).value().progress == command->progress,
+                "a command comes back");
+    }
+}
+
+void fuzz_log(const std::string& key, LogIndex index, const Bytes& bytes) {
+    LogRig node;
+    for (LogIndex since = 0; since < entries; ++since) {
+        node.append(sent_to({gate}, since));
+    }
+    node.sync();
+    node.disk.records[key] = bytes;
+    node.disk.entries[index] = bytes;
+    node.boot();
+    node.append(sent_to({gate}));
+    node.sync();
+    node.ledger->jump_to({.index = node.ledger->tip().index + 2});
+    for (LogIndex each = 0; each <= entries + 2; ++each) {
+        require(!node.ledger->entry(each) || each <= node.ledger->delivered(), "only the prefix is read");
+        node.ledger->hear_entry(each, bytes);
+        node.sync();
+    }
+    ReceiptWriter writer{gate, *node.ledger, node.disk.records, *node.writes};
+    writer.report({}, {1, Outcome::done});
+    require(writer.take_notice({}).value_or(Notice{}).body.size() <= notice_bytes_max, "a notice is bounded");
+}
+
+void fuzz_console(std::uint64_t version, const Bytes& bytes) {
+    ConsoleRig console;
+    const std::optional<CommandRecord> command = decode_command(bytes);
+    console.disk.records[command ? command_key(command->progress.ticket) : last_id_key] = bytes;
+    console.boot();
+    console.submit(urgent("close", {gate}));
+    console.admit(decode_command_id(bytes));
+    while (console.stamp()) {
+    }
+    if (const auto sheet = console.board.offer({{Topic::receipt, gate}, version, bytes})) {
+        console.console->on_receipts(gate, *sheet);
+    }
+}
+
+}  // namespace
+}  // namespace emberline
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+    using namespace emberline;
+    FuzzedDataProvider input{data, size};
+    const char* key = input.PickValueInArray({log_state_key, log_copy_key, "log/target/7", receipts_key});
+    const auto index = input.ConsumeIntegralInRange<LogIndex>(0, entries);
+    const auto version = input.ConsumeIntegral<std::uint64_t>();
+    const Bytes bytes = input.ConsumeRemainingBytes<std::uint8_t>();
+    fuzz_decoders(bytes);
+    fuzz_log(key, index, bytes);
+    fuzz_console(version, bytes);
+    return 0;
+}
