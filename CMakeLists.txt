@@ -20,6 +20,8 @@ foreach(layer core table scenario radio record sim store field airlink daemon cl
   endif()
 endforeach()
 
+add_subdirectory(bench/baselines)
+
 if(BUILD_TESTING)
   include(cmake/fuzzers.cmake)
 endif()

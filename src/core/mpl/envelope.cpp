@@ -30,13 +30,14 @@ Bytes Envelope::seal(ByteView body) {
     header.bits(static_cast<std::uint64_t>(self_), sender_bits);
     header.bits(counter_++, counter_bits);
     Bytes frame = std::move(header).take();
-    cipher_.seal(nonce_of(frame), {}, body, frame);
+    const Nonce nonce = nonce_of(frame);
+    cipher_.seal(nonce, nonce, body, frame);
     return frame;
 }
 
 std::optional<NodeId> Envelope::open(ByteView frame, Bytes& body) {
     if (frame.size() <= header_bytes + tag_bytes ||
-        !cipher_.open(nonce_of(frame), {}, frame.subspan(header_bytes), body)) {
+        !cipher_.open(nonce_of(frame), nonce_of(frame), frame.subspan(header_bytes), body)) {
         return std::nullopt;
     }
     BitReader header(frame);

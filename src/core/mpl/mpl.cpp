@@ -147,7 +147,7 @@ private:
             return std::nullopt;
         }
         const std::uint64_t excess =
-            order_.backlog() - std::min(order_.backlog(), settings_.admission_window);
+            order_.backlog() - std::min<std::uint64_t>(order_.backlog(), settings_.admission_window);
         return stamped_at_ + stamp_gap_min + settings_.admission_pace * static_cast<Duration::rep>(excess);
     }
 

@@ -7,11 +7,26 @@
 namespace emberline {
 
 struct MplSettings {
-    TrickleSettings data{std::chrono::milliseconds{60}, std::chrono::milliseconds{60}, 1, 2};
-    TrickleSettings control{std::chrono::milliseconds{300}, std::chrono::seconds{20}, 1};
+    TrickleSettings data;
+    TrickleSettings control;
     // Admission: a console waits `admission_pace` between stamps for each parcel of backlog past the window.
-    std::uint64_t admission_window = 8;
-    Duration admission_pace = std::chrono::milliseconds{200};
+    unsigned admission_window = 0;
+    Duration admission_pace{};
+};
+
+inline constexpr MplSettings mpl_settings{
+    .data = {std::chrono::milliseconds{60}, std::chrono::milliseconds{60}, 1, 2},
+    .control = {std::chrono::milliseconds{300}, std::chrono::seconds{20}, 1},
+    .admission_window = 8,
+    .admission_pace = std::chrono::milliseconds{200},
+};
+
+// Blind flooding is MPL that sends each message once, whatever it hears.
+inline constexpr MplSettings flood_settings{
+    .data = {std::chrono::milliseconds{60}, std::chrono::milliseconds{60}, TrickleSettings::unlimited, 1},
+    .control = mpl_settings.control,
+    .admission_window = mpl_settings.admission_window,
+    .admission_pace = mpl_settings.admission_pace,
 };
 
 [[nodiscard]] std::unique_ptr<Transport> make_mpl(const TransportContext& context,
