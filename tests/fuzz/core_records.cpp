@@ -1,10 +1,10 @@
 // Any bytes, in any record, entry or receipt, are used or refused, and the log and queue work on.
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "../core/support/console_rig.h"
-#include "../core/support/log_rig.h"
 #include "core/base/require.h"
 #include "core/console/receipt_writer.h"
+#include "core/support/console_rig.h"
+#include "core/support/log_rig.h"
 
 namespace emberline {
 namespace {
