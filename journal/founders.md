@@ -1,0 +1,39 @@
+# Choosing founders, and using their entry once
+
+## Which nine
+
+The founders vote until the mesh replaces them. Should five of nine be lost first, delivery pauses for good. With no places on
+the roster all that can be done is to draw lots. With places, the question was whether a rule is worth its code.
+
+Both were measured on 300 generated fields of 600 nodes (`hex`, `lines` and `scatter`, seeds 1 to 100), each swept by a
+straight front from 36 bearings: 10,800 cases a row.
+
+| rule | a tenth of the nodes holds 3 founders or more | a third holds 5 or more | 40% hold 5 or more |
+| --- | --- | --- | --- |
+| lots | 5.4% | 14.6% | 26.8% |
+| the middle of each ninth of the relays | 0.0% | 0.0% | 0.1% |
+
+Three matters because seven of nine are needed at founding and after a power cut. The second rule halves the relays along their
+longer side until there are nine equal groups. It is used when most relays have places, and lots otherwise.
+
+Not built: taking each next founder as far as possible from the others, which puts them on the rim, where links are fewest and
+every crossing is longest; and k-means, whose groups are equal in extent and not in nodes, so that the side with most founders
+need not be the side with most nodes.
+
+## The entry
+
+A founder that starts twice from an empty disk under the same boot id can vote twice, and fork the log.
+
+| option | why not, or why |
+| --- | --- |
+| every founder's bundle says so for good | any wiped disk repeats the entry |
+| a flag for the first start | a service's command line is the same at every start |
+| a file in the bundle that the first start deletes | safe on the unit, but copying the bundle again from the laptop brings it back |
+| that file, and `emberline install` moves it | chosen: the obvious way to reinstall is now the safe one |
+
+`install` removes the source's entry before it writes the unit's. A power cut in between loses a founder, which the mesh
+survives twice; the other order would double one. A copy of unused bundles made by hand still duplicates entries, as a copy of a
+disk duplicates a node.
+
+Founding again is only provisioning into a new folder. Keeping the key and changing just the founders would save nothing, since
+every bundle lists them, and units that missed the change could found a second order under the same key.

@@ -1,0 +1,36 @@
+# Tooling
+
+## CLI11 behind a small interface
+
+The one file that includes CLI11 takes 15 s to compile at `-O3`; a subcommand's file without it takes 5 s. With a file for each
+subcommand, the first build on two cores would pay that difference a dozen times. So subcommands declare options through
+`cli/frame/command.h`. It also converts numbers itself, because CLI11 2.1 reads `010` as eight.
+
+## Clang 19 for linting and fuzzing
+
+Debian 12's default Clang 14 gave 10 errors on a four-line file that pipes a map through `std::views`; clang-tidy 19, also in
+Debian 12, gave none. The choice was a second compiler version or no views. clang-format stays at 14.
+
+## ESLint from Debian
+
+Debian's ESLint 6 cannot parse `?.` or `??`. A current one would need npm and a lock file for three small pages, and would be
+the only dependency from outside Debian. The pages do without the two operators.
+
+## CPack for the packages
+
+A `debian/` folder with debhelper would build everything a second time in its own tree. CPack packs the build that was just
+tested, in a few seconds, so the test suite can unpack and run the real packages every time. The price is three short maintainer
+scripts that debhelper would have generated, and no source package.
+
+## The width of a plan
+
+A search from every node is 65,535 searches for the largest plan. Each search bounds every other node's greatest distance, so
+most never need their own; the answer stays exact, and a property test compares it with the obvious method.
+
+| plan | CPU time |
+| --- | --- |
+| 600 nodes | under 0.01 s |
+| 6,000 nodes | 0.07 s |
+| 65,535 nodes, `hex` | 5.7 s |
+| a ring of 10,000, where the bounds rule nothing out | 1.0 s |
+| 2,000 in one yard, at the limit on links | 3.9 s |
