@@ -13,6 +13,8 @@ void add_commands(Command program) {
     // Operate
 
     // Simulate
+    add_sim_command(program);
+    add_swarm_command(program);
 
     // Run many processes
     add_medium_command(program);

@@ -68,12 +68,12 @@ void Medium::advance_to(TrueTime time) {
     air_->now_ = time;
 }
 
-void Medium::power_on(Station station, std::optional<DriftingClock> kept) {
+void Medium::power_on(Station station, std::optional<DriftingClock> given) {
     power_off(station);
     Air::Radio& radio = air_->radios_[station];
     radio.clock.booted = now();
     radio.clock.origin = Instant{Duration{radio.random.below(clock_origin_bound)}};
-    radio.clock = kept.value_or(radio.clock);
+    radio.clock = given.value_or(radio.clock);
     radio.powered = true;
     radio.listening_since = now();
 }

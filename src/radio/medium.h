@@ -68,9 +68,8 @@ public:
 
     // All of the following take effect at now().
 
-    // Gives the station a new clock, or the one that it `kept` through a restart of the medium. It reports
-    // no noise until asked.
-    void power_on(Station station, std::optional<DriftingClock> kept = std::nullopt);
+    // Gives the station a new clock, or the `given` one. It reports no noise until asked.
+    void power_on(Station station, std::optional<DriftingClock> given = std::nullopt);
     // Forgets its waiting sends. Nobody receives a frame that it has on air.
     void power_off(Station station);
     // A paused station is deaf, and its waiting sends are dropped. Its clock runs.
