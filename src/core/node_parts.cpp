@@ -2,8 +2,11 @@
 
 #include <fmt/core.h>
 
+#include <utility>
+
 #include "core/base/deadline.h"
 #include "core/disk/recovery.h"
+#include "core/order/view.h"
 
 namespace emberline {
 
@@ -86,8 +89,10 @@ void Node::Parts::follow_log(Instant now) {
 
 void Node::Parts::look_at_mesh_time(Instant now) {
     next_look_ = now + look_interval;
-    view_seen_ = order_.lineup().number;
     ages_.observe(now, transport_->mesh_time(now));
+    if (const Lineup& lineup = order_.lineup(); std::exchange(view_seen_, lineup.number) != lineup.number) {
+        ages_.on_view(lineup.start + ordering::head_start);
+    }
     if (ages_.has_evidence()) {
         return;
     }

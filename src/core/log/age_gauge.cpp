@@ -1,6 +1,6 @@
 #include "core/log/age_gauge.h"
 
-#include "core/order/parcel.h"
+#include <algorithm>
 
 namespace emberline {
 
@@ -13,8 +13,8 @@ constexpr seconds leap_min{1};
 constexpr Stamp steady_stamps = seconds{10} / stamp_tick;
 // A frontier this close to mesh time is moving with it.
 constexpr Stamp live_frontier_stamps = seconds{5} / stamp_tick;
-// A newly admitted console may stamp up to a batch ahead of mesh time.
-constexpr Duration stamp_lead_max = batch_stamps * stamp_tick;
+// Added to every age: it covers the differences between nodes' mesh times, and a view's news travelling.
+constexpr Stamp margin_stamps = seconds{1} / stamp_tick;
 // Twice the worst p99 at peak load. An older entry was held up by a fault.
 constexpr seconds live_age_max{10};
 }  // namespace
@@ -30,9 +30,15 @@ void AgeGauge::observe(Instant now, Stamp mesh_time) {
     if (has_leapt(now, mesh_time)) {
         steady_since_ = mesh_time;
         known_after_.reset();
+        lead_ = std::max<Stamp>(lead_end_ - mesh_time, 0);
     }
     observed_ = now;
     observed_time_ = mesh_time;
+}
+
+void AgeGauge::on_view(Stamp first_stamp) {
+    lead_ = std::max(lead_, first_stamp - observed_time_);
+    lead_end_ = first_stamp + margin_stamps;
 }
 
 void AgeGauge::on_named() {
@@ -52,7 +58,8 @@ Freshness AgeGauge::freshness(Instant now, Stamp mesh_time, const Entry& entry) 
         has_leapt(now, mesh_time)) {
         return {};
     }
-    const Duration since_stamp = std::max<Stamp>(mesh_time - entry.stamp, 0) * stamp_tick + stamp_lead_max;
+    const Stamp stamped = entry.stamp - (entry.stamp <= lead_end_ ? lead_ : 0);
+    const Duration since_stamp = (std::max<Stamp>(mesh_time - stamped, 0) + margin_stamps) * stamp_tick;
     return {.age = since_stamp + seconds{entry.waited_s}, .catch_up = since_stamp > live_age_max};
 }
 

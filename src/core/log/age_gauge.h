@@ -13,8 +13,10 @@ class AgeGauge {
 public:
     AgeGauge(Instant now, Stamp mesh_time);
 
-    // Call it about once a second, and before either piece of evidence.
+    // Call it about once a second, and before any of the next three.
     void observe(Instant now, Stamp mesh_time);
+    // A view has begun whose new consoles stamp from `first_stamp`, which may be ahead of mesh time.
+    void on_view(Stamp first_stamp);
     // A view names this boot, so the mesh has run since the boot began.
     void on_named();
     // The order has reached `frontier`, in a view that began at `view_start`.
@@ -30,6 +32,8 @@ private:
     Stamp observed_time_;
     Stamp steady_since_;
     std::optional<Stamp> known_after_;
+    Stamp lead_ = 0;      // how far ahead of mesh time stamps may have run
+    Stamp lead_end_ = 0;  // and the last of those stamps
 };
 
 }  // namespace emberline

@@ -51,6 +51,13 @@ TEST(AgeGauge, ALeapInMeshTimeVoidsTheEvidence) {
     EXPECT_EQ(gauge.freshness(Instant{2s}, time_at(1h + 1s), entry).age, std::nullopt);
 }
 
+TEST(AgeGauge, AllowsForANewConsolesHeadStart) {
+    AgeGauge gauge{Instant{}, saved};
+    gauge.on_named();
+    gauge.on_view(time_at(4s));
+    EXPECT_GE(read_at(gauge, 3s, {.stamp = time_at(4s)}).age, 3s);
+}
+
 TEST(AgeGauge, CountsTheWaitAtTheConsoleAndMarksWhatWasHeldUp) {
     AgeGauge gauge{Instant{}, saved};
     gauge.on_named();

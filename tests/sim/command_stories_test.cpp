@@ -1,0 +1,331 @@
+// What operators, targets and technicians see, on whole nodes over a lossy radio.
+#include <gmock/gmock.h>
+
+#include "core/support/console_rig.h"
+#include "sim/layouts.h"
+#include "sim/mesh.h"
+
+namespace emberline {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr NodeId post{1};  // consoles
+constexpr NodeId truck{2};
+constexpr NodeId gate{12};  // relays
+constexpr NodeId siren{11};
+constexpr Duration patience = 90s;
+
+class CommandStory : public testing::Test {
+protected:
+    void SetUp() override {
+        ASSERT_TRUE(mesh.run_until([&] { return mesh.running().size() == mesh.nodes().size(); }, patience));
+        ASSERT_TRUE(mesh.run_until([&] { return mesh.status(gate).sources.size() == 2; }, patience));
+        mesh.run_for(15s);
+    }
+
+    template <typename Question>
+    auto ask(NodeId node, const Question& question) {
+        std::invoke_result_t<Question, Node&, Instant> answer{};
+        tell(node, [&](Node& running, Instant now) { answer = question(running, now); });
+        return answer;
+    }
+
+    void tell(NodeId node, const std::function<void(Node&, Instant)>& work) {
+        mesh.simulation().call(mesh.station_of(node), work);
+    }
+
+    Ticket send(NodeId console, Submission submission) {
+        mesh.submit(console, std::move(submission));
+        mesh.run_for(50ms);
+        return ask(console, [](Node& node, Instant) { return node.commands(1).at(0).progress.ticket; });
+    }
+
+    CommandUpdate progress(NodeId console, Ticket ticket) {
+        return ask(console, [&](Node& node, Instant) { return node.command(ticket).value().progress; });
+    }
+
+    std::optional<Refusal> refusal_of(NodeId console, std::string_view text) {
+        return mesh.submitted().at(mesh.submit(console, text)).refusal;
+    }
+
+    bool reaches(NodeId console, Ticket ticket, CommandState state) {
+        return mesh.run_until([&] { return progress(console, ticket).state == state; }, patience);
+    }
+
+    bool all_deliver(LogIndex count) {
+        const auto has_all = [&](NodeId node) { return mesh.status(node).delivered == count; };
+        return mesh.run_until([&] { return std::ranges::all_of(mesh.running(), has_all); }, patience);
+    }
+
+    std::optional<Entry> entry(NodeId at, LogIndex index) {
+        return ask(at, [&](Node& node, Instant) { return node.entry(index); });
+    }
+
+    std::vector<std::string> log_of(NodeId node) {
+        std::vector<std::string> texts;
+        for (LogIndex index = 1; index <= mesh.status(node).delivered; ++index) {
+            const Bytes payload = entry(node, index).value().payload;
+            texts.emplace_back(payload.begin(), payload.end());
+        }
+        return texts;
+    }
+
+    Freshness freshness(NodeId at, LogIndex index) {
+        return ask(at,
+                   [&](Node& node, Instant now) { return node.freshness(now, node.entry(index).value()); });
+    }
+
+    void restart(NodeId node) {
+        mesh.crash(node);
+        mesh.run_for(1s);
+        mesh.boot(node);
+    }
+
+    void send_routine(int count) {
+        const LogIndex before = mesh.status(post).delivered;
+        for (int number = 0; number < count; ++number) {
+            mesh.submit(post, "routine " + std::to_string(before + number));
+        }
+        ASSERT_TRUE(all_deliver(before + count));
+    }
+
+    Mesh mesh{field_of(grid_of(12), 2)};
+};
+
+TEST_F(CommandStory, ARetryAcrossARestartMakesNoSecondCommand) {
+    Submission close = lasting("close gate 7");
+    close.retry_key = "shift 2, order 14";
+    const Ticket ticket = send(post, close);
+    restart(post);
+    EXPECT_EQ(send(post, close), ticket);
+    ASSERT_TRUE(reaches(post, ticket, CommandState::accepted));
+    restart(post);
+    EXPECT_EQ(send(post, close), ticket);
+    mesh.run_for(30s);
+    EXPECT_THAT(log_of(gate), ElementsAre("close gate 7"));
+}
+
+TEST_F(CommandStory, ACommandFromOutOfRangeExpiresOnlyWhenThatIsCertain) {
+    mesh.cut(FaultKind::partition, {truck});
+    const Ticket stale = send(truck, {.payload = bytes_of("open gate 7")});
+    send(post, lasting("sound siren"));
+    mesh.run_for(60s);
+    EXPECT_EQ(progress(truck, stale).state, CommandState::pending);
+    EXPECT_TRUE(mesh.status(truck).cut_off);
+    EXPECT_THAT(mesh.status(truck).summary, HasSubstr("Paused"));
+
+    mesh.heal();
+    ASSERT_TRUE(reaches(truck, stale, CommandState::expired));
+    send(truck, lasting("close gate 7"));
+    ASSERT_TRUE(all_deliver(2));
+    EXPECT_THAT(log_of(gate), ElementsAre("sound siren", "close gate 7"));
+}
+
+TEST_F(CommandStory, AnUrgentCommandCancelsTheOlderOneForItsGateAcrossRestarts) {
+    mesh.cut(FaultKind::partition, {truck});
+    restart(truck);
+    const Ticket open = send(truck, lasting("open", {gate}));
+    send(truck, lasting("sound", {siren}));
+    restart(truck);
+    send(truck, urgent("close", {gate}));
+    mesh.heal();
+    ASSERT_TRUE(reaches(truck, open, CommandState::cancelled));
+    ASSERT_TRUE(all_deliver(2));
+    EXPECT_THAT(log_of(gate), ElementsAre("close", "sound"));
+}
+
+TEST_F(CommandStory, OfTwoRacingOperatorsOneIsToldThatTheOtherWon) {
+    mesh.crash(gate);
+    std::map<NodeId, Ticket> tickets;
+    for (const NodeId console : {post, truck}) {
+        Submission move = lasting(console == post ? "open" : "close", {gate});
+        move.if_quiet_since = 0;
+        tickets[console] = send(console, move);
+    }
+    ASSERT_TRUE(all_deliver(2));
+    const NodeId loser = entry(siren, 2).value().console;
+    restart(loser);
+    EXPECT_EQ(progress(loser, tickets[loser]).verdict, Verdict::overridden);
+
+    mesh.boot(gate);
+    ASSERT_TRUE(all_deliver(2));
+    for (const NodeId node : mesh.nodes()) {
+        EXPECT_EQ(entry(node, 1).value().verdict, Verdict::applies);
+        EXPECT_EQ(entry(node, 2).value().verdict, Verdict::overridden);
+    }
+}
+
+TEST_F(CommandStory, ReceiptsShowWhichTargetGotItAndWhatItDid) {
+    using enum ReceiptState;
+    mesh.crash(siren);
+    const Ticket ticket = send(post, lasting("evacuate", {gate, siren}));
+    const auto shows = [&](ReceiptState of_siren, ReceiptState of_gate) {
+        const std::vector<Receipt> expected{{siren, of_siren}, {gate, of_gate}};
+        return mesh.run_until([&] { return progress(post, ticket).receipts == expected; }, patience);
+    };
+    const auto report = [&](NodeId at, Outcome outcome) {
+        return ask(at, [&](Node& node, Instant now) { return node.report_outcome(now, 1, outcome); });
+    };
+    ASSERT_TRUE(shows(unknown, delivered));
+    EXPECT_FALSE(report(truck, Outcome::done));
+
+    mesh.crash(post);
+    EXPECT_TRUE(report(gate, Outcome::done));
+    mesh.run_for(50ms);
+    restart(gate);
+    mesh.boot(post);
+    ASSERT_TRUE(shows(unknown, done));
+
+    mesh.boot(siren);
+    ASSERT_TRUE(shows(delivered, done));
+    EXPECT_TRUE(report(siren, Outcome::failed));
+    ASSERT_TRUE(shows(failed, done));
+    const auto agrees = [&](NodeId node) {
+        return mesh.host(node).bulletin().digest() == mesh.host(post).bulletin().digest();
+    };
+    EXPECT_TRUE(mesh.run_until([&] { return std::ranges::all_of(mesh.nodes(), agrees); }, patience));
+}
+
+TEST_F(CommandStory, AnAgeIsNeverUnderstatedEvenAcrossABlackout) {
+    const TrueTime sent = mesh.now();
+    send_routine(1);
+    for (const NodeId node : mesh.nodes()) {
+        EXPECT_GE(freshness(node, 1).age, mesh.now() - sent);
+        EXPECT_LE(freshness(node, 1).age, mesh.now() - sent + 2s);
+        EXPECT_FALSE(freshness(node, 1).catch_up);
+    }
+
+    const Ticket caught = send(post, lasting("open gate 7"));
+    ASSERT_TRUE(reaches(post, caught, CommandState::accepted));
+    for (const NodeId node : mesh.nodes()) {
+        mesh.crash(node);
+    }
+    mesh.run_for(1h);
+    for (const NodeId node : mesh.nodes()) {
+        mesh.boot(node);
+    }
+    ASSERT_TRUE(all_deliver(2));
+    mesh.run_for(30s);
+    send_routine(1);
+    for (const NodeId node : mesh.nodes()) {
+        EXPECT_EQ(freshness(node, 2).age, std::nullopt);
+        EXPECT_TRUE(freshness(node, 2).catch_up);
+        EXPECT_NE(freshness(node, 3).age, std::nullopt);
+    }
+}
+
+TEST_F(CommandStory, WhatACutOffGateMissedIsMarkedAsCatchUp) {
+    mesh.cut(FaultKind::partition, {gate});
+    send(post, lasting("open", {gate}));
+    mesh.run_for(40s);
+    mesh.heal();
+    ASSERT_TRUE(all_deliver(1));
+    EXPECT_TRUE(freshness(gate, 1).catch_up);
+    EXPECT_GE(freshness(gate, 1).age, 40s);
+}
+
+TEST_F(CommandStory, AConsoleWithAnOldDiskReportsDoubtAndRepeatsNothing) {
+    mesh.cut(FaultKind::partition, {truck});
+    restart(truck);
+    const Ticket ticket = send(truck, lasting("close gate 7"));
+    mesh.act(ActionKind::copy_disk, truck, 1);
+    mesh.heal();
+    ASSERT_TRUE(all_deliver(1));
+    mesh.crash(truck);
+    mesh.act(ActionKind::restore_disk, truck, 1);
+    mesh.boot(truck);
+    ASSERT_TRUE(reaches(truck, ticket, CommandState::in_doubt));
+    send(truck, lasting("sound siren"));
+    ASSERT_TRUE(all_deliver(2));
+    EXPECT_THAT(log_of(gate), ElementsAre("close gate 7", "sound siren"));
+}
+
+TEST_F(CommandStory, AConsoleWithAFullDiskSaysSoAndRecovers) {
+    mesh.act(ActionKind::fill_disk, truck);
+    const Ticket unsaved = send(truck, lasting("close gate 7"));
+    EXPECT_EQ(refusal_of(truck, "refused"), Refusal::disk_failing);
+    const Ticket others = send(post, lasting("sound siren"));
+    ASSERT_TRUE(reaches(post, others, CommandState::accepted));
+    mesh.run_for(10s);
+    EXPECT_EQ(progress(truck, unsaved).state, CommandState::saving);
+    EXPECT_EQ(mesh.status(truck).delivered, 0U);
+    EXPECT_THAT(mesh.status(truck).summary, HasSubstr("no space left"));
+
+    mesh.act(ActionKind::free_disk, truck);
+    ASSERT_TRUE(all_deliver(2));
+    EXPECT_THAT(log_of(truck), ElementsAre("sound siren", "close gate 7"));
+    EXPECT_THAT(mesh.status(truck).alarms, testing::IsEmpty());
+}
+
+TEST_F(CommandStory, ADamagedEntryIsReportedAndRefilled) {
+    send_routine(5);
+    mesh.host(gate).disk().folder.entries.at(3) = nullptr;
+    EXPECT_EQ(entry(gate, 3), std::nullopt);
+    EXPECT_THAT(mesh.status(gate).alarms, Contains(HasSubstr("lost 1 of the log's entries")));
+    EXPECT_TRUE(mesh.run_until([&] { return entry(gate, 3) == entry(post, 3); }, patience));
+}
+
+TEST_F(CommandStory, DamagedRecordsAreReportedAndTheLogIsNotFetchedAgain) {
+    send_routine(20);
+    mesh.crash(gate);
+    ASSERT_TRUE(mesh.host(gate).disk().damage_record());
+    mesh.boot(gate);
+    EXPECT_THAT(mesh.status(gate).alarms, Contains(HasSubstr("damaged")));
+    EXPECT_EQ(mesh.status(gate).delivered, 0U);
+    ASSERT_TRUE(all_deliver(20));
+    EXPECT_EQ(mesh.status(gate).entries_refilled, 0U);
+}
+
+TEST_F(CommandStory, AReplacementStartsLateOnlyWhenOrderedTo) {
+    send_routine(20);
+    for (const NodeId node : {gate, siren}) {
+        mesh.crash(node);
+        mesh.act(ActionKind::wipe_disk, node);
+        mesh.boot(node);
+    }
+    tell(gate, [](Node& node, Instant now) { node.start_at_present(now); });
+    ASSERT_TRUE(all_deliver(20));
+    send_routine(1);
+    mesh.run_for(60s);
+    EXPECT_EQ(mesh.status(siren).first_index, 1U);
+    EXPECT_EQ(mesh.status(gate).first_index, 21U);
+    EXPECT_EQ(entry(gate, 21), entry(post, 21));
+    EXPECT_FALSE(mesh.status(gate).voter);
+}
+
+TEST_F(CommandStory, AConsoleSendsWhatItQueuedBeforeItSignsOff) {
+    const Ticket last = send(truck, lasting("hand over sector 4"));
+    tell(truck, [](Node& node, Instant now) { node.sign_off(now); });
+    EXPECT_EQ(refusal_of(truck, "too late"), Refusal::signed_off);
+    ASSERT_TRUE(mesh.run_until([&] { return !mesh.status(truck).source; }, patience));
+    EXPECT_EQ(progress(truck, last).state, CommandState::accepted);
+
+    tell(truck, [](Node& node, Instant now) { node.sign_on(now); });
+    EXPECT_TRUE(reaches(truck, send(truck, lasting("back again")), CommandState::accepted));
+    EXPECT_EQ(refusal_of(gate, "from a relay"), Refusal::not_a_console);
+}
+
+TEST_F(CommandStory, WithoutAMajorityStatusNamesWhomItWaitsFor) {
+    const NodeStatus before = mesh.status(post);
+    EXPECT_EQ(before.pause.has_value(), false);
+    EXPECT_EQ(before.voters_to_spare, 4);
+    std::vector<NodeId> lost = before.voters;
+    std::erase_if(lost, [](NodeId node) { return node == post || node == truck; });
+    lost.erase(lost.begin(), lost.end() - 5);
+    for (const NodeId voter : lost) {
+        mesh.crash(voter);
+    }
+    send(post, lasting("close gate 7"));
+    mesh.run_for(20s);
+    const NodeStatus status = mesh.status(post);
+    EXPECT_THAT(status.pause.value().waiting_for, testing::IsSupersetOf(lost));
+    EXPECT_GE(status.pause.value().lasted, 15s);
+    EXPECT_LT(status.voters_to_spare, 0);
+}
+
+}  // namespace
+}  // namespace emberline
