@@ -1,0 +1,204 @@
+// What consoles and their faults do to the order. The witness checks safety throughout.
+#include <gmock/gmock.h>
+
+#include "core/order/mesh.h"
+
+namespace emberline::order_test {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Not;
+
+class OrderConsoles : public testing::Test {
+protected:
+    static constexpr std::size_t relay = 3;
+
+    void SetUp() override { ASSERT_TRUE(mesh.run_until_admitted()); }
+
+    // Console 0 sends ten commands a second; returns the longest time in which nothing was delivered.
+    Duration stall_during(Duration time) {
+        Duration longest{};
+        Instant last = mesh.now();
+        std::size_t delivered = mesh.witness().log().size();
+        for (const Instant end = mesh.now() + time; mesh.now() < end;) {
+            mesh.submit(0);
+            mesh.submit(0);
+            mesh.tick();
+            longest = std::max(longest, mesh.now() - last);
+            if (std::exchange(delivered, mesh.witness().log().size()) != mesh.witness().log().size()) {
+                last = mesh.now();
+            }
+        }
+        return longest;
+    }
+
+    Mesh mesh{{.nodes = 13, .consoles = 3, .founders = 9}, Seed{1}};
+};
+
+TEST_F(OrderConsoles, ASilentConsoleDelaysNobodyAndIsAsFastAsEver) {
+    const ViewNumber view = mesh.status(0).view;
+    mesh.run_for(600s);
+    EXPECT_TRUE(mesh.run_until_accepted(mesh.submit(2), 2s));
+    EXPECT_EQ(mesh.status(0).view, view);
+}
+
+TEST_F(OrderConsoles, AllButOneDieAndOneForcedEndDropsThem) {
+    stall_during(5s);
+    const ViewNumber view = mesh.status(0).view;
+    mesh.crash(1);
+    mesh.crash(2);
+    EXPECT_LE(stall_during(15s), 5s);
+    EXPECT_THAT(mesh.status(relay).sources, ElementsAre(Mesh::id(0)));
+    EXPECT_EQ(mesh.status(0).view, view + 1);
+}
+
+TEST_F(OrderConsoles, AConsoleDiesTogetherWithTheFirstLeader) {
+    stall_during(5s);
+    mesh.crash(1);
+    mesh.crash(4);
+    EXPECT_LE(stall_during(20s), 10s);
+}
+
+TEST_F(OrderConsoles, ADeafConsoleWhoseClockCreepsOnIsDropped) {
+    mesh[1].deaf = true;
+    mesh[0].clock_lead = 100'000;
+    EXPECT_LE(stall_during(15s), 5s);
+    EXPECT_THAT(mesh.status(relay).sources, Not(Contains(Mesh::id(1))));
+}
+
+TEST_F(OrderConsoles, ASourceWhoseParcelsNeverArriveIsDropped) {
+    for (std::size_t node = 0; node < mesh.size(); ++node) {
+        mesh[node].uptake.lost_lane = 1;
+    }
+    mesh.submit(1);
+    EXPECT_LE(stall_during(12s), 8s);
+}
+
+TEST_F(OrderConsoles, SigningOffAndOnAgainStallsNobody) {
+    stall_during(3s);
+    const Serial last = mesh.submit(1);
+    mesh.tick();
+    mesh.order(1).sign_off();
+    EXPECT_LE(stall_during(5s), 1s);
+    EXPECT_EQ(mesh.status(1).admission, Admission::signed_off);
+    EXPECT_TRUE(mesh.witness().is_accepted(last));
+
+    mesh.order(1).sign_on();
+    EXPECT_LE(stall_during(5s), 1s);
+    EXPECT_EQ(mesh.status(1).admission, Admission::admitted);
+}
+
+TEST_F(OrderConsoles, AConsoleJoinsAlthoughTheOnlySourceIsDead) {
+    mesh.order(1).sign_off();
+    mesh.order(2).sign_off();
+    mesh.run_for(10s);
+    mesh.crash(0);
+    mesh.order(1).sign_on();
+    EXPECT_TRUE(mesh.run_until_accepted(mesh.submit(1), 25s));
+}
+
+TEST_F(OrderConsoles, AReturningConsoleCommandsBeforeItHasTheLog) {
+    mesh.crash(1);
+    stall_during(20s);
+    mesh[1].uptake.entries = 0;
+    mesh.boot(1);
+    EXPECT_TRUE(mesh.run_until_accepted(mesh.submit(1), 10s));
+    EXPECT_FALSE(mesh[1].host->is_whole());
+}
+
+TEST_F(OrderConsoles, ADeadBootsRequestDoesNotKeepTheLiveOneOut) {
+    for (int boot = 0; boot < 6; ++boot) {
+        mesh.crash(1);
+        mesh.boot(1);
+        mesh.run_for(400ms);
+    }
+    const ViewNumber view = mesh.status(0).view;
+    EXPECT_TRUE(mesh.run_until_accepted(mesh.submit(1), 15s));
+    EXPECT_EQ(mesh.status(0).view, view + 1);
+}
+
+TEST_F(OrderConsoles, AReplayedRequestDoesNotAdmitADeadBoot) {
+    mesh.crash(1);
+    mesh.boot(1);
+    mesh.work(1);
+    const Packet request = mesh[1].host->packet();
+    mesh.crash(1);
+    stall_during(15s);
+    mesh[0].host->hear(mesh.now(), request, {});
+    EXPECT_LE(stall_during(15s), 1s);
+}
+
+TEST_F(OrderConsoles, ASecondCopyWaitsWithAnAlarmUntilTheFirstIsSwitchedOff) {
+    const ViewNumber view = mesh.status(0).view;
+    const std::size_t twin = mesh.add_twin(1, {});
+    mesh.run_for(60s);
+    EXPECT_EQ(mesh.status(0).view, view);
+    EXPECT_EQ(mesh.status(twin).admission, Admission::asking);
+    EXPECT_THAT(mesh.status(twin).alarms, ElementsAre(Alarm::second_copy));
+
+    mesh.crash(1);
+    EXPECT_TRUE(mesh.run_until_accepted(mesh.submit(twin), 45s));
+    EXPECT_THAT(mesh.status(twin).alarms, IsEmpty());
+}
+
+TEST_F(OrderConsoles, AConsoleThatKeepsRebootingStopsStallingTheRest) {
+    Duration stall{};
+    for (int boot = 0; boot < 8; ++boot) {
+        mesh.crash(1);
+        mesh.boot(1);
+        stall = stall_during(20s);
+    }
+    EXPECT_LE(stall, 1s);
+    EXPECT_TRUE(mesh.run_until_accepted(mesh.submit(1), 20s));
+}
+
+TEST_F(OrderConsoles, ACutOffConsoleSaysSoAndItsCommandArrivesOnceAfterTheHeal) {
+    mesh[1].side = 1;
+    const Serial command = mesh.submit(1);
+    stall_during(15s);
+    EXPECT_TRUE(mesh.status(1).cut_off);
+    EXPECT_EQ(mesh.status(1).pause, Pause::sources);
+    EXPECT_THAT(mesh.status(1).waiting_for, ElementsAre(Mesh::id(0), Mesh::id(2)));
+    EXPECT_FALSE(mesh.witness().is_accepted(command));
+
+    mesh[1].side = 0;
+    EXPECT_TRUE(mesh.run_until_accepted(command, 10s));
+    EXPECT_FALSE(mesh.status(1).cut_off);
+}
+
+TEST_F(OrderConsoles, AMeshThatSlowsDownKeepsItsLiveConsoles) {
+    mesh[0].clock_lead = 100'000;  // so the others' clocks must make the round trip
+    const ViewNumber view = mesh.status(0).view;
+    for (Duration latency = 0s; latency <= 800ms; latency += 200ms) {
+        mesh.set_latency(latency);
+        stall_during(10s);
+    }
+    EXPECT_EQ(mesh.status(0).view, view);
+}
+
+TEST_F(OrderConsoles, RecordsAndNoticesDoNotPileUp) {
+    stall_during(60s);
+    mesh.crash(1);
+    stall_during(10s);
+    mesh.run_for(10s);
+    for (const std::size_t node : {std::size_t{0}, relay, relay + 1}) {
+        EXPECT_LE(mesh[node].disk.records.size(), 6U);
+        EXPECT_EQ(mesh[node].host->bulletin().notices().size(), 1U);
+        EXPECT_EQ(mesh.order(node).backlog(), 0U);
+    }
+}
+
+TEST_F(OrderConsoles, CountsAreKnownOnBothSidesOfTheFrontier) {
+    stall_during(5s);
+    const Marks before = mesh.order(relay).marks();
+    stall_during(5s);
+    const Marks& after = mesh.order(relay).marks();
+    EXPECT_EQ(mesh.order(relay).count_at(0, before.frontier.through), before.frontier.parcels);
+    EXPECT_EQ(mesh.order(relay).count_at(0, after.holding.through), after.holding.parcels);
+    EXPECT_EQ(mesh.order(relay).count_at(0, after.holding.through + 1), std::nullopt);
+}
+
+}  // namespace
+}  // namespace emberline::order_test

@@ -1,0 +1,262 @@
+#include "core/order/host.h"
+
+#include "core/order/codec.h"
+
+namespace emberline::order_test {
+
+namespace {
+// Like a real transport, a host forgets parcels soon after it has delivered them.
+constexpr Stamp carried_past_frontier = 200;
+
+Serial serial_of(const Parcel& parcel) {
+    return static_cast<Serial>(BitReader{parcel.body}.bits(16));
+}
+}  // namespace
+
+Host::Host(NodeConfig config, Disk& disk, Witness& witness, Random& random, Instant now)
+    : config_(std::move(config)),
+      disk_(disk),
+      witness_(witness),
+      random_(random),
+      boot_(BootId{random.next()}),
+      state_(disk.state),
+      gaps_(static_cast<std::size_t>(std::ranges::count(state_.log, std::optional<Serial>{}))),
+      order_({config_, boot_, random.split(), writes_, bulletin_, *this,
+              config_.role == Role::console ? static_cast<OrderQueue*>(this) : nullptr},
+             {.records = disk.records}, now),
+      view_(order_.lineup().number),
+      packet_{.sender = config_.id} {
+    witness_.entered(order_.lineup());
+}
+
+Serial Host::submit() {
+    state_.queue.push_back({witness_.submitted(config_.id), boot_});
+    touch();
+    return state_.queue.back().serial;
+}
+
+void Host::append(NodeId /*console*/, const Parcel& parcel) {
+    state_.log.emplace_back(serial_of(parcel));
+    witness_.appended(state_.log.size(), serial_of(parcel), parcel.stamp, order_.lineup());
+}
+
+void Host::jump_to(LogPosition position) {
+    witness_.jumped(position);
+    expect(position.index >= state_.log.size(), "a checkpoint shortened a log");
+    gaps_ += position.index - state_.log.size();
+    state_.log.resize(position.index);
+    witness_.count("checkpoints adopted");
+}
+
+void Host::accept_first(std::size_t count) {
+    for (const QueuedCommand& command : std::span{state_.queue}.first(count)) {
+        witness_.accepted(command.serial);
+        state_.last_accepted = command.id;
+    }
+    state_.queue.erase(state_.queue.begin(), state_.queue.begin() + static_cast<std::ptrdiff_t>(count));
+    touch();
+}
+
+void Host::on_admitted(Instant /*now*/, std::optional<CommandId> last) {
+    const auto known = last ? std::ranges::find(state_.queue, last, &QueuedCommand::id) : state_.queue.end();
+    if (known != state_.queue.end()) {
+        // Earlier ones that a twin or an old disk stamped differently are not known to be in the log.
+        const auto same_source = [&](const QueuedCommand& command) {
+            return command.id && command.id->boot == last->boot && command.id->admitted == last->admitted;
+        };
+        const auto first = std::find_if(state_.queue.begin(), known, same_source);
+        const auto count = static_cast<std::size_t>(known - first) + 1;
+        state_.queue.erase(state_.queue.begin(), first);
+        accept_first(count);
+    } else if (last && last != state_.last_accepted) {
+        const auto in_doubt = [&](const QueuedCommand& command) {
+            return command.id || command.submitted_in != boot_;
+        };
+        if (std::erase_if(state_.queue, in_doubt) > 0) {
+            witness_.count("queues in doubt");
+        }
+        state_.last_accepted = last;
+    }
+    admitted_ = true;
+    stamped_ = 0;
+    touch();
+}
+
+std::optional<Draft> Host::stamp_next(Instant /*now*/, CommandId id) {
+    QueuedCommand& command = state_.queue[stamped_++];
+    if (std::exchange(command.id, id)) {
+        witness_.count("commands stamped again");
+    }
+    BitWriter body;
+    body.bits(command.serial, 16);
+    return Draft{.body = std::move(body).take()};
+}
+
+void Host::on_accepted(Instant /*now*/, Stamp through) {
+    std::size_t count = 0;
+    while (count < stamped_ && state_.queue[count].id.value().stamp <= through) {
+        ++count;
+    }
+    stamped_ -= count;
+    accept_first(count);
+}
+
+void Host::on_dropped(Instant /*now*/) {
+    admitted_ = false;
+    witness_.count("live sources dropped");
+}
+
+void Host::carry(std::shared_ptr<const Parcel> parcel) {
+    const auto same = [&](const auto& other) {
+        return other->lane == parcel->lane && other->stamp == parcel->stamp;
+    };
+    if (std::ranges::none_of(packet_.parcels, same)) {
+        packet_.parcels.push_back(std::move(parcel));
+    }
+}
+
+void Host::follow_order() {
+    const Lineup& lineup = order_.lineup();
+    if (lineup.number != view_) {
+        witness_.entered(lineup);
+        const std::uint32_t changed = lineup.number == view_ + 1 ? lineup.lanes_changed : 0;
+        // After a leap of several views, only the order knows which parcels are still good.
+        std::erase_if(packet_.parcels, [&](const auto& parcel) {
+            return lineup.number != view_ + 1 ||
+                   (parcel->stamp > lineup.start && (changed >> parcel->lane & 1U) != 0);
+        });
+        view_ = lineup.number;
+    }
+    for (Parcel& parcel : order_.take_released()) {
+        carry(std::make_shared<const Parcel>(std::move(parcel)));
+    }
+    const Marks& marks = order_.marks();
+    expect(marks.frontier.through <= std::min(marks.holding.through, marks.stable), "the frontier ran ahead");
+    std::erase_if(packet_.parcels, [&](const auto& parcel) {
+        return parcel->stamp + carried_past_frontier < marks.frontier.through;
+    });
+}
+
+void Host::hear_live(const Packet& packet, const Uptake& uptake) {
+    for (const auto& parcel : packet.parcels) {
+        if (parcel->stamp > order_.marks().frontier.through && parcel->lane != uptake.lost_lane &&
+            random_.chance(uptake.parcels)) {
+            order_.hear_parcel(*parcel);
+            carry(parcel);
+        }
+    }
+    for (std::size_t lane = 0; lane < packet.marks.sources.size(); ++lane) {
+        if (random_.chance(uptake.marks)) {
+            order_.hear_mark(static_cast<Lane>(lane), packet.marks.sources[lane]);
+        }
+    }
+    for (std::size_t seat = 0; seat < packet.marks.held.size(); ++seat) {
+        if (seat != uptake.lost_seat && random_.chance(uptake.marks)) {
+            order_.hear_held(static_cast<Seat>(seat), packet.marks.held[seat]);
+        }
+    }
+    if (random_.chance(uptake.marks / 2)) {
+        order_.hear_tally(packet.marks.holding);
+    }
+}
+
+void Host::refill(const Packet& packet, double chance) {
+    for (std::size_t at = 0; gaps_ > 0 && at < std::min(state_.log.size(), packet.log->size()); ++at) {
+        if (!state_.log[at] && (*packet.log)[at] && random_.chance(chance)) {
+            state_.log[at] = (*packet.log)[at];
+            --gaps_;
+            touch();
+        }
+    }
+}
+
+void Host::hear(Instant now, const Packet& packet, const Uptake& uptake) {
+    if (packet.view == view_) {
+        hear_live(packet, uptake);
+    }
+    if (packet.digest != bulletin_.digest()) {
+        for (const Notice& notice : *packet.notices) {
+            if (random_.chance(uptake.notices)) {
+                order_.hear_notice(now, notice);
+            }
+        }
+    }
+    order_.settle(now, 0);
+    follow_order();
+    const bool behind =
+        packet.view > view_ || packet.marks.frontier.parcels > order_.marks().frontier.parcels;
+    if (random_.chance(behind ? uptake.checkpoint : uptake.checkpoint / 20)) {
+        order_.adopt(now, *packet.checkpoint);
+        follow_order();
+    }
+    refill(packet, uptake.entries);
+}
+
+void Host::work(Instant now, Stamp mesh_time) {
+    order_.settle(now, mesh_time);
+    while (order_.can_stamp()) {
+        order_.stamp_one(now);
+    }
+    order_.step(now);
+    expect(order_.next_deadline().value_or(Instant::max()) > now, "a deadline is in the past");
+    follow_order();
+    if (std::optional<WriteBatch> batch = writes_.take_batch()) {
+        write_ = Write{std::move(*batch), state_};
+    }
+}
+
+void Host::finish_write(Instant now) {
+    if (!write_) {
+        return;
+    }
+    for (auto& [key, value] : write_->batch.records) {
+        if (!value) {
+            disk_.records.erase(key);
+            continue;
+        }
+        if (key.starts_with("order/parcel/")) {
+            if (const Parcel parcel = ordering::decode<Parcel>(*value).value();
+                parcel.kind == ParcelKind::plain) {
+                witness_.saved_command(config_.id, serial_of(parcel));
+            }
+        }
+        disk_.records[key] = std::move(*value);
+    }
+    const auto& log = write_->state.log;
+    for (std::size_t at = 0; at < log.size(); ++at) {
+        if (log[at] && (at >= disk_.state.log.size() || !disk_.state.log[at])) {
+            witness_.saved_command(config_.id, *log[at]);
+        }
+    }
+    witness_.saved_log(config_.id,
+                       static_cast<LogIndex>(std::ranges::find(log, std::optional<Serial>{}) - log.begin()));
+    disk_.state = std::move(write_->state);
+    writes_.on_durable(std::exchange(write_, std::nullopt)->batch.id);
+    order_.step(now);
+    follow_order();
+}
+
+Packet Host::packet() {
+    if (!packet_.notices || packet_.digest != bulletin_.digest()) {
+        auto notices = std::make_shared<std::vector<Notice>>();
+        for (const auto& [key, notice] : bulletin_.notices()) {
+            witness_.posted(notice);
+            notices->push_back(notice);
+        }
+        packet_.notices = std::move(notices);
+        packet_.digest = bulletin_.digest();
+    }
+    if (!packet_.checkpoint || packet_.view != view_ ||
+        packet_.marks.frontier.parcels != order_.marks().frontier.parcels ||
+        packet_.marks.frontier.through < order_.lineup().start) {
+        packet_.checkpoint = std::make_shared<const Bytes>(order_.checkpoint());
+    }
+    if (!packet_.log || *packet_.log != state_.log) {
+        packet_.log = std::make_shared<const std::vector<std::optional<Serial>>>(state_.log);
+    }
+    packet_.view = view_;
+    packet_.marks = order_.marks();
+    return packet_;
+}
+
+}  // namespace emberline::order_test

@@ -1,0 +1,184 @@
+// Founding, and voters that are lost, restarted or stale. The witness checks safety throughout.
+#include <gmock/gmock.h>
+
+#include "core/order/mesh.h"
+
+namespace emberline::order_test {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::Not;
+
+void send_for(Mesh& mesh, Duration time) {
+    for (const Instant end = mesh.now() + time; mesh.now() < end;) {
+        mesh.submit(0);
+        mesh.run_for(1s);
+    }
+}
+
+std::size_t voter(Mesh& mesh, std::size_t seat) {
+    return static_cast<std::size_t>(mesh.witness().newest_view().seats[seat]) - 1;
+}
+
+TEST(OrderVoters, FoundingWaitsForSevenOfNineAndNamesTheMissing) {
+    Mesh mesh{{}, Seed{1}};
+    for (const std::size_t founder : {3U, 5U, 11U}) {
+        mesh.crash(founder);
+    }
+    mesh.run_for(60s);
+    EXPECT_EQ(describe_pause(mesh.status(0)),
+              "The mesh is not founded yet. Founders not heard from: 4, 6, 12.");
+
+    mesh.boot(5);
+    EXPECT_TRUE(mesh.run_until_admitted(10s));
+}
+
+TEST(OrderVoters, WipedFoundersCannotFoundASecondMesh) {
+    Mesh mesh{{.nodes = 3, .consoles = 1, .founders = 3}, Seed{1}};
+    ASSERT_TRUE(mesh.run_until_admitted());
+    for (std::size_t node = 0; node < mesh.size(); ++node) {
+        mesh.crash(node);
+        mesh[node].disk = {};
+        mesh.boot(node);
+    }
+    mesh.run_for(60s);
+    EXPECT_EQ(mesh.status(0).pause, Pause::founding);
+}
+
+TEST(OrderVoters, RoundsLengthenUntilAVerySlowMeshCanFinishOne) {
+    Mesh mesh{{.nodes = 5, .consoles = 1, .founders = 5}, Seed{1}};
+    mesh.set_latency(8s);
+    EXPECT_TRUE(mesh.run_until_admitted(600s));
+}
+
+TEST(OrderVoters, ACutOffVoterDoesNotRunAheadInRounds) {
+    Mesh mesh{{}, Seed{1}};
+    mesh[3].side = 1;
+    mesh.run_for(5s);
+    const std::uint64_t digest = mesh[3].host->bulletin().digest();
+    mesh.run_for(120s);
+    EXPECT_EQ(mesh[3].host->bulletin().digest(), digest);
+}
+
+TEST(OrderVoters, ASmallMeshUsesEveryNode) {
+    Mesh mesh{{.nodes = 6, .consoles = 2, .founders = 1}, Seed{1}};
+    mesh.run_for(120s);
+    EXPECT_EQ(mesh.status(0).voters.size(), 6U);
+    EXPECT_EQ(mesh.status(0).voters_to_spare, 2);
+}
+
+TEST(OrderVoters, AnIdleMeshReplacesADeadVoterWithinThreeMinutes) {
+    Mesh mesh{{.nodes = 14, .consoles = 2, .founders = 9}, Seed{1}};
+    ASSERT_TRUE(mesh.run_until_admitted());
+    mesh.run_for(10s);
+    mesh.crash(7);
+    mesh.run_for(150s);
+    EXPECT_THAT(mesh.status(0).voters, Not(Contains(Mesh::id(7))));
+    EXPECT_EQ(mesh.status(0).voters_to_spare, 4);
+}
+
+TEST(OrderVoters, AFireTakesEveryFounderOneAfterAnother) {
+    Mesh mesh{{.nodes = 21, .consoles = 2, .founders = 9}, Seed{1}};
+    ASSERT_TRUE(mesh.run_until_admitted());
+    for (std::size_t founder = 12; founder < 21; ++founder) {
+        mesh.crash(founder);
+        send_for(mesh, 15s);
+    }
+    EXPECT_TRUE(mesh.run_until_accepted(mesh.submit(1), 5s));
+}
+
+TEST(OrderVoters, OfHundredsOnlyAFewVolunteerAndTheWellSitedOneWins) {
+    Mesh mesh{{.nodes = 200, .consoles = 1, .founders = 9}, Seed{1}};
+    ASSERT_TRUE(mesh.run_until_admitted());
+    mesh.run_for(5s);
+    for (std::size_t node = 1; node < 191; ++node) {
+        mesh.order(node).set_siting({std::vector<std::optional<std::uint8_t>>(9, node % 4 == 0 ? 4 : 1)});
+    }
+    mesh.crash(voter(mesh, 2));
+    std::size_t notices = 0;
+    for (int second = 0; second < 35; ++second) {
+        send_for(mesh, 1s);
+        notices = std::max(notices, mesh[0].host->bulletin().notices().size());
+    }
+    EXPECT_LE(notices, 10U);
+    EXPECT_EQ(voter(mesh, 2) % 4, 0U);
+}
+
+TEST(OrderVoters, ALiveVoterWhoseMarksAreLateAnswersTheCallAndStays) {
+    Mesh mesh{{.nodes = 14, .consoles = 2, .founders = 9}, Seed{1}};
+    ASSERT_TRUE(mesh.run_until_admitted());
+    const std::vector<NodeId> voters = mesh.status(0).voters;
+    mesh[0].uptake.lost_seat = 3;
+    send_for(mesh, 90s);
+    EXPECT_THAT(mesh.status(0).voters_lost, ElementsAre(voters[3]));
+    EXPECT_EQ(mesh.status(0).voters, voters);
+}
+
+TEST(OrderVoters, WithoutAMajorityDeliveryPausesAndStatusSaysForWhom) {
+    Mesh mesh{{.nodes = 4, .consoles = 1, .founders = 4}, Seed{1}};
+    ASSERT_TRUE(mesh.run_until_admitted());
+    send_for(mesh, 5s);
+    mesh[2].side = mesh[3].side = 1;
+    const Serial command = mesh.submit(0);
+    mesh.run_for(10s);
+    EXPECT_EQ(describe_pause(mesh.status(0)), "Waiting for a majority of voters. Not confirmed by: 3, 4.");
+    EXPECT_EQ(mesh.status(0).voters_to_spare, -1);
+
+    mesh[3].side = 0;
+    EXPECT_TRUE(mesh.run_until_accepted(command, 5s));
+}
+
+TEST(OrderVoters, ABlackoutWithAWipedAndARolledBackVoterLosesNothing) {
+    Mesh mesh{{}, Seed{1}};
+    ASSERT_TRUE(mesh.run_until_admitted());
+    send_for(mesh, 5s);
+    const Disk old = mesh[4].disk;
+    send_for(mesh, 10s);
+    for (std::size_t node = 0; node < mesh.size(); ++node) {
+        mesh.crash(node);
+    }
+    mesh[4].disk = old;
+    mesh[5].disk = {};
+    for (std::size_t node = 0; node < mesh.size(); ++node) {
+        mesh.boot(node);
+    }
+    EXPECT_TRUE(mesh.run_until_accepted(mesh.submit(1), 15s));
+    EXPECT_TRUE(mesh.witness().has_logged_all_accepted());
+}
+
+TEST(OrderVoters, AVoterWithAGapInItsLogConfirmsNothing) {
+    Mesh mesh{{.nodes = 3, .consoles = 1, .founders = 3}, Seed{1}};
+    ASSERT_TRUE(mesh.run_until_admitted());
+    mesh[1].deaf = true;
+    send_for(mesh, 8s);
+    mesh[1].deaf = false;
+    mesh[1].uptake.entries = 0;
+    send_for(mesh, 5s);
+    mesh.crash(2);
+    const Serial command = mesh.submit(0);
+    EXPECT_FALSE(mesh.run_until_accepted(command, 20s));
+
+    mesh[1].uptake.entries = 1;
+    EXPECT_TRUE(mesh.run_until_accepted(command, 20s));
+}
+
+TEST(OrderVoters, ACheckpointNeverCostsAVoterTheCommandsThatItVouchedFor) {
+    Mesh mesh{{.nodes = 3, .consoles = 1, .founders = 3}, Seed{1}};
+    ASSERT_TRUE(mesh.run_until_admitted());
+    mesh.run_for(1s);
+    mesh[2].deaf = true;
+    const Serial command = mesh.submit(0);
+    mesh.work(0);
+    mesh.tell(0, 1, {.checkpoint = 0});
+    mesh.tell(1, 0);
+    ASSERT_TRUE(mesh.witness().is_accepted(command));
+
+    mesh.crash(1);
+    mesh.boot(1);
+    mesh.tell(0, 1, {.marks = 0, .parcels = 0, .checkpoint = 1, .entries = 0});
+    EXPECT_THAT(mesh[1].host->state().log, ElementsAre(command));
+}
+
+}  // namespace
+}  // namespace emberline::order_test

@@ -1,0 +1,86 @@
+#include "core/order/witness.h"
+
+#include <algorithm>
+
+namespace emberline::order_test {
+
+void expect(bool holds, const char* otherwise) {
+    if (!holds) {
+        throw Violation(otherwise);
+    }
+}
+
+Serial Witness::submitted(NodeId console) {
+    commands_.push_back({.console = console});
+    return static_cast<Serial>(commands_.size() - 1);
+}
+
+void Witness::saved_log(NodeId node, LogIndex whole_through) {
+    whole_through_[node] = std::max(whole_through_[node], whole_through);
+}
+
+void Witness::expect_majority_copies(Serial command) const {
+    expect(commands_[command].copies.size() > views_.begin()->second.seats.size() / 2,
+           "a command was final before a majority had saved it");
+}
+
+void Witness::accepted(Serial command) {
+    expect_majority_copies(command);
+    commands_[command].accepted = true;
+}
+
+void Witness::appended(LogIndex index, Serial command, Stamp stamp, const Lineup& lineup) {
+    if (index <= log_.size()) {
+        expect(log_[index - 1] == command, "two logs differ");
+        return;
+    }
+    expect(!commands_[command].logged, "a command was delivered twice");
+    expect_majority_copies(command);
+    const NodeId console = commands_[command].console;
+    expect(twins_ || !last_logged_.contains(console) || last_logged_[console] < command,
+           "a console's commands changed places");
+    expect(stamps_.empty() || stamps_.back() <= stamp, "the log is not in stamp order");
+    const auto earlier =
+        static_cast<LogIndex>(std::ranges::upper_bound(stamps_, lineup.start) - stamps_.begin());
+    const auto keepers =
+        std::ranges::count_if(lineup.seats, [&](NodeId node) { return whole_through_[node] >= earlier; });
+    expect(stamp <= lineup.start || std::cmp_greater(keepers, lineup.seats.size() / 2),
+           "a view went on although most of its voters lack older commands");
+    last_logged_[console] = command;
+    commands_[command].logged = true;
+    log_.push_back(command);
+    stamps_.push_back(stamp);
+    count("commands delivered");
+}
+
+void Witness::jumped(LogPosition position) const {
+    expect(position.index <= log_.size(), "a checkpoint is ahead of every log");
+}
+
+void Witness::entered(const Lineup& lineup) {
+    const auto [known, is_new] = views_.try_emplace(lineup.number, lineup);
+    const Lineup& first = known->second;
+    expect(first.start == lineup.start && first.lanes == lineup.lanes && first.seats == lineup.seats,
+           "two views have one number");
+    if (is_new && lineup.number > 0) {
+        const Lineup& before = std::prev(known)->second;
+        count("views");
+        if (!std::equal(before.seats.begin(), before.seats.end(), lineup.seats.begin())) {
+            count("voters replaced");
+        }
+    }
+}
+
+void Witness::posted(const Notice& notice) {
+    if (notice.key.topic == Topic::view) {
+        expect(decisions_.try_emplace(notice.key.detail, notice.body).first->second == notice.body,
+               "one view ended in two ways");
+    }
+}
+
+bool Witness::has_logged_all_accepted() const {
+    return std::ranges::all_of(commands_,
+                               [](const Command& command) { return command.logged || !command.accepted; });
+}
+
+}  // namespace emberline::order_test

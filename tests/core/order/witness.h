@@ -1,0 +1,65 @@
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <stdexcept>
+#include <string>
+#include <utility>
+
+#include "core/order/order.h"
+
+namespace emberline::order_test {
+
+using Serial = std::uint16_t;  // names a command across the whole mesh, and is its body
+
+struct Violation : std::runtime_error {
+    using std::runtime_error::runtime_error;
+};
+
+void expect(bool holds, const char* otherwise);
+
+// Sees what no node can, and throws a Violation the moment that a promise is broken.
+class Witness {
+public:
+    Serial submitted(NodeId console);
+    void saved_command(NodeId node, Serial command) { commands_[command].copies.insert(node); }
+    void saved_log(NodeId node, LogIndex whole_through);
+    void accepted(Serial command);
+    void appended(LogIndex index, Serial command, Stamp stamp, const Lineup& lineup);
+    void jumped(LogPosition position) const;
+    void entered(const Lineup& lineup);
+    void posted(const Notice& notice);
+    // Two live copies of a console have no one order of submission.
+    void allow_twins() { twins_ = true; }
+    void count(const std::string& event) { ++events_[event]; }
+
+    [[nodiscard]] const std::vector<Serial>& log() const { return log_; }
+    [[nodiscard]] bool is_logged(Serial command) const { return commands_[command].logged; }
+    [[nodiscard]] bool is_accepted(Serial command) const { return commands_[command].accepted; }
+    [[nodiscard]] bool has_logged_all_accepted() const;
+    [[nodiscard]] const Lineup& newest_view() const { return views_.rbegin()->second; }
+    [[nodiscard]] const std::map<std::string, std::uint64_t>& events() const { return events_; }
+
+private:
+    struct Command {
+        NodeId console{};
+        bool accepted = false;
+        bool logged = false;
+        std::set<NodeId> copies;  // every node whose disk has ever had it
+    };
+
+    void expect_majority_copies(Serial command) const;
+
+    std::vector<Command> commands_;
+    std::vector<Serial> log_;
+    std::vector<Stamp> stamps_;
+    std::map<NodeId, Serial> last_logged_;
+    std::map<NodeId, LogIndex> whole_through_;
+    std::map<ViewNumber, Lineup> views_;
+    std::map<std::uint64_t, Bytes> decisions_;
+    std::map<std::string, std::uint64_t> events_;
+    bool twins_ = false;
+};
+
+}  // namespace emberline::order_test
