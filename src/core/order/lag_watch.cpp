@@ -6,12 +6,15 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// Where waits are short, doubling the longest leaves too little room for a few lost frames.
+constexpr Duration patience_margin = 400ms;
+
 struct Patience {
     Duration least;
     Duration most;
 
     [[nodiscard]] Duration given(const RecentPeak& peak) const {
-        return std::clamp(2 * peak.get(), least, most);
+        return std::clamp(2 * peak.get() + patience_margin, least, most);
     }
 };
 
