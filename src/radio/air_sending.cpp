@@ -55,6 +55,12 @@ SendVerdict Medium::Air::send(Station station, Send send) {
     if (start - turnaround <= now_) {
         sense(id);  // at once, because what a held station has heard since depends on the outcome
     }
+    if (flight.skipped && radio.held) {
+        // It learns of this when it sensed, however far the medium has run on since.
+        const News news{.kind = News::Kind::skipped, .at = start - turnaround};
+        radio.kept.insert(std::ranges::upper_bound(radio.kept, news.at, {}, &News::at), news);
+        flight.cut = true;
+    }
     return SendVerdict::taken;
 }
 

@@ -57,6 +57,8 @@ public:
         return true;
     }
 
+    [[nodiscard]] TrueTime last_rise() const { return spells_.back().from; }
+
     // Carrier sense, at most radio_turnaround ago.
     [[nodiscard]] bool senses_carrier(TrueTime time) const {
         return std::ranges::any_of(

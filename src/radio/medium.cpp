@@ -102,6 +102,11 @@ void Medium::configure(Station station, const RadioSettings& settings) {
     if (radio.report_noise != settings.report_noise) {
         radio.report_noise = settings.report_noise;
         radio.noise_since.reset();
+        // A held station asked before anything that the medium has played since.
+        if (const TrueTime rise = air_->antennas_[station].last_rise();
+            radio.report_noise && rise > time_at(station)) {
+            radio.noise_since = rise;
+        }
     }
 }
 
