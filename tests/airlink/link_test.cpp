@@ -1,0 +1,66 @@
+#include <gtest/gtest.h>
+
+#include "airlink/link/endpoint.h"
+#include "airlink/link/envelope.h"
+#include "airlink/link/messages.h"
+#include "core/base/require.h"
+
+namespace emberline::airlink {
+namespace {
+
+constexpr MeshKey key{1, 2, 3};
+constexpr std::uint64_t widest = std::numeric_limits<std::uint64_t>::max();
+constexpr Instant farthest = Instant::min();
+
+TEST(Envelope, OpensOnlyWhatTheOtherEndSealedUnderTheKey) {
+    Envelope medium{key, LinkEnd::medium};
+    const Bytes message{7, 8, 9};
+    const Bytes datagram = Envelope{key, LinkEnd::peer}.seal(message);
+    EXPECT_TRUE(std::ranges::equal(medium.open(datagram).value(), message));
+
+    EXPECT_FALSE(medium.open(Envelope{MeshKey{4}, LinkEnd::peer}.seal(message)));
+    EXPECT_FALSE(medium.open(medium.seal(message)));
+    for (std::size_t place = 0; place < datagram.size(); ++place) {
+        Bytes altered = datagram;
+        altered[place] ^= 1U;
+        EXPECT_FALSE(medium.open(altered));
+        EXPECT_FALSE(medium.open(ByteView{datagram}.first(place)));
+    }
+}
+
+TEST(Messages, TheLargestFitOneDatagramAndComeBackWhole) {
+    const Send send{{farthest, Bytes(frame_bytes_max, 1), true}, Purpose::request};
+    const std::vector<bool> all(cluster_nodes_max, true);
+    for (const Answer& answer :
+         {Answer{std::vector(answer_sends_max, send), farthest, {true, WakeGrid{farthest, Duration::max()}}},
+          Answer{.deadline = farthest, .orders = Orders{all, all}}}) {
+        const Bytes bytes =
+            encode(PeerMessage{first_runner_peer, widest, widest, Join{widest, forever}, widest, answer});
+        EXPECT_EQ(encode(decode_peer_message(bytes).value()), bytes);
+        EXPECT_LE(Envelope(key, LinkEnd::peer).seal(bytes).size(), datagram_bytes_max);
+    }
+    for (const RadioEvent& event :
+         std::initializer_list<RadioEvent>{Noise{farthest, farthest}, HeardFrame{farthest, -1, Bytes(1)},
+                                           HeardFrame{farthest, -1, Bytes(240)}}) {
+        const Bytes bytes = encode(Turn{widest, widest, farthest, forever,
+                                        std::vector(turn_event_bytes_max / event_bytes(event), event)});
+        EXPECT_EQ(encode(decode_medium_message(bytes).value()), bytes);
+        EXPECT_LE(Envelope(key, LinkEnd::medium).seal(bytes).size(), datagram_bytes_max);
+    }
+}
+
+TEST(Messages, AnAnswerThatWouldBreakTheMediumIsDropped) {
+    EXPECT_FALSE(decode_peer_message(encode(PeerMessage{.answer = {.settings = {.grid = WakeGrid{}}}})));
+    EXPECT_FALSE(decode_peer_message(encode(PeerMessage{.answer = {.sends = {{.purpose = Purpose{99}}}}})));
+}
+
+TEST(Endpoint, NeedsAHostAndAPort) {
+    EXPECT_EQ(resolve_udp("localhost:7500"), resolve_udp("127.0.0.1:7500"));
+    EXPECT_TRUE(resolve_udp("[::1]:7500").address().is_v6());
+    for (const char* text : {"", "7500", ":7500", "127.0.0.1", "127.0.0.1:", "127.0.0.1:65536"}) {
+        EXPECT_THROW((void)resolve_udp(text), InputError) << text;
+    }
+}
+
+}  // namespace
+}  // namespace emberline::airlink

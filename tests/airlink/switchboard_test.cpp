@@ -1,0 +1,127 @@
+#include "airlink/medium/switchboard.h"
+
+#include <gmock/gmock.h>
+
+#include "airlink/small_field.h"
+
+namespace emberline::airlink {
+namespace {
+
+using namespace std::chrono_literals;
+
+class Switchboards : public testing::Test, public SwitchboardHost {
+protected:
+    void send(const UdpEndpoint& /*to*/, ByteView message) override {
+        sent_.push_back(decode_medium_message(message).value());
+    }
+    void record(const trace::Row& /*row*/) override {}
+
+    void say(PeerMessage& message) {
+        ++message.count;
+        board_.on_message({}, message);
+    }
+    // Returns the message that was admitted.
+    PeerMessage join(PeerId peer, SessionId session, std::optional<TrueTime> last_turn = {}) {
+        PeerMessage message{.peer = peer, .session = session, .join = Join{0, last_turn}};
+        say(message);
+        message.join->ticket = std::get<Challenge>(sent_.back()).ticket;
+        say(message);
+        return message;
+    }
+    // Only these peers speak meanwhile.
+    void pass(WallDuration time, std::initializer_list<PeerMessage*> alive) {
+        for (const WallTime until = wall_ + time; wall_ < until;) {
+            board_.set_wall_time(wall_ += 10ms);
+            for (PeerMessage* message : alive) {
+                say(*message);
+            }
+            board_.look_after_peers();
+            if (board_.is_running()) {
+                lockstep_.advance_to(lockstep_.now() + 10ms);
+            }
+        }
+    }
+    [[nodiscard]] std::vector<Turn> turns_of(SessionId session) const {
+        std::vector<Turn> turns;
+        for (const MediumMessage& message : sent_) {
+            if (const auto* turn = std::get_if<Turn>(&message); turn != nullptr && turn->session == session) {
+                turns.push_back(*turn);
+            }
+        }
+        return turns;
+    }
+
+    Scenario scenario_ = line_of(3);
+    WallTime wall_;
+    std::vector<MediumMessage> sent_;
+    Switchboard board_{scenario_, 0, false, *this, wall_};
+    Lockstep& lockstep_ = board_.lockstep();
+};
+
+TEST_F(Switchboards, AnUnansweredTurnIsRepeatedAndTimeWaitsForAsLongAsTheNodeLives) {
+    PeerMessage node = join(1, 11);
+    pass(10s, {&node});
+    EXPECT_EQ(lockstep_.now(), radio_turnaround);
+    EXPECT_GT(turns_of(11).size(), 10);
+    EXPECT_THAT(turns_of(11), testing::Each(testing::Field(&Turn::number, 1)));
+
+    node.answered = 1;
+    pass(1s, {&node});
+    EXPECT_GT(lockstep_.now(), 900ms);
+}
+
+TEST_F(Switchboards, SilentNodesAreGivenUpTogetherAndTakenBackWhenTheySpeak) {
+    PeerMessage returning = join(1, 11);
+    join(2, 22);
+    pass(peer_patience + 1s, {});
+    EXPECT_GT(lockstep_.now(), 900ms);
+    EXPECT_EQ(lockstep_.totals().nodes_present, 0);
+
+    // Its answer to the old turn is too late to go on air. Its clock has run on.
+    const Turn old_turn = turns_of(11).back();
+    returning.answered = 1;
+    returning.answer.sends.push_back({{old_turn.clock + 5s, Bytes{1}}});
+    pass(10ms, {&returning});
+    EXPECT_GT(turns_of(11).back().clock - old_turn.clock, 900ms);
+    returning.answered = 2;
+    returning.answer = {};
+    pass(10s, {&returning});
+    EXPECT_EQ(lockstep_.totals().frames, 0);
+}
+
+TEST_F(Switchboards, AStoppedMediumDoesNotBlameItsPeers) {
+    join(1, 11);
+    board_.set_wall_time(wall_ += 60s);
+    board_.look_after_peers();
+    EXPECT_TRUE(lockstep_.is_present(0));
+}
+
+TEST_F(Switchboards, RecordedDatagramsNeitherDisplaceANodeNorKeepADeadOneAlive) {
+    const PeerMessage old_boot = join(1, 11);
+    const PeerMessage new_boot = join(1, 12);
+    for (int replay = 0; replay < 30; ++replay) {
+        board_.on_message({}, old_boot);
+        board_.on_message({}, new_boot);
+        pass(100ms, {});
+    }
+    EXPECT_THAT(turns_of(11), testing::IsEmpty());
+    EXPECT_FALSE(turns_of(12).empty());
+    EXPECT_FALSE(lockstep_.is_present(0));
+}
+
+TEST_F(Switchboards, ARestartedMediumCarriesOnFromTheLatestTurnThatAnyoneHad) {
+    PeerMessage idle = join(1, 11, 40s);
+    PeerMessage busy = join(2, 22, 42s);
+    pass(1s, {&idle, &busy});
+    EXPECT_EQ(turns_of(11).front().true_time, 42s);
+}
+
+TEST_F(Switchboards, APeerThatIsNotInTheScenarioGetsNoAnswer) {
+    for (const PeerId peer : {PeerId{0}, PeerId{4}, first_runner_peer}) {
+        board_.on_message({}, {.peer = peer, .session = 1, .count = 1, .join = Join{}});
+    }
+    EXPECT_THAT(sent_, testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace emberline::airlink
