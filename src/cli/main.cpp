@@ -18,6 +18,7 @@ void add_commands(Command program) {
 
     // Run many processes
     add_medium_command(program);
+    add_cluster_command(program);
 
     // Judge
     add_check_command(program);

@@ -1,0 +1,121 @@
+#include "cluster/host/node_client.h"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "daemon/api/documents.h"
+#include "table/text.h"
+
+namespace emberline::cluster {
+
+namespace {
+
+// Well below the requests that a node holds at once, so that a burst is never refused for our sake.
+constexpr std::size_t posts_open_max = 32;
+
+}  // namespace
+
+NodeClient::NodeClient(boost::asio::io_context& loop, NodeId node, Role role, trace::RowHandler on_row)
+    : loop_(loop), node_(node), role_(role), on_row_(std::move(on_row)) {}
+
+void NodeClient::connect(const NodeAddress& address) {
+    address_ = address;
+    repair();
+    post_waiting();
+}
+
+void NodeClient::disconnect() {
+    address_.reset();
+    ++connection_;
+    log_open_ = false;
+    commands_open_ = false;
+    waiting_.clear();
+}
+
+void NodeClient::repair() {
+    if (address_ && !log_open_) {
+        follow(&NodeClient::log_open_, fmt::format("/v1/log?follow=true&from={}", cursor_ + 1),
+               &NodeClient::on_entry);
+    }
+    if (address_ && !commands_open_ && role_ == Role::console) {
+        // It starts with all that the console remembers, which covers any change that we missed.
+        follow(&NodeClient::commands_open_,
+               fmt::format("/v1/commands?follow=true&limit={}", std::numeric_limits<std::int32_t>::max()),
+               &NodeClient::on_command);
+    }
+}
+
+void NodeClient::follow(bool NodeClient::*open, std::string target,
+                        void (NodeClient::*on_line)(std::string_view)) {
+    this->*open = true;
+    start_call(
+        loop_, address_.value(), {.target = std::move(target)},
+        [this, open, connection = connection_](const ApiReply&) {
+            if (connection == connection_) {
+                this->*open = false;
+            }
+        },
+        [this, on_line, connection = connection_](std::string_view line) {
+            if (connection == connection_) {
+                (this->*on_line)(line);
+            }
+            return connection == connection_;
+        });
+}
+
+void NodeClient::on_entry(std::string_view line) {
+    const Entry entry = parse_log_line(line).entry;
+    cursor_ = entry.index;
+    on_row_(Delivery{.node = node_,
+                     .index = entry.index,
+                     .console = entry.console,
+                     .stamp = entry.stamp,
+                     .digest = digest_of(entry.payload)});
+}
+
+// A command's retry key is its place in the scenario. Unlike a ticket, that holds across a wiped disk.
+void NodeClient::on_command(std::string_view line) {
+    const auto document = nlohmann::json::parse(line);
+    const auto command = parse_number<std::size_t>(document.at("retry_key").get<std::string>());
+    const auto found = command ? unaccepted_.find(*command) : unaccepted_.end();
+    if (found == unaccepted_.end() || document.at("stamp").is_null()) {
+        return;
+    }
+    const Stamp stamp = document.at("stamp");
+    if (std::exchange(found->second, stamp) != stamp) {
+        on_row_(trace::Stamped{.command = found->first, .stamp = stamp});
+    }
+    if (document.at("state") == "accepted") {
+        on_row_(trace::Accepted{.command = found->first, .stamp = stamp});
+        unaccepted_.erase(found);
+    }
+}
+
+void NodeClient::submit(std::size_t command, const Bytes& payload) {
+    unaccepted_.emplace(command, std::nullopt);
+    waiting_.emplace_back(command, std::string{payload.begin(), payload.end()});
+    post_waiting();
+}
+
+void NodeClient::post_waiting() {
+    for (; address_ && !waiting_.empty() && posts_open_ < posts_open_max; waiting_.pop_front()) {
+        auto& [command, payload] = waiting_.front();
+        ++posts_open_;
+        start_call(loop_, *address_,
+                   {.method = "POST",
+                    .target = fmt::format("/v1/commands?wait=queued&expiry_s=never&retry_key={}", command),
+                    .body = std::move(payload)},
+                   [this, posted = command](const ApiReply& reply) {
+                       --posts_open_;
+                       // An answer with a ticket is no refusal: the console has the command in hand.
+                       if (reply.status != 0 && reply.failure.empty() &&
+                           !nlohmann::json::parse(reply.body, nullptr, false).contains("ticket")) {
+                           on_row_(trace::Refused{posted});
+                       }
+                       post_waiting();
+                   });
+    }
+}
+
+}  // namespace emberline::cluster

@@ -1,0 +1,51 @@
+// The application beside one node. It submits and follows over HTTP, as any other client would.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "airlink/trace.h"
+#include "daemon/client/api_client.h"
+
+namespace emberline::cluster {
+
+class NodeClient {
+public:
+    // Rows come without their times. The client must live as long as `loop` runs.
+    NodeClient(boost::asio::io_context& loop, NodeId node, Role role, trace::RowHandler on_row);
+
+    // The node has begun to serve, or its process has ended.
+    void connect(const NodeAddress& address);
+    void disconnect();
+    // Follows again whatever stream has broken off.
+    void repair();
+
+    // Waits for connect() if the node is still starting.
+    void submit(std::size_t command, const Bytes& payload);
+
+    // The last index handed over. The application keeps it on the node's disk, so it shares that disk's fate.
+    [[nodiscard]] LogIndex cursor() const { return cursor_; }
+    void set_cursor(LogIndex cursor) { cursor_ = cursor; }
+
+private:
+    void follow(bool NodeClient::*open, std::string target, void (NodeClient::*on_line)(std::string_view));
+    void on_entry(std::string_view line);
+    void on_command(std::string_view line);
+    void post_waiting();
+
+    boost::asio::io_context& loop_;
+    NodeId node_;
+    Role role_;
+    trace::RowHandler on_row_;
+    std::optional<NodeAddress> address_;
+    std::uint64_t connection_ = 0;  // tells an ended process's streams from its successor's
+    bool log_open_ = false;
+    bool commands_open_ = false;
+    LogIndex cursor_ = 0;
+    // Both are bounded by the scenario's load.
+    std::deque<std::pair<std::size_t, std::string>> waiting_;
+    std::map<std::size_t, std::optional<Stamp>> unaccepted_;
+    std::size_t posts_open_ = 0;
+};
+
+}  // namespace emberline::cluster
