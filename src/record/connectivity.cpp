@@ -55,8 +55,8 @@ std::vector<std::size_t> pieces_at(std::span<const LinkSpell> links, const Sides
             edges.emplace_back(link.sender, link.receiver);
         }
     }
-    const boost::compressed_sparse_row_graph<> graph{boost::edges_are_sorted, edges.begin(), edges.end(),
-                                                     sides.size()};
+    const boost::compressed_sparse_row_graph<> graph{boost::edges_are_unsorted_multi_pass, edges.begin(),
+                                                     edges.end(), sides.size()};
     std::vector<std::size_t> pieces(sides.size());
     boost::strong_components(
         graph, boost::make_iterator_property_map(pieces.begin(), get(boost::vertex_index, graph)));
@@ -95,8 +95,7 @@ std::set<TrueTime> times_of_change(const Scenario& scenario, std::span<const Lin
 }  // namespace
 
 Connectivity::Connectivity(const Scenario& scenario) : spells_(scenario.nodes.size()) {
-    std::vector<LinkSpell> links = link_spells(scenario);
-    std::ranges::sort(links, {}, &LinkSpell::sender);
+    const std::vector<LinkSpell> links = link_spells(scenario);
     const auto at_start =
         std::ranges::count(links, TrueTime::zero(), [](const LinkSpell& link) { return link.spell.from; });
     mean_neighbours_ = static_cast<double>(at_start) / static_cast<double>(node_count());

@@ -20,7 +20,8 @@ std::optional<Spell> within_reach(const ScenarioNode& one, const ScenarioNode& o
                                   double reach) {
     const Point start = offset_at(one, other, leg.from);
     // Just before the leg's end, since two waypoints of the same time are a jump.
-    const Point end = leg.until == forever ? start : offset_at(one, other, leg.until - Duration{1});
+    const TrueTime last = leg.until - Duration{1};
+    const Point end = leg.until == forever ? start : offset_at(one, other, last);
     if (start == end) {
         return distance_m({}, start) <= reach ? std::optional{leg} : std::nullopt;
     }
@@ -33,7 +34,8 @@ std::optional<Spell> within_reach(const ScenarioNode& one, const ScenarioNode& o
     }
     const double half = std::sqrt((reach * reach - miss * miss) / step_squared);
     const auto time_of = [&](double part) {
-        return leg.from + from_seconds(std::clamp(part, 0.0, 1.0) * to_seconds(leg.until - leg.from));
+        return part >= 1 ? leg.until
+                         : leg.from + from_seconds(std::max(part, 0.0) * to_seconds(last - leg.from));
     };
     const Spell spell{time_of(closest - half), time_of(closest + half)};
     return spell.from < spell.until ? std::optional{spell} : std::nullopt;

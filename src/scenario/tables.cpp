@@ -40,7 +40,8 @@ void read_nodes(const std::filesystem::path& path, bool needs_positions, Scenari
         ScenarioNode node{.id = static_cast<NodeId>(table.integer(id, 1, node_id_max)),
                           .role = static_cast<Role>(table.choice(role, {"relay", "console"}))};
         if (needs_positions || (table.find_column("x_m") && !table.text(table.column("x_m")).empty())) {
-            node.place = place_in(table, table.column("x_m"), table.column("y_m"));
+            const Column x = table.column("x_m");
+            node.place = place_in(table, x, table.column("y_m"));
         }
         if (const auto [earlier, is_new] = lines.emplace(node.id, table.line()); !is_new) {
             table.fail(id, fmt::format("is already on line {}", earlier->second));
