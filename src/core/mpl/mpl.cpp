@@ -18,9 +18,10 @@ using namespace std::chrono_literals;
 
 // About half a frame: long enough to part the nodes that one busy carrier held back.
 constexpr Duration backoff_max = 4ms;
-// Repair speaks at most about as often as it may in a slotted frame.
-constexpr Duration repair_gap_min = 30ms;
-constexpr Duration repair_gap_max = 90ms;
+// The mean gaps between a node's repair frames. A whole region may refill at once, and carrier sense
+// collapses under much more than three full frames a node a second.
+constexpr Duration pressing_gap = 80ms;
+constexpr Duration background_gap = 400ms;
 constexpr Duration repair_jitter_max = 30ms;
 // Lets a console's stamps show in the backlog before it makes more.
 constexpr Duration stamp_gap_min = 20ms;
@@ -53,7 +54,7 @@ public:
           control_(settings.control),
           time_origin_(context.now),
           radio_free_at_(context.now),
-          repair_free_at_(context.now),
+          repaired_at_(context.now),
           stamped_at_(context.now) {
         control_.reset(context.now, random_);
     }
@@ -94,11 +95,7 @@ public:
         if (messages_.refresh(now)) {
             control_.reset(now, random_);
         }
-        if (repair_.poll(now) == Urgency::none) {
-            repair_at_.reset();
-        } else if (!repair_at_) {
-            repair_at_ = std::max(repair_free_at_, now + random_.between({}, repair_jitter_max));
-        }
+        plan_repair(now);
         contend(now);
     }
 
@@ -151,6 +148,18 @@ private:
         return stamped_at_ + stamp_gap_min + settings_.admission_pace * static_cast<Duration::rep>(excess);
     }
 
+    void plan_repair(Instant now) {
+        const Urgency urgency = repair_.poll(now);
+        if (urgency == Urgency::none) {
+            repair_at_.reset();
+        } else if (!repair_at_ || urgency != urgency_) {
+            const Duration gap = urgency == Urgency::pressing ? pressing_gap : background_gap;
+            repair_at_ = std::max(repaired_at_ + random_.between(gap / 2, gap * 3 / 2),
+                                  now + random_.between({}, repair_jitter_max));
+        }
+        urgency_ = urgency;
+    }
+
     void contend(Instant now) {
         if (!sense_at_ &&
             (messages_.has_queued() || summary_queued_ || repair_retry_ || is_due(now, repair_at_))) {
@@ -164,7 +173,7 @@ private:
         }
         if (is_due(now, repair_at_)) {
             repair_at_.reset();
-            repair_free_at_ = now + random_.between(repair_gap_min, repair_gap_max);
+            repaired_at_ = now;
             BitWriter message;
             const Purpose purpose = repair_.compose(now, message);
             return RepairMessage{std::move(message).take(), purpose};
@@ -261,10 +270,11 @@ private:
 
     Instant time_origin_;
     Instant radio_free_at_;
-    Instant repair_free_at_;
+    Instant repaired_at_;
     Instant stamped_at_;
     std::optional<Instant> sense_at_;
     std::optional<Instant> repair_at_;
+    Urgency urgency_ = Urgency::none;
     bool summary_queued_ = false;
     std::optional<RepairMessage> repair_retry_;
     Cargo last_cargo_;

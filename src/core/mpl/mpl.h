@@ -15,10 +15,10 @@ struct MplSettings {
 };
 
 inline constexpr MplSettings mpl_settings{
-    .data = {std::chrono::milliseconds{60}, std::chrono::milliseconds{60}, 1, 2},
-    .control = {std::chrono::milliseconds{300}, std::chrono::seconds{20}, 1},
-    .admission_window = 8,
-    .admission_pace = std::chrono::milliseconds{200},
+    .data = {std::chrono::milliseconds{120}, std::chrono::milliseconds{120}, 1, 1},
+    .control = {std::chrono::milliseconds{200}, std::chrono::seconds{20}, 1},
+    .admission_window = 12,
+    .admission_pace = std::chrono::milliseconds{1000},
 };
 
 // Blind flooding is MPL that sends each message once, whatever it hears.
