@@ -11,6 +11,12 @@ void add_commands(Command program) {
     add_install_command(program);
 
     // Operate
+    add_node_command(program);
+    add_send_command(program);
+    add_status_command(program);
+    add_log_command(program);
+    add_sign_off_command(program);
+    add_successor_command(program);
 
     // Simulate
     add_sim_command(program);

@@ -44,8 +44,8 @@ private:
     void send_changes(const std::shared_ptr<Follower>& follower);
 
     NodeHost& host_;
-    HeldRequests<Waiter> waiters_;
-    HeldRequests<Follower> followers_;
+    HeldRequests<Waiter> waiters_{command_waiters_max};
+    HeldRequests<Follower> followers_{command_followers_max};
 };
 
 }  // namespace emberline

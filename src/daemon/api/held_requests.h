@@ -7,6 +7,13 @@
 
 namespace emberline {
 
+// Each kind has its own places, so readers cannot keep a command out, and together they leave room for
+// status.
+inline constexpr std::size_t log_readers_max = 384;
+inline constexpr std::size_t command_waiters_max = 448;
+inline constexpr std::size_t command_followers_max = 64;
+static_assert(log_readers_max + command_waiters_max + command_followers_max < connections_max);
+
 // All that a slow reader costs: the next part is made only once this one has gone.
 inline constexpr std::size_t stream_part_bytes = 16 * 1024;
 
@@ -16,13 +23,18 @@ class HeldRequests {
 public:
     using Pointer = std::shared_ptr<State>;
 
-    // Null, after refusing the request, if the server holds too many.
+    explicit HeldRequests(std::size_t count_max) : count_max_(count_max) {}
+
+    // Null, after refusing the request, if there are too many.
     Pointer add(State state) {
-        const auto place = states_.insert(states_.end(), std::make_shared<State>(std::move(state)));
-        if (!(*place)->exchange->hold([this, place] { states_.erase(place); })) {
-            states_.erase(place);
+        if (states_.size() >= count_max_) {
+            state.exchange->reply(error_response(
+                HttpStatus::too_many, "too_many_requests",
+                "this node already serves " + std::to_string(count_max_) + " requests like this one"));
             return nullptr;
         }
+        const auto place = states_.insert(states_.end(), std::make_shared<State>(std::move(state)));
+        (*place)->exchange->hold([this, place] { states_.erase(place); });
         return *place;
     }
 
@@ -30,6 +42,7 @@ public:
     [[nodiscard]] auto end() const { return states_.end(); }
 
 private:
+    std::size_t count_max_;
     std::list<Pointer> states_;
 };
 

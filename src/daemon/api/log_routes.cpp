@@ -106,7 +106,7 @@ std::string LogRoutes::take_lines(Reader& reader, Instant now) {
         if (!entry) {
             break;
         }
-        lines += to_line(entry_document(host_.config().mesh, *entry, host_.node().freshness(now, *entry)));
+        lines += to_line(entry_document(host_.config().mesh, *entry, host_.freshness(now, *entry)));
         ++*reader.next;
         --reader.entries_left;
     }

@@ -34,7 +34,7 @@ private:
     [[nodiscard]] bool refuse_other_mesh(const std::optional<std::string>& mesh, Exchange& exchange) const;
 
     NodeHost& host_;
-    HeldRequests<Reader> readers_;
+    HeldRequests<Reader> readers_{log_readers_max};
 };
 
 }  // namespace emberline

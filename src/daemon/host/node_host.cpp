@@ -40,6 +40,11 @@ std::optional<Entry> NodeHost::entry(LogIndex index) {
     return found;
 }
 
+Freshness NodeHost::freshness(Instant now, const Entry& entry) const {
+    // The clock is the radio's, and may have stopped with it.
+    return radio_.working() ? node_.freshness(now, entry) : Freshness{};
+}
+
 NodeStatus NodeHost::status(Instant now) const {
     NodeStatus status = node_.status(now);
     if (!store_.damage().empty()) {

@@ -43,7 +43,8 @@ public:
     [[nodiscard]] LogIndex delivered() const { return delivered_; }
     // Nothing if the disk has lost it; the node then refills it.
     [[nodiscard]] std::optional<Entry> entry(LogIndex index);
-    // The node's own, and what only its host knows.
+    // These two are the node's own, and what only its host knows.
+    [[nodiscard]] Freshness freshness(Instant now, const Entry& entry) const;
     [[nodiscard]] NodeStatus status(Instant now) const;
     [[nodiscard]] const HostCounters& counters() const { return counters_; }
 

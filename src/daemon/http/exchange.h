@@ -9,6 +9,9 @@
 
 namespace emberline {
 
+// With a node's few files, these fit the usual limit of 1,024 descriptors.
+inline constexpr std::size_t connections_max = 960;
+
 struct HttpRequest {
     std::string method;
     std::string path;
@@ -52,9 +55,9 @@ public:
 
     virtual void reply(HttpResponse response) = 0;
 
-    // Declares that the answer will take a while. False, after refusing the request, if too many do.
-    // `on_end` runs when the exchange has ended, and never from inside a call to it.
-    [[nodiscard]] virtual bool hold(std::function<void()> on_end) = 0;
+    // Declares that the answer will take a while. `on_end` runs when the exchange has ended, and never from
+    // inside a call to it.
+    virtual void hold(std::function<void()> on_end) = 0;
     // Runs `action` if the exchange lasts that long. Not for streams.
     virtual void after(std::chrono::milliseconds delay, std::function<void()> action) = 0;
 

@@ -23,6 +23,7 @@ constexpr std::chrono::seconds write_stall_max{60};  // a reader this slow resum
 // Closing a socket with unread input resets it, and the client may then miss our refusal.
 constexpr std::chrono::seconds linger_time{2};
 constexpr std::size_t discard_bytes = 4096;
+constexpr int send_buffer_bytes = 64 * 1024;  // left alone, the kernel keeps megabytes for a slow reader
 constexpr unsigned http_1_1 = 11;
 
 std::string head_of(HttpStatus status, std::string_view content_type,
@@ -81,16 +82,7 @@ public:
         send(parser_.get().method() == http::verb::head ? head : head + response.body, [this] { pass_on(); });
     }
 
-    bool hold(std::function<void()> on_end) override {
-        if (service_->held_requests >= held_requests_max) {
-            reply(error_response(
-                HttpStatus::too_many, "too_many_requests",
-                fmt::format("this node already serves {} readers and waiting requests", held_requests_max)));
-        }
-        if (ended_) {
-            return false;
-        }
-        ++service_->held_requests;
+    void hold(std::function<void()> on_end) override {
         on_end_ = std::move(on_end);
         socket_.async_wait(Tcp::socket::wait_read, [self = shared_from_this()](error_code error) {
             // Readable with nothing to read is how a hang-up shows.
@@ -98,7 +90,6 @@ public:
                 self->abort();
             }
         });
-        return true;
     }
 
     void after(std::chrono::milliseconds delay, std::function<void()> action) override {
@@ -161,7 +152,6 @@ private:
     // False if it had ended already.
     bool end() {
         if (on_end_) {
-            --service_->held_requests;
             asio::post(socket_.get_executor(), std::exchange(on_end_, nullptr));
         }
         return !std::exchange(ended_, true);
@@ -266,6 +256,7 @@ private:
 void serve_connection(Tcp::socket socket, std::shared_ptr<Service> service) {
     error_code error;
     socket.set_option(Tcp::no_delay{true}, error);
+    socket.set_option(Tcp::socket::send_buffer_size{send_buffer_bytes}, error);
     socket.non_blocking(true, error);
     if (!error) {
         std::make_shared<Session>(std::move(socket), boost::beast::flat_buffer{}, std::move(service))
