@@ -50,7 +50,7 @@ class Catalogue:
 
     def groups(self) -> dict[str, Recipes]:
         return {"standard": self.standard(), "faults": self.faults(), "odd": self.odd(), "scaling": self.scaling(),
-                "examples": self.examples()}
+                "missed": self.missed(), "examples": self.examples()}
 
     def standard(self) -> Recipes:
         return {
@@ -107,6 +107,10 @@ class Catalogue:
                for count in (1, 4, 12, 32)},
         }
 
+    def missed(self) -> Recipes:
+        return {f"missed-{commands}-by-{nodes}": partial(self.commands_missed, commands, nodes)
+                for commands in (1, 30) for nodes in (5, 50, 500)}
+
     def examples(self) -> Recipes:
         return {
             "demo": lambda: Recipe(self.planned, [(60, 10)], warmup_s=60, tail_s=10),
@@ -151,6 +155,14 @@ class Catalogue:
         return Recipe(self.planned, [(240, 5)], faults="".join(
             fault(round(30 + 180 * first / len(burnt)), "crash", burnt[first:first + 5])
             for first in range(0, len(burnt), 5)))
+
+    def commands_missed(self, commands: int, nodes: int) -> Recipe:
+        """Some nodes are deaf to a run of commands. The field is so large that the order goes on without them."""
+        rng = self.rng("missed")
+        field = fields.with_consoles_at(rng, connected(lambda: fields.planned_drop(rng, 1500)), (-4500, 0))
+        times = [10 + number / 5 for number in range(commands)]
+        return Recipe(field, [], bursts=[(time, 1, COMMAND_BYTES) for time in times], moves=[], tail_s=60,
+                      faults=fault(9, "jam", field.nearest_relay_ids((5500, 0), nodes), for_s=round(times[-1]) - 5))
 
     def drive_in(self) -> Recipe:
         """The busiest console drives 1.5 km to the post where all the others work."""
