@@ -134,7 +134,7 @@ std::vector<std::string> Mesh::delivered(NodeId node) {
 
 std::vector<NodeId> Mesh::running() {
     std::vector<NodeId> nodes = nodes_;
-    std::erase_if(nodes, [&](NodeId node) { return !host(node).is_up() || host(node).is_paused(); });
+    std::erase_if(nodes, [&](NodeId node) { return !host(node).is_running(); });
     return nodes;
 }
 
@@ -150,6 +150,9 @@ void Mesh::on_progress(Label label, TrueTime at, const CommandUpdate& update) {
     command.progress.stamp = stamp;
     if (update.state == CommandState::accepted) {
         command.accepted_at = at;
+    }
+    if (on_command) {
+        on_command(command);
     }
 }
 

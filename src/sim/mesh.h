@@ -50,6 +50,9 @@ public:
     Label submit(NodeId console, std::string_view text);  // it never expires
     Label submit(NodeId console, Submission submission);
 
+    void call(NodeId node, const std::function<void(Node&, Instant)>& work) {
+        simulation_.call(station_of(node), work);
+    }
     void act(ActionKind kind, NodeId node, std::size_t item = 0);
     void crash(NodeId node) { act(ActionKind::power_off, node); }
     void boot(NodeId node) { act(ActionKind::boot, node); }
@@ -75,6 +78,7 @@ public:
     // If set, it sees each action of the script first, and may strike it out by returning false.
     std::function<bool(const Action&)> on_action;
     std::function<void(const AirRecord&)> on_air;
+    std::function<void(const Submitted&)> on_command;  // its state or stamp changed
 
 private:
     void on_submitted(Label label, const SubmitResult& result) override;

@@ -34,7 +34,7 @@ Problem lag_of(Mesh& mesh, NodeId node) {
 Problem gap_in_log_of(Mesh& mesh, NodeId node) {
     Agreement& agreement = mesh.host(node).agreement();
     std::size_t missing = 0;
-    mesh.simulation().call(mesh.station_of(node), [&](Node& reader, Instant now) {
+    mesh.call(node, [&](Node& reader, Instant now) {
         for (LogIndex index = reader.status(now).first_index; index <= agreement.log().size(); ++index) {
             if (const std::optional<Entry> entry = reader.entry(index)) {
                 agreement.delivered(*entry, digest_of(entry->payload));

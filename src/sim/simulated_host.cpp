@@ -18,7 +18,7 @@ SimulatedHost::SimulatedHost(HostContext context, SimulatedDisk disk, Random ran
     : context_(std::move(context)), disk_(std::move(disk)), random_(random) {}
 
 Node& SimulatedHost::running_node() {
-    require(node_ && !paused_, "only a running node is called");
+    require(is_running(), "only a running node is called");
     return *node_;
 }
 

@@ -42,7 +42,7 @@ public:
     [[nodiscard]] TrueTime sync_due() const { return paused_ && sync_outcome_ ? forever : sync_due_; }
 
     [[nodiscard]] bool is_up() const { return node_ != nullptr; }
-    [[nodiscard]] bool is_paused() const { return paused_; }
+    [[nodiscard]] bool is_running() const { return is_up() && !paused_; }
     [[nodiscard]] std::uint32_t boots() const { return boots_; }
     [[nodiscard]] const NodeConfig& config() const { return context_.config; }
     [[nodiscard]] SimulatedDisk& disk() { return disk_; }

@@ -73,6 +73,12 @@ public:
                 add_fault(kind, at + period * repeat, length, victims);
             }
         }
+        // Voters are replaced only once they have been gone for a good while.
+        for (std::size_t left = random_.chance(0.3) ? draw_count(random_, 1, 3) : 0; left > 0; --left) {
+            const FaultKind kind = draw_one(random_, kinds);
+            const NodeId founder = draw_one(random_, founders_);
+            add_fault(kind, any_time() / 3, scenario_.duration, {founder});
+        }
         std::ranges::stable_sort(scenario_.faults, {}, &Fault::at);
     }
 
@@ -94,6 +100,9 @@ public:
         }
         if (random_.chance(0.3)) {
             sprinkle(TwistKind::rich_command, consoles_, 40);
+        }
+        if (random_.chance(0.15)) {
+            sprinkle(TwistKind::sign_off_or_on, consoles_, 8);
         }
         std::ranges::stable_sort(plot_.twists, {}, &Twist::at);
     }
@@ -156,7 +165,7 @@ private:
 Plot draw_plot(std::uint64_t seed, std::optional<std::size_t> nodes) {
     Random random{Random{Seed{seed}}.split()};
     const std::size_t count = nodes.value_or(draw_count(random, 1, small_mesh_nodes_max));
-    Plot plot = draw_field(random, count, random.between(15s, 50s));
+    Plot plot = draw_field(random, count, draw_span(random, 15s, 90s));
     // With a short warm-up, the faults strike while the mesh is being founded.
     const Duration founding = count > small_mesh_nodes_max ? 60s : 20s;
     plot.scenario.warmup = boot_spread + (random.chance(0.2) ? 0s : founding);

@@ -7,16 +7,18 @@ namespace emberline {
 
 // What a scenario has no words for.
 enum class TwistKind : std::uint8_t {
-    blank_twin,     // a spare boots as a second copy of a node, with an empty disk
-    copied_twin,    // or with a copy of that node's
-    twin_stops,     // for good
-    damage_entry,   // at any time
-    damage_record,  // found at the node's next boot, so it is done just before that
-    replay,         // a spare repeats frames that were on air earlier
-    rich_command,   // one with targets, an expiry, urgency or a condition
+    blank_twin,      // a spare boots as a second copy of a node, with an empty disk
+    copied_twin,     // or with a copy of that node's
+    twin_stops,      // for good
+    damage_entry,    // at any time
+    damage_record,   // found at the node's next boot, so it is done just before that
+    replay,          // a spare repeats frames that were on air earlier
+    rich_command,    // one with targets, an expiry, urgency or a condition
+    sign_off_or_on,  // whichever the console did not do last
 };
-inline constexpr std::array<std::string_view, 7> twist_names{
-    "blank_twin", "copied_twin", "twin_stops", "damage_entry", "damage_record", "replay", "rich_command"};
+inline constexpr std::array<std::string_view, 8> twist_names{"blank_twin",   "copied_twin",   "twin_stops",
+                                                             "damage_entry", "damage_record", "replay",
+                                                             "rich_command", "sign_off_or_on"};
 
 struct Twist {
     TrueTime at{};

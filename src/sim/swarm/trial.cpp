@@ -14,7 +14,6 @@ using namespace std::chrono_literals;
 // Far beyond every stated recovery time, even with a console's longest wait for readmission and a whole log
 // to refill. The search is for meshes that are stuck; benchmarks measure the slow ones.
 constexpr Duration recovery_limit = 180s;
-constexpr Duration watching_interval = 500ms;
 constexpr std::size_t frames_kept_max = 256;
 
 class Trial {
@@ -27,6 +26,9 @@ public:
           result_(result) {
         mesh_.on_action = [this](const Action& action) { return allows(action); };
         mesh_.on_air = [this](const AirRecord& record) { overhear(record); };
+        if (options.trace) {
+            mesh_.on_command = [this](const Mesh::Submitted& command) { watch_.tell_command(command); };
+        }
     }
 
     void run() {
@@ -46,30 +48,21 @@ public:
     }
 
 private:
-    void run_to(TrueTime time) {
-        while (mesh_.now() < time) {
-            mesh_.run_for(std::min(watching_interval, time - mesh_.now()));
-            watch_nodes();
-        }
-    }
-
-    void watch_nodes() {
-        for (const NodeId node : mesh_.nodes()) {
-            watch_.see_node(node);
-        }
-    }
+    void run_to(TrueTime time) { mesh_.run_for(time - mesh_.now()); }
 
     void heal() {
         if (past_limits_) {
             watch_.reach(Branch::too_many_wipes);
             return run_to(mesh_.now() + plot_.scenario.duration);
         }
+        while (!signed_off_.empty()) {
+            sign_off_or_on(*signed_off_.begin());
+        }
         const TrueTime healed = mesh_.now();
         if (const auto problem = demand_progress(mesh_, mesh_.nodes(), recovery_limit, forgetful_)) {
             result_.failure = fmt::format("{} s after the heal, {}", recovery_limit / 1s, *problem);
         }
         result_.recovery = mesh_.now() - healed;
-        watch_nodes();
     }
 
     // A wipe or rollback that the voters cannot bear is struck out, which leaves a plain crash.
@@ -128,14 +121,28 @@ private:
                 watch_.reach(Branch::frame_replayed,
                              !frames_.empty() && mesh_.transmit(twist.node, draw_one(random_, frames_)));
                 break;
+            case TwistKind::sign_off_or_on:
+                played = host.is_running();
+                if (played) {
+                    sign_off_or_on(twist.node);
+                }
+                break;
             case TwistKind::rich_command:
-                if (host.is_up() && !host.is_paused()) {
+                if (host.is_running()) {
                     mesh_.submit(twist.node, draw_rich_command(mesh_.delivered_count(twist.node)));
                 }
                 break;
         }
         if (played) {
             watch_.say(host.config().id, twist_names.at(static_cast<std::size_t>(twist.kind)));
+        }
+    }
+
+    void sign_off_or_on(NodeId console) {
+        const bool off = signed_off_.insert(console).second;
+        mesh_.call(console, [off](Node& node, Instant now) { off ? node.sign_off(now) : node.sign_on(now); });
+        if (!off) {
+            signed_off_.erase(console);
         }
     }
 
@@ -168,6 +175,7 @@ private:
     TrialResult& result_;
     std::set<NodeId> forgetful_;
     std::set<NodeId> to_damage_;
+    std::set<NodeId> signed_off_;
     bool past_limits_ = false;
     std::vector<Bytes> frames_;
     std::size_t frames_seen_ = 0;

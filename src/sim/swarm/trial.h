@@ -11,7 +11,7 @@ namespace emberline {
 // Rare turns that a search must be seen to reach.
 enum class Branch : std::uint8_t {
     forced_view_change,
-    second_ballot,
+    second_proposal,
     voter_replaced,
     source_dropped,
     command_restamped,
@@ -33,7 +33,7 @@ enum class Branch : std::uint8_t {
     too_many_wipes,
 };
 inline constexpr std::array<std::string_view, 21> branch_names{
-    "forced_view_change", "second_ballot",   "voter_replaced",    "source_dropped",     "command_restamped",
+    "forced_view_change", "second_proposal", "voter_replaced",    "source_dropped",     "command_restamped",
     "command_in_doubt",   "command_expired", "command_cancelled", "command_overridden", "command_refused",
     "log_refilled",       "disk_failing",    "crash_in_a_write",  "every_node_down",    "voter_wiped",
     "voter_rolled_back",  "twin_booted",     "entry_damaged",     "records_damaged",    "frame_replayed",

@@ -9,6 +9,8 @@
 namespace emberline {
 namespace {
 
+constexpr Duration round_interval = std::chrono::milliseconds{500};
+
 std::string ids_of(const std::vector<NodeId>& nodes) {
     std::string text;
     for (const NodeId node : nodes) {
@@ -58,12 +60,22 @@ void Watch::describe(const Plot& plot) const {
     }
 }
 
+void Watch::tell_command(const Mesh::Submitted& command) const {
+    say(command.console, fmt::format("command {:016x} is {}, last stamp {}", command.digest,
+                                     command_state_names.at(static_cast<std::size_t>(command.progress.state)),
+                                     command.progress.stamp.value_or(0)));
+}
+
 void Watch::see_frame(const AirRecord& record) {
     const auto salt = result_.fingerprint + static_cast<std::uint64_t>(record.started.count());
     result_.fingerprint = XXH3_64bits_withSeed(record.frame.data(), record.frame.size(), salt);
     const SimulatedHost& sender = mesh_.simulation().host(record.sender);
     if (sender.is_up()) {
         see_lineup(sender.config().id, sender.order().lineup());
+    }
+    if (mesh_.now() >= next_round_) {
+        next_round_ = mesh_.now() + round_interval;
+        std::ranges::for_each(mesh_.nodes(), [this](NodeId node) { see_node(node); });
     }
 }
 
@@ -105,13 +117,14 @@ void Watch::see_node(NodeId node) {
     const NodeStatus status = host.status();
     reach(Branch::log_refilled, status.entries_refilled > 0);
     reach(Branch::disk_failing, status.disk_failing);
-    std::size_t proposals = 0;
     for (const auto& [key, notice] : host.bulletin().notices()) {
         // Founding always ends by force, so it does not count.
         reach(Branch::forced_view_change, key.topic == Topic::acceptance && status.view > 0);
-        proposals += key.topic == Topic::proposal ? 1 : 0;
+        if (key.topic == Topic::proposal) {
+            const std::uint64_t first = first_proposals_.try_emplace(key, notice.version).first->second;
+            reach(Branch::second_proposal, notice.version != first);
+        }
     }
-    reach(Branch::second_ballot, proposals > 1);
     if (options_.trace) {
         const std::string_view pause =
             status.pause ? pause_cause_names.at(static_cast<std::size_t>(status.pause->cause)) : "runs";
@@ -126,6 +139,7 @@ void Watch::see_node(NodeId node) {
 
 void Watch::see_end() {
     for (const NodeId node : mesh_.running()) {
+        see_node(node);
         const NodeStatus status = mesh_.status(node);
         const Marks& marks = mesh_.host(node).order().marks();
         say(node, fmt::format("ends in view {} with {} delivered, {} queued, {} pending, {} neighbours, "

@@ -15,20 +15,23 @@ public:
     void reach(Branch branch, bool reached = true);
     void say(NodeId node, std::string_view words) const;
     void describe(const Plot& plot) const;
+    void tell_command(const Mesh::Submitted& command) const;
 
     void see_frame(const AirRecord& record);
     void see_action(const Action& action);
-    void see_node(NodeId node);
     void see_end();
 
 private:
+    void see_node(NodeId node);
     void see_lineup(NodeId node, const Lineup& lineup);
 
     Mesh& mesh_;
     const TrialOptions& options_;
     VoterBudget& budget_;
     TrialResult& result_;
+    TrueTime next_round_ = TrueTime::min();  // of looking at every node
     Lineup newest_;
+    std::map<NoticeKey, std::uint64_t> first_proposals_;  // the round of each view's first
     std::map<NodeId, std::string> last_said_;
 };
 
