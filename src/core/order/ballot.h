@@ -41,6 +41,7 @@ struct Promise {
     BootId boot{};
     Tally held;
     std::optional<Proposal> accepted;
+    LaneSet laggards = 0;  // as this voter sees them
 };
 
 // What a voter saves before it speaks.

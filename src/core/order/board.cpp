@@ -35,7 +35,7 @@ Promise read_promise(BitReader& in, const View& view, Seat seat, Ballot ballot) 
     if (promise.memory != Memory::named) {
         read(in, promise.boot);
     }
-    read_all(in, promise.held, promise.accepted);
+    read_all(in, promise.held, promise.accepted, promise.laggards);
     promise.held.through += view.start.through;
     promise.held.parcels += view.start.parcels;
     return promise;
@@ -83,7 +83,7 @@ void Board::post(NodeId voter, const Promise& promise) {
         write(out, promise.boot);
     }
     const Tally held{promise.held.through - view_.start.through, promise.held.parcels - view_.start.parcels};
-    write_all(out, held, promise.accepted);
+    write_all(out, held, promise.accepted, promise.laggards);
     say(Topic::promise, voter, promise.ballot.round, std::move(out).take());
 }
 

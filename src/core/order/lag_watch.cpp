@@ -25,6 +25,10 @@ constexpr std::uint64_t busy_backlog = 8;
 // In overload, parcels trail the marks that count them by seconds.
 constexpr Patience parcel_patience{4s, 15s};
 
+constexpr Duration nearly(Duration patience) {
+    return patience * 3 / 4;
+}
+
 constexpr Duration view_grace = 1500ms;
 constexpr Duration peak_window = 15s;
 constexpr Duration crossing_min = 1s;
@@ -42,7 +46,7 @@ void RecentPeak::add(Instant now, Duration wait) {
 
 void LagWatch::restart(Instant now) {
     lanes_ = {};
-    laggards_ = 0;
+    laggards_ = suspects_ = 0;
     grace_end_ = now + view_grace;
 }
 
@@ -62,17 +66,22 @@ void LagWatch::track(Instant now, std::optional<Wait>& wait, Stamp reached, Stam
 }
 
 LaneSet LagWatch::update(Timers& timers, const Timeline& timeline) {
-    laggards_ = 0;
+    laggards_ = suspects_ = 0;
     if (timeline.backlog() == 0) {
         lanes_ = {};
         return 0;
     }
     const Instant now = timers.now();
     const bool busy = timeline.backlog() >= busy_backlog;
+    const Patience clock_patience = busy ? busy_clock_patience : quiet_clock_patience;
     LaneSet overdue = 0;
-    const auto judge = [&](std::size_t lane, const std::optional<Wait>& wait, Duration patience) {
-        overdue |= wait && timers.reached(wait->since + patience) ? bit(lane) : 0;
-        laggards_ |= wait && now >= wait->since + patience * 3 / 4 ? bit(lane) : 0;
+    const auto judge = [&](std::size_t lane, const std::optional<Wait>& wait, Patience patience,
+                           const RecentPeak& peak) {
+        if (wait) {
+            overdue |= timers.reached(wait->since + patience.given(peak)) ? bit(lane) : 0;
+            laggards_ |= now >= wait->since + nearly(patience.given(peak)) ? bit(lane) : 0;
+            suspects_ |= now >= wait->since + nearly(patience.least) ? bit(lane) : 0;
+        }
     };
     for (std::size_t lane = 0; lane < timeline.view().sources.size(); ++lane) {
         if (!timeline.view().has_source(lane)) {
@@ -83,8 +92,8 @@ LaneSet LagWatch::update(Timers& timers, const Timeline& timeline) {
         const Stamp clock = std::max(timeline.marks().sources[lane].clock, proven);
         track(now, waits.clock, clock, timeline.newest_work(), clock_peak_);
         track(now, waits.parcels, proven, std::min(proven + 1, clock), parcel_peak_);
-        judge(lane, waits.clock, (busy ? busy_clock_patience : quiet_clock_patience).given(clock_peak_));
-        judge(lane, waits.parcels, parcel_patience.given(parcel_peak_));
+        judge(lane, waits.clock, clock_patience, clock_peak_);
+        judge(lane, waits.parcels, parcel_patience, parcel_peak_);
     }
     return overdue;
 }

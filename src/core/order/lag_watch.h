@@ -27,6 +27,8 @@ public:
     [[nodiscard]] LaneSet update(Timers& timers, const Timeline& timeline);
     // Those, and the ones that nearly have: sources that fail together should be dropped together.
     [[nodiscard]] LaneSet laggards() const { return laggards_; }
+    // The lanes that the least patient voter could rightly call laggards.
+    [[nodiscard]] LaneSet suspects() const { return suspects_; }
     // The time that news takes to cross the mesh, generously.
     [[nodiscard]] Duration crossing() const;
 
@@ -47,6 +49,7 @@ private:
     RecentPeak parcel_peak_;
     Instant grace_end_;
     LaneSet laggards_ = 0;
+    LaneSet suspects_ = 0;
 };
 
 }  // namespace emberline::ordering

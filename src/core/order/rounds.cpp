@@ -43,7 +43,7 @@ Ballot Rounds::ballot_after(std::uint64_t round) const {
 }
 
 // The time runs only once a majority is in the round, so a cut-off voter cannot run ahead of the rest.
-bool Rounds::has_failed(Timers& timers, Ballot ballot, Duration crossing) {
+bool Rounds::has_failed(Timers& timers, Ballot ballot) {
     if (ballot != timed_) {
         timed_ = ballot;
         rounds_failed_ =
@@ -60,10 +60,11 @@ bool Rounds::has_failed(Timers& timers, Ballot ballot, Duration crossing) {
     const bool led = is_in_round(leader_seat(view, ballot.round), ballot.round);
     const int crossings = led ? round_crossings + (memory_ == Memory::named ? 0 : straggler_crossings)
                               : leaderless_round_crossings;
-    return majority_in_round_.lasted(timers, saw_majority_, crossing * (crossings + 2 * rounds_failed_));
+    return majority_in_round_.lasted(timers, saw_majority_,
+                                     lag_.crossing() * (crossings + 2 * rounds_failed_));
 }
 
-Ballot Rounds::choose_ballot(Timers& timers, Ballot promised, Duration crossing) {
+Ballot Rounds::choose_ballot(Timers& timers, Ballot promised) {
     Ballot highest = promised;
     for (const auto& [seat, promise] : common_.board.promises()) {
         highest = std::max(highest, promise.ballot);
@@ -71,10 +72,20 @@ Ballot Rounds::choose_ballot(Timers& timers, Ballot promised, Duration crossing)
     if (highest.round == 0) {
         return first_ballot(timers.now());
     }
-    return has_failed(timers, highest, crossing) ? ballot_after(highest.round) : highest;
+    return has_failed(timers, highest) ? ballot_after(highest.round) : highest;
 }
 
-std::optional<Decision> Rounds::choose_decision(Ballot ballot, LaneSet laggards) const {
+// Voters measure their own patience. If the leader went by its own alone, a more patient one would end
+// view after view without dropping the source that the others froze for.
+LaneSet Rounds::lanes_to_drop() const {
+    LaneSet accused = 0;
+    for (const auto& [seat, promise] : common_.board.promises()) {
+        accused |= promise.laggards;
+    }
+    return lag_.laggards() | (accused & lag_.suspects()) | contested_lanes(common_.board);
+}
+
+std::optional<Decision> Rounds::choose_decision(Ballot ballot) const {
     Timeline& timeline = common_.timeline;
     const Proposal* adopted = nullptr;
     Tally cut = timeline.marks().frontier;
@@ -100,11 +111,10 @@ std::optional<Decision> Rounds::choose_decision(Ballot ballot, LaneSet laggards)
     if (const auto& plan = timeline.first_plan(); plan && plan->stamp <= cut.through) {
         return timeline.planned_end();
     }
-    return timeline.end_at(cut.through,
-                           next_change(common_.board, laggards | contested_lanes(common_.board)));
+    return timeline.end_at(cut.through, next_change(common_.board, lanes_to_drop()));
 }
 
-void Rounds::lead(Timers& timers, Ballot ballot, LaneSet laggards, Duration crossing) {
+void Rounds::lead(Timers& timers, Ballot ballot) {
     if (ballot <= proposed_ || leader_seat(common_.view(), ballot.round) != seat_ ||
         ballot.leader != common_.self.boot) {
         return;
@@ -116,10 +126,10 @@ void Rounds::lead(Timers& timers, Ballot ballot, LaneSet laggards, Duration cros
         }
     }
     if (!quorum_.lasted(timers, quorum.is_reached(),
-                        crossing * (quorum.could_be_surer() ? straggler_crossings : 0))) {
+                        lag_.crossing() * (quorum.could_be_surer() ? straggler_crossings : 0))) {
         return;
     }
-    if (std::optional<Decision> decision = choose_decision(ballot, laggards)) {
+    if (std::optional<Decision> decision = choose_decision(ballot)) {
         proposed_ = ballot;
         common_.board.post(Proposal{ballot, std::move(*decision)});
     }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/order/common.h"
-#include "core/order/timers.h"
+#include "core/order/lag_watch.h"
 
 namespace emberline::ordering {
 
@@ -9,20 +9,23 @@ namespace emberline::ordering {
 // propose when it leads.
 class Rounds {
 public:
-    Rounds(const Common& common, Seat seat, Memory memory) : common_(common), seat_(seat), memory_(memory) {}
+    Rounds(const Common& common, const LagWatch& lag, Seat seat, Memory memory)
+        : common_(common), lag_(lag), seat_(seat), memory_(memory) {}
 
     // At least `promised`.
-    [[nodiscard]] Ballot choose_ballot(Timers& timers, Ballot promised, Duration crossing);
-    void lead(Timers& timers, Ballot ballot, LaneSet laggards, Duration crossing);
+    [[nodiscard]] Ballot choose_ballot(Timers& timers, Ballot promised);
+    void lead(Timers& timers, Ballot ballot);
 
 private:
     [[nodiscard]] Ballot first_ballot(Instant now) const;
     [[nodiscard]] Ballot ballot_after(std::uint64_t round) const;
     [[nodiscard]] bool is_in_round(Seat seat, std::uint64_t round) const;
-    [[nodiscard]] bool has_failed(Timers& timers, Ballot ballot, Duration crossing);
-    [[nodiscard]] std::optional<Decision> choose_decision(Ballot ballot, LaneSet laggards) const;
+    [[nodiscard]] bool has_failed(Timers& timers, Ballot ballot);
+    [[nodiscard]] LaneSet lanes_to_drop() const;
+    [[nodiscard]] std::optional<Decision> choose_decision(Ballot ballot) const;
 
     const Common& common_;
+    const LagWatch& lag_;
     Seat seat_;
     Memory memory_;
     Ballot timed_;

@@ -25,7 +25,7 @@ Voter::Voter(const Common& common, LagWatch& lag, Seat seat, Memory memory, Vote
       seat_(seat),
       memory_(memory),
       vote_(std::move(vote)),
-      rounds_(common, seat, memory),
+      rounds_(common, lag, seat, memory),
       frozen_(memory != Memory::named) {}
 
 void Voter::step(Timers& timers) {
@@ -78,12 +78,12 @@ void Voter::confirm() {
 }
 
 void Voter::promise(Timers& timers) {
-    const Ballot ballot = rounds_.choose_ballot(timers, vote_.promised, lag_.crossing());
+    const Ballot ballot = rounds_.choose_ballot(timers, vote_.promised);
     if (ballot > promise_said_) {
         vote_.promised = ballot;
         save(Answer::promise, common_.timeline.marks().frontier);
     } else {
-        rounds_.lead(timers, ballot, lag_.laggards(), lag_.crossing());
+        rounds_.lead(timers, ballot);
     }
 }
 
@@ -119,8 +119,8 @@ void Voter::say(Answer answer) {
             break;
         case Answer::promise:
             promise_said_ = vote_.promised;
-            common_.board.post(
-                self, Promise{vote_.promised, memory_, common_.self.boot, vote_.held, vote_.accepted});
+            common_.board.post(self, Promise{vote_.promised, memory_, common_.self.boot, vote_.held,
+                                             vote_.accepted, lag_.laggards()});
             break;
         case Answer::acceptance:
             // An acceptance is a promise too, and a notice that said so would be wasted.
