@@ -1,0 +1,124 @@
+// Two commands, so that the restart is measured in a process that has never held the log.
+#include <fmt/core.h>
+#include <sys/resource.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/frame/command.h"
+#include "core/base/require.h"
+#include "core/disk/recovery.h"
+#include "core/log/ledger.h"
+#include "core/node.h"
+#include "store/store.h"
+
+namespace emberline {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr LogIndex incident_entries = 2'600'000;  // 72 hours at 10 a second
+constexpr std::size_t payload_bytes = 200;
+constexpr Stamp stamps_per_entry = 11;
+constexpr LogIndex entries_per_write = 1000;
+constexpr int reads = 10'000;
+
+struct Options {
+    std::filesystem::path folder;
+    LogIndex entries = incident_entries;
+};
+
+NodeConfig relay_config() {
+    return {.id = NodeId{2}, .mesh = MeshId{1}, .founders = {{NodeId{1}, BootId{1}}}};
+}
+
+double milliseconds_since(Clock::time_point start) {
+    return std::chrono::duration<double, std::milli>(Clock::now() - start).count();
+}
+
+void save(Ledger& ledger, WriteQueue& writes, Store& store) {
+    for (ledger.step(); const std::optional<WriteBatch> batch = writes.take_batch(); ledger.step()) {
+        store.write(*batch);
+        writes.on_durable(batch->id);
+    }
+}
+
+ExitCode fill(const Options& options, Output& output) {
+    const NodeConfig config = relay_config();
+    Store store{options.folder, config.mesh, config.id};
+    Recovered recovered = store.recover();
+    WriteQueue writes;
+    Ledger ledger{recover_log(config, recovered, store, writes), store, writes};
+    Random random{Seed{1}};
+    for (LogIndex index = ledger.tip().index + 1; index <= options.entries; ++index) {
+        Parcel parcel{.stamp = static_cast<Stamp>(index) * stamps_per_entry, .body = Bytes(payload_bytes)};
+        std::ranges::generate(parcel.body, [&] { return static_cast<std::uint8_t>(random.next()); });
+        ledger.append(NodeId{1}, parcel);
+        if (index % entries_per_write == 0) {
+            save(ledger, writes, store);
+            output.progress(static_cast<double>(index) / static_cast<double>(options.entries), "writing");
+        }
+    }
+    save(ledger, writes, store);
+    output.result({{"entries", ledger.delivered()}}, fmt::format("{} entries.", ledger.delivered()));
+    return ExitCode::ok;
+}
+
+ExitCode restart(const Options& options, Output& output) {
+    const NodeConfig config = relay_config();
+    const Clock::time_point start = Clock::now();
+    Store store{options.folder, config.mesh, config.id};
+    Node node{config, store.recover(), store, Seed{1}, Instant{}};
+    const LogIndex entries = node.status(Instant{}).delivered;
+    const double restart_ms = milliseconds_since(start);
+    if (entries == 0) {
+        throw InputError("this folder has no log: fill it first");
+    }
+
+    Random random{Seed{1}};
+    const Clock::time_point reading = Clock::now();
+    for (int read = 0; read < reads; ++read) {
+        require(node.entry(1 + random.below(entries)).has_value(), "every entry can be read");
+    }
+    const double read_ms = milliseconds_since(reading) / reads;
+
+    std::uintmax_t bytes = 0;
+    for (const auto& file : std::filesystem::directory_iterator{options.folder}) {
+        bytes += file.file_size();
+    }
+    rusage usage{};
+    getrusage(RUSAGE_SELF, &usage);
+    output.result({{"entries", entries},
+                   {"restart_ms", restart_ms},
+                   {"read_ms", read_ms},
+                   {"peak_memory_kib", usage.ru_maxrss},
+                   {"bytes_per_entry", bytes / entries}},
+                  fmt::format("{} entries: restart {:.1f} ms, a random read {:.3f} ms, peak memory {} KiB, "
+                              "{} bytes on disk for each {}-byte command.",
+                              entries, restart_ms, read_ms, usage.ru_maxrss, bytes / entries, payload_bytes));
+    return ExitCode::ok;
+}
+
+void add_commands(Command program) {
+    auto& options = program.state<Options>();
+    Command filler = program.subcommand(
+        {"fill", "Grow a relay's log.", "emberline-long-log fill out/long-log --entries 260000"});
+    filler.option("DIR", options.folder, "The data folder").required();
+    filler.option("--entries", options.entries, "The log's length");
+    filler.on_run([&options](Output& output) { return fill(options, output); });
+
+    Command restarter = program.subcommand(
+        {"restart", "Time that relay's restart and reads.", "emberline-long-log restart out/long-log"});
+    restarter.option("DIR", options.folder, "The data folder").required();
+    restarter.on_run([&options](Output& output) { return restart(options, output); });
+}
+
+}  // namespace
+}  // namespace emberline
+
+int main(int argc, char** argv) {
+    return emberline::run_program({.name = "emberline-long-log",
+                                   .summary = "Measures what a long log costs a node.",
+                                   .example = "emberline-long-log fill out/long-log\n"
+                                              "emberline-long-log restart out/long-log"},
+                                  emberline::add_commands, argc, argv);
+}
