@@ -16,9 +16,6 @@ CommandUpdate told_progress(const BookedCommand& command) {
     if (command.told < CommandState::pending) {
         progress.stamp.reset();
     }
-    if (command.told != CommandState::cancelled) {
-        progress.cancelled_by.reset();
-    }
     return progress;
 }
 

@@ -43,7 +43,7 @@ CommandQueue::CommandQueue(CommandBook& book, const Records& records, WriteQueue
     }
     for (auto& [sequence, command] : book_.by_sequence()) {
         if (command.progress.state == CommandState::queued) {
-            inherited_.push_back(&command);
+            (command.progress.cancelled_by ? overtaken_ : inherited_).push_back(&command);
         } else if (command.progress.state == CommandState::pending) {
             pending_.push_back(&command);
         }
@@ -78,7 +78,7 @@ SubmitResult CommandQueue::submit(Instant now, Submission submission, std::optio
 }
 
 std::optional<SubmitResult> CommandQueue::check_room(bool urgent) const {
-    const std::size_t open = queued() + pending();
+    const std::size_t open = queued() + pending() + overtaken_.size();
     if (open < queue_commands_max + (urgent ? queue_urgent_room : 0)) {
         return std::nullopt;
     }
@@ -110,11 +110,33 @@ void CommandQueue::cancel_overtaken_by(const BookedCommand& urgent) {
         BookedCommand& command = **next++;
         if (!command.submission.urgent && command.sequence < urgent.sequence &&
             share_a_target(command.submission.targets, urgent.submission.targets)) {
-            dequeue(command);
-            command.progress.cancelled_by = urgent.progress.ticket;
-            book_.set_state(command, CommandState::cancelled);
+            cancel(command, urgent.progress.ticket);
         }
     }
+}
+
+// A restored disk would forget the cancellation. A command with an expiry would then expire, but any other
+// would be sent, unless the log has a later command that this disk lacks. So "cancelled" waits for that.
+void CommandQueue::cancel(BookedCommand& command, Ticket by) {
+    dequeue(command);
+    command.progress.cancelled_by = by;
+    if (command.submission.expiry) {
+        book_.set_state(command, CommandState::cancelled);
+    } else {
+        overtaken_.push_back(&command);
+        book_.save(command);
+    }
+}
+
+void CommandQueue::confirm_cancellations(const BookedCommand& accepted) {
+    std::erase_if(overtaken_, [&](BookedCommand* command) {
+        const BookedCommand* urgent = book_.find(command->progress.cancelled_by.value());
+        if (urgent != nullptr && accepted.sequence < urgent->sequence) {
+            return false;
+        }
+        book_.set_state(*command, CommandState::cancelled);
+        return true;
+    });
 }
 
 void CommandQueue::expire(Instant now) {
@@ -145,6 +167,10 @@ void CommandQueue::on_admitted(Instant now, std::optional<CommandId> last) {
     std::vector<BookedCommand*> unsettled = std::exchange(inherited_, {});
     unsettled.insert(unsettled.end(), pending_.begin(), pending_.end());
     pending_.clear();
+    if (!disk_is_current) {
+        unsettled.insert(unsettled.end(), overtaken_.begin(), overtaken_.end());
+        overtaken_.clear();
+    }
     for (BookedCommand* command : unsettled) {
         if (command->progress.index) {
             book_.set_state(*command, CommandState::accepted);
@@ -210,6 +236,7 @@ void CommandQueue::accept_through(const CommandId& last) {
         }
         remember_last(id);
         book_.set_state(command, CommandState::accepted);
+        confirm_cancellations(command);
     }
 }
 

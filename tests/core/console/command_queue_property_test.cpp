@@ -41,6 +41,7 @@ public:
 
     void drain() {
         admit();
+        submit_last();
         while (console_.queue().has_next() || !stamped_.empty()) {
             stamp();
             order_one();
@@ -54,8 +55,7 @@ public:
             const auto times = std::ranges::count(log_, sent.number);
             RC_ASSERT(times <= 1);
             RC_ASSERT(sent.told != accepted || times == 1);
-            // A restored disk has forgotten that it cancelled a command, and nothing else remembers.
-            RC_ASSERT((sent.told != expired && (sent.told != cancelled || rollbacks_)) || times == 0);
+            RC_ASSERT((sent.told != expired && sent.told != cancelled) || times == 0);
             RC_ASSERT(rollbacks_ || sent.told == saving || (is_settled(sent.told) && sent.told != in_doubt));
             if (times == 1 && !rollbacks_) {
                 check_nothing_older_follows(sent);
@@ -78,6 +78,12 @@ private:
             submission.expiry = expiry_default;
         }
         sent_[console_.offer(submission).command.ticket] = {number, submission};
+    }
+
+    // Its acceptance confirms any cancellation by an urgent command that has itself expired.
+    void submit_last() {
+        const int number = static_cast<int>(sent_.size());
+        sent_[console_.submit(lasting(std::to_string(number)))] = {number};
     }
 
     void stamp() {
