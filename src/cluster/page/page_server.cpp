@@ -101,9 +101,7 @@ void PageServer::send(const HttpRequest& request, const ExchangePointer& exchang
         throw InputError("name one console, as in /v1/send?console=1");
     }
     const NodeAddress address = runner_.fleet().members()[station_of(console.front())].process.address();
-    if (!exchange->hold([] {})) {
-        return;
-    }
+    exchange->hold([] {});
     start_call(runner_.loop(), address, {.method = "POST", .target = "/v1/commands", .body = request.body},
                [exchange](const ApiReply& reply) {
                    exchange->reply(
