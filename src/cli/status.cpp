@@ -36,6 +36,9 @@ std::string voter_words(const nlohmann::json& status) {
     if (!status.at("voters_missing").empty()) {
         words += "; missing: " + id_list(status.at("voters_missing"));
     }
+    if (status.at("view") == 0) {
+        return words + " (the founders)";
+    }
     const int spare = status.at("voters_to_spare");
     return words + (spare < 0 ? "; too few remain" : fmt::format("; {} more may be lost", spare));
 }

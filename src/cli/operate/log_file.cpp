@@ -7,7 +7,6 @@
 
 #include "core/base/require.h"
 #include "core/log/transfer.h"
-#include "table/text.h"
 
 namespace emberline {
 namespace {
@@ -16,7 +15,6 @@ namespace fs = std::filesystem;
 
 constexpr std::size_t entries_per_write = 4096;    // a few megabytes at most
 constexpr std::size_t line_bytes_max = 16 * 1024;  // over twice the longest entry's
-constexpr std::string_view byte_order_mark = "\xef\xbb\xbf";
 
 [[noreturn]] void cannot(std::string_view action, const fs::path& path) {
     throw InputError(
@@ -40,10 +38,9 @@ void read_log_file(const fs::path& path, Output& output,
     std::string buffer(line_bytes_max, '\0');
     std::size_t number = 1;
     for (double done = 0; file.getline(buffer.data(), std::ssize(buffer)); ++number) {
-        std::string_view text = buffer.c_str();
-        text = trimmed(text.substr(text.starts_with(byte_order_mark) ? byte_order_mark.size() : 0));
+        const std::string_view text{buffer.data()};
         try {
-            if (!text.empty()) {
+            if (text.find_first_not_of(" \t\r") != std::string_view::npos) {
                 on_entry(parse_log_line(text));
             }
         } catch (const InputError& error) {

@@ -1,5 +1,6 @@
 #include "cli/operate/node_target.h"
 
+#include <boost/algorithm/string/trim.hpp>
 #include <nlohmann/json.hpp>
 
 #include "daemon/client/address_file.h"
@@ -28,7 +29,7 @@ void NodeTarget::add_stopped_option(Command& command) {
 
 NodeAddress NodeTarget::address() const {
     if (url_) {
-        return {.url = *url_, .token = std::string{trimmed(read_small_file(token_file_.value()))}};
+        return {.url = *url_, .token = boost::trim_copy(read_small_file(token_file_.value()))};
     }
     if (cluster_) {
         return address_in_cluster();

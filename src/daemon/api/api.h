@@ -13,7 +13,10 @@ public:
     void handle(const HttpRequest& request, const ExchangePointer& exchange);
 
     void on_update(const CommandUpdate& update) override { commands_.on_update(update); }
-    void on_log_changed(Instant now) override { log_.on_log_changed(now); }
+    void on_log_changed(Instant now) override {
+        commands_.on_log_changed();
+        log_.on_log_changed(now);
+    }
 
 private:
     struct Call {

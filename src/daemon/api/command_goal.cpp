@@ -11,7 +11,7 @@ bool any_receipt_is(const CommandUpdate& progress, ReceiptState state) {
     return std::ranges::find(progress.receipts, state, &Receipt::state) != progress.receipts.end();
 }
 
-Reach reach_once_accepted(const CommandReport& report, Goal goal) {
+Reach reach_once_accepted(const CommandReport& report, Goal goal, LogIndex delivered) {
     const CommandUpdate& progress = report.progress;
     if (progress.verdict == Verdict::overridden) {
         return Reach::overridden;
@@ -25,8 +25,9 @@ Reach reach_once_accepted(const CommandReport& report, Goal goal) {
     if (report.submission.if_quiet_since && progress.verdict != Verdict::applies) {
         return progress.verdict ? Reach::in_doubt : Reach::not_yet;
     }
-    const bool delivered = progress.index && !any_receipt_is(progress, ReceiptState::unknown);
-    return goal == Goal::accepted || delivered ? Reach::reached : Reach::not_yet;
+    const bool arrived =
+        progress.index && *progress.index <= delivered && !any_receipt_is(progress, ReceiptState::unknown);
+    return goal == Goal::accepted || arrived ? Reach::reached : Reach::not_yet;
 }
 
 std::string describe_accepted(const CommandUpdate& progress) {
@@ -49,7 +50,7 @@ std::string describe_accepted(const CommandUpdate& progress) {
 
 }  // namespace
 
-Reach reach_of(const CommandReport& report, Goal goal) {
+Reach reach_of(const CommandReport& report, Goal goal, LogIndex delivered) {
     switch (report.progress.state) {
         case CommandState::saving:
             return Reach::not_yet;
@@ -57,7 +58,7 @@ Reach reach_of(const CommandReport& report, Goal goal) {
         case CommandState::pending:
             return goal == Goal::queued ? Reach::reached : Reach::not_yet;
         case CommandState::accepted:
-            return goal == Goal::queued ? Reach::reached : reach_once_accepted(report, goal);
+            return goal == Goal::queued ? Reach::reached : reach_once_accepted(report, goal, delivered);
         case CommandState::expired:
             return Reach::expired;
         case CommandState::cancelled:

@@ -21,7 +21,8 @@ enum class Reach : std::uint8_t { not_yet, reached, expired, cancelled, in_doubt
 inline constexpr std::array<std::string_view, 7> reach_names{
     "timed_out", "reached", "expired", "cancelled", "in_doubt", "overridden", "failed"};
 
-[[nodiscard]] Reach reach_of(const CommandReport& report, Goal goal);
+// `delivered` is the end of this console's saved log.
+[[nodiscard]] Reach reach_of(const CommandReport& report, Goal goal, LogIndex delivered);
 // Never true without a receipt.
 [[nodiscard]] bool is_confirmed(const CommandUpdate& progress);
 // For an operator.

@@ -124,7 +124,7 @@ bool CommandRoutes::answer(const Waiter& waiter, bool out_of_time) {
         waiter.exchange->reply(unknown_ticket(ticket));
         return true;
     }
-    const Reach reach = reach_of(*report, waiter.goal);
+    const Reach reach = reach_of(*report, waiter.goal, host_.delivered());
     if (reach == Reach::not_yet && !out_of_time) {
         return false;
     }
@@ -163,6 +163,14 @@ void CommandRoutes::on_update(const CommandUpdate& update) {
             if (!follower->busy) {
                 send_changes(follower);
             }
+        }
+    }
+}
+
+void CommandRoutes::on_log_changed() {
+    for (const auto& waiter : waiters_) {
+        if (waiter->ticket && waiter->goal == Goal::delivered) {
+            answer(*waiter, false);
         }
     }
 }

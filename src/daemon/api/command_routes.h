@@ -20,6 +20,7 @@ public:
     void show(const HttpRequest& request, Ticket ticket, const ExchangePointer& exchange);
     void list(const HttpRequest& request, const ExchangePointer& exchange);
     void on_update(const CommandUpdate& update);
+    void on_log_changed();
 
 private:
     struct Waiter {

@@ -5,6 +5,15 @@
 #include <boost/asio/post.hpp>
 
 namespace emberline {
+namespace {
+
+// A node with an empty folder cannot tell a new mesh from an old one that it has not heard yet.
+constexpr const char* founding_advice =
+    " Switch them on, or bring this node in range. Only if the mesh has never run and they are lost, found "
+    "it again:"
+    " emberline provision ROSTER.csv --out NEW_FOLDER --not-founders ID,ID";
+
+}  // namespace
 
 NodeHost::NodeHost(boost::asio::io_context& loop, const NodeConfig& config, Store& store, RadioPort& radio,
                    Seed seed)
@@ -50,6 +59,10 @@ NodeStatus NodeHost::status(Instant now) const {
     if (!store_.damage().empty()) {
         status.alarms.push_back("The data folder was damaged when this node started: " + store_.damage() +
                                 ".");
+    }
+    if (status.pause && status.pause->cause == PauseCause::founding) {
+        status.pause->reason += founding_advice;
+        status.summary += founding_advice;
     }
     if (!radio_.working()) {
         status.summary = "The radio does not answer, so this node is cut off.";

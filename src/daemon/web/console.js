@@ -64,13 +64,13 @@ function showStatus(status) {
   const facts = [
     `Delivered through entry ${status.delivered}`,
     `Neighbours heard: ${status.radio.neighbours}`,
-    status.voters_to_spare < 0 ? "Too few voters" : `Voters that may still be lost: ${status.voters_to_spare}`,
   ];
+  if (status.view > 0 && status.pause) {
+    const spare = status.voters_to_spare;
+    facts.push(spare < 0 ? "Too few voters" : `Voters that may still be lost: ${spare}`);
+  }
   if (status.entries_missing > 0) {
     facts.push(`${status.entries_missing} entries to refill`);
-  }
-  if (status.pause) {
-    facts.unshift(`Paused for ${Math.round(status.pause.for_s)} s`);
   }
   const grave = status.cut_off || status.disk_failing || status.halted;
   const mild = status.pause || status.alarms.length > 0 ? "wait" : "good";
