@@ -40,6 +40,12 @@ void SimulatedHost::boot(bool install) {
     };
     node_ = std::make_unique<Node>(context_.config, disk_.recover(), disk_, random_.split(), local_now(),
                                    watched_transport);
+    // A client asks again after a restart, since an outcome may have been saved but never told.
+    for (auto next = watched_.begin(); next != watched_.end();) {
+        if (const std::optional<CommandReport> report = node_->command((next++)->first)) {
+            follow(report->progress);
+        }
+    }
     // The application resumes from its own cursor, so it also gets what was saved just before a power cut.
     deliverable_ = status().delivered;
     static_cast<void>(hand_over());

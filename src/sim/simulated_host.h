@@ -1,6 +1,6 @@
 #pragma once
 
-#include <unordered_map>
+#include <map>
 
 #include "core/node.h"
 #include "sim/agreement.h"
@@ -88,7 +88,7 @@ private:
     std::optional<bool> sync_outcome_;  // kept until a paused node can be told
 
     LogIndex deliverable_ = 0;  // the end of the node's saved prefix
-    std::unordered_map<Ticket, Watched> watched_;
+    std::map<Ticket, Watched> watched_;
 };
 
 }  // namespace emberline
