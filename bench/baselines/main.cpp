@@ -2,7 +2,7 @@
 #include "cli/sim.h"
 #include "core/mpl/mpl.h"
 
-namespace emberline {
+namespace emberline::baseline {
 namespace {
 
 using std::chrono::milliseconds;
@@ -65,12 +65,12 @@ void add_commands(Command program) {
 }
 
 }  // namespace
-}  // namespace emberline
+}  // namespace emberline::baseline
 
 int main(int argc, char** argv) {
     return emberline::run_program(
         {.name = "emberline-baseline",
          .summary = "Simulates Emberline's ordering over simpler forwarding, for comparison.",
          .example = "emberline-baseline sim scenarios/small --transport flood"},
-        emberline::add_commands, argc, argv);
+        emberline::baseline::add_commands, argc, argv);
 }

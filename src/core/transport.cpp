@@ -5,7 +5,7 @@
 namespace emberline {
 
 std::unique_ptr<Transport> make_transport(const TransportContext& context) {
-    return make_mpl(context, mpl_settings);
+    return baseline::make_mpl(context, baseline::mpl_settings);
 }
 
 }  // namespace emberline

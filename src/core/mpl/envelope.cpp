@@ -3,7 +3,7 @@
 #include "core/base/bits.h"
 #include "core/base/require.h"
 
-namespace emberline {
+namespace emberline::baseline {
 
 namespace {
 
@@ -49,4 +49,4 @@ bool Envelope::is_other_format(ByteView frame) {
     return !frame.empty() && frame.front() != format;
 }
 
-}  // namespace emberline
+}  // namespace emberline::baseline

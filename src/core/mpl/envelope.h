@@ -7,7 +7,7 @@
 #include "core/port/radio.h"
 #include "core/wire/cipher.h"
 
-namespace emberline {
+namespace emberline::baseline {
 
 // Seals and opens MPL's frames: a format byte, the sender and a counter in the clear, then the sealed body.
 // The nonce is that header. Each boot starts the counter at random, so it needs no disk and survives an old
@@ -30,4 +30,4 @@ private:
     std::uint64_t counter_;
 };
 
-}  // namespace emberline
+}  // namespace emberline::baseline

@@ -4,7 +4,7 @@
 
 #include "core/mpl/stamp_codec.h"
 
-namespace emberline {
+namespace emberline::baseline {
 
 namespace {
 
@@ -90,4 +90,4 @@ bool MarkRiders::hear(BitReader& in, Stamp frame_time, Stamp newest) {
     return differed;
 }
 
-}  // namespace emberline
+}  // namespace emberline::baseline

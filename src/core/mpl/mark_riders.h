@@ -3,7 +3,7 @@
 #include "core/base/bits.h"
 #include "core/order/order_feed.h"
 
-namespace emberline {
+namespace emberline::baseline {
 
 // Packs ordering's marks into the room that a frame has left, those that moved furthest since they last
 // rode first.
@@ -21,4 +21,4 @@ private:
     std::vector<Stamp> last_sent_;  // lanes, then seats
 };
 
-}  // namespace emberline
+}  // namespace emberline::baseline

@@ -3,7 +3,7 @@
 #include "core/base/deadline.h"
 #include "core/mpl/stamp_codec.h"
 
-namespace emberline {
+namespace emberline::baseline {
 
 namespace {
 
@@ -192,4 +192,4 @@ bool MessageSet::hear_summary(Instant now, BitReader& in, Stamp frame_time) {
     return we_lack || restarts > 0;
 }
 
-}  // namespace emberline
+}  // namespace emberline::baseline

@@ -7,7 +7,7 @@
 #include "core/mpl/trickle.h"
 #include "core/order/order_feed.h"
 
-namespace emberline {
+namespace emberline::baseline {
 
 // One MPL data message is one piece of a parcel.
 struct MessageId {
@@ -67,4 +67,4 @@ private:
     std::set<MessageId> queued_;
 };
 
-}  // namespace emberline
+}  // namespace emberline::baseline

@@ -10,7 +10,7 @@
 #include "core/mpl/stamp_codec.h"
 #include "core/repair/repair.h"
 
-namespace emberline {
+namespace emberline::baseline {
 
 namespace {
 
@@ -290,4 +290,4 @@ std::unique_ptr<Transport> make_mpl(const TransportContext& context, const MplSe
     return std::make_unique<Mpl>(context, settings);
 }
 
-}  // namespace emberline
+}  // namespace emberline::baseline

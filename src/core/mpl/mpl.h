@@ -4,7 +4,7 @@
 #include "core/mpl/trickle.h"
 #include "core/transport.h"
 
-namespace emberline {
+namespace emberline::baseline {
 
 struct MplSettings {
     TrickleSettings data;
@@ -32,4 +32,4 @@ inline constexpr MplSettings flood_settings{
 [[nodiscard]] std::unique_ptr<Transport> make_mpl(const TransportContext& context,
                                                   const MplSettings& settings);
 
-}  // namespace emberline
+}  // namespace emberline::baseline

@@ -3,7 +3,7 @@
 
 #include "core/base/bits.h"
 
-namespace emberline {
+namespace emberline::baseline {
 
 inline constexpr unsigned stamp_age_order = 7;  // most stamps are under a second old
 inline constexpr Stamp stamp_max = Stamp{1} << 48U;
@@ -21,4 +21,4 @@ inline Stamp read_stamp(BitReader& in, Stamp frame_time) {
     return stamp >= 0 && stamp <= stamp_max ? stamp : static_cast<Stamp>(in.fail());
 }
 
-}  // namespace emberline
+}  // namespace emberline::baseline

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace emberline {
+namespace emberline::baseline {
 
 void Trickle::reset(Instant now, Random& random) {
     expired_ = 0;
@@ -32,4 +32,4 @@ void Trickle::begin(Instant now, Duration interval, Random& random) {
     ends_at_ = now + interval;
 }
 
-}  // namespace emberline
+}  // namespace emberline::baseline

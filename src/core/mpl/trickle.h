@@ -5,7 +5,7 @@
 
 #include "core/base/random.h"
 
-namespace emberline {
+namespace emberline::baseline {
 
 struct TrickleSettings {
     static constexpr unsigned unlimited = std::numeric_limits<unsigned>::max();
@@ -41,4 +41,4 @@ private:
     unsigned expired_ = 0;
 };
 
-}  // namespace emberline
+}  // namespace emberline::baseline
