@@ -51,8 +51,7 @@ std::string status_words(const nlohmann::json& status) {
         words += fmt::format("  {:10}{}\n", label, printable(text));
     };
     if (const auto& pause = status.at("pause"); !pause.is_null()) {
-        add("paused",
-            fmt::format("for {:.0f} s, since {}", pause.value("for_s", 0.0), pause.value("since", "")));
+        add("paused", "since " + pause.value("since", ""));
         if (!pause.at("waiting_for").empty()) {
             add("waits for", id_list(pause.at("waiting_for")));
         }

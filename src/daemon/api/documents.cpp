@@ -51,7 +51,8 @@ Document or_null(const std::optional<T>& value) {
 }
 
 Document seconds_or_null(std::optional<Duration> duration) {
-    return duration ? Document(Seconds{*duration}.count()) : Document{};
+    using Tenths = std::chrono::duration<std::int64_t, std::deci>;
+    return duration ? Document(Seconds{std::chrono::ceil<Tenths>(*duration)}.count()) : Document{};
 }
 
 template <typename Enum, std::size_t count>

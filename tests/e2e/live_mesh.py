@@ -1,0 +1,168 @@
+"""A few real node processes and their medium, started as an operator would start them."""
+
+import http.client
+import json
+import resource
+import signal
+import subprocess
+import time
+import urllib.parse
+from dataclasses import dataclass
+
+# Only so that a hang ends with a message.
+PATIENCE_S = 180
+# Mesh time may run this much faster than the wall's, and runs slower on a busy host.
+SPEED = 5
+
+
+def eventually(probe):
+    """Waits until `probe` gives something true, and returns it."""
+    deadline = time.monotonic() + PATIENCE_S
+    while not (result := probe()):
+        assert time.monotonic() < deadline, "it never happened"
+        time.sleep(0.05)
+    return result
+
+
+@dataclass
+class Answer:
+    status: int
+    headers: http.client.HTTPMessage
+    body: bytes
+
+    @property
+    def lines(self):
+        return [json.loads(line) for line in self.body.splitlines()]
+
+    @property
+    def json(self):
+        return json.loads(self.body)
+
+    @property
+    def refusal(self):
+        return self.status, self.json["error"]
+
+
+class LiveNode:
+    def __init__(self, mesh, node_id):
+        self.mesh = mesh
+        self.id = node_id
+        self.bundle = mesh.folder / "bundles" / str(node_id)
+        self.data = mesh.folder / "data" / str(node_id)
+        self.process = None
+        self.url = None
+
+    @property
+    def token(self):
+        return (self.bundle / "api-token").read_text().strip()
+
+    @property
+    def address(self):
+        parts = urllib.parse.urlsplit(self.url)
+        return parts.hostname, parts.port
+
+    def arguments(self):
+        return ["node", "--bundle", self.bundle, "--data", self.data, "--medium", self.mesh.medium_address,
+                "--medium-key", self.mesh.folder / "medium.key", "--listen", "127.0.0.1:0"]
+
+    def start(self):
+        self.process = self.mesh.spawn(*self.arguments(), "--json")
+        self.url = json.loads(self.process.stdout.readline())["url"]
+
+    def kill(self):
+        self.process.kill()
+        self.process.wait()
+
+    def stop(self):
+        self.process.terminate()
+        assert self.process.wait() == 0
+
+    def set_disk_full(self, full):
+        resource.prlimit(self.process.pid, resource.RLIMIT_FSIZE, (0 if full else -1, -1))
+
+    def open(self, method, path, body=None, headers=None, **query):
+        """Gives the answer with its body unread."""
+        connection = http.client.HTTPConnection(*self.address, timeout=PATIENCE_S)
+        all_headers = {"Authorization": f"Bearer {self.token}", "Connection": "close", **(headers or {})}
+        connection.request(method, f"{path}?{urllib.parse.urlencode(query)}", body,
+                           {name: value for name, value in all_headers.items() if value})
+        return connection.getresponse()
+
+    def call(self, method, path, body=None, headers=None, **query):
+        with self.open(method, path, body, headers, **query) as response:
+            return Answer(response.status, response.headers, response.read())
+
+    def submit(self, payload, **query):
+        return self.call("POST", "/v1/commands", payload, **{"expiry_s": "never", "timeout_s": PATIENCE_S, **query})
+
+    def send(self, payload, **query):
+        answer = self.submit(payload, **query)
+        assert answer.status == 200, answer.body
+        return answer.json
+
+    def command(self, command):
+        return self.call("GET", f"/v1/commands/{command['ticket']}").json
+
+    def status(self):
+        return self.call("GET", "/v1/status").json
+
+    def log(self, count, start=1):
+        """Waits for that many entries."""
+        return self.call("GET", "/v1/log", follow="true", limit=count, **{"from": start}).lines
+
+    def texts(self, count):
+        return [entry["text"] for entry in self.log(count)]
+
+
+class LiveMesh:
+    """Consoles have the first ids. Every node hears every other, and a tenth of the frames are lost."""
+
+    def __init__(self, program, folder, consoles, relays):
+        self.program = program
+        self.folder = folder
+        self.processes = []
+        roles = ["console"] * consoles + ["relay"] * relays
+        rows = "".join(f"{place + 1},{role},{20 * place},0\n" for place, role in enumerate(roles))
+        (folder / "nodes.csv").write_text("id,role,x_m,y_m\n" + rows)
+        (folder / "commands.csv").write_text("t_s,console,bytes\n")
+        (folder / "scenario.toml").write_text(
+            'seed = 1\nwarmup_s = 10\nduration_s = 3600\n[radio]\nmodel = "disc"\nrange_m = 500\nloss = 0.1\n'
+            '[field]\nnodes = "nodes.csv"\n[load]\ncommands = "commands.csv"\n')
+        subprocess.run([program, "provision", "nodes.csv", "--out", "bundles"], cwd=folder, check=True)
+        self.nodes = [LiveNode(self, place + 1) for place in range(len(roles))]
+        self.consoles, self.relays = self.nodes[:consoles], self.nodes[consoles:]
+        self.medium_address = "127.0.0.1:0"
+        self.medium = None
+
+    def spawn(self, *arguments, program=None):
+        process = subprocess.Popen([program or self.program, *map(str, arguments)], cwd=self.folder, text=True,
+                                   stdout=subprocess.PIPE)
+        self.processes.append(process)
+        return process
+
+    def start_medium(self):
+        self.medium = self.spawn("medium", "scenario.toml", "--key", "medium.key", "--listen", self.medium_address,
+                                 "--speed", SPEED, "--json")
+        self.medium_address = json.loads(self.medium.stdout.readline())["listening"]
+
+    def start(self):
+        for node in self.nodes:
+            node.start()
+        eventually(lambda: all(console.status()["source"] for console in self.consoles))
+
+    def send_until_live_at(self, node):
+        """A node knows no entry's age in its first moments. Gives the first entry that it calls live."""
+        def probe():
+            [entry] = node.log(1, start=self.consoles[0].send(b"tick", wait="delivered")["index"])
+            return not entry["catch_up"] and entry
+
+        return eventually(probe)
+
+    def close(self):
+        """Ends every process, and fails if one had died of a fault of its own."""
+        crashed = [process.args for process in self.processes
+                   if process.poll() in (5, -signal.SIGABRT, -signal.SIGSEGV)]
+        for process in self.processes:
+            process.kill()
+            process.communicate()
+        assert not crashed

@@ -1,0 +1,91 @@
+"""The example gate controller, across kills."""
+
+import json
+import sys
+
+import pytest
+from live_mesh import eventually
+
+
+class Gate:
+    def __init__(self, mesh, script):
+        self.mesh, self.script = mesh, script
+        self.node = mesh.relays[0]
+        self.state = mesh.folder / "gate.json"
+        self.moves_file = mesh.folder / "moves"
+        self.moves_file.touch()
+        self.process = None
+
+    def start(self, *options, actuator='echo "$0" >> moves'):
+        self.process = self.mesh.spawn(self.script, "--data", self.node.data, "--state", self.state, *options,
+                                       "--", "sh", "-c", actuator, program=sys.executable)
+
+    def kill(self):
+        self.process.kill()
+        self.process.wait()
+
+    def order(self, text, **query):
+        return self.mesh.consoles[0].submit(text, targets=self.node.id, **query)
+
+    def await_confirmation(self, answer):
+        console = self.mesh.consoles[0]
+        eventually(lambda: console.command(answer.json)["confirmed"])
+
+    def moves(self):
+        return self.moves_file.read_text().split()
+
+
+@pytest.fixture
+def gate(mesh, repository):
+    mesh.send_until_live_at(mesh.relays[0])
+    return Gate(mesh, repository / "examples/gate/gate.py")
+
+
+def test_each_command_moves_the_gate_once_across_kills_of_controller_and_node(gate):
+    gate.start("--open-within", 3600)
+    assert gate.order(b"open gate 3", wait="confirmed").status == 200
+    gate.kill()
+    gate.mesh.consoles[0].send(b"close gate 4", targets=4)
+    gate.start()
+    gate.node.kill()
+    gate.node.start()
+    assert gate.order(b"close gate 3", wait="confirmed").status == 200
+    assert gate.moves() == ["open", "close"]
+
+
+def test_a_kill_in_mid_move_confirms_nothing_and_the_move_is_finished_later(gate):
+    gate.start(actuator="kill -KILL $PPID")
+    closing = gate.order(b"close", wait="delivered")
+    gate.process.wait()
+    assert not gate.mesh.consoles[0].command(closing.json)["confirmed"]
+    gate.start()
+    gate.await_confirmation(closing)
+    assert gate.moves() == ["close"]
+
+
+def test_superseded_and_overridden_commands_never_move_the_gate(gate):
+    gate.start("--open-within", 3600)
+    gate.node.kill()
+    gate.order(b"close")
+    gate.order(b"open")
+    for _ in range(20):  # so that the catching up comes in several steps
+        gate.mesh.consoles[0].send(b"." * 200, wait="queued")
+    closing = gate.order(b"close")
+    assert gate.order(b"open", if_quiet_since=1).refusal == (409, "overridden")
+    gate.node.start()
+    gate.await_confirmation(closing)
+    assert gate.moves() == ["close"]
+
+
+def test_a_stale_open_is_reported_as_failed(gate):
+    gate.start("--open-within", -1)
+    assert gate.order(b"open", wait="confirmed").refusal == (409, "failed")
+    assert gate.moves() == []
+
+
+def test_a_cursor_from_another_mesh_stops_the_controller(gate):
+    gate.state.write_text(json.dumps({"mesh": "0123456789abcdef", "index": 0}))
+    gate.order(b"close")
+    gate.start()
+    assert gate.process.wait() == 1
+    assert gate.moves() == []

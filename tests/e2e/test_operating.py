@@ -1,0 +1,139 @@
+"""A day's tasks, from the command line."""
+
+import csv
+import json
+import shutil
+
+from live_mesh import eventually
+
+
+def test_send_log_and_status_find_their_node_in_three_ways(mesh, cli):
+    console = mesh.consoles[0]
+    rows = "".join(f"{node.id},{node.status()['role']},{node.url},{node.token}\n" for node in reversed(mesh.nodes))
+    (mesh.folder / "addresses.csv").write_text("id,role,url,token\n" + rows)
+
+    assert "accepted" in cli("send", "one", "--data", console.data).stdout
+    assert cli("send", "two", "--cluster", "addresses.csv", "--json")["console"] == 2
+    sent = cli("send", "three", "--url", console.url, "--token-file", console.bundle / "api-token", "--to", 3,
+               "--wait", "delivered", "--json")
+    assert "node 3: delivered" in cli("status", "--data", console.data, "--command", sent["ticket"]).stdout
+    assert cli("log", "--cluster", "addresses.csv", "--node", 3, "--from", 2).stdout.splitlines() == [
+        "     2  console 2: two", "     3  console 1 to 3: three"]
+    assert "delivered through index 3" in cli("status", "--data", console.data).stdout
+
+
+def test_exit_codes_tell_scripts_what_happened(stranded_console, cli):
+    where = ("--data", stranded_console.data)
+    assert "expired" in cli("send", "x", "--expiry", 0.2, *where, code=1).stdout
+    assert "--retry-key" in cli("send", "x", "--timeout", 0.2, *where, code=4).stderr
+    assert "at most 1024 bytes" in cli("send", "--file", "/dev/zero", *where, code=2).stderr
+    status = cli("status", *where, "--json", code=1)
+    assert status["pause"]["cause"] == "founding" and status["pause"]["waiting_for"]
+    assert "emberline provision" in cli("status", *where, code=1).stdout
+    stranded_console.kill()
+    assert "no answer" in cli("status", *where, code=3).stderr
+    assert "no node is running" in cli("send", "x", "--data", "nowhere", code=3).stderr
+
+
+def test_a_commands_bytes_stay_text_in_terminals_and_spreadsheets(lone_console, cli):
+    payloads = [b"=1+1", b"\x1b[2J\xc2\x9b\xff\nnext", 'a,"b" é'.encode()]
+    for payload in payloads:
+        lone_console.send(payload, wait="delivered")
+    for style in ("text", "csv", "jsonl"):
+        shown = cli("log", "--data", lone_console.data, "--format", style).stdout
+        assert all(line.isprintable() for line in shown.split("\n"))
+    cli("log", "export", "log.csv", "--data", lone_console.data)
+    with (lone_console.mesh.folder / "log.csv").open(newline="", encoding="utf-8") as file:
+        rows = list(csv.DictReader(file))
+    assert [rows[0]["text"], rows[2]["text"]] == ["'=1+1", 'a,"b" é']
+    assert [bytes.fromhex(row["payload_hex"][2:]) for row in rows] == payloads
+
+
+def test_following_the_log_outlasts_the_nodes_restart(mesh):
+    console, relay = mesh.consoles[0], mesh.relays[0]
+    follower = mesh.spawn("log", "--follow", "--limit", 3, "--json", "--data", relay.data)
+    console.send(b"one")
+    assert json.loads(follower.stdout.readline())["text"] == "one"
+    relay.kill()
+    console.send(b"two")
+    relay.start()
+    console.send(b"three")
+    assert [json.loads(line)["text"] for line in follower.stdout] == ["two", "three"]
+    assert follower.wait() == 0
+
+
+def test_a_console_signs_off_and_on_again(mesh, cli):
+    leaving, staying = mesh.consoles
+    leaving.send(b"last words", wait="queued")
+    assert "can be switched off" in cli("sign-off", "--data", leaving.data).stdout
+    eventually(lambda: staying.status()["sources"] == [staying.id])
+    assert leaving.submit(b"x").refusal == (409, "signed_off")
+    cli("sign-off", "--undo", "--data", leaving.data)
+    leaving.send(b"back")
+    assert staying.texts(2) == ["last words", "back"]
+
+
+def replace_relay(mesh):
+    """Sends three commands, then gives a relay that is stopped and has no data."""
+    for text in (b"one", b"two", b"three"):
+        mesh.consoles[0].send(text, targets=3, wait="delivered")
+    mesh.relays[-1].stop()
+    shutil.rmtree(mesh.relays[-1].data)
+    return mesh.relays[-1]
+
+
+def test_a_replacement_takes_an_exported_log_but_no_altered_one(mesh, cli):
+    relay = replace_relay(mesh)
+    files = ("--bundle", relay.bundle, "--data", relay.data)
+    assert cli("log", "export", "log.jsonl", "--data", mesh.consoles[0].data, "--json")["entries"] == 3
+    exported = (mesh.folder / "log.jsonl").read_text()
+    (mesh.folder / "altered.jsonl").write_text(exported.replace("dHdv", "dHdw"))
+    assert "line 2: entry 2 does not match its hash" in cli("log", "import", "altered.jsonl", *files, code=2).stderr
+    (mesh.folder / "torn.jsonl").write_text(exported[:-20])
+    assert "line 3: not an entry" in cli("log", "import", "torn.jsonl", *files, code=2).stderr
+
+    (mesh.folder / "windows.jsonl").write_text(exported + "\n", encoding="utf-8-sig", newline="\r\n")
+    assert cli("log", "import", "windows.jsonl", *files, "--json")["entries"] == 3
+    relay.start()
+    assert relay.texts(3) == ["one", "two", "three"]
+    assert relay.status()["entries_refilled"] == 0
+    relay.stop()
+    assert len(cli("log", *files).stdout.splitlines()) == 3
+
+
+def test_a_replacement_starts_at_the_present_only_when_ordered(mesh, cli):
+    relay = replace_relay(mesh)
+    for node in mesh.nodes[:-1]:  # so that the three are history, and no longer live traffic
+        node.stop()
+        node.start()
+    cli("log", "start-at-present", "--bundle", relay.bundle, "--data", relay.data)
+    relay.start()
+    with relay.open("GET", "/v1/log", follow="true", limit=1) as stream:
+        eventually(lambda: relay.status()["first_index"] == 4)
+        mesh.consoles[0].send(b"four", targets=3, if_quiet_since=1, wait="queued")
+        entry = json.load(stream)
+    assert (entry["index"], entry["verdict"]) == (4, "unknown")
+    assert relay.call("GET", "/v1/log", **{"from": 1}).refusal == (410, "before_first_index")
+
+
+def test_a_successor_mesh_goes_on_from_one_nodes_log(mesh, cli):
+    chosen = mesh.consoles[0]
+    chosen.send(b"old", wait="delivered")
+    old_mesh = chosen.status()["mesh"]
+    for node in mesh.nodes:
+        node.stop()
+    order = ("successor", "nodes.csv", "--out", "heirs", "--bundle", chosen.bundle, "--data", chosen.data)
+    assert f"--abandon-mesh {old_mesh}" in cli(*order, code=1).stderr
+    assert not list(mesh.folder.glob("heirs*"))
+
+    successor = cli(*order, "--abandon-mesh", old_mesh, "--json")
+    for node in mesh.nodes:
+        node.bundle = mesh.folder / "heirs" / str(node.id)
+        assert "belongs to mesh" in cli(*node.arguments(), code=2).stderr
+        node.data = mesh.folder / "new-data" / str(node.id)
+        if node.id in successor["founders"]:
+            cli("log", "import", successor["log"], "--bundle", node.bundle, "--data", node.data)
+    mesh.start()
+    chosen.send(b"new")
+    assert all(node.texts(2) == ["old", "new"] for node in mesh.nodes)
+    assert chosen.call("GET", "/v1/log", mesh=old_mesh).refusal == (409, "other_mesh")
