@@ -44,6 +44,7 @@ ODD_P99 = p99(None, 3)
 TIMES_BETTER_REQUIRED = 2
 TIMES_MORE_GOODPUT_GOAL = 5
 LIGHT_LOAD_ROW = "steady-3"
+FULL_LOAD_ROW = "steady-30"
 
 SUITES = {
     "air": [
@@ -80,6 +81,8 @@ SUITES = {
         row("clusters", ODD_P99),
         row("console-bursts", ODD_P99, COST),
         row("mixed-sizes", ODD_P99),
+        row("slow-turnaround"),
+        row("poor-timing"),
         disturbed("load-jump", usual="steady-20"),
         disturbed("load-fall", usual="steady-3"),
         disturbed("drive-in", usual="one-post"),

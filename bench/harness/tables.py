@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from statistics import fmean
 
 from harness.results import MORE_IS_BETTER, Result, number
-from harness.suites import LIGHT_LOAD_ROW, TIMES_BETTER_REQUIRED, TIMES_MORE_GOODPUT_GOAL, Target
+from harness.suites import FULL_LOAD_ROW, LIGHT_LOAD_ROW, TIMES_BETTER_REQUIRED, TIMES_MORE_GOODPUT_GOAL, Target
 
 MAIN_FIGURES = ("p50", "p99", "goodput", "cost", "air_cost")
 DECIMALS = {"goodput": 1, "refill_rate": 1, "cost": 3, "air_cost": 3, "frame_rate": 3}
@@ -100,9 +100,12 @@ def waiting_table(results: list[Result]) -> Table:
 
 def advantages(ours: list[Result], theirs: list[Result]) -> dict[str, float]:
     """How many times better our worst seed is than their mean."""
-    times = {"most goodput": max(result.worst("goodput") for result in ours)
-             / (max(result.mean("goodput") for result in theirs) or math.nan)}
+    times = {}
     for our, their in zip(ours, theirs):
+        if our.row.name == FULL_LOAD_ROW:
+            # A baseline may collapse at this load, so it is given its best on any of the steady rows.
+            best = max(result.mean("goodput") for result in theirs if result.row.name.startswith("steady-"))
+            times[f"goodput on {FULL_LOAD_ROW}, to its best"] = our.worst("goodput") / best if best else math.inf
         if our.row.name == LIGHT_LOAD_ROW:
             times |= {f"{figure} on {LIGHT_LOAD_ROW}": their.mean(figure) / our.worst(figure)
                       for figure in ("p99", "cost")}
@@ -115,7 +118,7 @@ def baseline_table(results: list[Result]) -> Table:
     lines = [[ours.name, theirs.name, figure, f"{times:.1f}", "met" if times >= TIMES_BETTER_REQUIRED else "MISSED"]
              for ours in contenders if not ours.is_baseline for theirs in contenders if theirs.is_baseline
              for figure, times in advantages(contenders[ours], contenders[theirs]).items()]
-    return Table(f"Beside the baselines, on these rows: {TIMES_BETTER_REQUIRED} times better is required, "
+    return Table(f"Beside the baselines: {TIMES_BETTER_REQUIRED} times better is required, "
                  f"and {TIMES_MORE_GOODPUT_GOAL} times the goodput is the goal",
                  ["contender", "baseline", "figure", "times better", ""], lines)
 

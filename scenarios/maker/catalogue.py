@@ -7,7 +7,7 @@ from random import Random
 
 from maker import fields
 from maker.fields import CONSOLES, NODES, Field, connected
-from maker.recipe import COMMAND_BYTES, Recipe, Step, fault
+from maker.recipe import COMMAND_BYTES, DISC, Recipe, Step, fault
 
 Recipes = dict[str, Callable[[], Recipe]]
 
@@ -92,6 +92,8 @@ class Catalogue:
             "short-sizes": lambda: Recipe(self.planned, TEN_A_SECOND, sizes=range(8, 33)),
             "load-jump": lambda: Recipe(self.planned, [(40, 3), (60, 20)], disturbed_s=40),
             "load-fall": lambda: Recipe(self.planned, [(40, 20), (60, 3)], disturbed_s=40),
+            "slow-turnaround": lambda: Recipe(self.planned, TEN_A_SECOND, radio=f"{DISC}\nturnaround_us = 1000"),
+            "poor-timing": lambda: Recipe(self.planned, TEN_A_SECOND, radio=f"{DISC}\ntiming_error_us = 200"),
             "drive-in": self.drive_in,
             "relays-die": self.relays_die,
         }

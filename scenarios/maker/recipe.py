@@ -12,13 +12,14 @@ Step = tuple[float, float]  # seconds, commands a second
 Command = tuple[float, int, int]  # time, console, bytes
 
 COMMAND_BYTES = 200
+DISC = 'model = "disc"\nloss = 0.3'
 
 
 @dataclass(frozen=True)
 class Recipe:
     field: Field
     steps: list[Step]
-    radio: str = 'model = "disc"\nloss = 0.3'
+    radio: str = DISC
     senders: int | None = None  # only the first so many consoles send
     sizes: Sequence[int] = (COMMAND_BYTES,)
     bursts: Sequence[Command] = ()  # on top of the steps

@@ -31,7 +31,11 @@ toml::table Settings::parse(const std::filesystem::path& path) {
         throw InputError{fmt::format("{}: there is no such file", printable(path.string()))};
     }
     try {
-        return toml::parse_file(path.string());
+        toml::table document = toml::parse_file(path.string());
+        if (document.empty()) {
+            throw InputError{fmt::format("{}: it has no settings", printable(path.string()))};
+        }
+        return document;
     } catch (const toml::parse_error& error) {
         fail_at(error.source(), fmt::format("this is not valid TOML: {}", error.description()));
     }

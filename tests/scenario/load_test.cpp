@@ -81,8 +81,8 @@ TEST_F(Loading, ASavedScenarioLoadsTheSame) {
     expect_everything(load_scenario(folder / "copy"));
 }
 
-TEST_F(Loading, AnEmptyFileIsTheStandardRadio) {
-    const Scenario scenario = load("");
+TEST_F(Loading, WhatIsLeftOutIsStandard) {
+    const Scenario scenario = load("[radio]");
     EXPECT_EQ(std::tuple(scenario.seed, scenario.warmup, scenario.duration), std::tuple(1, 120s, 300s));
     EXPECT_EQ(std::tuple(scenario.radio.model, scenario.radio.range_m, scenario.radio.loss_min),
               std::tuple(RadioModel::disc, 520, 0.3));
@@ -95,7 +95,7 @@ TEST_F(Loading, ListedLinksNeedNoPositionsAndSurviveACopy) {
     save_scenario(load("radio.links = 'links.csv'"), folder / "copy");
     EXPECT_THAT(*load_scenario(folder / "copy").radio.links,
                 ElementsAre(testing::FieldsAre(NodeId{2}, NodeId{9}, 0.125)));
-    expect_refusal("", "x_m");
+    expect_refusal("[radio]", "x_m");
 }
 
 TEST_F(Loading, NamesTheLineAndKeyOfABadSetting) {
@@ -109,6 +109,7 @@ TEST_F(Loading, NamesTheLineAndKeyOfABadSetting) {
     expect_refusal("[radio]\nmodel = 'sinr'\nlinks = 'links.csv'", "cannot be used with");
     expect_refusal("duration_s = '300'", "duration_s must be a number");
     expect_refusal("seed = 1.5", "seed must be a whole number");
+    expect_refusal("", "it has no settings");
     expect_refusal("radio = 3", "must be a table");
     expect_refusal("load.commands = 'other.csv'", "other.csv");
     EXPECT_THAT([&] { return load_scenario(folder / "absent.toml"); }, is_refused_with("no such file"));

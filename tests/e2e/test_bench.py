@@ -1,0 +1,56 @@
+"""The scenario generator and the benchmark command."""
+
+import hashlib
+import importlib
+import json
+import math
+import subprocess
+
+import pytest
+
+
+def test_the_standard_scenarios_never_change(repository, tmp_path):
+    """Results of different versions are comparable only while this holds."""
+    subprocess.run([repository / "scenarios/make.py", tmp_path], check=True)
+    files = sorted(str(path) for path in tmp_path.glob("*/*") if path.name != "about.json")
+    digest = hashlib.sha256(b"".join((tmp_path / file).read_bytes() for file in files))
+    assert digest.hexdigest().startswith("cf3376c39ac5deb5")
+
+
+@pytest.fixture
+def harness(repository, monkeypatch):
+    monkeypatch.syspath_prepend(repository / "bench")
+    return lambda name: importlib.import_module(f"harness.{name}")
+
+
+def test_every_row_has_a_scenario(repository, harness):
+    listing = subprocess.run([repository / "scenarios/make.py", "--help"], capture_output=True, text=True).stdout
+    assert set(harness("suites").ROWS) <= set(listing.split())
+
+
+def test_recovery_ends_with_the_last_slow_command_before_a_calm_spell(harness):
+    def recovery(slow_seconds):
+        everywhere = [(second, 9 if second in slow_seconds else 1) for second in range(100)]
+        return harness("results").recovery_s(everywhere, disturbed_s=40, usual_p99=1)
+
+    assert recovery({39}) == 0
+    assert recovery({43, 50, 80}) == 10
+    assert recovery(range(40, 100)) == math.inf
+
+
+def test_bench_judges_each_program_and_passes_the_environment_on(repository, emberline, tmp_path):
+    """The program here plays a small scenario in place of the row's, whose goodput it cannot reach."""
+    small = tmp_path / "small"
+    small.write_text('#!/bin/sh\nexec "$REAL" sim "$SMALL" --out "$5"\n')
+    small.chmod(0o755)
+    result = subprocess.run(
+        [repository / "bench/run.py", "steady-30", "--seeds", "1", "--baselines", "none", "--out", tmp_path / "out",
+         "--program", f"small={small}", "--program", "broken=false"],
+        env={"REAL": emberline, "SMALL": repository / "scenarios/small", "PATH": "/usr/bin:/bin"},
+        capture_output=True, text=True)
+
+    assert result.returncode == 1, result.stderr
+    assert "!goodput >= 25/30" in result.stdout
+    results = json.loads((tmp_path / "out/results.json").read_text())
+    assert [(row["contender"], row["verdict"]) for row in results] == [("small", "MISSED"), ("broken", "FAILED")]
+    assert "| steady-30 | small |" in (tmp_path / "out/results.md").read_text()
