@@ -22,7 +22,7 @@ from harness.suites import SUITES, choose
 from harness.tables import tables_of
 
 BUILD = REPOSITORY / "build/release"
-BASELINES = ("mpl", "flood")
+BASELINES = ("mpl", "mpl-busy", "flood")
 INTERRUPTED = 130
 
 

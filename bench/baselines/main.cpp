@@ -23,7 +23,9 @@ struct Options {
 };
 
 MplSettings settings_of(const Options& options) {
-    MplSettings settings = options.transport == "flood" ? flood_settings : mpl_settings;
+    MplSettings settings = options.transport == "flood"      ? flood_settings
+                           : options.transport == "mpl-busy" ? mpl_busy_settings
+                                                             : mpl_settings;
     const auto time_or = [](std::optional<unsigned> given, Duration preset) {
         return given ? Duration{milliseconds{*given}} : preset;
     };
@@ -43,8 +45,8 @@ void add_commands(Command program) {
     Command sim = add_sim_command(program, [&options](const TransportContext& context) {
         return make_mpl(context, settings_of(options));
     });
-    sim.option("--transport", options.transport, "MPL, or blind flooding with MPL's repair")
-        .one_of({"mpl", "flood"});
+    sim.option("--transport", options.transport, "MPL set for light load or for goodput, or blind flooding")
+        .one_of({"mpl", "mpl-busy", "flood"});
     sim.option("--data-interval-ms", options.data_interval_ms, "A message's Trickle interval")
         .between(1, interval_ms_max);
     sim.option("--data-redundancy", options.data_redundancy, "Copies heard that suppress a message")

@@ -14,20 +14,16 @@ struct MplSettings {
     Duration admission_pace{};
 };
 
-inline constexpr MplSettings mpl_settings{
-    .data = {std::chrono::milliseconds{120}, std::chrono::milliseconds{120}, 1, 1},
-    .control = {std::chrono::milliseconds{200}, std::chrono::seconds{20}, 1},
-    .admission_window = 12,
-    .admission_pace = std::chrono::milliseconds{1000},
-};
+using namespace std::chrono_literals;
 
+// No one setting is best at both ends; journal/first-version.md has the search.
+// For latency and cost at 3 commands a second. It collapses in overload.
+inline constexpr MplSettings mpl_settings{{120ms, 120ms, 1, 1}, {200ms, 20s, 1}, 14, 400ms};
+// For goodput.
+inline constexpr MplSettings mpl_busy_settings{{240ms, 240ms, 1, 1}, {500ms, 20s, 1}, 14, 300ms};
 // Blind flooding is MPL that sends each message once, whatever it hears.
 inline constexpr MplSettings flood_settings{
-    .data = {std::chrono::milliseconds{60}, std::chrono::milliseconds{60}, TrickleSettings::unlimited, 1},
-    .control = mpl_settings.control,
-    .admission_window = mpl_settings.admission_window,
-    .admission_pace = mpl_settings.admission_pace,
-};
+    {240ms, 240ms, TrickleSettings::unlimited, 1}, {400ms, 20s, 1}, 14, 400ms};
 
 [[nodiscard]] std::unique_ptr<Transport> make_mpl(const TransportContext& context,
                                                   const MplSettings& settings);
