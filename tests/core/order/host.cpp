@@ -72,9 +72,13 @@ void Host::on_admitted(Instant /*now*/, std::optional<CommandId> last) {
         const auto in_doubt = [&](const QueuedCommand& command) {
             return command.id || command.submitted_in != boot_;
         };
-        if (std::erase_if(state_.queue, in_doubt) > 0) {
-            witness_.count("queues in doubt");
+        for (const QueuedCommand& command : state_.queue) {
+            if (in_doubt(command)) {
+                witness_.doubted(command.serial);
+                witness_.count("commands in doubt");
+            }
         }
+        std::erase_if(state_.queue, in_doubt);
         state_.last_accepted = last;
     }
     admitted_ = true;

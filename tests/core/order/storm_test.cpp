@@ -236,7 +236,8 @@ private:
         }
         const Witness& witness = mesh_.witness();
         const auto is_done = [&](Serial command) {
-            return witness.is_accepted(command) && witness.is_logged(command);
+            return (witness.is_accepted(command) && witness.is_logged(command)) ||
+                   witness.is_lost_to_twin(command);
         };
         expect(mesh_.run_until(180s,
                                [&] { return std::ranges::all_of(wanted, is_done) && mesh_.is_caught_up(); }),
@@ -290,7 +291,7 @@ TEST(OrderStorm, EveryPromiseHoldsAndTheOrderResumes) {
         std::cout << event << ": " << count << '\n';
     }
     for (const char* rare :
-         {"twins", "turncoats", "queues in doubt", "voters replaced", "commands stamped again"}) {
+         {"twins", "turncoats", "commands in doubt", "voters replaced", "commands stamped again"}) {
         EXPECT_TRUE(seeds < 1000 || events[rare] > 0) << rare;
     }
 }

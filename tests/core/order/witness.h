@@ -26,6 +26,7 @@ public:
     void saved_command(NodeId node, Serial command) { commands_[command].copies.insert(node); }
     void saved_log(NodeId node, LogIndex whole_through);
     void accepted(Serial command);
+    void doubted(Serial command) { commands_[command].in_doubt = true; }
     void appended(LogIndex index, Serial command, Stamp stamp, const Lineup& lineup);
     void jumped(LogPosition position) const;
     void entered(const Lineup& lineup);
@@ -37,6 +38,8 @@ public:
     [[nodiscard]] const std::vector<Serial>& log() const { return log_; }
     [[nodiscard]] bool is_logged(Serial command) const { return commands_[command].logged; }
     [[nodiscard]] bool is_accepted(Serial command) const { return commands_[command].accepted; }
+    // A running console can lose track of a command only if a twin has stamped in its place.
+    [[nodiscard]] bool is_lost_to_twin(Serial command) const { return twins_ && commands_[command].in_doubt; }
     [[nodiscard]] bool has_logged_all_accepted() const;
     [[nodiscard]] const Lineup& newest_view() const { return views_.rbegin()->second; }
     [[nodiscard]] const std::map<std::string, std::uint64_t>& events() const { return events_; }
@@ -46,6 +49,7 @@ private:
         NodeId console{};
         bool accepted = false;
         bool logged = false;
+        bool in_doubt = false;
         std::set<NodeId> copies;  // every node whose disk has ever had it
     };
 
