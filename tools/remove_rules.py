@@ -19,7 +19,7 @@ from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 ORDER = Path("src/core/order")
-COPIED = ("bench/baselines", "cmake", "packaging", "src", "tests/core/order")
+COPIED = ("bench", "cmake", "packaging", "src", "tests/core/order")
 Rule = dict[str, str]
 
 

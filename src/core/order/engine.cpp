@@ -21,7 +21,8 @@ Engine::Engine(const OrderContext& context, const Recovered& recovered, Instant 
     }
     record_boot();
     start_view(now, 0);
-    released_ = std::move(saved_.parcels);
+    release_pool();
+    saved_.parcels = {};
 }
 
 void Engine::record_boot() {
@@ -59,6 +60,11 @@ void Engine::start_view(Instant now, Stamp void_after) {
     }
 }
 
+// A cut may need parcels that only a few voters hold, and their transports may have let go of them.
+void Engine::release_pool() {
+    timeline_.pool().for_each([&](const Parcel& parcel) { released_.push_back(parcel); });
+}
+
 void Engine::follow_decisions(Instant now) {
     for (;;) {
         timeline_.advance();
@@ -81,7 +87,11 @@ void Engine::run_roles(Instant now) {
     }
     if (voter_) {
         was_whole_ = common_.log.is_whole();
+        const int rounds_failed = voter_->rounds_failed();
         voter_->step(timers);
+        if (voter_->rounds_failed() != rounds_failed) {
+            release_pool();
+        }
     }
     volunteer_.step(timers);
     deadline_ = timers.next();
@@ -104,6 +114,7 @@ void Engine::adopt(Instant now, const Checkpoint& checkpoint) {
     timeline_.adopt(checkpoint);
     if (board_.view().number != timeline_.view().number) {
         start_view(now, 0);
+        release_pool();
     }
     if (checkpoint.decision && checkpoint.ledger.view.number == timeline_.view().number) {
         board_.post(*checkpoint.decision);

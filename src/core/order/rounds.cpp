@@ -10,7 +10,7 @@ constexpr int round_crossings = 4;
 // A leader that has not even promised by then is gone.
 constexpr int leaderless_round_crossings = 2;
 // Rounds lengthen until one is long enough, whatever the mesh's real speed.
-constexpr int rounds_failed_max = 30;
+constexpr int extra_crossings_max = 60;
 // If any answer may come from an old disk, every further answer makes the outcome surer.
 constexpr int straggler_crossings = 2;
 }  // namespace
@@ -46,8 +46,7 @@ Ballot Rounds::ballot_after(std::uint64_t round) const {
 bool Rounds::has_failed(Timers& timers, Ballot ballot) {
     if (ballot != timed_) {
         timed_ = ballot;
-        rounds_failed_ =
-            std::min(rounds_failed_ + (std::exchange(saw_majority_, false) ? 1 : 0), rounds_failed_max);
+        rounds_failed_ += std::exchange(saw_majority_, false) ? 1 : 0;
         majority_in_round_.reset();
         quorum_.reset();
     }
@@ -60,8 +59,9 @@ bool Rounds::has_failed(Timers& timers, Ballot ballot) {
     const bool led = is_in_round(leader_seat(view, ballot.round), ballot.round);
     const int crossings = led ? round_crossings + (memory_ == Memory::named ? 0 : straggler_crossings)
                               : leaderless_round_crossings;
-    return majority_in_round_.lasted(timers, saw_majority_,
-                                     lag_.crossing() * (crossings + 2 * rounds_failed_));
+    return majority_in_round_.lasted(
+        timers, saw_majority_,
+        lag_.crossing() * (crossings + std::min(2 * rounds_failed_, extra_crossings_max)));
 }
 
 Ballot Rounds::choose_ballot(Timers& timers, Ballot promised) {

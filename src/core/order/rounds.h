@@ -16,6 +16,8 @@ public:
     [[nodiscard]] Ballot choose_ballot(Timers& timers, Ballot promised);
     void lead(Timers& timers, Ballot ballot);
 
+    [[nodiscard]] int failed() const { return rounds_failed_; }
+
 private:
     [[nodiscard]] Ballot first_ballot(Instant now) const;
     [[nodiscard]] Ballot ballot_after(std::uint64_t round) const;

@@ -17,6 +17,8 @@ public:
         return unsaid_ && common_.records.is_durable(unsaid_->write);
     }
 
+    [[nodiscard]] int rounds_failed() const { return rounds_.failed(); }
+
 private:
     enum class Answer : std::uint8_t { held, promise, acceptance };
     struct Unsaid {
