@@ -48,7 +48,7 @@ CommandQueue::CommandQueue(CommandBook& book, const Records& records, WriteQueue
             pending_.push_back(&command);
         }
     }
-    std::ranges::stable_sort(pending_, {}, [](const BookedCommand* command) { return command->id->stamp; });
+    std::ranges::sort(pending_, {}, [](const BookedCommand* command) { return command->id->stamp; });
 }
 
 SubmitResult CommandQueue::submit(Instant now, Submission submission, std::optional<SubmitResult> obstacle) {

@@ -25,12 +25,12 @@ unsigned check_width(Stamp stamp) {
 }
 
 void write_head(BitWriter& out, const StoredEntry& entry) {
-    const unsigned width = stamp_width(entry.stamp);
-    require(width <= packed_stamp_bits_max, "a stamp fits an entry");
+    const unsigned length = stamp_width(entry.stamp);
+    require(length <= packed_stamp_bits_max, "a stamp fits an entry");
     out.bits(static_cast<std::uint64_t>(entry.console), console_bits);
     out.flag(entry.kind == ParcelKind::addressed);
-    out.bits(width, stamp_width_bits);
-    out.bits(static_cast<std::uint64_t>(entry.stamp), width);
+    out.bits(length, stamp_width_bits);
+    out.bits(static_cast<std::uint64_t>(entry.stamp), length);
 }
 
 StoredEntry read_head(BitReader& in) {

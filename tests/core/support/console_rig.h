@@ -25,7 +25,7 @@ public:
         console->book().on_durable();
     }
 
-    SubmitResult offer(Submission submission) { return queue().submit(now, std::move(submission)); }
+    SubmitResult offer(Submission submission) const { return queue().submit(now, std::move(submission)); }
 
     Ticket submit(Submission submission) {
         const Ticket ticket = offer(std::move(submission)).command.ticket;

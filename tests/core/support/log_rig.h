@@ -31,7 +31,7 @@ public:
         } while (disk.sync(*writes));
     }
 
-    void append(const Entry& command) {
+    void append(const Entry& command) const {
         Draft draft = seal(command);
         const auto stamp = static_cast<Stamp>(10 * (ledger->tip().index + 1));
         ledger->append(NodeId{1}, {.stamp = stamp, .kind = draft.kind, .body = std::move(draft.body)});
@@ -47,12 +47,12 @@ public:
         sync();
     }
 
-    void fetch(LogIndex index, LogRig& from) {
+    void fetch(LogIndex index, const LogRig& from) const {
         ledger->hear_entry(index, from.ledger->packed_entry(index).value());
     }
 
     // The number of entries that crossed the air.
-    std::uint64_t refill(LogRig& from) {
+    std::uint64_t refill(const LogRig& from) {
         std::uint64_t fetched = 0;
         for (sync(); const std::optional<IndexRange> gap = ledger->first_gap(); sync()) {
             fetch(gap->first, from);
@@ -61,7 +61,7 @@ public:
         return fetched;
     }
 
-    std::vector<Entry> delivered() {
+    [[nodiscard]] std::vector<Entry> delivered() const {
         std::vector<Entry> entries;
         for (LogIndex index = ledger->first_index(); index <= ledger->delivered(); ++index) {
             entries.push_back(ledger->entry(index).value());
