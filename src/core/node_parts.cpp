@@ -38,11 +38,11 @@ Node::Parts::Parts(NodeConfig config, Recovered recovered, const LogReader& read
               console_ ? &console_->queue() : nullptr},
              recovered, now),
       transport_(transport({config_, boot_, random.split(), now, order_, ledger_, *this})),
+      latest_(now),
+      next_look_(now),
       ages_(now, transport_->mesh_time(now)),
       troubles_{.booted = now,
-                .commands_lost = console_ && (recovered.damaged || console_->book().has_lost_records())},
-      latest_(now),
-      next_look_(now) {
+                .commands_lost = console_ && (recovered.damaged || console_->book().has_lost_records())} {
     if (const std::optional<Notice>& notice = receipt_writer_.last_notice()) {
         offer_receipts(*notice);
     }

@@ -55,17 +55,18 @@ private:
     Bulletin bulletin_;
     ReceiptBoard receipt_board_;
     ReceiptWriter receipt_writer_;
+    // Every event touches these, so they lie together: a simulator meets each node with a cold cache.
     std::unique_ptr<Console> console_;  // null at a relay
     Order order_;
     std::unique_ptr<Transport> transport_;
-    AgeGauge ages_;
-    Troubles troubles_;
-
     Instant latest_;  // the last event's time
     Instant next_look_;
-    ViewNumber view_seen_ = 0;
-    std::optional<Send> send_;
     std::optional<Instant> retry_at_;  // no write leaves before then
+    std::optional<Send> send_;
+
+    AgeGauge ages_;
+    Troubles troubles_;
+    ViewNumber view_seen_ = 0;
     Duration retry_delay_{};
     SignOff sign_off_ = SignOff::no;
 };

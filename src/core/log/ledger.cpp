@@ -146,6 +146,9 @@ bool Ledger::judge_next() {
 }
 
 std::optional<IndexRange> Ledger::take_delivered() {
+    if (reported_ == delivered_) {
+        return std::nullopt;
+    }
     const IndexRange fresh{std::max(std::exchange(reported_, delivered_) + 1, first_index()), delivered_};
     return fresh.first <= fresh.last ? std::optional{fresh} : std::nullopt;
 }
