@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "airlink/wake_time.h"
-
 namespace emberline::airlink {
 
 namespace {
@@ -33,7 +31,7 @@ std::optional<Instant> WritePacer::next_look(Instant now, const std::optional<Wa
     if (!due_ && !holding_) {
         return std::nullopt;
     }
-    return first_wake(grid, due_.value_or(now + look_period));
+    return next_on_grid(grid, due_.value_or(now + look_period));
 }
 
 }  // namespace emberline::airlink

@@ -10,15 +10,6 @@
 
 namespace emberline {
 
-namespace {
-
-Instant next_on_grid(const WakeGrid& grid, Instant time) {
-    const Duration past = (time - grid.origin) % grid.period;  // negative before the origin
-    return past > Duration::zero() ? time - past + grid.period : time - past;
-}
-
-}  // namespace
-
 Records founding_records(const NodeConfig& config) {
     Records records = order_founding_records(config);
     if (!records.empty()) {
@@ -128,8 +119,7 @@ std::optional<Instant> Node::next_deadline() const {
     if (!own || is_due(*own, of_transport)) {
         return of_transport;
     }
-    const std::optional<WakeGrid> grid = radio_settings().grid;
-    return earliest({of_transport, grid ? next_on_grid(*grid, *own) : *own});
+    return earliest({of_transport, next_on_grid(radio_settings().grid, *own)});
 }
 
 RadioSettings Node::radio_settings() const {

@@ -5,7 +5,6 @@
 #include <map>
 
 #include "airlink/small_field.h"
-#include "airlink/wake_time.h"
 
 namespace emberline::airlink {
 namespace {
@@ -38,7 +37,7 @@ public:
                 free_at_ = turn.clock + radio_turnaround + air_time(frame.size());
             }
         }
-        answer_.deadline = first_wake(answer_.settings.grid, wake_);
+        answer_.deadline = next_on_grid(answer_.settings.grid, wake_);
         return answer_;
     }
 

@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "airlink/wake_time.h"
-
 namespace emberline::airlink {
 
 namespace {
@@ -219,7 +217,7 @@ void Lockstep::catch_up(Station station) {
 }
 
 TrueTime Lockstep::grid_time_from(Station station, Instant from) const {
-    return medium_.clock(station).time_of(first_wake(parties_[station].grid, from));
+    return medium_.clock(station).time_of(next_on_grid(parties_[station].grid, from));
 }
 
 void Lockstep::withdraw(Party party) {

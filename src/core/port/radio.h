@@ -45,6 +45,15 @@ struct WakeGrid {
     Duration period;
 };
 
+// The first time from `time` on at which a node with this grid, if it has one, may act.
+constexpr Instant next_on_grid(const std::optional<WakeGrid>& grid, Instant time) {
+    if (!grid) {
+        return time;
+    }
+    const Duration past = (time - grid->origin) % grid->period;  // negative before the origin
+    return past > Duration::zero() ? time - past + grid->period : time - past;
+}
+
 // What a node currently asks of its radio.
 struct RadioSettings {
     bool report_noise = false;
