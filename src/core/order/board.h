@@ -49,6 +49,7 @@ public:
     [[nodiscard]] const std::optional<Decision>& decision() const { return facts_.decision; }
     [[nodiscard]] const std::optional<Proposal>& proposal() const { return facts_.proposal; }
     [[nodiscard]] const std::map<Seat, Promise>& promises() const { return facts_.promises; }
+    [[nodiscard]] const std::map<Seat, Acceptance>& acceptances() const { return facts_.acceptances; }
     [[nodiscard]] const std::map<NodeId, Request>& requests() const { return facts_.requests; }
     [[nodiscard]] const Call& call() const { return facts_.call; }
     [[nodiscard]] const std::map<NodeId, Offer>& offers() const { return facts_.offers; }

@@ -13,11 +13,17 @@ constexpr int leaderless_round_crossings = 2;
 constexpr int extra_crossings_max = 60;
 // If any answer may come from an old disk, every further answer makes the outcome surer.
 constexpr int straggler_crossings = 2;
+
+template <class Answers>
+bool has_answered(const Answers& answers, Seat seat, std::uint64_t round) {
+    const auto answer = answers.find(seat);
+    return answer != answers.end() && answer->second.ballot.round >= round;
+}
 }  // namespace
 
 bool Rounds::is_in_round(Seat seat, std::uint64_t round) const {
-    const auto promise = common_.board.promises().find(seat);
-    return promise != common_.board.promises().end() && promise->second.ballot.round >= round;
+    return has_answered(common_.board.promises(), seat, round) ||
+           has_answered(common_.board.acceptances(), seat, round);
 }
 
 // Named voters agree on a leader unasked. A restarted one knows no boot to be live but its own.
@@ -36,7 +42,7 @@ Ballot Rounds::ballot_after(std::uint64_t round) const {
         if (leader == seat_) {
             return {next, common_.self.boot};
         }
-        if (is_in_round(leader, round)) {
+        if (has_answered(common_.board.promises(), leader, round)) {
             return {next, common_.board.promises().at(leader).boot};
         }
     }

@@ -61,6 +61,39 @@ TEST_F(OrderConsoles, AConsoleDiesTogetherWithTheFirstLeader) {
     EXPECT_LE(stall_during(20s), 10s);
 }
 
+TEST_F(OrderConsoles, APatientLeaderDropsTheConsoleThatTheOthersFrozeFor) {
+    constexpr std::size_t leader = 4;
+    mesh.run_for(3s);
+    mesh.submit(0);
+    mesh.work(0);
+    mesh.tell(0, leader);
+    mesh[leader].deaf = true;
+    mesh.run_for(2600ms);
+    mesh[leader].deaf = false;
+    stall_during(2s);
+
+    const ViewNumber view = mesh.status(0).view;
+    mesh.crash(1);
+    EXPECT_LE(stall_during(15s), 3s);
+    EXPECT_EQ(mesh.status(0).view, view + 1);
+}
+
+TEST_F(OrderConsoles, ARestartedConsoleStampsNothingAgainBeforeItHasReachedTheCut) {
+    mesh[1].uptake = {.parcels = 0, .checkpoint = 0};
+    mesh.submit(0);
+    mesh.run_for(2s);
+    const Serial command = mesh.submit(1);
+    mesh.run_for(400ms);
+    mesh.crash(1);
+    mesh.boot(1);
+    mesh.run_for(15s);
+    ASSERT_EQ(mesh.status(1).admission, Admission::admitted);
+
+    mesh[1].uptake = {};
+    EXPECT_TRUE(mesh.run_until_accepted(command, 5s));
+    EXPECT_EQ(mesh.witness().log().size(), 2U);
+}
+
 TEST_F(OrderConsoles, ADeafConsoleWhoseClockCreepsOnIsDropped) {
     mesh[1].deaf = true;
     mesh[0].clock_lead = 100'000;
@@ -102,6 +135,7 @@ TEST_F(OrderConsoles, AConsoleJoinsAlthoughTheOnlySourceIsDead) {
 TEST_F(OrderConsoles, AReturningConsoleCommandsBeforeItHasTheLog) {
     mesh.crash(1);
     stall_during(20s);
+    mesh[1].disk = {};
     mesh[1].uptake.entries = 0;
     mesh.boot(1);
     EXPECT_TRUE(mesh.run_until_accepted(mesh.submit(1), 10s));
