@@ -21,6 +21,7 @@ constexpr Duration tell_delay_min = 250ms;
 constexpr Duration tell_delay_max = 600ms;
 // While frontiers move, frames are frequent enough to show a neighbour that it lags.
 constexpr Duration quiet_after = 1500ms;
+constexpr Duration votes_linger = 4s;
 constexpr Backoff retry{.first = 400ms, .quick_tries = 3, .longest = 60s};
 // Besides the one that an inventory names, about two neighbours answer it.
 constexpr double volunteer_chance = 0.25;
@@ -51,6 +52,7 @@ void AntiEntropy::follow(Instant now, const Standing& ours) {
     }
     if (ours.view != ours_.view || ours.notices != ours_.notices) {
         notices_changed_ = now;
+        std::erase_if(disputes_, [](const Dispute& dispute) { return dispute.difference == Difference{}; });
         for (Dispute& dispute : disputes_) {
             dispute.due.reset();
         }
@@ -65,7 +67,10 @@ void AntiEntropy::hear_standing(Instant now, NodeId neighbour, const Standing& t
                                 static_cast<std::uint8_t>(ours_.notices ^ theirs.notices),
                                 quiet_and_ahead ? ours_.frontier_parcels - theirs.frontier_parcels : 0};
     if (difference == Difference{}) {
-        std::erase_if(disputes_, [&](const Dispute& dispute) { return dispute.neighbour == neighbour; });
+        std::erase_if(disputes_, [&](const Dispute& dispute) {
+            return dispute.neighbour == neighbour && dispute.difference != difference;
+        });
+        suspect_clash(now, neighbour);
         return;
     }
     const bool they_lag =
@@ -74,7 +79,20 @@ void AntiEntropy::hear_standing(Instant now, NodeId neighbour, const Standing& t
     if (they_lag && now - notices_changed_ < flood_passes) {
         return;
     }
-    Dispute& dispute = dispute_over(now, difference);
+    raise(now, dispute_over(now, difference), neighbour, they_lag);
+}
+
+// One pair of bulletins in 255 has equal digests. A view change that lingers is a reason to compare in full.
+void AntiEntropy::suspect_clash(Instant now, NodeId neighbour) {
+    if (!gossip_.holds_votes() || now - notices_changed_ < votes_linger) {
+        return;
+    }
+    Dispute& dispute = dispute_over(now, {});
+    dispute.tries = std::max(dispute.tries, retry.quick_tries);
+    raise(now, dispute, neighbour, true);
+}
+
+void AntiEntropy::raise(Instant now, Dispute& dispute, NodeId neighbour, bool they_lag) {
     dispute.neighbour = neighbour;
     dispute.heard = now;
     dispute.they_lag = they_lag;

@@ -40,6 +40,8 @@ private:
     };
 
     Dispute& dispute_over(Instant now, const Difference& difference);
+    void suspect_clash(Instant now, NodeId neighbour);
+    void raise(Instant now, Dispute& dispute, NodeId neighbour, bool they_lag);
     void count_try(Instant now);
 
     NodeId self_;

@@ -44,10 +44,12 @@ void NoticeGossip::follow_bulletin(Instant now) {
         past_digests_.pop_front();
     }
 
+    holds_votes_ = false;
     std::set<BlobId> posted;
     for (const auto& [key, notice] : bulletin.notices()) {
         const BlobId id = id_of(notice);
         posted.insert(id);
+        holds_votes_ |= key.topic > Topic::view && key.topic <= Topic::request;
         digest_ ^= static_cast<std::uint8_t>(1 + id % std::numeric_limits<std::uint8_t>::max());
         hold(now, id, notice);
     }

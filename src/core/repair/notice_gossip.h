@@ -24,6 +24,8 @@ public:
 
     // One notice more or less always changes it.
     [[nodiscard]] std::uint8_t digest() const { return digest_; }
+    // Whether the bulletin holds a step of a view change, which the order may be waiting for.
+    [[nodiscard]] bool holds_votes() const { return holds_votes_; }
     // True if it was ours lately, so that a neighbour that shows it only lags.
     [[nodiscard]] bool had_digest(std::uint8_t digest) const;
 
@@ -61,6 +63,7 @@ private:
     NoticeFeed& feed_;
     Random random_;
     bool forwarder_ = true;
+    bool holds_votes_ = false;
     std::uint64_t followed_digest_ = 0;
     std::uint8_t digest_ = 0;
     std::deque<std::uint8_t> past_digests_;

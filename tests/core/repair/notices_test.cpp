@@ -80,10 +80,35 @@ TEST(Notices, ANodeThatSleptThroughHundredsGetsThemAllInAQuietMesh) {
     EXPECT_TRUE(mesh.run_until_all(30s, holds_count(300)));
 }
 
+TEST(Notices, VotesSpreadEvenWhenDigestsClash) {
+    const auto digest_of = [](const Notice& only) {
+        FakeNode node(NodeId{1});
+        node.notices.post(only);
+        Repair repair(node.context({}));
+        EXPECT_EQ(repair.poll({}), Urgency::pressing);
+        return repair.standing().notices;
+    };
+    const Notice first = notice(Topic::promise, 1, 40);
+    std::uint16_t author = 2;
+    while (digest_of(notice(Topic::promise, author, 40)) != digest_of(first)) {
+        ++author;
+    }
+
+    RepairMesh mesh(2, 1);
+    mesh.set_deaf(0, true);
+    mesh.set_deaf(1, true);
+    mesh.node(0).notices.post(first);
+    mesh.node(1).notices.post(notice(Topic::promise, author, 40));
+    mesh.run_for(10s);
+    mesh.set_deaf(0, false);
+    mesh.set_deaf(1, false);
+    EXPECT_TRUE(mesh.run_until_all(300s, holds_count(2)));
+}
+
 // Every node also sends five other frames a second, each of which shows the difference again.
 std::size_t frames_in_a_late_minute(RepairMesh& mesh) {
     mesh.set_hello_interval(200ms);
-    mesh.node(0).notices.post(notice(Topic::promise, 1, 40));
+    mesh.node(0).notices.post(notice(Topic::view, 0, 40));
     mesh.run_for(180s);
     mesh.take_count(Purpose::notice);
     mesh.run_for(60s);
