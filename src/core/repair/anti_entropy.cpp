@@ -21,7 +21,9 @@ constexpr Duration tell_delay_min = 250ms;
 constexpr Duration tell_delay_max = 600ms;
 // While frontiers move, frames are frequent enough to show a neighbour that it lags.
 constexpr Duration quiet_after = 1500ms;
-constexpr Duration votes_linger = 4s;
+// A view change takes less than this. From then on, a mere suspicion is retried at about the same interval.
+constexpr Duration votes_linger = 8s;
+constexpr unsigned suspicion_tries = 6;
 constexpr Backoff retry{.first = 400ms, .quick_tries = 3, .longest = 60s};
 // Besides the one that an inventory names, about two neighbours answer it.
 constexpr double volunteer_chance = 0.25;
@@ -88,7 +90,7 @@ void AntiEntropy::suspect_clash(Instant now, NodeId neighbour) {
         return;
     }
     Dispute& dispute = dispute_over(now, {});
-    dispute.tries = std::max(dispute.tries, retry.quick_tries);
+    dispute.tries = std::max(dispute.tries, suspicion_tries);
     raise(now, dispute, neighbour, true);
 }
 

@@ -9,7 +9,8 @@
 namespace emberline::testing {
 
 // Repair alone, on a grid where a node has 12 neighbours and about 14 chances a second to send. Links lose
-// 30%, and nothing collides: the channel is the transport's concern. A third of the nodes are forwarders.
+// 30%, and nothing collides: the channel is the transport's concern. A connected quarter of the nodes
+// forward.
 class RepairMesh {
 public:
     RepairMesh(int width, int height, Seed seed = Seed{1});
