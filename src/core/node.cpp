@@ -135,7 +135,9 @@ Freshness Node::freshness(Instant now, const Entry& entry) const {
         return {};  // its stamp is in another mesh's time
     }
     Freshness freshness = parts_->ages_.freshness(now, parts_->transport_->mesh_time(now), entry);
-    freshness.catch_up = freshness.catch_up || entry.index < parts_->ledger_.first_live();
+    // An ordinary repair may refill the newest entry at once, and nothing supersedes that one.
+    const LogIndex first_live = std::min(parts_->ledger_.first_live(), parts_->ledger_.tip().index);
+    freshness.catch_up = freshness.catch_up || entry.index < first_live;
     return freshness;
 }
 
