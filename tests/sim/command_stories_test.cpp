@@ -129,12 +129,13 @@ TEST_F(CommandStory, AnUrgentCommandCancelsTheOlderOneForItsGateAcrossRestarts) 
     mesh.cut(FaultKind::partition, {truck});
     restart(truck);
     const Ticket open = send(truck, lasting("open", {gate}));
-    send(truck, lasting("sound", {siren}));
-    restart(truck);
+    send(truck, lasting("sound"));
     send(truck, urgent("close", {gate}));
+    EXPECT_EQ(progress(truck, open).state, CommandState::cancelled);
+    restart(truck);
     mesh.heal();
-    ASSERT_TRUE(reaches(truck, open, CommandState::cancelled));
     ASSERT_TRUE(all_deliver(2));
+    EXPECT_EQ(progress(truck, open).state, CommandState::cancelled);
     EXPECT_THAT(log_of(gate), ElementsAre("close", "sound"));
 }
 

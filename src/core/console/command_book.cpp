@@ -16,6 +16,9 @@ CommandUpdate told_progress(const BookedCommand& command) {
     if (command.told < CommandState::pending) {
         progress.stamp.reset();
     }
+    if (command.told != CommandState::cancelled) {
+        progress.cancelled_by.reset();
+    }
     return progress;
 }
 

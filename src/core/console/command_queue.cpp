@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/base/deadline.h"
 #include "core/log/envelope.h"
 
 namespace emberline {
@@ -20,6 +21,12 @@ std::optional<Instant> expiry_of(const BookedCommand& command) {
         return std::nullopt;
     }
     return *command.submitted + *command.submission.expiry;
+}
+
+// After a restart a command's age is unknown. So is whether an urgent one cancelled it, since the disk may
+// be an old one.
+bool outlives_a_restart(const Submission& submission) {
+    return !submission.expiry && (submission.urgent || submission.targets.empty());
 }
 
 std::uint8_t seconds_waited(Instant now, const BookedCommand& command) {
@@ -43,7 +50,7 @@ CommandQueue::CommandQueue(CommandBook& book, const Records& records, WriteQueue
     }
     for (auto& [sequence, command] : book_.by_sequence()) {
         if (command.progress.state == CommandState::queued) {
-            (command.progress.cancelled_by ? overtaken_ : inherited_).push_back(&command);
+            inherited_.push_back(&command);
         } else if (command.progress.state == CommandState::pending) {
             pending_.push_back(&command);
         }
@@ -78,7 +85,7 @@ SubmitResult CommandQueue::submit(Instant now, Submission submission, std::optio
 }
 
 std::optional<SubmitResult> CommandQueue::check_room(bool urgent) const {
-    const std::size_t open = queued() + pending() + overtaken_.size();
+    const std::size_t open = queued() + pending();
     if (open < queue_commands_max + (urgent ? queue_urgent_room : 0)) {
         return std::nullopt;
     }
@@ -110,33 +117,11 @@ void CommandQueue::cancel_overtaken_by(const BookedCommand& urgent) {
         BookedCommand& command = **next++;
         if (!command.submission.urgent && command.sequence < urgent.sequence &&
             share_a_target(command.submission.targets, urgent.submission.targets)) {
-            cancel(command, urgent.progress.ticket);
+            dequeue(command);
+            command.progress.cancelled_by = urgent.progress.ticket;
+            book_.set_state(command, CommandState::cancelled);
         }
     }
-}
-
-// A restored disk would forget the cancellation. A command with an expiry would then expire, but any other
-// would be sent, unless the log has a later command that this disk lacks. So "cancelled" waits for that.
-void CommandQueue::cancel(BookedCommand& command, Ticket by) {
-    dequeue(command);
-    command.progress.cancelled_by = by;
-    if (command.submission.expiry) {
-        book_.set_state(command, CommandState::cancelled);
-    } else {
-        overtaken_.push_back(&command);
-        book_.save(command);
-    }
-}
-
-void CommandQueue::confirm_cancellations(const BookedCommand& accepted) {
-    std::erase_if(overtaken_, [&](BookedCommand* command) {
-        const BookedCommand* urgent = book_.find(command->progress.cancelled_by.value());
-        if (urgent != nullptr && accepted.sequence < urgent->sequence) {
-            return false;
-        }
-        book_.set_state(*command, CommandState::cancelled);
-        return true;
-    });
 }
 
 void CommandQueue::expire(Instant now) {
@@ -167,10 +152,6 @@ void CommandQueue::on_admitted(Instant now, std::optional<CommandId> last) {
     std::vector<BookedCommand*> unsettled = std::exchange(inherited_, {});
     unsettled.insert(unsettled.end(), pending_.begin(), pending_.end());
     pending_.clear();
-    if (!disk_is_current) {
-        unsettled.insert(unsettled.end(), overtaken_.begin(), overtaken_.end());
-        overtaken_.clear();
-    }
     for (BookedCommand* command : unsettled) {
         if (command->progress.index) {
             book_.set_state(*command, CommandState::accepted);
@@ -187,8 +168,7 @@ void CommandQueue::on_admitted(Instant now, std::optional<CommandId> last) {
 
 void CommandQueue::send_again(Instant now, BookedCommand& command) {
     book_.set_id(command, std::nullopt);
-    // A command from an earlier boot is of unknown age.
-    if (command.submission.expiry && expiry_of(command).value_or(now) <= now) {
+    if (command.submitted ? is_due(now, expiry_of(command)) : !outlives_a_restart(command.submission)) {
         book_.set_state(command, CommandState::expired);
     } else {
         enqueue(command);
@@ -236,7 +216,6 @@ void CommandQueue::accept_through(const CommandId& last) {
         }
         remember_last(id);
         book_.set_state(command, CommandState::accepted);
-        confirm_cancellations(command);
     }
 }
 

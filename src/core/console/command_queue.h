@@ -40,8 +40,6 @@ private:
     void enqueue(BookedCommand& command);
     void dequeue(BookedCommand& command);
     void cancel_overtaken_by(const BookedCommand& urgent);
-    void cancel(BookedCommand& command, Ticket by);
-    void confirm_cancellations(const BookedCommand& accepted);
     void accept_through(const CommandId& last);
     void remember_last(const CommandId& last);
     void send_again(Instant now, BookedCommand& command);
@@ -53,8 +51,7 @@ private:
     std::vector<BookedCommand*> inherited_;
     std::set<BookedCommand*, UrgentFirst> waiting_;  // known to be in no log
     std::map<std::pair<Instant, Ticket>, BookedCommand*> expiries_;
-    std::deque<BookedCommand*> pending_;     // all of one source, by stamp
-    std::vector<BookedCommand*> overtaken_;  // never to be stamped, but not yet called cancelled
+    std::deque<BookedCommand*> pending_;  // all of one source, by stamp
     bool admitted_ = false;
     bool halted_ = false;
 };

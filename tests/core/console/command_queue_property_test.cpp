@@ -41,7 +41,6 @@ public:
 
     void drain() {
         admit();
-        submit_last();
         while (console_.queue().has_next() || !stamped_.empty()) {
             stamp();
             order_one();
@@ -78,12 +77,6 @@ private:
             submission.expiry = expiry_default;
         }
         sent_[console_.offer(submission).command.ticket] = {number, submission};
-    }
-
-    // Its acceptance confirms any cancellation by an urgent command that has itself expired.
-    void submit_last() {
-        const int number = static_cast<int>(sent_.size());
-        sent_[console_.submit(lasting(std::to_string(number)))] = {number};
     }
 
     void stamp() {

@@ -115,7 +115,7 @@ TEST(CommandQueue, AnOldDiskLeavesItsCommandsInDoubtRatherThanRepeatOrDenyThem) 
 
 TEST(CommandQueue, AnUrgentCommandGoesFirstAndCancelsOlderOnesForItsTarget) {
     ConsoleRig console;
-    const Ticket open = console.submit({.payload = bytes_of("open"), .targets = {gate}});
+    const Ticket open = console.submit(lasting("open", {gate}));
     const Ticket sound = console.submit(lasting("sound", {siren}));
     const Ticket close = console.submit(urgent("close", {gate}));
     const Ticket later = console.submit(lasting("open again", {gate}));
@@ -135,31 +135,21 @@ TEST(CommandQueue, AVoidCommandNeverFollowsTheUrgentOneThatCameAfterIt) {
     console.stamp();
     console.submit(urgent("close", {gate}));
     EXPECT_EQ(console.state(open), pending);
-    console.boot();
+    console.queue().on_dropped(console.now);
     console.admit();
-    console.stamp();
-    EXPECT_FALSE(console.queue().has_next());
-    console.queue().on_accepted(console.now, console.source.stamp);
     EXPECT_EQ(console.state(open), cancelled);
 }
 
-TEST(CommandQueue, ALastingCommandIsCalledCancelledOnlyOnceNoOldDiskCanSendIt) {
+TEST(CommandQueue, AnOldDiskDoesNotSendACommandThatWasCancelledSince) {
     ConsoleRig console;
     const Ticket open = console.submit(lasting("open", {gate}));
     const MemoryDisk old = console.disk;
-    const Ticket close = console.submit(urgent("close", {gate}));
-    console.boot();
-    console.admit();
-    console.stamp();
-    EXPECT_EQ(console.state(open), queued);
-    EXPECT_EQ(console.progress(open).cancelled_by, close);
-    const CommandId last = console.source;
-    console.queue().on_accepted(console.now, last.stamp);
+    console.submit(urgent("close", {gate}));
     EXPECT_EQ(console.state(open), cancelled);
-
     console.disk = old;
     console.boot();
-    console.admit(last);
+    console.admit();
+    EXPECT_EQ(console.state(open), expired);
     EXPECT_FALSE(console.queue().has_next());
 }
 
