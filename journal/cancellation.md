@@ -1,0 +1,26 @@
+# "Cancelled" and an old disk
+
+## The problem
+
+The fault search (seed 119, once in its first 2,900 seeds) delivered a command whose sender had been told "cancelled". The console
+had queued a command with no expiry, an urgent one had cancelled it, and the disk was then restored to a moment between the two.
+Nothing had reached the log meanwhile, so the old disk looked current, and the command was sent.
+
+The queue's property test had excused this case as a limit that could not be helped. That was a wrong guess. An old disk cannot be
+told from a power cut, so of three wishes only two can be had: a prompt answer, a true answer, and sending such a command after a
+restart.
+
+| option | prompt | true | sent after a restart |
+| --- | --- | --- | --- |
+| state the limit | yes | no | yes |
+| say "cancelled" only once the urgent command is accepted (built: `b51cdc6`) | no | yes | yes |
+| a routine command with targets expires at a restart | yes | yes | no |
+
+## The choice
+
+The second passed seed 119 and 5,000 runs of the stricter property test. But a cut-off console, where queues grow and urgent commands
+matter, gave no answer until it was back; an urgent command that expired left the other undecided; and the old disk still opened the
+gate that the operator had ordered shut. It also needed a fourth list of commands.
+
+The third is one condition, and errs towards not moving the gate. Its sender is told. Commands with an expiry, which is the default,
+expire at a restart anyway. Urgent commands and those without targets cannot be cancelled, so they are still sent.
