@@ -21,6 +21,7 @@ foreach(layer core table scenario radio record sim store field airlink daemon cl
 endforeach()
 
 add_subdirectory(bench/baselines)
+add_subdirectory(bench/soak)
 add_subdirectory(bench/long_log)
 
 if(BUILD_TESTING)

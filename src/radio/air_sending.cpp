@@ -98,7 +98,8 @@ void Medium::Air::report_sensing(FlightId id) {
         sense(id);
     }
     if (!flight.skipped && !flight.cut) {
-        return schedule(flight.start, Step::start, id);
+        schedule(flight.start, Step::start, id);
+        return;
     }
     if (!flight.cut) {
         post(flight.sender, {.kind = News::Kind::skipped, .at = now_, .since = now_});
@@ -109,7 +110,8 @@ void Medium::Air::report_sensing(FlightId id) {
 void Medium::Air::start_frame(FlightId id) {
     Flight& flight = flights_[id];
     if (flight.cut) {
-        return spare_flights_.push_back(id);
+        spare_flights_.push_back(id);
+        return;
     }
     flight.waiting = 1;  // for its own end
     propagation_.spread(flight.sender, now_, flight.arrivals);

@@ -35,13 +35,17 @@ void Medium::Air::play(const Event& event) {
     now_ = event.at;
     switch (event.step) {
         case Step::end:
-            return end_frame(event.subject);
+            end_frame(event.subject);
+            break;
         case Step::poll:
-            return poll(event.subject);
+            poll(event.subject);
+            break;
         case Step::sense:
-            return report_sensing(event.subject);
+            report_sensing(event.subject);
+            break;
         case Step::start:
-            return start_frame(event.subject);
+            start_frame(event.subject);
+            break;
     }
 }
 

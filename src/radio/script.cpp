@@ -22,6 +22,7 @@ struct Cue {
 
 std::vector<Cue> cues_of(const Scenario& scenario) {
     std::vector<Cue> cues;
+    cues.reserve(scenario.nodes.size() + scenario.commands.size());
     const auto station_of = [&](NodeId node) { return static_cast<Station>(scenario.index_of(node)); };
     for (Station station = 0; station < scenario.nodes.size(); ++station) {
         cues.push_back({first_boot_time(scenario, station), Edge::first_boot, station});

@@ -11,16 +11,6 @@ constexpr double goodput_allowance_s = 5;
 // More would not show in a plot.
 constexpr int air_bins_max = 1000;
 
-Spread spread_of(std::span<const double> sorted) {
-    if (sorted.empty()) {
-        return {};
-    }
-    const auto percentile = [&](std::size_t percent) {
-        return sorted[(sorted.size() * percent + 99) / 100 - 1];
-    };
-    return {sorted.size(), percentile(50), percentile(90), percentile(99), sorted.back()};
-}
-
 std::size_t count_everywhere(std::span<const CommandTiming> timings, double from, double until) {
     return static_cast<std::size_t>(std::ranges::count_if(timings, [&](const CommandTiming& timing) {
         const double at = timing.submitted + timing.everywhere.value_or(never);
@@ -72,6 +62,16 @@ std::vector<ConsoleFigures> consoles_of(std::span<const CommandTiming> timings, 
 }
 
 }  // namespace
+
+Spread spread_of(std::span<const double> sorted) {
+    if (sorted.empty()) {
+        return {};
+    }
+    const auto percentile = [&](std::size_t percent) {
+        return sorted[(sorted.size() * percent + 99) / 100 - 1];
+    };
+    return {sorted.size(), percentile(50), percentile(90), percentile(99), sorted.back()};
+}
 
 std::vector<double> sorted_waits(std::span<const CommandTiming> timings,
                                  std::optional<double> CommandTiming::*step) {

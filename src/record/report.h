@@ -19,6 +19,7 @@ struct Spread {
     double p99 = 0;
     double max = 0;
 };
+[[nodiscard]] Spread spread_of(std::span<const double> sorted);
 
 // The steps of one command's way, each counted from its submission.
 struct CommandTiming {

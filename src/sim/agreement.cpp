@@ -43,7 +43,8 @@ void Agreement::delivered(const Entry& entry, Digest digest) {
     const Command command{entry.stamp, entry.console, digest};
     require(entry.index >= 1 && entry.index <= log_.size() + 1, "no node delivers past a gap");
     if (entry.index > log_.size()) {
-        return extend(command, entry);
+        extend(command, entry);
+        return;
     }
     const Command& agreed = log_[entry.index - 1];
     if (command != agreed || entry.hash != hashes_[entry.index - 1]) {

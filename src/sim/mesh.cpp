@@ -24,7 +24,7 @@ SimulationOptions provisioned(const Scenario& scenario, MeshOptions options) {
         configs = provision_run(scenario);
     }
     for (const Spare& spare : options.spares) {
-        configs.push_back(NodeConfig{configs[scenario.index_of(spare.copy_of)]});
+        configs.push_back(configs[scenario.index_of(spare.copy_of)]);
     }
     return std::move(options.simulation);
 }

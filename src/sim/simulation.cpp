@@ -95,12 +95,15 @@ void Simulation::act(const Action& action) {
     switch (action.kind) {
         case ActionKind::boot:
             disk.full = action.disk_full;
-            return host.boot(action.install);
+            host.boot(action.install);
+            return;
         case ActionKind::power_off:
-            return host.power_off();
+            host.power_off();
+            return;
         case ActionKind::pause:
         case ActionKind::resume:
-            return host.set_paused(action.kind == ActionKind::pause);
+            host.set_paused(action.kind == ActionKind::pause);
+            return;
         case ActionKind::fill_disk:
         case ActionKind::free_disk:
             disk.full = action.kind == ActionKind::fill_disk;

@@ -51,6 +51,7 @@ public:
     // Each seed uses only some kinds, since with all at once the frequent ones hide the others' effects.
     void draw_faults() {
         std::vector<FaultKind> kinds;
+        kinds.reserve(fault_kind_names.size());
         for (std::size_t kind = 0; kind < fault_kind_names.size(); ++kind) {
             kinds.push_back(static_cast<FaultKind>(kind));
         }

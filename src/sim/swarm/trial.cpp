@@ -53,7 +53,8 @@ private:
     void heal() {
         if (past_limits_) {
             watch_.reach(Branch::too_many_wipes);
-            return run_to(mesh_.now() + plot_.scenario.duration);
+            run_to(mesh_.now() + plot_.scenario.duration);
+            return;
         }
         while (!signed_off_.empty()) {
             sign_off_or_on(*signed_off_.begin());

@@ -141,12 +141,14 @@ void Watch::see_end() {
     for (const NodeId node : mesh_.running()) {
         see_node(node);
         const NodeStatus status = mesh_.status(node);
-        const Marks& marks = mesh_.host(node).order().marks();
-        say(node, fmt::format("ends in view {} with {} delivered, {} queued, {} pending, {} neighbours, "
-                              "holding {}, stable {}: {} {}",
-                              status.view, status.delivered, status.queued, status.pending,
-                              status.transport.neighbours, marks.holding.through, marks.stable,
-                              status.summary, fmt::join(status.alarms, " ")));
+        const OrderFeed& order = mesh_.host(node).order();
+        say(node, fmt::format(
+                      "ends in view {} with {} delivered, {} queued, {} pending, {} neighbours, holding {}, "
+                      "stable {}, backlog {}, notices {:04x}: {} {}",
+                      status.view, status.delivered, status.queued, status.pending,
+                      status.transport.neighbours, order.marks().holding.through, order.marks().stable,
+                      order.backlog(), static_cast<std::uint16_t>(mesh_.host(node).bulletin().digest()),
+                      status.summary, fmt::join(status.alarms, " ")));
     }
     for (const auto& [label, command] : mesh_.submitted()) {
         reach(Branch::command_restamped, command.restamped);
