@@ -45,7 +45,7 @@ std::vector<Seating> next_seating(const Board& board) {
 
 SeatSet silent_seats(const Board& board) {
     SeatSet silent = board.call().seats;
-    for (Seat seat = 0; silent != 0 && seat < board.view().voters.size(); ++seat) {
+    for (Seat seat = 0; silent != 0 && seat < board.view().seat_count(); ++seat) {
         if (board.promises().contains(seat) || board.offers().contains(board.view().voters[seat].node)) {
             silent &= ~bit(seat);
         }

@@ -134,7 +134,7 @@ bool Board::keep(const Notice& notice, const BitReader& body) {
 
 void Board::hear_decision(const Notice& notice) {
     const bool ends_this_view = notice.key.detail == view_.number + std::uint64_t{1};
-    if (notice.key.author != no_node || !(ends_this_view || notice.key.detail == view_.number)) {
+    if (notice.key.author != no_node || (!ends_this_view && notice.key.detail != view_.number)) {
         return;
     }
     BitReader body{notice.body};

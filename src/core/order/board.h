@@ -53,6 +53,10 @@ public:
     [[nodiscard]] const std::map<NodeId, Request>& requests() const { return facts_.requests; }
     [[nodiscard]] const Call& call() const { return facts_.call; }
     [[nodiscard]] const std::map<NodeId, Offer>& offers() const { return facts_.offers; }
+    // So many voters have frozen that nothing more can become stable in this view.
+    [[nodiscard]] bool is_view_frozen() const {
+        return view_.voters.size() - facts_.promises.size() < view_.majority();
+    }
     // A decision was heard that ends another view of this number.
     [[nodiscard]] bool has_conflict() const { return conflict_; }
 

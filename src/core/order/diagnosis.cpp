@@ -10,8 +10,7 @@ constexpr Duration cut_off_silence = std::chrono::seconds{5};
 
 bool Diagnosis::is_waiting() const {
     const View& view = common_.view();
-    return common_.timeline.backlog() > 0 || view.number == 0 ||
-           view.voters.size() - common_.board.promises().size() < view.majority();
+    return common_.timeline.backlog() > 0 || view.number == 0 || common_.board.is_view_frozen();
 }
 
 void Diagnosis::update(Instant now) {
@@ -29,13 +28,13 @@ void Diagnosis::explain_pause(OrderStatus& status) const {
     const Stamp first = timeline.pool().first_stamp().value_or(marks.holding.through + 1);
     const auto wait_for_voters = [&](Pause pause, auto is_missing) {
         status.pause = pause;
-        for (Seat seat = 0; seat < view.voters.size(); ++seat) {
+        for (Seat seat = 0; seat < view.seat_count(); ++seat) {
             if (is_missing(seat)) {
                 status.waiting_for.push_back(view.voters[seat].node);
             }
         }
     };
-    if (view.number == 0 || view.voters.size() - common_.board.promises().size() < view.majority()) {
+    if (view.number == 0 || common_.board.is_view_frozen()) {
         wait_for_voters(view.number == 0 ? Pause::founding : Pause::changing_view,
                         [&](Seat seat) { return !common_.board.promises().contains(seat); });
     } else if (timeline.has_reached_view() && first <= marks.holding.through) {
@@ -66,7 +65,7 @@ OrderStatus Diagnosis::status(Instant now, Admission admission) const {
     status.cut_off = needs_mesh && now >= last_news_ + cut_off_silence;
 
     const SeatSet lost = common_.voter_watch.lost(now, common_.timeline.marks());
-    for (Seat seat = 0; seat < view.voters.size(); ++seat) {
+    for (Seat seat = 0; seat < view.seat_count(); ++seat) {
         const bool unconfirming = status.pause == Pause::voters || status.pause == Pause::changing_view;
         const bool awaited =
             unconfirming && std::ranges::count(status.waiting_for, view.voters[seat].node) > 0;

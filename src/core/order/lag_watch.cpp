@@ -67,10 +67,7 @@ void LagWatch::track(Instant now, std::optional<Wait>& wait, Stamp reached, Stam
 
 LaneSet LagWatch::update(Timers& timers, const Timeline& timeline) {
     laggards_ = suspects_ = 0;
-    if (timeline.backlog() == 0) {
-        lanes_ = {};
-        return 0;
-    }
+
     const Instant now = timers.now();
     const bool busy = timeline.backlog() >= busy_backlog;
     const Patience clock_patience = busy ? busy_clock_patience : quiet_clock_patience;
@@ -92,6 +89,9 @@ LaneSet LagWatch::update(Timers& timers, const Timeline& timeline) {
         const Stamp clock = std::max(timeline.marks().sources[lane].clock, proven);
         track(now, waits.clock, clock, timeline.newest_work(), clock_peak_);
         track(now, waits.parcels, proven, std::min(proven + 1, clock), parcel_peak_);
+        if (timeline.backlog() == 0) {
+            waits = {};  // marks stop travelling, and nothing needs them
+        }
         judge(lane, waits.clock, clock_patience, clock_peak_);
         judge(lane, waits.parcels, parcel_patience, parcel_peak_);
     }

@@ -58,7 +58,7 @@ bool Rounds::has_failed(Timers& timers, Ballot ballot) {
     }
     const View& view = common_.view();
     std::size_t present = 0;
-    for (Seat seat = 0; seat < view.voters.size(); ++seat) {
+    for (Seat seat = 0; seat < view.seat_count(); ++seat) {
         present += is_in_round(seat, ballot.round) ? 1 : 0;
     }
     saw_majority_ = present >= view.majority();

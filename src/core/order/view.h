@@ -55,6 +55,7 @@ struct View {
     [[nodiscard]] std::size_t source_count() const;
     [[nodiscard]] std::optional<Lane> lane_of(NodeId console) const;
     [[nodiscard]] std::optional<Seat> seat_of(NodeId node) const;
+    [[nodiscard]] Seat seat_count() const { return static_cast<Seat>(voters.size()); }
     [[nodiscard]] std::size_t majority() const { return voters.size() / 2 + 1; }
 };
 

@@ -55,12 +55,12 @@ void Voter::step(Timers& timers) {
 bool Voter::should_freeze(Timers& timers, LaneSet overdue) {
     const View& view = common_.view();
     const Board& board = common_.board;
-    const bool too_few_left = view.voters.size() - board.promises().size() < view.majority();
+
     Duration wait = common_.timeline.first_plan() ? plan_under_way : plan_awaited;
     if (view.sources.empty()) {
         wait = gather_time;
     }
-    return overdue != 0 || too_few_left || change_due_.lasted(timers, is_change_due(board), wait) ||
+    return overdue != 0 || board.is_view_frozen() || change_due_.lasted(timers, is_change_due(board), wait) ||
            lane_contested_.lasted(timers, contested_lanes(board) != 0, contest_crossings * lag_.crossing());
 }
 

@@ -187,7 +187,7 @@ private:
 
     // The hardest case for quorums: a bare majority works alone, then some of it forgets and changes sides.
     void turn_coats() {
-        std::vector<Disk> before;
+        std::vector<Disk> before(shape_.nodes);
         split(2);
         const std::vector<NodeId> seats = mesh_.witness().newest_view().seats;
         const std::uint64_t offset = random_.below(seats.size());
@@ -196,7 +196,7 @@ private:
                 (seat + offset) % seats.size() <= seats.size() / 2 ? 1 : 0;
         }
         for (std::size_t node = 0; node < shape_.nodes; ++node) {
-            before.push_back(mesh_[node].disk);
+            before[node] = mesh_[node].disk;
         }
         blow(false);
         for (std::size_t node = 0; node < shape_.nodes; ++node) {
