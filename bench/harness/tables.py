@@ -50,7 +50,7 @@ def figures_table(results: list[Result]) -> Table:
     lines = []
     for result in results:
         judged = not result.contender.is_baseline
-        lines.append([result.row.name, result.contender.name, f"{result.mean('hops'):.0f}",
+        lines.append([result.row.name, result.contender.name, str(max(run.about["hops"] for run in result.runs)),
                       *(worst_and_mean(result, figure) for figure in MAIN_FIGURES),
                       result.verdict() if judged or result.problems() else "",
                       ", ".join(target_text(result, target) for target in result.row.targets if judged)])
@@ -99,8 +99,10 @@ def waiting_table(results: list[Result]) -> Table:
 
 
 def advantages(ours: list[Result], theirs: list[Result]) -> dict[str, float]:
-    """How many times better our worst seed is than their mean."""
-    times = {}
+    """How many times better our worst seed is than their mean. A baseline that did not run is not beaten."""
+    times: dict[str, float] = {}
+    if any(not run.report for result in theirs for run in result.runs):
+        return times
     for our, their in zip(ours, theirs):
         if our.row.name == FULL_LOAD_ROW:
             # A baseline may collapse at this load, so it is given its best on any of the steady rows.

@@ -30,6 +30,7 @@ std::vector<AirRow> AirLedger::close() {
         settle(unsettled_.front());
     }
     std::vector<AirRow> rows;
+    rows.reserve(sums_.size());
     for (const auto& [key, tally] : sums_) {
         rows.push_back({key.first, key.second, tally});
     }

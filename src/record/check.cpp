@@ -70,6 +70,7 @@ std::vector<CommandRow> read_command_rows(const fs::path& path, const Scenario& 
         }
     }
     std::vector<CommandRow> rows;
+    rows.reserve(by_id.size());
     for (const auto& [command, row] : by_id) {
         rows.push_back(row);
     }

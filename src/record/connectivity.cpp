@@ -101,6 +101,7 @@ Connectivity::Connectivity(const Scenario& scenario) : spells_(scenario.nodes.si
     mean_neighbours_ = static_cast<double>(at_start) / static_cast<double>(node_count());
 
     std::vector<TrueTime> first_boots;
+    first_boots.reserve(node_count());
     for (Station station = 0; station < node_count(); ++station) {
         first_boots.push_back(first_boot_time(scenario, station));
     }

@@ -41,6 +41,7 @@ std::vector<LastNode> last_nodes_of(std::span<const CommandTiming> timings, doub
         }
     }
     std::vector<LastNode> nodes;
+    nodes.reserve(by_id.size());
     for (const auto& [id, last] : by_id) {
         nodes.push_back(last);
     }
@@ -54,6 +55,7 @@ std::vector<ConsoleFigures> consoles_of(std::span<const CommandTiming> timings, 
         by_console[timing.console].push_back(timing);
     }
     std::vector<ConsoleFigures> consoles;
+    consoles.reserve(by_console.size());
     for (const auto& [id, own] : by_console) {
         consoles.push_back({id, own.size(), count_everywhere(own, load.from, load.until),
                             spread_of(sorted_waits(own, &CommandTiming::everywhere))});

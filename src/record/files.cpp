@@ -17,7 +17,7 @@ constexpr int time_decimals = 6;
 
 void put_seconds(CsvWriter& table, std::optional<double> seconds) {
     if (!seconds) {
-        table.empty();
+        table.text("");
     } else if (*seconds == never) {
         table.text("inf");
     } else {

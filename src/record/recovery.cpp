@@ -67,6 +67,7 @@ Heal CatchUp::heal_at(std::size_t heal, const OrderCheck& order) const {
 
 std::vector<Heal> CatchUp::conclude(const OrderCheck& order) const {
     std::vector<Heal> heals;
+    heals.reserve(times_.size());
     for (std::size_t heal = 0; heal < times_.size(); ++heal) {
         heals.push_back(heal_at(heal, order));
     }

@@ -16,6 +16,7 @@ std::vector<Founder> pick_founders(std::span<const RosterEntry> roster, Random& 
     lots.resize(std::min(lots.size(), voters_max));
 
     std::vector<Founder> founders;
+    founders.reserve(lots.size());
     for (const auto& [is_console, lot, id] : lots) {
         founders.push_back({id, BootId{random.next()}});
     }
@@ -25,6 +26,7 @@ std::vector<Founder> pick_founders(std::span<const RosterEntry> roster, Random& 
 
 std::vector<NodeConfig> provision_run(const Scenario& scenario) {
     std::vector<RosterEntry> roster;
+    roster.reserve(scenario.nodes.size());
     for (const ScenarioNode& node : scenario.nodes) {
         roster.push_back({node.id, node.role});
     }
@@ -35,6 +37,7 @@ std::vector<NodeConfig> provision_run(const Scenario& scenario) {
     const std::vector<Founder> founders = pick_founders(roster, random);
 
     std::vector<NodeConfig> configs;
+    configs.reserve(roster.size());
     for (const RosterEntry& entry : roster) {
         configs.push_back({entry.id, entry.role, mesh, key, founders});
     }

@@ -1,5 +1,5 @@
 // A sound record is doctored in one way at a time, and the check must say what is wrong.
-#include <regex>
+#include <boost/regex.hpp>
 
 #include "record/told_run.h"
 #include "support/refusal.h"
@@ -38,7 +38,8 @@ protected:
     }
     Report doctored(std::string_view file, const std::string& pattern, const std::string& replacement) const {
         const std::string sound = text_of(file);
-        const std::string changed = std::regex_replace(sound, std::regex{pattern}, replacement);
+        const std::string changed =
+            boost::regex_replace(sound, boost::regex{pattern, boost::regex::no_mod_s}, replacement);
         EXPECT_NE(changed, sound);
         folder.write(file, changed);
         return check_record(folder.path());
@@ -77,13 +78,13 @@ TEST_F(Check, TheFilesHaveTheirAgreedColumns) {
 
 TEST_F(Check, CatchesTwoCommandsSwappedAtOneNode) {
     doctored("deliveries.csv", "1.200000,2,1,1,(.*)(\n(?:.*\n)*)2.200000,2,1,2,(.*)",
-             "2.1,2,1,1,$3$022.2,2,1,2,$1");
+             "2.1,2,1,1,$3${2}2.2,2,1,2,$1");
     EXPECT_THAT(check_record(folder.path()).promises[0],
                 is_broken_by("index 1 is command 1 at node 1, but command 2 at node 2"));
 }
 
 TEST_F(Check, CatchesAlteredBytes) {
-    expect_wrong(1, "(,3,1,2,2,).*", "$010123456789abcdef", "node 3 delivered at index 2 other bytes");
+    expect_wrong(1, "(,3,1,2,2,).*", "${1}0123456789abcdef", "node 3 delivered at index 2 other bytes");
 }
 
 TEST_F(Check, CatchesACommandThatNobodySubmitted) {
@@ -111,7 +112,7 @@ TEST_F(Check, CatchesAWipedNodeThatDoesNotStartAgain) {
 }
 
 TEST_F(Check, CatchesACommandOrderedTwice) {
-    expect_wrong(3, "2.100000,1,1,2,(.*\n)[^]*", "$&31,1,2,4,$1", "also at index 2");
+    expect_wrong(3, "2.100000,1,1,2,(.*\n)(?s:.*)", "$&31,1,2,4,$1", "also at index 2");
 }
 
 TEST_F(Check, CatchesAnAcceptedCommandThatOneNodeLacks) {
@@ -134,7 +135,7 @@ TEST_F(Check, CountsTheFramesThemselvesWhereTheyAreListed) {
 }
 
 TEST_F(Check, NamesTheLineOfADamagedRowAndAFolderThatIsNoRecord) {
-    EXPECT_THAT([&] { doctored("deliveries.csv", "(1.200000,2,1,1,1,).*", "$01f"); },
+    EXPECT_THAT([&] { doctored("deliveries.csv", "(1.200000,2,1,1,1,).*", "${1}f"); },
                 is_refused_with("deliveries.csv, line 3: digest"));
     EXPECT_THAT([&] { return check_record(folder / "nothing"); }, is_refused_with("is not a run's record"));
 }

@@ -102,6 +102,7 @@ std::string waiting_plot(const Report& report) {
 
 std::string cost_plot(const Scenario& scenario, const Report& report) {
     std::vector<double> arrivals;
+    arrivals.reserve(report.timings.size());
     for (const CommandTiming& timing : report.timings) {
         arrivals.push_back(timing.submitted + timing.everywhere.value_or(never));
     }
