@@ -45,5 +45,5 @@ late could never be sure of one.
 
 | entries | restart | random read | peak memory |
 | --- | --- | --- | --- |
-| 260,000 | 4.2 ms | 8 µs | 10.3 to 10.4 thousand KiB |
-| 2,600,000 | 3.6 to 4.6 ms | 10 to 11 µs | 10.2 to 10.4 thousand KiB |
+| 260,000 | 4.2 ms | 8 µs | 10.0 to 10.2 MiB |
+| 2,600,000 | 3.6 to 4.6 ms | 10 to 11 µs | 10.0 to 10.2 MiB |

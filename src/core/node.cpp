@@ -57,6 +57,7 @@ bool Node::report_outcome(Instant now, LogIndex index, Outcome outcome) {
         return false;
     }
     parts_->receipt_writer_.report(now, {index, outcome});
+    parts_->follow_up(now);
     return true;
 }
 
@@ -106,6 +107,7 @@ Effects Node::take_effects() {
                     .delivered = parts.ledger_.take_delivered()};
     if (parts.writes_.has_batch_ready() && !parts.retry_at_) {
         effects.write = parts.writes_.take_batch();
+        parts.troubles_.writing_since = parts.latest_;
     }
     if (parts.console_ && parts.console_->book().has_updates()) {
         effects.updates = parts.console_->book().take_updates();

@@ -145,6 +145,7 @@ void Node::Parts::on_entry(LogIndex index, const StoredEntry& entry) {
 
 void Node::Parts::on_durable(Instant now, WriteId write) {
     writes_.on_durable(write);
+    troubles_.writing_since.reset();
     troubles_.disk.reset();
     retry_delay_ = {};
     if (console_) {
@@ -156,6 +157,7 @@ void Node::Parts::on_durable(Instant now, WriteId write) {
 
 void Node::Parts::on_write_failed(Instant now, WriteId write, std::string cause) {
     writes_.on_failed(write);
+    troubles_.writing_since.reset();
     troubles_.disk = DiskFault{std::move(cause), troubles_.disk ? troubles_.disk->since : now};
     retry_delay_ = std::clamp(2 * retry_delay_, retry_delay_min, retry_delay_max);
     retry_at_ = now + retry_delay_;

@@ -8,6 +8,8 @@ namespace {
 
 // A gap younger than this is an ordinary repair.
 constexpr std::chrono::seconds gap_pause_min{1};
+// A thousand times a usual sync, and more than a busy memory card takes.
+constexpr std::chrono::seconds write_time_max{10};
 
 std::string describe_fork(const Fork& fork) {
     const std::string other = fork.neighbour == no_node
@@ -50,6 +52,9 @@ std::optional<PauseReport> find_pause(Instant now, const NodeStatus& status, con
     }
     if (troubles.disk) {
         return {{PauseCause::disk_failing, describe_disk(*troubles.disk), {}, now - troubles.disk->since}};
+    }
+    if (const Duration lasted = now - troubles.writing_since.value_or(now); lasted >= write_time_max) {
+        return {{PauseCause::disk_failing, "The disk has not finished its last write.", {}, lasted}};
     }
     const Duration order_lasted = now - order.paused_since.value_or(now);
     if (status.transport.neighbours == 0 && status.cut_off && order.pause != Pause::founding) {

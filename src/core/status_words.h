@@ -16,6 +16,7 @@ struct DiskFault {
 struct Troubles {
     Instant booted;
     std::optional<DiskFault> disk;
+    std::optional<Instant> writing_since;
     std::optional<Instant> halted_since;
     std::optional<Instant> gap_since;
     bool commands_lost = false;  // some of a console's records were unreadable at boot

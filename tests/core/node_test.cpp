@@ -118,6 +118,12 @@ TEST_F(LoneConsole, AFailingDiskIsRetriedEverMoreSlowlyAndAcceptsNothing) {
     EXPECT_EQ(node->status(now).delivered, 1U);
 }
 
+TEST_F(LoneConsole, AWriteThatNeverEndsShowsInItsStatus) {
+    node->submit(now, lasting("close gate 7"));
+    ASSERT_TRUE(node->take_effects().write);
+    EXPECT_THAT(node->status(now + 20s).summary, HasSubstr("Paused for 20 s. The disk has not finished"));
+}
+
 TEST_F(LoneConsole, ItsOwnTimersFallOnTheRadiosGrid) {
     node->submit(now, lasting("close", {config.id}));
     write();
