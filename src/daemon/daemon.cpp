@@ -10,6 +10,7 @@
 #include "daemon/client/address_file.h"
 #include "daemon/host/data_folder.h"
 #include "daemon/host/scrubber.h"
+#include "daemon/host/status_log.h"
 #include "daemon/http/server.h"
 #include "field/secrets.h"
 
@@ -61,6 +62,7 @@ void run_daemon(const DaemonOptions& options, const ListeningHandler& on_listeni
     host_names.push_back(place.host);
     Api api{host, folder.bundle.api_token, std::move(host_names)};
     Scrubber scrubber{loop, host};
+    StatusLog status_log{loop, host};
     host.start(api);
     server.serve(command_bytes_max, [&](const HttpRequest& request, const ExchangePointer& exchange) {
         api.handle(request, exchange);

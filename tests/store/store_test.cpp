@@ -11,8 +11,9 @@
 #include <thread>
 
 #include "core/base/random.h"
-#include "core/base/require.h"
 #include "store/database.h"
+#include "support/refusal.h"
+#include "support/scratch_folder.h"
 
 namespace {
 std::atomic<bool> syncs_fail = false;
@@ -58,7 +59,6 @@ void overwrite(const fs::path& path, std::size_t offset, const std::string& byte
 
 class StoreTest : public testing::Test {
 protected:
-    void TearDown() override { fs::remove_all(root); }
     Store open() { return {folder, mesh, node}; }
     // What a kill would leave behind at this moment.
     void keep_crash_image() { fs::copy(folder, root / "image"); }
@@ -67,7 +67,7 @@ protected:
         fs::copy(root / "image", folder);
     }
 
-    fs::path root = fs::temp_directory_path() / ("emberline-store-" + std::to_string(getpid()));
+    ScratchFolder root;
     fs::path folder = root / "data";
 };
 
@@ -93,16 +93,14 @@ TEST_F(StoreTest, RefusesAFolderInUseOrOfAnotherOwner) {
     {
         Store store = open();
         store.write(batch_of_entries(1, 1));
-        EXPECT_THAT([&] { open(); }, ThrowsMessage<InputError>(HasSubstr("another emberline process")));
+        EXPECT_THAT([&] { open(); }, is_refused_with("another emberline process"));
     }
     for (const bool with_seal_copy : {true, false}) {
         if (!with_seal_copy) {
             fs::remove(folder / "seal");
         }
-        EXPECT_THAT([&] { Store(folder, MeshId{1}, node); },
-                    ThrowsMessage<InputError>(HasSubstr("mesh 0000000000000abc")));
-        EXPECT_THAT([&] { Store(folder, mesh, NodeId{8}); },
-                    ThrowsMessage<InputError>(HasSubstr("belongs to node 7")));
+        EXPECT_THAT([&] { Store(folder, MeshId{1}, node); }, is_refused_with("mesh 0000000000000abc"));
+        EXPECT_THAT([&] { Store(folder, mesh, NodeId{8}); }, is_refused_with("belongs to node 7"));
     }
     EXPECT_EQ(open().read_entry(1), entry_at(1));
 }
@@ -110,9 +108,8 @@ TEST_F(StoreTest, RefusesAFolderInUseOrOfAnotherOwner) {
 TEST_F(StoreTest, NamesBothFormatsWhenTheFolderHasAnother) {
     fs::create_directories(folder);
     Database::create(folder / "node.db", [](Database& database) { database.put_seal({.format = 99}); });
-    EXPECT_THAT(
-        [&] { open(); },
-        ThrowsMessage<InputError>(HasSubstr("disk format 99, and this version of emberline uses format 1")));
+    EXPECT_THAT([&] { open(); },
+                is_refused_with("disk format 99, and this version of emberline uses format 1"));
 }
 
 TEST_F(StoreTest, SyncsEveryWriteAndReportsAFailedSync) {

@@ -35,7 +35,7 @@ void read_log_file(const fs::path& path, Output& output,
     std::ifstream file{path, std::ios::binary};
     std::error_code unknown_size;
     const auto size = static_cast<double>(fs::file_size(path, unknown_size));
-    std::string buffer(line_bytes_max, '\0');
+    std::vector<char> buffer(line_bytes_max);
     std::size_t number = 1;
     for (double done = 0; file.getline(buffer.data(), std::ssize(buffer)); ++number) {
         const std::string_view text{buffer.data()};

@@ -14,6 +14,8 @@ namespace emberline {
 namespace {
 
 constexpr std::uint64_t no_limit = std::numeric_limits<std::uint64_t>::max();
+// A fresh reading of the radio's clock can take milliseconds. Ages are rounded up by far more than this.
+constexpr std::chrono::milliseconds clock_reuse_max{100};
 
 }  // namespace
 
@@ -77,6 +79,11 @@ void LogRoutes::advance_soon(const ReaderPointer& reader) {
 }
 
 void LogRoutes::advance(const ReaderPointer& reader, Instant now) {
+    reader->clock_read = std::chrono::steady_clock::now();
+    send_part(reader, now);
+}
+
+void LogRoutes::send_part(const ReaderPointer& reader, Instant now) {
     std::string lines = take_lines(*reader, now);
     const bool stuck = lines.empty() && is_behind(*reader);
     if (const std::optional<HttpResponse> refusal = stuck ? obstacle(*reader, now) : std::nullopt) {
@@ -85,13 +92,15 @@ void LogRoutes::advance(const ReaderPointer& reader, Instant now) {
     }
     reader->begun = true;
     reader->busy = true;
-    reader->exchange->stream(std::move(lines), [this, reader, stuck] {
+    reader->exchange->stream(std::move(lines), [this, reader, stuck, now] {
         if (reader->entries_left == 0 || reader->next.value_or(1) > reader->last) {
             reader->exchange->end_stream();
-        } else if (!stuck && is_behind(*reader)) {
-            advance_soon(reader);
-        } else {
+        } else if (stuck || !is_behind(*reader)) {
             reader->busy = false;
+        } else if (std::chrono::steady_clock::now() - reader->clock_read < clock_reuse_max) {
+            send_part(reader, now);
+        } else {
+            advance_soon(reader);
         }
     });
 }

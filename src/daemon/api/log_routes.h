@@ -23,11 +23,13 @@ private:
         bool follows = false;
         bool begun = false;
         bool busy = true;
+        std::chrono::steady_clock::time_point clock_read;
     };
     using ReaderPointer = std::shared_ptr<Reader>;
 
     void advance_soon(const ReaderPointer& reader);
     void advance(const ReaderPointer& reader, Instant now);
+    void send_part(const ReaderPointer& reader, Instant now);
     [[nodiscard]] std::string take_lines(Reader& reader, Instant now);
     [[nodiscard]] std::optional<HttpResponse> obstacle(Reader& reader, Instant now);
     [[nodiscard]] bool is_behind(const Reader& reader) const;

@@ -10,17 +10,8 @@ constexpr std::chrono::hours pass_interval{1};
 
 }  // namespace
 
-Scrubber::Scrubber(boost::asio::io_context& loop, NodeHost& host) : host_(host), timer_(loop) {
-    step_after(step_interval);
-}
-
-void Scrubber::step_after(std::chrono::seconds delay) {
-    timer_.expires_after(delay);
-    timer_.async_wait([this](boost::system::error_code error) {
-        if (!error) {
-            host_.soon([this](Node& node, Instant now) { step(node, now); });
-        }
-    });
+Scrubber::Scrubber(boost::asio::io_context& loop, NodeHost& host) : host_(host), timer_(loop, host, std::bind_front(&Scrubber::step, this)) {
+    timer_.run_after(step_interval);
 }
 
 void Scrubber::step(Node& node, Instant now) {
@@ -31,9 +22,9 @@ void Scrubber::step(Node& node, Instant now) {
     }
     if (next_ > host_.delivered()) {
         next_ = 1;
-        step_after(pass_interval);
+        timer_.run_after(pass_interval);
     } else {
-        step_after(step_interval);
+        timer_.run_after(step_interval);
     }
 }
 

@@ -1,8 +1,6 @@
 #pragma once
 
-#include <boost/asio/steady_timer.hpp>
-
-#include "daemon/host/node_host.h"
+#include "daemon/host/chore_timer.h"
 
 namespace emberline {
 
@@ -13,11 +11,10 @@ public:
     Scrubber(boost::asio::io_context& loop, NodeHost& host);
 
 private:
-    void step_after(std::chrono::seconds delay);
     void step(Node& node, Instant now);
 
     NodeHost& host_;
-    boost::asio::steady_timer timer_;
+    ChoreTimer timer_;
     LogIndex next_ = 1;
 };
 

@@ -195,7 +195,7 @@ async function send(event) {
   } catch (error) {
     if (error instanceof Refusal) {
       retryKey = null;
-      show("send-problem", `Not sent: ${error.message}`);
+      show("send-problem", `${error.answer.ticket ? "Sent before" : "Not sent"}: ${error.message}`);
     } else {
       show("send-problem", "No answer, so it may or may not be queued. Sending it again unchanged is safe.");
     }
