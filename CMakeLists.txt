@@ -15,9 +15,7 @@ include(cmake/layers.cmake)
 
 # Lowest layer first: each may use only those before it.
 foreach(layer core table scenario radio record sim store field airlink daemon cluster cli)
-  if(EXISTS ${PROJECT_SOURCE_DIR}/src/${layer}/CMakeLists.txt)
-    add_subdirectory(src/${layer})
-  endif()
+  add_subdirectory(src/${layer})
 endforeach()
 
 add_subdirectory(bench/baselines)
