@@ -220,13 +220,14 @@ TEST_F(CommandStory, AnAgeIsNeverUnderstatedEvenAcrossABlackout) {
 }
 
 TEST_F(CommandStory, WhatACutOffGateMissedIsMarkedAsCatchUp) {
+    send_routine(1);  // a relay knows ages only once it has seen the order move
     mesh.cut(FaultKind::partition, {gate});
     send(post, lasting("open", {gate}));
     mesh.run_for(40s);
     mesh.heal();
-    ASSERT_TRUE(all_deliver(1));
-    EXPECT_TRUE(freshness(gate, 1).catch_up);
-    EXPECT_GE(freshness(gate, 1).age, 40s);
+    ASSERT_TRUE(all_deliver(2));
+    EXPECT_TRUE(freshness(gate, 2).catch_up);
+    EXPECT_GE(freshness(gate, 2).age, 40s);
 }
 
 TEST_F(CommandStory, AConsoleWithAnOldDiskReportsDoubtAndRepeatsNothing) {
@@ -283,6 +284,8 @@ TEST_F(CommandStory, DamagedRecordsAreReportedAndTheLogIsNotFetchedAgain) {
 
 TEST_F(CommandStory, AReplacementStartsLateOnlyWhenOrderedTo) {
     send_routine(20);
+    restart(truck);  // a new view, so that live traffic cannot bring a blank node the whole log
+    mesh.run_for(30s);
     for (const NodeId node : {gate, siren}) {
         mesh.crash(node);
         mesh.act(ActionKind::wipe_disk, node);
