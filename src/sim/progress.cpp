@@ -88,9 +88,18 @@ std::optional<std::string> demand_progress(Mesh& mesh, const std::vector<NodeId>
     std::vector<NodeId> consoles = nodes;
     std::erase_if(consoles, [&](NodeId node) { return mesh.host(node).config().role != Role::console; });
     std::map<NodeId, Mesh::Label> probes;
-    // A console may refuse for a while, as until it has seen that its disk works again.
+    // A console may refuse for a while, as until it has seen that its disk works again. One that has yet to
+    // learn that its disk is old may stamp a probe, and must then call it in doubt.
+    const auto needs_probe = [&](NodeId console) {
+        if (!probes.contains(console)) {
+            return true;
+        }
+        const Mesh::Submitted& probe = mesh.submitted().at(probes[console]);
+        return probe.refusal ||
+               (probe.progress.state == CommandState::in_doubt && forgetful.contains(console));
+    };
     const auto unaccepted_probe_of = [&](NodeId console) -> Problem {
-        if (!probes.contains(console) || mesh.submitted().at(probes[console]).refusal) {
+        if (needs_probe(console)) {
             probes[console] = mesh.submit(console, fmt::format("probe {}", mesh.submitted().size()));
         }
         return mesh.submitted().at(probes[console]).accepted_at
