@@ -75,7 +75,11 @@ void NoticeGossip::hold(Instant now, BlobId id, const Notice& notice) {
     if (held.encoded.size() > short_notice_bytes_max) {
         held.blob.emplace(id, std::exchange(held.encoded, {}));
     }
-    if (is_ours) {
+    if (is_ours && notice.key.author == no_node) {
+        // Other nodes may be writing the same notice just now, so it is as good as heard.
+        held.debt.raise_to(held.blob ? held.blob->symbols() : 1, turn(now, forwarder_), forwarder_);
+        owed_.insert(id);
+    } else if (is_ours) {
         // Nobody else has it yet, so one collision must not end the flood.
         resend(now, id, true);
         held.debt.add_frame(now, true);
