@@ -44,7 +44,8 @@ std::string metrics_text(const NodeStatus& status, const HostCounters& counters)
     declare("paused", "1 for the reason that delivery is paused.");
     for (std::size_t cause = 0; cause < pause_cause_names.size(); ++cause) {
         const bool holds = status.pause && status.pause->cause == static_cast<PauseCause>(cause);
-        text += fmt::format("emberline_paused{{cause=\"{}\"}} {}\n", pause_cause_names.at(cause), holds ? 1 : 0);
+        text +=
+            fmt::format("emberline_paused{{cause=\"{}\"}} {}\n", pause_cause_names.at(cause), holds ? 1 : 0);
     }
     declare("frames_sent_total", "Frames handed to the radio.");
     for (std::size_t purpose = 0; purpose < purpose_names.size(); ++purpose) {

@@ -10,7 +10,8 @@ constexpr std::chrono::hours pass_interval{1};
 
 }  // namespace
 
-Scrubber::Scrubber(boost::asio::io_context& loop, NodeHost& host) : host_(host), timer_(loop, host, std::bind_front(&Scrubber::step, this)) {
+Scrubber::Scrubber(boost::asio::io_context& loop, NodeHost& host)
+    : host_(host), timer_(loop, host, std::bind_front(&Scrubber::step, this)) {
     timer_.run_after(step_interval);
 }
 

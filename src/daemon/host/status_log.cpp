@@ -9,7 +9,8 @@ constexpr std::chrono::seconds look_interval{5};  // an ordinary pause is shorte
 
 }  // namespace
 
-StatusLog::StatusLog(boost::asio::io_context& loop, NodeHost& host) : host_(host), timer_(loop, host, std::bind_front(&StatusLog::look, this)) {
+StatusLog::StatusLog(boost::asio::io_context& loop, NodeHost& host)
+    : host_(host), timer_(loop, host, std::bind_front(&StatusLog::look, this)) {
     timer_.run_after(look_interval);
 }
 
