@@ -9,6 +9,7 @@
 #include "airlink/link/endpoint.h"
 #include "airlink/link/envelope.h"
 #include "airlink/link/medium_key.h"
+#include "airlink/medium/outbox.h"
 #include "airlink/medium/pace.h"
 #include "airlink/medium/switchboard.h"
 #include "core/base/require.h"
@@ -34,7 +35,7 @@ public:
         : options_(options),
           observer_(observer),
           end_(options.folder.empty() ? forever : scenario.duration),
-          envelope_(read_medium_key(options.key_file), LinkEnd::medium),
+          key_(read_medium_key(options.key_file)),
           switchboard_(scenario, options.runners, options.frames, *this, WallClock::now()) {
         listen();
         if (!options.folder.empty()) {
@@ -56,6 +57,7 @@ public:
             if (pace_) {
                 lockstep_.advance_to(std::min(end_, pace_->allowed(lockstep_.now(), wall)));
             }
+            outbox_.flush();
             if (drained) {
                 wait_for_work();
             }
@@ -130,11 +132,7 @@ private:
         ::ppoll(&readable, 1, &timeout, nullptr);
     }
 
-    void send(const UdpEndpoint& to, ByteView message) override {
-        // A datagram that cannot leave is one more lost datagram.
-        boost::system::error_code ignored;
-        socket_.send_to(boost::asio::buffer(envelope_.seal(message)), to, 0, ignored);
-    }
+    void send(const UdpEndpoint& to, ByteView message) override { outbox_.add(to, message); }
 
     void record(const trace::Row& row) override {
         if (trace_) {
@@ -158,7 +156,9 @@ private:
     TrueTime end_;
     boost::asio::io_context loop_;
     udp::socket socket_{loop_};
-    Envelope envelope_;
+    MeshKey key_;
+    Envelope envelope_{key_, LinkEnd::medium};
+    Outbox outbox_{socket_, key_};
     std::array<std::uint8_t, datagram_bytes_max> received_{};
     Switchboard switchboard_;
     Lockstep& lockstep_ = switchboard_.lockstep();
