@@ -1,0 +1,113 @@
+"""`cluster up` and its page."""
+
+import json
+import os
+import signal
+import urllib.error
+import urllib.request
+
+import pytest
+from live_mesh import eventually
+from selenium.webdriver import ActionChains
+from selenium.webdriver.common.by import By
+from small_cluster import NODES, Background, processes_naming, rows_of, write_scenario
+
+
+class Cluster:
+    def __init__(self, process):
+        self.process = process
+        self.access = json.loads(process.stdout.readline())
+
+    def call(self, path, body=None, **headers):
+        request = urllib.request.Request(self.access["url"] + path, body,
+                                         {"Authorization": f"Bearer {self.access['token']}", **headers})
+        try:
+            with urllib.request.urlopen(request) as answer:
+                return answer.status, json.load(answer)
+        except urllib.error.HTTPError as refusal:
+            return refusal.code, json.load(refusal)
+
+    def each(self, key):
+        return {node["id"]: node[key] for node in self.call("/v1/state")[1]["nodes"]}
+
+    def pid_of(self, node):
+        return next(row["pid"] for row in rows_of(self.access["addresses"]) if row["id"] == str(node))
+
+
+@pytest.fixture
+def cluster(emberline, tmp_path):
+    with Background(emberline, tmp_path) as start:
+        yield Cluster(start("cluster", "up", write_scenario(tmp_path / "scenario"), "--out", tmp_path / "mesh",
+                            "--speed", 5))
+
+
+def test_people_use_the_mesh_while_its_processes_are_killed(cluster, cli, tmp_path):
+    addresses = cluster.access["addresses"]
+    assert os.stat(addresses).st_mode & 0o077 == 0
+    assert "a mesh may be up there already" in cli("cluster", "up", "scenario", "--out", "mesh", code=2).stderr
+    assert cluster.call("/v1/send?console=1", b"close gate 7")[1]["index"] == 1
+
+    os.kill(int(cluster.pid_of(5)), signal.SIGKILL)
+    eventually(lambda: cluster.pid_of(5) == "")
+    time_before = cluster.call("/v1/state")[1]["t_s"]
+    [medium] = [pid for pid, arguments in processes_naming(tmp_path / "mesh").items() if arguments[1] == "medium"]
+    os.kill(medium, signal.SIGKILL)
+    cli("send", "--cluster", addresses, "--node", 2, "open gate 7")
+    assert cluster.call("/v1/state")[1]["t_s"] > time_before
+
+    assert cluster.call("/v1/boot", b"5")[0] == 200
+    eventually(lambda: set(cluster.each("index").values()) == {2})
+    assert "open gate 7" in cli("log", "--cluster", addresses, "--node", 5).stdout
+
+    cluster.process.send_signal(signal.SIGINT)
+    assert cluster.process.wait() == 0
+    assert not processes_naming(tmp_path / "mesh") and not list((tmp_path / "mesh").iterdir())
+
+
+def test_the_page_is_guarded_like_a_nodes_api(cluster):
+    assert cluster.call("/v1/state", Authorization="")[0] == 401
+    assert cluster.call("/v1/kill", b"3", Authorization="Bearer wrong")[0] == 401
+    assert cluster.call("/v1/kill", b"3", Origin="http://elsewhere.example")[0] == 403
+    assert cluster.call("/v1/kill", b"3", Host="elsewhere.example")[0] == 403
+    assert cluster.call("/v1/kill?3")[0] == 404
+    assert cluster.call("/v1/kill", b"3,99") == (400, {"error": "invalid", "message": "there is no node 99"})
+    assert all(cluster.each("up").values())
+
+
+def test_a_click_kills_a_node_and_a_loop_cuts_nodes_off(cluster, browser):
+    def shows(name, words):
+        eventually(lambda: words in browser.find_element(By.ID, name).text)
+
+    def pointer_at(x, y, actions):
+        return actions.move_to_element_with_offset(canvas, round(x), round(y))
+
+    browser.get(cluster.access["url"])
+    shows("problem", "it holds the token")
+    browser.get("about:blank")
+    browser.get(cluster.access["page"])
+    shows("up", "12 of 12")
+    browser.find_element(By.CSS_SELECTOR, "#send button").click()
+    shows("newest", "1")
+    shows("lag", "0, 0")
+    eventually(lambda: int(browser.find_element(By.ID, "voters").text) > 0)
+
+    # The field is 1,000 m wide, and nodes 5 and 11 are on its eastern edge, with node 5 halfway up.
+    canvas = browser.find_element(By.ID, "map")
+    east = canvas.size["width"] / 2 - 28
+    pointer_at(east, 0, ActionChains(browser)).click().perform()
+    shows("up", "11 of 12")
+    shows("tip", "Node 5")
+    eventually(lambda: cluster.pid_of(5) == "")
+    browser.find_element(By.ID, "boot").click()
+    shows("up", "12 of 12")
+
+    loop = pointer_at(east - 40, -250, ActionChains(browser)).click_and_hold()
+    for corner in [(east + 20, -250), (east + 20, 50), (east - 40, 50)]:
+        pointer_at(*corner, loop)
+    loop.release().perform()
+    eventually(lambda: [node for node, cut in cluster.each("partitioned").items() if cut] == [5, 11])
+    browser.find_element(By.CSS_SELECTOR, "#send button").click()
+    eventually(lambda: cluster.each("index") == {node: 1 if node in (5, 11) else 2 for node in NODES})
+    shows("lag", "0, 1")
+    browser.find_element(By.ID, "heal").click()
+    shows("lag", "0, 0")
