@@ -34,9 +34,9 @@ struct TransportContext {
 };
 
 // Why a frame was sent: for accounts of airtime only.
-enum class Purpose : std::uint8_t { data, marks, hello, notice, refill, request };
-inline constexpr std::array<std::string_view, 6> purpose_names{"data",   "marks",  "hello",
-                                                               "notice", "refill", "request"};
+enum class Purpose : std::uint8_t { data, marks, hello, notice, refill, request, errand };
+inline constexpr std::array<std::string_view, 7> purpose_names{"data",   "marks",  "hello",
+                                                               "notice", "refill", "request", "errand"};
 
 struct Send {
     Transmission transmission;

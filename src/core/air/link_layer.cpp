@@ -1,0 +1,85 @@
+#include "core/air/link_layer.h"
+
+#include "core/base/formats.h"
+#include "core/base/require.h"
+
+namespace emberline {
+
+using namespace std::chrono_literals;
+
+namespace {
+
+// A frame belongs to the slot that starts up to this long after it, by our clock.
+constexpr Duration early_start_max = 3500us;
+constexpr Duration heard_lately = 120s;
+
+}  // namespace
+
+LinkLayer::LinkLayer(const TransportContext& context, Slot first_slot)
+    : self_(context.config.id),
+      boot_(context.boot),
+      envelope_(context.config.key),
+      clock_(context.now, first_slot),
+      neighbours_(self_, context.config.role == Role::console) {}
+
+bool LinkLayer::open(const Reception& reception, Label& label) {
+    const Slot slot = clock_.slot_at(reception.started + early_start_max);
+    if (label.form == LabelForm::brief) {
+        const Neighbour* const sender = neighbours_.find(label.origin.node);
+        if (sender != nullptr) {
+            label.origin = {sender->id, sender->boot, slot, expand_view(label.origin.view, sender->view)};
+        }
+        const bool opened = sender != nullptr && envelope_.open(reception.frame, label, body_);
+        // It may be another mesh's, or a replay, so it earns a hello only if that could help.
+        stranger_heard_ = stranger_heard_ || (!opened && neighbours_.count() < 3);
+        return opened;
+    }
+    if (!envelope_.open(reception.frame, label, body_)) {
+        return false;
+    }
+    // From a node that has just booted, or a replay. Either way it only shows that someone needs the time.
+    stranger_heard_ = stranger_heard_ || label.origin.slot < slot;
+    return label.origin.slot >= slot;
+}
+
+std::optional<Incoming> LinkLayer::receive(Instant now, const Reception& reception) {
+    auto label = read_label(reception.frame);
+    if (label && label->version != wire_format_version) {
+        ++status_.frames_other_format;
+        return std::nullopt;
+    }
+    if (!label || !open(reception, *label)) {
+        reject();
+        return std::nullopt;
+    }
+    BitReader body{body_};
+    const FrameHead head = read_head(body);
+    if (!body.ok()) {
+        reject();
+        return std::nullopt;
+    }
+    ++status_.frames_received;
+    status_.last_heard = now;
+    clock_.follow(label->origin.slot, reception.started - head.delay_steps * delay_step);
+    return Incoming{label->origin, head,
+                    neighbours_.hear(now, label->origin, head.counter, reception.signal_db), body};
+}
+
+Transmission LinkLayer::seal(const Origin& origin, unsigned delay_steps, ByteView body, bool introduce) {
+    require(origin.slot > sealed_slot_, "a nonce is used once");
+    sealed_slot_ = origin.slot;
+    ++counter_;
+    const bool full = introduce && body.size() <= body_bytes_max(origin, LabelForm::full);
+    return {.at = clock_.start_of(origin.slot) + delay_steps * delay_step,
+            .frame = envelope_.seal(origin, full ? LabelForm::full : LabelForm::brief, body)};
+}
+
+TransportStatus LinkLayer::status(Instant now) const {
+    TransportStatus status = status_;
+    status.neighbours = std::ranges::count_if(neighbours_.table(), [&](const Neighbour& neighbour) {
+        return neighbour.is_listed() && now - neighbour.heard < heard_lately;
+    });
+    return status;
+}
+
+}  // namespace emberline

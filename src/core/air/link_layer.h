@@ -1,0 +1,58 @@
+#pragma once
+
+#include <utility>
+
+#include "core/air/mesh_clock.h"
+#include "core/air/neighbours.h"
+#include "core/transport.h"
+#include "core/wire/frame_head.h"
+
+namespace emberline {
+
+// A good frame from a neighbour in step with us. `body` is valid until the next one.
+struct Incoming {
+    Origin origin;
+    FrameHead head;
+    Neighbours::Heard heard;
+    BitReader body;
+};
+
+// Opens and seals frames, and keeps what every frame teaches: the time, and who is near.
+class LinkLayer {
+public:
+    LinkLayer(const TransportContext& context, Slot first_slot);
+
+    [[nodiscard]] std::optional<Incoming> receive(Instant now, const Reception& reception);
+    // Whether, since the last call, some sender seemed not to know this node or the time.
+    [[nodiscard]] bool take_stranger_heard() { return std::exchange(stranger_heard_, false); }
+    void reject() { ++status_.frames_rejected; }
+
+    [[nodiscard]] Origin origin_at(Slot slot, ViewNumber view) const { return {self_, boot_, slot, view}; }
+    [[nodiscard]] unsigned counter() const { return counter_ % counter_span; }
+    // Uses the full label if `introduce` is set and it fits.
+    [[nodiscard]] Transmission seal(const Origin& origin, unsigned delay_steps, ByteView body,
+                                    bool introduce);
+    void on_send_skipped() { --counter_; }
+
+    [[nodiscard]] MeshClock& clock() { return clock_; }
+    [[nodiscard]] const MeshClock& clock() const { return clock_; }
+    [[nodiscard]] Neighbours& neighbours() { return neighbours_; }
+    [[nodiscard]] const Neighbours& neighbours() const { return neighbours_; }
+    [[nodiscard]] TransportStatus status(Instant now) const;
+
+private:
+    [[nodiscard]] bool open(const Reception& reception, Label& label);
+
+    NodeId self_;
+    BootId boot_;
+    Envelope envelope_;
+    MeshClock clock_;
+    Neighbours neighbours_;
+    Bytes body_;
+    TransportStatus status_;
+    Slot sealed_slot_ = -1;
+    unsigned counter_ = 0;
+    bool stranger_heard_ = false;
+};
+
+}  // namespace emberline

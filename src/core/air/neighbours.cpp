@@ -1,0 +1,180 @@
+#include "core/air/neighbours.h"
+
+#include "core/air/signal.h"
+#include "core/wire/frame_head.h"
+
+namespace emberline {
+
+using namespace std::chrono_literals;
+
+namespace {
+
+// A link starts at what its signal suggests, with the weight of a few frames.
+constexpr float quality_prior = 0.7F;
+constexpr float prior_frames = 8;
+constexpr float memory_frames = 150;
+constexpr float mobile_signal_memory_frames = 12;
+// Assumed of a neighbour that has not listed us yet.
+constexpr float reach_unconfirmed = 0.3F;
+
+// Each silence is long enough that loss alone seldom explains it.
+constexpr Duration relay_silence = 300s;
+constexpr Duration forwarder_silence = 180s;
+constexpr Duration mobile_silence = 40s;
+constexpr Duration busy_silence = 3s;
+constexpr int busy_silence_pieces = 20;
+constexpr Duration crowd_memory = 120s;
+
+}  // namespace
+
+float Neighbour::quality() const {
+    const float prior = quality_prior * chance_alone(signal_db);
+    return (frames_received + prior * prior_frames) / (frames_sent + prior_frames);
+}
+
+NeighbourIndex Neighbours::index_of(NodeId id) const {
+    return std::ranges::find(ids_, id) - ids_.begin();
+}
+
+const Neighbour* Neighbours::find(NodeId id) const {
+    const NeighbourIndex index = index_of(id);
+    return index < table_.size() ? &table_[index] : nullptr;
+}
+
+std::size_t Neighbours::count() const {
+    return ids_.size() - std::ranges::count(ids_, no_node);
+}
+
+void Neighbours::list(NeighbourIndex index, Neighbour neighbour) {
+    ids_[index] = neighbour.id;
+    table_[index] = std::move(neighbour);
+    stale_reach_ = ~std::uint32_t{0};
+}
+
+NeighbourIndex Neighbours::make_room(Instant now) {
+    if (const NeighbourIndex free = index_of(no_node); free < neighbours_max) {
+        table_.resize(std::max(table_.size(), free + 1));
+        ids_.resize(table_.size());
+        return free;
+    }
+    crowded_at_ = now;
+    // Keep those who send data, and those outside the crowd, who may have nobody else.
+    const auto worth = [](const Neighbour& neighbour) {
+        const bool outsider = neighbour.hello && !neighbour.hello->crowded;
+        return std::pair{neighbour.is_forwarder() || neighbour.is_mobile() || outsider, neighbour.heard};
+    };
+    return std::ranges::min_element(table_, {}, worth) - table_.begin();
+}
+
+Neighbours::Heard Neighbours::hear(Instant now, const Origin& origin, unsigned counter, float signal_db) {
+    Heard heard{.index = index_of(origin.node)};
+    if (heard.index == table_.size() || table_[heard.index].boot != origin.boot) {
+        heard.index = heard.index < table_.size() ? heard.index : make_room(now);
+        heard.is_new = true;
+        list(heard.index,
+             {.id = origin.node, .boot = origin.boot, .counter = counter - 1, .signal_db = signal_db});
+    }
+    Neighbour& neighbour = table_[heard.index];
+    heard.frames = (counter - neighbour.counter - 1) % counter_span + 1;
+    neighbour.counter = counter;
+    neighbour.view = origin.view;
+    neighbour.heard = now;
+    neighbour.pieces_when_heard = pieces_;
+
+    const float kept =
+        std::min(1.F, memory_frames / (neighbour.frames_sent + static_cast<float>(heard.frames)));
+    neighbour.frames_sent = (neighbour.frames_sent + static_cast<float>(heard.frames)) * kept;
+    neighbour.frames_received = (neighbour.frames_received + 1) * kept;
+    const float samples = mobile_ || neighbour.is_mobile() ? mobile_signal_memory_frames : memory_frames;
+    neighbour.signal_db +=
+        (signal_db - neighbour.signal_db) / std::clamp(neighbour.frames_received, 1.F, samples);
+    return heard;
+}
+
+void Neighbours::hear_hello(NeighbourIndex index, Hello hello) {
+    table_[index].hello = std::move(hello);
+    stale_reach_ |= std::uint32_t{1} << index;
+}
+
+bool Neighbours::is_gone(Instant now, const Neighbour& neighbour) const {
+    const Duration silence = now - neighbour.heard;
+    if (neighbour.is_forwarder()) {
+        const auto pieces = static_cast<int>(pieces_ - neighbour.pieces_when_heard);
+        return silence > forwarder_silence || (silence > busy_silence && pieces > busy_silence_pieces);
+    }
+    if (neighbour.is_mobile()) {
+        return silence > mobile_silence;
+    }
+    return silence > (mobile_ ? relay_silence / 4 : relay_silence);
+}
+
+bool Neighbours::drop_silent(Instant now) {
+    bool lost_forwarder = false;
+    for (NeighbourIndex index = 0; index < table_.size(); ++index) {
+        if (table_[index].is_listed() && is_gone(now, table_[index])) {
+            lost_forwarder = lost_forwarder || table_[index].is_forwarder();
+            list(index, {});
+        }
+    }
+    if (crowded_at_ && now - *crowded_at_ > crowd_memory) {
+        crowded_at_.reset();
+    }
+    return lost_forwarder;
+}
+
+void Neighbours::work_out_reach(NeighbourIndex listener) const {
+    const Neighbour& neighbour = table_[listener];
+    for (NeighbourIndex sender = 0; sender < table_.size(); ++sender) {
+        reach_.from[sender][listener] = 0;
+    }
+    reach_.missed_elsewhere[listener] = 1;
+    reach_.from_me[listener] = neighbour.is_listed() ? reach_unconfirmed : 0;
+    reach_.sure_from_me[listener] = 0;
+    if (!neighbour.hello) {
+        return;
+    }
+    for (const Link& link : neighbour.hello->links) {
+        if (link.from == self_) {
+            reach_.from_me[listener] = link.quality;
+            reach_.sure_from_me[listener] = std::min(link.quality, chance_alone(link.signal_db));
+        } else if (const NeighbourIndex sender = index_of(link.from); sender < table_.size()) {
+            reach_.from[sender][listener] = link.quality;
+        } else if (link.duty.forwarder) {
+            reach_.missed_elsewhere[listener] *= 1 - link.quality;
+        }
+    }
+}
+
+const Reach& Neighbours::reach() const {
+    for (; stale_reach_ != 0; stale_reach_ &= stale_reach_ - 1) {
+        if (const NeighbourIndex listener = std::countr_zero(stale_reach_); listener < table_.size()) {
+            work_out_reach(listener);
+        }
+    }
+    return reach_;
+}
+
+std::vector<Link> Neighbours::links() const {
+    constexpr int common_unknown = 6;  // as in an even field
+    std::vector<Link> links;
+    for (const Neighbour& neighbour : table_) {
+        if (!neighbour.is_listed()) {
+            continue;
+        }
+        Link link{.from = neighbour.id,
+                  .signal_db = neighbour.signal_db,
+                  .quality = neighbour.quality(),
+                  .common = common_unknown};
+        if (neighbour.hello) {
+            link.duty = neighbour.hello->duty;
+            link.mutual = neighbour.hello->crowded || neighbour.hello->link_from(self_) != nullptr;
+            link.common = static_cast<int>(std::ranges::count_if(
+                neighbour.hello->links, [&](const Link& theirs) { return find(theirs.from) != nullptr; }));
+        }
+        links.push_back(link);
+    }
+    std::stable_partition(links.begin(), links.end(), [](const Link& link) { return link.duty.forwarder; });
+    return links;
+}
+
+}  // namespace emberline

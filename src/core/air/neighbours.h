@@ -1,0 +1,87 @@
+#pragma once
+
+#include <optional>
+
+#include "core/wire/envelope.h"
+#include "core/wire/hello.h"
+
+namespace emberline {
+
+// A neighbour keeps its index in the table for as long as it is listed.
+using NeighbourIndex = std::size_t;
+template <class T>
+using PerNeighbour = std::array<T, neighbours_max>;
+
+struct Neighbour {
+    NodeId id = no_node;  // no_node marks a free place
+    BootId boot{};
+    ViewNumber view = 0;
+    Instant heard;
+    std::uint64_t pieces_when_heard = 0;
+    std::optional<Hello> hello;
+
+    unsigned counter = 0;
+    float frames_sent = 0;
+    float frames_received = 0;
+    float signal_db = 0;
+
+    [[nodiscard]] bool is_listed() const { return id != no_node; }
+    [[nodiscard]] bool is_forwarder() const { return hello && hello->duty.forwarder; }
+    [[nodiscard]] bool is_mobile() const { return hello && hello->mobile; }
+    [[nodiscard]] float quality() const;  // of its frames, here
+};
+
+// The chances that frames reach each neighbour, as their hellos give them.
+struct Reach {
+    PerNeighbour<float> from_me{};
+    PerNeighbour<float> sure_from_me{};        // confirmed, and with signal to spare
+    PerNeighbour<PerNeighbour<float>> from{};  // [sender][listener]
+    // That a neighbour misses all its forwarders whom I cannot hear.
+    PerNeighbour<float> missed_elsewhere{};
+};
+
+// Whom this node hears, how well, and whom they hear.
+class Neighbours {
+public:
+    Neighbours(NodeId self, bool mobile) : self_(self), mobile_(mobile) {}
+
+    struct Heard {
+        NeighbourIndex index = 0;
+        bool is_new = false;
+        unsigned frames = 1;  // that it sent since it was last heard, this one included
+    };
+    Heard hear(Instant now, const Origin& origin, unsigned counter, float signal_db);
+    void hear_hello(NeighbourIndex index, Hello hello);
+    // Forwarders pass pieces on, so those that go by measure a silence too.
+    void count_piece() { ++pieces_; }
+    // True if a forwarder was among those dropped.
+    bool drop_silent(Instant now);
+
+    [[nodiscard]] const Neighbour* find(NodeId id) const;
+    [[nodiscard]] const std::vector<Neighbour>& table() const { return table_; }
+    [[nodiscard]] std::size_t count() const;
+    [[nodiscard]] bool is_crowded() const { return crowded_at_.has_value(); }
+    [[nodiscard]] const Reach& reach() const;
+    // Forwarders first, in case they do not all fit a hello.
+    [[nodiscard]] std::vector<Link> links() const;
+    [[nodiscard]] NodeId self() const { return self_; }
+
+private:
+    void work_out_reach(NeighbourIndex listener) const;
+    NeighbourIndex make_room(Instant now);
+    void list(NeighbourIndex index, Neighbour neighbour);
+    [[nodiscard]] NeighbourIndex index_of(NodeId id) const;
+    [[nodiscard]] bool is_gone(Instant now, const Neighbour& neighbour) const;
+
+    NodeId self_;
+    bool mobile_;
+    std::vector<Neighbour> table_;
+    std::vector<NodeId> ids_;  // the table's, packed for the search that every frame makes
+    std::uint64_t pieces_ = 0;
+    std::optional<Instant> crowded_at_;
+    mutable Reach reach_;
+    mutable std::uint32_t stale_reach_ = 0;  // a bit for each listener
+    static_assert(neighbours_max <= 32);
+};
+
+}  // namespace emberline

@@ -1,0 +1,161 @@
+#include "core/air/presence.h"
+
+#include <cmath>
+
+#include "core/air/backbone.h"
+#include "core/air/signal.h"
+#include "core/air/slot_choice.h"
+
+namespace emberline {
+
+using namespace std::chrono_literals;
+
+namespace {
+
+constexpr Duration sounding_time = 3s;  // of listening before the first turn
+constexpr Duration settling_time = 95s;
+constexpr Duration turn_gap = 1400ms;
+
+constexpr Duration settling_hello_gap = 700ms;
+constexpr Duration owed_hello_gap = 1500ms;
+constexpr Duration mobile_hello_gap = 8s;
+constexpr Duration hello_gap = 36s;
+// A node that hears nothing may be cut off. It calls often at first, so that it notices a heal soon.
+constexpr Duration deafness = 14s;
+constexpr Duration lonely_hello_gap = 1500ms;
+constexpr int lonely_hellos_max = 200;
+constexpr float backoff_max = 32;
+constexpr double stray_share = 0.25;
+constexpr int change_hellos = 2;
+
+constexpr float forwarder_haste = 40;
+constexpr float console_haste = 60;
+// A change of slots costs a hello from every neighbour, which a light load can least afford.
+constexpr float heavy_inertia = 0.25F;
+constexpr float light_inertia = 1.5F;
+constexpr float first_daring = 0.15F;
+
+Duration scaled(Duration span, float factor) {
+    return std::chrono::duration_cast<Duration>(span * factor);
+}
+
+bool is_strong(float signal_db) {
+    return chance_alone(signal_db) > 0.3F;
+}
+
+}  // namespace
+
+Presence::Presence(Instant now, bool mobile, Seed seed)
+    : random_(seed),
+      booted_(now),
+      heard_(now),
+      said_(now),
+      next_turn_(now + sounding_time),
+      own_{.mobile = mobile} {
+    own_.duty.slots = SlotSet{1} << random_.below(cycle_slots);
+    jitter_ = static_cast<float>(random_.fraction());
+}
+
+bool Presence::is_settling(Instant now) const {
+    return now - booted_ < (load_.in_service ? sounding_time : settling_time);
+}
+
+void Presence::describe(const Neighbours& neighbours) {
+    own_.links = neighbours.links();
+    own_.crowded = neighbours.is_crowded();
+    orphan_ = std::ranges::none_of(own_.links, &Link::mutual);
+}
+
+void Presence::tend(Instant now, Neighbours& neighbours, Load load) {
+    unsettled_ = unsettled_ || load.heavy != load_.heavy || load.slots_needed != load_.slots_needed ||
+                 load.originates != load_.originates;
+    load_ = load;
+    const bool is_short_of_slots = load.slots_needed > std::popcount(own_.duty.slots);
+    if (now < next_turn_ && !is_short_of_slots) {
+        return;
+    }
+    next_turn_ = now + random_.between(turn_gap / 2, turn_gap * 3 / 2);
+    if (neighbours.drop_silent(now)) {
+        owe_hellos(1);
+        unsettled_ = true;
+    }
+    if (std::abs(load.hunger - own_.hunger) > 1) {
+        own_.hunger = load.hunger;
+        owe_hellos(1);
+    }
+    // Neighbours choose by the duty that they last heard, so it changes again only once they have.
+    if (unsettled_ && (owed_ < change_hellos || is_settling(now) || is_short_of_slots)) {
+        take_turn(now, neighbours);
+    }
+}
+
+void Presence::take_turn(Instant now, const Neighbours& neighbours) {
+    describe(neighbours);
+    const Duty old = own_.duty;
+    own_.duty.forwarder = should_forward(neighbours, own_);
+
+    SlotWishes wishes{.haste = own_.duty.forwarder               ? forwarder_haste
+                               : own_.mobile || load_.originates ? console_haste
+                                                                 : 0,
+                      .inertia = load_.heavy || own_.mobile ? heavy_inertia : light_inertia};
+    wishes.count_min = load_.slots_needed;
+    if (is_settling(now)) {
+        const float progress = std::chrono::duration<float>(now - booted_) / settling_time;
+        wishes.daring = first_daring * std::max(0.F, 1 - progress / 0.7F);
+        wishes.inertia = heavy_inertia * progress * progress * progress;
+    }
+    own_.duty.slots = choose_slots(neighbours, own_, wishes, random_);
+
+    unsettled_ = own_.duty != old || is_settling(now);
+    if (own_.duty != old) {
+        owe_hellos(change_hellos);
+    }
+}
+
+void Presence::hear_hello(const Neighbour& neighbour, const Hello& hello, NodeId self) {
+    unsettled_ = true;
+    if (!is_strong(neighbour.signal_db) && !orphan_) {
+        return;
+    }
+    // Nodes two hops from it learn its duty only from those in between.
+    const bool is_news = !neighbour.hello || neighbour.hello->duty.forwarder != hello.duty.forwarder ||
+                         (neighbour.hello->duty != hello.duty && (load_.heavy || !hello.mobile));
+    const Link* const me = hello.link_from(self);
+    const bool misses_me =
+        me == nullptr ? !hello.crowded && hello.links.size() < 3 : me->duty.forwarder != own_.duty.forwarder;
+    if ((is_news && !own_.crowded) || misses_me) {
+        owe_hellos(1);
+    }
+}
+
+void Presence::on_carrier_busy() {
+    backoff_ = std::min(backoff_max, 2 * backoff_);
+    owe_hellos(1);
+}
+
+Instant Presence::hello_due() const {
+    Duration gap = own_.mobile ? mobile_hello_gap : hello_gap;
+    if (is_settling(said_)) {
+        gap = scaled(settling_hello_gap, own_.crowded ? backoff_max / 2 : 1);
+    } else if (owed_ > 0) {
+        gap = scaled(owed_hello_gap, own_.crowded ? backoff_max / 2 : 1);
+    }
+    const Instant due = said_ + scaled(gap, jitter_ * backoff_);
+    if (lonely_hellos_ >= lonely_hellos_max) {
+        return due;
+    }
+    return std::min(due, std::max(heard_ + deafness, said_ + scaled(lonely_hello_gap, jitter_ * backoff_)));
+}
+
+const Hello& Presence::say_hello(Instant now, const Neighbours& neighbours) {
+    describe(neighbours);
+    lonely_hellos_ = now - heard_ < deafness ? 0 : lonely_hellos_ + 1;
+    said_ = now;
+    owed_ = std::max(0, owed_ - 1);
+    backoff_ = std::max(1.F, backoff_ * 0.7F);
+    jitter_ = 0.5F + static_cast<float>(random_.fraction());
+    strays_ = orphan_ || own_.crowded || (is_settling(now) && random_.chance(stray_share));
+    return own_;
+}
+
+}  // namespace emberline

@@ -1,0 +1,57 @@
+#pragma once
+
+#include "core/air/neighbours.h"
+#include "core/base/random.h"
+
+namespace emberline {
+
+// How hard the air around a node is working.
+struct Load {
+    bool in_service = false;  // commands have begun, so every hello counts against their budget
+    bool heavy = false;       // every slot is in use
+    bool originates = false;  // it is a voter, so floods and marks start here
+    int slots_needed = 1;     // to send this console's own commands
+    int hunger = 0;
+};
+
+// A node's duty, and when it says hello. A new mesh talks freely until it has settled; after that a hello
+// needs a reason, or half a minute.
+class Presence {
+public:
+    Presence(Instant now, bool mobile, Seed seed);
+
+    // Drops silent neighbours and, now and then, reconsiders the duty.
+    void tend(Instant now, Neighbours& neighbours, Load load);
+    void owe_hellos(int count) { owed_ = std::max(owed_, count); }
+    void hear_hello(const Neighbour& neighbour, const Hello& hello, NodeId self);
+    void on_heard(Instant now) { heard_ = now; }
+    void on_carrier_busy();
+
+    [[nodiscard]] Duty duty() const { return own_.duty; }
+    [[nodiscard]] Instant hello_due() const;
+    // Such a hello goes in a random slot, to reach neighbours that this node's own slots may not.
+    [[nodiscard]] bool next_hello_strays() const { return strays_; }
+    [[nodiscard]] const Hello& say_hello(Instant now, const Neighbours& neighbours);
+
+private:
+    void describe(const Neighbours& neighbours);
+    void take_turn(Instant now, const Neighbours& neighbours);
+    [[nodiscard]] bool is_settling(Instant now) const;
+
+    Random random_;
+    Instant booted_;
+    Instant heard_;
+    Instant said_;
+    Instant next_turn_;
+    Hello own_;
+    Load load_;
+    int owed_ = 0;
+    int lonely_hellos_ = 0;
+    float backoff_ = 1;
+    float jitter_ = 1;
+    bool strays_ = true;
+    bool orphan_ = true;
+    bool unsettled_ = true;  // something has changed since the last turn that changed nothing
+};
+
+}  // namespace emberline

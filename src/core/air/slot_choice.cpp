@@ -1,0 +1,230 @@
+#include "core/air/slot_choice.h"
+
+#include <cmath>
+
+#include "core/air/signal.h"
+
+namespace emberline {
+
+namespace {
+
+constexpr int tries = 48;
+constexpr int slots_max = 12;
+// A listener's hardship is the cube of its shortfall from this many clean slots, so the worst-off rule.
+constexpr float clean_slots_wanted = 19;
+constexpr float shortfall_weight = 6.7F;
+constexpr float hunger_weight = 0.5F;
+// Every link wants a clean slot or two; a neck's links want more.
+constexpr float link_weight = 1;
+constexpr float neck_common = 8;
+// At moderate load only forwarders send, and listeners should do well then too.
+constexpr float backbone_weight = 0.4F;
+// Weak neighbours show that frames carry further than they can be read, so that each slot harms strangers.
+constexpr float spill_price = 1.5F;
+
+bool has(SlotSet slots, int slot) {
+    return (slots >> slot & 1U) != 0;
+}
+
+// One listener's slots, with the chooser silent in each and with it sending.
+class Listener {
+public:
+    // If the chooser is not among the links, it is the listener.
+    Listener(const std::vector<Link>& links, SlotSet deaf, NodeId chooser, float weight) : weight_(weight) {
+        std::array<float, cycle_slots> total{};
+        std::array<float, cycle_slots> strongest{};
+        Outcome mine;
+        for (std::size_t index = 0; index < links.size(); ++index) {
+            const Link& link = links[index];
+            const float power = power_of(link.signal_db);
+            const float narrowness = neck_common / static_cast<float>(2 + link.common);
+            link_weights_[index] =
+                link_weight * narrowness * narrowness * narrowness * chance_against(power, 0);
+            link_hardship_ += 2 * link_weights_[index];
+            if (link.from == chooser) {
+                mine = {index, power};
+                continue;
+            }
+            for (SlotSet left = link.duty.slots; left != 0; left &= left - 1) {
+                const int slot = std::countr_zero(left);
+                total[slot] += power;
+                if (power > strongest[slot]) {
+                    strongest[slot] = power;
+                    silent_[slot].link = index;
+                }
+            }
+        }
+        for (int slot = 0; slot < cycle_slots; ++slot) {
+            if (has(deaf, slot)) {
+                continue;
+            }
+            const float others = total[slot] - strongest[slot];
+            silent_[slot].chance = chance_against(strongest[slot], others);
+            count(silent_[slot], 1);
+            if (mine.chance > strongest[slot]) {
+                sending_[slot] = {mine.link, chance_against(mine.chance, total[slot])};
+            } else if (mine.chance > 0) {
+                sending_[slot] = {silent_[slot].link, chance_against(strongest[slot], others + mine.chance)};
+            }
+        }
+    }
+
+    [[nodiscard]] float hardship() const {
+        const float shortfall = clean_slots_wanted / (clean_ + 1);
+        return weight_ * (shortfall_weight * shortfall * shortfall * shortfall + link_hardship_);
+    }
+
+    void set_sending(int slot, bool sending) {
+        count(sending ? silent_[slot] : sending_[slot], -1);
+        count(sending ? sending_[slot] : silent_[slot], 1);
+    }
+
+private:
+    struct Outcome {
+        std::size_t link = 0;
+        float chance = 0;
+    };
+
+    void count(Outcome outcome, float sign) {
+        float& clean = clean_by_link_[outcome.link];
+        const float before = clean;
+        clean += sign * outcome.chance;
+        clean_ += sign * outcome.chance;
+        link_hardship_ += 2 * link_weights_[outcome.link] * (before - clean) / ((before + 1) * (clean + 1));
+    }
+
+    std::array<Outcome, cycle_slots> silent_{};
+    std::array<Outcome, cycle_slots> sending_{};
+    std::array<float, neighbours_max + 1> link_weights_{};
+    std::array<float, neighbours_max + 1> clean_by_link_{};
+    float clean_ = 0;
+    float link_hardship_ = 0;
+    float weight_;
+};
+
+// The mean wait for one of these slots, in half cycles.
+float mean_wait(SlotSet slots) {
+    float squares = 0;
+    for (SlotSet left = slots; left != 0; left &= left - 1) {
+        const int gap = 1 + std::countr_zero(std::rotr(slots, std::countr_zero(left) + 1));
+        squares += static_cast<float>(gap * gap);
+    }
+    return squares / (cycle_slots * cycle_slots);
+}
+
+class SlotGame {
+public:
+    SlotGame(const Neighbours& neighbours, const Hello& own, float haste)
+        : neighbours_(neighbours), own_(own), chosen_(own.duty.slots) {
+        listeners_.reserve(2 * (neighbours.count() + 1));
+        add(own, 0);
+        float weak = 0;
+        for (const Neighbour& neighbour : neighbours.table()) {
+            if (neighbour.hello) {
+                add(refreshed(neighbour), neighbour.hello->duty.slots);
+                weak += 1 - chance_alone(neighbour.signal_db);
+            }
+        }
+        const auto count = static_cast<float>(1 + neighbours.count());
+        usual_ /= count;
+        wait_price_ = haste;
+        slot_price_ = spill_price * usual_ * weak / count;
+    }
+
+    [[nodiscard]] float hardship(SlotSet chosen) {
+        float sum = wait_price_ * mean_wait(chosen) + slot_price_ * static_cast<float>(std::popcount(chosen));
+        for (Listener& listener : listeners_) {
+            change(listener, chosen_, chosen);
+            sum += listener.hardship();
+        }
+        chosen_ = chosen;
+        return sum;
+    }
+    [[nodiscard]] float usual_hardship() const { return usual_; }
+
+private:
+    // A neighbour's hello, with what this node knows at first hand, and with this node in it.
+    [[nodiscard]] Hello refreshed(const Neighbour& neighbour) const {
+        Hello hello = *neighbour.hello;
+        if (hello.link_from(neighbours_.self()) == nullptr) {
+            hello.links.push_back(
+                {.from = neighbours_.self(), .signal_db = neighbour.signal_db, .common = cycle_slots});
+        }
+        for (Link& link : hello.links) {
+            if (link.from == neighbours_.self()) {
+                link.duty = own_.duty;
+            } else if (const Neighbour* const known = neighbours_.find(link.from);
+                       known != nullptr && known->hello) {
+                link.duty = known->hello->duty;
+            }
+        }
+        return hello;
+    }
+
+    static void change(Listener& listener, SlotSet from, SlotSet to) {
+        for (SlotSet left = from ^ to; left != 0; left &= left - 1) {
+            listener.set_sending(std::countr_zero(left), has(to, std::countr_zero(left)));
+        }
+    }
+
+    void add(Hello hello, SlotSet deaf) {
+        const float weight = 1 + hunger_weight * static_cast<float>(hello.hunger);
+        change(listeners_.emplace_back(hello.links, deaf, neighbours_.self(), weight), 0, chosen_);
+        usual_ += listeners_.back().hardship();
+        if (own_.duty.forwarder) {
+            std::erase_if(hello.links, [](const Link& link) { return !link.duty.forwarder; });
+            deaf = hello.duty.forwarder ? deaf : 0;
+            change(listeners_.emplace_back(hello.links, deaf, neighbours_.self(), backbone_weight), 0,
+                   chosen_);
+        }
+    }
+
+    const Neighbours& neighbours_;
+    const Hello& own_;
+    SlotSet chosen_;
+    std::vector<Listener> listeners_;
+    float usual_ = 0;
+    float wait_price_ = 0;
+    float slot_price_ = 0;
+};
+
+SlotSet one_of(SlotSet slots, Random& random) {
+    for (auto skipped = random.below(std::popcount(slots)); skipped > 0; --skipped) {
+        slots &= slots - 1;
+    }
+    return slots & -slots;
+}
+
+}  // namespace
+
+SlotSet choose_slots(const Neighbours& neighbours, const Hello& own, SlotWishes wishes, Random& random) {
+    SlotGame game{neighbours, own, wishes.haste};
+    const SlotSet old = own.duty.slots;
+    SlotSet best = old;
+    const int count_min = std::min(wishes.count_min, slots_max);
+    while (std::popcount(best) < count_min) {
+        best |= one_of(~best, random);
+    }
+    const SlotSet start = best;
+    const float before = game.hardship(start);
+    float lowest = before;
+    // Growing slowly keeps nodes that choose at the same moment from all taking the same free slots.
+    const int count_max = std::min(slots_max, std::popcount(start) + 2);
+    for (int attempt = 0; attempt < tries; ++attempt) {
+        const SlotSet taken = attempt % 4 == 0 ? 0 : one_of(~best, random);
+        const SlotSet dropped = attempt % 4 == 1 ? 0 : one_of(best, random);
+        const SlotSet tried = (best | taken) & ~dropped;
+        if (std::popcount(tried) < count_min || std::popcount(tried) > count_max) {
+            continue;
+        }
+        const float slack = wishes.daring * game.usual_hardship() * static_cast<float>(random.fraction());
+        if (const float hardship = game.hardship(tried); hardship < lowest + slack) {
+            best = tried;
+            lowest = hardship;
+        }
+    }
+    return start != old || lowest < before + (wishes.daring - wishes.inertia) * game.usual_hardship() ? best
+                                                                                                      : old;
+}
+
+}  // namespace emberline

@@ -1,0 +1,139 @@
+#include "core/courier/porter.h"
+
+#include <utility>
+
+#include "core/port/radio.h"
+#include "core/wire/frame_head.h"
+
+namespace emberline {
+
+using namespace std::chrono_literals;
+
+namespace {
+
+constexpr std::size_t tasks_max = 12;  // beyond this, errands are dropped, and flooding takes over
+constexpr int tries_max = 9;
+constexpr float levels_per_frame = 4;
+// Where errands meet, one's carrier is easily taken for another's.
+constexpr int crowded_slots = 3;
+constexpr int crowded_level = 0;
+constexpr int retry_spread = 2;
+// The carrier is polled, and neighbours' clocks differ.
+constexpr Duration length_tolerance = 200us;
+constexpr Duration start_tolerance = 300us;
+
+}  // namespace
+
+void Porter::add(Task task) {
+    if (tasks_.size() < tasks_max) {
+        tasks_.push_back(std::move(task));
+    }
+}
+
+Level Porter::note_progress(ErrandId id, Level level) {
+    std::erase_if(tasks_,
+                  [&](const Task& task) { return task.id == id && task.errand && task.level > level; });
+    const auto seen = std::ranges::find(seen_, id, &std::pair<ErrandId, Level>::first);
+    if (seen == seen_.end()) {
+        seen_.push_back({id, level});
+        return level_max;
+    }
+    return std::exchange(seen->second, std::min(seen->second, level));
+}
+
+Level Porter::level_towards(Seat target, Level above) const {
+    const float distance =
+        target < routes_.ways().size() ? routes_.ways()[target].distance : distance_unknown;
+    return std::min(static_cast<Level>(levels_per_frame * distance), static_cast<Level>(above - 1));
+}
+
+void Porter::start(Errand errand, Slot earliest) {
+    const ErrandId id = errand.id;
+    add({.id = id,
+         .errand = std::move(errand),
+         .level = level_towards(id.target, level_max),
+         .due = earliest});
+}
+
+void Porter::clear() {
+    tasks_.clear();
+}
+
+std::optional<Errand> Porter::hear(const ErrandFrame& frame, Slot slot, bool is_target) {
+    if (frame.id != sent_.id) {
+        other_errand_heard_ = slot;
+    }
+    const bool arrives = is_target && frame.errand;
+    const Level reached = note_progress(frame.id, arrives ? 0 : frame.level);
+    const auto rank = static_cast<unsigned>(std::ranges::find(frame.takers, self_) - frame.takers.begin());
+    if (rank < takers_max && frame.level > 1) {
+        const auto task = std::ranges::find(tasks_, frame.id, &Task::id);
+        if (task != tasks_.end()) {
+            task->due = slot + 1;  // the sender did not notice us take it, and our next try tells it
+        } else if (arrives || reached < frame.level) {
+            add({.id = frame.id, .level = arrives ? Level{0} : reached, .due = slot + 1, .rank = rank});
+        } else {
+            add({frame.id, frame.errand, level_towards(frame.id.target, frame.level), slot + 1, rank});
+        }
+    }
+    return arrives && reached > 0 ? frame.errand : std::nullopt;
+}
+
+void Porter::hear_noise(Slot slot, Duration late, Duration length) {
+    const auto matches = [&](Duration air) { return abs(length - air) <= length_tolerance; };
+    const bool may_be_another = slot - other_errand_heard_ < crowded_slots || sent_.level < crowded_level;
+    if (slot == sent_.slot + 1 && !may_be_another && late < (takers_max - 1) * delay_step + start_tolerance &&
+        (matches(sent_.air_time) || matches(sent_.receipt_air_time))) {
+        note_progress(sent_.id, sent_.level - 1);
+    }
+}
+
+std::optional<Slot> Porter::next_slot() const {
+    return tasks_.empty() ? std::nullopt
+                          : std::optional{std::ranges::min_element(tasks_, {}, &Task::due)->due};
+}
+
+std::optional<Porter::Turn> Porter::take_turn(Slot slot) {
+    // A taker that missed its slot cannot know whether another took the errand; the sender will repeat it.
+    std::erase_if(
+        tasks_, [&](const Task& task) { return task.tries >= tries_max || (task.rank && task.due < slot); });
+    const auto task = std::ranges::min_element(tasks_, {}, [](const Task& t) {
+        return std::pair{!t.rank, t.due};
+    });
+    // The slot after a send is for hearing its acknowledgement.
+    if (task == tasks_.end() || task->due > slot || (!task->rank && slot == sent_.slot + 1)) {
+        return std::nullopt;
+    }
+    Turn turn{.frame = {.id = task->id, .level = task->level, .errand = task->errand},
+              .delay_steps = task->rank.value_or(1)};
+    sent_ = {.id = task->id, .level = task->level, .slot = slot, .contended = task->rank.has_value()};
+    if (task->errand) {
+        turn.frame.takers = routes_.takers(task->id.target);
+    }
+    if (!task->errand || turn.frame.takers.front() == no_node) {
+        const bool is_receipt = !task->errand;
+        tasks_.erase(task);
+        return is_receipt ? std::optional{turn} : std::nullopt;
+    }
+    task->rank.reset();
+    task->due = slot + 2 + static_cast<Slot>(random_.below(1 + retry_spread * task->tries++ + 1));
+    return turn;
+}
+
+void Porter::note_air_times(Duration errand, Duration receipt) {
+    sent_.air_time = errand;
+    sent_.receipt_air_time = receipt;
+}
+
+void Porter::on_send_skipped() {
+    const auto task = std::ranges::find(tasks_, sent_.id, &Task::id);
+    if (task != tasks_.end() && sent_.contended) {
+        tasks_.erase(task);
+    } else if (task != tasks_.end()) {
+        --task->tries;
+        task->due = sent_.slot + 1;
+    }
+    sent_ = {};
+}
+
+}  // namespace emberline

@@ -1,0 +1,139 @@
+#include "core/courier/routes.h"
+
+#include <cmath>
+
+namespace emberline {
+
+namespace {
+
+constexpr float chance_min = 0.25F;
+constexpr float frames_per_hop = 1.3F;  // with three takers at the usual loss
+// Smaller changes wait for the next hello that is due anyway.
+constexpr float news_frames = 2;
+constexpr float news_share = 0.25F;
+constexpr float remoteness_news_share = 0.15F;
+
+Way way_to(const auto& ways, NodeId voter) {
+    const auto found = std::ranges::find(ways, voter, &std::pair<NodeId, Way>::first);
+    return found == ways.end() ? Way{} : found->second;
+}
+
+// The seat whose way has the least `key`, if any has a known one.
+std::optional<Seat> least(const Ways& ways, SeatSet excluded, float Way::*key) {
+    std::optional<Seat> best;
+    for (Seat seat = 0; seat < ways.size(); ++seat) {
+        const bool eligible = (excluded >> seat & 1U) == 0 && ways[seat].distance < distance_unknown;
+        if (eligible && ways[seat].*key < (best ? ways[*best].*key : distance_unknown)) {
+            best = seat;
+        }
+    }
+    return best;
+}
+
+}  // namespace
+
+Routes::WaysByVoter Routes::by_voter(const Ways& ways) const {
+    WaysByVoter named;
+    for (Seat seat = 0; seat < std::min(ways.size(), order_.lineup().seats.size()); ++seat) {
+        named.emplace_back(order_.lineup().seats[seat], ways[seat]);
+    }
+    return named;
+}
+
+void Routes::hear(NeighbourIndex neighbour, const Ways& ways) {
+    heard_[neighbour] = by_voter(ways);
+}
+
+// Anypath routing: each further taker catches some of the frames that the better ones miss.
+Routes::Route Routes::route_to(Seat seat) const {
+    struct Candidate {
+        Way way;
+        float chance;
+        NeighbourIndex index;
+    };
+    const Reach& reach = neighbours_.reach();
+    boost::container::static_vector<Candidate, neighbours_max> candidates;
+    for (NeighbourIndex index = 0; index < neighbours_.table().size(); ++index) {
+        const Neighbour& neighbour = neighbours_.table()[index];
+        const Way way = way_to(heard_[index], order_.lineup().seats[seat]);
+        const bool stays = !neighbour.is_mobile() || neighbour.is_forwarder() || way.distance == 0;
+        if (reach.sure_from_me[index] >= chance_min && stays && way.distance < distance_unknown) {
+            candidates.push_back({way, reach.sure_from_me[index], index});
+        }
+    }
+    std::ranges::sort(candidates, {}, [](const Candidate& c) { return std::pair{c.way.distance, c.index}; });
+
+    Route route;
+    boost::container::static_vector<NeighbourIndex, takers_max> chosen;
+    float missed = 1;
+    float frames = 1;
+    for (const auto& [way, chance, index] : candidates) {
+        if (chosen.size() == takers_max || way.distance >= route.way.distance) {
+            break;
+        }
+        if (!std::ranges::all_of(chosen, [&, index = index](NeighbourIndex better) {
+                return reach.from[better][index] > 0;
+            })) {
+            continue;
+        }
+        route.way.remoteness = chosen.empty() ? way.remoteness : route.way.remoteness;
+        route.takers[chosen.size()] = neighbours_.table()[index].id;
+        chosen.push_back(index);
+        frames += missed * chance * way.distance;
+        missed *= 1 - chance;
+        route.way.distance = std::min(distance_unknown, frames / (1 - missed));
+    }
+    return route;
+}
+
+float Routes::own_remoteness(float announced) const {
+    float sum = 0;
+    for (const Way& way : ways_) {
+        sum += way.distance;
+    }
+    const float mean = sum / static_cast<float>(std::max<std::size_t>(2, ways_.size()) - 1);
+    // Every node must choose the same hub, so this changes as seldom as it can.
+    return std::abs(mean - announced) > remoteness_news_share * mean ? rounded_distance(mean) : announced;
+}
+
+bool Routes::refresh() {
+    const auto& seats = order_.lineup().seats;
+    ways_.resize(seats.size());
+    bool is_news = false;
+    for (Seat seat = 0; seat < seats.size(); ++seat) {
+        ways_[seat] = seats[seat] == neighbours_.self() ? Way{.distance = 0} : route_to(seat).way;
+        const float announced = way_to(announced_, seats[seat]).distance;
+        const float now = ways_[seat].distance;
+        // Distances to a lost voter count up slowly, in the hellos that are due anyway.
+        is_news = is_news || announced - now > news_frames + news_share * now;
+    }
+    if (const auto own = std::ranges::find(seats, neighbours_.self()); own != seats.end()) {
+        ways_[own - seats.begin()].remoteness = own_remoteness(way_to(announced_, *own).remoteness);
+    }
+    return is_news || (hub() && hub() != announced_hub_);
+}
+
+const Ways& Routes::announce() {
+    announced_ = by_voter(ways_);
+    announced_hub_ = hub();
+    return ways_;
+}
+
+std::optional<Seat> Routes::hub() const {
+    return least(ways_, 0, &Way::remoteness);
+}
+
+std::optional<Seat> Routes::nearest_outside(SeatSet seats) const {
+    return least(ways_, seats, &Way::distance);
+}
+
+Siting Routes::siting() const {
+    Siting siting;
+    for (const Way& way : ways_) {
+        const auto hops = static_cast<std::uint8_t>(std::lround(way.distance / frames_per_hop));
+        siting.hops_to_voters.push_back(way.distance < distance_unknown ? std::optional{hops} : std::nullopt);
+    }
+    return siting;
+}
+
+}  // namespace emberline

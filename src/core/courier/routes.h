@@ -1,0 +1,53 @@
+#pragma once
+
+#include "core/air/neighbours.h"
+#include "core/order/order_feed.h"
+#include "core/wire/errand.h"
+#include "core/wire/ways.h"
+
+namespace emberline {
+
+using Takers = std::array<NodeId, takers_max>;
+
+// The way to each voter, as a distance vector in hellos. Voters and relays stand still, so it seldom
+// changes; nothing is ever routed towards a console.
+class Routes {
+public:
+    Routes(const Neighbours& neighbours, const OrderFeed& order) : neighbours_(neighbours), order_(order) {}
+
+    void forget(NeighbourIndex neighbour) { heard_[neighbour].clear(); }
+    // The ways must be of our own view.
+    void hear(NeighbourIndex neighbour, const Ways& ways);
+    // True if the neighbours should hear of the result.
+    bool refresh();
+    [[nodiscard]] const Ways& announce();
+
+    // The neighbours to hand an errand to, best first. They hear one another, so only one carries it on.
+    [[nodiscard]] Takers takers(Seat target) const { return route_to(target).takers; }
+    [[nodiscard]] const Ways& ways() const { return ways_; }
+    // The least remote voter: consoles send their errands there.
+    [[nodiscard]] std::optional<Seat> hub() const;
+    [[nodiscard]] std::optional<Seat> nearest_outside(SeatSet seats) const;
+    [[nodiscard]] Siting siting() const;
+
+private:
+    struct Route {
+        Way way;
+        Takers takers{};
+    };
+    using WaysByVoter = boost::container::static_vector<std::pair<NodeId, Way>, voters_max>;
+
+    [[nodiscard]] Route route_to(Seat seat) const;
+    [[nodiscard]] float own_remoteness(float announced) const;
+    [[nodiscard]] WaysByVoter by_voter(const Ways& ways) const;
+
+    const Neighbours& neighbours_;
+    const OrderFeed& order_;
+    // By voter rather than by seat, so that they outlast a change of view.
+    PerNeighbour<WaysByVoter> heard_;
+    WaysByVoter announced_;
+    std::optional<Seat> announced_hub_;
+    Ways ways_;
+};
+
+}  // namespace emberline

@@ -1,0 +1,209 @@
+#include "core/forward/beliefs.h"
+
+#include <cmath>
+
+namespace emberline {
+
+using namespace std::chrono_literals;
+
+namespace {
+
+// Frames collide more, and bring news less often, than a link's quality alone suggests.
+constexpr float trust = 0.95F;
+// How far to count on the forwarders that a neighbour hears and I do not.
+constexpr float trust_elsewhere = 0.7F;
+
+constexpr float lead_trust = 0;
+constexpr float heavy_lead_trust = 1;
+
+// A forwarder that lacks something holds up all who depend on it.
+constexpr float forwarder_weight = 2;
+constexpr float plea_weight = 10;
+constexpr Duration plea_time = 500ms;
+// Equal ranks may hide different rows.
+constexpr float tie_deficit = 0.02F;
+constexpr float plea_tie_deficit = 0.8F;
+
+constexpr Duration report_time = 3s;
+// Mere doubt about a batch fades; only reports keep it in play.
+constexpr Duration doubt_time = 1500ms;
+constexpr float need_min = 0.25F;
+constexpr int mixed_batches_max = 3;
+constexpr float older_batch_bonus = 2;
+// Under heavy load some symbols go to any open batch, so that no wrong belief can starve one.
+constexpr double exploring_share = 0.06;
+
+}  // namespace
+
+void Beliefs::forget(NeighbourIndex neighbour) {
+    peers_[neighbour] = {};
+    for (auto& [batch, ranks] : ranks_) {
+        ranks[neighbour] = 0;
+    }
+}
+
+void Beliefs::retire(Batch floor) {
+    constexpr std::size_t batches_max = 256;  // reached only by a node that is stuck far behind
+    ranks_.erase(ranks_.begin(), ranks_.lower_bound(floor));
+    while (ranks_.size() > batches_max) {
+        ranks_.erase(ranks_.begin());
+    }
+}
+
+void Beliefs::hear_report(Instant now, NeighbourIndex neighbour, const Report& report,
+                          std::span<const Term> terms, const Stock& stock, bool heavy) {
+    peers_[neighbour] = {now, report.first_open(), report.frontier.parcels, report.backlog, report.plea};
+    const bool is_whole = report.ranks.size() < ranks_max;
+    for (auto batch = ranks_.lower_bound(report.first_open());
+         batch != ranks_.end() && (is_whole || batch->first < report.ranks.back().batch); ++batch) {
+        batch->second[neighbour] = 0;
+    }
+    bool is_explained = heavy;
+    for (const auto& [batch, rank] : report.ranks) {
+        const auto mine = static_cast<float>(stock.rank(batch));
+        auto believed = static_cast<float>(rank);
+        // Its lead may be in rows other than those that I shall get next.
+        believed -= (1 - (heavy ? heavy_lead_trust : lead_trust)) * std::max(0.F, believed - mine);
+        // Floods that cross leave equal ranks with different rows, but its recipe shows what it has not seen.
+        const auto in_batch = std::ranges::equal_range(
+            terms, batch, {}, [](Term term) { return PieceName::of(term.column).batch; });
+        if (std::ssize(in_batch) >= rank) {
+            if (const int unseen = stock.pivots_outside(batch, in_batch); unseen > 0) {
+                believed = std::min(believed, mine - static_cast<float>(unseen));
+            }
+        }
+        ranks_[batch][neighbour] = believed;
+        is_explained = is_explained || believed < mine;
+    }
+    // A plea that no rank explains is for a row that equal ranks hide.
+    if (report.plea == plea_max && !report.ranks.empty() && !is_explained) {
+        const Batch batch = report.ranks.front().batch;
+        float& believed = ranks_[batch][neighbour];
+        believed = std::min(believed, static_cast<float>(stock.rank(batch)) - plea_tie_deficit);
+    }
+}
+
+void Beliefs::raise(const PerNeighbour<float>& chances, std::size_t count, BatchRange batches,
+                    const Stock& stock, std::optional<NeighbourIndex> sender) {
+    PerNeighbour<float> unused;  // of the one rank that a symbol can bring
+    unused.fill(1);
+    const auto end = stock.shelves().upper_bound(batches.last);
+    for (auto shelf = stock.shelves().lower_bound(batches.first); shelf < end; ++shelf) {
+        PerNeighbour<float>& ranks = ranks_[shelf->first];
+        const bool is_partial = sender && peers_[*sender].first_open <= shelf->first;
+        const float offered = is_partial ? ranks[*sender] : static_cast<float>(shelf->second.rank);
+        for (NeighbourIndex listener = 0; listener < count; ++listener) {
+            if (peers_[listener].first_open <= shelf->first) {
+                const float gain = std::clamp(offered - ranks[listener], 0.F, unused[listener]);
+                ranks[listener] += trust * chances[listener] * gain;
+                unused[listener] -= gain;
+            }
+        }
+    }
+}
+
+void Beliefs::expect_heard(const Neighbours& neighbours, NeighbourIndex sender, BatchRange batches,
+                           const Stock& stock) {
+    raise(neighbours.reach().from[sender], neighbours.table().size(), batches, stock, sender);
+}
+
+void Beliefs::expect_mine_heard(const Neighbours& neighbours, BatchRange batches, const Stock& stock) {
+    const Reach& reach = neighbours.reach();
+    PerNeighbour<float> chances{};
+    for (NeighbourIndex listener = 0; listener < neighbours.table().size(); ++listener) {
+        const float elsewhere =
+            peers_[listener].plea > 0 ? 0 : trust_elsewhere * (1 - reach.missed_elsewhere[listener]);
+        chances[listener] = 1 - (1 - reach.from_me[listener]) * (1 - elsewhere);
+    }
+    raise(chances, neighbours.table().size(), batches, stock, std::nullopt);
+}
+
+void Beliefs::expect_marks_heard(std::uint64_t frontier_parcels) {
+    for (Peer& peer : peers_) {
+        peer.frontier_parcels = std::max(peer.frontier_parcels, frontier_parcels);
+    }
+}
+
+float Beliefs::weight(Instant now, const Neighbour& neighbour, const Peer& peer, Stance stance) const {
+    // Others leave a first plea to the forwarders.
+    if (peer.plea > (stance.volunteers ? 0 : 1) && now - *peer.reported < plea_time) {
+        return stance.heavy ? forwarder_weight : plea_weight;
+    }
+    if (!stance.volunteers) {
+        return 0;
+    }
+    return neighbour.is_forwarder() && !stance.heavy ? forwarder_weight : 1;
+}
+
+Offer Beliefs::best_offer(Instant now, const Neighbours& neighbours, const Stock& stock, Stance stance,
+                          Random& random) {
+    const std::size_t count = neighbours.table().size();
+    PerNeighbour<float> weights{};
+    PerNeighbour<float> deficits{};
+    Offer offer;
+    for (NeighbourIndex index = 0; index < count; ++index) {
+        const Peer& peer = peers_[index];
+        weights[index] =
+            neighbours.reach().from_me[index] * weight(now, neighbours.table()[index], peer, stance);
+        if (peer.plea > 0 && now - *peer.reported < plea_time &&
+            peer.frontier_parcels < stance.frontier.parcels) {
+            offer.value = std::max(offer.value, weights[index]);
+        }
+    }
+    if (std::ranges::max(weights) == 0) {
+        return offer;
+    }
+
+    float best_score = 0;
+    int needed_batches = 0;
+    const bool exploring = stance.heavy && random.chance(exploring_share);
+    for (const auto& [batch, shelf] : stock.shelves()) {
+        const PerNeighbour<float>& ranks = ranks_[batch];
+        const float offered =
+            static_cast<float>(shelf.rank) + (stance.heavy && batch >= stance.first_open ? tie_deficit : 0);
+        PerNeighbour<float> here{};
+        float need = 0;
+        for (NeighbourIndex index = 0; index < count; ++index) {
+            const Peer& peer = peers_[index];
+            const Instant evidence = std::max(shelf.touched, peer.reported.value_or(shelf.touched));
+            if (peer.first_open <= batch && now - evidence < doubt_time) {
+                here[index] = std::clamp(offered - ranks[index], 0.F, 1.F);
+                need += weights[index] * here[index];
+            }
+        }
+        if (shelf.rank == 0 || need <= (stance.heavy ? 0 : need_min)) {
+            continue;
+        }
+        ++needed_batches;
+        if (stance.heavy) {
+            const float bonus = std::pow(
+                older_batch_bonus, static_cast<float>(std::clamp<Batch>(stance.first_open - batch, -20, 20)));
+            // One batch a symbol: mixing them would keep the older from being solved.
+            if (exploring ? random.below(needed_batches) == 0 : need * bonus > best_score) {
+                best_score = need * bonus;
+                offer = {BatchRange{batch, batch}, need};
+            }
+        } else if (needed_batches <= mixed_batches_max) {
+            offer.batches = {offer.batches ? offer.batches->first : batch, batch};
+            std::ranges::transform(deficits, here, deficits.begin(), std::plus{});
+        }
+    }
+    float value = 0;
+    for (NeighbourIndex index = 0; index < count; ++index) {
+        value += weights[index] * std::min(1.F, deficits[index]);
+    }
+    offer.value = std::max(offer.value, value);
+    return offer;
+}
+
+int Beliefs::backlog(Instant now) const {
+    int worst = 0;
+    for (const Peer& peer : peers_) {
+        if (peer.backlog > worst && now - *peer.reported < report_time) {
+            worst = peer.backlog;
+        }
+    }
+    return worst;
+}
+
+}  // namespace emberline

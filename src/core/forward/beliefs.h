@@ -1,0 +1,58 @@
+#pragma once
+
+#include "core/air/neighbours.h"
+#include "core/forward/stock.h"
+
+namespace emberline {
+
+// A symbol worth sending. Its value is roughly the number of neighbours that it would help.
+struct Offer {
+    std::optional<BatchRange> batches;
+    float value = 0;
+};
+
+// What a node believes its neighbours have. A report sets a neighbour's ranks; between reports, each
+// symbol that could have reached it raises them by its chance of having done so.
+class Beliefs {
+public:
+    void forget(NeighbourIndex neighbour);
+    void retire(Batch floor);
+    void hear_report(Instant now, NeighbourIndex neighbour, const Report& report, std::span<const Term> terms,
+                     const Stock& stock, bool heavy);
+    // A neighbour sent a mix of these batches. Its report, already heard, says how much it had.
+    void expect_heard(const Neighbours& neighbours, NeighbourIndex sender, BatchRange batches,
+                      const Stock& stock);
+    void expect_mine_heard(const Neighbours& neighbours, BatchRange batches, const Stock& stock);
+    // This node's marks have gone out, so pleas for them are answered.
+    void expect_marks_heard(std::uint64_t frontier_parcels);
+
+    struct Stance {
+        bool volunteers = false;  // it forwards unasked
+        bool heavy = false;
+        Tally frontier;
+        Batch first_open = 0;
+    };
+    [[nodiscard]] Offer best_offer(Instant now, const Neighbours& neighbours, const Stock& stock,
+                                   Stance stance, Random& random);
+    // The worst backlog that a neighbour has reported lately.
+    [[nodiscard]] int backlog(Instant now) const;
+
+private:
+    struct Peer {
+        std::optional<Instant> reported;
+        Batch first_open = 0;
+        std::uint64_t frontier_parcels = 0;
+        int backlog = 0;
+        int plea = 0;
+    };
+
+    void raise(const PerNeighbour<float>& chances, std::size_t count, BatchRange batches, const Stock& stock,
+               std::optional<NeighbourIndex> sender);
+    [[nodiscard]] float weight(Instant now, const Neighbour& neighbour, const Peer& peer,
+                               Stance stance) const;
+
+    PerNeighbour<Peer> peers_{};
+    boost::container::flat_map<Batch, PerNeighbour<float>> ranks_;
+};
+
+}  // namespace emberline

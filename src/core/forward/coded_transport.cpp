@@ -1,0 +1,297 @@
+// The shipped transport: it gives each of a node's slots to a hello, a repair message or live traffic.
+#include "core/forward/live.h"
+#include "core/repair/repair.h"
+
+namespace emberline {
+
+namespace {
+
+// A node decides just after a full frame of the last slot has ended, and just in time to turn round.
+constexpr Duration wake_lead{260};
+// Enough for the longest report, with a flag for each mark.
+constexpr std::size_t news_bytes_min = 70;
+constexpr std::size_t plea_bytes_max = 24;
+constexpr Slot routes_gap_slots = 100;
+constexpr unsigned tip_index_order = 12;
+constexpr double stray_plea_chance = 0.4;
+// Under load, refill gets one slot in this many.
+constexpr unsigned background_turn = 3;
+// Shorter frames are errands, and say nothing of a flood.
+constexpr Duration flood_noise_min{2700};
+
+class CodedTransport final : public Transport {
+public:
+    explicit CodedTransport(const TransportContext& context)
+        : order_(context.order),
+          log_(context.log),
+          random_(context.seed),
+          link_(context, first_slot(context.order)),
+          presence_(context.now, context.config.role == Role::console, random_.split()),
+          live_(context, link_.neighbours(), random_.split()),
+          repair_(context) {
+        on_change(context.now);
+    }
+
+    void on_frame(Instant now, const Reception& reception) override {
+        if (auto frame = link_.receive(now, reception); frame && !hear(now, *frame)) {
+            link_.reject();
+        }
+        if (link_.take_stranger_heard()) {
+            presence_.owe_hellos(1);
+        }
+        on_change(now);
+    }
+
+    void on_noise(Instant now, Noise noise) override {
+        const Slot slot = link_.clock().slot_at(noise.started + stamp_tick / 4);
+        const Duration late = noise.started - link_.clock().start_of(slot);
+        const Duration length = noise.ended - noise.started;
+        live_.courier().porter().hear_noise(slot, late, length);
+        const auto owns_it = [&](const Neighbour& neighbour) {
+            return neighbour.is_forwarder() && (neighbour.hello->duty.slots >> slot % cycle_slots & 1U) != 0;
+        };
+        if (length > flood_noise_min && late < delay_step &&
+            std::ranges::any_of(link_.neighbours().table(), owns_it)) {
+            live_.note_noise(now);
+        }
+        plan(now);
+    }
+
+    void on_send_skipped(Instant now) override {
+        link_.on_send_skipped();
+        if (sent_ == FrameKind::errand) {
+            live_.courier().porter().on_send_skipped();
+        } else if (sent_ == FrameKind::hello) {
+            presence_.on_carrier_busy();
+        }
+        plan(now);
+    }
+
+    void on_change(Instant now) override {
+        const Slot slot = link_.clock().slot_at(now);
+        live_.follow_order(now, slot);
+        live_.tend_errands(now, slot);
+        plan(now);
+    }
+
+    std::optional<Send> on_timer(Instant now) override {
+        const Slot slot = link_.clock().slot_at(now + wake_lead);
+        std::optional<Send> send;
+        if (slot > last_slot_) {
+            last_slot_ = slot;
+            live_.follow_order(now, slot);
+            live_.tend_errands(now, slot);
+            if (order_.can_stamp()) {
+                live_.admit(now);
+            }
+            if (link_.clock().start_of(slot) >= now + radio_turnaround) {
+                send = use_slot(now, slot);
+            }
+        }
+        plan(now);
+        return send;
+    }
+
+    [[nodiscard]] std::optional<Instant> next_deadline() const override { return wake_for(next_slot_); }
+    [[nodiscard]] RadioSettings radio_settings() const override {
+        return {.report_noise = light_, .grid = WakeGrid{wake_for(0), stamp_tick}};
+    }
+    [[nodiscard]] Stamp mesh_time(Instant now) const override { return link_.clock().slot_at(now); }
+    [[nodiscard]] TransportStatus status(Instant now) const override {
+        TransportStatus status = link_.status(now);
+        status.forwarder = presence_.duty().forwarder;
+        return status;
+    }
+
+private:
+    // After a power cut to the whole field, time goes on from the last stamp that anyone saved.
+    static Slot first_slot(const OrderFeed& order) {
+        return std::max(order.marks().holding.through, order.lineup().start) + 1;
+    }
+
+    [[nodiscard]] Instant wake_for(Slot slot) const { return link_.clock().start_of(slot) - wake_lead; }
+
+    [[nodiscard]] int slots_until_own(Slot slot) const {
+        return std::countr_zero(std::rotr(presence_.duty().slots, static_cast<int>(slot % cycle_slots)));
+    }
+
+    void plan(Instant now) {
+        const Slot first = std::max(last_slot_ + 1, link_.clock().slot_at(now + wake_lead - Duration{1}) + 1);
+        next_slot_ = order_.can_stamp() ? first : first + slots_until_own(first);
+        if (presence_.next_hello_strays()) {
+            next_slot_ = std::clamp(link_.clock().slot_at(presence_.hello_due()) + 2, first, next_slot_);
+        }
+        if (const auto errand = live_.courier().next_slot()) {
+            next_slot_ = std::clamp(*errand, first, next_slot_);
+        }
+        if (const auto plea = light_ ? live_.next_plea() : std::nullopt) {
+            next_slot_ = std::clamp(link_.clock().slot_at(*plea) + 2, first, next_slot_);
+        }
+    }
+
+    bool hear(Instant now, Incoming& frame) {
+        const NodeId sender = frame.origin.node;
+        presence_.on_heard(now);
+        live_.note_frame(frame.heard);
+        repair_.hear_standing(now, sender,
+                              {frame.origin.view, frame.head.frontier_parcels, frame.head.notices});
+        if (frame.head.kind == FrameKind::repair) {
+            return repair_.hear(now, sender, frame.body);
+        }
+        const bool same_view = frame.origin.view == order_.lineup().number;
+        if (frame.head.kind == FrameKind::errand) {
+            return !same_view || live_.courier().hear(frame.origin, frame.body);
+        }
+        if (frame.head.kind == FrameKind::hello) {
+            Hello hello = read_hello(frame.body);
+            const Ways ways = read_ways(frame.body);
+            const LogPosition tip{frame.body.number(tip_index_order), frame.body.bits(64)};
+            if (!frame.body.ok()) {
+                return false;
+            }
+            Neighbours& neighbours = link_.neighbours();
+            presence_.hear_hello(neighbours.table()[frame.heard.index], hello, neighbours.self());
+            neighbours.hear_hello(frame.heard.index, std::move(hello));
+            log_.hear_tip(sender, tip);
+            if (same_view) {
+                live_.courier().routes().hear(frame.heard.index, ways);
+            }
+            routes_stale_ = true;
+        }
+        const bool sound = !same_view || live_.hear(now, frame);
+        if (live_.take_progress()) {
+            repair_.on_live_progress(now);
+        }
+        return sound;
+    }
+
+    std::optional<Send> use_slot(Instant now, Slot slot) {
+        if (const auto turn = live_.courier().porter().take_turn(slot)) {
+            return errand(slot, *turn);
+        }
+        const bool hello_due = now >= presence_.hello_due();
+        if (hello_due && presence_.next_hello_strays()) {
+            Send send = hello(now, slot, random_.below(delay_steps_max + 1));
+            send.transmission.only_if_clear = true;
+            return send;
+        }
+        if (slots_until_own(slot) > 0) {
+            return light_ && is_due(now, live_.next_plea()) && random_.chance(stray_plea_chance)
+                       ? std::optional{stray_plea(now, slot)}
+                       : std::nullopt;
+        }
+        light_ = live_.is_light(now);
+        if (slot > routes_refreshed_ + routes_gap_slots && std::exchange(routes_stale_, false)) {
+            routes_refreshed_ = slot;
+            Routes& routes = live_.courier().routes();
+            presence_.owe_hellos(routes.refresh() ? 1 : 0);
+            order_.set_siting(routes.siting());
+        }
+        presence_.tend(now, link_.neighbours(), live_.load(now));
+        const bool forwarder = presence_.duty().forwarder;
+        repair_.set_forwarder(forwarder);
+        const auto intent = live_.intent(now, slot, forwarder);
+        const Urgency urgency = repair_.poll(now);
+        const bool live_first = intent && intent->urgent && slots_since_live_ > 0;
+        if (urgency == Urgency::pressing
+                ? !live_first
+                : urgency == Urgency::background && (!intent || ++waited_ % background_turn == 0)) {
+            ++slots_since_live_;
+            return repair(now, slot);
+        }
+        if (hello_due && !live_first) {
+            ++slots_since_live_;
+            return hello(now, slot, 0);
+        }
+        slots_since_live_ = 0;
+        return intent ? std::optional{live(now, slot, intent->batches)} : std::nullopt;
+    }
+
+    [[nodiscard]] Origin origin_at(Slot slot) const { return link_.origin_at(slot, order_.lineup().number); }
+
+    BitWriter begin_frame(FrameKind kind, unsigned delay_steps) {
+        const Standing standing = repair_.standing();
+        BitWriter out;
+        write_head(out,
+                   {kind, delay_steps, link_.counter(), order_.marks().frontier.parcels, standing.notices});
+        live_.note_own_frame();
+        sent_ = kind;
+        return out;
+    }
+
+    Send hello(Instant now, Slot slot, unsigned delay_steps) {
+        const Origin origin = origin_at(slot);
+        const std::size_t bytes_max = body_bytes_max(origin, LabelForm::full);
+        BitWriter out = begin_frame(FrameKind::hello, delay_steps);
+        write_hello(out, presence_.say_hello(now, link_.neighbours()), 8 * (bytes_max - news_bytes_min));
+        write_ways(out, live_.courier().routes().announce());
+        out.number(log_.tip().index, tip_index_order);
+        out.bits(log_.tip().hash, 64);
+        live_.write_news(now, origin, std::nullopt, bytes_max, out);
+        return {link_.seal(origin, delay_steps, out.bytes(), true), Purpose::hello};
+    }
+
+    Send errand(Slot slot, const Porter::Turn& turn) {
+        const Origin origin = origin_at(slot);
+        BitWriter out = begin_frame(FrameKind::errand, turn.delay_steps);
+        BitWriter receipt = out;
+        write_errand(out, origin, turn.frame);
+        write_errand(receipt, origin, {.id = turn.frame.id});
+        Send send{link_.seal(origin, turn.delay_steps, out.bytes(), false),
+                  turn.frame.errand && turn.frame.errand->parcel ? Purpose::data : Purpose::marks};
+        send.purpose = Purpose::errand;
+        send.transmission.only_if_clear = turn.delay_steps > 0;
+        const std::size_t bytes = send.transmission.frame.size();
+        live_.courier().porter().note_air_times(
+            air_time(bytes), air_time(bytes - out.bytes().size() + receipt.bytes().size()));
+        return send;
+    }
+
+    // A quiet channel has room for a plea before this node's own slot comes round.
+    Send stray_plea(Instant now, Slot slot) {
+        const Origin origin = origin_at(slot);
+        BitWriter out = begin_frame(FrameKind::live, 1);
+        const Purpose purpose = live_.write_news(now, origin, std::nullopt, plea_bytes_max, out);
+        Send send{link_.seal(origin, 1, out.bytes(), true), purpose};
+        send.transmission.only_if_clear = true;
+        return send;
+    }
+
+    Send repair(Instant now, Slot slot) {
+        BitWriter out = begin_frame(FrameKind::repair, 0);
+        const Purpose purpose = repair_.compose(now, out);
+        return {link_.seal(origin_at(slot), 0, out.bytes(), true), purpose};
+    }
+
+    Send live(Instant now, Slot slot, std::optional<BatchRange> batches) {
+        const Origin origin = origin_at(slot);
+        BitWriter out = begin_frame(FrameKind::live, 0);
+        const Purpose purpose =
+            live_.write_news(now, origin, batches, body_bytes_max(origin, LabelForm::brief), out);
+        return {link_.seal(origin, 0, out.bytes(), purpose != Purpose::data), purpose};
+    }
+
+    OrderFeed& order_;
+    LogFeed& log_;
+    Random random_;
+    LinkLayer link_;
+    Presence presence_;
+    Live live_;
+    Repair repair_;
+    Slot last_slot_ = 0;
+    Slot next_slot_ = 0;
+    Slot routes_refreshed_ = 0;
+    unsigned slots_since_live_ = 0;
+    unsigned waited_ = 0;
+    FrameKind sent_{};
+    bool light_ = false;
+    bool routes_stale_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<Transport> make_transport(const TransportContext& context) {
+    return std::make_unique<CodedTransport>(context);
+}
+
+}  // namespace emberline

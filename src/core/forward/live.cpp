@@ -1,0 +1,318 @@
+#include "core/forward/live.h"
+
+#include <ranges>
+
+namespace emberline {
+
+using namespace std::chrono_literals;
+
+namespace {
+
+// From this load on the budget pays for every slot, so every node uses its own.
+constexpr float heavy_rate = 15;
+constexpr int heavy_backlog = 40;
+// A node that is stuck catches up by other means, and must not hold back the consoles meanwhile.
+constexpr Duration stuck_time = 3s;
+// While parcels wait, forwarders speak this often whatever the price, so no lost mark stops the order.
+constexpr Duration trickle_gap = 2s;
+// And once in this many pieces, so that their neighbours can tell that they live.
+constexpr int silent_pieces_max = 5;
+constexpr int unsent_max = 3;
+constexpr Duration originating_time = 400ms;
+constexpr Duration silence_patience = 600ms;
+constexpr float urgent_value = 4;
+constexpr std::uint64_t in_service_pieces = 12;
+
+constexpr float frontier_news = 1.5F;
+constexpr Duration news_doubling = 40ms;
+
+constexpr Duration mending_time = 600ms;
+constexpr int mixed_span_max = 3;
+constexpr int marks_bits_min = 70;
+constexpr float hunger_memory_slots = 30;
+constexpr float rows_per_hunger = 4;
+constexpr float slots_per_own_rate = 0.5F;
+
+std::span<const Term> span_of(const auto& terms) {
+    return {terms.data(), terms.size()};
+}
+
+}  // namespace
+
+Live::Live(const TransportContext& context, Neighbours& neighbours, Seed seed)
+    : order_(context.order),
+      neighbours_(neighbours),
+      console_(context.config.role == Role::console),
+      random_(seed),
+      marks_(order_),
+      budget_(context.now),
+      admission_(context.now),
+      tempo_(context.now),
+      own_tempo_(context.now),
+      courier_(order_, neighbours, tempo_, random_.split()),
+      view_(order_.lineup().number),
+      spoke_(context.now),
+      originating_until_(context.now) {}
+
+void Live::follow_view() {
+    const Lineup& lineup = order_.lineup();
+    if (lineup.number == view_) {
+        return;
+    }
+    if (lineup.number == view_ + 1) {
+        stock_.void_lanes(lineup.lanes_changed, lineup.start);
+    } else {
+        stock_ = {};  // any lane may have changed hands in the views between
+    }
+    courier_.on_view_change(lineup.number == view_ + 1);
+    view_ = lineup.number;
+    shortfall_.reset();
+    marks_.reset();
+}
+
+void Live::count_pieces(Instant now, int pieces) {
+    for (int piece = 0; piece < pieces; ++piece) {
+        neighbours_.count_piece();
+    }
+    pieces_ += pieces;
+    budget_.earn(now, pieces);
+    tempo_.count(now, pieces);
+}
+
+void Live::follow_order(Instant now, Slot slot) {
+    order_.settle(now, slot);
+    follow_view();
+    for (const Parcel& parcel : order_.take_released()) {
+        if (!courier_.carry(now, slot, parcel)) {
+            flood(now, parcel);
+        }
+    }
+    shortfall_.update(now, stock_, order_.marks(), order_.backlog(), forwarder_);
+}
+
+void Live::flood(Instant now, const Parcel& parcel) {
+    std::vector<Parcel> completed;
+    const int pieces = stock_.add(now, parcel, completed);
+    for (Parcel& other : completed) {
+        order_.hear_parcel(std::move(other));
+    }
+    count_pieces(now, pieces);
+    own_tempo_.count(now, console_ ? pieces : 0);
+    unsent_.insert(unsent_.end(), pieces, batch_of(parcel.stamp));
+}
+
+void Live::tend_errands(Instant now, Slot slot) {
+    for (const Parcel& parcel : courier_.tend(now, slot, stock_.newest_stamp())) {
+        flood(now, parcel);
+    }
+}
+
+void Live::note_noise(Instant now) {
+    shortfall_.hear_noise(now);
+}
+
+void Live::admit(Instant now) {
+    const bool waits_for_slots = std::ssize(unsent_) >= unsent_max;
+    if (!waits_for_slots &&
+        admission_.admit(now, std::max(backlog(now), static_cast<int>(order_.backlog())))) {
+        order_.stamp_one(now);
+    }
+}
+
+void Live::note_frame(const Neighbours::Heard& heard) {
+    if (heard.is_new) {
+        beliefs_.forget(heard.index);
+        courier_.routes().forget(heard.index);
+    }
+    const auto& hello = neighbours_.table()[heard.index].hello;
+    budget_.pay(heard.frames, hello ? hello->links.size() : neighbours_.count());
+}
+
+bool Live::hear(Instant now, Incoming& frame) {
+    BitReader& in = frame.body;
+    const Report report = read_report(in, frame.origin, frame.head.frontier_parcels);
+    const RecipeTerms terms = in.flag() ? read_recipe(in, frame.origin) : RecipeTerms{};
+    const MarkList marks = read_marks(in, frame.origin, report, order_.lineup());
+    const ByteView symbol = in.rest();
+    if (!in.ok() || symbol.size() > piece_symbol_bytes) {
+        return false;
+    }
+
+    std::vector<Parcel> parcels;
+    if (stock_.add(now, span_of(terms), symbol, parcels)) {
+        count_pieces(now, 1);
+        progressed_ =
+            PieceName::of(terms.front().column).batch <= batch_of(order_.marks().holding.through + 1);
+    }
+    for (Parcel& parcel : parcels) {
+        order_.hear_parcel(std::move(parcel));
+    }
+    order_.hear_tally(report.frontier);
+    order_.hear_tally(report.holding);
+    if (marks.base > order_.marks().holding.through) {
+        follow_order(now, frame.origin.slot);  // the tallies may let us count as far as the base
+        if (view_ != frame.origin.view) {
+            return true;
+        }
+    }
+    marks_.hear(marks);
+
+    beliefs_.hear_report(now, frame.heard.index, report, span_of(terms), stock_, heavy_);
+    shortfall_.hear_report(now, report, stock_, order_.marks());
+    if (!terms.empty()) {
+        const BatchRange batches{PieceName::of(terms.front().column).batch,
+                                 PieceName::of(terms.back().column).batch};
+        beliefs_.expect_heard(neighbours_, frame.heard.index, batches, stock_);
+    }
+    return true;
+}
+
+int Live::backlog(Instant now) const {
+    const bool counts = shortfall_.stuck_for(now) < stuck_time;
+    return backlog_around(counts ? static_cast<int>(std::min<std::uint64_t>(order_.backlog(), 1000)) : 0,
+                          beliefs_.backlog(now));
+}
+
+bool Live::is_heavy(Instant now) const {
+    return tempo_.quick_rate(now) >= heavy_rate ||
+           (backlog(now) >= heavy_backlog && shortfall_.stuck_for(now) < stuck_time);
+}
+
+Load Live::load(Instant now) const {
+    return {.in_service = pieces_ >= in_service_pieces,
+            .heavy = is_heavy(now),
+            .originates = std::ranges::count(order_.lineup().seats, neighbours_.self()) > 0,
+            .slots_needed = std::max(1, static_cast<int>(slots_per_own_rate * own_tempo_.quick_rate(now))),
+            .hunger = std::min(hunger_max, static_cast<int>(hunger_ / rows_per_hunger))};
+}
+
+float Live::marks_value(Instant now, Slot slot) {
+    const Marks& marks = order_.marks();
+    float value = marks_.has_frontier_news() ? frontier_news : 0;
+    const auto patience = courier_.patience(now);
+    const auto waiting = stock_.oldest_after(marks.frontier.through);
+    if (!patience || (waiting && (slot - *waiting) * stamp_tick > *patience)) {
+        value += marks_.news_value(stock_.newest_stamp());
+    }
+    // News waits a little for a piece to ride on, and the dearer frames are, the longer.
+    news_since_ = value > 0 ? news_since_.value_or(now) : std::optional<Instant>{};
+    return value * (1 + std::chrono::duration<float>(now - news_since_.value_or(now)) / news_doubling);
+}
+
+// A frame that is leaving anyway may as well mend the recent lacks that nobody has reported.
+std::optional<BatchRange> Live::widened(Instant now, std::optional<BatchRange> needed) const {
+    std::optional<BatchRange> batches = needed;
+    for (const auto& [batch, shelf] : stock_.shelves() | std::views::reverse) {
+        const BatchRange wider =
+            batches ? BatchRange{std::min(batch, batches->first), std::max(batch, batches->last)}
+                    : BatchRange{batch, batch};
+        if (now - shelf.touched < mending_time && wider.last - wider.first < mixed_span_max) {
+            batches = wider;
+        }
+    }
+    return batches;
+}
+
+std::optional<Live::Intent> Live::intent(Instant now, Slot slot, bool forwarder) {
+    const Marks& marks = order_.marks();
+    forwarder_ = forwarder;
+    shortfall_.set_patience(courier_.patience(now).value_or(Duration{}) + silence_patience);
+    stock_.retire(now, marks.frontier.through);
+    beliefs_.retire(stock_.floor());
+    budget_.forgive_if_idle(now);
+
+    const bool heavy = heavy_ = is_heavy(now);
+    hunger_ += ((heavy ? static_cast<float>(shortfall_.lag(stock_)) : 0) - hunger_) / hunger_memory_slots;
+    const auto& seats = order_.lineup().seats;
+    const bool has_own_marks = console_ || std::ranges::find(seats, neighbours_.self()) != seats.end();
+    const Beliefs::Stance stance{.volunteers = forwarder || heavy || now < originating_until_,
+                                 .heavy = heavy,
+                                 .frontier = marks.frontier,
+                                 .first_open = batch_of(marks.holding.through + 1)};
+    const Offer offer = beliefs_.best_offer(now, neighbours_, stock_, stance, random_);
+    if (!unsent_.empty()) {
+        // Nobody else can send these, whatever the neighbours' ranks suggest.
+        originating_until_ = now + originating_time;
+        const BatchRange own{unsent_.front(), unsent_.front()};
+        return Intent{heavy ? own : widened(now, own), true};
+    }
+    const bool urgent = offer.value >= urgent_value;
+
+    const bool carries_marks = forwarder || has_own_marks;
+    const float value = offer.value + (carries_marks ? marks_value(now, slot) : 0);
+    const bool overdue =
+        carries_marks && ((shortfall_.stuck_for(now) > stuck_time && now - spoke_ > trickle_gap) ||
+                          pieces_ - pieces_when_spoke_ > static_cast<std::uint64_t>(silent_pieces_max));
+    if (heavy || urgent || overdue || value >= budget_.price() || shortfall_.is_due(now)) {
+        return Intent{heavy ? (offer.batches ? offer.batches : widened(now, std::nullopt))
+                            : widened(now, offer.batches),
+                      urgent};
+    }
+    return std::nullopt;
+}
+
+Report Live::report(Instant now) {
+    const Marks& marks = order_.marks();
+    Report report{.frontier = marks.frontier,
+                  .holding = marks.holding,
+                  .backlog = backlog(now),
+                  .plea = shortfall_.plead(now)};
+    const Stock::Shelves& shelves = stock_.shelves();
+    for (auto shelf = shelves.lower_bound(report.first_open());
+         shelf != shelves.end() && report.ranks.size() < ranks_max; ++shelf) {
+        if (shelf->second.rank > 0) {
+            report.ranks.push_back({shelf->first, shelf->second.rank});
+        }
+    }
+    return report;
+}
+
+// Under heavy load neighbours often lag this node's frontier, and could not count from there.
+Stamp Live::count_base(Instant now) const {
+    const Stamp frontier = order_.marks().frontier.through;
+    const Stamp earlier = frontier - batch_stamps / 2;
+    return is_heavy(now) && earlier > order_.lineup().start && order_.count_at(0, earlier) ? earlier
+                                                                                           : frontier;
+}
+
+Purpose Live::write_news(Instant now, const Origin& origin, std::optional<BatchRange> batches,
+                         std::size_t bytes_max, BitWriter& out) {
+    const Report news = report(now);
+    write_report(out, origin, news);
+
+    const std::size_t lineup_bits = order_.lineup().lanes.size() + order_.lineup().seats.size();
+    const std::size_t reserved_bits = out.bit_count() + 8 * piece_symbol_bytes + lineup_bits + marks_bits_min;
+    Combination mixed;
+    if (batches && 8 * bytes_max > reserved_bits) {
+        mixed = stock_.mix(origin, *batches, 8 * bytes_max - reserved_bits, random_);
+    }
+    while (!mixed.symbol.empty() && mixed.symbol.back() == 0) {
+        mixed.symbol.pop_back();
+    }
+    out.flag(!mixed.terms.empty());
+    if (!mixed.terms.empty()) {
+        write_recipe(out, origin, span_of(mixed.terms));
+        beliefs_.expect_mine_heard(neighbours_, *batches, stock_);
+    }
+    if (batches && !unsent_.empty()) {
+        unsent_.pop_front();
+    }
+
+    // Whole counts need no common ground, so they go wherever there is room.
+    const auto base = mixed.terms.empty() ? std::nullopt : std::optional{count_base(now)};
+    const std::size_t end_bits = 8 * (bytes_max - mixed.symbol.size());
+    write_marks(out, origin, news,
+                marks_.choose(origin, news, base, end_bits - std::min(end_bits, out.bit_count())));
+    out.raw(mixed.symbol);
+
+    beliefs_.expect_marks_heard(news.frontier.parcels);
+    spoke_ = now;
+    news_since_.reset();
+    pieces_when_spoke_ = pieces_;
+    if (!mixed.terms.empty()) {
+        return Purpose::data;
+    }
+    return news.plea > 0 ? Purpose::request : Purpose::marks;
+}
+
+}  // namespace emberline

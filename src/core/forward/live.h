@@ -1,0 +1,88 @@
+#pragma once
+
+#include <deque>
+
+#include "core/air/link_layer.h"
+#include "core/air/presence.h"
+#include "core/courier/courier.h"
+#include "core/forward/admission.h"
+#include "core/forward/beliefs.h"
+#include "core/forward/budget.h"
+#include "core/forward/mark_sharing.h"
+#include "core/forward/shortfall.h"
+
+namespace emberline {
+
+// Live traffic: recoded pieces, with reports and marks riding on them. It decides whether a slot is worth
+// using, and on what.
+class Live {
+public:
+    Live(const TransportContext& context, Neighbours& neighbours, Seed seed);
+
+    // Follows ordering: its view, its frontier, and the parcels that it releases.
+    void follow_order(Instant now, Slot slot);
+    void admit(Instant now);
+    void tend_errands(Instant now, Slot slot);
+    // A frame in a forwarder's slot was lost.
+    void note_noise(Instant now);
+    // Any frame, of any kind, from a neighbour.
+    void note_frame(const Neighbours::Heard& heard);
+    void note_own_frame() { budget_.pay(1, neighbours_.count()); }
+    // Reads what write_news() wrote, in our own view. False if it is malformed.
+    [[nodiscard]] bool hear(Instant now, Incoming& frame);
+
+    struct Intent {
+        std::optional<BatchRange> batches;
+        bool urgent = false;
+    };
+    [[nodiscard]] std::optional<Intent> intent(Instant now, Slot slot, bool forwarder);
+    // Adds a report, marks, and a symbol of `batches`, if any, until `out` has `bytes_max` at most.
+    Purpose write_news(Instant now, const Origin& origin, std::optional<BatchRange> batches,
+                       std::size_t bytes_max, BitWriter& out);
+
+    [[nodiscard]] Load load(Instant now) const;
+    [[nodiscard]] bool is_light(Instant now) const { return courier_.patience(now).has_value(); }
+    [[nodiscard]] std::optional<Instant> next_plea() const { return shortfall_.next_plea(); }
+    // Whether it has moved towards its oldest open batch since the last call.
+    [[nodiscard]] bool take_progress() { return std::exchange(progressed_, false); }
+    [[nodiscard]] Courier& courier() { return courier_; }
+
+private:
+    void follow_view();
+    [[nodiscard]] std::optional<BatchRange> widened(Instant now, std::optional<BatchRange> needed) const;
+    void flood(Instant now, const Parcel& parcel);
+    [[nodiscard]] float marks_value(Instant now, Slot slot);
+    void count_pieces(Instant now, int pieces);
+    [[nodiscard]] int backlog(Instant now) const;
+    [[nodiscard]] bool is_heavy(Instant now) const;
+    [[nodiscard]] Report report(Instant now);
+    [[nodiscard]] Stamp count_base(Instant now) const;
+
+    OrderFeed& order_;
+    Neighbours& neighbours_;
+    bool console_;
+    Random random_;
+    Stock stock_;
+    Beliefs beliefs_;
+    Shortfall shortfall_;
+    MarkSharing marks_;
+    Budget budget_;
+    Admission admission_;
+    Tempo tempo_;
+    Tempo own_tempo_;
+    Courier courier_;
+
+    ViewNumber view_;
+    Instant spoke_;
+    Instant originating_until_;
+    std::uint64_t pieces_ = 0;
+    std::uint64_t pieces_when_spoke_ = 0;
+    std::deque<Batch> unsent_;  // of each piece that starts from here and has not had a slot
+    float hunger_ = 0;
+    bool forwarder_ = false;
+    bool heavy_ = false;
+    bool progressed_ = false;
+    std::optional<Instant> news_since_;
+};
+
+}  // namespace emberline

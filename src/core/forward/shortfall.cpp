@@ -1,0 +1,134 @@
+#include "core/forward/shortfall.h"
+
+namespace emberline {
+
+using namespace std::chrono_literals;
+
+namespace {
+
+constexpr Duration rank_patience = 150ms;
+// Counts outrun data, and stability takes two crossings.
+constexpr Duration count_patience = 2500ms;
+constexpr Duration stability_patience = 5s;
+constexpr int hint_noises = 2;
+constexpr Duration hint_quiet = 150ms;
+constexpr Duration hint_memory = 250ms;
+constexpr Duration hint_patience = 100ms;
+constexpr int false_hints_max = 3;
+
+constexpr Duration plea_gap = 120ms;
+// After this many pleas that brought nothing, the gap doubles each time, up to half a minute.
+constexpr int quick_pleas = 3;
+constexpr int plea_doublings_max = 8;
+
+}  // namespace
+
+void Shortfall::Lag::see(Instant now, std::uint64_t theirs, std::uint64_t mine) {
+    best_ = std::max(best_, theirs);
+    if (mine >= target_) {
+        target_ = best_;
+        since_ = mine < target_ ? std::optional{now} : std::nullopt;
+    }
+}
+
+void Shortfall::hear_report(Instant now, const Report& theirs, const Stock& stock, const Marks& marks) {
+    for (const auto& [batch, rank] : theirs.ranks) {
+        if (batch >= batch_of(marks.holding.through + 1)) {
+            ranks_[batch].see(now, rank, stock.rank(batch));
+        }
+    }
+    reported_ = now;
+    noises_ = 0;
+    holding_.see(now, theirs.holding.parcels, marks.holding.parcels);
+}
+
+void Shortfall::update(Instant now, const Stock& stock, const Marks& marks, std::uint64_t backlog,
+                       bool forwarder) {
+    constexpr std::size_t batches_max = 64;  // reached only by a node that is stuck far behind
+    ranks_.erase(ranks_.begin(), ranks_.lower_bound(batch_of(marks.holding.through + 1)));
+    while (ranks_.size() > batches_max) {
+        ranks_.erase(ranks_.begin());
+    }
+    for (auto& [batch, lag] : ranks_) {
+        lag.see(now, 0, stock.rank(batch));
+    }
+    holding_.see(now, 0, marks.holding.parcels);
+    const std::uint64_t had = marks.frontier.parcels + stock.parcels_after(marks.frontier.through);
+    counted_.see(now, marks.frontier.parcels + backlog, had);
+
+    if (!waiting_ || marks.frontier.parcels != frontier_parcels_) {
+        moved_ = now;
+    }
+    if (had + marks.frontier.parcels != progress_) {
+        fruitless_pleas_ = 0;
+        false_hints_ = 0;
+    }
+    progress_ = had + marks.frontier.parcels;
+    frontier_parcels_ = marks.frontier.parcels;
+    waiting_ = backlog > 0;
+    forwarder_ = forwarder;
+    if (!emberline::is_due(now, overdue_at())) {
+        pleas_ = 0;
+    }
+}
+
+void Shortfall::reset() {
+    ranks_.clear();
+    holding_ = {};
+    counted_ = {};
+}
+
+void Shortfall::hear_noise(Instant now) {
+    if (now - reported_ > hint_quiet) {
+        noises_ = now - noisy_ > hint_memory ? 1 : noises_ + 1;
+        noisy_ = now;
+    }
+}
+
+std::optional<Instant> Shortfall::overdue_at() const {
+    auto overdue = holding_.after(rank_patience);
+    for (const auto& [batch, lag] : ranks_) {
+        overdue = earliest({overdue, lag.after(rank_patience)});
+    }
+    if (forwarder_) {
+        overdue = earliest({overdue, counted_.after(count_patience)});
+    }
+    if (waiting_) {
+        overdue = earliest({overdue, std::min(moved_ + stability_patience,
+                                              std::max({moved_, reported_}) + silence_patience_)});
+    }
+    if (noises_ >= hint_noises && false_hints_ < false_hints_max) {
+        overdue = earliest({overdue, noisy_ + hint_patience});
+    }
+    return overdue;
+}
+
+std::optional<Instant> Shortfall::next_plea() const {
+    const auto overdue = overdue_at();
+    if (!overdue || pleas_ == 0) {
+        return overdue;
+    }
+    const int doublings =
+        std::clamp(std::max(fruitless_pleas_, pleas_ / 4) - quick_pleas, 0, plea_doublings_max);
+    return std::max(*overdue, pleaded_ + plea_gap * (1 << doublings));
+}
+
+int Shortfall::plead(Instant now) {
+    if (!is_due(now)) {
+        return 0;
+    }
+    pleaded_ = now;
+    ++fruitless_pleas_;
+    false_hints_ += noises_ >= hint_noises ? 1 : 0;
+    return std::min(++pleas_, plea_max);
+}
+
+int Shortfall::lag(const Stock& stock) const {
+    int rows = 0;
+    for (const auto& [batch, lag] : ranks_) {
+        rows += std::max(0, static_cast<int>(lag.best()) - stock.rank(batch));
+    }
+    return rows;
+}
+
+}  // namespace emberline

@@ -1,0 +1,67 @@
+#pragma once
+
+#include "core/base/deadline.h"
+#include "core/forward/stock.h"
+
+namespace emberline {
+
+// Decides when a node has lacked something for long enough to plead for it. Most lacks mend themselves
+// within a frame or two, and eager pleas would cause the congestion that they try to mend.
+class Shortfall {
+public:
+    void hear_report(Instant now, const Report& theirs, const Stock& stock, const Marks& marks);
+    // `backlog` is the number of parcels known to lie past the frontier.
+    void update(Instant now, const Stock& stock, const Marks& marks, std::uint64_t backlog, bool forwarder);
+    // Lost frames with no good one among them suggest a flood that passed unheard. That is only a hint,
+    // and a node that it keeps misleading heeds it less and less.
+    void hear_noise(Instant now);
+    // How long a silence may last while parcels wait to be stable.
+    void set_patience(Duration patience) { silence_patience_ = patience; }
+    void reset();
+
+    [[nodiscard]] std::optional<Instant> next_plea() const;
+    [[nodiscard]] bool is_due(Instant now) const { return emberline::is_due(now, next_plea()); }
+    // The level for a report that is leaving now; 0 if nothing is overdue.
+    [[nodiscard]] int plead(Instant now);
+    // How long the frontier has stood still with parcels waiting.
+    [[nodiscard]] Duration stuck_for(Instant now) const { return waiting_ ? now - moved_ : Duration{}; }
+    // By how many rows the neighbours lead.
+    [[nodiscard]] int lag(const Stock& stock) const;
+
+private:
+    // A level that others have reached, and since when this node has been short of it.
+    class Lag {
+    public:
+        void see(Instant now, std::uint64_t theirs, std::uint64_t mine);
+        [[nodiscard]] std::optional<Instant> after(Duration patience) const {
+            return since_ ? std::optional{*since_ + patience} : std::nullopt;
+        }
+        [[nodiscard]] std::uint64_t best() const { return best_; }
+
+    private:
+        std::uint64_t best_ = 0;
+        std::uint64_t target_ = 0;
+        std::optional<Instant> since_;
+    };
+
+    [[nodiscard]] std::optional<Instant> overdue_at() const;
+
+    boost::container::flat_map<Batch, Lag> ranks_;
+    Lag holding_;
+    Lag counted_;
+    std::uint64_t frontier_parcels_ = 0;
+    std::uint64_t progress_ = 0;
+    Duration silence_patience_{};
+    Instant moved_;
+    Instant pleaded_;
+    Instant reported_;
+    Instant noisy_;
+    int noises_ = 0;
+    int false_hints_ = 0;
+    int pleas_ = 0;
+    int fruitless_pleas_ = 0;
+    bool waiting_ = false;
+    bool forwarder_ = false;
+};
+
+}  // namespace emberline

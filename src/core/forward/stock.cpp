@@ -1,0 +1,177 @@
+#include "core/forward/stock.h"
+
+namespace emberline {
+
+using namespace std::chrono_literals;
+
+namespace {
+
+// A neighbour that lags by more than this catches up from the log instead.
+constexpr Duration keep_time = 6s;
+// Well past what admission lets into the mesh. When it is reached, further symbols are ignored.
+constexpr std::size_t rows_max = 4096;
+
+using RowList = boost::container::small_vector<const Combination*, 128>;
+
+std::span<const Term> span_of(const Combination& combination) {
+    return {combination.terms.data(), combination.terms.size()};
+}
+
+Combination mix_rows(const Origin& origin, const RowList& rows) {
+    Combination mixed;
+    for (const Combination* const row : rows) {
+        mixed.add(implied_factor(origin, row->terms.front().column), *row);
+    }
+    return mixed;
+}
+
+bool fits(const Origin& origin, const Combination& mixed, std::size_t room_bits) {
+    BitWriter recipe;
+    write_recipe(recipe, origin, span_of(mixed));
+    return recipe.bit_count() <= room_bits;
+}
+
+// Drops the rows that are dearest to describe: the newest batch of several, then unsolved rows, then lanes.
+void thin_out(RowList& rows, Random& random) {
+    const auto name = [](const Combination* row) { return PieceName::of(row->terms.front().column); };
+    const auto drop = [&](auto&& is_dropped) {
+        rows.erase(std::remove_if(rows.begin(), rows.end(), is_dropped), rows.end());
+    };
+    const PieceName oldest = name(rows.front());
+    const PieceName newest = name(rows.back());
+    if (oldest.batch != newest.batch) {
+        drop([&](const Combination* row) { return name(row).batch == newest.batch; });
+    } else if (!std::ranges::all_of(rows, &Combination::is_solved) &&
+               std::ranges::any_of(rows, &Combination::is_solved)) {
+        drop([&](const Combination* row) { return !row->is_solved() && random.chance(0.6); });
+    } else if (oldest.lane != newest.lane) {
+        drop([lane = name(rows[random.below(rows.size())]).lane, &name](const Combination* row) {
+            return name(row).lane == lane;
+        });
+    } else {
+        const auto half = static_cast<std::ptrdiff_t>((rows.size() + 1) / 2);
+        const auto first = random.chance(0.5) ? rows.begin() : rows.end() - half;
+        rows.erase(first, first + half);
+    }
+}
+
+}  // namespace
+
+void Stock::note_row(Instant now, Column pivot) {
+    Shelf& shelf = shelves_[PieceName::of(pivot).batch];
+    ++shelf.rank;
+    shelf.touched = now;
+}
+
+int Stock::add(Instant now, const Parcel& parcel, std::vector<Parcel>& parcels) {
+    int added = 0;
+    for (const Piece& piece : split_parcel(parcel)) {
+        const Term term{piece.column, 1};
+        added += add(now, {&term, 1}, piece.symbol, parcels) ? 1 : 0;
+    }
+    return added;
+}
+
+bool Stock::add(Instant now, std::span<const Term> terms, ByteView symbol, std::vector<Parcel>& parcels) {
+    if (terms.empty() || PieceName::of(terms.front().column).batch < floor_ ||
+        decoder_.rows().size() >= rows_max) {
+        return false;
+    }
+    std::vector<Column> solved;
+    const auto pivot = decoder_.add(terms, symbol, solved);
+    if (!pivot) {
+        return false;
+    }
+    note_row(now, *pivot);
+    for (const Column column : solved) {
+        if (auto parcel = join_parcel(decoder_, column)) {
+            parcels_.emplace(parcel->stamp, parcel->lane);
+            parcels.push_back(std::move(*parcel));
+        }
+    }
+    return true;
+}
+
+void Stock::retire(Instant now, Stamp frontier) {
+    const Batch old_floor = floor_;
+    for (auto& [batch, shelf] : shelves_) {
+        if (batch >= batch_of(frontier + 1)) {
+            break;
+        }
+        shelf.passed = shelf.passed.value_or(now);
+        if (now - *shelf.passed > keep_time || decoder_.rows().size() > rows_max / 2) {
+            floor_ = batch + 1;
+        }
+    }
+    if (floor_ != old_floor) {
+        shelves_.erase(shelves_.begin(), shelves_.lower_bound(floor_));
+        parcels_.erase(parcels_.begin(), parcels_.lower_bound({floor_ * batch_stamps, 0}));
+        decoder_.forget([&](Column column) { return PieceName::of(column).batch < floor_; });
+    }
+}
+
+void Stock::void_lanes(std::uint32_t lanes, Stamp cut) {
+    const auto changed = [&](Lane lane) { return (lanes >> lane & 1U) != 0; };
+    decoder_.forget([&](Column column) {
+        const PieceName name = PieceName::of(column);
+        return changed(name.lane) && name.batch > batch_of(cut);
+    });
+    parcels_.erase(
+        std::remove_if(parcels_.begin(), parcels_.end(),
+                       [&](const auto& parcel) { return changed(parcel.second) && parcel.first > cut; }),
+        parcels_.end());
+    for (auto& [batch, shelf] : shelves_) {
+        shelf.rank = static_cast<int>(decoder_.rows().lower_bound(PieceName{batch + 1}.column()) -
+                                      decoder_.rows().lower_bound(PieceName{batch}.column()));
+    }
+}
+
+Combination Stock::mix(const Origin& origin, BatchRange batches, std::size_t room_bits,
+                       Random& random) const {
+    RowList rows;
+    const auto end = decoder_.rows().lower_bound(PieceName{batches.last + 1}.column());
+    for (auto row = decoder_.rows().lower_bound(PieceName{batches.first}.column()); row != end; ++row) {
+        rows.push_back(&row->second);
+    }
+    for (; !rows.empty(); thin_out(rows, random)) {
+        if (Combination mixed = mix_rows(origin, rows); fits(origin, mixed, room_bits)) {
+            return mixed;
+        }
+    }
+    return {};
+}
+
+int Stock::rank(Batch batch) const {
+    const auto shelf = shelves_.find(batch);
+    return shelf == shelves_.end() ? 0 : shelf->second.rank;
+}
+
+int Stock::pivots_outside(Batch batch, std::span<const Term> terms) const {
+    int outside = rank(batch);
+    auto row = decoder_.rows().lower_bound(PieceName{batch}.column());
+    for (const Term& term : terms) {
+        while (row != decoder_.rows().end() && row->first < term.column) {
+            ++row;
+        }
+        outside -= row != decoder_.rows().end() && row->first == term.column ? 1 : 0;
+    }
+    return outside;
+}
+
+std::size_t Stock::parcels_after(Stamp stamp) const {
+    return parcels_.end() - parcels_.lower_bound({stamp + 1, 0});
+}
+
+std::optional<Stamp> Stock::oldest_after(Stamp stamp) const {
+    const auto oldest = parcels_.lower_bound({stamp + 1, 0});
+    return oldest == parcels_.end() ? std::nullopt : std::optional{oldest->first};
+}
+
+Stamp Stock::newest_stamp() const {
+    if (decoder_.unsolved_rows() > 0) {
+        return (shelves_.rbegin()->first + 1) * batch_stamps;
+    }
+    return parcels_.empty() ? 0 : parcels_.rbegin()->first;
+}
+
+}  // namespace emberline

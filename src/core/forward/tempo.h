@@ -1,0 +1,26 @@
+#pragma once
+
+#include "core/base/types.h"
+
+namespace emberline {
+
+// The mesh's load, as each node measures it from the pieces that reach it.
+class Tempo {
+public:
+    explicit Tempo(Instant now) : counted_(now) {}
+
+    void count(Instant now, int pieces);
+
+    // Pieces a second: one follows a burst within a second, the other is steady under random arrivals.
+    [[nodiscard]] float quick_rate(Instant now) const;
+    [[nodiscard]] float steady_rate(Instant now) const;
+    // Whether both are within `rate`, allowing for the quick one's noise.
+    [[nodiscard]] bool is_below(Instant now, float rate) const;
+
+private:
+    Instant counted_;
+    float quick_ = 0;
+    float steady_ = 0;
+};
+
+}  // namespace emberline

@@ -1,0 +1,46 @@
+// An errand goes hop by hop to one voter, where a live frame would spread everywhere.
+#pragma once
+
+#include "core/order/marks.h"
+#include "core/wire/recipe.h"
+
+namespace emberline {
+
+using SeatSet = std::uint16_t;
+
+inline constexpr std::size_t takers_max = 3;
+// How far an errand has still to go, in quarter frames. It falls at every hop, so no errand can circle.
+using Level = std::uint8_t;
+inline constexpr Level level_max = 255;
+
+// Tells errands apart along one leg of their way.
+struct ErrandId {
+    std::uint16_t serial = 0;
+    Seat target = 0;
+    auto operator<=>(const ErrandId&) const = default;
+};
+
+struct Errand {
+    ErrandId id;
+    // With none, this comes from a console, and `mark` is that of its lane. Otherwise it passes from voter
+    // to voter, and `mark` is a tally that these seats hold through.
+    SeatSet holders = 0;
+    Lane lane = 0;
+    Mark mark;
+    std::optional<Parcel> parcel;  // of `lane`; one piece at most
+};
+
+// The first taker who hears it carries it on. With no errand, the frame says that `id` has reached `level`.
+struct ErrandFrame {
+    ErrandId id;
+    Level level = 0;
+    std::array<NodeId, takers_max> takers{};
+    std::optional<Errand> errand;
+};
+
+// An errand's frames have one length at every hop, so that a sender can tell the next by its carrier.
+// Short ones are padded by their serial, so that different errands seldom share that length.
+void write_errand(BitWriter& out, const Origin& origin, const ErrandFrame& frame);
+[[nodiscard]] ErrandFrame read_errand(BitReader& in, const Origin& origin, const Lineup& lineup);
+
+}  // namespace emberline

@@ -1,0 +1,26 @@
+// The start of every frame's body.
+#pragma once
+
+#include "core/base/bits.h"
+
+namespace emberline {
+
+enum class FrameKind : std::uint8_t { live, hello, repair, errand };
+
+// A frame may start a few steps late in its slot, after sensing the carrier, and so give way to others.
+inline constexpr Duration delay_step{400};
+inline constexpr unsigned delay_steps_max = 3;
+inline constexpr unsigned counter_span = 16;
+
+struct FrameHead {
+    FrameKind kind = FrameKind::live;
+    unsigned delay_steps = 0;
+    unsigned counter = 0;  // of the sender's frames, modulo counter_span; gaps measure the link
+    std::uint64_t frontier_parcels = 0;
+    std::uint8_t notices = 0;
+};
+
+void write_head(BitWriter& out, const FrameHead& head);
+[[nodiscard]] FrameHead read_head(BitReader& in);
+
+}  // namespace emberline

@@ -1,0 +1,87 @@
+#include "core/wire/hello.h"
+
+#include <cmath>
+
+namespace emberline {
+
+namespace {
+
+constexpr unsigned node_bits = 16;
+constexpr unsigned slot_bits = 5;
+constexpr unsigned level_bits = 4;
+constexpr float level_max = 15;
+constexpr float signal_step_db = 2;
+constexpr unsigned small_bits = 3;
+constexpr int small_max = 7;
+constexpr std::size_t link_bits_max =
+    1 + node_bits + 2 * level_bits + small_bits + 1 + 12 + cycle_slots * slot_bits / 2;
+
+void write_duty(BitWriter& out, Duty duty) {
+    out.flag(duty.forwarder);
+    out.number(std::popcount(duty.slots), 1);
+    for (SlotSet left = duty.slots; left != 0; left &= left - 1) {
+        out.bits(std::countr_zero(left), slot_bits);
+    }
+}
+
+Duty read_duty(BitReader& in) {
+    Duty duty{.forwarder = in.flag()};
+    for (auto left = in.number_up_to(cycle_slots / 2, 1); left > 0; --left) {
+        duty.slots |= SlotSet{1} << in.bits(slot_bits);
+    }
+    return duty;
+}
+
+void write_level(BitWriter& out, float level) {
+    out.bits(std::lround(std::clamp(level, 0.F, level_max)), level_bits);
+}
+
+}  // namespace
+
+const Link* Hello::link_from(NodeId node) const {
+    const auto link = std::ranges::find(links, node, &Link::from);
+    return link == links.end() ? nullptr : &*link;
+}
+
+void write_hello(BitWriter& out, const Hello& hello, std::size_t room_bits) {
+    const std::size_t end = out.bit_count() + room_bits;
+    write_duty(out, hello.duty);
+    out.flag(hello.mobile);
+    out.flag(hello.crowded);
+    out.bits(hello.hunger, small_bits);
+    for (const Link& link : hello.links) {
+        if (out.bit_count() + link_bits_max >= end) {
+            break;
+        }
+        out.flag(true);
+        out.bits(static_cast<std::uint64_t>(link.from), node_bits);
+        write_duty(out, link.duty);
+        write_level(out, link.signal_db / signal_step_db);
+        write_level(out, link.quality * level_max);
+        out.flag(link.mutual);
+        out.bits(std::min(link.common, small_max), small_bits);
+    }
+    out.flag(false);
+}
+
+Hello read_hello(BitReader& in) {
+    Hello hello{.duty = read_duty(in),
+                .mobile = in.flag(),
+                .crowded = in.flag(),
+                .hunger = static_cast<int>(in.bits(small_bits))};
+    while (in.flag()) {
+        if (hello.links.size() == neighbours_max) {
+            in.fail();
+            break;
+        }
+        hello.links.push_back({.from = static_cast<NodeId>(in.bits(node_bits)),
+                               .duty = read_duty(in),
+                               .signal_db = static_cast<float>(in.bits(level_bits)) * signal_step_db,
+                               .quality = static_cast<float>(in.bits(level_bits)) / level_max,
+                               .mutual = in.flag(),
+                               .common = static_cast<int>(in.bits(small_bits))});
+    }
+    return hello;
+}
+
+}  // namespace emberline

@@ -1,0 +1,62 @@
+#include "core/wire/report.h"
+
+namespace emberline {
+
+namespace {
+
+// Each order suits the field's usual size at ten commands a second.
+constexpr unsigned frontier_age_order = 8;
+constexpr unsigned holding_lead_order = 5;
+constexpr unsigned count_order = 2;
+constexpr unsigned small_bits = 2;
+constexpr int backlog_step = 4;
+constexpr std::uint64_t count_max = 1U << 20U;
+
+}  // namespace
+
+void write_stamp(BitWriter& out, Stamp stamp, Stamp near, unsigned order) {
+    out.signed_number(stamp - near, order);
+}
+
+Stamp read_stamp(BitReader& in, Stamp near, unsigned order) {
+    const Stamp stamp = near + in.signed_number(order);
+    return stamp >= 0 && stamp <= static_cast<Stamp>(stamp_gap_max) ? stamp : static_cast<Stamp>(in.fail());
+}
+
+void write_report(BitWriter& out, const Origin& origin, const Report& report) {
+    write_stamp(out, report.frontier.through, origin.slot, frontier_age_order);
+    out.flag(report.holding != report.frontier);
+    if (report.holding != report.frontier) {
+        out.number(report.holding.through - report.frontier.through, holding_lead_order);
+        out.number(report.holding.parcels - report.frontier.parcels, count_order);
+    }
+    out.bits(report.ranks.size(), small_bits);
+    Batch next = report.first_open();
+    for (const auto& [batch, rank] : report.ranks) {
+        out.number(batch - next);
+        out.number(rank - 1, count_order + 1);
+        next = batch + 1;
+    }
+    out.number(report.backlog / backlog_step, count_order);
+    out.bits(report.plea, small_bits);
+}
+
+Report read_report(BitReader& in, const Origin& origin, std::uint64_t frontier_parcels) {
+    Report report{.frontier = {read_stamp(in, origin.slot, frontier_age_order), frontier_parcels}};
+    report.holding = report.frontier;
+    if (in.flag()) {
+        report.holding.through += static_cast<Stamp>(in.number_up_to(stamp_gap_max, holding_lead_order));
+        report.holding.parcels += in.number_up_to(count_max, count_order);
+    }
+    Batch next = report.first_open();
+    for (auto left = in.bits(small_bits); left > 0; --left) {
+        const Batch batch = next + static_cast<Batch>(in.number_up_to(stamp_gap_max / batch_stamps));
+        report.ranks.push_back({batch, static_cast<int>(in.number_up_to(count_max, count_order + 1)) + 1});
+        next = batch + 1;
+    }
+    report.backlog = static_cast<int>(in.number_up_to(count_max, count_order)) * backlog_step;
+    report.plea = static_cast<int>(in.bits(small_bits));
+    return report;
+}
+
+}  // namespace emberline

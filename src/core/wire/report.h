@@ -1,0 +1,42 @@
+// What a node says of its own progress, in every live frame and hello. There is no separate request: a
+// report with a plea asks for whatever it shows to be missing.
+#pragma once
+
+#include <boost/container/static_vector.hpp>
+
+#include "core/order/marks.h"
+#include "core/wire/recipe.h"
+
+namespace emberline {
+
+struct BatchRank {
+    Batch batch = 0;
+    int rank = 0;
+    bool operator==(const BatchRank&) const = default;
+};
+
+inline constexpr std::size_t ranks_max = 3;
+inline constexpr int plea_max = 3;
+
+struct Report {
+    Tally frontier;
+    Tally holding;
+    // The first batches past its holding in which it has rows. If the list is full, later ones are unknown.
+    boost::container::static_vector<BatchRank, ranks_max> ranks;
+    int backlog = 0;  // the worst around, for admission; rounded down on air
+    int plea = 0;     // how many times running it has asked, up to plea_max
+
+    [[nodiscard]] Batch first_open() const { return batch_of(holding.through + 1); }
+};
+
+// The frontier's parcel count travels earlier in the frame.
+void write_report(BitWriter& out, const Origin& origin, const Report& report);
+[[nodiscard]] Report read_report(BitReader& in, const Origin& origin, std::uint64_t frontier_parcels);
+
+// A stamp, as its distance from another.
+void write_stamp(BitWriter& out, Stamp stamp, Stamp near, unsigned order);
+[[nodiscard]] Stamp read_stamp(BitReader& in, Stamp near, unsigned order);
+
+inline constexpr std::uint64_t stamp_gap_max = std::uint64_t{1} << 41U;  // past any slot
+
+}  // namespace emberline

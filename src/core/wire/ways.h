@@ -1,0 +1,25 @@
+// The part of a hello that says how far its sender is from each voter.
+#pragma once
+
+#include <boost/container/static_vector.hpp>
+
+#include "core/base/bits.h"
+
+namespace emberline {
+
+// Distances are the frames that an errand is expected to take.
+inline constexpr float distance_unknown = 63.75F;
+
+struct Way {
+    float distance = distance_unknown;
+    float remoteness = distance_unknown;  // that voter's own mean distance from the others
+};
+
+using Ways = boost::container::static_vector<Way, voters_max>;  // by seat
+
+void write_ways(BitWriter& out, const Ways& ways);
+[[nodiscard]] Ways read_ways(BitReader& in);
+// As it will be read.
+[[nodiscard]] float rounded_distance(float distance);
+
+}  // namespace emberline
