@@ -15,16 +15,16 @@ using namespace std::chrono_literals;
 // A flood that is passing mends most differences by itself in this time.
 constexpr Duration flood_passes = 400ms;
 // Whoever may lack something speaks first: one list from it does what a dozen from its neighbours would.
-constexpr Duration ask_delay_min = 100ms;
-constexpr Duration ask_delay_max = 250ms;
+constexpr Duration ask_delay_min = 50ms;
+constexpr Duration ask_delay_max = 150ms;
 constexpr Duration tell_delay_min = 250ms;
 constexpr Duration tell_delay_max = 600ms;
 // While frontiers move, frames are frequent enough to show a neighbour that it lags.
 constexpr Duration quiet_after = 1500ms;
 // A view change takes less than this. From then on, a mere suspicion is retried at about the same interval.
 constexpr Duration votes_linger = 8s;
-constexpr unsigned suspicion_tries = 6;
-constexpr Backoff retry{.first = 400ms, .quick_tries = 3, .longest = 60s};
+constexpr unsigned suspicion_tries = 9;
+constexpr Backoff retry{.first = 250ms, .quick_tries = 5, .longest = 60s};
 // Besides the one that an inventory names, about two neighbours answer it.
 constexpr double volunteer_chance = 0.25;
 constexpr std::size_t disputes_max = 32;
@@ -191,12 +191,10 @@ void AntiEntropy::hear_inventory(Instant now, NodeId neighbour, BitReader& in) {
         count_try(now);
     } else if (names_us) {
         // They hear us and have something new, so asking will work, whatever failed before.
-        for (Dispute& dispute : disputes_) {
-            if (dispute.neighbour == neighbour) {
-                dispute.they_lag = false;
-                dispute.due = earliest({dispute.due, now + ask_delay_min});
-            }
-        }
+        const auto known = std::ranges::find(disputes_, neighbour, &Dispute::neighbour);
+        Dispute& dispute = known != disputes_.end() ? *known : dispute_over(now, {});
+        dispute.quiet_until = now;
+        raise(now, dispute, neighbour, false);
     }
 }
 

@@ -20,6 +20,9 @@ constexpr Duration patience = 1200ms;
 constexpr Duration patience_after_cut = 200ms;
 constexpr std::uint64_t step_parcels_max = 8;
 constexpr Backoff retry{.first = 250ms, .quick_tries = 8, .longest = 20s};
+// The neighbour that we hear best may not hear us, so later requests are open to anyone in turn.
+constexpr unsigned named_tries = 2;
+constexpr double open_answer_chance = 0.5;
 // Whoever adopts a checkpoint must still be within reach of live coding.
 constexpr Duration fresh_for = 700ms;
 constexpr Duration transfer_lifetime = 3s;
@@ -30,6 +33,10 @@ constexpr unsigned index_order = 12;
 // Enough to tell how far off a checkpoint is. A wrong guess costs frames only: ordering judges the contents.
 constexpr unsigned view_bits = 8;
 constexpr unsigned parcels_bits = 24;
+
+auto progress_of(const Standing& standing) {
+    return std::pair{standing.view, standing.frontier_parcels};
+}
 
 BlobId id_of(ByteView checkpoint) {
     return static_cast<BlobId>(XXH3_64bits(checkpoint.data(), checkpoint.size()));
@@ -68,7 +75,7 @@ void Checkpoints::follow(Instant now, const Standing& ours) {
 }
 
 bool Checkpoints::is_ahead(const Standing& theirs) const {
-    return std::pair{theirs.view, theirs.frontier_parcels} > std::pair{ours_.view, ours_.frontier_parcels};
+    return progress_of(theirs) > progress_of(ours_);
 }
 
 bool Checkpoints::is_out_of_reach(const Standing& theirs) const {
@@ -111,15 +118,19 @@ void Checkpoints::compose_request(Instant now, BitWriter& out) {
     const LogPosition tip = log_.tip();
     const Transfer* begun = nearest_to_whole();
     write_kind(out, MessageKind::checkpoint_request);
-    out.bits(static_cast<std::uint64_t>(leader_ ? leader_->node : no_node), node_id_bits);
+    out.bits(static_cast<std::uint64_t>(leader_ && (tries_ <= named_tries || tries_ % 2 == 0) ? leader_->node
+                                                                                              : no_node),
+             node_id_bits);
     out.number(tip.index, index_order);
     out.bits(tip.hash, hash_bits);
     out.bits(begun != nullptr ? begun->blob.id() : 0, blob_id_bits);
     out.number(begun != nullptr ? begun->blob.missing() : 0);
 }
 
-void Checkpoints::hear_request(Instant now, NodeId neighbour, BitReader& in) {
-    const bool names_us = static_cast<NodeId>(in.bits(node_id_bits)) == self_;
+void Checkpoints::hear_request(Instant now, NodeId neighbour, const Standing& theirs, BitReader& in) {
+    const auto named = static_cast<NodeId>(in.bits(node_id_bits));
+    const bool names_us = named == self_ || (named == no_node && progress_of(ours_) > progress_of(theirs) &&
+                                             random_.chance(open_answer_chance));
     const LogPosition tip{in.number(index_order), in.bits(hash_bits)};
     Transfer* begun = find(static_cast<BlobId>(in.bits(blob_id_bits)));
     const std::size_t missing = in.number();

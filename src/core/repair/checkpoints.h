@@ -20,7 +20,7 @@ public:
     void on_live_progress(Instant now) { progressed_ = now; }
     void hear_standing(Instant now, NodeId neighbour, const Standing& theirs);
 
-    void hear_request(Instant now, NodeId neighbour, BitReader& in);
+    void hear_request(Instant now, NodeId neighbour, const Standing& theirs, BitReader& in);
     void hear_symbol(Instant now, BitReader& in);
 
     [[nodiscard]] std::optional<Instant> request_due() const;

@@ -13,9 +13,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Long enough for the forwarders nearby to have had a chance each.
+// Long enough for a neighbour with a better reason to speak to have had a chance.
 constexpr Duration second_turn_min = 120ms;
 constexpr Duration second_turn_max = 240ms;
+// Along a line, all three are lost at one hop in forty.
+constexpr unsigned sparse_frames = 3;
 // Outlasts a flood. After that a refusal is cheap to repeat, and may no longer be true.
 constexpr Duration refusal_lifetime = 5s;
 // Rumours that are not in the bulletin. Past this, the one heard longest ago goes.
@@ -75,13 +77,15 @@ void NoticeGossip::hold(Instant now, BlobId id, const Notice& notice) {
     if (held.encoded.size() > short_notice_bytes_max) {
         held.blob.emplace(id, std::exchange(held.encoded, {}));
     }
-    if (is_ours && notice.key.author == no_node) {
-        // Other nodes may be writing the same notice just now, so it is as good as heard.
-        held.debt.raise_to(held.blob ? held.blob->symbols() : 1, turn(now, forwarder_), forwarder_);
-        owed_.insert(id);
-    } else if (is_ours) {
-        // Nobody else has it yet, so one collision must not end the flood.
-        resend(now, id, true);
+    if (!is_ours) {
+        return;
+    }
+    for (std::size_t symbols = held.blob ? held.blob->symbols() : 1; symbols > 0; --symbols) {
+        owe_forward(now, id);
+    }
+    // Nobody else has it yet, so one collision must not end the flood. But other nodes may be writing a
+    // notice without an author just now.
+    if (notice.key.author != no_node) {
         held.debt.add_frame(now, true);
     }
 }
@@ -116,18 +120,18 @@ std::vector<BlobId> NoticeGossip::held() const {
     return ids;
 }
 
-Instant NoticeGossip::turn(Instant now, bool eager) {
-    return eager ? now : now + random_.between(second_turn_min, second_turn_max);
-}
-
 void NoticeGossip::resend(Instant now, BlobId id, bool eager) {
     Rumour& wanted = rumours_.at(id);
-    wanted.debt.raise_to(with_spares(wanted.blob ? wanted.blob->symbols() : 1), turn(now, eager), eager);
+    const Instant due = eager ? now : now + random_.between(second_turn_min, second_turn_max);
+    wanted.debt.raise_to(with_spares(wanted.blob ? wanted.blob->symbols() : 1), due, eager);
     owed_.insert(id);
 }
 
 void NoticeGossip::owe_forward(Instant now, BlobId id) {
-    rumours_.at(id).debt.add_frame(turn(now, forwarder_), forwarder_);
+    const bool sparse = sparseness_.is_sparse(now);
+    for (unsigned frames = sparse ? sparse_frames : 1; frames > 0; --frames) {
+        rumours_.at(id).debt.add_frame(now, forwarder_ || sparse);
+    }
     owed_.insert(id);
 }
 

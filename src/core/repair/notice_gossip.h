@@ -6,6 +6,7 @@
 
 #include "core/repair/coded_blob.h"
 #include "core/repair/debt.h"
+#include "core/repair/sparseness.h"
 #include "core/repair/standing.h"
 #include "core/transport.h"
 
@@ -17,6 +18,7 @@ public:
     NoticeGossip(NoticeFeed& feed, Seed seed) : feed_(feed), random_(seed) {}
 
     void set_forwarder(bool forwarder) { forwarder_ = forwarder; }
+    void hear_neighbour(Instant now, NodeId neighbour) { sparseness_.hear(now, neighbour); }
     // Catches up with what the notices' owners posted and retired.
     void follow_bulletin(Instant now);
     // Notices that were refused may be welcome in a new view.
@@ -57,11 +59,12 @@ private:
     void hold(Instant now, BlobId id, const Notice& notice);
     void offer(Instant now, const Notice& notice);
     void owe_forward(Instant now, BlobId id);
-    [[nodiscard]] Instant turn(Instant now, bool eager);
+
     void prune();
 
     NoticeFeed& feed_;
     Random random_;
+    Sparseness sparseness_;
     bool forwarder_ = true;
     bool holds_votes_ = false;
     std::uint64_t followed_digest_ = 0;

@@ -14,9 +14,13 @@ using namespace std::chrono_literals;
 constexpr Duration first_report_delay_max = 100ms;
 // While symbols arrive. Neighbours steer by these, and each takes a chance to listen from the reporter.
 constexpr Duration report_interval = 150ms;
+// Among others that refill, symbols flow anyway, and only a lull in them calls for a report.
+constexpr Backoff lull{.first = 400ms};
+constexpr Duration company_lifetime = 3s;
 constexpr Backoff retry{.first = 300ms, .quick_tries = 6, .longest = 20s};
 // A neighbour that lacks the same has asked for both of us, and will pass on what it gets.
-constexpr Backoff deference{.first = 1s, .longest = 1s};
+constexpr Backoff deference{.first = 1s};
+constexpr Duration deference_max = 3s;
 
 }  // namespace
 
@@ -30,7 +34,8 @@ bool RefillFetcher::follow_log(Instant now) {
     if (!gap_) {
         report_due_.reset();
         fruitless_reports_ = 0;
-    } else {
+        defer_until_.reset();
+    } else if (!report_due_ || !has_news_) {
         report_due_ =
             earliest({report_due_,
                       now + (report_due_ ? report_interval : random_.between({}, first_report_delay_max))});
@@ -70,21 +75,32 @@ bool RefillFetcher::hear_symbol(Instant now, BlockNumber block, Layer layer, Com
     }
     fruitless_reports_ = 0;
     has_news_ = true;
-    report_due_ = gap_ ? earliest({report_due_, now + report_interval}) : std::nullopt;
+    defer_until_.reset();
+    if (!gap_) {
+        report_due_.reset();
+    } else if (if_after(now, company_until_)) {
+        report_due_ = now + lull.after(0, random_);
+    } else {
+        report_due_ = earliest({report_due_, now + report_interval});
+    }
     return true;
 }
 
 void RefillFetcher::hear_wants(Instant now, const Wants& theirs) {
-    if (!report_due_ || has_news_ || theirs.blocks.empty() || blocks_.empty()) {
+    if (theirs.blocks.empty()) {
+        return;
+    }
+    company_until_ = now + company_lifetime;
+    if (!report_due_ || has_news_ || blocks_.empty()) {
         return;
     }
     const auto& [number, ours] = *blocks_.begin();
     const bool covers_ours = theirs.first_block() == number && theirs.blocks.front().layer == ours.layer() &&
                              theirs.blocks.front().deficit >= ours.deficit();
-    // Only so often: the neighbour may be one that nobody can serve.
-    if (covers_ours && fruitless_reports_ < retry.quick_tries) {
-        report_due_ = std::max(*report_due_, now + deference.after(0, random_));
-        ++fruitless_reports_;
+    if (covers_ours) {
+        // Only for so long: the neighbour may be one that nobody can serve.
+        defer_until_ = defer_until_.value_or(now + deference_max);
+        report_due_ = std::max(*report_due_, std::min(*defer_until_, now + deference.after(0, random_)));
     }
 }
 
@@ -114,8 +130,10 @@ void RefillFetcher::on_reported(Instant now) {
     if (report_due_) {
         const bool was_due = *report_due_ <= now;
         fruitless_reports_ += was_due && !has_news_ ? 1 : 0;
-        const Instant next = now + retry.after(fruitless_reports_, random_);
-        report_due_ = has_news_ ? next : std::max(*report_due_, next);
+        const Instant next =
+            now + (if_after(now, company_until_) && fruitless_reports_ == 0 ? deference : retry)
+                      .after(fruitless_reports_, random_);
+        report_due_ = has_news_ && !if_after(now, company_until_) ? next : std::max(*report_due_, next);
         has_news_ = false;
     }
 }

@@ -32,7 +32,9 @@ private:
     std::map<BlockNumber, RefillBlock> blocks_;  // consecutive
     std::optional<Instant> report_due_;
     unsigned fruitless_reports_ = 0;
-    bool has_news_ = false;  // a symbol came since our last report
+    std::optional<Instant> company_until_;  // while neighbours are known to be refilling too
+    std::optional<Instant> defer_until_;    // the longest that their reports may put ours off
+    bool has_news_ = false;                 // a symbol came since our last report
 };
 
 }  // namespace emberline

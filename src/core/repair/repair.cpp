@@ -9,6 +9,13 @@
 
 namespace emberline {
 
+namespace {
+
+// A report rides on a symbol where it fits. One that has found no room for this long takes its own frame.
+constexpr Duration report_grace = std::chrono::milliseconds{300};
+
+}  // namespace
+
 class Repair::Parts {
 public:
     explicit Parts(const TransportContext& context)
@@ -30,6 +37,7 @@ public:
     void hear_standing(Instant now, NodeId neighbour, const Standing& theirs) {
         follow(now);
         sender_ = theirs;
+        gossip_.hear_neighbour(now, neighbour);
         anti_entropy_.hear_standing(now, neighbour, theirs);
         checkpoints_.hear_standing(now, neighbour, theirs);
     }
@@ -96,7 +104,7 @@ private:
                 anti_entropy_.hear_inventory(now, neighbour, in);
                 return;
             case MessageKind::checkpoint_request:
-                checkpoints_.hear_request(now, neighbour, in);
+                checkpoints_.hear_request(now, neighbour, sender_, in);
                 return;
             case MessageKind::checkpoint_symbol:
                 checkpoints_.hear_symbol(now, in);
@@ -137,7 +145,7 @@ private:
             gossip_.compose(now, out);
             return Purpose::notice;
         }
-        if (refill_.owes_symbol(now) && !is_due(now, refill_.report_due())) {
+        if (refill_.owes_symbol(now) && !is_due(now - report_grace, refill_.report_due())) {
             refill_.compose_symbol(now, out);
             return Purpose::refill;
         }

@@ -20,7 +20,7 @@ public:
     void hear_standing(Instant now, NodeId neighbour, const Standing& theirs);
     // Takes what a neighbour's compose() wrote, after that frame's standing. False if it is malformed.
     bool hear(Instant now, NodeId neighbour, BitReader& message);
-    // Forwarders flood new notices at once; other nodes speak only for neighbours that stay behind.
+    // A forwarder passes new notices on even when it overhears a few other nodes do so.
     void set_forwarder(bool forwarder);
     // Live forwarding took something new towards the parcels that the frontier waits for. While it does, a
     // node that lags waits for it, and asks for no checkpoint.

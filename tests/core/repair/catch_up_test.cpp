@@ -43,7 +43,7 @@ TEST(CatchUp, ARegionInAQuietMeshIsServedFromItsEdgeWithFewRequests) {
     const std::vector<Bytes> entries = log_of(50);
     mesh.write_log(entries, [](std::size_t place) { return place % 20 < 5; });
     EXPECT_TRUE(mesh.run_until_all(30s, has_log(entries)));
-    EXPECT_LT(mesh.take_count(Purpose::request), 150 * 2);
+    EXPECT_LT(mesh.take_count(Purpose::request), 30);
 }
 
 TEST(CatchUp, WorksAcrossASingleLink) {

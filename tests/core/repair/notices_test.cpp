@@ -42,6 +42,14 @@ TEST(Notices, OneCrossesAStripWithFewerFramesThanNodes) {
     EXPECT_LT(mesh.take_count(Purpose::notice), mesh.size() * 3 / 4);
 }
 
+TEST(Notices, AFloodSurvivesALineOfLossyLinks) {
+    RepairMesh mesh(40, 1);
+    mesh.set_hello_interval(1000h);
+    const Notice promise = notice(Topic::promise, 1, 40);
+    mesh.node(0).notices.post(promise);
+    EXPECT_TRUE(mesh.run_until_all(20s, holds(promise)));
+}
+
 TEST(Notices, ShortOnesShareFrames) {
     RepairMesh mesh(30, 6);
     for (std::uint16_t voter = 1; voter <= 9; ++voter) {

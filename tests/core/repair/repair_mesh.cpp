@@ -21,6 +21,7 @@ RepairMesh::RepairMesh(int width, int height, Seed seed) : random_(seed) {
                 std::abs(place % width - other % width) + std::abs(place / width - other / width);
             if (other != place && distance <= reach) {
                 member.neighbours.push_back(static_cast<std::size_t>(other));
+                member.repair.hear_standing(now_, static_cast<NodeId>(other + 1), {});
             }
         }
     }
