@@ -1,7 +1,7 @@
-#include "core/mpl/message_set.h"
+#include "baselines/message_set.h"
 
+#include "baselines/stamp_codec.h"
 #include "core/base/deadline.h"
-#include "core/mpl/stamp_codec.h"
 
 namespace emberline::baseline {
 

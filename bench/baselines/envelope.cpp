@@ -1,4 +1,4 @@
-#include "core/mpl/envelope.h"
+#include "baselines/envelope.h"
 
 #include "core/base/bits.h"
 #include "core/base/require.h"

@@ -1,7 +1,7 @@
 // MPL (RFC 7731) as a transport: a Trickle timer for each message, summaries for repair, carrier sense.
 #pragma once
 
-#include "core/mpl/trickle.h"
+#include "baselines/trickle.h"
 #include "core/transport.h"
 
 namespace emberline::baseline {

@@ -1,8 +1,8 @@
-#include "core/mpl/mark_riders.h"
+#include "baselines/mark_riders.h"
 
 #include <numeric>
 
-#include "core/mpl/stamp_codec.h"
+#include "baselines/stamp_codec.h"
 
 namespace emberline::baseline {
 

@@ -1,4 +1,4 @@
-#include "core/mpl/trickle.h"
+#include "baselines/trickle.h"
 
 #include <algorithm>
 

@@ -1,13 +1,13 @@
-#include "core/mpl/mpl.h"
+#include "baselines/mpl.h"
 
 #include <utility>
 #include <variant>
 
+#include "baselines/envelope.h"
+#include "baselines/mark_riders.h"
+#include "baselines/message_set.h"
+#include "baselines/stamp_codec.h"
 #include "core/base/deadline.h"
-#include "core/mpl/envelope.h"
-#include "core/mpl/mark_riders.h"
-#include "core/mpl/message_set.h"
-#include "core/mpl/stamp_codec.h"
 #include "core/repair/repair.h"
 
 namespace emberline::baseline {

@@ -3,8 +3,8 @@
 #include <map>
 #include <set>
 
+#include "baselines/trickle.h"
 #include "core/base/bits.h"
-#include "core/mpl/trickle.h"
 #include "core/order/order_feed.h"
 
 namespace emberline::baseline {
