@@ -94,6 +94,14 @@ void AntiEntropy::suspect_clash(Instant now, NodeId neighbour) {
     raise(now, dispute, neighbour, true);
 }
 
+void AntiEntropy::note_symbol(Instant now, NodeId neighbour, bool incomplete) {
+    Dispute& dispute = dispute_over(now, {});
+    dispute.neighbour = neighbour;
+    dispute.heard = now;
+    dispute.they_lag = false;
+    dispute.due = incomplete ? std::optional{now + flood_passes} : std::nullopt;
+}
+
 void AntiEntropy::raise(Instant now, Dispute& dispute, NodeId neighbour, bool they_lag) {
     dispute.neighbour = neighbour;
     dispute.heard = now;

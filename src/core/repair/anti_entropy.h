@@ -14,6 +14,8 @@ public:
     // Tells of our own standing, after every event.
     void follow(Instant now, const Standing& ours);
     void hear_standing(Instant now, NodeId neighbour, const Standing& theirs);
+    // A long notice that stops arriving half way shows in nobody's digest yet, so we must ask for the rest.
+    void note_symbol(Instant now, NodeId neighbour, bool incomplete);
     void hear_inventory(Instant now, NodeId neighbour, BitReader& in);
 
     [[nodiscard]] std::optional<Instant> due() const;

@@ -170,10 +170,10 @@ void NoticeGossip::hear_notices(Instant now, BitReader& in) {
     prune();
 }
 
-void NoticeGossip::hear_symbol(Instant now, BitReader& in) {
+bool NoticeGossip::hear_symbol(Instant now, BitReader& in) {
     const BlobSymbol symbol = read_blob_symbol(in);
     if (!in.ok()) {
-        return;
+        return false;
     }
     Rumour& heard = rumour(now, symbol.id);
     if (!heard.blob && heard.state != State::held) {
@@ -185,7 +185,8 @@ void NoticeGossip::hear_symbol(Instant now, BitReader& in) {
     } else {
         heard.debt.on_copy_heard();
     }
-    if (heard.state != State::held && heard.blob->missing() == 0) {
+    const bool incomplete = heard.state != State::held && heard.blob->missing() > 0;
+    if (heard.state != State::held && !incomplete) {
         const Bytes contents = heard.blob->contents();
         BitReader whole(contents);
         if (const Notice notice = read_notice(whole); whole.ok() && id_of(notice) == symbol.id) {
@@ -195,6 +196,7 @@ void NoticeGossip::hear_symbol(Instant now, BitReader& in) {
         }
     }
     prune();
+    return incomplete;
 }
 
 void NoticeGossip::prune() {

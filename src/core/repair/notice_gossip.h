@@ -37,7 +37,8 @@ public:
     void resend(Instant now, BlobId id, bool eager);
 
     void hear_notices(Instant now, BitReader& in);
-    void hear_symbol(Instant now, BitReader& in);
+    // True if its notice is still incomplete.
+    bool hear_symbol(Instant now, BitReader& in);
 
     [[nodiscard]] Urgency urgency(Instant now) const;
     [[nodiscard]] std::optional<Instant> deadline(Instant now) const;

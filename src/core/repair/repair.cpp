@@ -98,7 +98,7 @@ private:
                 gossip_.hear_notices(now, in);
                 return;
             case MessageKind::notice_symbol:
-                gossip_.hear_symbol(now, in);
+                anti_entropy_.note_symbol(now, neighbour, gossip_.hear_symbol(now, in));
                 return;
             case MessageKind::inventory:
                 anti_entropy_.hear_inventory(now, neighbour, in);
