@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/order/board.h"
+#include "core/order/order_feed.h"
 #include "core/order/timeline.h"
 #include "core/order/voter_watch.h"
 
@@ -14,6 +15,7 @@ struct Common {
     Timeline& timeline;
     Board& board;
     const VoterWatch& voter_watch;
+    const Siting& siting;
 
     [[nodiscard]] const View& view() const { return timeline.view(); }
     // Its disk has every command before this view, so replacing voters never thins out the old ones.

@@ -7,7 +7,8 @@ Engine::Engine(const OrderContext& context, const Recovered& recovered, Instant 
       saved_(read_records(recovered.records, context.config)),
       timeline_(saved_, records_, context.log),
       board_(context.bulletin, saved_.ledger.view),
-      common_{{context.config.id, context.boot}, records_, context.log, timeline_, board_, voter_watch_},
+      common_{
+          {context.config.id, context.boot}, records_, context.log, timeline_, board_, voter_watch_, siting_},
       volunteer_(common_, context.config.role, context.seed),
       diagnosis_(common_, now),
       deadline_(now),
@@ -47,6 +48,9 @@ void Engine::start_view(Instant now, Stamp void_after) {
     std::erase_if(released_, [&](const Parcel& parcel) {
         return parcel.stamp > void_after && !view.keeps_source(board_.view(), parcel.lane);
     });
+    if (!std::ranges::equal(view.voters, board_.view().voters, {}, &Member::node, &Member::node)) {
+        siting_ = {};
+    }
     board_.start_view(view);
     volunteer_.start_view();
     lag_watch_.restart(now);

@@ -37,6 +37,7 @@ private:
     Board board_;
     VoterWatch voter_watch_;
     LagWatch lag_watch_;
+    Siting siting_;
     Common common_;
     Volunteer volunteer_;
     Diagnosis diagnosis_;

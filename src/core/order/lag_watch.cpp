@@ -2,99 +2,108 @@
 
 namespace emberline::ordering {
 
-namespace {
-
 using namespace std::chrono_literals;
+
+struct LagWatch::Patience {
+    Duration least;
+    Duration most;
+};
+
+namespace {
 
 // Where waits are short, doubling the longest leaves too little room for a few lost frames.
 constexpr Duration patience_margin = 400ms;
-
-struct Patience {
-    Duration least;
-    Duration most;
-
-    [[nodiscard]] Duration given(const RecentPeak& peak) const {
-        return std::clamp(2 * peak.get() + patience_margin, least, most);
-    }
-};
-
-// Under load every clock is on its way already. A lone parcel must first wake the far side of the mesh.
-constexpr Patience busy_clock_patience{1200ms, 6s};
-constexpr Patience quiet_clock_patience{3s, 6s};
+// With this many parcels waiting, every clock is on its way already. A lone parcel must first wake the
+// far side of the mesh.
 constexpr std::uint64_t busy_backlog = 8;
-// In overload, parcels trail the marks that count them by seconds.
-constexpr Patience parcel_patience{4s, 15s};
+constexpr Duration view_grace = 1500ms;
+// A window closes only once it has seen enough waits, so a quiet mesh remembers for longer.
+constexpr Duration window_time = 8s;
+constexpr int window_waits = 100;
+constexpr Duration crossing_min = 1s;
+constexpr Duration crossing_max = 4s;
 
 constexpr Duration nearly(Duration patience) {
     return patience * 3 / 4;
 }
 
-constexpr Duration view_grace = 1500ms;
-constexpr Duration peak_window = 15s;
-constexpr Duration crossing_min = 1s;
-constexpr Duration crossing_max = 3s;
-
 }  // namespace
 
 void RecentPeak::add(Instant now, Duration wait) {
-    if (now >= window_end_) {
-        previous_ = std::exchange(current_, Duration{});
-        window_end_ = now + peak_window;
+    if (waits_ == 0) {
+        window_end_ = now + window_time;
     }
     current_ = std::max(current_, wait);
+    waits_ = std::min(waits_ + 1, window_waits);
+    if (waits_ == window_waits && now >= window_end_) {
+        previous_ = std::exchange(current_, Duration{});
+        waits_ = 0;
+    }
 }
 
 void LagWatch::restart(Instant now) {
-    lanes_ = {};
+    next_mark_.waits = clock_.waits = parcels_.waits = {};
     laggards_ = suspects_ = 0;
     grace_end_ = now + view_grace;
 }
 
 Duration LagWatch::crossing() const {
-    return std::clamp(clock_peak_.get(), crossing_min, crossing_max);
+    return std::clamp(clock_.peak.get(), crossing_min, crossing_max);
 }
 
-void LagWatch::track(Instant now, std::optional<Wait>& wait, Stamp reached, Stamp wanted,
-                     RecentPeak& peak) const {
-    if (wait && reached > wait->past) {
-        peak.add(now, now - wait->since);
+void LagWatch::track(Instant now, Gauge& gauge, std::size_t lane, Stamp reached, Stamp goal) const {
+    std::optional<Wait>& wait = gauge.waits[lane];
+    if (wait && reached >= wait->until) {
+        gauge.peak.add(now, now - wait->since);
         wait.reset();
     }
-    if (!wait && reached < wanted) {
-        wait = Wait{wanted - 1, std::max(now, grace_end_)};
+    if (!wait && reached < goal) {
+        wait = Wait{goal, std::max(now, grace_end_)};
     }
+}
+
+LaneSet LagWatch::judge(Timers& timers, const Gauge& gauge, const Patience& patience) {
+    const Duration limit = std::clamp(2 * gauge.peak.get() + patience_margin, patience.least, patience.most);
+    LaneSet overdue = 0;
+    for (std::size_t lane = 0; lane < gauge.waits.size(); ++lane) {
+        if (const std::optional<Wait>& wait = gauge.waits[lane]) {
+            overdue |= timers.reached(wait->since + limit) ? bit(lane) : 0;
+            laggards_ |= timers.now() >= wait->since + nearly(limit) ? bit(lane) : 0;
+            suspects_ |= timers.now() >= wait->since + nearly(patience.least) ? bit(lane) : 0;
+        }
+    }
+    return overdue;
 }
 
 LaneSet LagWatch::update(Timers& timers, const Timeline& timeline) {
-    laggards_ = suspects_ = 0;
+    static constexpr Patience busy_mark_patience{1200ms, 10s};
+    static constexpr Patience quiet_mark_patience{3s, 10s};
+    static constexpr Patience busy_clock_patience{2s, 20s};
+    static constexpr Patience quiet_clock_patience{3s, 20s};
+    // In overload, parcels trail the marks that count them by seconds.
+    static constexpr Patience parcel_patience{4s, 20s};
 
     const Instant now = timers.now();
-    const bool busy = timeline.backlog() >= busy_backlog;
-    const Patience clock_patience = busy ? busy_clock_patience : quiet_clock_patience;
-    LaneSet overdue = 0;
-    const auto judge = [&](std::size_t lane, const std::optional<Wait>& wait, Patience patience,
-                           const RecentPeak& peak) {
-        if (wait) {
-            overdue |= timers.reached(wait->since + patience.given(peak)) ? bit(lane) : 0;
-            laggards_ |= now >= wait->since + nearly(patience.given(peak)) ? bit(lane) : 0;
-            suspects_ |= now >= wait->since + nearly(patience.least) ? bit(lane) : 0;
-        }
-    };
+    const Stamp work = timeline.newest_work();
     for (std::size_t lane = 0; lane < timeline.view().sources.size(); ++lane) {
-        if (!timeline.view().has_source(lane)) {
-            continue;
+        if (timeline.view().has_source(lane)) {
+            const Stamp proven = timeline.proven(lane);
+            const Stamp clock = std::max(timeline.marks().sources[lane].clock, proven);
+            track(now, next_mark_, lane, clock, std::min(clock + 1, work));
+            track(now, clock_, lane, clock, work);
+            track(now, parcels_, lane, proven, std::min(proven + 1, clock));
         }
-        LaneWaits& waits = lanes_[lane];
-        const Stamp proven = timeline.proven(lane);
-        const Stamp clock = std::max(timeline.marks().sources[lane].clock, proven);
-        track(now, waits.clock, clock, timeline.newest_work(), clock_peak_);
-        track(now, waits.parcels, proven, std::min(proven + 1, clock), parcel_peak_);
-        if (timeline.backlog() == 0) {
-            waits = {};  // marks stop travelling, and nothing needs them
-        }
-        judge(lane, waits.clock, clock_patience, clock_peak_);
-        judge(lane, waits.parcels, parcel_patience, parcel_peak_);
     }
+    laggards_ = suspects_ = 0;
+    if (timeline.backlog() == 0) {
+        // Marks stop travelling, and nothing needs them.
+        next_mark_.waits = clock_.waits = parcels_.waits = {};
+        return 0;
+    }
+    const bool busy = timeline.backlog() >= busy_backlog;
+    LaneSet overdue = judge(timers, next_mark_, busy ? busy_mark_patience : quiet_mark_patience);
+    overdue |= judge(timers, clock_, busy ? busy_clock_patience : quiet_clock_patience);
+    overdue |= judge(timers, parcels_, parcel_patience);
     return overdue;
 }
 

@@ -13,12 +13,13 @@ public:
 
 private:
     Instant window_end_ = Instant::min();
+    int waits_ = 0;  // in the current window
     Duration current_{};
     Duration previous_{};
 };
 
 // Tells a source that holds the order back from a mesh that is merely slow, by comparing each wait with
-// those that ended well. It waits for two things: a source's clock, and the parcels that its marks count.
+// the like waits that ended well.
 class LagWatch {
 public:
     // Forgets the waits under way, and allows for the new view's trip to the sources.
@@ -34,19 +35,26 @@ public:
 
 private:
     struct Wait {
-        Stamp past = 0;  // it ends when the lane gets past this
+        Stamp until = 0;  // it ends when the lane has reached this
         Instant since;
     };
-    struct LaneWaits {
-        std::optional<Wait> clock;
-        std::optional<Wait> parcels;
+    // One kind of wait, in every lane.
+    struct Gauge {
+        RecentPeak peak;
+        std::array<std::optional<Wait>, consoles_max> waits;
     };
+    struct Patience;
 
-    void track(Instant now, std::optional<Wait>& wait, Stamp reached, Stamp wanted, RecentPeak& peak) const;
+    // Ends the lane's wait if it has `reached` its goal, and starts one for `goal` if that lies ahead.
+    void track(Instant now, Gauge& gauge, std::size_t lane, Stamp reached, Stamp goal) const;
+    [[nodiscard]] LaneSet judge(Timers& timers, const Gauge& gauge, const Patience& patience);
 
-    std::array<LaneWaits, consoles_max> lanes_;
-    RecentPeak clock_peak_;
-    RecentPeak parcel_peak_;
+    // A live source's marks come in a stream, however long each one travels, so this finds a dead one first.
+    Gauge next_mark_;
+    // A deaf source's marks may keep coming, and yet never pass the others' parcels.
+    Gauge clock_;
+    // And a source's marks may count parcels that nobody gets.
+    Gauge parcels_;
     Instant grace_end_;
     LaneSet laggards_ = 0;
     LaneSet suspects_ = 0;

@@ -103,7 +103,7 @@ void Order::hear_tally(Tally tally) {
 }
 
 void Order::set_siting(const Siting& siting) {
-    engine_->volunteer_.set_siting(siting);
+    engine_->siting_ = siting;
 }
 
 bool Order::can_stamp() const {

@@ -10,6 +10,7 @@ namespace emberline {
 // Where a node stands in the field, as far as its transport can tell.
 struct Siting {
     std::vector<std::optional<std::uint8_t>> hops_to_voters;  // by seat
+    std::optional<Seat> middle_voter;  // nearest to the others; every node should name the same
 };
 
 // Ordering, as a transport sees it. Everything heard must come from a node whose lineup has the same

@@ -12,7 +12,7 @@ using namespace std::chrono_literals;
 // Consoles that start together should share one plan.
 constexpr Duration gather_time = 1s;
 // Time for one source's parcel or call to reach the next in line.
-constexpr Duration turn_time = 2s;
+constexpr Duration turn_time = 3s;
 // A lost voter shows at the second pulse that it misses. A pulse costs about two frames a node.
 constexpr Duration pulse_gap = 55s;
 // Time for a called voter to answer before it is replaced.
@@ -43,7 +43,8 @@ void Planner::step(Timers& timers, bool signing_off) {
         call_standing_.reset();
     }
     const bool answered = silent_seats(board) == 0 || call_standing_.lasted(timers, true, answer_time);
-    const bool may_plan = !planned_ && !timeline.first_plan() && timeline.has_reached_view();
+    const bool may_plan =
+        !planned_ && !timeline.first_plan() && timeline.has_reached_view() && !board.is_view_frozen();
     const bool due = change_due_.lasted(timers, is_change_due(board), gather_time + turn());
     plan_due_ = may_plan && answered && (due || signing_off);
 

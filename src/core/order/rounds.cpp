@@ -12,7 +12,10 @@ constexpr int leaderless_round_crossings = 2;
 // Rounds lengthen until one is long enough, whatever the mesh's real speed.
 constexpr int extra_crossings_max = 60;
 // If any answer may come from an old disk, every further answer makes the outcome surer.
-constexpr int straggler_crossings = 2;
+constexpr Duration straggler_time = std::chrono::seconds{2};
+
+// A restarted voter has measured nothing yet, and the whole radio may be starting cold.
+constexpr Duration restart_allowance = straggler_time + std::chrono::seconds{6};
 
 template <class Answers>
 bool has_answered(const Answers& answers, Seat seat, std::uint64_t round) {
@@ -26,14 +29,21 @@ bool Rounds::is_in_round(Seat seat, std::uint64_t round) const {
            has_answered(common_.board.acceptances(), seat, round);
 }
 
-// Named voters agree on a leader unasked. A restarted one knows no boot to be live but its own.
+// Named voters agree on a leader unasked. A restarted one knows no boot to be live but its own, and the
+// earlier its seat, the sooner it speaks and the higher its round, so that few have to promise twice.
 Ballot Rounds::first_ballot(Instant now) const {
-    const SeatSet lost = common_.voter_watch.lost(now, common_.timeline.marks());
-    const auto first_live = static_cast<Seat>(std::countr_one(lost));
-    if (memory_ != Memory::named || first_live >= seat_) {
-        return {seat_ + 1U, common_.self.boot};
+    if (memory_ != Memory::named) {
+        const std::uint64_t seats = common_.view().voters.size();
+        return {(seats - 1 - seat_) * seats + seat_ + 1, common_.self.boot};
     }
-    return {first_live + 1U, common_.view().voters[first_live].boot};
+    const SeatSet lost = common_.voter_watch.lost(now, common_.timeline.marks());
+    // Both of a leader's trips are shortest from the middle.
+    const View& view = common_.view();
+    Seat leader = common_.siting.middle_voter.value_or(0) % view.seat_count();
+    while (leader != seat_ && (lost & bit(leader)) != 0) {
+        leader = (leader + 1) % view.seat_count();
+    }
+    return {leader + 1U, view.voters[leader].boot};
 }
 
 Ballot Rounds::ballot_after(std::uint64_t round) const {
@@ -63,11 +73,10 @@ bool Rounds::has_failed(Timers& timers, Ballot ballot) {
     }
     saw_majority_ = present >= view.majority();
     const bool led = is_in_round(leader_seat(view, ballot.round), ballot.round);
-    const int crossings = led ? round_crossings + (memory_ == Memory::named ? 0 : straggler_crossings)
-                              : leaderless_round_crossings;
-    return majority_in_round_.lasted(
-        timers, saw_majority_,
-        lag_.crossing() * (crossings + std::min(2 * rounds_failed_, extra_crossings_max)));
+    const int crossings = led ? round_crossings : leaderless_round_crossings;
+    const Duration length = lag_.crossing() * (crossings + std::min(2 * rounds_failed_, extra_crossings_max));
+    return majority_in_round_.lasted(timers, saw_majority_,
+                                     length + (memory_ == Memory::named ? Duration{} : restart_allowance));
 }
 
 Ballot Rounds::choose_ballot(Timers& timers, Ballot promised) {
@@ -84,9 +93,17 @@ Ballot Rounds::choose_ballot(Timers& timers, Ballot promised) {
 // Voters measure their own patience. If the leader went by its own alone, a more patient one would end
 // view after view without dropping the source that the others froze for.
 LaneSet Rounds::lanes_to_drop() const {
-    LaneSet accused = 0;
+    std::array<std::size_t, consoles_max> charges{};
+    std::size_t accusers = 0;
     for (const auto& [seat, promise] : common_.board.promises()) {
-        accused |= promise.laggards;
+        accusers += promise.laggards != 0 ? 1 : 0;
+        for (std::size_t lane = 0; lane < consoles_max; ++lane) {
+            charges[lane] += (promise.laggards & bit(lane)) != 0 ? 1 : 0;
+        }
+    }
+    LaneSet accused = 0;
+    for (std::size_t lane = 0; lane < consoles_max; ++lane) {
+        accused |= 2 * charges[lane] > accusers ? bit(lane) : 0;
     }
     return lag_.laggards() | (accused & lag_.suspects()) | contested_lanes(common_.board);
 }
@@ -131,8 +148,7 @@ void Rounds::lead(Timers& timers, Ballot ballot) {
             quorum.add(promise.memory);
         }
     }
-    if (!quorum_.lasted(timers, quorum.is_reached(),
-                        lag_.crossing() * (quorum.could_be_surer() ? straggler_crossings : 0))) {
+    if (!quorum_.lasted(timers, quorum.is_reached(), quorum.could_be_surer() ? straggler_time : Duration{})) {
         return;
     }
     if (std::optional<Decision> decision = choose_decision(ballot)) {

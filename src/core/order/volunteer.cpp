@@ -21,21 +21,13 @@ constexpr std::uint64_t drawback_console = 12;
 
 }  // namespace
 
-void Volunteer::start_view() {
-    turn_.reset();
-    if (sited_voters_ != common_.timeline.lineup().seats) {
-        sited_voters_ = common_.timeline.lineup().seats;
-        siting_ = {};
-    }
-}
-
 std::uint64_t Volunteer::drawback() const {
     const SeatSet silent = silent_seats(common_.board);
     unsigned nearest = hops_apart_min;
     std::uint64_t total = 0;
     std::uint64_t known = 0;
-    for (std::size_t seat = 0; seat < std::min(siting_.hops_to_voters.size(), voters_max); ++seat) {
-        if (const auto hops = siting_.hops_to_voters[seat]; hops && (silent & bit(seat)) == 0) {
+    for (std::size_t seat = 0; seat < std::min(common_.siting.hops_to_voters.size(), voters_max); ++seat) {
+        if (const auto hops = common_.siting.hops_to_voters[seat]; hops && (silent & bit(seat)) == 0) {
             nearest = std::min<unsigned>(nearest, *hops);
             total += std::max<unsigned>(*hops, hops_apart_min) - hops_apart_min;
             ++known;

@@ -2,7 +2,6 @@
 
 #include "core/base/random.h"
 #include "core/order/common.h"
-#include "core/order/order_feed.h"
 #include "core/order/timers.h"
 
 namespace emberline::ordering {
@@ -13,8 +12,7 @@ class Volunteer {
 public:
     Volunteer(const Common& common, Role role, Seed seed) : common_(common), role_(role), random_(seed) {}
 
-    void set_siting(const Siting& siting) { siting_ = siting; }
-    void start_view();
+    void start_view() { turn_.reset(); }
     void step(Timers& timers);
 
 private:
@@ -29,8 +27,7 @@ private:
     const Common& common_;
     Role role_;
     Random random_;
-    Siting siting_;
-    std::vector<NodeId> sited_voters_;
+
     std::optional<Turn> turn_;
 };
 

@@ -9,10 +9,10 @@ namespace {
 using namespace std::chrono_literals;
 
 // A restarted voter first listens for a newer view, or for a ballot to follow.
-constexpr Duration listen_time = 1s;
+constexpr Duration listen_time_per_seat = 1s;
 // How long a due change is left to the sources' plans. With no sources, it only gathers more requests.
 constexpr Duration gather_time = 1s;
-constexpr Duration plan_awaited = 8s;
+constexpr int plan_awaited_crossings = 8;
 constexpr Duration plan_under_way = 30s;
 // Time for a live source to hear that its lane is contested, and for its answer to come back.
 constexpr int contest_crossings = 4;
@@ -47,7 +47,8 @@ void Voter::step(Timers& timers) {
     }
     if (!frozen_) {
         confirm();
-    } else if (memory_ == Memory::named || restarted_.lasted(timers, true, listen_time)) {
+    } else if (memory_ == Memory::named || !common_.board.promises().empty() ||
+               restarted_.lasted(timers, true, listen_time_per_seat * (seat_ + 1))) {
         promise(timers);
     }
 }
@@ -56,7 +57,7 @@ bool Voter::should_freeze(Timers& timers, LaneSet overdue) {
     const View& view = common_.view();
     const Board& board = common_.board;
 
-    Duration wait = common_.timeline.first_plan() ? plan_under_way : plan_awaited;
+    Duration wait = common_.timeline.first_plan() ? plan_under_way : plan_awaited_crossings * lag_.crossing();
     if (view.sources.empty()) {
         wait = gather_time;
     }
