@@ -88,14 +88,14 @@ void read(BitReader& in, Member& member) {
 void write(BitWriter& out, const Source& source) {
     write(out, source.member.node);
     if (source.member.node != no_node) {
-        write_all(out, source.member.boot, source.admitted, source.count);
+        write_all(out, source.member.boot, source.admitted, source.count, source.head_start_end);
     }
 }
 
 void read(BitReader& in, Source& source) {
     read(in, source.member.node);
     if (source.member.node != no_node) {
-        read_all(in, source.member.boot, source.admitted, source.count);
+        read_all(in, source.member.boot, source.admitted, source.count, source.head_start_end);
     }
 }
 

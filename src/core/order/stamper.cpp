@@ -10,11 +10,7 @@ constexpr std::size_t unaccepted_max = 256;
 }  // namespace
 
 Stamper::Stamper(const Common& common, OrderQueue& queue, Lane lane)
-    : common_(common),
-      queue_(queue),
-      lane_(lane),
-      source_(common.view().sources[lane]),
-      head_start_end_(common.view().start.through + head_start) {}
+    : common_(common), queue_(queue), lane_(lane), source_(common.view().sources[lane]) {}
 
 bool Stamper::survives_in(const View& view) const {
     return view.has_source(lane_) && view.sources[lane_].is(source_);
@@ -68,7 +64,7 @@ bool Stamper::has_room() const {
 }
 
 Stamp Stamper::next_stamp() const {
-    return std::max({clock_, head_start_end_, common_.timeline.newest_clock()}) + 1;
+    return std::max({clock_, source_.head_start_end, common_.timeline.newest_clock()}) + 1;
 }
 
 void Stamper::stamp_command(Instant now) {

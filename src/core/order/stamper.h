@@ -44,7 +44,6 @@ private:
     Source source_;
     bool queue_knows_ = false;
     Stamp clock_ = 0;
-    Stamp head_start_end_;
     Stamp last_stamp_ = 0;
     std::size_t batch_pieces_ = 0;  // stamped in the batch of last_stamp_
     std::uint64_t released_count_ = 0;

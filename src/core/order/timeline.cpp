@@ -29,7 +29,9 @@ std::optional<std::uint64_t> Timeline::count_at(Lane lane, Stamp stamp) const {
 }
 
 bool Timeline::is_void(const Parcel& parcel) const {
-    return !(parcel.stamp > lineup_.start ? view() : ledger_.view).has_source(parcel.lane);
+    // A transport may still decode a dropped source's parcel, from the batch that the cut falls in.
+    const View& its_view = parcel.stamp > lineup_.start ? view() : ledger_.view;
+    return !its_view.has_source(parcel.lane) || parcel.stamp <= its_view.sources[parcel.lane].head_start_end;
 }
 
 void Timeline::add_parcel(Parcel parcel, bool saved) {

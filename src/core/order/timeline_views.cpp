@@ -40,7 +40,7 @@ void Timeline::start_view(LaneSet lanes_new) {
         const Mark floor = next_ ? Mark{lineup_.start, source.count}
                                  : Mark{marks_.frontier.through, ledger_.frontier.lanes[lane].count};
         if ((lanes_new & bit(lane)) != 0) {
-            lanes_[lane] = {.proven = source.admitted == newest.number ? lineup_.start + head_start : 0};
+            lanes_[lane] = {.proven = source.head_start_end};
             lanes_[lane].history.restart(marks_.frontier.through);
             marks_.sources[lane] = floor;
         } else if (marks_.sources[lane].clock < floor.clock) {

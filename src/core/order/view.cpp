@@ -34,7 +34,8 @@ bool change_sources(View& view, const Change& change) {
         if (!lane || view.lane_of(member.node)) {
             return false;
         }
-        view.sources[*lane] = {.member = member, .admitted = view.number};
+        view.sources[*lane] = {
+            .member = member, .admitted = view.number, .head_start_end = view.start.through + head_start};
         view.lanes_changed |= bit(*lane);
     }
     while (!view.sources.empty() && !view.has_source(view.sources.size() - 1)) {
@@ -104,6 +105,9 @@ std::optional<View> next_view(const View& view, const Decision& decision) {
     next.start = cut_of(view, decision);
     for (std::size_t lane = 0; lane < view.sources.size(); ++lane) {
         next.sources[lane].count += decision.counts[lane];
+        if (next.sources[lane].head_start_end <= next.start.through) {
+            next.sources[lane].head_start_end = 0;  // which keeps checkpoints short
+        }
     }
     if (next.start.through > stamp_max || !change_sources(next, decision.change) ||
         !change_voters(next, decision.change)) {

@@ -32,6 +32,9 @@ struct Source {
     Member member;  // no_node in a free lane
     ViewNumber admitted = 0;
     std::uint64_t count = 0;  // its parcels at the view's start
+    // It stamps nothing up to here, so a parcel there is its predecessor's, and void. 0 once a cut has passed
+    // it.
+    Stamp head_start_end = 0;
 
     [[nodiscard]] bool is(const Source& other) const {
         return member == other.member && admitted == other.admitted;
