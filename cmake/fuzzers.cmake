@@ -1,5 +1,5 @@
-# Each tests/fuzz/LAYER_NAME.cpp is a libFuzzer program for that layer. Other builds only compile them, so
-# that they cannot rot.
+# Each tests/fuzz/LAYER_NAME.cpp is a libFuzzer program for that layer. Other builds only list them, so that
+# clang-tidy knows how they compile.
 option(EMBERLINE_FUZZ "Link the fuzzers; needs Clang" OFF)
 
 add_custom_target(fuzzers)
@@ -11,7 +11,7 @@ foreach(source IN LISTS fuzzer_sources)
     add_executable(fuzz_${name} ${source})
     target_link_options(fuzz_${name} PRIVATE -fsanitize=fuzzer)
   else()
-    add_library(fuzz_${name} OBJECT ${source})
+    add_library(fuzz_${name} OBJECT EXCLUDE_FROM_ALL ${source})
   endif()
   target_include_directories(fuzz_${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(fuzz_${name} PRIVATE emberline_${layer})
