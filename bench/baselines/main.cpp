@@ -22,10 +22,15 @@ struct Options {
     std::optional<unsigned> admission_pace_ms;
 };
 
+MplSettings preset_of(const std::string& transport) {
+    if (transport == "flood") {
+        return flood_settings;
+    }
+    return transport == "mpl-busy" ? mpl_busy_settings : mpl_settings;
+}
+
 MplSettings settings_of(const Options& options) {
-    MplSettings settings = options.transport == "flood"      ? flood_settings
-                           : options.transport == "mpl-busy" ? mpl_busy_settings
-                                                             : mpl_settings;
+    MplSettings settings = preset_of(options.transport);
     const auto time_or = [](std::optional<unsigned> given, Duration preset) {
         return given ? Duration{milliseconds{*given}} : preset;
     };

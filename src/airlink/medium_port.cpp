@@ -34,7 +34,7 @@ public:
 
     void attach(RadioClient& client) override {
         client_ = &client;
-        link_.start([this](Turn turn) { on_turn(std::move(turn)); });
+        link_.start([this](const Turn& turn) { on_turn(turn); });
     }
     [[nodiscard]] Instant now() const override { return now_; }
     [[nodiscard]] bool working() const override { return link_.connected(); }
@@ -67,7 +67,7 @@ public:
     }
 
 private:
-    void on_turn(Turn turn) {
+    void on_turn(const Turn& turn) {
         set_clock(turn);
         in_turn_ = true;
         awaiting_disk_ = false;

@@ -38,6 +38,7 @@ void read_log_file(const fs::path& path, Output& output,
     std::vector<char> buffer(line_bytes_max);
     std::size_t number = 1;
     for (double done = 0; file.getline(buffer.data(), std::ssize(buffer)); ++number) {
+        // NOLINTNEXTLINE(readability-redundant-string-cstr): the line ends before the buffer does
         const std::string_view text{buffer.data()};
         try {
             if (text.find_first_not_of(" \t\r") != std::string_view::npos) {

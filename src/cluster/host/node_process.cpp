@@ -65,7 +65,7 @@ void NodeProcess::set_disk_full(bool full) {
     }
 }
 
-void NodeProcess::wipe_disk() {
+void NodeProcess::wipe_disk() const {
     fs::remove_all(data_folder());
 }
 

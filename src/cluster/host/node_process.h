@@ -21,7 +21,7 @@ public:
     void set_paused(bool paused);
     void set_disk_full(bool full);
 
-    void wipe_disk();
+    void wipe_disk() const;
     void copy_disk(std::size_t name);
     void restore_disk(std::size_t name);
     [[nodiscard]] bool has_blank_disk() const { return !std::filesystem::exists(data_folder()); }
