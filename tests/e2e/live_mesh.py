@@ -67,7 +67,9 @@ class LiveNode:
 
     def start(self):
         self.process = self.mesh.spawn(*self.arguments(), "--json")
-        self.url = json.loads(self.process.stdout.readline())["url"]
+        greeting = json.loads(self.process.stdout.readline())
+        assert "url" in greeting, greeting
+        self.url = greeting["url"]
 
     def kill(self):
         self.process.kill()
