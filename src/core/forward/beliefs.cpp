@@ -53,8 +53,8 @@ void Beliefs::retire(Batch floor) {
 void Beliefs::hear_report(Instant now, NeighbourIndex neighbour, const Report& report,
                           std::span<const Term> terms, const Stock& stock, bool heavy) {
     peers_[neighbour] = {now, report.first_open(), report.frontier.parcels, report.backlog, report.plea};
-    const bool is_whole = report.ranks.size() < ranks_max;
-    for (auto batch = ranks_.lower_bound(report.first_open());
+    const bool is_whole = !report.is_full();
+    for (auto batch = ranks_.lower_bound(report.first_listed());
          batch != ranks_.end() && (is_whole || batch->first < report.ranks.back().batch); ++batch) {
         batch->second[neighbour] = 0;
     }
@@ -194,6 +194,27 @@ Offer Beliefs::best_offer(Instant now, const Neighbours& neighbours, const Stock
     }
     offer.value = std::max(offer.value, value);
     return offer;
+}
+
+std::optional<Batch> Beliefs::oldest_unshared(Instant now, const Stock& stock) {
+    const auto is_recent = [&](const Peer& peer) {
+        return peer.reported && now - *peer.reported < doubt_time;
+    };
+    if (std::ranges::none_of(peers_, is_recent)) {
+        return std::nullopt;
+    }
+    for (const auto& [batch, shelf] : stock.shelves()) {
+        const PerNeighbour<float>& ranks = ranks_[batch];
+        bool shared = shelf.rank == 0;
+        for (NeighbourIndex index = 0; index < peers_.size() && !shared; ++index) {
+            shared = peers_[index].first_open > batch ||
+                     (is_recent(peers_[index]) && ranks[index] > static_cast<float>(shelf.rank) - 1);
+        }
+        if (!shared) {
+            return batch;
+        }
+    }
+    return std::nullopt;
 }
 
 int Beliefs::backlog(Instant now) const {

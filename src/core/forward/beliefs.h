@@ -34,6 +34,8 @@ public:
     };
     [[nodiscard]] Offer best_offer(Instant now, const Neighbours& neighbours, const Stock& stock,
                                    Stance stance, Random& random);
+    // The oldest batch of which even the best-off neighbour that reports lacks a whole row.
+    [[nodiscard]] std::optional<Batch> oldest_unshared(Instant now, const Stock& stock);
     // The worst backlog that a neighbour has reported lately.
     [[nodiscard]] int backlog(Instant now) const;
 

@@ -230,11 +230,17 @@ std::optional<Live::Intent> Live::intent(Instant now, Slot slot, bool forwarder)
                                  .frontier = marks.frontier,
                                  .first_open = batch_of(marks.holding.through + 1)};
     const Offer offer = beliefs_.best_offer(now, neighbours_, stock_, stance, random_);
+    // A console mends its lost frames before it sends more, or with a long queue it never would.
+    const auto unshared = console_ ? beliefs_.oldest_unshared(now, stock_) : std::nullopt;
+    if (unshared && (unsent_.empty() || *unshared < unsent_.front())) {
+        return Intent{BatchRange{*unshared, *unshared}, true};
+    }
     if (!unsent_.empty()) {
         // Nobody else can send these, whatever the neighbours' ranks suggest.
         originating_until_ = now + originating_time;
         const BatchRange own{unsent_.front(), unsent_.front()};
-        return Intent{heavy ? own : widened(now, own), true};
+        // With more to come, mixing would chain each batch to the next, and none would be solved.
+        return Intent{heavy || order_.can_stamp() ? own : widened(now, own), true};
     }
     const bool urgent = offer.value >= urgent_value;
 
@@ -258,11 +264,19 @@ Report Live::report(Instant now) {
                   .backlog = backlog(now),
                   .plea = shortfall_.plead(now)};
     const Stock::Shelves& shelves = stock_.shelves();
-    for (auto shelf = shelves.lower_bound(report.first_open());
-         shelf != shelves.end() && report.ranks.size() < ranks_max; ++shelf) {
+    const auto open_batches =
+        static_cast<std::size_t>(shelves.end() - shelves.lower_bound(report.first_open()));
+    if (report.plea > 0 && open_batches > ranks_max && shortfall_.stuck_for(now) > stuck_time) {
+        report.survey = std::max(next_survey_, report.first_open());
+    }
+    for (auto shelf = shelves.lower_bound(report.first_listed()); shelf != shelves.end() && !report.is_full();
+         ++shelf) {
         if (shelf->second.rank > 0) {
             report.ranks.push_back({shelf->first, shelf->second.rank});
         }
+    }
+    if (report.survey) {
+        next_survey_ = report.is_full() ? report.ranks.back().batch + 1 : 0;
     }
     return report;
 }
@@ -294,7 +308,7 @@ Purpose Live::write_news(Instant now, const Origin& origin, std::optional<BatchR
         write_recipe(out, origin, span_of(mixed.terms));
         beliefs_.expect_mine_heard(neighbours_, *batches, stock_);
     }
-    if (batches && !unsent_.empty()) {
+    if (batches && !unsent_.empty() && batches->last >= unsent_.front()) {
         unsent_.pop_front();
     }
 

@@ -78,6 +78,7 @@ private:
     std::uint64_t pieces_ = 0;
     std::uint64_t pieces_when_spoke_ = 0;
     std::deque<Batch> unsent_;  // of each piece that starts from here and has not had a slot
+    Batch next_survey_ = 0;
     float hunger_ = 0;
     bool forwarder_ = false;
     bool heavy_ = false;

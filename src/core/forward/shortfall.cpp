@@ -61,6 +61,7 @@ void Shortfall::update(Instant now, const Stock& stock, const Marks& marks, std:
     }
     if (had + marks.frontier.parcels != progress_) {
         fruitless_pleas_ = 0;
+        pleas_ = std::min(pleas_, plea_max);
         false_hints_ = 0;
     }
     progress_ = had + marks.frontier.parcels;

@@ -30,15 +30,23 @@ void write_report(BitWriter& out, const Origin& origin, const Report& report) {
         out.number(report.holding.through - report.frontier.through, holding_lead_order);
         out.number(report.holding.parcels - report.frontier.parcels, count_order);
     }
-    out.bits(report.ranks.size(), small_bits);
-    Batch next = report.first_open();
+    out.bits(report.plea, small_bits);
+    if (report.plea > 0) {
+        out.flag(report.survey.has_value());
+    }
+    if (report.survey) {
+        out.number(*report.survey - report.first_open());
+        out.number(report.ranks.size());
+    } else {
+        out.bits(report.ranks.size(), small_bits);
+    }
+    Batch next = report.first_listed();
     for (const auto& [batch, rank] : report.ranks) {
         out.number(batch - next);
         out.number(rank - 1, count_order + 1);
         next = batch + 1;
     }
     out.number(report.backlog / backlog_step, count_order);
-    out.bits(report.plea, small_bits);
 }
 
 Report read_report(BitReader& in, const Origin& origin, std::uint64_t frontier_parcels) {
@@ -48,14 +56,19 @@ Report read_report(BitReader& in, const Origin& origin, std::uint64_t frontier_p
         report.holding.through += static_cast<Stamp>(in.number_up_to(stamp_gap_max, holding_lead_order));
         report.holding.parcels += in.number_up_to(count_max, count_order);
     }
-    Batch next = report.first_open();
-    for (auto left = in.bits(small_bits); left > 0; --left) {
+    report.plea = static_cast<int>(in.bits(small_bits));
+    if (report.plea > 0 && in.flag()) {
+        report.survey =
+            report.first_open() + static_cast<Batch>(in.number_up_to(stamp_gap_max / batch_stamps));
+    }
+    Batch next = report.first_listed();
+    for (auto left = report.survey ? in.number_up_to(survey_ranks_max) : in.bits(small_bits); left > 0;
+         --left) {
         const Batch batch = next + static_cast<Batch>(in.number_up_to(stamp_gap_max / batch_stamps));
         report.ranks.push_back({batch, static_cast<int>(in.number_up_to(count_max, count_order + 1)) + 1});
         next = batch + 1;
     }
     report.backlog = static_cast<int>(in.number_up_to(count_max, count_order)) * backlog_step;
-    report.plea = static_cast<int>(in.bits(small_bits));
     return report;
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <boost/container/static_vector.hpp>
+#include <optional>
 
 #include "core/order/marks.h"
 #include "core/wire/recipe.h"
@@ -16,17 +17,23 @@ struct BatchRank {
 };
 
 inline constexpr std::size_t ranks_max = 3;
+inline constexpr std::size_t survey_ranks_max = 12;
 inline constexpr int plea_max = 3;
 
 struct Report {
     Tally frontier;
     Tally holding;
     // The first batches past its holding in which it has rows. If the list is full, later ones are unknown.
-    boost::container::static_vector<BatchRank, ranks_max> ranks;
+    boost::container::static_vector<BatchRank, survey_ranks_max> ranks;
     int backlog = 0;  // the worst around, for admission; rounded down on air
     int plea = 0;     // how many times running it has asked, up to plea_max
+    // Only with a plea. The list starts here instead and is longer: a node that is stuck with many open
+    // batches shows them all in turn, since what it lacks may lie in any.
+    std::optional<Batch> survey;
 
     [[nodiscard]] Batch first_open() const { return batch_of(holding.through + 1); }
+    [[nodiscard]] Batch first_listed() const { return survey.value_or(first_open()); }
+    [[nodiscard]] bool is_full() const { return ranks.size() == (survey ? survey_ranks_max : ranks_max); }
 };
 
 // The frontier's parcel count travels earlier in the frame.
