@@ -33,6 +33,7 @@ public:
     virtual void attach(RadioClient& client) = 0;
     // The clock's latest reading, also before attach(). It never goes back. Outside a call it may be old.
     [[nodiscard]] virtual Instant now() const = 0;
+    [[nodiscard]] virtual RadioTiming timing() const { return {}; }
     // False while the radio does not answer.
     [[nodiscard]] virtual bool working() const = 0;
 

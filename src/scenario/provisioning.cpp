@@ -39,7 +39,13 @@ std::vector<NodeConfig> provision_run(const Scenario& scenario) {
     std::vector<NodeConfig> configs;
     configs.reserve(roster.size());
     for (const RosterEntry& entry : roster) {
-        configs.push_back({entry.id, entry.role, mesh, key, founders});
+        configs.push_back({entry.id,
+                           entry.role,
+                           mesh,
+                           key,
+                           founders,
+                           {},
+                           {scenario.radio.turnaround, scenario.radio.timing_error}});
     }
     return configs;
 }

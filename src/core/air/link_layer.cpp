@@ -18,8 +18,10 @@ constexpr Duration heard_lately = 120s;
 LinkLayer::LinkLayer(const TransportContext& context, Slot first_slot)
     : self_(context.config.id),
       boot_(context.boot),
+      turnaround_(context.config.radio.turnaround),
+      sending_until_(context.now),
       envelope_(context.config.key),
-      clock_(context.now, first_slot),
+      clock_(context.now, first_slot, context.config.radio.timestamp_error),
       neighbours_(self_, context.config.role == Role::console) {}
 
 bool LinkLayer::open(const Reception& reception, Label& label) {
@@ -30,15 +32,18 @@ bool LinkLayer::open(const Reception& reception, Label& label) {
             label.origin = {sender->id, sender->boot, slot, expand_view(label.origin.view, sender->view)};
         }
         const bool opened = sender != nullptr && envelope_.open(reception.frame, label, body_);
-        // It may be another mesh's, or a replay, so it earns a hello only if that could help.
-        stranger_heard_ = stranger_heard_ || (!opened && neighbours_.count() < 3);
+        if (!opened) {
+            note(sender == nullptr ? Discord::stranger : Discord::out_of_step);
+        }
         return opened;
     }
     if (!envelope_.open(reception.frame, label, body_)) {
         return false;
     }
-    // From a node that has just booted, or a replay. Either way it only shows that someone needs the time.
-    stranger_heard_ = stranger_heard_ || label.origin.slot < slot;
+    // One from the past is a replay, or from a node that needs the time. Nothing in it is believed.
+    if (label.origin.slot != slot) {
+        note(label.origin.slot < slot ? Discord::out_of_step : Discord::leap);
+    }
     return label.origin.slot >= slot;
 }
 
@@ -70,8 +75,15 @@ Transmission LinkLayer::seal(const Origin& origin, unsigned delay_steps, ByteVie
     sealed_slot_ = origin.slot;
     ++counter_;
     const bool full = introduce && body.size() <= body_bytes_max(origin, LabelForm::full);
-    return {.at = clock_.start_of(origin.slot) + delay_steps * delay_step,
-            .frame = envelope_.seal(origin, full ? LabelForm::full : LabelForm::brief, body)};
+    Transmission send{.at = clock_.start_of(origin.slot) + delay_steps * delay_step,
+                      .frame = envelope_.seal(origin, full ? LabelForm::full : LabelForm::brief, body)};
+    sending_until_ = send.at + air_time(send.frame.size());
+    return send;
+}
+
+bool LinkLayer::can_send_in(Instant now, Slot slot) const {
+    // A jump of the clock can bring a slot's start too near, or into the last frame.
+    return clock_.start_of(slot) >= std::max(now + turnaround_, sending_until_);
 }
 
 TransportStatus LinkLayer::status(Instant now) const {

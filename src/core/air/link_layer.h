@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "core/air/discord.h"
 #include "core/air/mesh_clock.h"
 #include "core/air/neighbours.h"
 #include "core/transport.h"
@@ -23,12 +24,13 @@ public:
     LinkLayer(const TransportContext& context, Slot first_slot);
 
     [[nodiscard]] std::optional<Incoming> receive(Instant now, const Reception& reception);
-    // Whether, since the last call, some sender seemed not to know this node or the time.
-    [[nodiscard]] bool take_stranger_heard() { return std::exchange(stranger_heard_, false); }
+    // The strongest reason for a hello that frames have given since the last call.
+    [[nodiscard]] Discord take_discord() { return std::exchange(discord_, Discord::none); }
     void reject() { ++status_.frames_rejected; }
 
     [[nodiscard]] Origin origin_at(Slot slot, ViewNumber view) const { return {self_, boot_, slot, view}; }
     [[nodiscard]] unsigned counter() const { return counter_ % counter_span; }
+    [[nodiscard]] bool can_send_in(Instant now, Slot slot) const;
     // Uses the full label if `introduce` is set and it fits.
     [[nodiscard]] Transmission seal(const Origin& origin, unsigned delay_steps, ByteView body,
                                     bool introduce);
@@ -42,9 +44,12 @@ public:
 
 private:
     [[nodiscard]] bool open(const Reception& reception, Label& label);
+    void note(Discord discord) { discord_ = std::max(discord_, discord); }
 
     NodeId self_;
     BootId boot_;
+    Duration turnaround_;
+    Instant sending_until_;
     Envelope envelope_;
     MeshClock clock_;
     Neighbours neighbours_;
@@ -52,7 +57,7 @@ private:
     TransportStatus status_;
     Slot sealed_slot_ = -1;
     unsigned counter_ = 0;
-    bool stranger_heard_ = false;
+    Discord discord_ = Discord::none;
 };
 
 }  // namespace emberline

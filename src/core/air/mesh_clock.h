@@ -11,7 +11,8 @@ namespace emberline {
 // furthest ahead, so there is no master to lose, and time never goes back.
 class MeshClock {
 public:
-    MeshClock(Instant now, Slot first) : origin_(now - first * stamp_tick) {}
+    MeshClock(Instant now, Slot first, Duration timestamp_error)
+        : origin_(now - first * stamp_tick), timestamp_error_(timestamp_error) {}
 
     [[nodiscard]] Slot slot_at(Instant time) const { return (time - origin_) / stamp_tick; }
     [[nodiscard]] Instant start_of(Slot slot) const { return origin_ + slot * stamp_tick; }
@@ -19,11 +20,12 @@ public:
     // A neighbour began `slot` at `started`. Stopping short by the timestamp's error keeps that error from
     // pushing the mesh's time on for ever.
     void follow(Slot slot, Instant started) {
-        origin_ = std::min(origin_, started + timestamp_error_max - slot * stamp_tick);
+        origin_ = std::min(origin_, started + timestamp_error_ - slot * stamp_tick);
     }
 
 private:
     Instant origin_;
+    Duration timestamp_error_;
 };
 
 static_assert(stamp_tick > air_time(frame_bytes_max) + radio_turnaround);

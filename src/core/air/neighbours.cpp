@@ -1,5 +1,7 @@
 #include "core/air/neighbours.h"
 
+#include <utility>
+
 #include "core/air/signal.h"
 #include "core/wire/frame_head.h"
 
@@ -13,6 +15,7 @@ namespace {
 constexpr float quality_prior = 0.7F;
 constexpr float prior_frames = 8;
 constexpr float memory_frames = 150;
+constexpr float congested_frame_weight = 0.05F;
 constexpr float mobile_signal_memory_frames = 12;
 // Assumed of a neighbour that has not listed us yet.
 constexpr float reach_unconfirmed = 0.3F;
@@ -22,7 +25,10 @@ constexpr Duration relay_silence = 300s;
 constexpr Duration forwarder_silence = 180s;
 constexpr Duration mobile_silence = 40s;
 constexpr Duration busy_silence = 3s;
-constexpr int busy_silence_pieces = 20;
+// Of a forwarder's frames that should have arrived. Each false alarm doubles it, up to a point.
+constexpr float busy_silence_frames = 10;
+constexpr int false_absences_max = 4;
+constexpr Duration absent_silence = 45s;
 constexpr Duration crowd_memory = 120s;
 
 }  // namespace
@@ -81,10 +87,17 @@ Neighbours::Heard Neighbours::hear(Instant now, const Origin& origin, unsigned c
     neighbour.heard = now;
     neighbour.pieces_when_heard = pieces_;
 
-    const float kept =
-        std::min(1.F, memory_frames / (neighbour.frames_sent + static_cast<float>(heard.frames)));
-    neighbour.frames_sent = (neighbour.frames_sent + static_cast<float>(heard.frames)) * kept;
-    neighbour.frames_received = (neighbour.frames_received + 1) * kept;
+    if (std::exchange(neighbour.absent, false)) {
+        neighbour.false_absences = std::min(false_absences_max, neighbour.false_absences + 1);
+        forwarders_changed_ = true;
+        stale_reach_ |= std::uint32_t{1} << heard.index;
+    }
+
+    const float weight = congested_ ? congested_frame_weight : 1;
+    const float sent = neighbour.frames_sent + weight * static_cast<float>(heard.frames);
+    const float kept = std::min(1.F, memory_frames / sent);
+    neighbour.frames_sent = sent * kept;
+    neighbour.frames_received = (neighbour.frames_received + weight) * kept;
     const float samples = mobile_ || neighbour.is_mobile() ? mobile_signal_memory_frames : memory_frames;
     neighbour.signal_db +=
         (signal_db - neighbour.signal_db) / std::clamp(neighbour.frames_received, 1.F, samples);
@@ -92,15 +105,23 @@ Neighbours::Heard Neighbours::hear(Instant now, const Origin& origin, unsigned c
 }
 
 void Neighbours::hear_hello(NeighbourIndex index, Hello hello) {
-    table_[index].hello = std::move(hello);
+    Neighbour& neighbour = table_[index];
+    neighbour.hellos_without_me = hello.may_hear(self_) ? 0 : neighbour.hellos_without_me + 1;
+    neighbour.hello = std::move(hello);
     stale_reach_ |= std::uint32_t{1} << index;
+}
+
+bool Neighbours::is_absent(Instant now, const Neighbour& neighbour) const {
+    const float chance = std::min(neighbour.quality(), chance_alone(neighbour.signal_db));
+    return now - neighbour.heard > busy_silence &&
+           chance * static_cast<float>(pieces_ - neighbour.pieces_when_heard) >
+               busy_silence_frames * static_cast<float>(1 << neighbour.false_absences);
 }
 
 bool Neighbours::is_gone(Instant now, const Neighbour& neighbour) const {
     const Duration silence = now - neighbour.heard;
-    if (neighbour.is_forwarder()) {
-        const auto pieces = static_cast<int>(pieces_ - neighbour.pieces_when_heard);
-        return silence > forwarder_silence || (silence > busy_silence && pieces > busy_silence_pieces);
+    if (neighbour.absent || neighbour.is_forwarder()) {
+        return silence > (neighbour.absent ? absent_silence : forwarder_silence);
     }
     if (neighbour.is_mobile()) {
         return silence > mobile_silence;
@@ -108,18 +129,21 @@ bool Neighbours::is_gone(Instant now, const Neighbour& neighbour) const {
     return silence > (mobile_ ? relay_silence / 4 : relay_silence);
 }
 
-bool Neighbours::drop_silent(Instant now) {
-    bool lost_forwarder = false;
+bool Neighbours::review(Instant now) {
     for (NeighbourIndex index = 0; index < table_.size(); ++index) {
-        if (table_[index].is_listed() && is_gone(now, table_[index])) {
-            lost_forwarder = lost_forwarder || table_[index].is_forwarder();
+        Neighbour& neighbour = table_[index];
+        if (neighbour.is_listed() && is_gone(now, neighbour)) {
+            forwarders_changed_ = forwarders_changed_ || neighbour.is_forwarder();
             list(index, {});
+        } else if (neighbour.is_forwarder() && is_absent(now, neighbour)) {
+            neighbour.absent = forwarders_changed_ = true;
+            stale_reach_ |= std::uint32_t{1} << index;
         }
     }
     if (crowded_at_ && now - *crowded_at_ > crowd_memory) {
         crowded_at_.reset();
     }
-    return lost_forwarder;
+    return std::exchange(forwarders_changed_, false);
 }
 
 void Neighbours::work_out_reach(NeighbourIndex listener) const {
@@ -128,9 +152,9 @@ void Neighbours::work_out_reach(NeighbourIndex listener) const {
         reach_.from[sender][listener] = 0;
     }
     reach_.missed_elsewhere[listener] = 1;
-    reach_.from_me[listener] = neighbour.is_listed() ? reach_unconfirmed : 0;
+    reach_.from_me[listener] = neighbour.is_listed() && !neighbour.absent ? reach_unconfirmed : 0;
     reach_.sure_from_me[listener] = 0;
-    if (!neighbour.hello) {
+    if (!neighbour.hello || neighbour.absent) {
         return;
     }
     for (const Link& link : neighbour.hello->links) {
@@ -163,17 +187,19 @@ std::vector<Link> Neighbours::links() const {
         }
         Link link{.from = neighbour.id,
                   .signal_db = neighbour.signal_db,
-                  .quality = neighbour.quality(),
+                  .quality = neighbour.absent ? 0 : neighbour.quality(),
                   .common = common_unknown};
         if (neighbour.hello) {
             link.duty = neighbour.hello->duty;
-            link.mutual = neighbour.hello->crowded || neighbour.hello->link_from(self_) != nullptr;
+            link.mutual = neighbour.hellos_without_me == 0;
             link.common = static_cast<int>(std::ranges::count_if(
                 neighbour.hello->links, [&](const Link& theirs) { return find(theirs.from) != nullptr; }));
         }
         links.push_back(link);
     }
-    std::stable_partition(links.begin(), links.end(), [](const Link& link) { return link.duty.forwarder; });
+    std::ranges::sort(links, std::greater{}, [](const Link& link) {
+        return std::tuple{link.duty.forwarder, link.signal_db, link.from};
+    });
     return links;
 }
 

@@ -19,6 +19,11 @@ struct Neighbour {
     Instant heard;
     std::uint64_t pieces_when_heard = 0;
     std::optional<Hello> hello;
+    int hellos_without_me = 0;  // running
+    // A forwarder that has let many pieces go by in silence. It stays listed, since it may only be drowned
+    // out, but nothing counts on it.
+    bool absent = false;
+    int false_absences = 0;
 
     unsigned counter = 0;
     float frames_sent = 0;
@@ -26,7 +31,7 @@ struct Neighbour {
     float signal_db = 0;
 
     [[nodiscard]] bool is_listed() const { return id != no_node; }
-    [[nodiscard]] bool is_forwarder() const { return hello && hello->duty.forwarder; }
+    [[nodiscard]] bool is_forwarder() const { return hello && hello->duty.forwarder && !absent; }
     [[nodiscard]] bool is_mobile() const { return hello && hello->mobile; }
     [[nodiscard]] float quality() const;  // of its frames, here
 };
@@ -54,15 +59,17 @@ public:
     void hear_hello(NeighbourIndex index, Hello hello);
     // Forwarders pass pieces on, so those that go by measure a silence too.
     void count_piece() { ++pieces_; }
-    // True if a forwarder was among those dropped.
-    bool drop_silent(Instant now);
+    // Under heavy load the links are as good as ever but collide more. Roles must not follow that.
+    void set_congested(bool congested) { congested_ = congested; }
+    // Drops the long silent. True if a forwarder has gone, become absent or come back since the last call.
+    bool review(Instant now);
 
     [[nodiscard]] const Neighbour* find(NodeId id) const;
     [[nodiscard]] const std::vector<Neighbour>& table() const { return table_; }
     [[nodiscard]] std::size_t count() const;
     [[nodiscard]] bool is_crowded() const { return crowded_at_.has_value(); }
     [[nodiscard]] const Reach& reach() const;
-    // Forwarders first, in case they do not all fit a hello.
+    // Forwarders first, and then the strongest, in case they do not all fit a hello.
     [[nodiscard]] std::vector<Link> links() const;
     [[nodiscard]] NodeId self() const { return self_; }
 
@@ -71,10 +78,13 @@ private:
     NeighbourIndex make_room(Instant now);
     void list(NeighbourIndex index, Neighbour neighbour);
     [[nodiscard]] NeighbourIndex index_of(NodeId id) const;
+    [[nodiscard]] bool is_absent(Instant now, const Neighbour& neighbour) const;
     [[nodiscard]] bool is_gone(Instant now, const Neighbour& neighbour) const;
 
     NodeId self_;
     bool mobile_;
+    bool congested_ = false;
+    bool forwarders_changed_ = false;
     std::vector<Neighbour> table_;
     std::vector<NodeId> ids_;  // the table's, packed for the search that every frame makes
     std::uint64_t pieces_ = 0;

@@ -1,6 +1,7 @@
 #include "core/air/presence.h"
 
 #include <cmath>
+#include <utility>
 
 #include "core/air/backbone.h"
 #include "core/air/signal.h"
@@ -13,7 +14,9 @@ using namespace std::chrono_literals;
 namespace {
 
 constexpr Duration sounding_time = 3s;  // of listening before the first turn
-constexpr Duration settling_time = 95s;
+constexpr Duration settling_time = 90s;
+// Once commands flow, hellos cost airtime and budget, and a fair duty soon beats a good one later.
+constexpr Duration settling_time_in_service = 15s;
 constexpr Duration turn_gap = 1400ms;
 
 constexpr Duration settling_hello_gap = 700ms;
@@ -25,7 +28,15 @@ constexpr Duration deafness = 14s;
 constexpr Duration lonely_hello_gap = 1500ms;
 constexpr int lonely_hellos_max = 200;
 constexpr float backoff_max = 32;
+constexpr Duration retry_gap = 60ms;
+// Two nodes whose slots are jammed at each other meet only through hellos sent outside them.
 constexpr double stray_share = 0.25;
+// Neither a neighbour that cannot hear this node, nor a replay, nor another mesh may keep it talking.
+constexpr int greetings_max = 4;
+constexpr Duration answer_gap = 1s;
+constexpr int answer_doublings_max = 6;
+constexpr Duration discord_memory = 100s;
+constexpr std::size_t few_links = 3;
 constexpr int change_hellos = 2;
 
 constexpr float forwarder_haste = 40;
@@ -34,6 +45,7 @@ constexpr float console_haste = 60;
 constexpr float heavy_inertia = 0.25F;
 constexpr float light_inertia = 1.5F;
 constexpr float first_daring = 0.15F;
+constexpr float daring_share = 0.7F;  // of the settling time
 
 Duration scaled(Duration span, float factor) {
     return std::chrono::duration_cast<Duration>(span * factor);
@@ -47,17 +59,14 @@ bool is_strong(float signal_db) {
 
 Presence::Presence(Instant now, bool mobile, Seed seed)
     : random_(seed),
-      booted_(now),
+      tended_(now),
       heard_(now),
       said_(now),
       next_turn_(now + sounding_time),
+      answered_(now),
       own_{.mobile = mobile} {
     own_.duty.slots = SlotSet{1} << random_.below(cycle_slots);
     jitter_ = static_cast<float>(random_.fraction());
-}
-
-bool Presence::is_settling(Instant now) const {
-    return now - booted_ < (load_.in_service ? sounding_time : settling_time);
 }
 
 void Presence::describe(const Neighbours& neighbours) {
@@ -75,8 +84,11 @@ void Presence::tend(Instant now, Neighbours& neighbours, Load load) {
         return;
     }
     next_turn_ = now + random_.between(turn_gap / 2, turn_gap * 3 / 2);
-    if (neighbours.drop_silent(now)) {
-        owe_hellos(1);
+    settled_ += std::chrono::duration<float>(now - std::exchange(tended_, now)) /
+                (load.in_service ? settling_time_in_service : settling_time);
+    neighbours.set_congested(load.heavy);
+    if (neighbours.review(now)) {
+        owe_hellos(load.heavy ? 0 : 1);
         unsettled_ = true;
     }
     if (std::abs(load.hunger - own_.hunger) > 1) {
@@ -84,29 +96,31 @@ void Presence::tend(Instant now, Neighbours& neighbours, Load load) {
         owe_hellos(1);
     }
     // Neighbours choose by the duty that they last heard, so it changes again only once they have.
-    if (unsettled_ && (owed_ < change_hellos || is_settling(now) || is_short_of_slots)) {
-        take_turn(now, neighbours);
+    if (unsettled_ && (owed_ < change_hellos || is_settling() || is_short_of_slots)) {
+        take_turn(neighbours);
     }
 }
 
-void Presence::take_turn(Instant now, const Neighbours& neighbours) {
+void Presence::take_turn(const Neighbours& neighbours) {
     describe(neighbours);
     const Duty old = own_.duty;
-    own_.duty.forwarder = should_forward(neighbours, own_);
+    // Under heavy load everyone forwards, whatever its role.
+    if (!load_.heavy || is_settling()) {
+        own_.duty.forwarder = should_forward(neighbours, own_);
+    }
 
     SlotWishes wishes{.haste = own_.duty.forwarder               ? forwarder_haste
                                : own_.mobile || load_.originates ? console_haste
                                                                  : 0,
                       .inertia = load_.heavy || own_.mobile ? heavy_inertia : light_inertia};
     wishes.count_min = load_.slots_needed;
-    if (is_settling(now)) {
-        const float progress = std::chrono::duration<float>(now - booted_) / settling_time;
-        wishes.daring = first_daring * std::max(0.F, 1 - progress / 0.7F);
-        wishes.inertia = heavy_inertia * progress * progress * progress;
+    if (is_settling()) {
+        wishes.daring = load_.in_service ? 0 : first_daring * std::max(0.F, 1 - settled_ / daring_share);
+        wishes.inertia = heavy_inertia * settled_ * settled_ * settled_;
     }
     own_.duty.slots = choose_slots(neighbours, own_, wishes, random_);
 
-    unsettled_ = own_.duty != old || is_settling(now);
+    unsettled_ = own_.duty != old || is_settling();
     if (own_.duty != old) {
         owe_hellos(change_hellos);
     }
@@ -122,20 +136,48 @@ void Presence::hear_hello(const Neighbour& neighbour, const Hello& hello, NodeId
                          (neighbour.hello->duty != hello.duty && (load_.heavy || !hello.mobile));
     const Link* const me = hello.link_from(self);
     const bool misses_me =
-        me == nullptr ? !hello.crowded && hello.links.size() < 3 : me->duty.forwarder != own_.duty.forwarder;
+        me != nullptr ? me->duty.forwarder != own_.duty.forwarder
+                      : !hello.may_hear(self) &&
+                            (hello.links.size() < few_links || neighbour.hellos_without_me < greetings_max);
     if ((is_news && !own_.crowded) || misses_me) {
         owe_hellos(1);
     }
 }
 
-void Presence::on_carrier_busy() {
-    backoff_ = std::min(backoff_max, 2 * backoff_);
+void Presence::on_discord(Instant now, Discord discord) {
+    if (discord == Discord::leap) {
+        owe_hellos(change_hellos);
+        return;
+    }
+    // A stranger is soon introduced by its own hellos, so only a node in need of company asks.
+    if (discord == Discord::none || (discord == Discord::stranger && own_.links.size() >= few_links)) {
+        return;
+    }
+    answers_ = now - answered_ > discord_memory ? 0 : answers_;
+    if (now - answered_ > answer_gap * (1 << std::min(answers_ / greetings_max, answer_doublings_max))) {
+        answered_ = now;
+        ++answers_;
+        owe_hellos(1);
+    }
+}
+
+// In a crowd the hellos themselves fill the air. Elsewhere commands do, and leave gaps.
+void Presence::on_carrier_busy(Instant now) {
     owe_hellos(1);
+    if (own_.crowded) {
+        backoff_ = std::min(backoff_max, 2 * backoff_);
+    } else {
+        retry_ = now + scaled(retry_gap, jitter_);
+        strays_ = true;
+    }
 }
 
 Instant Presence::hello_due() const {
+    if (retry_) {
+        return *retry_;
+    }
     Duration gap = own_.mobile ? mobile_hello_gap : hello_gap;
-    if (is_settling(said_)) {
+    if (is_settling()) {
         gap = scaled(settling_hello_gap, own_.crowded ? backoff_max / 2 : 1);
     } else if (owed_ > 0) {
         gap = scaled(owed_hello_gap, own_.crowded ? backoff_max / 2 : 1);
@@ -151,10 +193,11 @@ const Hello& Presence::say_hello(Instant now, const Neighbours& neighbours) {
     describe(neighbours);
     lonely_hellos_ = now - heard_ < deafness ? 0 : lonely_hellos_ + 1;
     said_ = now;
+    retry_.reset();
     owed_ = std::max(0, owed_ - 1);
     backoff_ = std::max(1.F, backoff_ * 0.7F);
     jitter_ = 0.5F + static_cast<float>(random_.fraction());
-    strays_ = orphan_ || own_.crowded || (is_settling(now) && random_.chance(stray_share));
+    strays_ = orphan_ || own_.crowded || random_.chance(stray_share);
     return own_;
 }
 

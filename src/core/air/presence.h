@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/air/discord.h"
 #include "core/air/neighbours.h"
 #include "core/base/random.h"
 
@@ -25,7 +26,9 @@ public:
     void owe_hellos(int count) { owed_ = std::max(owed_, count); }
     void hear_hello(const Neighbour& neighbour, const Hello& hello, NodeId self);
     void on_heard(Instant now) { heard_ = now; }
-    void on_carrier_busy();
+    void on_discord(Instant now, Discord discord);
+    // The last hello was not sent.
+    void on_carrier_busy(Instant now);
 
     [[nodiscard]] Duty duty() const { return own_.duty; }
     [[nodiscard]] Instant hello_due() const;
@@ -35,18 +38,22 @@ public:
 
 private:
     void describe(const Neighbours& neighbours);
-    void take_turn(Instant now, const Neighbours& neighbours);
-    [[nodiscard]] bool is_settling(Instant now) const;
+    void take_turn(const Neighbours& neighbours);
+    [[nodiscard]] bool is_settling() const { return settled_ < 1; }
 
     Random random_;
-    Instant booted_;
+    Instant tended_;
     Instant heard_;
     Instant said_;
     Instant next_turn_;
+    std::optional<Instant> retry_;
+    Instant answered_;  // a discord
     Hello own_;
     Load load_;
     int owed_ = 0;
     int lonely_hellos_ = 0;
+    int answers_ = 0;    // to discords, with no long pause between
+    float settled_ = 0;  // the share of its settling that is behind it
     float backoff_ = 1;
     float jitter_ = 1;
     bool strays_ = true;

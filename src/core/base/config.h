@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/base/types.h"
+#include "core/port/radio.h"
 
 namespace emberline {
 
@@ -18,7 +19,7 @@ struct Inheritance {
     bool operator==(const Inheritance&) const = default;
 };
 
-// All that provisioning tells a node.
+// All that provisioning, and its radio, tell a node.
 struct NodeConfig {
     NodeId id{};
     Role role = Role::relay;
@@ -26,6 +27,7 @@ struct NodeConfig {
     MeshKey key{};
     std::vector<Founder> founders;
     Inheritance inheritance;
+    RadioTiming radio;
 };
 
 }  // namespace emberline

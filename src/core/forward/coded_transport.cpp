@@ -7,7 +7,7 @@ namespace emberline {
 namespace {
 
 // A node decides just after a full frame of the last slot has ended, and just in time to turn round.
-constexpr Duration wake_lead{260};
+constexpr Duration wake_margin{60};
 // Enough for the longest report, with a flag for each mark.
 constexpr std::size_t news_bytes_min = 70;
 constexpr std::size_t plea_bytes_max = 24;
@@ -25,6 +25,7 @@ public:
         : order_(context.order),
           log_(context.log),
           random_(context.seed),
+          wake_lead_(context.config.radio.turnaround + wake_margin),
           link_(context, first_slot(context.order)),
           presence_(context.now, context.config.role == Role::console, random_.split()),
           live_(context, link_.neighbours(), random_.split()),
@@ -36,9 +37,7 @@ public:
         if (auto frame = link_.receive(now, reception); frame && !hear(now, *frame)) {
             link_.reject();
         }
-        if (link_.take_stranger_heard()) {
-            presence_.owe_hellos(1);
-        }
+        presence_.on_discord(now, link_.take_discord());
         on_change(now);
     }
 
@@ -62,7 +61,7 @@ public:
         if (sent_ == FrameKind::errand) {
             live_.courier().porter().on_send_skipped();
         } else if (sent_ == FrameKind::hello) {
-            presence_.on_carrier_busy();
+            presence_.on_carrier_busy(now);
         }
         plan(now);
     }
@@ -75,7 +74,7 @@ public:
     }
 
     std::optional<Send> on_timer(Instant now) override {
-        const Slot slot = link_.clock().slot_at(now + wake_lead);
+        const Slot slot = link_.clock().slot_at(now + wake_lead_);
         std::optional<Send> send;
         if (slot > last_slot_) {
             last_slot_ = slot;
@@ -84,7 +83,7 @@ public:
             if (order_.can_stamp()) {
                 live_.admit(now);
             }
-            if (link_.clock().start_of(slot) >= now + radio_turnaround) {
+            if (link_.can_send_in(now, slot)) {
                 send = use_slot(now, slot);
             }
         }
@@ -109,14 +108,15 @@ private:
         return std::max(order.marks().holding.through, order.lineup().start) + 1;
     }
 
-    [[nodiscard]] Instant wake_for(Slot slot) const { return link_.clock().start_of(slot) - wake_lead; }
+    [[nodiscard]] Instant wake_for(Slot slot) const { return link_.clock().start_of(slot) - wake_lead_; }
 
     [[nodiscard]] int slots_until_own(Slot slot) const {
         return std::countr_zero(std::rotr(presence_.duty().slots, static_cast<int>(slot % cycle_slots)));
     }
 
     void plan(Instant now) {
-        const Slot first = std::max(last_slot_ + 1, link_.clock().slot_at(now + wake_lead - Duration{1}) + 1);
+        const Slot first =
+            std::max(last_slot_ + 1, link_.clock().slot_at(now + wake_lead_ - Duration{1}) + 1);
         next_slot_ = order_.can_stamp() ? first : first + slots_until_own(first);
         if (presence_.next_hello_strays()) {
             next_slot_ = std::clamp(link_.clock().slot_at(presence_.hello_due()) + 2, first, next_slot_);
@@ -221,7 +221,8 @@ private:
 
     Send hello(Instant now, Slot slot, unsigned delay_steps) {
         const Origin origin = origin_at(slot);
-        const std::size_t bytes_max = body_bytes_max(origin, LabelForm::full);
+        const std::size_t bytes_max =
+            body_bytes_max(origin, LabelForm::full) - delay_steps * delay_step / byte_air_time;
         BitWriter out = begin_frame(FrameKind::hello, delay_steps);
         write_hello(out, presence_.say_hello(now, link_.neighbours()), 8 * (bytes_max - news_bytes_min));
         write_ways(out, live_.courier().routes().announce());
@@ -274,6 +275,7 @@ private:
     OrderFeed& order_;
     LogFeed& log_;
     Random random_;
+    Duration wake_lead_;
     LinkLayer link_;
     Presence presence_;
     Live live_;

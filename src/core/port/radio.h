@@ -14,6 +14,12 @@ inline constexpr Duration radio_turnaround{200};
 inline constexpr Duration carrier_window{128};
 inline constexpr Duration timestamp_error_max{20};
 
+// What a radio says of itself. It may be worse than the figures above, at some cost in speed, never better.
+struct RadioTiming {
+    Duration turnaround = radio_turnaround;
+    Duration timestamp_error = timestamp_error_max;
+};
+
 constexpr Duration air_time(std::size_t frame_bytes) {
     return byte_air_time * static_cast<Duration::rep>(frame_bytes + frame_overhead_bytes);
 }

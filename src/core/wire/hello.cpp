@@ -13,8 +13,9 @@ constexpr float level_max = 15;
 constexpr float signal_step_db = 2;
 constexpr unsigned small_bits = 3;
 constexpr int small_max = 7;
-constexpr std::size_t link_bits_max =
-    1 + node_bits + 2 * level_bits + small_bits + 1 + 12 + cycle_slots * slot_bits / 2;
+// With its flag, and the longest count of slots, but without the slots themselves.
+constexpr std::size_t link_bits_min = 1 + node_bits + 1 + 8 + 2 * level_bits + 1 + small_bits;
+constexpr std::size_t ending_bits = 2;
 
 void write_duty(BitWriter& out, Duty duty) {
     out.flag(duty.forwarder);
@@ -49,8 +50,11 @@ void write_hello(BitWriter& out, const Hello& hello, std::size_t room_bits) {
     out.flag(hello.mobile);
     out.flag(hello.crowded);
     out.bits(hello.hunger, small_bits);
+    bool cut_short = false;
     for (const Link& link : hello.links) {
-        if (out.bit_count() + link_bits_max >= end) {
+        if (out.bit_count() + link_bits_min + slot_bits * std::popcount(link.duty.slots) + ending_bits >
+            end) {
+            cut_short = true;
             break;
         }
         out.flag(true);
@@ -62,6 +66,7 @@ void write_hello(BitWriter& out, const Hello& hello, std::size_t room_bits) {
         out.bits(std::min(link.common, small_max), small_bits);
     }
     out.flag(false);
+    out.flag(cut_short);
 }
 
 Hello read_hello(BitReader& in) {
@@ -81,6 +86,7 @@ Hello read_hello(BitReader& in) {
                                .mutual = in.flag(),
                                .common = static_cast<int>(in.bits(small_bits))});
     }
+    hello.cut_short = in.flag();
     return hello;
 }
 

@@ -33,7 +33,12 @@ struct Hello {
     bool crowded = false;  // it hears more nodes than it can list
     int hunger = 0;        // how far it lags its neighbours under load: 0 to hunger_max
     std::vector<Link> links;
+    bool cut_short = false;  // some links did not fit the frame
 
+    // Whether it lists `node`, or may have left it out for want of room.
+    [[nodiscard]] bool may_hear(NodeId node) const {
+        return crowded || cut_short || link_from(node) != nullptr;
+    }
     [[nodiscard]] const Link* link_from(NodeId node) const;
 };
 

@@ -15,13 +15,22 @@ constexpr const char* founding_advice =
 
 }  // namespace
 
+namespace {
+
+NodeConfig with_timing(NodeConfig config, const RadioPort& radio) {
+    config.radio = radio.timing();
+    return config;
+}
+
+}  // namespace
+
 NodeHost::NodeHost(boost::asio::io_context& loop, const NodeConfig& config, Store& store, RadioPort& radio,
                    Seed seed)
     : loop_(loop),
       config_(config),
       store_(store),
       radio_(radio),
-      node_(config, store.recover(), store, seed, radio.now()),
+      node_(with_timing(config, radio), store.recover(), store, seed, radio.now()),
       delivered_(node_.status(radio.now()).delivered) {}
 
 NodeHost::~NodeHost() {
