@@ -92,6 +92,14 @@ def test_the_record_survives_a_power_cut_a_replaced_machine_and_a_killed_medium(
     assert "node 2 is missing" in forgetful.stderr
 
 
+def test_a_share_of_another_run_is_refused(start, cli, tmp_path):
+    scenario = write_scenario(tmp_path / "scenario")
+    medium = start("medium", scenario, "--key", "medium.key", "--listen", "127.0.0.1:0", "--shares", 1)
+    refused = cli("cluster", "share", scenario, "--number", 1, "--of", 2, "--medium-key", "medium.key", "--medium",
+                  json.loads(medium.stdout.readline())["listening"], "--data", "data", "--out", "share", code=2)
+    assert "another number of shares" in refused.stderr
+
+
 def relay_badly(front, medium, stop):
     """Passes datagrams between the medium and its peers. Some are lost, and old ones come again."""
     chance = random.Random(1)

@@ -38,6 +38,13 @@ struct AirTotals {
     std::uint32_t nodes_present = 0;
 };
 
+// Lets a runner see that it was started for another run than the medium.
+struct RunShape {
+    std::uint64_t scenario = 0;  // its fingerprint
+    std::size_t runners = 0;
+    bool operator==(const RunShape&) const = default;
+};
+
 // The medium lets a peer act at one instant, and waits for its Answer.
 struct Turn {
     SessionId session = 0;
@@ -46,7 +53,8 @@ struct Turn {
     // Only so that a restarted medium and the peer's clock can carry on. It never reaches the protocol.
     TrueTime true_time{};
     std::vector<RadioEvent> events;
-    std::optional<AirTotals> totals;  // for a runner
+    std::optional<AirTotals> totals;  // these two for a runner
+    std::optional<RunShape> shape;
 };
 
 // The medium does not know this session.

@@ -25,7 +25,8 @@ Lockstep::Lockstep(const Scenario& scenario, std::size_t runners, bool record_re
       medium_(scenario, *this),
       record_receivers_(record_receivers),
       script_(script_of(scenario)),
-      parties_(scenario.nodes.size() + runners) {
+      parties_(scenario.nodes.size() + runners),
+      shape_{fingerprint_of(scenario), runners} {
     for (const ScenarioNode& node : scenario.nodes) {
         ids_.push_back(node.id);
     }
@@ -179,7 +180,7 @@ void Lockstep::begin_turn(Party party) {
     wakes_.erase({std::exchange(state.wake, forever), party});
     Turn turn;
     if (is_runner(party)) {
-        turn = {.clock = Instant{now()}, .true_time = now(), .totals = totals_};
+        turn = {.clock = Instant{now()}, .true_time = now(), .totals = totals_, .shape = shape_};
         state.limit = now() + runner_lookahead;
     } else {
         medium_.hold(party);

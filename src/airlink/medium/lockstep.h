@@ -99,6 +99,7 @@ private:
     std::set<Moment> wakes_;
     std::set<Moment> limits_;
     Orders orders_;
+    RunShape shape_;
     AirTotals totals_;
     std::uint64_t sends_refused_ = 0;
 };

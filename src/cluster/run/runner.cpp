@@ -31,6 +31,7 @@ Runner::Runner(const Scenario& scenario, RunnerOptions options, const Observer& 
     : scenario_(scenario),
       options_(std::move(options)),
       observer_(observer),
+      shape_{fingerprint_of(scenario), options_.fleet.shares},
       end_(options_.trace_file ? scenario.duration : forever),
       signals_(loop_, SIGINT, SIGTERM, SIGHUP),
       link_(loop_, resolve_udp(options_.fleet.medium.host_and_port),
@@ -43,7 +44,7 @@ Runner::Runner(const Scenario& scenario, RunnerOptions options, const Observer& 
       now_(-scenario.warmup) {
     std::erase_if(script_, [this](const Action& action) { return !fleet_.hosts(action.station); });
     if (options_.trace_file) {
-        trace_.emplace(*options_.trace_file, trace::Opened{fingerprint_of(scenario)},
+        trace_.emplace(*options_.trace_file, trace::Opened{shape_.scenario},
                        [this](const trace::Row& row) { resume_from(row); });
     }
     orders_.off.resize(scenario.nodes.size());
@@ -99,6 +100,9 @@ void Runner::on_row(const trace::Row& row) {
 }
 
 void Runner::on_turn(const Turn& turn) {
+    if (turn.shape != shape_) {
+        throw InputError("the medium runs another scenario, or another number of shares");
+    }
     // It all happened before this turn's faults.
     record_pending(std::max(now_, turn.true_time - Duration{1}));
     now_ = std::max(now_, turn.true_time);

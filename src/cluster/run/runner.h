@@ -56,6 +56,7 @@ private:
     RunnerOptions options_;
     const Observer& observer_;
     std::function<void()> on_check_;
+    airlink::RunShape shape_;
     TrueTime end_;
     boost::asio::io_context loop_{1};
     boost::asio::signal_set signals_;
