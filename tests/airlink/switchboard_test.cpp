@@ -11,6 +11,8 @@ using namespace std::chrono_literals;
 
 class Switchboards : public testing::Test, public SwitchboardHost {
 protected:
+    explicit Switchboards(std::size_t runners = 0) : board_{scenario_, runners, false, *this, wall_} {}
+
     void send(const UdpEndpoint& /*to*/, ByteView message) override {
         sent_.push_back(decode_medium_message(message).value());
     }
@@ -54,7 +56,7 @@ protected:
     Scenario scenario_ = line_of(3);
     WallTime wall_;
     std::vector<MediumMessage> sent_;
-    Switchboard board_{scenario_, 0, false, *this, wall_};
+    Switchboard board_;
     Lockstep& lockstep_ = board_.lockstep();
 };
 
@@ -121,6 +123,27 @@ TEST_F(Switchboards, APeerThatIsNotInTheScenarioGetsNoAnswer) {
         board_.on_message({}, {.peer = peer, .session = 1, .count = 1, .join = Join{}});
     }
     EXPECT_THAT(sent_, testing::IsEmpty());
+}
+
+class TwoShares : public Switchboards {
+protected:
+    TwoShares() : Switchboards(2) {}
+};
+
+TEST_F(TwoShares, TimeStartsWithBothAndGoesOnWithOneButNotWithNone) {
+    PeerMessage first = join(first_runner_peer, 11);
+    pass(5s, {&first});
+    EXPECT_FALSE(board_.is_running());
+
+    join(first_runner_peer + 1, 22);
+    pass(100ms, {&first});
+    first.answered = 1;
+    first.answer.deadline = Instant{2s};
+    pass(5s, {&first});
+    EXPECT_EQ(board_.runners_present(), 1);
+
+    pass(10s, {});
+    EXPECT_EQ(lockstep_.now(), 2s + runner_lookahead);
 }
 
 }  // namespace

@@ -90,7 +90,7 @@ void Switchboard::take_part(Party party, PeerMessage message) {
 void Switchboard::look_after_peers() {
     for (Party party = 0; party < lines_.size(); ++party) {
         Line& line = lines_[party];
-        if (lockstep_.is_present(party) && wall_ - line.heard > peer_patience) {
+        if (lockstep_.is_present(party) && wall_ - line.heard > peer_patience && !is_indispensable(party)) {
             lockstep_.lose(party);
         } else if (lockstep_.owes_answer(party) && wall_ >= line.repeat_at) {
             host_.send(line.address, line.turn);
@@ -101,6 +101,11 @@ void Switchboard::look_after_peers() {
     if (!running_) {
         try_to_start();
     }
+}
+
+// With no runner, the scenario's load would go unplayed and the nodes unwatched. So time waits for the last.
+bool Switchboard::is_indispensable(Party party) const {
+    return party >= scenario_.nodes.size() && runners_present() == 1 && lockstep_.now() < scenario_.duration;
 }
 
 std::size_t Switchboard::runners_present() const {
@@ -117,7 +122,7 @@ void Switchboard::try_to_start() {
     const bool gathered = wall_ - opened_ >= gathering_time;
     if (!witnessed_) {
         running_ = runners > 0 ? runners_present() == runners : gathered;
-    } else if (gathered) {
+    } else if (gathered && (runners == 0 || runners_present() > 0)) {
         running_ = true;
         lockstep_.resume_at(*witnessed_);
         for (Party party = 0; party < scenario_.nodes.size(); ++party) {

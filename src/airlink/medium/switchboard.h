@@ -55,6 +55,7 @@ private:
     void record(const trace::Row& row) override { host_.record(row); }
 
     [[nodiscard]] std::optional<Party> party_of(PeerId peer) const;
+    [[nodiscard]] bool is_indispensable(Party party) const;
     bool try_join(Line& line, const PeerMessage& message);
     void take_part(Party party, PeerMessage message);
     void try_to_start();
