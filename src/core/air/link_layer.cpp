@@ -31,7 +31,11 @@ bool LinkLayer::open(const Reception& reception, Label& label) {
         if (sender != nullptr) {
             label.origin = {sender->id, sender->boot, slot, expand_view(label.origin.view, sender->view)};
         }
-        const bool opened = sender != nullptr && envelope_.open(reception.frame, label, body_);
+        bool opened = sender != nullptr && envelope_.open(reception.frame, label, body_);
+        if (!opened && sender != nullptr) {
+            --label.origin.slot;  // a short frame may start late in its slot
+            opened = envelope_.open(reception.frame, label, body_);
+        }
         if (!opened) {
             note(sender == nullptr ? Discord::stranger : Discord::out_of_step);
         }

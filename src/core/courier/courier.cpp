@@ -7,24 +7,26 @@ using namespace std::chrono_literals;
 namespace {
 
 // In pieces a second. The ranges nest, so nodes whose measures differ a little still work together.
-constexpr float carry_rate_min = 0.35F;
+constexpr float carry_rate_min = 0.25F;
 constexpr float carry_rate_max = 4.4F;
 constexpr float trust_rate_max = 6;
-constexpr float beat_rate_min = 0.2F;
+constexpr float beat_rate_min = 0.15F;
 constexpr float beat_rate_max = 7;
-constexpr std::size_t carried_max = 5;
+constexpr std::size_t carried_max = 4;
 
 // A console's clock goes to the hub once in this many pieces, in a mesh of the usual width with twelve.
 constexpr float pieces_per_beat = 1.5F;
 constexpr float usual_lanes = 12;
 constexpr float usual_remoteness = 9;
-constexpr Duration beat_gap_min = 350ms;
+constexpr int beat_jitter_share = 8;
+constexpr Duration wake_time = 120ms;  // for the flood that woke a console to pass
+constexpr Duration beat_gap_min = 600ms;
 constexpr Duration beat_gap_max = 2000ms;
 // In a mesh only a few hops wide, errands cost more than the floods that they save.
 constexpr float remoteness_min = 3.5F;
 
 // From the last clock's start to the flood's arrival.
-constexpr Duration errand_time = 1800ms;
+constexpr Duration errand_time = 1500ms;
 constexpr Duration reopen_time = 900ms;
 constexpr int start_gap_slots = 4;  // errands that follow closer collide with each other
 constexpr std::size_t parked_max = 64;
@@ -71,13 +73,13 @@ std::optional<Duration> Courier::patience(Instant now) const {
     if (!tempo_.is_below(now, trust_rate_max) || !is_worthwhile()) {
         return std::nullopt;
     }
-    return errand_time + (tempo_.steady_rate(now) > beat_rate_min ? beat_gap(now) : Duration{});
+    return errand_time + (tempo_.steady_rate(now) > beat_rate_min ? 2 * beat_gap(now) : Duration{});
 }
 
 void Courier::send(Errand errand, Seat target, Slot slot) {
     errand.id = {static_cast<std::uint16_t>(random_.next()), target};
     next_start_ = std::max(slot, next_start_);
-    porter_.start(std::move(errand), next_start_);
+    porter_.start(errand, next_start_);
     next_start_ += start_gap_slots;
 }
 
@@ -91,30 +93,39 @@ void Courier::send_to_hub(Slot slot, Lane lane, std::optional<Parcel> parcel) {
 
 bool Courier::carry(Instant now, Slot slot, const Parcel& parcel) {
     if (lane_ != parcel.lane || parcel.body.size() > piece_bytes || parked_.size() >= carried_max ||
-        tempo_.steady_rate(now) < carry_rate_min || !tempo_.is_below(now, carry_rate_max) ||
-        !is_worthwhile()) {
+        !tempo_.is_running(now) || tempo_.steady_rate(now) < carry_rate_min ||
+        !tempo_.is_below(now, carry_rate_max) || !is_worthwhile()) {
         return false;
     }
     parked_[{parcel.stamp, parcel.lane}] = {.parcel = parcel, .own = true};
     send_to_hub(slot, parcel.lane, parcel);
+    plan_beat(now, slot);
     return true;
 }
 
 void Courier::beat(Instant now, Slot slot, Stamp newest_flooded) {
-    next_beat_.reset();
-    if (!lane_ || !tempo_.is_below(now, beat_rate_max) || !is_worthwhile()) {
+    const bool regular = tempo_.is_running(now) && tempo_.steady_rate(now) > beat_rate_min;
+    if (!lane_ || !tempo_.is_below(now, beat_rate_max) || !is_worthwhile() ||
+        (!regular && newest_flooded <= std::max(beaten_, order_.marks().stable))) {
+        next_beat_.reset();
         return;
     }
-    const bool regular = tempo_.steady_rate(now) > beat_rate_min;
-    if (!regular && newest_flooded <= std::max(beaten_, order_.marks().stable)) {
+    // Consoles that began together would stay in step, and their errands would jam the hub.
+    next_beat_ = next_beat_.value_or(std::max(slot + slots_in(random_.between(wake_time, 2 * wake_time)),
+                                              beaten_ + slots_in(beat_gap_min)));
+    if (slot < *next_beat_) {
         return;
     }
-    next_beat_ = beaten_ + slots_in(regular ? beat_gap(now) : beat_gap_min);
     // A console that is named in a lane but is not its source has a clock that stands still.
-    if (slot >= *next_beat_ && order_.marks().sources[*lane_].clock > beaten_) {
+    if (order_.marks().sources[*lane_].clock > beaten_) {
         send_to_hub(slot, *lane_, std::nullopt);
     }
-    next_beat_ = std::max(*next_beat_, slot + 1);
+    plan_beat(now, slot);
+}
+
+void Courier::plan_beat(Instant now, Slot slot) {
+    const Duration gap = tempo_.is_running(now) ? beat_gap(now) : beat_gap_min;
+    next_beat_ = slot + slots_in(random_.between(gap - gap / beat_jitter_share, gap));
 }
 
 void Courier::learn(const Errand& errand) {
@@ -157,6 +168,9 @@ SeatSet Courier::holders_of(Stamp stamp) const {
 }
 
 std::optional<Tally> Courier::tally_at(Stamp stamp) const {
+    if (stamp <= order_.lineup().start) {
+        return std::nullopt;  // the sources that the last view dropped would be left out
+    }
     const Tally holding = order_.marks().holding;
     Tally tally{stamp, holding.parcels};
     for (Lane lane = 0; lane < order_.lineup().lanes.size(); ++lane) {

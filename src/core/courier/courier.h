@@ -46,6 +46,7 @@ private:
     void send(Errand errand, Seat target, Slot slot);
     void send_to_hub(Slot slot, Lane lane, std::optional<Parcel> parcel);
     void beat(Instant now, Slot slot, Stamp newest_flooded);
+    void plan_beat(Instant now, Slot slot);
     void open_votes(Slot slot);
     void pass_votes(Slot slot);
 

@@ -12,15 +12,19 @@ using namespace std::chrono_literals;
 namespace {
 
 constexpr std::size_t tasks_max = 12;  // beyond this, errands are dropped, and flooding takes over
-constexpr int tries_max = 9;
+constexpr int tries_max = 12;
 constexpr float levels_per_frame = 4;
-// Where errands meet, one's carrier is easily taken for another's.
-constexpr int crowded_slots = 3;
-constexpr int crowded_level = 0;
+// Errands without a parcel are short, so three fit a slot. Each keeps to the part that its serial names.
+constexpr unsigned slot_parts = 3;
+constexpr unsigned steps_per_part = 7;
 constexpr int retry_spread = 2;
 // The carrier is polled, and neighbours' clocks differ.
-constexpr Duration length_tolerance = 200us;
-constexpr Duration start_tolerance = 300us;
+constexpr Duration length_tolerance = 260us;
+constexpr Duration start_tolerance = 500us;
+
+unsigned first_step_of(const Errand& errand) {
+    return errand.parcel ? 0 : errand.id.serial % slot_parts * steps_per_part;
+}
 
 }  // namespace
 
@@ -47,12 +51,12 @@ Level Porter::level_towards(Seat target, Level above) const {
     return std::min(static_cast<Level>(levels_per_frame * distance), static_cast<Level>(above - 1));
 }
 
-void Porter::start(Errand errand, Slot earliest) {
-    const ErrandId id = errand.id;
-    add({.id = id,
-         .errand = std::move(errand),
-         .level = level_towards(id.target, level_max),
-         .due = earliest});
+void Porter::start(const Errand& errand, Slot earliest) {
+    add({.id = errand.id,
+         .errand = errand,
+         .level = level_towards(errand.id.target, level_max),
+         .due = earliest,
+         .first_step = first_step_of(errand)});
 }
 
 void Porter::clear() {
@@ -60,20 +64,22 @@ void Porter::clear() {
 }
 
 std::optional<Errand> Porter::hear(const ErrandFrame& frame, Slot slot, bool is_target) {
-    if (frame.id != sent_.id) {
-        other_errand_heard_ = slot;
-    }
     const bool arrives = is_target && frame.errand;
     const Level reached = note_progress(frame.id, arrives ? 0 : frame.level);
     const auto rank = static_cast<unsigned>(std::ranges::find(frame.takers, self_) - frame.takers.begin());
-    if (rank < takers_max && frame.level > 1) {
+    if (rank < takers_max && frame.errand && (arrives || frame.level > 1)) {
         const auto task = std::ranges::find(tasks_, frame.id, &Task::id);
         if (task != tasks_.end()) {
             task->due = slot + 1;  // the sender did not notice us take it, and our next try tells it
         } else if (arrives || reached < frame.level) {
-            add({.id = frame.id, .level = arrives ? Level{0} : reached, .due = slot + 1, .rank = rank});
+            add({.id = frame.id,
+                 .level = arrives ? Level{0} : reached,
+                 .due = slot + 1,
+                 .rank = rank,
+                 .first_step = first_step_of(*frame.errand)});
         } else {
-            add({frame.id, frame.errand, level_towards(frame.id.target, frame.level), slot + 1, rank});
+            add({frame.id, frame.errand, level_towards(frame.id.target, frame.level), slot + 1, rank,
+                 first_step_of(*frame.errand)});
         }
     }
     return arrives && reached > 0 ? frame.errand : std::nullopt;
@@ -81,8 +87,8 @@ std::optional<Errand> Porter::hear(const ErrandFrame& frame, Slot slot, bool is_
 
 void Porter::hear_noise(Slot slot, Duration late, Duration length) {
     const auto matches = [&](Duration air) { return abs(length - air) <= length_tolerance; };
-    const bool may_be_another = slot - other_errand_heard_ < crowded_slots || sent_.level < crowded_level;
-    if (slot == sent_.slot + 1 && !may_be_another && late < (takers_max - 1) * delay_step + start_tolerance &&
+    const Duration off_middle = late - (sent_.first_step + 1) * delay_step;
+    if (slot == sent_.slot + 1 && abs(off_middle) < delay_step + start_tolerance &&
         (matches(sent_.air_time) || matches(sent_.receipt_air_time))) {
         note_progress(sent_.id, sent_.level - 1);
     }
@@ -100,13 +106,17 @@ std::optional<Porter::Turn> Porter::take_turn(Slot slot) {
     const auto task = std::ranges::min_element(tasks_, {}, [](const Task& t) {
         return std::pair{!t.rank, t.due};
     });
-    // The slot after a send is for hearing its acknowledgement.
-    if (task == tasks_.end() || task->due > slot || (!task->rank && slot == sent_.slot + 1)) {
+    if (task == tasks_.end() || task->due > slot || (!task->rank && slot < quiet_until_)) {
         return std::nullopt;
     }
     Turn turn{.frame = {.id = task->id, .level = task->level, .errand = task->errand},
-              .delay_steps = task->rank.value_or(1)};
-    sent_ = {.id = task->id, .level = task->level, .slot = slot, .contended = task->rank.has_value()};
+              .delay_steps = task->first_step + task->rank.value_or(1),
+              .senses = task->rank != 0U};
+    sent_ = {.id = task->id,
+             .level = task->level,
+             .slot = slot,
+             .first_step = task->first_step,
+             .contended = task->rank.has_value()};
     if (task->errand) {
         turn.frame.takers = routes_.takers(task->id.target);
     }
@@ -116,7 +126,9 @@ std::optional<Porter::Turn> Porter::take_turn(Slot slot) {
         return is_receipt ? std::optional{turn} : std::nullopt;
     }
     task->rank.reset();
-    task->due = slot + 2 + static_cast<Slot>(random_.below(1 + retry_spread * task->tries++ + 1));
+    // The next slot is for hearing the acknowledgement. All errands here back off together, or those that
+    // pile up behind a jam would keep it going.
+    quiet_until_ = task->due = slot + 2 + static_cast<Slot>(random_.below(1 + retry_spread * task->tries++));
     return turn;
 }
 
@@ -133,6 +145,7 @@ void Porter::on_send_skipped() {
         --task->tries;
         task->due = sent_.slot + 1;
     }
+    quiet_until_ = 0;
     sent_ = {};
 }
 

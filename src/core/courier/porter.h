@@ -18,7 +18,7 @@ class Porter {
 public:
     Porter(const Routes& routes, NodeId self, Seed seed) : routes_(routes), self_(self), random_(seed) {}
 
-    void start(Errand errand, Slot earliest);
+    void start(const Errand& errand, Slot earliest);
     // Returns an errand that has reached this node, its target, for the first time.
     [[nodiscard]] std::optional<Errand> hear(const ErrandFrame& frame, Slot slot, bool is_target);
     // Carrier that began `late` into `slot` and gave no frame. If it has the shape of a taker's frame, it
@@ -29,6 +29,7 @@ public:
     struct Turn {
         ErrandFrame frame;
         unsigned delay_steps = 0;
+        bool senses = false;  // the carrier first
     };
     [[nodiscard]] std::optional<Slot> next_slot() const;
     [[nodiscard]] std::optional<Turn> take_turn(Slot slot);
@@ -43,6 +44,7 @@ private:
         Level level = 0;
         Slot due = 0;
         std::optional<unsigned> rank;  // while it is one of several takers
+        unsigned first_step = 0;
         int tries = 0;
     };
 
@@ -64,12 +66,13 @@ private:
         ErrandId id;
         Level level = 0;
         Slot slot = -1;
+        unsigned first_step = 0;
         bool contended = false;
         Duration air_time{};
         Duration receipt_air_time{};
     };
     Sent sent_;
-    Slot other_errand_heard_ = 0;
+    Slot quiet_until_ = 0;
 };
 
 }  // namespace emberline

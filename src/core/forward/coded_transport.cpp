@@ -12,12 +12,13 @@ constexpr Duration wake_margin{60};
 constexpr std::size_t news_bytes_min = 70;
 constexpr std::size_t plea_bytes_max = 24;
 constexpr Slot routes_gap_slots = 100;
+constexpr unsigned stray_delay_steps = 4;
 constexpr unsigned tip_index_order = 12;
 constexpr double stray_plea_chance = 0.4;
 // Under load, refill gets one slot in this many.
 constexpr unsigned background_turn = 3;
 // Shorter frames are errands, and say nothing of a flood.
-constexpr Duration flood_noise_min{2700};
+constexpr Duration flood_noise_min{2200};
 
 class CodedTransport final : public Transport {
 public:
@@ -42,7 +43,7 @@ public:
     }
 
     void on_noise(Instant now, Noise noise) override {
-        const Slot slot = link_.clock().slot_at(noise.started + stamp_tick / 4);
+        const Slot slot = link_.clock().slot_at(noise.started + stamp_tick / 8);
         const Duration late = noise.started - link_.clock().start_of(slot);
         const Duration length = noise.ended - noise.started;
         live_.courier().porter().hear_noise(slot, late, length);
@@ -171,7 +172,7 @@ private:
         }
         const bool hello_due = now >= presence_.hello_due();
         if (hello_due && presence_.next_hello_strays()) {
-            Send send = hello(now, slot, random_.below(delay_steps_max + 1));
+            Send send = hello(now, slot, random_.below(stray_delay_steps));
             send.transmission.only_if_clear = true;
             return send;
         }
@@ -241,7 +242,7 @@ private:
         Send send{link_.seal(origin, turn.delay_steps, out.bytes(), false),
                   turn.frame.errand && turn.frame.errand->parcel ? Purpose::data : Purpose::marks};
         send.purpose = Purpose::errand;
-        send.transmission.only_if_clear = turn.delay_steps > 0;
+        send.transmission.only_if_clear = turn.senses;
         const std::size_t bytes = send.transmission.frame.size();
         live_.courier().porter().note_air_times(
             air_time(bytes), air_time(bytes - out.bytes().size() + receipt.bytes().size()));

@@ -20,6 +20,7 @@ constexpr int silent_pieces_max = 5;
 constexpr int unsent_max = 3;
 constexpr Duration originating_time = 400ms;
 constexpr Duration silence_patience = 600ms;
+constexpr float light_price = 1.5F;
 constexpr float urgent_value = 4;
 constexpr std::uint64_t in_service_pieces = 12;
 
@@ -87,7 +88,9 @@ void Live::follow_order(Instant now, Slot slot) {
             flood(now, parcel);
         }
     }
-    shortfall_.update(now, stock_, order_.marks(), order_.backlog(), forwarder_);
+    shortfall_.update(now, stock_, order_.marks(),
+                      discreet_ ? stock_.parcels_after(order_.marks().frontier.through) : order_.backlog(),
+                      forwarder_);
 }
 
 void Live::flood(Instant now, const Parcel& parcel) {
@@ -186,14 +189,15 @@ Load Live::load(Instant now) const {
             .hunger = std::min(hunger_max, static_cast<int>(hunger_ / rows_per_hunger))};
 }
 
-float Live::marks_value(Instant now, Slot slot) {
-    const Marks& marks = order_.marks();
-    float value = marks_.has_frontier_news() ? frontier_news : 0;
+bool Live::leaves_marks_to_errands(Instant now, Slot slot) const {
     const auto patience = courier_.patience(now);
-    const auto waiting = stock_.oldest_after(marks.frontier.through);
-    if (!patience || (waiting && (slot - *waiting) * stamp_tick > *patience)) {
-        value += marks_.news_value(stock_.newest_stamp());
-    }
+    const auto waiting = stock_.oldest_after(order_.marks().frontier.through);
+    return patience && (!waiting || (slot - *waiting) * stamp_tick <= *patience);
+}
+
+float Live::marks_value(Instant now) {
+    const float value = (marks_.has_frontier_news() ? frontier_news : 0) +
+                        (discreet_ ? 0 : marks_.news_value(stock_.newest_stamp()));
     // News waits a little for a piece to ride on, and the dearer frames are, the longer.
     news_since_ = value > 0 ? news_since_.value_or(now) : std::optional<Instant>{};
     return value * (1 + std::chrono::duration<float>(now - news_since_.value_or(now)) / news_doubling);
@@ -216,6 +220,7 @@ std::optional<BatchRange> Live::widened(Instant now, std::optional<BatchRange> n
 std::optional<Live::Intent> Live::intent(Instant now, Slot slot, bool forwarder) {
     const Marks& marks = order_.marks();
     forwarder_ = forwarder;
+    discreet_ = leaves_marks_to_errands(now, slot);
     shortfall_.set_patience(courier_.patience(now).value_or(Duration{}) + silence_patience);
     stock_.retire(now, marks.frontier.through);
     beliefs_.retire(stock_.floor());
@@ -245,11 +250,13 @@ std::optional<Live::Intent> Live::intent(Instant now, Slot slot, bool forwarder)
     const bool urgent = offer.value >= urgent_value;
 
     const bool carries_marks = forwarder || has_own_marks;
-    const float value = offer.value + (carries_marks ? marks_value(now, slot) : 0);
+    const float value = offer.value + (carries_marks ? marks_value(now) : 0);
     const bool overdue =
-        carries_marks && ((shortfall_.stuck_for(now) > stuck_time && now - spoke_ > trickle_gap) ||
-                          pieces_ - pieces_when_spoke_ > static_cast<std::uint64_t>(silent_pieces_max));
-    if (heavy || urgent || overdue || value >= budget_.price() || shortfall_.is_due(now)) {
+        carries_marks &&
+        ((!discreet_ && shortfall_.stuck_for(now) > stuck_time && now - spoke_ > trickle_gap) ||
+         pieces_ - pieces_when_spoke_ > static_cast<std::uint64_t>(silent_pieces_max));
+    if (heavy || urgent || overdue || value >= std::max(budget_.price(), discreet_ ? light_price : 0) ||
+        shortfall_.is_due(now)) {
         return Intent{heavy ? (offer.batches ? offer.batches : widened(now, std::nullopt))
                             : widened(now, offer.batches),
                       urgent};
@@ -260,7 +267,7 @@ std::optional<Live::Intent> Live::intent(Instant now, Slot slot, bool forwarder)
 Report Live::report(Instant now) {
     const Marks& marks = order_.marks();
     Report report{.frontier = marks.frontier,
-                  .holding = marks.holding,
+                  .holding = discreet_ ? marks.frontier : marks.holding,
                   .backlog = backlog(now),
                   .plea = shortfall_.plead(now)};
     const Stock::Shelves& shelves = stock_.shelves();
@@ -315,8 +322,9 @@ Purpose Live::write_news(Instant now, const Origin& origin, std::optional<BatchR
     // Whole counts need no common ground, so they go wherever there is room.
     const auto base = mixed.terms.empty() ? std::nullopt : std::optional{count_base(now)};
     const std::size_t end_bits = 8 * (bytes_max - mixed.symbol.size());
-    write_marks(out, origin, news,
-                marks_.choose(origin, news, base, end_bits - std::min(end_bits, out.bit_count())));
+    write_marks(
+        out, origin, news,
+        marks_.choose(origin, news, base, !discreet_, end_bits - std::min(end_bits, out.bit_count())));
     out.raw(mixed.symbol);
 
     beliefs_.expect_marks_heard(news.frontier.parcels);

@@ -51,7 +51,8 @@ private:
     void follow_view();
     [[nodiscard]] std::optional<BatchRange> widened(Instant now, std::optional<BatchRange> needed) const;
     void flood(Instant now, const Parcel& parcel);
-    [[nodiscard]] float marks_value(Instant now, Slot slot);
+    [[nodiscard]] float marks_value(Instant now);
+    [[nodiscard]] bool leaves_marks_to_errands(Instant now, Slot slot) const;
     void count_pieces(Instant now, int pieces);
     [[nodiscard]] int backlog(Instant now) const;
     [[nodiscard]] bool is_heavy(Instant now) const;
@@ -81,6 +82,8 @@ private:
     Batch next_survey_ = 0;
     float hunger_ = 0;
     bool forwarder_ = false;
+    // Errands are settling the order. Marks that count parcels still on their way would only set off pleas.
+    bool discreet_ = false;
     bool heavy_ = false;
     bool progressed_ = false;
     std::optional<Instant> news_since_;

@@ -4,8 +4,8 @@ namespace emberline {
 
 namespace {
 
-constexpr float source_news = 0.25F;
-constexpr float held_news = 0.4F;
+constexpr float source_news = 0.6F;
+constexpr float held_news = 0.8F;
 constexpr float holding_news = 0.5F;
 constexpr float full_advance_slots = 20;
 
@@ -57,7 +57,7 @@ float MarkSharing::news_value(Stamp newest_parcel) const {
 }
 
 MarkList MarkSharing::choose(const Origin& origin, const Report& report, std::optional<Stamp> base,
-                             std::size_t room_bits) {
+                             bool with_sources, std::size_t room_bits) {
     const Marks& marks = order_.marks();
     MarkList list{.base = base};
     list.sources.resize(marks.sources.size());
@@ -73,7 +73,7 @@ MarkList MarkSharing::choose(const Origin& origin, const Report& report, std::op
         return (stale ? stale_priority : 1) * (static_cast<float>(stamp - sent.stamp) +
                                                repeat_priority * static_cast<float>(origin.slot - sent.slot));
     };
-    for (Lane lane = 0; lane < marks.sources.size(); ++lane) {
+    for (Lane lane = 0; with_sources && lane < marks.sources.size(); ++lane) {
         if (const Stamp clock = marks.sources[lane].clock;
             order_.lineup().lanes[lane] != no_node && clock >= base.value_or(0)) {
             candidates.push_back(

@@ -18,7 +18,7 @@ public:
     }
     // `base` must not be past the frontier. Without one, counts are whole.
     [[nodiscard]] MarkList choose(const Origin& origin, const Report& report, std::optional<Stamp> base,
-                                  std::size_t room_bits);
+                                  bool with_sources, std::size_t room_bits);
     void reset();
 
 private:

@@ -9,7 +9,7 @@ namespace {
 constexpr Duration rank_patience = 150ms;
 // Counts outrun data, and stability takes two crossings.
 constexpr Duration count_patience = 2500ms;
-constexpr Duration stability_patience = 5s;
+constexpr Duration stability_patience = 4s;
 constexpr int hint_noises = 2;
 constexpr Duration hint_quiet = 150ms;
 constexpr Duration hint_memory = 250ms;
@@ -95,7 +95,7 @@ std::optional<Instant> Shortfall::overdue_at() const {
         overdue = earliest({overdue, counted_.after(count_patience)});
     }
     if (waiting_) {
-        overdue = earliest({overdue, std::min(moved_ + stability_patience,
+        overdue = earliest({overdue, std::min(moved_ + stability_patience + silence_patience_,
                                               std::max({moved_, reported_}) + silence_patience_)});
     }
     if (noises_ >= hint_noises && false_hints_ < false_hints_max) {

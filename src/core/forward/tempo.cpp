@@ -4,32 +4,52 @@
 
 namespace emberline {
 
+using namespace std::chrono_literals;
+
 namespace {
 
-constexpr float quick_memory_s = 1.5F;
-constexpr float steady_memory_s = 8;
+constexpr Duration quick_memory = 1500ms;
+constexpr Duration steady_memory = 8s;
 constexpr float quick_allowance = 1.8F;
+// After a lull the rates start afresh, so that a burst shows within its first few pieces.
+constexpr Duration lull = 8s;
+constexpr Duration sample_min = 250ms;
+constexpr Duration run_up = 2s;
 
-float faded(float rate, Duration age, float memory_s) {
-    return rate * std::exp(-std::chrono::duration<float>(age).count() / memory_s);
+float fade(Duration age, Duration memory) {
+    return std::exp(-std::chrono::duration<float>(age) / memory);
+}
+
+float rate_of(float pieces, Duration sampled, Duration memory) {
+    return pieces /
+           (std::chrono::duration<float>(memory).count() * (1 - fade(std::max(sample_min, sampled), memory)));
 }
 
 }  // namespace
 
 void Tempo::count(Instant now, int pieces) {
-    quick_ = quick_rate(now) + static_cast<float>(pieces) / quick_memory_s;
-    steady_ = steady_rate(now) + static_cast<float>(pieces) / steady_memory_s;
-    // The end of a burst must not take the steady rate's whole memory to show.
-    steady_ = std::min(steady_, 2 + 2 * quick_);
-    counted_ = now;
+    if (pieces > 0 && now - counted_ > lull) {
+        *this = Tempo{now};
+    } else if (pieces > 0) {
+        quick_ = quick_ * fade(now - counted_, quick_memory) + static_cast<float>(pieces);
+        steady_ = steady_ * fade(now - counted_, steady_memory) + static_cast<float>(pieces);
+        // The end of a burst must not take the steady rate's whole memory to show.
+        steady_ *= std::min(1.F, (2 + 2 * rate_of(quick_, now - began_, quick_memory)) /
+                                     rate_of(steady_, now - began_, steady_memory));
+        counted_ = now;
+    }
 }
 
 float Tempo::quick_rate(Instant now) const {
-    return faded(quick_, now - counted_, quick_memory_s);
+    return rate_of(quick_ * fade(now - counted_, quick_memory), now - began_, quick_memory);
 }
 
 float Tempo::steady_rate(Instant now) const {
-    return faded(steady_, now - counted_, steady_memory_s);
+    return rate_of(steady_ * fade(now - counted_, steady_memory), now - began_, steady_memory);
+}
+
+bool Tempo::is_running(Instant now) const {
+    return steady_ > 0 && now - began_ > run_up && now - counted_ < lull;
 }
 
 bool Tempo::is_below(Instant now, float rate) const {

@@ -7,7 +7,7 @@ namespace emberline {
 // The mesh's load, as each node measures it from the pieces that reach it.
 class Tempo {
 public:
-    explicit Tempo(Instant now) : counted_(now) {}
+    explicit Tempo(Instant now) : began_(now), counted_(now) {}
 
     void count(Instant now, int pieces);
 
@@ -16,10 +16,13 @@ public:
     [[nodiscard]] float steady_rate(Instant now) const;
     // Whether both are within `rate`, allowing for the quick one's noise.
     [[nodiscard]] bool is_below(Instant now, float rate) const;
+    // Whether pieces have kept coming for long enough to judge by, and still do.
+    [[nodiscard]] bool is_running(Instant now) const;
 
 private:
+    Instant began_;
     Instant counted_;
-    float quick_ = 0;
+    float quick_ = 0;  // pieces, faded by age
     float steady_ = 0;
 };
 

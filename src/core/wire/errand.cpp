@@ -14,8 +14,6 @@ constexpr unsigned lane_bits = 5;
 constexpr unsigned kind_bits = 2;
 constexpr unsigned clock_age_order = 10;
 constexpr unsigned count_order = 10;
-constexpr std::size_t padding_step_bytes = 11;  // the least that polling the carrier can tell apart
-constexpr std::size_t padding_steps = 4;
 
 }  // namespace
 
@@ -24,9 +22,7 @@ void write_errand(BitWriter& out, const Origin& origin, const ErrandFrame& frame
     out.bits(frame.id.target, seat_bits);
     out.bits(frame.level, level_bits);
     out.flag(frame.errand.has_value());
-    const Bytes padding(padding_step_bytes * (frame.id.serial % padding_steps));
     if (!frame.errand) {
-        out.raw(padding);
         return;
     }
     for (const NodeId taker : frame.takers) {
@@ -42,8 +38,8 @@ void write_errand(BitWriter& out, const Origin& origin, const ErrandFrame& frame
         write_stamp(out, errand.parcel->stamp, errand.mark.clock, 0);
         out.number(errand.parcel->place);
         out.bits(static_cast<std::uint64_t>(errand.parcel->kind), kind_bits);
+        out.raw(errand.parcel->body);
     }
-    out.raw(errand.parcel ? errand.parcel->body : padding);
 }
 
 ErrandFrame read_errand(BitReader& in, const Origin& origin, const Lineup& lineup) {

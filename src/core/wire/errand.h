@@ -39,7 +39,6 @@ struct ErrandFrame {
 };
 
 // An errand's frames have one length at every hop, so that a sender can tell the next by its carrier.
-// Short ones are padded by their serial, so that different errands seldom share that length.
 void write_errand(BitWriter& out, const Origin& origin, const ErrandFrame& frame);
 [[nodiscard]] ErrandFrame read_errand(BitReader& in, const Origin& origin, const Lineup& lineup);
 

@@ -5,7 +5,6 @@ namespace emberline {
 namespace {
 
 constexpr unsigned kind_bits = 2;
-constexpr unsigned delay_bits = 2;
 constexpr unsigned counter_bits = 4;
 constexpr unsigned notices_bits = 8;
 // The count is whole, in as many nibbles as it needs: it never wraps.
@@ -16,7 +15,7 @@ constexpr unsigned nibbles_min = 3;
 
 void write_head(BitWriter& out, const FrameHead& head) {
     out.bits(static_cast<std::uint64_t>(head.kind), kind_bits);
-    out.bits(head.delay_steps, delay_bits);
+    out.number(head.delay_steps);
     out.bits(head.counter, counter_bits);
     const auto nibbles = std::max<unsigned>(nibbles_min, (std::bit_width(head.frontier_parcels) + 3) / 4);
     out.bits(nibbles - nibbles_min, nibble_count_bits);
@@ -26,7 +25,7 @@ void write_head(BitWriter& out, const FrameHead& head) {
 
 FrameHead read_head(BitReader& in) {
     return {.kind = static_cast<FrameKind>(in.bits(kind_bits)),
-            .delay_steps = static_cast<unsigned>(in.bits(delay_bits)),
+            .delay_steps = static_cast<unsigned>(in.number_up_to(delay_steps_max)),
             .counter = static_cast<unsigned>(in.bits(counter_bits)),
             .frontier_parcels = in.bits(4 * (nibbles_min + in.bits(nibble_count_bits))),
             .notices = static_cast<std::uint8_t>(in.bits(notices_bits))};
