@@ -128,10 +128,11 @@ std::optional<Seat> Routes::nearest_outside(SeatSet seats) const {
 }
 
 Siting Routes::siting() const {
-    Siting siting;
+    Siting siting{.middle_voter = hub()};
     for (const Way& way : ways_) {
         const auto hops = static_cast<std::uint8_t>(std::lround(way.distance / frames_per_hop));
         siting.hops_to_voters.push_back(way.distance < distance_unknown ? std::optional{hops} : std::nullopt);
+        siting.remoteness.push_back(way.remoteness < distance_unknown ? way.remoteness / frames_per_hop : 0);
     }
     return siting;
 }

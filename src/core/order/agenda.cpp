@@ -1,32 +1,15 @@
 #include "core/order/agenda.h"
 
-#include <tuple>
+#include "core/order/placement.h"
 
 namespace emberline::ordering {
 
 namespace {
 
-// The best first.
-std::vector<Member> volunteers(const Board& board) {
-    std::vector<std::tuple<std::uint64_t, NodeId, BootId>> ranked;
-    for (const auto& [node, offer] : board.offers()) {
-        if (!board.view().seat_of(node)) {
-            ranked.emplace_back(offer.drawback, node, offer.boot);
-        }
-    }
-    std::ranges::sort(ranked);
-    std::vector<Member> members;
-    members.reserve(ranked.size());
-    for (const auto& [drawback, node, boot] : ranked) {
-        members.push_back({node, boot});
-    }
-    return members;
-}
-
 // A lost voter keeps its seat until there is a volunteer: fewer seats would tolerate fewer stale disks.
 std::vector<Seating> next_seating(const Board& board) {
     const View& view = board.view();
-    const std::vector<Member> spare = volunteers(board);
+    const auto spare = board.ranked_volunteers();
     const SeatSet silent = silent_seats(board);
     auto next_spare = spare.begin();
     std::vector<Seating> seated;
@@ -35,7 +18,13 @@ std::vector<Seating> next_seating(const Board& board) {
         if (promise != board.promises().end() && promise->second.memory != Memory::named) {
             seated.push_back({seat, {view.voters[seat].node, promise->second.boot}});
         } else if ((seat >= view.voters.size() || (silent & bit(seat)) != 0) && next_spare != spare.end()) {
-            seated.push_back({seat, *next_spare++});
+            seated.push_back({seat, {next_spare->first, next_spare->second.boot}});
+            ++next_spare;
+        }
+    }
+    if (seated.empty()) {
+        for (const auto& [member, move] : chosen_moves(board)) {
+            seated.push_back({move.seat, member});
         }
     }
     return seated;
@@ -56,7 +45,7 @@ SeatSet silent_seats(const Board& board) {
 bool wants_volunteers(const Board& board) {
     const std::size_t open = static_cast<std::size_t>(std::popcount(silent_seats(board))) + voters_max -
                              board.view().voters.size();
-    return board.view().number > 0 && open > 0 && open > volunteers(board).size();
+    return open > 0 && open > board.ranked_volunteers().size();
 }
 
 LaneSet contested_lanes(const Board& board) {

@@ -8,6 +8,8 @@ namespace emberline::ordering {
 
 namespace {
 
+constexpr unsigned hops_order = 3;
+
 void write_ballot(BitWriter& out, const View& view, const Ballot& ballot) {
     const bool named = ballot.leader == view.voters[leader_seat(view, ballot.round)].boot;
     write(out, named ? std::nullopt : std::optional{ballot.leader});
@@ -60,6 +62,14 @@ void Board::start_view(const View& view) {
     }
 }
 
+std::vector<std::pair<NodeId, Offer>> Board::ranked_volunteers() const {
+    std::vector<std::pair<NodeId, Offer>> ranked;
+    std::ranges::copy_if(facts_.offers, std::back_inserter(ranked),
+                         [&](const auto& offer) { return !view_.seat_of(offer.first); });
+    std::ranges::stable_sort(ranked, {}, [](const auto& offer) { return offer.second.drawback; });
+    return ranked;
+}
+
 void Board::say(Topic topic, NodeId author, std::uint64_t version, Bytes body) {
     hear({{topic, author, view_.number}, version, std::move(body)});
 }
@@ -103,7 +113,16 @@ void Board::post(const Call& call) {
 }
 
 void Board::post(NodeId node, const Offer& offer) {
-    say(Topic::volunteer, node, offer.call, encode(offer.boot, offer.drawback));
+    BitWriter out;
+    write_all(out, offer.boot, offer.drawback);
+    out.flag(offer.move.has_value());
+    if (offer.move) {
+        out.number(offer.move->seat);
+        for (const std::uint8_t hops : offer.move->hops) {
+            out.number(hops, hops_order);
+        }
+    }
+    say(Topic::volunteer, node, offer.call, std::move(out).take());
 }
 
 void Board::hear(const Notice& notice) {
@@ -220,6 +239,13 @@ void Board::hear_offer(const Notice& notice) {
     BitReader body{notice.body};
     Offer offer{.call = notice.version};
     read_all(body, offer.boot, offer.drawback);
+    if (body.flag()) {
+        Move& move = offer.move.emplace();
+        move.seat = static_cast<Seat>(body.number_up_to(view_.voters.size() - 1));
+        for (std::uint8_t& hops : move.hops) {
+            hops = static_cast<std::uint8_t>(body.number(hops_order));
+        }
+    }
     if (offer.call >= facts_.call.number && keep(notice, body)) {
         facts_.offers[notice.key.author] = offer;
     }

@@ -19,11 +19,18 @@ struct Call {
     SeatSet seats = 0;
 };
 
-// An answer to a call. Call 0 stands while a view has empty seats.
+// "Seat me in place of this live founder, which is more remote."
+struct Move {
+    Seat seat = 0;
+    std::array<std::uint8_t, voters_max> hops{};  // from the volunteer to each voter
+};
+
+// An answer to a call, or a move. Call 0 stands while a view has empty seats.
 struct Offer {
     std::uint64_t call = 0;
     BootId boot{};
     std::uint64_t drawback = 0;  // the least is preferred
+    std::optional<Move> move;
 };
 
 // Ordering's notices about the newest view, decoded. What is outdated depends only on the view and on the
@@ -35,6 +42,7 @@ public:
     void start_view(const View& view);
     void hear(const Notice& notice);
     [[nodiscard]] bool has_news() const { return news_; }
+    void set_news() { news_ = true; }
     [[nodiscard]] bool take_news() { return std::exchange(news_, false); }
 
     void post(const Decision& decision);
@@ -53,6 +61,8 @@ public:
     [[nodiscard]] const std::map<NodeId, Request>& requests() const { return facts_.requests; }
     [[nodiscard]] const Call& call() const { return facts_.call; }
     [[nodiscard]] const std::map<NodeId, Offer>& offers() const { return facts_.offers; }
+    // The offers of nodes that have no seat, the best first.
+    [[nodiscard]] std::vector<std::pair<NodeId, Offer>> ranked_volunteers() const;
     // So many voters have frozen that nothing more can become stable in this view.
     [[nodiscard]] bool is_view_frozen() const {
         return view_.voters.size() - facts_.promises.size() < view_.majority();

@@ -64,7 +64,8 @@ OrderStatus Diagnosis::status(Instant now, Admission admission) const {
         admission == Admission::asking || (admission != Admission::not_a_console && status.paused_since);
     status.cut_off = needs_mesh && now >= last_news_ + cut_off_silence;
 
-    const SeatSet lost = common_.voter_watch.lost(now, common_.timeline.marks());
+    Timers timers{now};
+    const SeatSet lost = common_.voter_watch.lost(timers, common_.timeline.marks());
     for (Seat seat = 0; seat < view.seat_count(); ++seat) {
         const bool unconfirming = status.pause == Pause::voters || status.pause == Pause::changing_view;
         const bool awaited =

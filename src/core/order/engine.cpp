@@ -9,7 +9,7 @@ Engine::Engine(const OrderContext& context, const Recovered& recovered, Instant 
       board_(context.bulletin, saved_.ledger.view),
       common_{
           {context.config.id, context.boot}, records_, context.log, timeline_, board_, voter_watch_, siting_},
-      volunteer_(common_, context.config.role, context.seed),
+      volunteer_(common_, context.config, context.seed),
       diagnosis_(common_, now),
       deadline_(now),
       was_damaged_(recovered.damaged) {
@@ -52,7 +52,8 @@ void Engine::start_view(Instant now, Stamp void_after) {
         siting_ = {};
     }
     board_.start_view(view);
-    volunteer_.start_view();
+    volunteer_.start_view(now);
+    voter_watch_.start_view();
     lag_watch_.restart(now);
     voter_.reset();
     if (const std::optional<Seat> seat = view.seat_of(common_.self.node)) {

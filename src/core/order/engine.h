@@ -18,6 +18,8 @@ public:
                (console_ && (console_->has_news(mesh_time_) || records_.is_failing() != was_failing_)) ||
                (voter_ && (voter_->has_finished_write() || common_.log.is_whole() != was_whole_));
     }
+    // Something changed that the roles cannot see coming.
+    void wake() { board_.set_news(); }
     void run(Instant now);
     void adopt(Instant now, const Checkpoint& checkpoint);
 

@@ -53,7 +53,7 @@ void Order::sign_on() {
 void Order::set_signed_off(bool signed_off) {
     if (engine_->console_) {
         engine_->console_->set_signed_off(signed_off);
-        engine_->deadline_ = Instant::min();
+        engine_->wake();
     }
 }
 
@@ -103,7 +103,10 @@ void Order::hear_tally(Tally tally) {
 }
 
 void Order::set_siting(const Siting& siting) {
-    engine_->siting_ = siting;
+    if (siting != engine_->siting_) {
+        engine_->siting_ = siting;
+        engine_->wake();
+    }
 }
 
 bool Order::can_stamp() const {

@@ -10,7 +10,9 @@ namespace emberline {
 // Where a node stands in the field, as far as its transport can tell.
 struct Siting {
     std::vector<std::optional<std::uint8_t>> hops_to_voters;  // by seat
+    std::vector<float> remoteness;     // by seat: its mean hops to the others; 0 if unknown
     std::optional<Seat> middle_voter;  // nearest to the others; every node should name the same
+    bool operator==(const Siting&) const = default;
 };
 
 // Ordering, as a transport sees it. Everything heard must come from a node whose lineup has the same

@@ -11,10 +11,12 @@ using namespace std::chrono_literals;
 
 // Consoles that start together should share one plan.
 constexpr Duration gather_time = 1s;
+// So should volunteers, who are in no hurry unless a voter is lost.
+constexpr Duration move_gather_time = 3s;
 // Time for one source's parcel or call to reach the next in line.
 constexpr Duration turn_time = 3s;
 // A lost voter shows at the second pulse that it misses. A pulse costs about two frames a node.
-constexpr Duration pulse_gap = 55s;
+constexpr Duration pulse_gap = 50s;
 // Time for a called voter to answer before it is replaced.
 constexpr Duration answer_time = 4s;
 // A voter that answers but stays behind must not cause a stream of calls.
@@ -45,7 +47,9 @@ void Planner::step(Timers& timers, bool signing_off) {
     const bool answered = silent_seats(board) == 0 || call_standing_.lasted(timers, true, answer_time);
     const bool may_plan =
         !planned_ && !timeline.first_plan() && timeline.has_reached_view() && !board.is_view_frozen();
-    const bool due = change_due_.lasted(timers, is_change_due(board), gather_time + turn());
+    const bool moves_only = board.requests().empty() && board.promises().empty() && silent_seats(board) == 0;
+    const bool due = change_due_.lasted(timers, is_change_due(board),
+                                        (moves_only ? move_gather_time : gather_time) + turn());
     plan_due_ = may_plan && answered && (due || signing_off);
 
     const std::uint64_t parcels = timeline.marks().frontier.parcels;
@@ -59,8 +63,8 @@ void Planner::step(Timers& timers, bool signing_off) {
 
 void Planner::call_lost_voters(Timers& timers) {
     Board& board = common_.board;
-    static_cast<void>(timers.reached(common_.voter_watch.next_verdict()));
-    SeatSet lost = common_.voter_watch.lost(timers.now(), common_.timeline.marks());
+
+    SeatSet lost = common_.voter_watch.lost(timers, common_.timeline.marks());
     for (const auto& [seat, promise] : board.promises()) {
         lost &= ~bit(seat);
     }

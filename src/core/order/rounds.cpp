@@ -31,12 +31,12 @@ bool Rounds::is_in_round(Seat seat, std::uint64_t round) const {
 
 // Named voters agree on a leader unasked. A restarted one knows no boot to be live but its own, and the
 // earlier its seat, the sooner it speaks and the higher its round, so that few have to promise twice.
-Ballot Rounds::first_ballot(Instant now) const {
+Ballot Rounds::first_ballot(Timers& timers) const {
     if (memory_ != Memory::named) {
         const std::uint64_t seats = common_.view().voters.size();
         return {(seats - 1 - seat_) * seats + seat_ + 1, common_.self.boot};
     }
-    const SeatSet lost = common_.voter_watch.lost(now, common_.timeline.marks());
+    const SeatSet lost = common_.voter_watch.lost(timers, common_.timeline.marks());
     // Both of a leader's trips are shortest from the middle.
     const View& view = common_.view();
     Seat leader = common_.siting.middle_voter.value_or(0) % view.seat_count();
@@ -85,7 +85,7 @@ Ballot Rounds::choose_ballot(Timers& timers, Ballot promised) {
         highest = std::max(highest, promise.ballot);
     }
     if (highest.round == 0) {
-        return first_ballot(timers.now());
+        return first_ballot(timers);
     }
     return has_failed(timers, highest) ? ballot_after(highest.round) : highest;
 }

@@ -19,7 +19,7 @@ public:
     [[nodiscard]] int failed() const { return rounds_failed_; }
 
 private:
-    [[nodiscard]] Ballot first_ballot(Instant now) const;
+    [[nodiscard]] Ballot first_ballot(Timers& timers) const;
     [[nodiscard]] Ballot ballot_after(std::uint64_t round) const;
     [[nodiscard]] bool is_in_round(Seat seat, std::uint64_t round) const;
     [[nodiscard]] bool has_failed(Timers& timers, Ballot ballot);

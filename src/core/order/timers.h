@@ -15,9 +15,10 @@ public:
     explicit Timers(Instant now) : now_(now) {}
 
     [[nodiscard]] Instant now() const { return now_; }
+    void wake_at(Instant moment) { next_ = std::min(next_, moment); }
     [[nodiscard]] bool reached(Instant moment) {
         if (now_ < moment) {
-            next_ = std::min(next_, moment);
+            wake_at(moment);
         }
         return now_ >= moment;
     }

@@ -1,68 +1,85 @@
 #include "core/order/volunteer.h"
 
 #include "core/order/agenda.h"
+#include "core/order/placement.h"
 
 namespace emberline::ordering {
 
 namespace {
 
-// About one crossing, so that the first offers silence most of the others.
-constexpr Duration doubling_time = std::chrono::seconds{1};
-// The chance starts at one in 2^this: about one node of the largest mesh.
-constexpr unsigned doublings = 11;
+using namespace std::chrono_literals;
 
-// Voters this far apart are not lost to one fire.
-constexpr unsigned hops_apart_min = 3;
-constexpr std::uint64_t drawback_per_hop_too_near = 4;
-// Beyond that, each hop of mean distance slows every command, and costs one doubling.
-constexpr std::uint64_t drawback_unsited = 4;
+// About one crossing, so that the first offers silence most of the others.
+constexpr Duration doubling_time = 1s;
+// The chance starts at one in 2^this: about one node of the largest mesh. Far fewer can offer a move.
+constexpr unsigned seat_doublings = 11;
+constexpr unsigned move_doublings = 6;
 // Consoles move, and are switched off.
 constexpr std::uint64_t drawback_console = 12;
 
+// Time for the distances to new voters to be learnt.
+constexpr Duration settling_time = 20s;
+// Two rounds bring nearly all the gain, and after each the mesh must learn new routes.
+constexpr int move_rounds_max = 2;
+
 }  // namespace
 
-std::uint64_t Volunteer::drawback() const {
-    const SeatSet silent = silent_seats(common_.board);
-    unsigned nearest = hops_apart_min;
-    std::uint64_t total = 0;
-    std::uint64_t known = 0;
-    for (std::size_t seat = 0; seat < std::min(common_.siting.hops_to_voters.size(), voters_max); ++seat) {
-        if (const auto hops = common_.siting.hops_to_voters[seat]; hops && (silent & bit(seat)) == 0) {
-            nearest = std::min<unsigned>(nearest, *hops);
-            total += std::max<unsigned>(*hops, hops_apart_min) - hops_apart_min;
-            ++known;
+// Only founders are moved. Other voters were chosen by their place already, and so the moves come to an end
+// however the distances waver.
+void Volunteer::start_view(Instant now) {
+    turn_.reset();
+    moves_from_ = now + settling_time;
+    SeatSet founders_seats = 0;
+    for (const Founder& founder : config_.founders) {
+        if (const std::optional<Seat> seat = common_.view().seat_of(founder.node)) {
+            founders_seats |= bit(*seat);
         }
     }
-    return (role_ == Role::console ? drawback_console : 0) +
-           (hops_apart_min - nearest) * drawback_per_hop_too_near +
-           (known == 0 ? drawback_unsited : total / known);
+    move_rounds_ += (movable_ & ~founders_seats) != 0 ? 1 : 0;
+    movable_ = move_rounds_ < move_rounds_max ? founders_seats : 0;
 }
 
-Duration Volunteer::draw_delay() {
-    const auto steps =
-        static_cast<std::uint64_t>(std::bit_width(random_.below(std::uint64_t{1} << doublings)));
-    return doubling_time * static_cast<Duration::rep>(steps + drawback()) +
-           random_.between({}, doubling_time);
+std::uint64_t Volunteer::drawback() const {
+    return (config_.role == Role::console ? drawback_console : 0) +
+           placement_drawback(common_.siting, silent_seats(common_.board));
+}
+
+Volunteer::Turn Volunteer::draw_turn(Instant now, bool is_move) {
+    const std::uint64_t lot = random_.below(std::uint64_t{1} << (is_move ? move_doublings : seat_doublings));
+    const auto doublings =
+        static_cast<Duration::rep>(static_cast<std::uint64_t>(std::bit_width(lot)) + drawback());
+    return {is_move, common_.log.tip().index,
+            (is_move ? std::max(now, moves_from_) : now) + doubling_time * doublings +
+                random_.between(1us, doubling_time)};
 }
 
 void Volunteer::step(Timers& timers) {
     Board& board = common_.board;
-    if (!wants_volunteers(board) || common_.view().seat_of(common_.self.node) ||
-        board.offers().contains(common_.self.node)) {
+    const NodeId self = common_.self.node;
+    const bool may_offer =
+        common_.view().number > 0 && !common_.view().seat_of(self) && !board.offers().contains(self);
+    const bool is_wanted = may_offer && wants_volunteers(board);
+    const bool may_move = may_offer && !is_wanted && config_.role == Role::relay &&
+                          std::ranges::count(config_.founders, self, &Founder::node) == 0;
+    const std::vector<Move> moves =
+        may_move ? useful_moves(common_.siting, board, movable_) : std::vector<Move>{};
+    if (!is_wanted && moves.empty()) {
         turn_.reset();
         return;
     }
-    if (!turn_ || turn_->call != board.call().number) {
-        turn_ = Turn{board.call().number, timers.now() + draw_delay()};
+    if (!turn_ || turn_->is_move != may_move) {
+        turn_ = draw_turn(timers.now(), may_move);
     }
     if (!timers.reached(turn_->at)) {
         return;
     }
-    if (common_.may_vouch() && !common_.records.is_failing()) {
-        board.post(common_.self.node, Offer{turn_->call, common_.self.boot, drawback()});
+    const bool calm = common_.log.tip().index == turn_->entries && common_.timeline.backlog() == 0;
+    if (common_.may_vouch() && !common_.records.is_failing() && (is_wanted || calm)) {
+        const auto move = is_wanted ? std::nullopt : std::optional{moves[random_.below(moves.size())]};
+        board.post(self, Offer{board.call().number, common_.self.boot, drawback(), move});
     } else {
-        turn_->at = timers.now() + doubling_time + draw_delay();
-        static_cast<void>(timers.reached(turn_->at));
+        turn_ = draw_turn(timers.now() + settling_time, may_move);
+        timers.wake_at(turn_->at);
     }
 }
 

@@ -6,29 +6,34 @@
 
 namespace emberline::ordering {
 
-// Offers this node for an open seat. The chance of speaking doubles every second until enough offers have
-// been heard, so a mesh of any size sends only a few, and well-placed nodes start sooner.
+// Offers this node for an open seat or, while no commands flow, for the seat of a remote founder. The chance
+// of speaking doubles every second until enough offers have been heard, so a mesh of any size sends only a
+// few, and well-placed nodes start sooner.
 class Volunteer {
 public:
-    Volunteer(const Common& common, Role role, Seed seed) : common_(common), role_(role), random_(seed) {}
+    Volunteer(const Common& common, const NodeConfig& config, Seed seed)
+        : common_(common), config_(config), random_(seed) {}
 
-    void start_view() { turn_.reset(); }
+    void start_view(Instant now);
     void step(Timers& timers);
 
 private:
     struct Turn {
-        std::uint64_t call = 0;
+        bool is_move = false;
+        LogIndex entries = 0;  // when it was drawn
         Instant at;
     };
 
     [[nodiscard]] std::uint64_t drawback() const;  // in doublings
-    [[nodiscard]] Duration draw_delay();
+    [[nodiscard]] Turn draw_turn(Instant now, bool is_move);
 
     const Common& common_;
-    Role role_;
+    const NodeConfig& config_;
     Random random_;
-
     std::optional<Turn> turn_;
+    SeatSet movable_ = 0;
+    int move_rounds_ = 0;  // seen in this boot
+    Instant moves_from_;
 };
 
 }  // namespace emberline::ordering

@@ -105,6 +105,21 @@ TEST(OrderVoters, OfHundredsOnlyAFewVolunteerAndTheWellSitedOneWins) {
     EXPECT_EQ(voter(mesh, 2) % 4, 0U);
 }
 
+TEST(OrderVoters, ARemoteFounderGivesWayOnceCommandsStopButNotToANeighbourOfAVoter) {
+    Mesh mesh{{.nodes = 12, .consoles = 1, .founders = 9}, Seed{1}};
+    ASSERT_TRUE(mesh.run_until_admitted());
+    mesh.run_for(1s);
+    const std::vector<float> remoteness{5, 5, 5, 5, 5, 5, 5, 5, 10};
+    mesh.order(1).set_siting({{1, 4, 4, 4, 4, 4, 4, 4, 9}, remoteness});
+    mesh.order(2).set_siting({{3, 4, 4, 4, 4, 4, 4, 5, 9}, remoteness});
+    send_for(mesh, 90s);
+    EXPECT_EQ(voter(mesh, 8), 11U);
+
+    mesh.run_for(60s);
+    EXPECT_EQ(voter(mesh, 8), 2U);
+    EXPECT_THAT(mesh.status(0).voters, Not(Contains(Mesh::id(1))));
+}
+
 TEST(OrderVoters, ALiveVoterWhoseMarksAreLateAnswersTheCallAndStays) {
     Mesh mesh{{.nodes = 14, .consoles = 2, .founders = 9}, Seed{1}};
     ASSERT_TRUE(mesh.run_until_admitted());

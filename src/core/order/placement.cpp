@@ -1,0 +1,90 @@
+#include "core/order/placement.h"
+
+namespace emberline::ordering {
+
+namespace {
+
+constexpr int hops_apart_min = 3;
+constexpr std::uint64_t drawback_per_hop_too_near = 4;
+constexpr std::uint64_t drawback_unsited = 4;
+// A majority of the voters stay, so the order goes on even if every newcomer fails at once.
+constexpr std::size_t moves_max = 4;
+// Hop counts are estimates. A move must gain more than they waver.
+constexpr float move_gain_min = 1.5F;
+
+struct Distances {
+    int nearest = hops_apart_min;
+    int total = 0;
+    int known = 0;
+};
+
+Distances distances_to(const Siting& siting, SeatSet leaving) {
+    Distances distances;
+    for (std::size_t seat = 0; seat < std::min(siting.hops_to_voters.size(), voters_max); ++seat) {
+        if (const auto hops = siting.hops_to_voters[seat]; hops && (leaving & bit(seat)) == 0) {
+            distances.nearest = std::min<int>(distances.nearest, *hops);
+            distances.total += *hops;
+            ++distances.known;
+        }
+    }
+    return distances;
+}
+
+// Two nodes are at least as far apart as their distances to any one voter differ.
+bool are_apart(const Move& one, const Move& other) {
+    return !std::ranges::equal(one.hops, other.hops,
+                               [](int a, int b) { return std::abs(a - b) < hops_apart_min; });
+}
+
+bool goes_with(const Move& move, const std::vector<std::pair<Member, Move>>& chosen) {
+    return chosen.size() < moves_max && std::ranges::all_of(chosen, [&](const auto& other) {
+               return other.second.seat != move.seat && are_apart(other.second, move);
+           });
+}
+
+}  // namespace
+
+std::uint64_t placement_drawback(const Siting& siting, SeatSet leaving) {
+    const Distances distances = distances_to(siting, leaving);
+    if (distances.known == 0) {
+        return drawback_unsited;
+    }
+    return static_cast<std::uint64_t>(hops_apart_min - distances.nearest) * drawback_per_hop_too_near +
+           static_cast<std::uint64_t>(std::max(0, distances.total / distances.known - hops_apart_min));
+}
+
+std::vector<std::pair<Member, Move>> chosen_moves(const Board& board) {
+    std::vector<std::pair<Member, Move>> chosen;
+    for (const auto& [node, offer] : board.ranked_volunteers()) {
+        if (offer.move && goes_with(*offer.move, chosen)) {
+            chosen.emplace_back(Member{node, offer.boot}, *offer.move);
+        }
+    }
+    return chosen;
+}
+
+std::vector<Move> useful_moves(const Siting& siting, const Board& board, SeatSet movable) {
+    std::vector<Move> moves;
+    if (movable == 0 || board.view().voters.size() < voters_max || siting.remoteness.size() != voters_max ||
+        std::cmp_less(distances_to(siting, 0).known, voters_max)) {
+        return moves;
+    }
+    Move move;
+    for (std::size_t seat = 0; seat < voters_max; ++seat) {
+        move.hops[seat] = siting.hops_to_voters[seat].value_or(0);
+    }
+    const auto chosen = chosen_moves(board);
+    for (move.seat = 0; move.seat < voters_max; ++move.seat) {
+        const Distances rest = distances_to(siting, bit(move.seat));
+        const float remoteness = static_cast<float>(rest.total) / static_cast<float>(rest.known);
+        // A voter's own figure is too high until it has learnt the way to every newcomer.
+        const float theirs = std::min<float>(siting.remoteness[move.seat], move.hops[move.seat]);
+        if ((movable & bit(move.seat)) != 0 && rest.nearest >= hops_apart_min &&
+            remoteness + move_gain_min <= theirs && goes_with(move, chosen)) {
+            moves.push_back(move);
+        }
+    }
+    return moves;
+}
+
+}  // namespace emberline::ordering

@@ -1,0 +1,57 @@
+#include "core/order/voter_watch.h"
+
+namespace emberline::ordering {
+
+namespace {
+// At light load a transport may let the marks of the four spare voters trail by 40 parcels or a minute.
+// That shows as all four behind at once, or as one that is behind and yet advances. Then the verdict
+// waits.
+constexpr int quick_verdicts_max = 3;
+constexpr Duration trailing_remembered = std::chrono::minutes{5};
+constexpr std::uint64_t trailing_parcels_max = 60;
+constexpr Duration trailing_time_max = std::chrono::seconds{90};
+
+SeatSet behind(const Marks& marks, Stamp owed) {
+    SeatSet seats = 0;
+    for (std::size_t seat = 0; seat < marks.held.size(); ++seat) {
+        seats |= marks.held[seat] < owed ? bit(seat) : 0;
+    }
+    return seats;
+}
+}  // namespace
+
+void VoterWatch::add_probe(Instant now, const Timeline& timeline) {
+    const Marks& marks = timeline.marks();
+    for (std::size_t seat = 0; seat < std::min(held_.size(), marks.held.size()); ++seat) {
+        if ((were_behind_ & bit(seat)) != 0 && marks.held[seat] > held_[seat]) {
+            trailing_until_ = now + trailing_remembered;
+        }
+    }
+    held_ = marks.held;
+    were_behind_ = probes_.empty() ? 0 : behind(marks, probes_.back().stamp);
+
+    constexpr auto probes_max = static_cast<std::size_t>(trailing_time_max / probe_gap) + 2;
+    if (probes_.size() == probes_max) {
+        probes_.erase(probes_.begin());
+    }
+    probes_.push_back({timeline.last_ordered(), marks.frontier.parcels, now});
+}
+
+SeatSet VoterWatch::lost(Timers& timers, const Marks& marks) const {
+    Stamp owed = 0;
+    Stamp long_owed = 0;
+    for (std::size_t at = 0; at + 1 < probes_.size() && timers.reached(probes_[at + 1].at + probe_gap);
+         ++at) {
+        const Probe& probe = probes_[at];
+        owed = probe.stamp;
+        if (marks.frontier.parcels >= probe.parcels + trailing_parcels_max ||
+            timers.reached(probe.at + trailing_time_max)) {
+            long_owed = probe.stamp;
+        }
+    }
+    const SeatSet late = behind(marks, owed);
+    const bool may_trail = std::popcount(late) > quick_verdicts_max || timers.now() < trailing_until_;
+    return may_trail ? behind(marks, long_owed) : late;
+}
+
+}  // namespace emberline::ordering
