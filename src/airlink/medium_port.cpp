@@ -171,6 +171,7 @@ private:
             if (working() && WallClock::now() - since < task_wait_max) {
                 chase_turn(since);
             } else {
+                report_write();  // the turn that it waited for may never come
                 run_tasks();
             }
         });
