@@ -6,31 +6,28 @@ using namespace std::chrono_literals;
 
 namespace {
 
-// In pieces a second. The ranges nest, so nodes whose measures differ a little still work together.
-constexpr float carry_rate_min = 0.25F;
-constexpr float carry_rate_max = 4.4F;
+// In pieces a second. Errands run a little past the load at which relays rely on them, so that nodes whose
+// measures differ still work together.
 constexpr float trust_rate_max = 6;
-constexpr float beat_rate_min = 0.15F;
-constexpr float beat_rate_max = 7;
-constexpr std::size_t carried_max = 4;
-
-// A console's clock goes to the hub once in this many pieces, in a mesh of the usual width with twelve.
-constexpr float pieces_per_beat = 1.5F;
-constexpr float usual_lanes = 12;
-constexpr float usual_remoteness = 9;
-constexpr int beat_jitter_share = 8;
-constexpr Duration wake_time = 120ms;  // for the flood that woke a console to pass
-constexpr Duration beat_gap_min = 600ms;
-constexpr Duration beat_gap_max = 2000ms;
+constexpr float errand_rate_max = 6.4F;
 // In a mesh only a few hops wide, errands cost more than the floods that they save.
 constexpr float remoteness_min = 3.5F;
 
-// From the last clock's start to the flood's arrival.
-constexpr Duration errand_time = 1500ms;
+// A round costs about as much as one more command, so it waits for several to share it. The cost promise
+// starts at one command a second; well below that, nothing is gained by waiting.
+constexpr float pieces_per_wait = 4;
+constexpr float free_wait_s = 0.5F;
+constexpr float thrift_rate_min = 0.4F;
+constexpr Duration wait_min = 500ms;  // for the parcel to reach the consoles
+constexpr Duration wait_max = 3800ms;
+constexpr Duration spread = 100ms;  // errands that leave together jam the hub
+
+constexpr Duration round_time = 2300ms;  // from its start until the whole mesh knows, with one repeat
+constexpr Duration resend_time = 1700ms;
 constexpr Duration reopen_time = 900ms;
-constexpr int start_gap_slots = 4;  // errands that follow closer collide with each other
-constexpr std::size_t parked_max = 64;
-constexpr std::size_t votes_max = 32;
+constexpr Duration same_round = 450ms;
+
+constexpr unsigned serials = 1U << 16U;
 
 Slot slots_in(Duration span) {
     return span / stamp_tick;
@@ -44,119 +41,98 @@ std::optional<Index> place_in(const std::vector<NodeId>& nodes, NodeId node) {
 
 }  // namespace
 
-Courier::Courier(OrderFeed& order, const Neighbours& neighbours, const Tempo& tempo, Seed seed)
+Courier::Courier(OrderFeed& order, const Neighbours& neighbours, const Stock& stock, const Tempo& tempo,
+                 Seed seed)
     : order_(order),
       self_(neighbours.self()),
+      stock_(stock),
       tempo_(tempo),
       random_(seed),
       routes_(neighbours, order),
       porter_(routes_, self_, random_.split()) {
-    on_view_change(true);
+    on_view_change();
 }
 
-bool Courier::is_worthwhile() const {
+void Courier::on_view_change() {
+    lane_ = place_in<Lane>(order_.lineup().lanes, self_);
+    seat_ = place_in<Seat>(order_.lineup().seats, self_);
+    clock_sent_ = 0;
+    opened_ = {};
+    vote_.reset();
+    porter_.clear();
+    routes_.refresh();
+}
+
+bool Courier::is_in_use(Instant now, float rate_max) const {
     const auto hub = routes_.hub();
-    return hub && routes_.ways()[*hub].remoteness >= remoteness_min;
+    return hub && routes_.ways()[*hub].remoteness >= remoteness_min && tempo_.is_below(now, rate_max);
 }
 
-Duration Courier::beat_gap(Instant now) const {
-    // A beat takes lanes x width frames, and the budget grows with the width squared.
-    const float dearness = static_cast<float>(order_.lineup().lanes.size()) / usual_lanes * usual_remoteness /
-                           routes_.ways()[*routes_.hub()].remoteness;
-    const std::chrono::duration<float> gap{pieces_per_beat /
-                                           std::max(beat_rate_min, tempo_.steady_rate(now))};
-    return std::max(beat_gap_min, std::chrono::duration_cast<Duration>(
-                                      std::min<std::chrono::duration<float>>(gap, beat_gap_max) * dearness));
+Duration Courier::round_wait(Instant now) const {
+    const float rate = tempo_.steady_rate(now);
+    if (!tempo_.is_running(now) || rate < thrift_rate_min) {
+        return wait_min;
+    }
+    const std::chrono::duration<float> wait{pieces_per_wait / rate - free_wait_s};
+    return std::clamp(std::chrono::duration_cast<Duration>(wait), wait_min, wait_max);
 }
 
 std::optional<Duration> Courier::patience(Instant now) const {
-    if (!tempo_.is_below(now, trust_rate_max) || !is_worthwhile()) {
-        return std::nullopt;
+    return is_in_use(now, trust_rate_max) ? std::optional{round_wait(now) + round_time} : std::nullopt;
+}
+
+// Books a wake-up if it has not.
+bool Courier::has_come(Slot slot, Slot due) {
+    if (slot < due) {
+        next_due_ = std::min(next_due_.value_or(due), due);
     }
-    return errand_time + (tempo_.steady_rate(now) > beat_rate_min ? 2 * beat_gap(now) : Duration{});
+    return slot >= due;
 }
 
 void Courier::send(Errand errand, Seat target, Slot slot) {
-    errand.id = {static_cast<std::uint16_t>(random_.next()), target};
-    next_start_ = std::max(slot, next_start_);
-    porter_.start(errand, next_start_);
-    next_start_ += start_gap_slots;
+    // Each lane has a shape of its own, as all consoles' errands are on their way at once.
+    const auto serial = random_.below(serials / errand_shapes) * errand_shapes +
+                        (errand.holders == 0 ? errand.lane % errand_shapes : random_.below(errand_shapes));
+    errand.id = {static_cast<std::uint16_t>(serial), target};
+    porter_.start(errand, slot);
 }
 
-void Courier::send_to_hub(Slot slot, Lane lane, std::optional<Parcel> parcel) {
-    const Mark mark = order_.marks().sources[lane];
-    beaten_ = mark.clock;
-    if (routes_.hub() != seat_) {
-        send({.lane = lane, .mark = mark, .parcel = std::move(parcel)}, *routes_.hub(), slot);
-    }
-}
-
-bool Courier::carry(Instant now, Slot slot, const Parcel& parcel) {
-    if (lane_ != parcel.lane || parcel.body.size() > piece_bytes || parked_.size() >= carried_max ||
-        !tempo_.is_running(now) || tempo_.steady_rate(now) < carry_rate_min ||
-        !tempo_.is_below(now, carry_rate_max) || !is_worthwhile()) {
-        return false;
-    }
-    parked_[{parcel.stamp, parcel.lane}] = {.parcel = parcel, .own = true};
-    send_to_hub(slot, parcel.lane, parcel);
-    plan_beat(now, slot);
-    return true;
-}
-
-void Courier::beat(Instant now, Slot slot, Stamp newest_flooded) {
-    const bool regular = tempo_.is_running(now) && tempo_.steady_rate(now) > beat_rate_min;
-    if (!lane_ || !tempo_.is_below(now, beat_rate_max) || !is_worthwhile() ||
-        (!regular && newest_flooded <= std::max(beaten_, order_.marks().stable))) {
-        next_beat_.reset();
-        return;
-    }
-    // Consoles that began together would stay in step, and their errands would jam the hub.
-    next_beat_ = next_beat_.value_or(std::max(slot + slots_in(random_.between(wake_time, 2 * wake_time)),
-                                              beaten_ + slots_in(beat_gap_min)));
-    if (slot < *next_beat_) {
-        return;
-    }
+void Courier::send_clock(Instant now, Slot slot) {
+    const Stamp frontier = order_.marks().frontier.through;
+    // The last round's outcome is the same at every console, so counting from it keeps them in step.
+    const bool is_answered = clock_sent_ - frontier < slots_in(same_round);
+    const auto oldest = stock_.oldest_after(is_answered ? frontier : clock_sent_);
+    const bool is_due = oldest && has_come(slot, std::max(*oldest + slots_in(round_wait(now)) + spread_,
+                                                          clock_sent_ + slots_in(wait_min)));
+    const bool is_overdue = !is_answered && stock_.oldest_after(frontier).value_or(slot) <= clock_sent_ &&
+                            has_come(slot, clock_sent_ + slots_in(resend_time));
     // A console that is named in a lane but is not its source has a clock that stands still.
-    if (order_.marks().sources[*lane_].clock > beaten_) {
-        send_to_hub(slot, *lane_, std::nullopt);
-    }
-    plan_beat(now, slot);
-}
-
-void Courier::plan_beat(Instant now, Slot slot) {
-    const Duration gap = tempo_.is_running(now) ? beat_gap(now) : beat_gap_min;
-    next_beat_ = slot + slots_in(random_.between(gap - gap / beat_jitter_share, gap));
-}
-
-void Courier::learn(const Errand& errand) {
-    if (errand.parcel) {
-        order_.hear_parcel(*errand.parcel);
-        if (parked_.size() < parked_max && errand.parcel->stamp > order_.marks().frontier.through) {
-            parked_.try_emplace({errand.parcel->stamp, errand.lane}, Parked{.parcel = *errand.parcel});
+    const Mark mark = order_.marks().sources[*lane_];
+    if ((is_due || is_overdue) && mark.clock > clock_sent_) {
+        clock_sent_ = mark.clock;
+        spread_ = slots_in(random_.between({}, spread));
+        if (routes_.hub() != seat_) {
+            send({.lane = *lane_, .mark = mark}, *routes_.hub(), slot);
         }
     }
-    if (errand.holders == 0) {
-        order_.hear_mark(errand.lane, errand.mark);
+}
+
+void Courier::open_vote(Instant now, Slot slot) {
+    const Marks& marks = order_.marks();
+    if (opened_.through <= marks.stable || has_come(slot, opened_at_ + slots_in(reopen_time))) {
+        opened_ = marks.frontier;
+    }
+    const auto oldest = stock_.oldest_after(opened_.through);
+    if (marks.holding.parcels <= opened_.parcels || !oldest) {
         return;
     }
-    order_.hear_tally({errand.mark.clock, errand.mark.count});
-    for (SeatSet left = errand.holders; left != 0; left &= left - 1) {
-        order_.hear_held(static_cast<Seat>(std::countr_zero(left)), errand.mark.clock);
+    // Clocks also arrive by chance, and each vote sets off a flood, so it waits for the round's own.
+    const Slot start = *oldest + slots_in(round_wait(now));
+    if (has_come(slot, start) && (marks.holding.through >= start - slots_in(same_round) ||
+                                  has_come(slot, start + slots_in(reopen_time)))) {
+        vote_ = opened_ = marks.holding;
+        opened_at_ = slot;
     }
-}
-
-bool Courier::hear(const Origin& origin, BitReader& in) {
-    const ErrandFrame frame = read_errand(in, origin, order_.lineup());
-    if (!in.ok()) {
-        return false;
-    }
-    if (auto arrived = porter_.hear(frame, origin.slot, seat_ == frame.id.target)) {
-        learn(*arrived);
-        if (arrived->holders != 0 && votes_.size() < votes_max) {
-            votes_.push_back(std::move(*arrived));
-        }
-    }
-    return true;
 }
 
 SeatSet Courier::holders_of(Stamp stamp) const {
@@ -167,124 +143,59 @@ SeatSet Courier::holders_of(Stamp stamp) const {
     return holders;
 }
 
-std::optional<Tally> Courier::tally_at(Stamp stamp) const {
-    if (stamp <= order_.lineup().start) {
-        return std::nullopt;  // the sources that the last view dropped would be left out
-    }
-    const Tally holding = order_.marks().holding;
-    Tally tally{stamp, holding.parcels};
-    for (Lane lane = 0; lane < order_.lineup().lanes.size(); ++lane) {
-        if (order_.lineup().lanes[lane] == no_node) {
-            continue;
-        }
-        const auto then = order_.count_at(lane, stamp);
-        const auto latest = order_.count_at(lane, holding.through);
-        if (!then || !latest) {
-            return std::nullopt;
-        }
-        tally.parcels -= *latest - *then;
-    }
-    return tally;
-}
-
-// Each parcel gets a vote of its own, with the tally cut at its stamp, so that no voter waits for a later
-// one.
-void Courier::open_votes(Slot slot) {
-    const Marks& marks = order_.marks();
-    if (opened_.through > marks.stable && !reopened_ && slot - opened_at_ > slots_in(reopen_time)) {
-        opened_ = marks.frontier;
-        reopened_ = true;
-    } else if (opened_.through <= marks.stable) {
-        opened_ = marks.frontier;
-        reopened_ = false;
-    }
-    if (marks.holding.parcels <= opened_.parcels || votes_.size() >= votes_max) {
+void Courier::pass_vote(Slot slot) {
+    const SeatSet holders = holders_of(vote_->through);
+    const bool is_stable = vote_->through <= order_.marks().stable;
+    if (!is_stable && (holders >> *seat_ & 1U) == 0) {
         return;
     }
-    const Stamp first = opened_.through + 1;
-    for (auto parked = parked_.lower_bound({first, 0});
-         parked != parked_.end() && parked->first.first <= marks.holding.through; ++parked) {
-        const Parcel& parcel = parked->second.parcel;
-        if (const auto tally = tally_at(parcel.stamp)) {
-            votes_.push_back(
-                {.lane = parcel.lane, .mark = {tally->through, tally->parcels}, .parcel = parcel});
-            opened_ = *tally;
-        }
+    if (const auto next = routes_.nearest_outside(holders); next && !is_stable) {
+        send({.holders = holders, .mark = {vote_->through, vote_->parcels}}, *next, slot);
     }
-    if (marks.holding.parcels > opened_.parcels) {
-        opened_ = marks.holding;
-        votes_.push_back({.mark = {opened_.through, opened_.parcels}});
-    }
-    opened_at_ = slot;
+    vote_.reset();
+    passed_at_ = slot;
 }
 
-void Courier::pass_votes(Slot slot) {
-    std::erase_if(votes_, [&](Errand& vote) {
-        const Stamp through = vote.mark.clock;
-        if (through <= order_.marks().stable || !seat_) {
-            return true;
-        }
-        vote.holders = holders_of(through);
-        if ((vote.holders >> *seat_ & 1U) == 0) {
-            return slot - through > slots_in(2 * (beat_gap_max + errand_time));
-        }
-        if (const auto next = routes_.nearest_outside(vote.holders)) {
-            send(std::move(vote), *next, slot);
-        }
-        return true;
-    });
+bool Courier::is_announcing(Slot slot) const {
+    return slot - passed_at_ < slots_in(reopen_time);
 }
 
-std::vector<Parcel> Courier::tend(Instant now, Slot slot, Stamp newest_flooded) {
-    if (!lane_ && !seat_ && parked_.empty()) {
-        next_beat_.reset();
-        return {};
-    }
-    beat(now, slot, newest_flooded);
-    if (seat_ && routes_.hub() == seat_ && tempo_.is_below(now, beat_rate_max) && is_worthwhile()) {
-        open_votes(slot);
-    }
-    pass_votes(slot);
-
-    std::vector<Parcel> due;
-    if (parked_.empty()) {
-        return due;
-    }
-    const auto wait = patience(now);
-    std::erase_if(parked_, [&](const auto& entry) {
-        const Parcel& parcel = entry.second.parcel;
-        const bool is_due =
-            !wait || parcel.stamp <= order_.marks().stable || slot - parcel.stamp > slots_in(*wait);
-        if (is_due) {
-            due.push_back(parcel);
+void Courier::tend(Instant now, Slot slot) {
+    next_due_.reset();
+    if ((lane_ || seat_) && is_in_use(now, errand_rate_max)) {
+        if (lane_) {
+            send_clock(now, slot);
         }
-        return is_due;
-    });
-    return due;
+        if (seat_ == routes_.hub()) {
+            open_vote(now, slot);
+        }
+    }
+    if (vote_) {
+        pass_vote(slot);
+    }
 }
 
-void Courier::on_view_change(bool lanes_known) {
-    const Lineup& lineup = order_.lineup();
-    std::erase_if(parked_, [&](const auto& entry) {
-        const auto [stamp, lane] = entry.first;
-        return !lanes_known || (stamp > lineup.start && (lineup.lanes_changed >> lane & 1U) != 0);
-    });
-    votes_.clear();
-    lane_ = place_in<Lane>(lineup.lanes, self_);
-    seat_ = place_in<Seat>(lineup.seats, self_);
-    porter_.clear();
-    opened_ = {};
-    routes_.refresh();
-    for (const auto& [name, parked] : parked_) {
-        if (parked.own && is_worthwhile()) {
-            send_to_hub(0, name.second, parked.parcel);
+bool Courier::hear(const Origin& origin, BitReader& in) {
+    const ErrandFrame frame = read_errand(in, origin, order_.lineup());
+    if (!in.ok()) {
+        return false;
+    }
+    const auto errand = porter_.hear(frame, origin.slot, seat_ == frame.id.target);
+    if (errand && errand->holders == 0) {
+        order_.hear_mark(errand->lane, errand->mark);
+    } else if (errand) {
+        vote_ = Tally{errand->mark.clock, errand->mark.count};
+        order_.hear_tally(*vote_);
+        for (SeatSet left = errand->holders; left != 0; left &= left - 1) {
+            order_.hear_held(static_cast<Seat>(std::countr_zero(left)), vote_->through);
         }
     }
+    return true;
 }
 
 std::optional<Slot> Courier::next_slot() const {
     const auto errand = porter_.next_slot();
-    return errand && next_beat_ ? std::min(errand, next_beat_) : errand ? errand : next_beat_;
+    return errand && next_due_ ? std::min(errand, next_due_) : std::max(errand, next_due_);
 }
 
 }  // namespace emberline

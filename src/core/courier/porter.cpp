@@ -14,16 +14,18 @@ namespace {
 constexpr std::size_t tasks_max = 12;  // beyond this, errands are dropped, and flooding takes over
 constexpr int tries_max = 12;
 constexpr float levels_per_frame = 4;
-// Errands without a parcel are short, so three fit a slot. Each keeps to the part that its serial names.
-constexpr unsigned slot_parts = 3;
 constexpr unsigned steps_per_part = 7;
+constexpr int faithful_tries = 3;
+constexpr int detour_levels = 12;  // each hop of a detour uses one up
+// A repeat any sooner would look to the taker like its own acknowledgement.
+constexpr int retry_gap = 3;
 constexpr int retry_spread = 2;
 // The carrier is polled, and neighbours' clocks differ.
-constexpr Duration length_tolerance = 260us;
+constexpr Duration length_tolerance = 140us;
 constexpr Duration start_tolerance = 500us;
 
-unsigned first_step_of(const Errand& errand) {
-    return errand.parcel ? 0 : errand.id.serial % slot_parts * steps_per_part;
+unsigned first_step_of(ErrandId id) {
+    return id.serial % errand_parts * steps_per_part;
 }
 
 }  // namespace
@@ -48,15 +50,16 @@ Level Porter::note_progress(ErrandId id, Level level) {
 Level Porter::level_towards(Seat target, Level above) const {
     const float distance =
         target < routes_.ways().size() ? routes_.ways()[target].distance : distance_unknown;
-    return std::min(static_cast<Level>(levels_per_frame * distance), static_cast<Level>(above - 1));
+    return std::min(
+        static_cast<Level>(std::min<float>(level_max, levels_per_frame * distance + detour_levels)),
+        static_cast<Level>(above - 1));
 }
 
 void Porter::start(const Errand& errand, Slot earliest) {
     add({.id = errand.id,
          .errand = errand,
          .level = level_towards(errand.id.target, level_max),
-         .due = earliest,
-         .first_step = first_step_of(errand)});
+         .due = earliest});
 }
 
 void Porter::clear() {
@@ -72,24 +75,18 @@ std::optional<Errand> Porter::hear(const ErrandFrame& frame, Slot slot, bool is_
         if (task != tasks_.end()) {
             task->due = slot + 1;  // the sender did not notice us take it, and our next try tells it
         } else if (arrives || reached < frame.level) {
-            add({.id = frame.id,
-                 .level = arrives ? Level{0} : reached,
-                 .due = slot + 1,
-                 .rank = rank,
-                 .first_step = first_step_of(*frame.errand)});
+            add({.id = frame.id, .level = arrives ? Level{0} : reached, .due = slot + 1, .rank = rank});
         } else {
-            add({frame.id, frame.errand, level_towards(frame.id.target, frame.level), slot + 1, rank,
-                 first_step_of(*frame.errand)});
+            add({frame.id, frame.errand, level_towards(frame.id.target, frame.level), slot + 1, rank});
         }
     }
     return arrives && reached > 0 ? frame.errand : std::nullopt;
 }
 
 void Porter::hear_noise(Slot slot, Duration late, Duration length) {
-    const auto matches = [&](Duration air) { return abs(length - air) <= length_tolerance; };
-    const Duration off_middle = late - (sent_.first_step + 1) * delay_step;
+    const Duration off_middle = late - (first_step_of(sent_.id) + 1) * delay_step;
     if (slot == sent_.slot + 1 && abs(off_middle) < delay_step + start_tolerance &&
-        (matches(sent_.air_time) || matches(sent_.receipt_air_time))) {
+        abs(length - sent_.air_time) <= length_tolerance) {
         note_progress(sent_.id, sent_.level - 1);
     }
 }
@@ -110,15 +107,16 @@ std::optional<Porter::Turn> Porter::take_turn(Slot slot) {
         return std::nullopt;
     }
     Turn turn{.frame = {.id = task->id, .level = task->level, .errand = task->errand},
-              .delay_steps = task->first_step + task->rank.value_or(1),
+              .delay_steps = first_step_of(task->id) + task->rank.value_or(1),
               .senses = task->rank != 0U};
-    sent_ = {.id = task->id,
-             .level = task->level,
-             .slot = slot,
-             .first_step = task->first_step,
-             .contended = task->rank.has_value()};
+    sent_ = {.id = task->id, .level = task->level, .slot = slot, .contended = task->rank.has_value()};
     if (task->errand) {
-        turn.frame.takers = routes_.takers(task->id.target);
+        // The best takers may have died or been left behind, so later tries pass over half the neighbours.
+        turn.frame.takers =
+            routes_.takers(task->id.target, task->tries < faithful_tries ? 0 : random_.next());
+        if (turn.frame.takers.front() == no_node) {
+            turn.frame.takers = routes_.takers(task->id.target, 0);
+        }
     }
     if (!task->errand || turn.frame.takers.front() == no_node) {
         const bool is_receipt = !task->errand;
@@ -128,13 +126,9 @@ std::optional<Porter::Turn> Porter::take_turn(Slot slot) {
     task->rank.reset();
     // The next slot is for hearing the acknowledgement. All errands here back off together, or those that
     // pile up behind a jam would keep it going.
-    quiet_until_ = task->due = slot + 2 + static_cast<Slot>(random_.below(1 + retry_spread * task->tries++));
+    quiet_until_ = task->due =
+        slot + retry_gap + static_cast<Slot>(random_.below(1 + retry_spread * task->tries++));
     return turn;
-}
-
-void Porter::note_air_times(Duration errand, Duration receipt) {
-    sent_.air_time = errand;
-    sent_.receipt_air_time = receipt;
 }
 
 void Porter::on_send_skipped() {

@@ -33,8 +33,8 @@ public:
     };
     [[nodiscard]] std::optional<Slot> next_slot() const;
     [[nodiscard]] std::optional<Turn> take_turn(Slot slot);
-    // Tells it the lengths of the frame that it just gave, and of that frame's receipt.
-    void note_air_times(Duration errand, Duration receipt);
+    // Of the frame that it just gave.
+    void note_air_time(Duration air_time) { sent_.air_time = air_time; }
     void on_send_skipped();
 
 private:
@@ -44,7 +44,6 @@ private:
         Level level = 0;
         Slot due = 0;
         std::optional<unsigned> rank;  // while it is one of several takers
-        unsigned first_step = 0;
         int tries = 0;
     };
 
@@ -66,10 +65,8 @@ private:
         ErrandId id;
         Level level = 0;
         Slot slot = -1;
-        unsigned first_step = 0;
         bool contended = false;
         Duration air_time{};
-        Duration receipt_air_time{};
     };
     Sent sent_;
     Slot quiet_until_ = 0;

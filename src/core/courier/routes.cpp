@@ -45,7 +45,7 @@ void Routes::hear(NeighbourIndex neighbour, const Ways& ways) {
 }
 
 // Anypath routing: each further taker catches some of the frames that the better ones miss.
-Routes::Route Routes::route_to(Seat seat) const {
+Routes::Route Routes::route_to(Seat seat, std::uint32_t passed_over) const {
     struct Candidate {
         Way way;
         float chance;
@@ -57,7 +57,8 @@ Routes::Route Routes::route_to(Seat seat) const {
         const Neighbour& neighbour = neighbours_.table()[index];
         const Way way = way_to(heard_[index], order_.lineup().seats[seat]);
         const bool stays = !neighbour.is_mobile() || neighbour.is_forwarder() || way.distance == 0;
-        if (reach.sure_from_me[index] >= chance_min && stays && way.distance < distance_unknown) {
+        if (reach.sure_from_me[index] >= chance_min && stays && (passed_over >> index & 1U) == 0 &&
+            way.distance < distance_unknown) {
             candidates.push_back({way, reach.sure_from_me[index], index});
         }
     }

@@ -23,7 +23,10 @@ public:
     [[nodiscard]] const Ways& announce();
 
     // The neighbours to hand an errand to, best first. They hear one another, so only one carries it on.
-    [[nodiscard]] Takers takers(Seat target) const { return route_to(target).takers; }
+    // `passed_over` has a bit for each neighbour to leave out.
+    [[nodiscard]] Takers takers(Seat target, std::uint32_t passed_over) const {
+        return route_to(target, passed_over).takers;
+    }
     [[nodiscard]] const Ways& ways() const { return ways_; }
     // The least remote voter: consoles send their errands there.
     [[nodiscard]] std::optional<Seat> hub() const;
@@ -37,7 +40,7 @@ private:
     };
     using WaysByVoter = boost::container::static_vector<std::pair<NodeId, Way>, voters_max>;
 
-    [[nodiscard]] Route route_to(Seat seat) const;
+    [[nodiscard]] Route route_to(Seat seat, std::uint32_t passed_over = 0) const;
     [[nodiscard]] float own_remoteness(float announced) const;
     [[nodiscard]] WaysByVoter by_voter(const Ways& ways) const;
 

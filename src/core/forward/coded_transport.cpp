@@ -18,7 +18,7 @@ constexpr double stray_plea_chance = 0.4;
 // Under load, refill gets one slot in this many.
 constexpr unsigned background_turn = 3;
 // Shorter frames are errands, and say nothing of a flood.
-constexpr Duration flood_noise_min{2200};
+constexpr Duration flood_noise_min{2450};
 
 class CodedTransport final : public Transport {
 public:
@@ -70,7 +70,7 @@ public:
     void on_change(Instant now) override {
         const Slot slot = link_.clock().slot_at(now);
         live_.follow_order(now, slot);
-        live_.tend_errands(now, slot);
+        live_.courier().tend(now, slot);
         plan(now);
     }
 
@@ -80,7 +80,7 @@ public:
         if (slot > last_slot_) {
             last_slot_ = slot;
             live_.follow_order(now, slot);
-            live_.tend_errands(now, slot);
+            live_.courier().tend(now, slot);
             if (order_.can_stamp()) {
                 live_.admit(now);
             }
@@ -188,6 +188,7 @@ private:
             presence_.owe_hellos(routes.refresh() ? 1 : 0);
             order_.set_siting(routes.siting());
         }
+        order_.set_marks_delay(live_.courier().patience(now).value_or(Duration{}));
         presence_.tend(now, link_.neighbours(), live_.load(now));
         const bool forwarder = presence_.duty().forwarder;
         repair_.set_forwarder(forwarder);
@@ -236,16 +237,10 @@ private:
     Send errand(Slot slot, const Porter::Turn& turn) {
         const Origin origin = origin_at(slot);
         BitWriter out = begin_frame(FrameKind::errand, turn.delay_steps);
-        BitWriter receipt = out;
         write_errand(out, origin, turn.frame);
-        write_errand(receipt, origin, {.id = turn.frame.id});
-        Send send{link_.seal(origin, turn.delay_steps, out.bytes(), false),
-                  turn.frame.errand && turn.frame.errand->parcel ? Purpose::data : Purpose::marks};
-        send.purpose = Purpose::errand;
+        Send send{link_.seal(origin, turn.delay_steps, out.bytes(), false), Purpose::errand};
         send.transmission.only_if_clear = turn.senses;
-        const std::size_t bytes = send.transmission.frame.size();
-        live_.courier().porter().note_air_times(
-            air_time(bytes), air_time(bytes - out.bytes().size() + receipt.bytes().size()));
+        live_.courier().porter().note_air_time(air_time(send.transmission.frame.size()));
         return send;
     }
 

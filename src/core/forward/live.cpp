@@ -19,12 +19,13 @@ constexpr Duration trickle_gap = 2s;
 constexpr int silent_pieces_max = 5;
 constexpr int unsent_max = 3;
 constexpr Duration originating_time = 400ms;
-constexpr Duration silence_patience = 600ms;
-constexpr float light_price = 1.5F;
+constexpr float light_price = 3.9F;
+constexpr float first_frame_price = 1.2F;
+constexpr float leaf_share = 0.22F;
 constexpr float urgent_value = 4;
 constexpr std::uint64_t in_service_pieces = 12;
 
-constexpr float frontier_news = 1.5F;
+constexpr float stability_share = 1;
 constexpr Duration news_doubling = 40ms;
 
 constexpr Duration mending_time = 600ms;
@@ -50,7 +51,7 @@ Live::Live(const TransportContext& context, Neighbours& neighbours, Seed seed)
       admission_(context.now),
       tempo_(context.now),
       own_tempo_(context.now),
-      courier_(order_, neighbours, tempo_, random_.split()),
+      courier_(order_, neighbours, stock_, tempo_, random_.split()),
       view_(order_.lineup().number),
       spoke_(context.now),
       originating_until_(context.now) {}
@@ -65,7 +66,7 @@ void Live::follow_view() {
     } else {
         stock_ = {};  // any lane may have changed hands in the views between
     }
-    courier_.on_view_change(lineup.number == view_ + 1);
+    courier_.on_view_change();
     view_ = lineup.number;
     shortfall_.reset();
     marks_.reset();
@@ -84,13 +85,9 @@ void Live::follow_order(Instant now, Slot slot) {
     order_.settle(now, slot);
     follow_view();
     for (const Parcel& parcel : order_.take_released()) {
-        if (!courier_.carry(now, slot, parcel)) {
-            flood(now, parcel);
-        }
+        flood(now, parcel);
     }
-    shortfall_.update(now, stock_, order_.marks(),
-                      discreet_ ? stock_.parcels_after(order_.marks().frontier.through) : order_.backlog(),
-                      forwarder_);
+    shortfall_.update(now, stock_, order_.marks(), order_.backlog(), forwarder_);
 }
 
 void Live::flood(Instant now, const Parcel& parcel) {
@@ -102,12 +99,6 @@ void Live::flood(Instant now, const Parcel& parcel) {
     count_pieces(now, pieces);
     own_tempo_.count(now, console_ ? pieces : 0);
     unsent_.insert(unsent_.end(), pieces, batch_of(parcel.stamp));
-}
-
-void Live::tend_errands(Instant now, Slot slot) {
-    for (const Parcel& parcel : courier_.tend(now, slot, stock_.newest_stamp())) {
-        flood(now, parcel);
-    }
 }
 
 void Live::note_noise(Instant now) {
@@ -159,6 +150,14 @@ bool Live::hear(Instant now, Incoming& frame) {
         }
     }
     marks_.hear(marks);
+    if (report.frontier.parcels > order_.marks().frontier.parcels) {
+        follow_order(now, frame.origin.slot);
+        if (view_ != frame.origin.view) {
+            return true;
+        }
+    }
+    frontier_news_.hear(neighbours_, frame.heard.index, report.frontier.parcels,
+                        order_.marks().frontier.parcels);
 
     beliefs_.hear_report(now, frame.heard.index, report, span_of(terms), stock_, heavy_);
     shortfall_.hear_report(now, report, stock_, order_.marks());
@@ -196,11 +195,25 @@ bool Live::leaves_marks_to_errands(Instant now, Slot slot) const {
 }
 
 float Live::marks_value(Instant now) {
-    const float value = (marks_.has_frontier_news() ? frontier_news : 0) +
-                        (discreet_ ? 0 : marks_.news_value(stock_.newest_stamp()));
+    const float stability = frontier_news_.value(neighbours_, order_.marks().frontier.parcels);
+    if (in_rounds_) {
+        return stability;
+    }
     // News waits a little for a piece to ride on, and the dearer frames are, the longer.
-    news_since_ = value > 0 ? news_since_.value_or(now) : std::optional<Instant>{};
-    return value * (1 + std::chrono::duration<float>(now - news_since_.value_or(now)) / news_doubling);
+    const float news = marks_.news_value(stock_.newest_stamp());
+    news_since_ = news > 0 ? news_since_.value_or(now) : std::optional<Instant>{};
+    return stability_share * stability +
+           news * (1 + std::chrono::duration<float>(now - news_since_.value_or(now)) / news_doubling);
+}
+
+// The backbone is chosen so that every forwarder is needed, so the first frame with any news is cheap.
+float Live::price(bool forwarder) const {
+    const bool has_news =
+        pieces_ != pieces_when_spoke_ || order_.marks().frontier.parcels != frontier_when_spoke_;
+    if (forwarder && has_news && in_rounds_) {
+        return first_frame_price;
+    }
+    return std::max(budget_.price(), in_rounds_ ? light_price : 0);
 }
 
 // A frame that is leaving anyway may as well mend the recent lacks that nobody has reported.
@@ -220,8 +233,12 @@ std::optional<BatchRange> Live::widened(Instant now, std::optional<BatchRange> n
 std::optional<Live::Intent> Live::intent(Instant now, Slot slot, bool forwarder) {
     const Marks& marks = order_.marks();
     forwarder_ = forwarder;
-    discreet_ = leaves_marks_to_errands(now, slot);
-    shortfall_.set_patience(courier_.patience(now).value_or(Duration{}) + silence_patience);
+    in_rounds_ = leaves_marks_to_errands(now, slot);
+    const auto waiting = stock_.oldest_after(marks.frontier.through);
+    shortfall_.expect_stability(
+        now + (in_rounds_ ? *courier_.patience(now) - (slot - waiting.value_or(slot)) * stamp_tick
+                          : Duration{}),
+        in_rounds_ || !waiting);
     stock_.retire(now, marks.frontier.through);
     beliefs_.retire(stock_.floor());
     budget_.forgive_if_idle(now);
@@ -250,13 +267,15 @@ std::optional<Live::Intent> Live::intent(Instant now, Slot slot, bool forwarder)
     const bool urgent = offer.value >= urgent_value;
 
     const bool carries_marks = forwarder || has_own_marks;
-    const float value = offer.value + (carries_marks ? marks_value(now) : 0);
+    const float news = carries_marks ? marks_value(now)
+                       : in_rounds_  ? 0
+                                     : leaf_share * marks_.news_value(stock_.newest_stamp());
+    const float value = offer.value + (forwarder || !in_rounds_ || courier_.is_announcing(slot) ? news : 0);
     const bool overdue =
         carries_marks &&
-        ((!discreet_ && shortfall_.stuck_for(now) > stuck_time && now - spoke_ > trickle_gap) ||
+        ((!in_rounds_ && shortfall_.stuck_for(now) > stuck_time && now - spoke_ > trickle_gap) ||
          pieces_ - pieces_when_spoke_ > static_cast<std::uint64_t>(silent_pieces_max));
-    if (heavy || urgent || overdue || value >= std::max(budget_.price(), discreet_ ? light_price : 0) ||
-        shortfall_.is_due(now)) {
+    if (heavy || urgent || overdue || value >= price(forwarder) || shortfall_.is_due(now)) {
         return Intent{heavy ? (offer.batches ? offer.batches : widened(now, std::nullopt))
                             : widened(now, offer.batches),
                       urgent};
@@ -267,7 +286,7 @@ std::optional<Live::Intent> Live::intent(Instant now, Slot slot, bool forwarder)
 Report Live::report(Instant now) {
     const Marks& marks = order_.marks();
     Report report{.frontier = marks.frontier,
-                  .holding = discreet_ ? marks.frontier : marks.holding,
+                  .holding = marks.holding,
                   .backlog = backlog(now),
                   .plea = shortfall_.plead(now)};
     const Stock::Shelves& shelves = stock_.shelves();
@@ -322,15 +341,16 @@ Purpose Live::write_news(Instant now, const Origin& origin, std::optional<BatchR
     // Whole counts need no common ground, so they go wherever there is room.
     const auto base = mixed.terms.empty() ? std::nullopt : std::optional{count_base(now)};
     const std::size_t end_bits = 8 * (bytes_max - mixed.symbol.size());
-    write_marks(
-        out, origin, news,
-        marks_.choose(origin, news, base, !discreet_, end_bits - std::min(end_bits, out.bit_count())));
+    write_marks(out, origin, news,
+                marks_.choose(origin, news, base, end_bits - std::min(end_bits, out.bit_count())));
     out.raw(mixed.symbol);
 
     beliefs_.expect_marks_heard(news.frontier.parcels);
+    frontier_news_.expect_mine_heard(neighbours_, news.frontier.parcels);
     spoke_ = now;
     news_since_.reset();
     pieces_when_spoke_ = pieces_;
+    frontier_when_spoke_ = news.frontier.parcels;
     if (!mixed.terms.empty()) {
         return Purpose::data;
     }

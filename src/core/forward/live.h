@@ -8,6 +8,7 @@
 #include "core/forward/admission.h"
 #include "core/forward/beliefs.h"
 #include "core/forward/budget.h"
+#include "core/forward/frontier_news.h"
 #include "core/forward/mark_sharing.h"
 #include "core/forward/shortfall.h"
 
@@ -22,7 +23,6 @@ public:
     // Follows ordering: its view, its frontier, and the parcels that it releases.
     void follow_order(Instant now, Slot slot);
     void admit(Instant now);
-    void tend_errands(Instant now, Slot slot);
     // A frame in a forwarder's slot was lost.
     void note_noise(Instant now);
     // Any frame, of any kind, from a neighbour.
@@ -49,6 +49,7 @@ public:
 
 private:
     void follow_view();
+    [[nodiscard]] float price(bool forwarder) const;
     [[nodiscard]] std::optional<BatchRange> widened(Instant now, std::optional<BatchRange> needed) const;
     void flood(Instant now, const Parcel& parcel);
     [[nodiscard]] float marks_value(Instant now);
@@ -67,6 +68,7 @@ private:
     Beliefs beliefs_;
     Shortfall shortfall_;
     MarkSharing marks_;
+    FrontierNews frontier_news_;
     Budget budget_;
     Admission admission_;
     Tempo tempo_;
@@ -78,12 +80,12 @@ private:
     Instant originating_until_;
     std::uint64_t pieces_ = 0;
     std::uint64_t pieces_when_spoke_ = 0;
+    std::uint64_t frontier_when_spoke_ = 0;
     std::deque<Batch> unsent_;  // of each piece that starts from here and has not had a slot
     Batch next_survey_ = 0;
     float hunger_ = 0;
     bool forwarder_ = false;
-    // Errands are settling the order. Marks that count parcels still on their way would only set off pleas.
-    bool discreet_ = false;
+    bool in_rounds_ = false;
     bool heavy_ = false;
     bool progressed_ = false;
     std::optional<Instant> news_since_;

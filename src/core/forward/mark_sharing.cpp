@@ -57,7 +57,7 @@ float MarkSharing::news_value(Stamp newest_parcel) const {
 }
 
 MarkList MarkSharing::choose(const Origin& origin, const Report& report, std::optional<Stamp> base,
-                             bool with_sources, std::size_t room_bits) {
+                             std::size_t room_bits) {
     const Marks& marks = order_.marks();
     MarkList list{.base = base};
     list.sources.resize(marks.sources.size());
@@ -73,7 +73,7 @@ MarkList MarkSharing::choose(const Origin& origin, const Report& report, std::op
         return (stale ? stale_priority : 1) * (static_cast<float>(stamp - sent.stamp) +
                                                repeat_priority * static_cast<float>(origin.slot - sent.slot));
     };
-    for (Lane lane = 0; with_sources && lane < marks.sources.size(); ++lane) {
+    for (Lane lane = 0; lane < marks.sources.size(); ++lane) {
         if (const Stamp clock = marks.sources[lane].clock;
             order_.lineup().lanes[lane] != no_node && clock >= base.value_or(0)) {
             candidates.push_back(
@@ -108,7 +108,6 @@ MarkList MarkSharing::choose(const Origin& origin, const Report& report, std::op
             }
         }
     }
-    frontier_parcels_ = marks.frontier.parcels;
     holding_parcels_ = marks.holding.parcels;
     return list;
 }

@@ -13,12 +13,9 @@ public:
     // What a frame sent now would tell the neighbours, on the scale of an Offer's value. Marks past the
     // newest parcel tell nothing.
     [[nodiscard]] float news_value(Stamp newest_parcel) const;
-    [[nodiscard]] bool has_frontier_news() const {
-        return order_.marks().frontier.parcels > frontier_parcels_;
-    }
     // `base` must not be past the frontier. Without one, counts are whole.
     [[nodiscard]] MarkList choose(const Origin& origin, const Report& report, std::optional<Stamp> base,
-                                  bool with_sources, std::size_t room_bits);
+                                  std::size_t room_bits);
     void reset();
 
 private:
@@ -30,7 +27,6 @@ private:
     OrderFeed& order_;
     std::array<Sent, consoles_max> sources_{};
     std::array<Sent, voters_max> held_{};
-    std::uint64_t frontier_parcels_ = 0;
     std::uint64_t holding_parcels_ = 0;
 };
 

@@ -10,6 +10,7 @@ constexpr Duration rank_patience = 150ms;
 // Counts outrun data, and stability takes two crossings.
 constexpr Duration count_patience = 2500ms;
 constexpr Duration stability_patience = 4s;
+constexpr Duration silence_patience = 500ms;
 constexpr int hint_noises = 2;
 constexpr Duration hint_quiet = 150ms;
 constexpr Duration hint_memory = 250ms;
@@ -95,8 +96,9 @@ std::optional<Instant> Shortfall::overdue_at() const {
         overdue = earliest({overdue, counted_.after(count_patience)});
     }
     if (waiting_) {
-        overdue = earliest({overdue, std::min(moved_ + stability_patience + silence_patience_,
-                                              std::max({moved_, reported_}) + silence_patience_)});
+        const Instant stuck = std::max(moved_ + stability_patience, stability_due_ + stability_patience / 2);
+        const Instant forgotten = std::max(stability_due_, std::max(moved_, reported_) + silence_patience);
+        overdue = earliest({overdue, std::min(stuck, forgotten)});
     }
     if (noises_ >= hint_noises && false_hints_ < false_hints_max) {
         overdue = earliest({overdue, noisy_ + hint_patience});

@@ -15,8 +15,11 @@ public:
     // Lost frames with no good one among them suggest a flood that passed unheard. That is only a hint,
     // and a node that it keeps misleading heeds it less and less.
     void hear_noise(Instant now);
-    // How long a silence may last while parcels wait to be stable.
-    void set_patience(Duration patience) { silence_patience_ = patience; }
+    // Waiting parcels should be stable by `due`. Unless that is `firm`, an earlier time that has passed
+    // stands.
+    void expect_stability(Instant due, bool firm) {
+        stability_due_ = firm ? due : std::min(due, stability_due_);
+    }
     void reset();
 
     [[nodiscard]] std::optional<Instant> next_plea() const;
@@ -51,7 +54,7 @@ private:
     Lag counted_;
     std::uint64_t frontier_parcels_ = 0;
     std::uint64_t progress_ = 0;
-    Duration silence_patience_{};
+    Instant stability_due_;
     Instant moved_;
     Instant pleaded_;
     Instant reported_;

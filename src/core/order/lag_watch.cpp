@@ -63,13 +63,15 @@ void LagWatch::track(Instant now, Gauge& gauge, std::size_t lane, Stamp reached,
 }
 
 LaneSet LagWatch::judge(Timers& timers, const Gauge& gauge, const Patience& patience) {
-    const Duration limit = std::clamp(2 * gauge.peak.get() + patience_margin, patience.least, patience.most);
+    const Duration least = std::max(patience.least, delay_ + crossing_min);
+    const Duration limit =
+        std::clamp(2 * gauge.peak.get() + patience_margin, least, std::max(least, patience.most));
     LaneSet overdue = 0;
     for (std::size_t lane = 0; lane < gauge.waits.size(); ++lane) {
         if (const std::optional<Wait>& wait = gauge.waits[lane]) {
             overdue |= timers.reached(wait->since + limit) ? bit(lane) : 0;
             laggards_ |= timers.now() >= wait->since + nearly(limit) ? bit(lane) : 0;
-            suspects_ |= timers.now() >= wait->since + nearly(patience.least) ? bit(lane) : 0;
+            suspects_ |= timers.now() >= wait->since + nearly(least) ? bit(lane) : 0;
         }
     }
     return overdue;

@@ -24,6 +24,7 @@ class LagWatch {
 public:
     // Forgets the waits under way, and allows for the new view's trip to the sources.
     void restart(Instant now);
+    void set_delay(Duration delay) { delay_ = delay; }
     // The lanes that have been waited for too long.
     [[nodiscard]] LaneSet update(Timers& timers, const Timeline& timeline);
     // Those, and the ones that nearly have: sources that fail together should be dropped together.
@@ -55,6 +56,7 @@ private:
     Gauge clock_;
     // And a source's marks may count parcels that nobody gets.
     Gauge parcels_;
+    Duration delay_{};
     Instant grace_end_;
     LaneSet laggards_ = 0;
     LaneSet suspects_ = 0;

@@ -102,6 +102,10 @@ void Order::hear_tally(Tally tally) {
     engine_->timeline_.hear_tally(tally);
 }
 
+void Order::set_marks_delay(Duration delay) {
+    engine_->lag_watch_.set_delay(delay);
+}
+
 void Order::set_siting(const Siting& siting) {
     if (siting != engine_->siting_) {
         engine_->siting_ = siting;

@@ -35,6 +35,8 @@ public:
     virtual void hear_held(Seat seat, Stamp held) = 0;
     virtual void hear_tally(Tally tally) = 0;
     virtual void set_siting(const Siting& siting) = 0;
+    // How long the transport may now hold marks back on purpose, to save airtime. No source is late sooner.
+    virtual void set_marks_delay(Duration delay) = 0;
     // Draws the consequences of what was heard. A source raises its clock to `mesh_time` at least.
     virtual void settle(Instant now, Stamp mesh_time) = 0;
 

@@ -13,6 +13,11 @@ inline constexpr std::size_t takers_max = 3;
 using Level = std::uint8_t;
 inline constexpr Level level_max = 255;
 
+// Errands are short, so three fit a slot. An errand's serial sets its part of the slot and the length of its
+// frames, so that a sender can tell the next hop's frame from other errands' by the carrier alone.
+inline constexpr unsigned errand_parts = 3;
+inline constexpr unsigned errand_shapes = errand_parts * 4;
+
 // Tells errands apart along one leg of their way.
 struct ErrandId {
     std::uint16_t serial = 0;
@@ -27,7 +32,6 @@ struct Errand {
     SeatSet holders = 0;
     Lane lane = 0;
     Mark mark;
-    std::optional<Parcel> parcel;  // of `lane`; one piece at most
 };
 
 // The first taker who hears it carries it on. With no errand, the frame says that `id` has reached `level`.
@@ -38,7 +42,6 @@ struct ErrandFrame {
     std::optional<Errand> errand;
 };
 
-// An errand's frames have one length at every hop, so that a sender can tell the next by its carrier.
 void write_errand(BitWriter& out, const Origin& origin, const ErrandFrame& frame);
 [[nodiscard]] ErrandFrame read_errand(BitReader& in, const Origin& origin, const Lineup& lineup);
 

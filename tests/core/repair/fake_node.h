@@ -48,6 +48,7 @@ public:
     void hear_held(Seat /*seat*/, Stamp /*held*/) override {}
     void hear_tally(Tally /*tally*/) override {}
     void set_siting(const Siting& /*siting*/) override {}
+    void set_marks_delay(Duration /*delay*/) override {}
     void settle(Instant /*now*/, Stamp /*mesh_time*/) override {}
     [[nodiscard]] bool can_stamp() const override { return false; }
     void stamp_one(Instant /*now*/) override {}
