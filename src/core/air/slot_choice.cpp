@@ -20,7 +20,12 @@ constexpr float neck_common = 8;
 // At moderate load only forwarders send, and listeners should do well then too.
 constexpr float backbone_weight = 0.4F;
 // Weak neighbours show that frames carry further than they can be read, so that each slot harms strangers.
-constexpr float spill_price = 1.5F;
+// The price must not follow the local hardship, or those who serve a starving listener would pay most.
+constexpr float spill_price = 700;
+// A console's links are soon stale, and the order waits for each of them.
+constexpr float mobile_price_share = 0.2F;
+// With every slot in use, far senders are this much louder than chance_against() allows for.
+constexpr float full_load_din = 1;
 
 bool has(SlotSet slots, int slot) {
     return (slots >> slot & 1U) != 0;
@@ -58,6 +63,7 @@ public:
             if (has(deaf, slot)) {
                 continue;
             }
+            total[slot] += full_load_din;
             const float others = total[slot] - strongest[slot];
             silent_[slot].chance = chance_against(strongest[slot], others);
             count(silent_[slot], 1);
@@ -128,7 +134,7 @@ public:
         const auto count = static_cast<float>(1 + neighbours.count());
         usual_ /= count;
         wait_price_ = haste;
-        slot_price_ = spill_price * usual_ * weak / count;
+        slot_price_ = spill_price * (own.mobile ? mobile_price_share : 1) * weak / count;
     }
 
     [[nodiscard]] float hardship(SlotSet chosen) {
