@@ -44,8 +44,6 @@ constexpr float console_haste = 60;
 // A change of slots costs a hello from every neighbour, which a light load can least afford.
 constexpr float heavy_inertia = 0.25F;
 constexpr float light_inertia = 1.5F;
-constexpr int use_jam = 1;
-constexpr int jam_hunger = 1;
 constexpr float first_daring = 0.15F;
 constexpr float daring_share = 0.7F;  // of the settling time
 
@@ -66,7 +64,6 @@ Presence::Presence(Instant now, bool mobile, Seed seed)
       said_(now),
       next_turn_(now + sounding_time),
       answered_(now),
-      watch_(now),
       own_{.mobile = mobile} {
     own_.duty.slots = SlotSet{1} << random_.below(cycle_slots);
     jitter_ = static_cast<float>(random_.fraction());
@@ -82,7 +79,6 @@ void Presence::tend(Instant now, Neighbours& neighbours, Load load) {
     unsettled_ = unsettled_ || load.heavy != load_.heavy || load.slots_needed != load_.slots_needed ||
                  load.originates != load_.originates;
     load_ = load;
-    watch_.excuse(now, load.heavy ? own_.duty.slots : ~SlotSet{0});
     const bool is_short_of_slots = load.slots_needed > std::popcount(own_.duty.slots);
     if (now < next_turn_ && !is_short_of_slots) {
         return;
@@ -99,11 +95,6 @@ void Presence::tend(Instant now, Neighbours& neighbours, Load load) {
         own_.hunger = load.hunger;
         owe_hellos(1);
     }
-    const SlotSet jammed = use_jam ? watch_.jammed(now, neighbours) : 0;
-    if ((jammed & ~own_.jammed) != 0 && load.hunger >= jam_hunger) {
-        owe_hellos(1);
-    }
-    own_.jammed = jammed;
     // Neighbours choose by the duty that they last heard, so it changes again only once they have.
     if (unsettled_ && (owed_ < change_hellos || is_settling() || is_short_of_slots)) {
         take_turn(neighbours);
@@ -135,13 +126,7 @@ void Presence::take_turn(const Neighbours& neighbours) {
     }
 }
 
-void Presence::on_heard(Instant now, Slot slot) {
-    heard_ = now;
-    watch_.hear_frame(now, slot);
-}
-
-void Presence::hear_hello(Instant now, const Neighbour& neighbour, const Hello& hello, NodeId self) {
-    watch_.excuse(now, hello.duty.slots ^ (neighbour.hello ? neighbour.hello->duty.slots : 0));
+void Presence::hear_hello(const Neighbour& neighbour, const Hello& hello, NodeId self) {
     unsettled_ = true;
     if (!is_strong(neighbour.signal_db) && !orphan_) {
         return;

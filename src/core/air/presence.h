@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/air/discord.h"
-#include "core/air/slot_watch.h"
+#include "core/air/neighbours.h"
 #include "core/base/random.h"
 
 namespace emberline {
@@ -24,8 +24,8 @@ public:
     // Drops silent neighbours and, now and then, reconsiders the duty.
     void tend(Instant now, Neighbours& neighbours, Load load);
     void owe_hellos(int count) { owed_ = std::max(owed_, count); }
-    void hear_hello(Instant now, const Neighbour& neighbour, const Hello& hello, NodeId self);
-    void on_heard(Instant now, Slot slot);
+    void hear_hello(const Neighbour& neighbour, const Hello& hello, NodeId self);
+    void on_heard(Instant now) { heard_ = now; }
     void on_discord(Instant now, Discord discord);
     // The last hello was not sent.
     void on_carrier_busy(Instant now);
@@ -48,7 +48,6 @@ private:
     Instant next_turn_;
     std::optional<Instant> retry_;
     Instant answered_;  // a discord
-    SlotWatch watch_;
     Hello own_;
     Load load_;
     int owed_ = 0;

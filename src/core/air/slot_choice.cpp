@@ -26,8 +26,6 @@ constexpr float spill_price = 700;
 constexpr float mobile_price_share = 0.2F;
 // With every slot in use, far senders are this much louder than chance_against() allows for.
 constexpr float full_load_din = 1;
-// In a jammed slot, unknown senders have at least this share of the strongest known one's power.
-constexpr float jam_share = 0.6F;
 
 bool has(SlotSet slots, int slot) {
     return (slots >> slot & 1U) != 0;
@@ -37,9 +35,7 @@ bool has(SlotSet slots, int slot) {
 class Listener {
 public:
     // If the chooser is not among the links, it is the listener.
-    Listener(const Hello& hello, SlotSet deaf, NodeId chooser, float weight) : weight_(weight) {
-        const std::vector<Link>& links = hello.links;
-        SlotSet owned = 0;
+    Listener(const std::vector<Link>& links, SlotSet deaf, NodeId chooser, float weight) : weight_(weight) {
         std::array<float, cycle_slots> total{};
         std::array<float, cycle_slots> strongest{};
         Outcome mine;
@@ -52,7 +48,6 @@ public:
             link_hardship_ += 2 * link_weights_[index];
             if (link.from == chooser) {
                 mine = {index, power};
-                owned = link.duty.slots;
                 continue;
             }
             for (SlotSet left = link.duty.slots; left != 0; left &= left - 1) {
@@ -69,9 +64,6 @@ public:
                 continue;
             }
             total[slot] += full_load_din;
-            if (has(hello.jammed, slot)) {
-                total[slot] += jam_share * std::max(strongest[slot], has(owned, slot) ? mine.chance : 0);
-            }
             const float others = total[slot] - strongest[slot];
             silent_[slot].chance = chance_against(strongest[slot], others);
             count(silent_[slot], 1);
@@ -183,13 +175,13 @@ private:
 
     void add(Hello hello, SlotSet deaf) {
         const float weight = 1 + hunger_weight * static_cast<float>(hello.hunger);
-        change(listeners_.emplace_back(hello, deaf, neighbours_.self(), weight), 0, chosen_);
+        change(listeners_.emplace_back(hello.links, deaf, neighbours_.self(), weight), 0, chosen_);
         usual_ += listeners_.back().hardship();
         if (own_.duty.forwarder) {
             std::erase_if(hello.links, [](const Link& link) { return !link.duty.forwarder; });
-            hello.jammed = 0;
             deaf = hello.duty.forwarder ? deaf : 0;
-            change(listeners_.emplace_back(hello, deaf, neighbours_.self(), backbone_weight), 0, chosen_);
+            change(listeners_.emplace_back(hello.links, deaf, neighbours_.self(), backbone_weight), 0,
+                   chosen_);
         }
     }
 

@@ -132,7 +132,7 @@ private:
 
     bool hear(Instant now, Incoming& frame) {
         const NodeId sender = frame.origin.node;
-        presence_.on_heard(now, frame.origin.slot);
+        presence_.on_heard(now);
         live_.note_frame(frame.heard);
         repair_.hear_standing(now, sender,
                               {frame.origin.view, frame.head.frontier_parcels, frame.head.notices});
@@ -151,7 +151,7 @@ private:
                 return false;
             }
             Neighbours& neighbours = link_.neighbours();
-            presence_.hear_hello(now, neighbours.table()[frame.heard.index], hello, neighbours.self());
+            presence_.hear_hello(neighbours.table()[frame.heard.index], hello, neighbours.self());
             neighbours.hear_hello(frame.heard.index, std::move(hello));
             log_.hear_tip(sender, tip);
             if (same_view) {

@@ -50,10 +50,6 @@ void write_hello(BitWriter& out, const Hello& hello, std::size_t room_bits) {
     out.flag(hello.mobile);
     out.flag(hello.crowded);
     out.bits(hello.hunger, small_bits);
-    out.flag(hello.jammed != 0);
-    if (hello.jammed != 0) {
-        out.bits(hello.jammed, cycle_slots);
-    }
     bool cut_short = false;
     for (const Link& link : hello.links) {
         if (out.bit_count() + link_bits_min + slot_bits * std::popcount(link.duty.slots) + ending_bits >
@@ -78,7 +74,6 @@ Hello read_hello(BitReader& in) {
                 .mobile = in.flag(),
                 .crowded = in.flag(),
                 .hunger = static_cast<int>(in.bits(small_bits))};
-    hello.jammed = in.flag() ? in.bits(cycle_slots) : 0;
     while (in.flag()) {
         if (hello.links.size() == neighbours_max) {
             in.fail();

@@ -32,7 +32,6 @@ struct Hello {
     bool mobile = false;
     bool crowded = false;  // it hears more nodes than it can list
     int hunger = 0;        // how far it lags its neighbours under load: 0 to hunger_max
-    SlotSet jammed = 0;    // where its links promise frames, yet heavy load brings none
     std::vector<Link> links;
     bool cut_short = false;  // some links did not fit the frame
 
