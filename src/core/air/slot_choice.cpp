@@ -26,6 +26,7 @@ constexpr float spill_price = 700;
 constexpr float mobile_price_share = 0.2F;
 // With every slot in use, far senders are this much louder than chance_against() allows for.
 constexpr float full_load_din = 1;
+constexpr float open_chance = 0.05F;
 
 bool has(SlotSet slots, int slot) {
     return (slots >> slot & 1U) != 0;
@@ -69,6 +70,7 @@ public:
             count(silent_[slot], 1);
             if (mine.chance > strongest[slot]) {
                 sending_[slot] = {mine.link, chance_against(mine.chance, total[slot])};
+                open_ |= sending_[slot].chance > open_chance ? SlotSet{1} << slot : 0;
             } else if (mine.chance > 0) {
                 sending_[slot] = {silent_[slot].link, chance_against(strongest[slot], others + mine.chance)};
             }
@@ -79,6 +81,9 @@ public:
         const float shortfall = clean_slots_wanted / (clean_ + 1);
         return weight_ * (shortfall_weight * shortfall * shortfall * shortfall + link_hardship_);
     }
+
+    // The slots in which the chooser would get through.
+    [[nodiscard]] SlotSet open() const { return open_; }
 
     void set_sending(int slot, bool sending) {
         count(sending ? silent_[slot] : sending_[slot], -1);
@@ -103,6 +108,7 @@ private:
     std::array<Outcome, cycle_slots> sending_{};
     std::array<float, neighbours_max + 1> link_weights_{};
     std::array<float, neighbours_max + 1> clean_by_link_{};
+    SlotSet open_ = 0;
     float clean_ = 0;
     float link_hardship_ = 0;
     float weight_;
@@ -110,6 +116,9 @@ private:
 
 // The mean wait for one of these slots, in half cycles.
 float mean_wait(SlotSet slots) {
+    if (slots == 0) {
+        return 2;  // worse than any slot
+    }
     float squares = 0;
     for (SlotSet left = slots; left != 0; left &= left - 1) {
         const int gap = 1 + std::countr_zero(std::rotr(slots, std::countr_zero(left) + 1));
@@ -133,12 +142,16 @@ public:
         }
         const auto count = static_cast<float>(1 + neighbours.count());
         usual_ /= count;
+        for (const Listener& listener : listeners_) {
+            useful_ |= listener.open();
+        }
         wait_price_ = haste;
         slot_price_ = spill_price * (own.mobile ? mobile_price_share : 1) * weak / count;
     }
 
     [[nodiscard]] float hardship(SlotSet chosen) {
-        float sum = wait_price_ * mean_wait(chosen) + slot_price_ * static_cast<float>(std::popcount(chosen));
+        float sum = wait_price_ * mean_wait(chosen & useful_) +
+                    slot_price_ * static_cast<float>(std::popcount(chosen));
         for (Listener& listener : listeners_) {
             change(listener, chosen_, chosen);
             sum += listener.hardship();
@@ -146,6 +159,9 @@ public:
         chosen_ = chosen;
         return sum;
     }
+    // Slots that reach somebody. One that is already jammed for all harms nobody further, so without this
+    // test every node of a tight cluster would pile into it.
+    [[nodiscard]] SlotSet useful() const { return useful_; }
     [[nodiscard]] float usual_hardship() const { return usual_; }
 
 private:
@@ -188,6 +204,7 @@ private:
     const Neighbours& neighbours_;
     const Hello& own_;
     SlotSet chosen_;
+    SlotSet useful_ = 0;
     std::vector<Listener> listeners_;
     float usual_ = 0;
     float wait_price_ = 0;
@@ -210,6 +227,9 @@ SlotSet choose_slots(const Neighbours& neighbours, const Hello& own, SlotWishes 
     const int count_min = std::min(wishes.count_min, slots_max);
     while (std::popcount(best) < count_min) {
         best |= one_of(~best, random);
+    }
+    while (std::popcount(best) > count_min && (best & ~game.useful()) != 0) {
+        best &= ~one_of(best & ~game.useful(), random);
     }
     const SlotSet start = best;
     const float before = game.hardship(start);
