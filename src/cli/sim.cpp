@@ -2,6 +2,7 @@
 
 #include "cli/commands.h"
 #include "cli/print_report.h"
+#include "sim/huge_pages.h"
 #include "sim/recorded_run.h"
 
 namespace emberline {
@@ -15,6 +16,7 @@ struct Options {
 };
 
 ExitCode run(Options options, const TransportFactory& transport, Output& output) {
+    prefer_huge_pages();
     Scenario scenario = load_scenario(options.scenario);
     scenario.seed = options.seed.value_or(scenario.seed);
     options.record.deliveries = !options.no_deliveries;
