@@ -25,6 +25,8 @@ constexpr Duration quiet_after = 1500ms;
 constexpr Duration votes_linger = 8s;
 constexpr unsigned suspicion_tries = 9;
 constexpr Backoff retry{.first = 250ms, .quick_tries = 5, .longest = 60s};
+// A neighbour that is behind in the order is told so this often, unless it answers.
+constexpr unsigned tells_max = 3;
 // Besides the one that an inventory names, about two neighbours answer it.
 constexpr double volunteer_chance = 0.25;
 constexpr std::size_t disputes_max = 32;
@@ -128,7 +130,10 @@ void AntiEntropy::count_try(Instant now) {
         if (dispute.due) {
             dispute.quiet_until = now + retry.after(++dispute.tries, random_);
             // In a quiet mesh no further frame may come to show that the answer was lost.
-            const bool unprompted = !dispute.they_lag && dispute.tries < retry.quick_tries;
+            const bool waits_for_us = dispute.difference.views > 0 || dispute.difference.parcels_behind > 0;
+            const bool unprompted = dispute.tries < (!dispute.they_lag ? retry.quick_tries
+                                                     : waits_for_us    ? tells_max
+                                                                       : 0);
             dispute.due = unprompted ? std::optional{dispute.quiet_until} : std::nullopt;
         } else if (dispute.tries >= retry.quick_tries) {
             dispute.quiet_until = now + retry.after(dispute.tries, random_);

@@ -13,12 +13,13 @@ using namespace std::chrono_literals;
 
 // Live coding keeps about this much of the past.
 constexpr std::uint64_t live_reach_parcels = 200;
-constexpr Duration live_reach = 4s;
+constexpr Duration live_reach = 7s;
 // How long live traffic gets to move a frontier that lags.
 constexpr Duration patience = 1200ms;
-// Less, when the frontier has stood for longer than live coding reaches and the lag is more than one step.
-constexpr Duration patience_after_cut = 200ms;
-constexpr std::uint64_t step_parcels_max = 8;
+constexpr Duration patience_max = 4s;
+// A node that has never heard of more ordered parcels than this was cut off, and need not be patient.
+constexpr std::uint64_t unknown_parcels_max = 4;
+constexpr Duration request_delay_max = 150ms;
 constexpr Backoff retry{.first = 250ms, .quick_tries = 8, .longest = 20s};
 // The neighbour that we hear best may not hear us, so later requests are open to anyone in turn.
 constexpr unsigned named_tries = 2;
@@ -92,25 +93,29 @@ void Checkpoints::hear_standing(Instant now, NodeId neighbour, const Standing& t
     if (!is_ahead(theirs)) {
         return;
     }
-    if (!leader_ && now >= quiet_until_) {
-        quiet_until_ = now + random_.between({}, patience_after_cut);
+    if (leader_) {
+        leader_->node = neighbour;
+        leader_->standing = theirs;
+        return;
     }
-    leader_ = Leader{neighbour, theirs, leader_ ? leader_->since : now};
+    // A stall also keeps a frontier still, but then a node knows of the parcels that wait.
+    const bool after_cut =
+        now - moved_ >= live_reach &&
+        theirs.frontier_parcels > ours_.frontier_parcels + order_.backlog() + unknown_parcels_max;
+    leader_ = Leader{neighbour, theirs, now, after_cut};
+    quiet_until_ = std::max(quiet_until_, now + random_.between({}, request_delay_max));
 }
 
 std::optional<Instant> Checkpoints::request_due() const {
     if (!leader_) {
         return std::nullopt;
     }
-    if (is_out_of_reach(leader_->standing)) {
+    if (leader_->after_cut || is_out_of_reach(leader_->standing)) {
         return quiet_until_;
     }
-    const bool was_cut = leader_->since - progressed_ >= live_reach &&
-                         leader_->standing.frontier_parcels > ours_.frontier_parcels + step_parcels_max;
-    const Instant stuck =
-        was_cut ? leader_->since + patience_after_cut : std::max(leader_->since, progressed_) + patience;
+    const Instant stuck = std::max(leader_->since, progressed_) + patience;
     // Live traffic that keeps arriving, but never moves the frontier, must not hold a request back for ever.
-    return std::max(quiet_until_, std::min(stuck, leader_->since + live_reach));
+    return std::max(quiet_until_, std::min(stuck, leader_->since + patience_max));
 }
 
 void Checkpoints::compose_request(Instant now, BitWriter& out) {
@@ -141,9 +146,11 @@ void Checkpoints::hear_request(Instant now, NodeId neighbour, const Standing& th
     log_.hear_tip(neighbour, tip);
     if (begun != nullptr && begun->blob.missing() == 0 && missing > 0) {
         begun->debt.raise_to(with_spares(std::min(missing, begun->blob.symbols())), now, names_us);
+        begun->asker = named == self_ ? neighbour : begun->asker;
     } else if (names_us) {
         Transfer& fresh = fresh_checkpoint(now);
         fresh.debt.raise_to(with_spares(fresh.blob.symbols()) + 1, now, true);
+        fresh.asker = named == self_ ? neighbour : fresh.asker;
     } else {
         quiet_until_ = std::max(quiet_until_, now + retry.after(0, random_));
     }
@@ -223,6 +230,12 @@ void Checkpoints::adopt(Instant now, Transfer& transfer) {
 
 bool Checkpoints::owes_symbol(Instant now) const {
     return std::ranges::any_of(transfers_, [&](const Transfer& one) { return one.debt.is_due(now); });
+}
+
+std::optional<NodeId> Checkpoints::asker(Instant now) const {
+    const auto asked = std::ranges::find_if(
+        transfers_, [&](const Transfer& one) { return one.asker && one.debt.is_due(now); });
+    return asked == transfers_.end() ? std::nullopt : asked->asker;
 }
 
 void Checkpoints::compose_symbol(Instant now, BitWriter& out) {

@@ -26,6 +26,8 @@ public:
     [[nodiscard]] std::optional<Instant> request_due() const;
     void compose_request(Instant now, BitWriter& out);
     [[nodiscard]] bool owes_symbol(Instant now) const;
+    // The neighbour that named us, while we owe it symbols.
+    [[nodiscard]] std::optional<NodeId> asker(Instant now) const;
     void compose_symbol(Instant now, BitWriter& out);
 
 private:
@@ -35,13 +37,15 @@ private:
         Instant began;
         Instant used;
         Debt debt;
+        std::optional<NodeId> asker;
     };
 
     // A neighbour that is ahead of us.
     struct Leader {
         NodeId node{};
         Standing standing;
-        Instant since;  // when we first heard any such, since our frontier last moved
+        Instant since;           // when we first heard any such, since our frontier last moved
+        bool after_cut = false;  // it showed that we had been cut off
     };
 
     [[nodiscard]] bool is_ahead(const Standing& theirs) const;

@@ -7,8 +7,8 @@ namespace emberline {
 // Refills gaps in logs, ours and our neighbours': the messages between a fetcher and the servers around it.
 class Refill {
 public:
-    Refill(LogFeed& log, Random& seeds)
-        : fetcher_(log, seeds.split()), server_(log, fetcher_, seeds.split()) {}
+    Refill(NodeId self, LogFeed& log, Random& seeds)
+        : self_(self), fetcher_(log, seeds.split()), server_(log, fetcher_, seeds.split()) {}
 
     // Catches up with the log's gaps, after every event.
     void follow_log(Instant now);
@@ -20,15 +20,19 @@ public:
     [[nodiscard]] std::optional<Instant> report_due() const { return fetcher_.report_due(); }
     void compose_wants(Instant now, BitWriter& out);
     [[nodiscard]] bool owes_symbol(Instant now) { return server_.has_offer(now); }
+    [[nodiscard]] std::optional<NodeId> guest(Instant now);
     void compose_symbol(Instant now, BitWriter& out);
     // Writes as much of our wants as fits in `room_bits`, which is 1 at least.
     void write_rider(Instant now, BitWriter& out, LogIndex base, std::size_t room_bits);
 
 private:
-    void take_wants(Instant now, NodeId neighbour, BitReader& in, LogIndex base);
+    void take_wants(Instant now, NodeId neighbour, const Wants& wants);
 
+    NodeId self_;
     RefillFetcher fetcher_;
     RefillServer server_;
+    NodeId guest_{};
+    std::optional<Instant> guest_until_;
 };
 
 }  // namespace emberline

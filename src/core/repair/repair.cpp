@@ -24,7 +24,7 @@ public:
           gossip_(context.notices, seeds_.split()),
           anti_entropy_(context.config.id, gossip_, seeds_.split()),
           checkpoints_(context, seeds_.split()),
-          refill_(context.log, seeds_),
+          refill_(context.config.id, context.log, seeds_),
           now_(context.now) {}
 
     [[nodiscard]] Standing standing() const {
@@ -58,11 +58,12 @@ public:
         follow(now);
         refill_.follow_log(now);
         if (is_due(now, checkpoints_.request_due()) || checkpoints_.owes_symbol(now) ||
-            is_due(now, anti_entropy_.due())) {
-            return Urgency::pressing;
-        }
-        const bool refilling = is_due(now, refill_.report_due()) || refill_.owes_symbol(now);
-        return std::max(gossip_.urgency(now), refilling ? Urgency::background : Urgency::none);
+            is_due(now, anti_entropy_.due()) || is_due(now, refill_.report_due())) { return Urgency::pressing; } return std::max(gossip_.urgency(now), refill_.owes_symbol(now) ? Urgency::background : Urgency::none);
+    }
+
+    std::optional<NodeId> guest(Instant now) {
+        const std::optional<NodeId> asker = checkpoints_.asker(now);
+        return asker ? asker : refill_.guest(now);
     }
 
     [[nodiscard]] std::optional<Instant> next_deadline() const {
@@ -186,6 +187,10 @@ void Repair::set_forwarder(bool forwarder) {
 
 void Repair::on_live_progress(Instant now) {
     parts_->on_live_progress(now);
+}
+
+std::optional<NodeId> Repair::guest(Instant now) {
+    return parts_->guest(now);
 }
 
 Urgency Repair::poll(Instant now) {
