@@ -13,10 +13,10 @@ using namespace std::chrono_literals;
 
 // Live coding keeps about this much of the past.
 constexpr std::uint64_t live_reach_parcels = 200;
-constexpr Duration live_reach = 7s;
-// How long live traffic gets to move a frontier that lags.
-constexpr Duration patience = 1200ms;
-constexpr Duration patience_max = 4s;
+constexpr Duration live_reach = 6s;
+// How long live traffic gets to bring something to a frontier that lags. It is the cheaper way, and a refill
+// takes slots from it, so one hasty checkpoint in a congested spot leads to the next.
+constexpr Duration patience = 2500ms;
 // A node that has never heard of more ordered parcels than this was cut off, and need not be patient.
 constexpr std::uint64_t unknown_parcels_max = 4;
 constexpr Duration request_delay_max = 150ms;
@@ -57,6 +57,7 @@ Checkpoints::Checkpoints(const TransportContext& context, Seed seed)
       order_(context.order),
       log_(context.log),
       random_(seed),
+      ours_{order_.lineup().number, order_.marks().frontier.parcels},
       moved_(context.now - live_reach),
       progressed_(moved_),
       quiet_until_(context.now) {}
@@ -85,8 +86,8 @@ bool Checkpoints::is_out_of_reach(const Standing& theirs) const {
 }
 
 bool Checkpoints::would_adopt(Instant now, const Standing& theirs) const {
-    return is_ahead(theirs) && (is_out_of_reach(theirs) || now - progressed_ >= patience || tries_ > 0 ||
-                                now - moved_ >= live_reach);
+    return is_ahead(theirs) && (is_out_of_reach(theirs) || tries_ > 0 || now - moved_ >= live_reach ||
+                                (leader_ && now >= patience_ends()));
 }
 
 void Checkpoints::hear_standing(Instant now, NodeId neighbour, const Standing& theirs) {
@@ -113,9 +114,12 @@ std::optional<Instant> Checkpoints::request_due() const {
     if (leader_->after_cut || is_out_of_reach(leader_->standing)) {
         return quiet_until_;
     }
-    const Instant stuck = std::max(leader_->since, progressed_) + patience;
-    // Live traffic that keeps arriving, but never moves the frontier, must not hold a request back for ever.
-    return std::max(quiet_until_, std::min(stuck, leader_->since + patience_max));
+    return std::max(quiet_until_, patience_ends());
+}
+
+// Live traffic that keeps arriving, but never moves the frontier, must not hold a request back for ever.
+Instant Checkpoints::patience_ends() const {
+    return std::min(std::max(leader_->since, progressed_) + patience, leader_->since + live_reach);
 }
 
 void Checkpoints::compose_request(Instant now, BitWriter& out) {

@@ -51,6 +51,7 @@ private:
     [[nodiscard]] bool is_ahead(const Standing& theirs) const;
     [[nodiscard]] bool is_out_of_reach(const Standing& theirs) const;
     [[nodiscard]] bool would_adopt(Instant now, const Standing& theirs) const;
+    [[nodiscard]] Instant patience_ends() const;  // if there is a leader
     [[nodiscard]] Transfer* find(BlobId id);
     [[nodiscard]] Transfer* nearest_to_whole();
     Transfer& begin(Instant now, CodedBlob blob, const Standing& standing);

@@ -58,7 +58,10 @@ public:
         follow(now);
         refill_.follow_log(now);
         if (is_due(now, checkpoints_.request_due()) || checkpoints_.owes_symbol(now) ||
-            is_due(now, anti_entropy_.due()) || is_due(now, refill_.report_due())) { return Urgency::pressing; } return std::max(gossip_.urgency(now), refill_.owes_symbol(now) ? Urgency::background : Urgency::none);
+            is_due(now, anti_entropy_.due()) || is_due(now, refill_.report_due())) {
+            return Urgency::pressing;
+        }
+        return std::max(gossip_.urgency(now), refill_.owes_symbol(now) ? Urgency::background : Urgency::none);
     }
 
     std::optional<NodeId> guest(Instant now) {
