@@ -64,6 +64,10 @@ public:
         return std::max(gossip_.urgency(now), refill_.owes_symbol(now) ? Urgency::background : Urgency::none);
     }
 
+    [[nodiscard]] std::optional<Instant> stray_due() const {
+        return earliest({checkpoints_.request_due(), refill_.unanswered_due()});
+    }
+
     std::optional<NodeId> guest(Instant now) {
         const std::optional<NodeId> asker = checkpoints_.asker(now);
         return asker ? asker : refill_.guest(now);
@@ -194,6 +198,10 @@ void Repair::on_live_progress(Instant now) {
 
 std::optional<NodeId> Repair::guest(Instant now) {
     return parts_->guest(now);
+}
+
+std::optional<Instant> Repair::stray_due() const {
+    return parts_->stray_due();
 }
 
 Urgency Repair::poll(Instant now) {

@@ -30,6 +30,9 @@ public:
     [[nodiscard]] Urgency poll(Instant now);
     // When poll() may next give another answer with no other event.
     [[nodiscard]] std::optional<Instant> next_deadline() const;
+    // When this node next asks for something, unless it is being served. Its usual chances may all collide,
+    // as after a long deafness, so compose() then deserves one at a random time.
+    [[nodiscard]] std::optional<Instant> stray_due() const;
     // A neighbour that alone is behind, and has named this node to serve it. While there is one, compose()
     // deserves every chance that the two of them can spare.
     [[nodiscard]] std::optional<NodeId> guest(Instant now);
