@@ -24,6 +24,7 @@ add_subdirectory(bench/long_log)
 
 if(BUILD_TESTING)
   include(cmake/fuzzers.cmake)
+  include(cmake/header_check.cmake)
 endif()
 include(packaging/install.cmake)
 include(packaging/debian.cmake)

@@ -4,7 +4,7 @@
 
 namespace emberline {
 
-ExitCode print_report(Output& output, const Report& report) {
+ExitCode print_report(Output& output, const RunReport& report) {
     output.result(nlohmann::json::parse(report_json(report)), summary_text(report));
     return report.passed() ? ExitCode::ok : ExitCode::negative;
 }

@@ -6,6 +6,6 @@
 namespace emberline {
 
 // How every subcommand that judges a run ends.
-ExitCode print_report(Output& output, const Report& report);
+ExitCode print_report(Output& output, const RunReport& report);
 
 }  // namespace emberline

@@ -16,7 +16,7 @@ struct ReportOptions {
 };
 
 ExitCode write_page(const ReportOptions& options, Output& output) {
-    const Report report = check_record(options.folder);
+    const RunReport report = check_record(options.folder);
     const std::filesystem::path page = options.page.value_or(options.folder / page_file);
     write_text_file(page, report_page(load_scenario(options.folder / scenario_copy_folder), report));
     output.result(

@@ -97,7 +97,8 @@ void Node::Parts::look_at_mesh_time(Instant now) {
         return;
     }
     ages_.on_ordered(order_.marks().frontier.through, order_.lineup().start);
-    if (const OrderStatus order = order_.status(now); order.voter || order.admission == Admission::admitted) {
+    if (const OrderStatus order = order_.status(now);
+        order.voter || order.admission == SourceState::admitted) {
         ages_.on_named();
     }
 }

@@ -130,7 +130,7 @@ NodeStatus describe_node(Instant now, NodeId self, const Ledger& ledger, const O
         .delivered = ledger.delivered(),
         .view = order.view,
         .voter = order.voter,
-        .source = order.admission == Admission::admitted || order.admission == Admission::signing_off,
+        .source = order.admission == SourceState::admitted || order.admission == SourceState::signing_off,
         .halted = ledger.is_halted(),
         .transport = transport,
         .cut_off = order.cut_off || (transport.neighbours == 0 && !is_whole_mesh),

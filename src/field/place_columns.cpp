@@ -34,7 +34,7 @@ std::size_t count_numbers(std::string_view text) {
     return count;
 }
 
-double read_angle(const CsvReader& table, Column column, DMS::flag axis) {
+double read_angle(const CsvReader& table, CsvColumn column, DMS::flag axis) {
     const double limit = axis == DMS::LATITUDE ? latitude_max : longitude_max;
     std::string text{table.text(column)};
     if (text.find_first_not_of("0123456789+-.,") == std::string::npos || parse_number<double>(text)) {

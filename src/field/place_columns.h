@@ -16,8 +16,8 @@ public:
     void convert_to_metres(Roster& roster) const;
 
 private:
-    std::optional<Column> east_;
-    std::optional<Column> north_;
+    std::optional<CsvColumn> east_;
+    std::optional<CsvColumn> north_;
     bool in_degrees_ = false;
 };
 

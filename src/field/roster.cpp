@@ -16,7 +16,7 @@ namespace {
 constexpr std::string_view id_names = "id|node id|node|unit id|unit";
 constexpr std::string_view role_names = "role|type|kind";
 
-Unit read_unit(const CsvReader& table, Column id, Column role) {
+Unit read_unit(const CsvReader& table, CsvColumn id, CsvColumn role) {
     return {.id = NodeId{static_cast<std::uint16_t>(table.integer(id, 1, UINT16_MAX))},
             .role = table.choice(role, {"relay", "console"}) == 0 ? Role::relay : Role::console,
             .line = table.line()};
@@ -36,8 +36,8 @@ void Roster::fail(const Unit& unit, std::string_view why) const {
 
 Roster read_roster(const std::filesystem::path& path) {
     CsvReader table{path, {id_names, role_names}};
-    const Column id = table.column(id_names);
-    const Column role = table.column(role_names);
+    const CsvColumn id = table.column(id_names);
+    const CsvColumn role = table.column(role_names);
     const PlaceColumns places{table};
 
     Roster roster{.path = path};

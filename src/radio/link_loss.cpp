@@ -8,7 +8,7 @@ namespace emberline {
 
 LinkLoss::LinkLoss(const Scenario& scenario) : scenario_(scenario) {
     if (scenario.radio.links) {
-        for (const Link& listed : *scenario.radio.links) {
+        for (const ListedLink& listed : *scenario.radio.links) {
             const auto from = static_cast<Station>(scenario.index_of(listed.from));
             link(from, static_cast<Station>(scenario.index_of(listed.to))).loss = listed.loss;
         }

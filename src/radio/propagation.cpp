@@ -25,7 +25,7 @@ float sinr_power(const Scenario& scenario, NodeId from, NodeId to, double distan
 Propagation::Propagation(const Scenario& scenario) : scenario_(scenario), known_(scenario.nodes.size()) {
     if (scenario.radio.links) {
         std::ranges::fill(known_, std::vector<Arrival>{});
-        for (const Link& link : *scenario.radio.links) {
+        for (const ListedLink& link : *scenario.radio.links) {
             const auto receiver = static_cast<Station>(scenario.index_of(link.to));
             known_[scenario.index_of(link.from)]->push_back({receiver, disc_power});
         }

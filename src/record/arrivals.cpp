@@ -102,7 +102,7 @@ CommandTiming Arrivals::timing_of(std::size_t command, const OrderCheck& order) 
     return timing;
 }
 
-Findings Arrivals::conclude(const OrderCheck& order, Report& report) const {
+Findings Arrivals::conclude(const OrderCheck& order, RunReport& report) const {
     Findings late;
     Findings lost;
     for (std::size_t command = 0; command < arrivals_.size(); ++command) {

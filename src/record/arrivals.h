@@ -17,7 +17,7 @@ public:
     void see(const Sighting& sighting);
 
     // Fills in the timings, the counts and first_late, and returns the violations of promise 2.
-    Findings conclude(const OrderCheck& order, Report& report) const;
+    Findings conclude(const OrderCheck& order, RunReport& report) const;
 
     // When a connected node first delivered it; `forever` if none did.
     [[nodiscard]] TrueTime first_connected(std::size_t command) const {

@@ -17,19 +17,19 @@ namespace fs = std::filesystem;
 constexpr std::size_t digest_digits = 16;
 constexpr std::int64_t count_max = std::numeric_limits<std::int64_t>::max();
 
-std::uint64_t count_in(const CsvReader& table, Column column) {
+std::uint64_t count_in(const CsvReader& table, CsvColumn column) {
     return static_cast<std::uint64_t>(table.integer(column, 0, count_max));
 }
 
-TrueTime time_in(const CsvReader& table, Column column) {
+TrueTime time_in(const CsvReader& table, CsvColumn column) {
     return from_seconds(table.number(column, -scenario_seconds_max, scenario_seconds_max));
 }
 
-std::optional<TrueTime> optional_time_in(const CsvReader& table, std::optional<Column> column) {
+std::optional<TrueTime> optional_time_in(const CsvReader& table, std::optional<CsvColumn> column) {
     return column && !table.text(*column).empty() ? std::optional{time_in(table, *column)} : std::nullopt;
 }
 
-Digest digest_in(const CsvReader& table, Column column) {
+Digest digest_in(const CsvReader& table, CsvColumn column) {
     const std::string_view text = table.text(column);
     const char* const end = text.data() + text.size();
     Digest digest = 0;
@@ -39,7 +39,7 @@ Digest digest_in(const CsvReader& table, Column column) {
     return digest;
 }
 
-Purpose purpose_in(const CsvReader& table, Column column) {
+Purpose purpose_in(const CsvReader& table, CsvColumn column) {
     const auto* const found = std::ranges::find(purpose_names, table.text(column));
     if (found == purpose_names.end()) {
         table.fail(column, fmt::format("is not one of {}", fmt::join(purpose_names, ", ")));
@@ -49,11 +49,11 @@ Purpose purpose_in(const CsvReader& table, Column column) {
 
 std::vector<CommandRow> read_command_rows(const fs::path& path, const Scenario& scenario) {
     CsvReader table{path, {"command", "console", "digest", "submitted_s", "accepted_s"}};
-    const Column id = table.column("command");
-    const Column console = table.column("console");
-    const Column digest = table.column("digest");
-    const Column submitted = table.column("submitted_s");
-    const Column accepted = table.column("accepted_s");
+    const CsvColumn id = table.column("command");
+    const CsvColumn console = table.column("console");
+    const CsvColumn digest = table.column("digest");
+    const CsvColumn submitted = table.column("submitted_s");
+    const CsvColumn accepted = table.column("accepted_s");
     const auto stamped = table.find_column("stamped_s");
     const auto refused = table.find_column("refused");
     std::map<CommandNumber, CommandRow> by_id;
@@ -79,12 +79,12 @@ std::vector<CommandRow> read_command_rows(const fs::path& path, const Scenario& 
 
 void play_deliveries(const fs::path& path, const Scenario& scenario, const auto& see) {
     CsvReader table{path, {"t_s", "node", "boot", "index", "command", "digest"}};
-    const Column time = table.column("t_s");
-    const Column node = table.column("node");
-    const Column boot = table.column("boot");
-    const Column index = table.column("index");
-    const Column command = table.column("command");
-    const Column digest = table.column("digest");
+    const CsvColumn time = table.column("t_s");
+    const CsvColumn node = table.column("node");
+    const CsvColumn boot = table.column("boot");
+    const CsvColumn index = table.column("index");
+    const CsvColumn command = table.column("command");
+    const CsvColumn digest = table.column("digest");
     while (table.next()) {
         see({time_in(table, time), known_node(table, node, scenario),
              static_cast<std::uint32_t>(table.integer(boot, 1, std::numeric_limits<std::uint32_t>::max())),
@@ -105,8 +105,8 @@ void play_airtime(const fs::path& path, const auto& see) {
 
 void play_frames(const fs::path& path, const auto& see) {
     CsvReader table{path, {"t_s", "bytes"}};
-    const Column time = table.column("t_s");
-    const Column bytes = table.column("bytes");
+    const CsvColumn time = table.column("t_s");
+    const CsvColumn bytes = table.column("bytes");
     const auto purpose = table.find_column("purpose");
     while (table.next()) {
         see({time_in(table, time),
@@ -132,7 +132,7 @@ void play_air(const fs::path& folder, const auto& see) {
 
 }  // namespace
 
-Report check_record(const fs::path& folder) {
+RunReport check_record(const fs::path& folder) {
     if (std::error_code unreadable; !fs::exists(folder / scenario_copy_folder, unreadable)) {
         throw InputError{
             fmt::format("{} is not a run's record: it has no {} folder. Give the --out folder of "

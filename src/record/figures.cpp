@@ -95,7 +95,7 @@ LoadSpan load_span(const Scenario& scenario) {
             to_seconds(std::min(scenario.commands.back().at, scenario.duration))};
 }
 
-void add_time_figures(const Scenario& scenario, Report& report) {
+void add_time_figures(const Scenario& scenario, RunReport& report) {
     for (const WaitingStep& step : waiting_steps) {
         report.*step.spread = spread_of(sorted_waits(report.timings, step.wait));
     }
@@ -113,7 +113,7 @@ TrueTime air_bin_start(TrueTime time, Duration width) {
     return time - (time % width + width) % width;
 }
 
-void add_air_figures(const Record& record, TrueTime last_delivery, Report& report) {
+void add_air_figures(const Record& record, TrueTime last_delivery, RunReport& report) {
     const Duration width = air_bin_width(record.scenario);
     std::map<TrueTime, AirByPurpose> bins;
     AirTally costed;

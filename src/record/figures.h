@@ -8,13 +8,13 @@ namespace emberline {
 struct WaitingStep {
     std::string_view name;
     std::optional<double> CommandTiming::*wait;
-    Spread Report::*spread;
+    Spread RunReport::*spread;
 };
 inline constexpr std::array<WaitingStep, 4> waiting_steps{{
-    {"stamped", &CommandTiming::stamped, &Report::stamped},
-    {"accepted", &CommandTiming::accepted, &Report::accepted},
-    {"first delivery", &CommandTiming::first_delivery, &Report::first_delivery},
-    {"everywhere", &CommandTiming::everywhere, &Report::everywhere},
+    {"stamped", &CommandTiming::stamped, &RunReport::stamped},
+    {"accepted", &CommandTiming::accepted, &RunReport::accepted},
+    {"first delivery", &CommandTiming::first_delivery, &RunReport::first_delivery},
+    {"everywhere", &CommandTiming::everywhere, &RunReport::everywhere},
 }};
 
 // Of the commands for which this step is known, shortest first.
@@ -29,8 +29,8 @@ struct LoadSpan {
 [[nodiscard]] LoadSpan load_span(const Scenario& scenario);
 
 // Both need report.timings and report.counts.
-void add_time_figures(const Scenario& scenario, Report& report);
-void add_air_figures(const Record& record, TrueTime last_delivery, Report& report);
+void add_time_figures(const Scenario& scenario, RunReport& report);
+void add_air_figures(const Record& record, TrueTime last_delivery, RunReport& report);
 
 // The stretch of the run that `time` falls in, by which transmissions are summed for files and plots.
 [[nodiscard]] Duration air_bin_width(const Scenario& scenario);

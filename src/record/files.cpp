@@ -116,7 +116,7 @@ void write_deliveries(const fs::path& folder, const Record& record) {
     table.finish();
 }
 
-void write_results(const fs::path& folder, const Record& record, const Report& report) {
+void write_results(const fs::path& folder, const Record& record, const RunReport& report) {
     write_commands(folder, record.commands);
     write_airtime(folder, record.air);
     write_latency(folder, report.timings);

@@ -25,6 +25,6 @@ void write_frame(CsvWriter& table, const AirRow& frame, NodeId sender, std::span
 
 void write_deliveries(const std::filesystem::path& folder, const Record& record);
 // All the other files.
-void write_results(const std::filesystem::path& folder, const Record& record, const Report& report);
+void write_results(const std::filesystem::path& folder, const Record& record, const RunReport& report);
 
 }  // namespace emberline

@@ -32,24 +32,24 @@ PromiseVerdict verdict_of(std::string name, const Findings& violations, std::uin
 
 }  // namespace
 
-bool Report::passed() const {
+bool RunReport::passed() const {
     return safe && complete &&
            std::ranges::count(promises, Judgement::broken, &PromiseVerdict::judgement) == 0;
 }
 
-std::optional<double> Report::per_command_and_node(double frames) const {
+std::optional<double> RunReport::per_command_and_node(double frames) const {
     if (counts.everywhere == 0) {
         return std::nullopt;
     }
     return frames / static_cast<double>(counts.everywhere) / static_cast<double>(nodes);
 }
 
-Report judge(const Record& record) {
+RunReport judge(const Record& record) {
     const Scenario& scenario = record.scenario;
     const Connectivity connectivity{scenario};
-    Report report{.nodes = scenario.nodes.size(),
-                  .mean_neighbours = connectivity.mean_neighbours(),
-                  .duration = to_seconds(scenario.duration)};
+    RunReport report{.nodes = scenario.nodes.size(),
+                     .mean_neighbours = connectivity.mean_neighbours(),
+                     .duration = to_seconds(scenario.duration)};
 
     OrderCheck order{record};
     Arrivals arrivals{record, connectivity};

@@ -107,7 +107,7 @@ void Recorder::transmitted(const FrameRecord& frame) {
     }
 }
 
-Report Recorder::finish() {
+RunReport Recorder::finish() {
     State& state = *state_;
     std::vector<CommandRow> commands = state.commands;
     std::erase_if(commands, [](const CommandRow& row) { return row.id == no_command; });
@@ -121,7 +121,7 @@ Report Recorder::finish() {
     };
     const Record record{state.scenario, commands, play_deliveries,
                         [&](const auto& see) { std::ranges::for_each(air, see); }};
-    Report report = judge(record);
+    RunReport report = judge(record);
 
     if (state.frames) {
         state.frames->finish();

@@ -64,7 +64,7 @@ public:
     void transmitted(const FrameRecord& frame);
 
     // Ends the run: writes the record and report.json, and judges.
-    Report finish();
+    RunReport finish();
 
 private:
     struct State;
@@ -72,6 +72,6 @@ private:
 };
 
 // Judges the record in `folder` from its files alone.
-[[nodiscard]] Report check_record(const std::filesystem::path& folder);
+[[nodiscard]] RunReport check_record(const std::filesystem::path& folder);
 
 }  // namespace emberline

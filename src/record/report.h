@@ -89,7 +89,7 @@ struct PromiseVerdict {
     std::string detail;  // the figure, or the first violation
 };
 
-struct Report {
+struct RunReport {
     std::size_t nodes = 0;
     double mean_neighbours = 0;
     double duration = 0;
@@ -131,9 +131,9 @@ struct Report {
 };
 
 // The one judge of both kinds of run.
-[[nodiscard]] Report judge(const Record& record);
+[[nodiscard]] RunReport judge(const Record& record);
 
-[[nodiscard]] std::string summary_text(const Report& report);  // for a terminal
-[[nodiscard]] std::string report_json(const Report& report);   // as in report.json
+[[nodiscard]] std::string summary_text(const RunReport& report);  // for a terminal
+[[nodiscard]] std::string report_json(const RunReport& report);   // as in report.json
 
 }  // namespace emberline

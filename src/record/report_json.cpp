@@ -58,7 +58,7 @@ Json json_list(const auto& items) {
     return list;
 }
 
-Json airtime_json(const Report& report) {
+Json airtime_json(const RunReport& report) {
     Json purposes;
     for (std::size_t purpose = 0; purpose < report.air.size(); ++purpose) {
         const AirTally& air = report.air[purpose];
@@ -77,7 +77,7 @@ Json airtime_json(const Report& report) {
 
 }  // namespace
 
-std::string report_json(const Report& report) {
+std::string report_json(const RunReport& report) {
     const Json json{{"passed", report.passed()},
                     {"safe", report.safe},
                     {"complete", report.complete},

@@ -22,7 +22,7 @@ std::string table_text(const TextTable& table) {
 
 }  // namespace
 
-std::string summary_text(const Report& report) {
+std::string summary_text(const RunReport& report) {
     std::string text = table_text(waiting_table(report)) + table_text(airtime_table(report));
     for (const auto& [name, value] : figure_lines(report)) {
         text += fmt::format("{:<{}}{}\n", name, label_width, value);

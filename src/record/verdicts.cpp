@@ -41,13 +41,13 @@ double mean_loss(const RadioSpec& radio) {
         return (radio.loss_min + radio.loss_max) / 2;
     }
     double sum = 0;
-    for (const Link& link : *radio.links) {
+    for (const ListedLink& link : *radio.links) {
         sum += link.loss;
     }
     return sum / static_cast<double>(std::max<std::size_t>(radio.links->size(), 1));
 }
 
-bool is_blackout(const Heal& heal, const Report& report) {
+bool is_blackout(const Heal& heal, const RunReport& report) {
     return heal.rejoined > heal.stayed &&
            std::ranges::find(report.resumes, heal.at, &Resume::last_boot) != report.resumes.end();
 }
@@ -68,7 +68,7 @@ struct Trial {
     std::string words;
 };
 
-std::optional<Trial> trial_of(const Scenario& scenario, const Report& report, const Heal& heal) {
+std::optional<Trial> trial_of(const Scenario& scenario, const RunReport& report, const Heal& heal) {
     std::optional<Trial> trial;
     if (is_blackout(heal, report)) {
         const double took = std::ranges::find(report.resumes, heal.at, &Resume::last_boot)->took;
@@ -81,7 +81,7 @@ std::optional<Trial> trial_of(const Scenario& scenario, const Report& report, co
     return cut_short ? std::nullopt : trial;
 }
 
-std::optional<std::string> why_cost_is_not_promised(const Scenario& scenario, const Report& report) {
+std::optional<std::string> why_cost_is_not_promised(const Scenario& scenario, const RunReport& report) {
     if (scenario.radio.model != RadioModel::disc || scenario.radio.links) {
         return "the disc radio";
     }
@@ -102,7 +102,7 @@ std::optional<std::string> why_cost_is_not_promised(const Scenario& scenario, co
 
 }  // namespace
 
-PromiseVerdict catch_up_verdict(const Scenario& scenario, const Report& report) {
+PromiseVerdict catch_up_verdict(const Scenario& scenario, const RunReport& report) {
     const std::string name = "cut-off nodes catch up";
     if (report.heals.empty()) {
         return {name, Judgement::not_judged, "nothing healed in this run"};
@@ -125,7 +125,7 @@ PromiseVerdict catch_up_verdict(const Scenario& scenario, const Report& report) 
                         seconds_text(worst->allowed))};
 }
 
-PromiseVerdict cost_verdict(const Scenario& scenario, const Report& report) {
+PromiseVerdict cost_verdict(const Scenario& scenario, const RunReport& report) {
     const std::string name = fmt::format("cost at most {}", cost_promised);
     if (!report.cost) {
         return {name, Judgement::not_judged, "no command was delivered everywhere"};

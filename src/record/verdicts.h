@@ -7,7 +7,7 @@ namespace emberline {
 
 inline constexpr double cost_promised = 0.6;
 
-[[nodiscard]] PromiseVerdict catch_up_verdict(const Scenario& scenario, const Report& report);
-[[nodiscard]] PromiseVerdict cost_verdict(const Scenario& scenario, const Report& report);
+[[nodiscard]] PromiseVerdict catch_up_verdict(const Scenario& scenario, const RunReport& report);
+[[nodiscard]] PromiseVerdict cost_verdict(const Scenario& scenario, const RunReport& report);
 
 }  // namespace emberline

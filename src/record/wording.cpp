@@ -14,7 +14,7 @@ std::string percent_text(std::uint64_t part, std::uint64_t whole) {
                       : fmt::format("{:.0f}%", 100 * static_cast<double>(part) / static_cast<double>(whole));
 }
 
-std::string last_nodes_text(const Report& report) {
+std::string last_nodes_text(const RunReport& report) {
     std::vector<std::string> nodes;
     for (const LastNode& last :
          std::span{report.last_nodes}.first(std::min(last_nodes_shown, report.last_nodes.size()))) {
@@ -26,7 +26,7 @@ std::string last_nodes_text(const Report& report) {
 
 }  // namespace
 
-TextTable waiting_table(const Report& report) {
+TextTable waiting_table(const RunReport& report) {
     TextTable table{{"from submit to", "p50", "p90", "p99", "max"}};
     for (const WaitingStep& step : waiting_steps) {
         if (const Spread& spread = report.*step.spread; spread.count > 0) {
@@ -37,7 +37,7 @@ TextTable waiting_table(const Report& report) {
     return table;
 }
 
-TextTable airtime_table(const Report& report) {
+TextTable airtime_table(const RunReport& report) {
     TextTable table{{"airtime for", "frames", "mean bytes", "cost", "air cost", "arrived", "collided"}};
     for (std::size_t purpose = 0; purpose < report.air.size(); ++purpose) {
         const AirTally& air = report.air[purpose];
@@ -53,7 +53,7 @@ TextTable airtime_table(const Report& report) {
     return table;
 }
 
-std::vector<std::pair<std::string, std::string>> figure_lines(const Report& report) {
+std::vector<std::pair<std::string, std::string>> figure_lines(const RunReport& report) {
     const CommandCounts& counts = report.counts;
     std::vector<std::pair<std::string, std::string>> lines{
         {"field", fmt::format("{} nodes with {:.1f} neighbours each, for {:g} s", report.nodes,

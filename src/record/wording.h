@@ -17,9 +17,9 @@ inline std::string cost_text(std::optional<double> cost) {
 
 using TextTable = std::vector<std::vector<std::string>>;  // the first row is its heading
 
-[[nodiscard]] TextTable waiting_table(const Report& report);
-[[nodiscard]] TextTable airtime_table(const Report& report);
+[[nodiscard]] TextTable waiting_table(const RunReport& report);
+[[nodiscard]] TextTable airtime_table(const RunReport& report);
 // A name and its value in words, for each of the run's main figures.
-[[nodiscard]] std::vector<std::pair<std::string, std::string>> figure_lines(const Report& report);
+[[nodiscard]] std::vector<std::pair<std::string, std::string>> figure_lines(const RunReport& report);
 
 }  // namespace emberline

@@ -64,9 +64,9 @@ std::vector<Spell> spells_in_reach(const Scenario& scenario, const ScenarioNode&
     return spells;
 }
 
-std::vector<LinkSpell> listed_links(const Scenario& scenario, std::span<const Link> listed) {
+std::vector<LinkSpell> listed_links(const Scenario& scenario, std::span<const ListedLink> listed) {
     std::vector<LinkSpell> links;
-    for (const Link& link : listed) {
+    for (const ListedLink& link : listed) {
         if (link.loss < 1) {
             links.push_back({static_cast<std::uint32_t>(scenario.index_of(link.from)),
                              static_cast<std::uint32_t>(scenario.index_of(link.to)), Spell{}});

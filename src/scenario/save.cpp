@@ -42,9 +42,9 @@ void save_commands(const Scenario& scenario, const fs::path& folder) {
     table.finish();
 }
 
-void save_links(std::span<const Link> links, const fs::path& folder) {
+void save_links(std::span<const ListedLink> links, const fs::path& folder) {
     CsvWriter table{folder / "links.csv", {"from", "to", "loss"}};
-    for (const Link& link : links) {
+    for (const ListedLink& link : links) {
         table.integer(number_of(link.from)).integer(number_of(link.to)).number(link.loss).end_row();
     }
     table.finish();

@@ -41,7 +41,7 @@ struct ScenarioNode {
     std::vector<Waypoint> moves;  // in time order, none before time 0
 };
 
-struct Link {
+struct ListedLink {
     NodeId from{};
     NodeId to{};
     double loss = 0;
@@ -55,8 +55,8 @@ struct RadioSpec {
     double range_m = 0;
     double loss_min = 0;  // each directed link draws its loss uniformly from loss_min to loss_max
     double loss_max = 0;
-    std::optional<Duration> burst;           // the mean length of a spell of loss
-    std::optional<std::vector<Link>> links;  // in place of range and loss; the model is then disc
+    std::optional<Duration> burst;                 // the mean length of a spell of loss
+    std::optional<std::vector<ListedLink>> links;  // in place of range and loss; the model is then disc
     // A worse radio than the standard one, to measure what it would cost. Never a better one.
     Duration turnaround = radio_turnaround;
     Duration timing_error = timestamp_error_max;

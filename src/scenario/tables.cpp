@@ -11,18 +11,18 @@
 namespace emberline {
 namespace {
 
-Point place_in(const CsvReader& table, Column x, Column y) {
+Point place_in(const CsvReader& table, CsvColumn x, CsvColumn y) {
     return {table.number(x, -scenario_metres_max, scenario_metres_max),
             table.number(y, -scenario_metres_max, scenario_metres_max)};
 }
 
-TrueTime time_in(const CsvReader& table, Column column) {
+TrueTime time_in(const CsvReader& table, CsvColumn column) {
     return from_seconds(table.number(column, 0, scenario_seconds_max));
 }
 
 }  // namespace
 
-NodeId known_node(const CsvReader& table, Column column, const Scenario& scenario) {
+NodeId known_node(const CsvReader& table, CsvColumn column, const Scenario& scenario) {
     const auto id = static_cast<NodeId>(table.integer(column, 1, node_id_max));
     if (!scenario.find(id)) {
         table.fail(column, "is not one of the scenario's nodes");
@@ -32,15 +32,15 @@ NodeId known_node(const CsvReader& table, Column column, const Scenario& scenari
 
 void read_nodes(const std::filesystem::path& path, bool needs_positions, Scenario& scenario) {
     CsvReader table{path, {"id", "role"}};
-    const Column id = table.column("id");
-    const Column role = table.column("role");
+    const CsvColumn id = table.column("id");
+    const CsvColumn role = table.column("role");
     std::map<NodeId, std::size_t> lines;
     std::size_t consoles = 0;
     while (table.next()) {
         ScenarioNode node{.id = static_cast<NodeId>(table.integer(id, 1, node_id_max)),
                           .role = static_cast<Role>(table.choice(role, {"relay", "console"}))};
         if (needs_positions || (table.find_column("x_m") && !table.text(table.column("x_m")).empty())) {
-            const Column x = table.column("x_m");
+            const CsvColumn x = table.column("x_m");
             node.place = place_in(table, x, table.column("y_m"));
         }
         if (const auto [earlier, is_new] = lines.emplace(node.id, table.line()); !is_new) {
@@ -62,10 +62,10 @@ void read_nodes(const std::filesystem::path& path, bool needs_positions, Scenari
 
 void read_moves(const std::filesystem::path& path, Scenario& scenario) {
     CsvReader table{path, {"t_s", "id", "x_m", "y_m"}};
-    const Column time = table.column("t_s");
-    const Column id = table.column("id");
-    const Column x = table.column("x_m");
-    const Column y = table.column("y_m");
+    const CsvColumn time = table.column("t_s");
+    const CsvColumn id = table.column("id");
+    const CsvColumn x = table.column("x_m");
+    const CsvColumn y = table.column("y_m");
     while (table.next()) {
         ScenarioNode& node = scenario.nodes[scenario.index_of(known_node(table, id, scenario))];
         node.moves.push_back({time_in(table, time), place_in(table, x, y)});
@@ -77,14 +77,14 @@ void read_moves(const std::filesystem::path& path, Scenario& scenario) {
 
 void read_links(const std::filesystem::path& path, Scenario& scenario) {
     CsvReader table{path, {"from", "to", "loss"}};
-    const Column from = table.column("from");
-    const Column to = table.column("to");
-    const Column loss = table.column("loss");
+    const CsvColumn from = table.column("from");
+    const CsvColumn to = table.column("to");
+    const CsvColumn loss = table.column("loss");
     std::map<std::pair<NodeId, NodeId>, std::size_t> lines;
-    std::vector<Link>& links = scenario.radio.links.emplace();
+    std::vector<ListedLink>& links = scenario.radio.links.emplace();
     while (table.next()) {
-        const Link link{known_node(table, from, scenario), known_node(table, to, scenario),
-                        table.number(loss, 0, 1)};
+        const ListedLink link{known_node(table, from, scenario), known_node(table, to, scenario),
+                              table.number(loss, 0, 1)};
         if (link.from == link.to) {
             table.fail("a link must join two different nodes");
         }
@@ -97,9 +97,9 @@ void read_links(const std::filesystem::path& path, Scenario& scenario) {
 
 void read_commands(const std::filesystem::path& path, Scenario& scenario) {
     CsvReader table{path, {"t_s", "console", "bytes"}};
-    const Column time = table.column("t_s");
-    const Column console = table.column("console");
-    const Column bytes = table.column("bytes");
+    const CsvColumn time = table.column("t_s");
+    const CsvColumn console = table.column("console");
+    const CsvColumn bytes = table.column("bytes");
     while (table.next()) {
         const NodeId id = known_node(table, console, scenario);
         if (scenario.nodes[scenario.index_of(id)].role != Role::console) {

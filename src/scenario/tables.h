@@ -15,7 +15,7 @@ inline constexpr std::size_t scenario_nodes_max = 10'000;
 inline constexpr std::int64_t node_id_max = 65535;
 
 // The id in a cell, which must be that of one of the scenario's nodes.
-[[nodiscard]] NodeId known_node(const CsvReader& table, Column column, const Scenario& scenario);
+[[nodiscard]] NodeId known_node(const CsvReader& table, CsvColumn column, const Scenario& scenario);
 
 // Nodes come first: the other tables name them. With a list of links, they need no positions.
 void read_nodes(const std::filesystem::path& path, bool needs_positions, Scenario& scenario);

@@ -68,7 +68,7 @@ std::vector<Point> bridge_between(std::size_t side) {
 }
 
 void list_links(Scenario& field) {
-    std::vector<Link> links;
+    std::vector<ListedLink> links;
     for (const ScenarioNode& from : field.nodes) {
         for (const ScenarioNode& to : field.nodes) {
             if (from.id != to.id && distance_m(from.place, to.place) <= field.radio.range_m) {

@@ -5,7 +5,7 @@
 namespace emberline {
 
 struct RecordedRun {
-    Report report;
+    RunReport report;
     // The wrong answer or broken invariant that stopped the run early. The record then ends there.
     std::optional<std::string> failure;
 };

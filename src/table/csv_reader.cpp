@@ -85,17 +85,17 @@ void CsvReader::take_header() {
     header_line_ = rows_->line();
 }
 
-std::optional<Column> CsvReader::find_column(std::string_view names) const {
+std::optional<CsvColumn> CsvReader::find_column(std::string_view names) const {
     const std::vector<std::size_t> found = cells_named(header_, names);
     if (found.size() > 1) {
         throw InputError(fmt::format("{}, line {}: two columns are called {}", path_.string(), header_line_,
                                      in_quotes(header_[found.front()])));
     }
-    return found.empty() ? std::nullopt : std::optional{Column{found.front()}};
+    return found.empty() ? std::nullopt : std::optional{CsvColumn{found.front()}};
 }
 
-Column CsvReader::column(std::string_view names) const {
-    if (const std::optional<Column> found = find_column(names)) {
+CsvColumn CsvReader::column(std::string_view names) const {
+    if (const std::optional<CsvColumn> found = find_column(names)) {
         return *found;
     }
     throw InputError(
@@ -132,11 +132,11 @@ bool CsvReader::repeats_header() const {
     return true;
 }
 
-std::string_view CsvReader::text(Column column) const {
+std::string_view CsvReader::text(CsvColumn column) const {
     return rows_->cell(static_cast<std::size_t>(column));
 }
 
-double CsvReader::number(Column column, double low, double high) const {
+double CsvReader::number(CsvColumn column, double low, double high) const {
     const double value = unambiguous_number(column);
     if (value < low || value > high) {
         fail(column, high == std::numeric_limits<double>::max()
@@ -148,7 +148,7 @@ double CsvReader::number(Column column, double low, double high) const {
 
 // Spreadsheets separate cells with semicolons where they write decimals with a comma, but people do so
 // elsewhere too. So there either mark is decimal, unless the table's other numbers speak against it.
-double CsvReader::unambiguous_number(Column column) const {
+double CsvReader::unambiguous_number(CsvColumn column) const {
     const std::optional<SpelledNumber> number = parse_spelled_number(text(column));
     if (!number) {
         fail(column, "is not a number; write it like 1234.5");
@@ -169,11 +169,11 @@ double CsvReader::unambiguous_number(Column column) const {
     return number->value;
 }
 
-std::optional<double> CsvReader::optional_number(Column column) const {
+std::optional<double> CsvReader::optional_number(CsvColumn column) const {
     return text(column).empty() ? std::nullopt : std::optional{number(column)};
 }
 
-std::int64_t CsvReader::integer(Column column, std::int64_t low, std::int64_t high) const {
+std::int64_t CsvReader::integer(CsvColumn column, std::int64_t low, std::int64_t high) const {
     std::string_view digits = text(column);
     // A spreadsheet may show 7 as 7.0 or 7,00; but 7.000 may be seven thousand.
     for (const std::string_view zeros : {".0", ",0", ".00", ",00"}) {
@@ -186,7 +186,7 @@ std::int64_t CsvReader::integer(Column column, std::int64_t low, std::int64_t hi
     return *value;
 }
 
-std::size_t CsvReader::choice(Column column, std::initializer_list<std::string_view> words) const {
+std::size_t CsvReader::choice(CsvColumn column, std::initializer_list<std::string_view> words) const {
     const auto* const found = std::find_if(words.begin(), words.end(), [&](std::string_view word) {
         return boost::algorithm::iequals(word, text(column));
     });
@@ -200,7 +200,7 @@ void CsvReader::fail(std::string_view why) const {
     throw InputError(fmt::format("{}, line {}: {}", path_.string(), line(), why));
 }
 
-void CsvReader::fail(Column column, std::string_view why) const {
+void CsvReader::fail(CsvColumn column, std::string_view why) const {
     const std::string name = printable(header_[static_cast<std::size_t>(column)]);
     fail(text(column).empty() ? fmt::format("{} is empty", name)
                               : fmt::format("{} {} {}", name, in_quotes(text(column)), why));

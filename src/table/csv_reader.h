@@ -2,7 +2,7 @@
 // rows above the header; empty rows. Every failure is an InputError that names the file, line and value.
 //
 //     CsvReader table{path, {"id|node", "x_m"}};
-//     const Column id = table.column("id|node");
+//     const CsvColumn id = table.column("id|node");
 //     while (table.next()) { use(table.integer(id, 1, 65535)); }
 #pragma once
 
@@ -15,7 +15,7 @@
 
 namespace emberline {
 
-enum class Column : std::size_t {};
+enum class CsvColumn : std::size_t {};
 
 // A column's name matches whatever its case, spaces and punctuation: "X (m)" is x_m. Give other names for
 // the same column after a bar: "latitude|lat".
@@ -24,25 +24,25 @@ public:
     // The header is the first row that has all the `required` columns.
     CsvReader(std::filesystem::path path, std::initializer_list<std::string_view> required);
 
-    [[nodiscard]] Column column(std::string_view names) const;
-    [[nodiscard]] std::optional<Column> find_column(std::string_view names) const;
+    [[nodiscard]] CsvColumn column(std::string_view names) const;
+    [[nodiscard]] std::optional<CsvColumn> find_column(std::string_view names) const;
 
     // Moves to the next row. False at the end.
     bool next();
 
     // Trimmed, maybe empty, and valid until next().
-    [[nodiscard]] std::string_view text(Column column) const;
-    [[nodiscard]] double number(Column column, double low = std::numeric_limits<double>::lowest(),
+    [[nodiscard]] std::string_view text(CsvColumn column) const;
+    [[nodiscard]] double number(CsvColumn column, double low = std::numeric_limits<double>::lowest(),
                                 double high = std::numeric_limits<double>::max()) const;
-    [[nodiscard]] std::optional<double> optional_number(Column column) const;  // nothing if empty
-    [[nodiscard]] std::int64_t integer(Column column, std::int64_t low, std::int64_t high) const;
+    [[nodiscard]] std::optional<double> optional_number(CsvColumn column) const;  // nothing if empty
+    [[nodiscard]] std::int64_t integer(CsvColumn column, std::int64_t low, std::int64_t high) const;
     // The place of the cell among `words`, in any case.
-    [[nodiscard]] std::size_t choice(Column column, std::initializer_list<std::string_view> words) const;
+    [[nodiscard]] std::size_t choice(CsvColumn column, std::initializer_list<std::string_view> words) const;
 
     [[nodiscard]] std::size_t line() const { return rows_->line(); }
     [[nodiscard]] const std::filesystem::path& path() const { return path_; }
-    [[noreturn]] void fail(std::string_view why) const;                 // FILE, line N: why
-    [[noreturn]] void fail(Column column, std::string_view why) const;  // FILE, line N: id "x" why
+    [[noreturn]] void fail(std::string_view why) const;                    // FILE, line N: why
+    [[noreturn]] void fail(CsvColumn column, std::string_view why) const;  // FILE, line N: id "x" why
 
 private:
     struct Decimal {
@@ -53,7 +53,7 @@ private:
     void find_header(std::initializer_list<std::string_view> required);
     void take_header();
     [[nodiscard]] bool repeats_header() const;
-    [[nodiscard]] double unambiguous_number(Column column) const;
+    [[nodiscard]] double unambiguous_number(CsvColumn column) const;
 
     std::filesystem::path path_;
     std::unique_ptr<RowStream> rows_;

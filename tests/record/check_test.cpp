@@ -9,7 +9,7 @@ namespace emberline {
 namespace {
 
 // Node 2 is rolled back and node 3 wiped, so both rightly deliver some entries twice.
-Report record_sound_run(const RecordOptions& options) {
+RunReport record_sound_run(const RecordOptions& options) {
     Scenario scenario = told_line(3, {1s, 2s, 30s});
     scenario.faults = {fault_on(FaultKind::crash, {1}, 10s, 20s),
                        fault_on(FaultKind::rollback, {2}, 10s, 20s),
@@ -36,7 +36,8 @@ protected:
     [[nodiscard]] std::string text_of(std::string_view file) const {
         return (std::ostringstream{} << std::ifstream{folder / file}.rdbuf()).str();
     }
-    Report doctored(std::string_view file, const std::string& pattern, const std::string& replacement) const {
+    RunReport doctored(std::string_view file, const std::string& pattern,
+                       const std::string& replacement) const {
         const std::string sound = text_of(file);
         const std::string changed =
             boost::regex_replace(sound, boost::regex{pattern, boost::regex::no_mod_s}, replacement);
@@ -46,14 +47,14 @@ protected:
     }
     void expect_wrong(std::size_t promise, const std::string& pattern, const std::string& replacement,
                       const std::string& words) const {
-        const Report report = doctored("deliveries.csv", pattern, replacement);
+        const RunReport report = doctored("deliveries.csv", pattern, replacement);
         EXPECT_THAT(report.promises[promise - 1], is_broken_by(words));
         EXPECT_FALSE(report.safe);
         EXPECT_FALSE(report.passed());
     }
 
     ScratchFolder folder;
-    Report live = record_sound_run({folder.path(), true});
+    RunReport live = record_sound_run({folder.path(), true});
 };
 
 TEST_F(Check, TheFilesGiveTheLiveRunsReportWithOrWithoutFrames) {
@@ -116,7 +117,7 @@ TEST_F(Check, CatchesACommandOrderedTwice) {
 }
 
 TEST_F(Check, CatchesAnAcceptedCommandThatOneNodeLacks) {
-    const Report report = doctored("deliveries.csv", "30.500000,3,.*\n", "");
+    const RunReport report = doctored("deliveries.csv", "30.500000,3,.*\n", "");
     EXPECT_THAT(report.promises[1], is_broken_by("never reached node 3"));
     EXPECT_EQ(report.everywhere.p99, never);
 }

@@ -51,7 +51,7 @@ TEST(Connectivity, AConsoleDrivesOutOfRangeAndBack) {
 TEST(Connectivity, AListedNodeMustBothHearAndBeHeard) {
     Scenario scenario = told_line(5, {});
     const auto link = [](int from, int to, double loss) {
-        return Link{static_cast<NodeId>(from), static_cast<NodeId>(to), loss};
+        return ListedLink{static_cast<NodeId>(from), static_cast<NodeId>(to), loss};
     };
     scenario.radio.links = {link(1, 2, 0.9), link(2, 3, 0), link(3, 1, 0),
                             link(3, 4, 0),   link(5, 1, 0), link(1, 5, 1)};

@@ -28,7 +28,7 @@ TEST(EverywhereTime, RunsFromSubmitToTheLastNodeAndIsRankedNotInterpolated) {
         run.spread(command, {1, 2});
         run.deliver(3, command, 500ms * command + 1s + 10ms * command);
     }
-    const Report report = run.recorder.finish();
+    const RunReport report = run.recorder.finish();
     EXPECT_THAT(report.everywhere, FieldsAre(100, about(1.49), about(1.89), about(1.98), about(1.99)));
     EXPECT_THAT(report.last_nodes, ElementsAre(FieldsAre(NodeId{3}, 100, 2)));
     EXPECT_TRUE(report.passed());
@@ -40,7 +40,7 @@ TEST(EverywhereTime, WaitsForANodeThatFailsLaterButNotForOneCutOffMeanwhile) {
     run.spread(1, {1, 2});
     run.deliver(3, 0, 5s);
     run.deliver(3, 1, 21s);
-    const Report report = run.recorder.finish();
+    const RunReport report = run.recorder.finish();
     EXPECT_THAT(*report.timings[0].everywhere, about(4));
     EXPECT_THAT(*report.timings[1].everywhere, about(0.2));
 }
@@ -50,7 +50,7 @@ TEST(EverywhereTime, ARefusalOrALossAtAConnectedConsoleIsInfinitelyLate) {
     run.recorder.submitted(0);
     run.recorder.refused(0);
     run.recorder.submitted(1);
-    const Report report = run.recorder.finish();
+    const RunReport report = run.recorder.finish();
     EXPECT_EQ(report.counts.late, 2);
     EXPECT_EQ(report.everywhere.p50, never);
     EXPECT_TRUE(report.safe);
@@ -64,7 +64,7 @@ TEST(EverywhereTime, OnlyAnUnacceptedCommandMayDieWithItsConsole) {
         if (accepted) {
             run.accept(0);
         }
-        const Report report = run.recorder.finish();
+        const RunReport report = run.recorder.finish();
         EXPECT_EQ(report.passed(), !accepted);
         EXPECT_EQ(report.promises[1].judgement == Judgement::broken, accepted);
         EXPECT_THAT(report.stall, about(accepted ? 80 : 1));
@@ -94,7 +94,7 @@ TEST(Cost, CountsEveryFrameFromTimeZeroToTheLastDelivery) {
     run.spread(0, {1, 2});
     run.spread(1, {1, 2});
     run.recorder.transmitted({1s, NodeId{2}, 43, Purpose::hello});
-    const Report report = run.recorder.finish();
+    const RunReport report = run.recorder.finish();
     EXPECT_THAT(*report.cost, about(3.0 / 2 / 2));
     EXPECT_THAT(*report.air_cost, about(2.2 / 2 / 2));
     EXPECT_EQ(report.air[static_cast<std::size_t>(Purpose::hello)].frames, 1);
@@ -128,12 +128,12 @@ TEST(Stall, CountsOnlyWhileAConnectedConsolesCommandWaits) {
             run.deliver(node, command, at);
         }
     }
-    const Report report = run.recorder.finish();
+    const RunReport report = run.recorder.finish();
     EXPECT_THAT(report.stall, about(4));
     EXPECT_THAT(report.stall_from, about(4));
 }
 
-Report heal_with_catch_up_at(std::optional<TrueTime> at) {
+RunReport heal_with_catch_up_at(std::optional<TrueTime> at) {
     ToldRun run{with_faults(told_line(3, {11s, 12s, 21s}), {fault_on(FaultKind::jam, {3}, 10s, 20s)})};
     for (std::size_t command = 0; command < 3; ++command) {
         run.spread(command, {1, 2});
@@ -145,7 +145,7 @@ Report heal_with_catch_up_at(std::optional<TrueTime> at) {
 }
 
 TEST(CatchUp, EndsWithWhatHadBeenDeliveredAtTheHeal) {
-    const Report report = heal_with_catch_up_at(23s);
+    const RunReport report = heal_with_catch_up_at(23s);
     EXPECT_THAT(report.heals, ElementsAre(FieldsAre(20, 1, 2, 2, about(4), NodeId{3})));
     EXPECT_EQ(report.promises[3].judgement, Judgement::held);
     EXPECT_THAT(heal_with_catch_up_at(25s).promises[3], is_broken_by("6.00 s"));
@@ -160,7 +160,7 @@ TEST(Resume, RunsFromTheLastBootToTheNextCommandEverywhere) {
     run.deliver(1, 1, 23s, 2);
     run.deliver(2, 0, 24s, 2);
     run.deliver(2, 1, 27s, 2);
-    const Report report = run.recorder.finish();
+    const RunReport report = run.recorder.finish();
     EXPECT_THAT(report.resumes, ElementsAre(FieldsAre(20, about(7))));
     EXPECT_THAT(*report.timings[0].everywhere, about(0.2));
     EXPECT_TRUE(report.passed());

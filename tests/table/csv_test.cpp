@@ -18,8 +18,8 @@ using Rows = std::vector<std::pair<std::int64_t, double>>;
 Rows read(std::string_view content) {
     const ScratchFolder folder;
     CsvReader table{folder.write("table.csv", content), {"id|node", "x_m"}};
-    const Column id = table.column("id|node");
-    const Column x = table.column("x_m");
+    const CsvColumn id = table.column("id|node");
+    const CsvColumn x = table.column("x_m");
     Rows rows;
     while (table.next()) {
         rows.emplace_back(table.integer(id, 1, 65535), table.number(x));

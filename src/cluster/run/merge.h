@@ -6,7 +6,7 @@
 namespace emberline::cluster {
 
 struct MergedRun {
-    Report report;
+    RunReport report;
     std::vector<Fault> outages;  // those that the scenario had not planned; the record's scenario has them
 };
 

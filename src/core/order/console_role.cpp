@@ -49,11 +49,11 @@ void ConsoleRole::stamp_one(Instant now) {
     }
 }
 
-Admission ConsoleRole::admission() const {
+SourceState ConsoleRole::admission() const {
     if (signed_off_) {
-        return source_ ? Admission::signing_off : Admission::signed_off;
+        return source_ ? SourceState::signing_off : SourceState::signed_off;
     }
-    return source_ ? Admission::admitted : Admission::asking;
+    return source_ ? SourceState::admitted : SourceState::asking;
 }
 
 }  // namespace emberline::ordering

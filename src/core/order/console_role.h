@@ -22,7 +22,7 @@ public:
     void stamp_one(Instant now);
     void set_signed_off(bool signed_off) { signed_off_ = signed_off; }
 
-    [[nodiscard]] Admission admission() const;
+    [[nodiscard]] SourceState admission() const;
     [[nodiscard]] bool has_live_rival() const { return applicant_.has_live_rival(); }
 
 private:

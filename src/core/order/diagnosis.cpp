@@ -49,7 +49,7 @@ void Diagnosis::explain_pause(OrderStatus& status) const {
     }
 }
 
-OrderStatus Diagnosis::status(Instant now, Admission admission) const {
+OrderStatus Diagnosis::status(Instant now, SourceState admission) const {
     const View& view = common_.view();
     OrderStatus status{.view = view.number,
                        .voters = common_.timeline.lineup().seats,
@@ -61,7 +61,7 @@ OrderStatus Diagnosis::status(Instant now, Admission admission) const {
         explain_pause(status);
     }
     const bool needs_mesh =
-        admission == Admission::asking || (admission != Admission::not_a_console && status.paused_since);
+        admission == SourceState::asking || (admission != SourceState::not_a_console && status.paused_since);
     status.cut_off = needs_mesh && now >= last_news_ + cut_off_silence;
 
     Timers timers{now};
@@ -76,7 +76,7 @@ OrderStatus Diagnosis::status(Instant now, Admission admission) const {
     }
     status.voters_to_spare =
         static_cast<int>(view.voters.size() - status.voters_lost.size()) - static_cast<int>(view.majority());
-    if (admission == Admission::asking && view.source_count() == consoles_max &&
+    if (admission == SourceState::asking && view.source_count() == consoles_max &&
         !view.lane_of(common_.self.node)) {
         status.alarms.push_back(Alarm::no_free_lane);
     }

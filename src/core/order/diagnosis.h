@@ -12,7 +12,7 @@ public:
 
     void on_news(Instant now) { last_news_ = now; }
     void update(Instant now);
-    [[nodiscard]] OrderStatus status(Instant now, Admission admission) const;
+    [[nodiscard]] OrderStatus status(Instant now, SourceState admission) const;
 
 private:
     [[nodiscard]] bool is_waiting() const;

@@ -17,7 +17,7 @@ enum class Pause : std::uint8_t {
     changing_view,  // the voters are deciding whom to go on with
 };
 
-enum class Admission : std::uint8_t { not_a_console, asking, admitted, signing_off, signed_off };
+enum class SourceState : std::uint8_t { not_a_console, asking, admitted, signing_off, signed_off };
 
 enum class Alarm : std::uint8_t {
     second_copy,      // another live boot of this console is its source
@@ -36,7 +36,7 @@ struct OrderStatus {
     std::vector<NodeId> waiting_for;  // consoles or voters; while founding, the missing founders
     std::optional<Instant> paused_since;
 
-    Admission admission = Admission::not_a_console;
+    SourceState admission = SourceState::not_a_console;
     bool cut_off = false;  // this console has waited for the mesh, and heard nothing new, for a while
 
     std::vector<NodeId> voters_lost;

@@ -79,7 +79,7 @@ void Refill::write_rider(Instant now, BitWriter& out, LogIndex base, std::size_t
 }
 
 void Refill::hear_symbol(Instant now, NodeId neighbour, BitReader& in) {
-    const BlockNumber block = in.number_up_to(block_of(log_index_max), block_order);
+    const BlockNumber block = in.number_up_to(block_of(refill_index_max), block_order);
     const auto layer = static_cast<Layer>(in.number_up_to(layer_max));
     hear_rider(now, neighbour, in, index_of(block, 0));
     Combination symbol = read_symbol(in, refill_shape);

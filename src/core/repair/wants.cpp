@@ -45,7 +45,7 @@ Wants read_wants(BitReader& in, LogIndex base) {
     }
     wants.range.first = base + static_cast<LogIndex>(in.signed_number(distance_order));
     wants.range.last = wants.range.first + in.bits(span_bits);
-    if (wants.range.first > log_index_max) {
+    if (wants.range.first > refill_index_max) {
         in.fail();
         return {};
     }

@@ -29,6 +29,6 @@ void write_wants(BitWriter& out, const Wants& wants, LogIndex base);
 [[nodiscard]] Wants read_wants(BitReader& in, LogIndex base);
 
 // Far past any real log. It keeps the index and a full symbol within one message.
-inline constexpr LogIndex log_index_max = LogIndex{1} << 32U;
+inline constexpr LogIndex refill_index_max = LogIndex{1} << 32U;
 
 }  // namespace emberline

@@ -11,23 +11,23 @@ bool any_receipt_is(const CommandUpdate& progress, ReceiptState state) {
     return std::ranges::find(progress.receipts, state, &Receipt::state) != progress.receipts.end();
 }
 
-Reach reach_once_accepted(const CommandReport& report, Goal goal, LogIndex delivered) {
+GoalReach reach_once_accepted(const CommandReport& report, Goal goal, LogIndex delivered) {
     const CommandUpdate& progress = report.progress;
     if (progress.verdict == Verdict::overridden) {
-        return Reach::overridden;
+        return GoalReach::overridden;
     }
     if (goal == Goal::confirmed) {
         if (any_receipt_is(progress, ReceiptState::failed)) {
-            return Reach::failed;
+            return GoalReach::failed;
         }
-        return is_confirmed(progress) ? Reach::reached : Reach::not_yet;
+        return is_confirmed(progress) ? GoalReach::reached : GoalReach::not_yet;
     }
     if (report.submission.if_quiet_since && progress.verdict != Verdict::applies) {
-        return progress.verdict ? Reach::in_doubt : Reach::not_yet;
+        return progress.verdict ? GoalReach::in_doubt : GoalReach::not_yet;
     }
     const bool arrived =
         progress.index && *progress.index <= delivered && !any_receipt_is(progress, ReceiptState::unknown);
-    return goal == Goal::accepted || arrived ? Reach::reached : Reach::not_yet;
+    return goal == Goal::accepted || arrived ? GoalReach::reached : GoalReach::not_yet;
 }
 
 std::string describe_accepted(const CommandUpdate& progress) {
@@ -50,23 +50,23 @@ std::string describe_accepted(const CommandUpdate& progress) {
 
 }  // namespace
 
-Reach reach_of(const CommandReport& report, Goal goal, LogIndex delivered) {
+GoalReach reach_of(const CommandReport& report, Goal goal, LogIndex delivered) {
     switch (report.progress.state) {
         case CommandState::saving:
-            return Reach::not_yet;
+            return GoalReach::not_yet;
         case CommandState::queued:
         case CommandState::pending:
-            return goal == Goal::queued ? Reach::reached : Reach::not_yet;
+            return goal == Goal::queued ? GoalReach::reached : GoalReach::not_yet;
         case CommandState::accepted:
-            return goal == Goal::queued ? Reach::reached : reach_once_accepted(report, goal, delivered);
+            return goal == Goal::queued ? GoalReach::reached : reach_once_accepted(report, goal, delivered);
         case CommandState::expired:
-            return Reach::expired;
+            return GoalReach::expired;
         case CommandState::cancelled:
-            return Reach::cancelled;
+            return GoalReach::cancelled;
         case CommandState::in_doubt:
             break;
     }
-    return Reach::in_doubt;
+    return GoalReach::in_doubt;
 }
 
 bool is_confirmed(const CommandUpdate& progress) {

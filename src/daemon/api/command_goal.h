@@ -17,12 +17,12 @@ enum class Goal : std::uint8_t {
 };
 inline constexpr std::array<std::string_view, 4> goal_names{"queued", "accepted", "delivered", "confirmed"};
 
-enum class Reach : std::uint8_t { not_yet, reached, expired, cancelled, in_doubt, overridden, failed };
+enum class GoalReach : std::uint8_t { not_yet, reached, expired, cancelled, in_doubt, overridden, failed };
 inline constexpr std::array<std::string_view, 7> reach_names{
     "timed_out", "reached", "expired", "cancelled", "in_doubt", "overridden", "failed"};
 
 // `delivered` is the end of this console's saved log.
-[[nodiscard]] Reach reach_of(const CommandReport& report, Goal goal, LogIndex delivered);
+[[nodiscard]] GoalReach reach_of(const CommandReport& report, Goal goal, LogIndex delivered);
 // Never true without a receipt.
 [[nodiscard]] bool is_confirmed(const CommandUpdate& progress);
 // For an operator.

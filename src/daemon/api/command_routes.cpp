@@ -44,14 +44,14 @@ HttpStatus status_of(Refusal refusal) {
 }
 
 // Only success is a 2xx, so that no client takes a command that still waits for an accepted one.
-HttpStatus status_of(Reach reach) {
+HttpStatus status_of(GoalReach reach) {
     switch (reach) {
-        case Reach::reached:
+        case GoalReach::reached:
             return HttpStatus::ok;
-        case Reach::not_yet:
+        case GoalReach::not_yet:
             return HttpStatus::timed_out;
-        case Reach::expired:
-        case Reach::cancelled:
+        case GoalReach::expired:
+        case GoalReach::cancelled:
             return HttpStatus::gone;
         default:
             return HttpStatus::conflict;
@@ -124,12 +124,12 @@ bool CommandRoutes::answer(const Waiter& waiter, bool out_of_time) {
         waiter.exchange->reply(unknown_ticket(ticket));
         return true;
     }
-    const Reach reach = reach_of(*report, waiter.goal, host_.delivered());
-    if (reach == Reach::not_yet && !out_of_time) {
+    const GoalReach reach = reach_of(*report, waiter.goal, host_.delivered());
+    if (reach == GoalReach::not_yet && !out_of_time) {
         return false;
     }
     Document document = command_document(host_.config().id, *report);
-    if (reach != Reach::reached) {
+    if (reach != GoalReach::reached) {
         document["error"] = reach_names.at(static_cast<std::size_t>(reach));
         document["message"] = describe(report->progress);
     }

@@ -36,7 +36,7 @@ std::string rows_of(const TextTable& table) {
     return rows;
 }
 
-std::string promise_rows(const Report& report) {
+std::string promise_rows(const RunReport& report) {
     std::string rows;
     int number = 0;
     for (const PromiseVerdict& verdict : report.promises) {
@@ -48,7 +48,7 @@ std::string promise_rows(const Report& report) {
     return rows;
 }
 
-std::string figure_rows(const Report& report) {
+std::string figure_rows(const RunReport& report) {
     std::string rows;
     for (const auto& [name, value] : figure_lines(report)) {
         rows += fmt::format("<tr><th>{}<td>{}\n", name, value);
@@ -58,7 +58,7 @@ std::string figure_rows(const Report& report) {
 
 }  // namespace
 
-std::string report_page(const Scenario& scenario, const Report& report) {
+std::string report_page(const Scenario& scenario, const RunReport& report) {
     using fmt::arg;
     return fmt::format(fmt::runtime(frame), arg("result", report.passed() ? "passed" : "failed"),
                        arg("style", embedded::report_css), arg("promises", promise_rows(report)),

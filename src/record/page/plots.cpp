@@ -33,7 +33,7 @@ void shade_faults(Chart& chart, const Scenario& scenario) {
     }
 }
 
-Points shares_within(const Report& report, std::optional<double> CommandTiming::*step) {
+Points shares_within(const RunReport& report, std::optional<double> CommandTiming::*step) {
     const std::vector<double> waits = sorted_waits(report.timings, step);
     Points points;
     for (std::size_t rank = 0; rank < waits.size() && waits[rank] != never; ++rank) {
@@ -52,7 +52,7 @@ AirTally sum_of(std::span<const AirTally> tallies) {
 }
 
 // The time on air of the first so many purposes together, as steps, in percent of each node's time.
-Points airtime_steps(const Report& report, std::size_t purposes) {
+Points airtime_steps(const RunReport& report, std::size_t purposes) {
     const double percent_per_frame =
         100 * to_seconds(air_time(frame_bytes_max)) / report.bin_width / static_cast<double>(report.nodes);
     Points points;
@@ -68,7 +68,7 @@ Points airtime_steps(const Report& report, std::size_t purposes) {
 
 }  // namespace
 
-std::string latency_plot(const Scenario& scenario, const Report& report) {
+std::string latency_plot(const Scenario& scenario, const RunReport& report) {
     Points arrived;
     Points late;
     for (const CommandTiming& timing : report.timings) {
@@ -86,7 +86,7 @@ std::string latency_plot(const Scenario& scenario, const Report& report) {
     return chart.figure("Latency through the run");
 }
 
-std::string waiting_plot(const Report& report) {
+std::string waiting_plot(const RunReport& report) {
     std::vector<Points> curves;
     double longest = 0;
     for (const WaitingStep& step : waiting_steps) {
@@ -100,7 +100,7 @@ std::string waiting_plot(const Report& report) {
     return chart.figure("Where the waiting went");
 }
 
-std::string cost_plot(const Scenario& scenario, const Report& report) {
+std::string cost_plot(const Scenario& scenario, const RunReport& report) {
     std::vector<double> arrivals;
     arrivals.reserve(report.timings.size());
     for (const CommandTiming& timing : report.timings) {
@@ -133,7 +133,7 @@ std::string cost_plot(const Scenario& scenario, const Report& report) {
     return chart.figure("Cost since time 0");
 }
 
-std::string airtime_plot(const Report& report) {
+std::string airtime_plot(const RunReport& report) {
     const double from = report.air_bins.empty() ? 0 : std::min(0.0, report.air_bins.front().from);
     Chart chart{{"time, s (the warm-up is negative)", from, report.duration},
                 {"a node's time spent sending, %", 0, top_of(airtime_steps(report, purpose_names.size()))}};

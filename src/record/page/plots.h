@@ -5,9 +5,9 @@
 
 namespace emberline {
 
-[[nodiscard]] std::string latency_plot(const Scenario& scenario, const Report& report);
-[[nodiscard]] std::string waiting_plot(const Report& report);
-[[nodiscard]] std::string cost_plot(const Scenario& scenario, const Report& report);
-[[nodiscard]] std::string airtime_plot(const Report& report);
+[[nodiscard]] std::string latency_plot(const Scenario& scenario, const RunReport& report);
+[[nodiscard]] std::string waiting_plot(const RunReport& report);
+[[nodiscard]] std::string cost_plot(const Scenario& scenario, const RunReport& report);
+[[nodiscard]] std::string airtime_plot(const RunReport& report);
 
 }  // namespace emberline

@@ -60,7 +60,7 @@ TEST_F(OrderBallots, AForcedEndKeepsAPlanThatMayBeStableElsewhere) {
     mesh.tell(0, 3);
     mesh.tell(2, 0);
     mesh.tell(3, 0);
-    ASSERT_EQ(mesh.status(0).admission, Admission::signed_off);
+    ASSERT_EQ(mesh.status(0).admission, SourceState::signed_off);
 
     mesh[0].side = 1;
     for (std::size_t voter = 1; voter <= 3; ++voter) {

@@ -87,7 +87,7 @@ TEST_F(OrderConsoles, ARestartedConsoleStampsNothingAgainBeforeItHasReachedTheCu
     mesh.crash(1);
     mesh.boot(1);
     mesh.run_for(15s);
-    ASSERT_EQ(mesh.status(1).admission, Admission::admitted);
+    ASSERT_EQ(mesh.status(1).admission, SourceState::admitted);
 
     mesh[1].uptake = {};
     EXPECT_TRUE(mesh.run_until_accepted(command, 5s));
@@ -115,12 +115,12 @@ TEST_F(OrderConsoles, SigningOffAndOnAgainStallsNobody) {
     mesh.tick();
     mesh.order(1).sign_off();
     EXPECT_LE(stall_during(5s), 1s);
-    EXPECT_EQ(mesh.status(1).admission, Admission::signed_off);
+    EXPECT_EQ(mesh.status(1).admission, SourceState::signed_off);
     EXPECT_TRUE(mesh.witness().is_accepted(last));
 
     mesh.order(1).sign_on();
     EXPECT_LE(stall_during(5s), 1s);
-    EXPECT_EQ(mesh.status(1).admission, Admission::admitted);
+    EXPECT_EQ(mesh.status(1).admission, SourceState::admitted);
 }
 
 TEST_F(OrderConsoles, AConsoleJoinsAlthoughTheOnlySourceIsDead) {
@@ -169,7 +169,7 @@ TEST_F(OrderConsoles, ASecondCopyWaitsWithAnAlarmUntilTheFirstIsSwitchedOff) {
     const std::size_t twin = mesh.add_twin(1, {});
     mesh.run_for(60s);
     EXPECT_EQ(mesh.status(0).view, view);
-    EXPECT_EQ(mesh.status(twin).admission, Admission::asking);
+    EXPECT_EQ(mesh.status(twin).admission, SourceState::asking);
     EXPECT_THAT(mesh.status(twin).alarms, ElementsAre(Alarm::second_copy));
 
     mesh.crash(1);

@@ -91,7 +91,7 @@ bool Mesh::run_until(Duration limit, const std::function<bool()>& done) {
 bool Mesh::run_until_admitted(Duration limit) {
     return run_until(limit, [&] {
         return std::ranges::none_of(units_, [&](const Unit& unit) {
-            return unit.host && unit.host->order().status(now_).admission == Admission::asking;
+            return unit.host && unit.host->order().status(now_).admission == SourceState::asking;
         });
     });
 }
