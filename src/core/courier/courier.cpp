@@ -78,7 +78,9 @@ Duration Courier::round_wait(Instant now) const {
 }
 
 std::optional<Duration> Courier::patience(Instant now) const {
-    return is_in_use(now, trust_rate_max) ? std::optional{round_wait(now) + round_time} : std::nullopt;
+    return is_in_use(now, trust_rate_max) && !tempo_.is_starting(now)
+               ? std::optional{round_wait(now) + round_time}
+               : std::nullopt;
 }
 
 // Books a wake-up if it has not.

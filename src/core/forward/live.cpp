@@ -25,10 +25,10 @@ constexpr float leaf_share = 0.22F;
 constexpr float urgent_value = 4;
 constexpr std::uint64_t in_service_pieces = 12;
 
-constexpr float stability_share = 1;
-constexpr Duration news_doubling = 40ms;
+constexpr float stability_share = 0.3F;
+constexpr Duration news_doubling = 25ms;
 
-constexpr Duration mending_time = 600ms;
+constexpr Duration mending_time = 800ms;
 constexpr int mixed_span_max = 3;
 constexpr int marks_bits_min = 70;
 constexpr float hunger_memory_slots = 30;

@@ -13,8 +13,9 @@ constexpr Duration steady_memory = 8s;
 constexpr float quick_allowance = 1.8F;
 // After a lull the rates start afresh, so that a burst shows within its first few pieces.
 constexpr Duration lull = 8s;
+constexpr Duration lone_lull = 1s;
 constexpr Duration sample_min = 250ms;
-constexpr Duration run_up = 2s;
+constexpr Duration run_up = 1500ms;
 
 float fade(Duration age, Duration memory) {
     return std::exp(-std::chrono::duration<float>(age) / memory);
@@ -28,7 +29,7 @@ float rate_of(float pieces, Duration sampled, Duration memory) {
 }  // namespace
 
 void Tempo::count(Instant now, int pieces) {
-    if (pieces > 0 && now - counted_ > lull) {
+    if (pieces > 0 && now - counted_ > (steady_ > 0 ? lull : lone_lull)) {
         *this = Tempo{now};
     } else if (pieces > 0) {
         quick_ = quick_ * fade(now - counted_, quick_memory) + static_cast<float>(pieces);
@@ -50,6 +51,10 @@ float Tempo::steady_rate(Instant now) const {
 
 bool Tempo::is_running(Instant now) const {
     return steady_ > 0 && now - began_ > run_up && now - counted_ < lull;
+}
+
+bool Tempo::is_starting(Instant now) const {
+    return steady_ > 0 && now - began_ <= run_up;
 }
 
 bool Tempo::is_below(Instant now, float rate) const {

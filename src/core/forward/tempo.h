@@ -18,6 +18,8 @@ public:
     [[nodiscard]] bool is_below(Instant now, float rate) const;
     // Whether pieces have kept coming for long enough to judge by, and still do.
     [[nodiscard]] bool is_running(Instant now) const;
+    // Whether a second piece has followed a lull, and it is too soon to tell what load is coming.
+    [[nodiscard]] bool is_starting(Instant now) const;
 
 private:
     Instant began_;
