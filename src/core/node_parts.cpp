@@ -17,6 +17,13 @@ constexpr Duration retry_delay_min = std::chrono::milliseconds{50};
 constexpr Duration retry_delay_max = std::chrono::seconds{2};
 constexpr Duration look_interval = std::chrono::seconds{1};
 
+constexpr const char* air_key = "air";
+
+ByteView air_record(const Records& records) {
+    const auto record = records.find(air_key);
+    return record == records.end() ? ByteView{} : ByteView{record->second};
+}
+
 void time_spell(std::optional<Instant>& since, bool lasts, Instant now) {
     since = lasts ? std::optional{since.value_or(now)} : std::nullopt;
 }
@@ -37,7 +44,9 @@ Node::Parts::Parts(NodeConfig config, Recovered recovered, const LogReader& read
       order_({config_, boot_, random.split(), writes_, bulletin_, ledger_,
               console_ ? &console_->queue() : nullptr},
              recovered, now),
-      transport_(transport({config_, boot_, random.split(), now, order_, ledger_, *this})),
+      transport_(transport({config_, boot_, random.split(), now, order_, ledger_, *this,
+                            air_record(recovered.records),
+                            [this](Bytes record) { writes_.put(air_key, std::move(record)); }})),
       latest_(now),
       next_look_(now),
       ages_(now, transport_->mesh_time(now)),

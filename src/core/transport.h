@@ -31,12 +31,15 @@ struct TransportContext {
     OrderFeed& order;
     LogFeed& log;
     NoticeFeed& notices;
+    // A transport may leave one small record for its next boot. It is a hint: it may be lost, or old.
+    ByteView kept{};  // valid only while the transport is being made
+    std::function<void(Bytes)> keep = [](const Bytes&) {};
 };
 
 // Why a frame was sent: for accounts of airtime only.
 enum class Purpose : std::uint8_t { data, marks, hello, notice, refill, request, errand };
-inline constexpr std::array<std::string_view, 7> purpose_names{"data",   "marks",  "hello",
-                                                               "notice", "refill", "request", "errand"};
+inline constexpr std::array<std::string_view, 7> purpose_names{"data",   "marks",   "hello", "notice",
+                                                               "refill", "request", "errand"};
 
 struct Send {
     Transmission transmission;

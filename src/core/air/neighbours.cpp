@@ -1,7 +1,5 @@
 #include "core/air/neighbours.h"
 
-#include <utility>
-
 #include "core/air/signal.h"
 #include "core/wire/frame_head.h"
 
@@ -15,6 +13,7 @@ namespace {
 constexpr float quality_prior = 0.7F;
 constexpr float prior_frames = 8;
 constexpr float memory_frames = 150;
+constexpr float remembered_frames = 60;
 constexpr float congested_frame_weight = 0.05F;
 constexpr float mobile_signal_memory_frames = 12;
 // Assumed of a neighbour that has not listed us yet.
@@ -72,16 +71,39 @@ NeighbourIndex Neighbours::make_room(Instant now) {
     return std::ranges::min_element(table_, {}, worth) - table_.begin();
 }
 
+Neighbour Neighbours::newcomer(const Origin& origin, unsigned counter, float signal_db) const {
+    Neighbour neighbour{
+        .id = origin.node, .boot = origin.boot, .counter = counter - 1, .signal_db = signal_db};
+    if (const Neighbour* const rebooted = find(origin.node); rebooted != nullptr) {
+        neighbour.hello = rebooted->hello;  // it is likely to come back with the same duty
+        neighbour.frames_sent = rebooted->frames_sent;
+        neighbour.frames_received = rebooted->frames_received;
+        neighbour.signal_db = rebooted->signal_db;
+    } else if (const auto link = std::ranges::find(remembered_, origin.node, &Link::from);
+               link != remembered_.end() && link->quality > 0) {
+        neighbour.frames_sent = remembered_frames;
+        neighbour.frames_received = remembered_frames * link->quality;
+        neighbour.signal_db = link->signal_db;
+    }
+    return neighbour;
+}
+
+bool Neighbours::is_as_remembered() const {
+    return 2 * std::ranges::count_if(remembered_,
+                                     [&](const Link& link) { return find(link.from) != nullptr; }) >
+           std::ssize(remembered_);
+}
+
 Neighbours::Heard Neighbours::hear(Instant now, const Origin& origin, unsigned counter, float signal_db) {
     Heard heard{.index = index_of(origin.node)};
     if (heard.index == table_.size() || table_[heard.index].boot != origin.boot) {
         heard.index = heard.index < table_.size() ? heard.index : make_room(now);
         heard.is_new = true;
-        list(heard.index,
-             {.id = origin.node, .boot = origin.boot, .counter = counter - 1, .signal_db = signal_db});
+        list(heard.index, newcomer(origin, counter, signal_db));
     }
     Neighbour& neighbour = table_[heard.index];
     heard.frames = (counter - neighbour.counter - 1) % counter_span + 1;
+    frames_around_ += heard.frames;
     neighbour.counter = counter;
     neighbour.view = origin.view;
     neighbour.heard = now;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 
 #include "core/wire/envelope.h"
 #include "core/wire/hello.h"
@@ -50,6 +51,11 @@ class Neighbours {
 public:
     Neighbours(NodeId self, bool mobile) : self_(self), mobile_(mobile) {}
 
+    // Links as an earlier boot knew them. Their measurements go on from there.
+    void remember(std::vector<Link> links) { remembered_ = std::move(links); }
+    // Whether most of those have been heard in this boot.
+    [[nodiscard]] bool is_as_remembered() const;
+
     struct Heard {
         NeighbourIndex index = 0;
         bool is_new = false;
@@ -59,6 +65,8 @@ public:
     void hear_hello(NeighbourIndex index, Hello hello);
     // Forwarders pass pieces on, so those that go by measure a silence too.
     void count_piece() { ++pieces_; }
+    // How many frames the neighbours have sent, heard or not, since the last call.
+    [[nodiscard]] unsigned take_frames_around() { return std::exchange(frames_around_, 0); }
     // Under heavy load the links are as good as ever but collide more. Roles must not follow that.
     void set_congested(bool congested) { congested_ = congested; }
     // Drops the long silent. True if a forwarder has gone, become absent or come back since the last call.
@@ -76,6 +84,7 @@ public:
 private:
     void work_out_reach(NeighbourIndex listener) const;
     NeighbourIndex make_room(Instant now);
+    [[nodiscard]] Neighbour newcomer(const Origin& origin, unsigned counter, float signal_db) const;
     void list(NeighbourIndex index, Neighbour neighbour);
     [[nodiscard]] NeighbourIndex index_of(NodeId id) const;
     [[nodiscard]] bool is_absent(Instant now, const Neighbour& neighbour) const;
@@ -87,7 +96,9 @@ private:
     bool forwarders_changed_ = false;
     std::vector<Neighbour> table_;
     std::vector<NodeId> ids_;  // the table's, packed for the search that every frame makes
+    std::vector<Link> remembered_;
     std::uint64_t pieces_ = 0;
+    unsigned frames_around_ = 0;
     std::optional<Instant> crowded_at_;
     mutable Reach reach_;
     mutable std::uint32_t stale_reach_ = 0;  // a bit for each listener

@@ -14,9 +14,16 @@ using namespace std::chrono_literals;
 namespace {
 
 constexpr Duration sounding_time = 3s;  // of listening before the first turn
+constexpr Duration resuming_time = 7s;  // the same, with a kept duty: until it has heard nearly everyone
+// A duty that has served is not given up on the word of lists that are still filling.
+constexpr Duration resumed_hold = 12s;
+// Under heavy load everyone forwards, whatever its role. Afterwards, drowned-out forwarders need a moment
+// to be heard again.
+constexpr Duration heavy_role_hold = 3s;
 constexpr Duration settling_time = 90s;
 // Once commands flow, hellos cost airtime and budget, and a fair duty soon beats a good one later.
 constexpr Duration settling_time_in_service = 15s;
+constexpr float busy_rate = 35;  // frames a second from all neighbours
 constexpr Duration turn_gap = 1400ms;
 
 constexpr Duration settling_hello_gap = 700ms;
@@ -57,15 +64,18 @@ bool is_strong(float signal_db) {
 
 }  // namespace
 
-Presence::Presence(Instant now, bool mobile, Seed seed)
+Presence::Presence(Instant now, bool mobile, Seed seed, std::optional<Duty> kept)
     : random_(seed),
       tended_(now),
       heard_(now),
       said_(now),
-      next_turn_(now + sounding_time),
+      next_turn_(now + (kept ? resuming_time : sounding_time)),
+      held_until_(now),
+      role_held_until_(now),
       answered_(now),
-      own_{.mobile = mobile} {
-    own_.duty.slots = SlotSet{1} << random_.below(cycle_slots);
+      own_{.mobile = mobile},
+      resuming_(kept.has_value()) {
+    own_.duty = kept.value_or(Duty{.slots = SlotSet{1} << random_.below(cycle_slots)});
     jitter_ = static_cast<float>(random_.fraction());
 }
 
@@ -75,18 +85,33 @@ void Presence::describe(const Neighbours& neighbours) {
     orphan_ = std::ranges::none_of(own_.links, &Link::mutual);
 }
 
+void Presence::follow_load(Instant now, Neighbours& neighbours) {
+    const std::chrono::duration<float> passed = now - std::exchange(tended_, now);
+    const bool is_busy = static_cast<float>(neighbours.take_frames_around()) > busy_rate * passed.count();
+    // Until slots have settled, it takes far less traffic to make them collide.
+    neighbours.set_congested(load_.heavy || (is_busy && is_settling()));
+    const bool was_settling = is_settling();
+    settled_ += passed / (load_.in_service ? settling_time_in_service : settling_time);
+    if (std::exchange(resuming_, false) && neighbours.is_as_remembered()) {
+        settled_ = 1;
+        held_until_ = now + resumed_hold;
+    }
+    if (was_settling && !is_settling()) {
+        owe_hellos(1);  // the first that is kept on disk
+    }
+}
+
 void Presence::tend(Instant now, Neighbours& neighbours, Load load) {
     unsettled_ = unsettled_ || load.heavy != load_.heavy || load.slots_needed != load_.slots_needed ||
                  load.originates != load_.originates;
     load_ = load;
-    const bool is_short_of_slots = load.slots_needed > std::popcount(own_.duty.slots);
+    role_held_until_ = load.heavy ? now + heavy_role_hold : role_held_until_;
+    const bool is_short_of_slots = load.slots_needed > std::popcount(own_.duty.slots) && !resuming_;
     if (now < next_turn_ && !is_short_of_slots) {
         return;
     }
     next_turn_ = now + random_.between(turn_gap / 2, turn_gap * 3 / 2);
-    settled_ += std::chrono::duration<float>(now - std::exchange(tended_, now)) /
-                (load.in_service ? settling_time_in_service : settling_time);
-    neighbours.set_congested(load.heavy);
+    follow_load(now, neighbours);
     if (neighbours.review(now)) {
         owe_hellos(load.heavy ? 0 : 1);
         unsettled_ = true;
@@ -96,23 +121,23 @@ void Presence::tend(Instant now, Neighbours& neighbours, Load load) {
         owe_hellos(1);
     }
     // Neighbours choose by the duty that they last heard, so it changes again only once they have.
-    if (unsettled_ && (owed_ < change_hellos || is_settling() || is_short_of_slots)) {
-        take_turn(neighbours);
+    const bool is_free = now >= held_until_ && (owed_ < change_hellos || is_settling());
+    if (unsettled_ && (is_free || is_short_of_slots)) {
+        take_turn(now, neighbours);
     }
 }
 
-void Presence::take_turn(const Neighbours& neighbours) {
+void Presence::take_turn(Instant now, const Neighbours& neighbours) {
     describe(neighbours);
     const Duty old = own_.duty;
-    // Under heavy load everyone forwards, whatever its role.
-    if (!load_.heavy || is_settling()) {
+    if (now >= role_held_until_ || is_settling()) {
         own_.duty.forwarder = should_forward(neighbours, own_);
     }
 
-    SlotWishes wishes{.haste = own_.duty.forwarder               ? forwarder_haste
-                               : own_.mobile || load_.originates ? console_haste
-                                                                 : 0,
-                      .inertia = load_.heavy || own_.mobile ? heavy_inertia : light_inertia};
+    SlotWishes wishes{.inertia = load_.heavy || own_.mobile ? heavy_inertia : light_inertia};
+    if (own_.duty.forwarder || own_.mobile || load_.originates) {
+        wishes.haste = own_.duty.forwarder ? forwarder_haste : console_haste;
+    }
     wishes.count_min = load_.slots_needed;
     if (is_settling()) {
         wishes.daring = load_.in_service ? 0 : first_daring * std::max(0.F, 1 - settled_ / daring_share);
@@ -120,7 +145,7 @@ void Presence::take_turn(const Neighbours& neighbours) {
     }
     own_.duty.slots = choose_slots(neighbours, own_, wishes, random_);
 
-    unsettled_ = own_.duty != old || is_settling();
+    unsettled_ = own_.duty != old || is_settling() || (!load_.heavy && now < role_held_until_);
     if (own_.duty != old) {
         owe_hellos(change_hellos);
     }

@@ -19,7 +19,7 @@ struct Load {
 // needs a reason, or half a minute.
 class Presence {
 public:
-    Presence(Instant now, bool mobile, Seed seed);
+    Presence(Instant now, bool mobile, Seed seed, std::optional<Duty> kept = {});
 
     // Drops silent neighbours and, now and then, reconsiders the duty.
     void tend(Instant now, Neighbours& neighbours, Load load);
@@ -31,6 +31,7 @@ public:
     void on_carrier_busy(Instant now);
 
     [[nodiscard]] Duty duty() const { return own_.duty; }
+    [[nodiscard]] bool is_settling() const { return settled_ < 1; }
     [[nodiscard]] Instant hello_due() const;
     // Such a hello goes in a random slot, to reach neighbours that this node's own slots may not.
     [[nodiscard]] bool next_hello_strays() const { return strays_; }
@@ -38,14 +39,16 @@ public:
 
 private:
     void describe(const Neighbours& neighbours);
-    void take_turn(const Neighbours& neighbours);
-    [[nodiscard]] bool is_settling() const { return settled_ < 1; }
+    void take_turn(Instant now, const Neighbours& neighbours);
+    void follow_load(Instant now, Neighbours& neighbours);
 
     Random random_;
     Instant tended_;
     Instant heard_;
     Instant said_;
     Instant next_turn_;
+    Instant held_until_;
+    Instant role_held_until_;
     std::optional<Instant> retry_;
     Instant answered_;  // a discord
     Hello own_;
@@ -56,6 +59,7 @@ private:
     float settled_ = 0;  // the share of its settling that is behind it
     float backoff_ = 1;
     float jitter_ = 1;
+    bool resuming_;  // it booted with a kept duty, and has not yet checked that it is where it was
     bool strays_ = true;
     bool orphan_ = true;
     bool unsettled_ = true;  // something has changed since the last turn that changed nothing

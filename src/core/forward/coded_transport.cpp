@@ -1,4 +1,5 @@
 // The shipped transport: it gives each of a node's slots to a hello, a repair message or live traffic.
+#include "core/air/keepsake.h"
 #include "core/forward/live.h"
 #include "core/repair/repair.h"
 
@@ -28,9 +29,12 @@ public:
           random_(context.seed),
           wake_lead_(context.config.radio.turnaround + wake_margin),
           link_(context, first_slot(context.order)),
-          presence_(context.now, context.config.role == Role::console, random_.split()),
+          keepsake_(context),
+          presence_(context.now, context.config.role == Role::console, random_.split(),
+                    keepsake_.last() ? std::optional{keepsake_.last()->duty} : std::nullopt),
           live_(context, link_.neighbours(), random_.split()),
           repair_(context) {
+        link_.neighbours().remember(keepsake_.last().value_or(Hello{}).links);
         on_change(context.now);
     }
 
@@ -226,7 +230,11 @@ private:
         const std::size_t bytes_max =
             body_bytes_max(origin, LabelForm::full) - delay_steps * delay_step / byte_air_time;
         BitWriter out = begin_frame(FrameKind::hello, delay_steps);
-        write_hello(out, presence_.say_hello(now, link_.neighbours()), 8 * (bytes_max - news_bytes_min));
+        const Hello& own = presence_.say_hello(now, link_.neighbours());
+        if (!presence_.is_settling()) {
+            keepsake_.offer(now, own);
+        }
+        write_hello(out, own, 8 * (bytes_max - news_bytes_min));
         write_ways(out, live_.courier().routes().announce());
         out.number(log_.tip().index, tip_index_order);
         out.bits(log_.tip().hash, 64);
@@ -273,6 +281,7 @@ private:
     Random random_;
     Duration wake_lead_;
     LinkLayer link_;
+    Keepsake keepsake_;
     Presence presence_;
     Live live_;
     Repair repair_;
