@@ -19,6 +19,7 @@ struct FrameHead {
     unsigned counter = 0;  // of the sender's frames, modulo counter_span; gaps measure the link
     std::uint64_t frontier_parcels = 0;
     std::uint8_t notices = 0;
+    bool operator==(const FrameHead&) const = default;
 };
 
 void write_head(BitWriter& out, const FrameHead& head);

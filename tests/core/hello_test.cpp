@@ -1,0 +1,87 @@
+#include "core/wire/hello.h"
+
+#include <gtest/gtest.h>
+
+#include "core/repair/fake_node.h"
+#include "core/wire/frame_head.h"
+
+namespace emberline {
+namespace {
+
+Duty random_duty(Random& random) {
+    Duty duty{.forwarder = random.chance(0.5)};
+    for (auto left = random.below(cycle_slots / 2 + 1); left > 0; --left) {
+        duty.slots |= SlotSet{1} << random.below(cycle_slots);
+    }
+    return duty;
+}
+
+Hello random_hello(Random& random) {
+    Hello hello{.duty = random_duty(random),
+                .mobile = random.chance(0.5),
+                .crowded = random.chance(0.5),
+                .hunger = static_cast<int>(random.below(hunger_max + 1))};
+    hello.links.resize(random.below(neighbours_max + 1));
+    for (Link& link : hello.links) {
+        link = {.from = static_cast<NodeId>(1 + random.below(65535)),
+                .duty = random_duty(random),
+                .signal_db = 30 * static_cast<float>(random.fraction()),
+                .quality = static_cast<float>(random.fraction()),
+                .mutual = random.chance(0.5),
+                .common = static_cast<int>(random.below(8))};
+    }
+    return hello;
+}
+
+void expect_alike(const Link& read, const Link& written) {
+    EXPECT_EQ(std::tie(read.from, read.duty, read.mutual, read.common),
+              std::tie(written.from, written.duty, written.mutual, written.common));
+    EXPECT_NEAR(read.signal_db, written.signal_db, 1.01);
+    EXPECT_NEAR(read.quality, written.quality, 0.034);
+}
+
+TEST(Hello, ItKeepsToItsRoomAndSaysWhenLinksWereLeftOut) {
+    Random random{Seed{1}};
+    for (int round = 0; round < 1000; ++round) {
+        const Hello hello = random_hello(random);
+        const std::size_t room_bits = 100 + random.below(3000);
+        BitWriter out;
+        write_hello(out, hello, room_bits);
+        ASSERT_LE(out.bit_count(), room_bits);
+
+        BitReader in{out.bytes()};
+        const Hello read = read_hello(in);
+        ASSERT_TRUE(in.ok());
+        EXPECT_EQ(std::tie(read.duty, read.mobile, read.crowded, read.hunger),
+                  std::tie(hello.duty, hello.mobile, hello.crowded, hello.hunger));
+        EXPECT_EQ(read.cut_short, read.links.size() < hello.links.size());
+        for (std::size_t index = 0; index < read.links.size(); ++index) {
+            expect_alike(read.links[index], hello.links.at(index));
+        }
+    }
+}
+
+TEST(Hello, NoBytesReadAsMoreLinksThanATableHolds) {
+    for (std::uint64_t seed = 0; seed < 2000; ++seed) {
+        const Bytes bytes = seed == 0 ? Bytes(1000, 0xFF) : testing::random_bytes(seed, seed % 255);
+        BitReader in{bytes};
+        EXPECT_LE(read_hello(in).links.size(), neighbours_max);
+    }
+}
+
+TEST(FrameHead, ACountOfAnySizeComesBackWhole) {
+    Random random{Seed{2}};
+    for (unsigned bits = 0; bits <= 40; ++bits) {
+        const FrameHead head{static_cast<FrameKind>(bits % 4), bits % (delay_steps_max + 1),
+                             bits % counter_span, (std::uint64_t{1} << bits) - 1,
+                             static_cast<std::uint8_t>(random.next())};
+        BitWriter out;
+        write_head(out, head);
+        BitReader in{out.bytes()};
+        EXPECT_EQ(read_head(in), head);
+        EXPECT_TRUE(in.ok());
+    }
+}
+
+}  // namespace
+}  // namespace emberline
