@@ -2,6 +2,19 @@
 
 namespace emberline::ordering {
 
+namespace {
+
+bool follows_power_cut(const View& before, const View& view) {
+    std::size_t restarted = 0;
+    for (const Member& voter : view.voters) {
+        const std::optional<Seat> seat = before.seat_of(voter.node);
+        restarted += seat && before.voters[*seat].boot != voter.boot ? 1 : 0;
+    }
+    return before.number > 0 && restarted >= view.majority();
+}
+
+}  // namespace
+
 Engine::Engine(const OrderContext& context, const Recovered& recovered, Instant now)
     : records_(context.writes),
       saved_(read_records(recovered.records, context.config)),
@@ -50,6 +63,9 @@ void Engine::start_view(Instant now, Stamp void_after) {
     });
     if (!std::ranges::equal(view.voters, board_.view().voters, {}, &Member::node, &Member::node)) {
         siting_ = {};
+    }
+    if (follows_power_cut(board_.view(), view)) {
+        lag_watch_.allow_for_cold_radio(now);
     }
     board_.start_view(view);
     volunteer_.start_view(now);

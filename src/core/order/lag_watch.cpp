@@ -15,8 +15,11 @@ namespace {
 constexpr Duration patience_margin = 400ms;
 // With this many parcels waiting, every clock is on its way already. A lone parcel must first wake the
 // far side of the mesh.
-constexpr std::uint64_t busy_backlog = 8;
-constexpr Duration view_grace = 1500ms;
+constexpr std::uint64_t busy_backlog = 6;
+// A quiet mesh is given time to wake anyway, and the view travels meanwhile.
+constexpr Duration busy_view_grace = 1500ms;
+constexpr Duration quiet_view_grace = 400ms;
+constexpr Duration cold_view_grace = 10s;
 // A window closes only once it has seen enough waits, so a quiet mesh remembers for longer.
 constexpr Duration window_time = 8s;
 constexpr int window_waits = 100;
@@ -44,11 +47,24 @@ void RecentPeak::add(Instant now, Duration wait) {
 void LagWatch::restart(Instant now) {
     next_mark_.waits = clock_.waits = parcels_.waits = {};
     laggards_ = suspects_ = 0;
-    grace_end_ = now + view_grace;
+    grace_end_ = std::max(grace_end_, now + (busy_ ? busy_view_grace : quiet_view_grace));
+}
+
+void LagWatch::allow_for_cold_radio(Instant now) {
+    grace_end_ = now + cold_view_grace;
 }
 
 Duration LagWatch::crossing() const {
     return std::clamp(clock_.peak.get(), crossing_min, crossing_max);
+}
+
+LaneSet LagWatch::unusually_silent(Instant now) const {
+    LaneSet silent = 0;
+    for (std::size_t lane = 0; lane < consoles_max; ++lane) {
+        const std::optional<Wait>& wait = next_mark_.waits[lane];
+        silent |= wait && now > wait->since + next_mark_.peak.get() ? bit(lane) : 0;
+    }
+    return silent;
 }
 
 void LagWatch::track(Instant now, Gauge& gauge, std::size_t lane, Stamp reached, Stamp goal) const {
@@ -87,6 +103,11 @@ LaneSet LagWatch::update(Timers& timers, const Timeline& timeline) {
 
     const Instant now = timers.now();
     const Stamp work = timeline.newest_work();
+    // Parcels also pile up behind the first one of a burst, while the mesh is still waking.
+    if (const std::uint64_t ordered = timeline.marks().frontier.parcels;
+        std::exchange(ordered_, ordered) != ordered) {
+        busy_ = timeline.backlog() >= busy_backlog;
+    }
     for (std::size_t lane = 0; lane < timeline.view().sources.size(); ++lane) {
         if (timeline.view().has_source(lane)) {
             const Stamp proven = timeline.proven(lane);
@@ -102,9 +123,9 @@ LaneSet LagWatch::update(Timers& timers, const Timeline& timeline) {
         next_mark_.waits = clock_.waits = parcels_.waits = {};
         return 0;
     }
-    const bool busy = timeline.backlog() >= busy_backlog;
-    LaneSet overdue = judge(timers, next_mark_, busy ? busy_mark_patience : quiet_mark_patience);
-    overdue |= judge(timers, clock_, busy ? busy_clock_patience : quiet_clock_patience);
+
+    LaneSet overdue = judge(timers, next_mark_, busy_ ? busy_mark_patience : quiet_mark_patience);
+    overdue |= judge(timers, clock_, busy_ ? busy_clock_patience : quiet_clock_patience);
     overdue |= judge(timers, parcels_, parcel_patience);
     return overdue;
 }

@@ -31,8 +31,12 @@ public:
     [[nodiscard]] LaneSet laggards() const { return laggards_; }
     // The lanes that the least patient voter could rightly call laggards.
     [[nodiscard]] LaneSet suspects() const { return suspects_; }
+    // Allows for longer: the whole mesh has restarted, and its radio is still finding neighbours and slots.
+    void allow_for_cold_radio(Instant now);
     // The time that news takes to cross the mesh, generously.
     [[nodiscard]] Duration crossing() const;
+    // The lanes whose next mark has taken longer than any of late.
+    [[nodiscard]] LaneSet unusually_silent(Instant now) const;
 
 private:
     struct Wait {
@@ -57,9 +61,11 @@ private:
     // And a source's marks may count parcels that nobody gets.
     Gauge parcels_;
     Duration delay_{};
-    Instant grace_end_;
+    Instant grace_end_ = Instant::min();
     LaneSet laggards_ = 0;
     LaneSet suspects_ = 0;
+    std::uint64_t ordered_ = 0;
+    bool busy_ = false;  // when the frontier last moved
 };
 
 }  // namespace emberline::ordering

@@ -14,6 +14,8 @@ constexpr int extra_crossings_max = 60;
 // If any answer may come from an old disk, every further answer makes the outcome surer.
 constexpr Duration straggler_time = std::chrono::seconds{2};
 
+// A source that may have died with the others is worth a short wait, since missing it costs a second end.
+constexpr Duration doubt_time = std::chrono::milliseconds{800};
 // A restarted voter has measured nothing yet, and the whole radio may be starting cold.
 constexpr Duration restart_allowance = straggler_time + std::chrono::seconds{6};
 
@@ -65,6 +67,7 @@ bool Rounds::has_failed(Timers& timers, Ballot ballot) {
         rounds_failed_ += std::exchange(saw_majority_, false) ? 1 : 0;
         majority_in_round_.reset();
         quorum_.reset();
+        doubt_.reset();
     }
     const View& view = common_.view();
     std::size_t present = 0;
@@ -149,6 +152,10 @@ void Rounds::lead(Timers& timers, Ballot ballot) {
         }
     }
     if (!quorum_.lasted(timers, quorum.is_reached(), quorum.could_be_surer() ? straggler_time : Duration{})) {
+        return;
+    }
+    const bool in_doubt = (lag_.unusually_silent(timers.now()) & ~lanes_to_drop()) != 0;
+    if (in_doubt && !doubt_.lasted(timers, true, doubt_time)) {
         return;
     }
     if (std::optional<Decision> decision = choose_decision(ballot)) {

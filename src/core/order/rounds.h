@@ -33,6 +33,7 @@ private:
     Ballot timed_;
     Spell majority_in_round_;
     Spell quorum_;
+    Spell doubt_;
     bool saw_majority_ = false;
     int rounds_failed_ = 0;
     Ballot proposed_;

@@ -142,6 +142,19 @@ TEST_F(OrderConsoles, AReturningConsoleCommandsBeforeItHasTheLog) {
     EXPECT_FALSE(mesh[1].host->is_whole());
 }
 
+TEST_F(OrderConsoles, ADroppedSourcesLateParcelIsNotTakenForItsSuccessors) {
+    mesh.run_for(3s);
+    mesh[relay].uptake.marks = 0;  // so that it holds no further than the cut
+    const ViewNumber view = mesh.status(relay).view;
+    mesh.crash(1);
+    mesh.boot(1);
+    ASSERT_TRUE(mesh.run_until(15s, [&] { return mesh.status(relay).view > view; }));
+    mesh.order(relay).hear_parcel(
+        {.lane = 1, .stamp = mesh.order(relay).lineup().start + 100, .body = {0, 0}});
+    mesh.work(relay);
+    EXPECT_EQ(mesh.order(relay).backlog(), 0U);
+}
+
 TEST_F(OrderConsoles, ADeadBootsRequestDoesNotKeepTheLiveOneOut) {
     for (int boot = 0; boot < 6; ++boot) {
         mesh.crash(1);
