@@ -1,0 +1,25 @@
+# How long to wait for a console
+
+A dead console must be dropped within seconds, and a live one never, on a mesh whose delays run from a tenth of a second to ten. Figures are from the simulator with 600
+nodes, one seed each, while the transport was still changing. They compare designs, and are not today's results.
+
+| rule | what happened |
+| --- | --- |
+| twice the longest recent wait for a clock to pass a parcel, within 1.2 to 6 s (commit dadc42d) | `console-dies` stalled 7.7 s. Clocks took up to 2.2 s, so voters waited 5 s. After `blackout` the cap was too low, and one forced end dropped 8 live consoles of 12 |
+| the same for the gap between two marks of one source, with the first rule kept but allowed 20 s (f566109) | gaps peaked at 0.9 s where waits peaked at 1.3 s, and at 0.45 s against 0.65 s under heavier load |
+| that, with central voters and the most central leading (5e074ec) | `console-dies` stalled 3.2 s, part of the gain being the transport's |
+| assume a slow mesh until 100 waits have been measured | never committed: it put a death soon after boot over 5 s in the stories. Only the first view after a power cut now gets extra time |
+
+A fixed timeout was not tried, since measured waits differed tenfold between scenarios.
+
+## Mistakes
+
+- **The leader judged alone.** Storms found a livelock: a leader with a long measured patience ended view after view without dropping the deaf console that the others had
+  frozen for. Promises now name the laggards, and the leader drops those that most accusers name, if it is waiting for them too.
+- **Waits that ended with the last parcel were not measured,** so an idle mesh learnt nothing. A story written for the previous fix showed it, by passing without that fix.
+- **Many waiting parcels were taken for a busy mesh.** They also pile up behind the first of a burst, and four live consoles were dropped 3.8 s into a load. Busy now means that they were
+  waiting when the frontier last moved.
+- **One of eleven dead consoles was missed,** which cost a second forced end (`eleven-die`: 5.2 s). The leader now waits up to 0.8 s for any source that is unusually silent (one forced end, 3.4 s).
+- **Restarted voters all opened their own ballot,** and after `blackout` eight voters promised 24 times. Speaking in turn, with the first to speak highest, took 11.
+
+The wait for a source's parcels, 4 s at least, is the slowest of the three. It cannot be much shorter, since in overload parcels trail their marks by seconds.
