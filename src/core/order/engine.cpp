@@ -67,9 +67,10 @@ void Engine::start_view(Instant now, Stamp void_after) {
     if (follows_power_cut(board_.view(), view)) {
         lag_watch_.allow_for_cold_radio(now);
     }
+    voter_watch_.start_view(board_.view(), view);
     board_.start_view(view);
     volunteer_.start_view(now);
-    voter_watch_.start_view();
+
     lag_watch_.restart(now);
     voter_.reset();
     if (const std::optional<Seat> seat = view.seat_of(common_.self.node)) {

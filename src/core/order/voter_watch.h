@@ -15,7 +15,7 @@ public:
             add_probe(now, timeline);
         }
     }
-    void start_view() { were_behind_ = 0; }
+    void start_view(const View& before, const View& view);
     [[nodiscard]] SeatSet lost(Timers& timers, const Marks& marks) const;
 
 private:
@@ -28,10 +28,14 @@ private:
     // Longer than a transport holds back the news of stability to save airtime.
     static constexpr Duration probe_gap = std::chrono::seconds{5};
 
+    // A new view sets every mark to its start, which says nothing of whether the voter lives.
+    [[nodiscard]] Stamp confirmed(const Marks& marks, std::size_t seat) const;
+    [[nodiscard]] SeatSet behind(const Marks& marks, Stamp owed) const;
     void add_probe(Instant now, const Timeline& timeline);
 
-    std::vector<Probe> probes_;  // the oldest first
-    std::vector<Stamp> held_;    // at the last probe
+    std::vector<Probe> probes_;                  // the oldest first
+    std::array<Stamp, voters_max> confirmed_{};  // at the last probe
+    Stamp start_ = 0;
     SeatSet were_behind_ = 0;
     Instant trailing_until_ = Instant::min();
 };

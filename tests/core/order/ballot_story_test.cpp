@@ -1,8 +1,8 @@
 // Interleavings of a forced end that are too narrow for storms to find often, played step by step.
 #include <gtest/gtest.h>
 
+#include "core/order/board.h"
 #include "core/order/mesh.h"
-#include "core/order/view.h"
 
 namespace emberline::order_test {
 namespace {
@@ -53,6 +53,19 @@ TEST_F(OrderBallots, ALeaderThatForgotItsProposalMakesNoSecondOneInThatBallot) {
     EXPECT_FALSE(has_notice(mesh, 1, Topic::proposal));
 }
 
+TEST_F(OrderBallots, AVoterThatPromisedAHigherBallotRefusesALateProposal) {
+    freeze_voters_for_a_restarted_console();
+    mesh[1].host->hear(mesh.now(), mesh[2].host->packet(), {});
+    const Packet late = mesh[1].host->packet();
+    mesh.tell(2, 3);
+    mesh.run_for(5s);
+
+    mesh[3].host->hear(mesh.now(), late, {});
+    mesh.work(3);
+    EXPECT_TRUE(has_notice(mesh, 3, Topic::proposal));
+    EXPECT_FALSE(has_notice(mesh, 3, Topic::acceptance));
+}
+
 TEST_F(OrderBallots, AForcedEndKeepsAPlanThatMayBeStableElsewhere) {
     mesh.order(0).sign_off();
     mesh.work(0);
@@ -70,6 +83,23 @@ TEST_F(OrderBallots, AForcedEndKeepsAPlanThatMayBeStableElsewhere) {
     mesh.run_for(10s);
     EXPECT_GE(mesh.status(1).view, mesh.status(0).view);
     EXPECT_TRUE(mesh.status(1).sources.empty());
+}
+
+TEST(OrderViews, AVoterThatAcceptsInSeveralBootsCountsOnce) {
+    using namespace ordering;
+    const View view = founding_view({.founders = {{NodeId{1}}, {NodeId{2}}, {NodeId{3}}}});
+    Bulletin bulletin;
+    Board board{bulletin, view};
+    const Ballot ballot{.round = 1};
+    board.post(Proposal{ballot, {.parent = view.name}});
+    for (const Memory memory : {Memory::named, Memory::restarted, Memory::blank}) {
+        board.post(NodeId{1}, Acceptance{ballot, memory});
+    }
+    EXPECT_FALSE(board.decision());
+
+    board.post(NodeId{2}, Acceptance{ballot});
+    board.post(NodeId{3}, Acceptance{ballot});
+    EXPECT_TRUE(board.decision());
 }
 
 TEST(OrderViews, ADecisionFitsOnlyTheViewThatItNames) {

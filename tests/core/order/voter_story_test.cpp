@@ -48,7 +48,7 @@ TEST(OrderVoters, WipedFoundersCannotFoundASecondMesh) {
 
 TEST(OrderVoters, RoundsLengthenUntilAVerySlowMeshCanFinishOne) {
     Mesh mesh{{.nodes = 5, .consoles = 1, .founders = 5}, Seed{1}};
-    mesh.set_latency(8s);
+    mesh.set_latency(14s);
     EXPECT_TRUE(mesh.run_until_admitted(600s));
 }
 
