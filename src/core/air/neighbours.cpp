@@ -152,6 +152,7 @@ bool Neighbours::is_gone(Instant now, const Neighbour& neighbour) const {
 }
 
 bool Neighbours::review(Instant now) {
+    float weak = 0;
     for (NeighbourIndex index = 0; index < table_.size(); ++index) {
         Neighbour& neighbour = table_[index];
         if (neighbour.is_listed() && is_gone(now, neighbour)) {
@@ -161,7 +162,9 @@ bool Neighbours::review(Instant now) {
             neighbour.absent = forwarders_changed_ = true;
             stale_reach_ |= std::uint32_t{1} << index;
         }
+        weak += neighbour.is_listed() ? 1 - chance_alone(neighbour.signal_db) : 0;
     }
+    weak_share_ = weak / static_cast<float>(1 + count());
     if (crowded_at_ && now - *crowded_at_ > crowd_memory) {
         crowded_at_.reset();
     }

@@ -76,6 +76,9 @@ public:
     [[nodiscard]] const std::vector<Neighbour>& table() const { return table_; }
     [[nodiscard]] std::size_t count() const;
     [[nodiscard]] bool is_crowded() const { return crowded_at_.has_value(); }
+    // The share of links with no signal to spare, at the last review. Where there are any, frames carry
+    // further than they can be read.
+    [[nodiscard]] float weak_share() const { return weak_share_; }
     [[nodiscard]] const Reach& reach() const;
     // Forwarders first, and then the strongest, in case they do not all fit a hello.
     [[nodiscard]] std::vector<Link> links() const;
@@ -92,6 +95,7 @@ private:
 
     NodeId self_;
     bool mobile_;
+    float weak_share_ = 0;
     bool congested_ = false;
     bool forwarders_changed_ = false;
     std::vector<Neighbour> table_;

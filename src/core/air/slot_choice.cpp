@@ -133,11 +133,9 @@ public:
         : neighbours_(neighbours), own_(own), chosen_(own.duty.slots) {
         listeners_.reserve(2 * (neighbours.count() + 1));
         add(own, 0);
-        float weak = 0;
         for (const Neighbour& neighbour : neighbours.table()) {
             if (neighbour.hello) {
                 add(refreshed(neighbour), neighbour.hello->duty.slots);
-                weak += 1 - chance_alone(neighbour.signal_db);
             }
         }
         const auto count = static_cast<float>(1 + neighbours.count());
@@ -146,7 +144,7 @@ public:
             useful_ |= listener.open();
         }
         wait_price_ = haste;
-        slot_price_ = spill_price * (own.mobile ? mobile_price_share : 1) * weak / count;
+        slot_price_ = spill_price * (own.mobile ? mobile_price_share : 1) * neighbours.weak_share();
     }
 
     [[nodiscard]] float hardship(SlotSet chosen) {

@@ -1,5 +1,7 @@
 #include "core/courier/courier.h"
 
+#include "core/wire/frame_head.h"
+
 namespace emberline {
 
 using namespace std::chrono_literals;
@@ -12,6 +14,8 @@ constexpr float trust_rate_max = 6;
 constexpr float errand_rate_max = 6.4F;
 // In a mesh only a few hops wide, errands cost more than the floods that they save.
 constexpr float remoteness_min = 3.5F;
+// Takers give way by sensing each other, which weak links make unreliable, and a slow radio impossible.
+constexpr float weak_share_max = 0.05F;
 
 // A round costs about as much as one more command, so it waits for several to share it. The cost promise
 // starts at one command a second; well below that, nothing is gained by waiting.
@@ -41,14 +45,16 @@ std::optional<Index> place_in(const std::vector<NodeId>& nodes, NodeId node) {
 
 }  // namespace
 
-Courier::Courier(OrderFeed& order, const Neighbours& neighbours, const Stock& stock, const Tempo& tempo,
-                 Seed seed)
-    : order_(order),
+Courier::Courier(const TransportContext& context, const Neighbours& neighbours, const Stock& stock,
+                 const Tempo& tempo, Seed seed)
+    : order_(context.order),
+      neighbours_(neighbours),
+      turns_quickly_(context.config.radio.turnaround + carrier_window <= delay_step),
       self_(neighbours.self()),
       stock_(stock),
       tempo_(tempo),
       random_(seed),
-      routes_(neighbours, order),
+      routes_(neighbours, order_),
       porter_(routes_, self_, random_.split()) {
     on_view_change();
 }
@@ -65,7 +71,8 @@ void Courier::on_view_change() {
 
 bool Courier::is_in_use(Instant now, float rate_max) const {
     const auto hub = routes_.hub();
-    return hub && routes_.ways()[*hub].remoteness >= remoteness_min && tempo_.is_below(now, rate_max);
+    return turns_quickly_ && neighbours_.weak_share() < weak_share_max && hub &&
+           routes_.ways()[*hub].remoteness >= remoteness_min && tempo_.is_below(now, rate_max);
 }
 
 Duration Courier::round_wait(Instant now) const {

@@ -3,6 +3,7 @@
 #include "core/courier/porter.h"
 #include "core/forward/stock.h"
 #include "core/forward/tempo.h"
+#include "core/transport.h"
 
 namespace emberline {
 
@@ -15,8 +16,8 @@ namespace emberline {
 // is only a meeting place: it assigns nothing, and if rounds fail, marks spread as at any other load.
 class Courier {
 public:
-    Courier(OrderFeed& order, const Neighbours& neighbours, const Stock& stock, const Tempo& tempo,
-            Seed seed);
+    Courier(const TransportContext& context, const Neighbours& neighbours, const Stock& stock,
+            const Tempo& tempo, Seed seed);
 
     // Reads an errand frame of our own view. False if it is malformed.
     [[nodiscard]] bool hear(const Origin& origin, BitReader& in);
@@ -43,6 +44,8 @@ private:
     void pass_vote(Slot slot);
 
     OrderFeed& order_;
+    const Neighbours& neighbours_;
+    bool turns_quickly_;
     NodeId self_;
     const Stock& stock_;
     const Tempo& tempo_;

@@ -51,7 +51,7 @@ Live::Live(const TransportContext& context, Neighbours& neighbours, Seed seed)
       admission_(context.now),
       tempo_(context.now),
       own_tempo_(context.now),
-      courier_(order_, neighbours, stock_, tempo_, random_.split()),
+      courier_(context, neighbours, stock_, tempo_, random_.split()),
       view_(order_.lineup().number),
       spoke_(context.now),
       originating_until_(context.now) {}
