@@ -23,6 +23,7 @@ constexpr float reach_unconfirmed = 0.3F;
 constexpr Duration relay_silence = 300s;
 constexpr Duration forwarder_silence = 180s;
 constexpr Duration mobile_silence = 40s;
+constexpr Duration heavy_mobile_silence = 3s;  // every node then uses every slot that it owns
 constexpr Duration busy_silence = 3s;
 // Of a forwarder's frames that should have arrived. Each false alarm doubles it, up to a point.
 constexpr float busy_silence_frames = 10;
@@ -142,6 +143,10 @@ bool Neighbours::is_absent(Instant now, const Neighbour& neighbour) const {
 
 bool Neighbours::is_gone(Instant now, const Neighbour& neighbour) const {
     const Duration silence = now - neighbour.heard;
+    if ((mobile_ || neighbour.is_mobile()) && congested_ &&
+        std::min(silence, now - *congested_) > heavy_mobile_silence) {
+        return true;
+    }
     if (neighbour.absent || neighbour.is_forwarder()) {
         return silence > (neighbour.absent ? absent_silence : forwarder_silence);
     }
@@ -179,10 +184,14 @@ void Neighbours::work_out_reach(NeighbourIndex listener) const {
     reach_.missed_elsewhere[listener] = 1;
     reach_.from_me[listener] = neighbour.is_listed() && !neighbour.absent ? reach_unconfirmed : 0;
     reach_.sure_from_me[listener] = 0;
+    reach_.contested[listener] = neighbour.hello ? neighbour.hello->duty.slots : 0;
     if (!neighbour.hello || neighbour.absent) {
         return;
     }
+    SlotSet owned = 0;
     for (const Link& link : neighbour.hello->links) {
+        reach_.contested[listener] |= owned & link.duty.slots;
+        owned |= link.duty.slots;
         if (link.from == self_) {
             reach_.from_me[listener] = link.quality;
             reach_.sure_from_me[listener] = std::min(link.quality, chance_alone(link.signal_db));

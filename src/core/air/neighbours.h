@@ -44,6 +44,8 @@ struct Reach {
     PerNeighbour<PerNeighbour<float>> from{};  // [sender][listener]
     // That a neighbour misses all its forwarders whom I cannot hear.
     PerNeighbour<float> missed_elsewhere{};
+    // The slots in which a neighbour sends, or hears several senders, if all use theirs.
+    PerNeighbour<SlotSet> contested{};
 };
 
 // Whom this node hears, how well, and whom they hear.
@@ -68,7 +70,9 @@ public:
     // How many frames the neighbours have sent, heard or not, since the last call.
     [[nodiscard]] unsigned take_frames_around() { return std::exchange(frames_around_, 0); }
     // Under heavy load the links are as good as ever but collide more. Roles must not follow that.
-    void set_congested(bool congested) { congested_ = congested; }
+    void set_congested(Instant now, bool congested) {
+        congested_ = congested ? congested_.value_or(now) : std::optional<Instant>{};
+    }
     // Drops the long silent. True if a forwarder has gone, become absent or come back since the last call.
     bool review(Instant now);
 
@@ -96,7 +100,7 @@ private:
     NodeId self_;
     bool mobile_;
     float weak_share_ = 0;
-    bool congested_ = false;
+    std::optional<Instant> congested_;  // since when
     bool forwarders_changed_ = false;
     std::vector<Neighbour> table_;
     std::vector<NodeId> ids_;  // the table's, packed for the search that every frame makes

@@ -45,6 +45,7 @@ constexpr int answer_doublings_max = 6;
 constexpr Duration discord_memory = 100s;
 constexpr std::size_t few_links = 3;
 constexpr int change_hellos = 2;
+constexpr int meeting_gap_slots = 97;  // odd, so that every owner gives up a slot in turn
 
 constexpr float forwarder_haste = 40;
 constexpr float console_haste = 60;
@@ -89,7 +90,7 @@ void Presence::follow_load(Instant now, Neighbours& neighbours) {
     const std::chrono::duration<float> passed = now - std::exchange(tended_, now);
     const bool is_busy = static_cast<float>(neighbours.take_frames_around()) > busy_rate * passed.count();
     // Until slots have settled, it takes far less traffic to make them collide.
-    neighbours.set_congested(load_.heavy || (is_busy && is_settling()));
+    neighbours.set_congested(now, load_.heavy || (is_busy && is_settling()));
     const bool was_settling = is_settling();
     settled_ += passed / (load_.in_service ? settling_time_in_service : settling_time);
     if (std::exchange(resuming_, false) && neighbours.is_as_remembered()) {
@@ -212,6 +213,13 @@ Instant Presence::hello_due() const {
         return due;
     }
     return std::min(due, std::max(heard_ + deafness, said_ + scaled(lonely_hello_gap, jitter_ * backoff_)));
+}
+
+std::optional<Slot> Presence::next_meeting(Slot slot) const {
+    if (!load_.heavy) {
+        return std::nullopt;
+    }
+    return (slot + meeting_gap_slots - 1) / meeting_gap_slots * meeting_gap_slots;
 }
 
 const Hello& Presence::say_hello(Instant now, const Neighbours& neighbours) {

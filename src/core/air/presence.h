@@ -12,6 +12,7 @@ struct Load {
     bool heavy = false;       // every slot is in use
     bool originates = false;  // it is a voter, so floods and marks start here
     int slots_needed = 1;     // to send this console's own commands
+    bool starved = false;     // neighbours have long had what it lacks, so they may not hear it
     int hunger = 0;
 };
 
@@ -35,6 +36,11 @@ public:
     [[nodiscard]] Instant hello_due() const;
     // Such a hello goes in a random slot, to reach neighbours that this node's own slots may not.
     [[nodiscard]] bool next_hello_strays() const { return strays_; }
+    // Under heavy load the link to a newcomer is born collided, both ways. So now and then all leave a
+    // slot free, and those who move, or seem unheard, say hello in it. This is the first such slot from
+    // `slot` on.
+    [[nodiscard]] std::optional<Slot> next_meeting(Slot slot) const;
+    [[nodiscard]] bool attends_meetings() const { return own_.mobile || load_.starved; }
     [[nodiscard]] const Hello& say_hello(Instant now, const Neighbours& neighbours);
 
 private:

@@ -17,6 +17,8 @@ constexpr float hunger_weight = 0.5F;
 // Every link wants a clean slot or two; a neck's links want more.
 constexpr float link_weight = 1;
 constexpr float neck_common = 8;
+// A node that few can hear cannot say what it lacks, and starves however much it receives.
+constexpr float unheard_price = 300;
 // At moderate load only forwarders send, and listeners should do well then too.
 constexpr float backbone_weight = 0.4F;
 // Weak neighbours show that frames carry further than they can be read, so that each slot harms strangers.
@@ -49,6 +51,7 @@ public:
             link_hardship_ += 2 * link_weights_[index];
             if (link.from == chooser) {
                 mine = {index, power};
+                chooser_link_ = index;
                 continue;
             }
             for (SlotSet left = link.duty.slots; left != 0; left &= left - 1) {
@@ -85,6 +88,9 @@ public:
     // The slots in which the chooser would get through.
     [[nodiscard]] SlotSet open() const { return open_; }
 
+    // The chance that it hears the chooser in some slot, roughly.
+    [[nodiscard]] float hears_chooser() const { return std::min(1.F, clean_by_link_[chooser_link_]); }
+
     void set_sending(int slot, bool sending) {
         count(sending ? silent_[slot] : sending_[slot], -1);
         count(sending ? sending_[slot] : silent_[slot], 1);
@@ -107,8 +113,9 @@ private:
     std::array<Outcome, cycle_slots> silent_{};
     std::array<Outcome, cycle_slots> sending_{};
     std::array<float, neighbours_max + 1> link_weights_{};
-    std::array<float, neighbours_max + 1> clean_by_link_{};
+    std::array<float, neighbours_max + 2> clean_by_link_{};
     SlotSet open_ = 0;
+    std::size_t chooser_link_ = neighbours_max + 1;
     float clean_ = 0;
     float link_hardship_ = 0;
     float weight_;
@@ -155,7 +162,11 @@ public:
             sum += listener.hardship();
         }
         chosen_ = chosen;
-        return sum;
+        float audience = 0;
+        for (std::size_t index = 0; index < listeners_.size(); index += own_.duty.forwarder ? 2 : 1) {
+            audience += listeners_[index].hears_chooser();
+        }
+        return sum + unheard_price / ((1 + audience) * (1 + audience));
     }
     // Slots that reach somebody. One that is already jammed for all harms nobody further, so without this
     // test every node of a tight cluster would pile into it.

@@ -1,27 +1,87 @@
 #include "core/forward/admission.h"
 
-#include <algorithm>
+#include <cmath>
 
 namespace emberline {
 
 namespace {
 
-constexpr int fade_per_hop = 4;
-constexpr float backlog_limit = 160;
-constexpr float pace_max = 36;    // commands a second, with no backlog
-constexpr float pace_min = 0.3F;  // so that no node can hold admission shut
+// All nodes take a step off at the same slots, so a backlog cannot be kept alive by its own echoes.
+constexpr int fade_slots = 20;
+constexpr float intake_min = 6;
+constexpr int awaited_backlog_max = 300;
+
+constexpr float total_max = 33;
+constexpr float free_backlog = 70;
+constexpr float backlog_limit = 190;
+constexpr float rate_memory_s = 1;
+constexpr float pace_min = 0.3F;  // so that even a stalled order lets an urgent command out
 constexpr int burst = 2;
+
+std::int64_t faded_by(Slot slot) {
+    return slot / fade_slots * backlog_step;
+}
 
 }  // namespace
 
-int backlog_around(int own, int neighbours_worst) {
-    return std::max(own, neighbours_worst - fade_per_hop);
+void Admission::note_own_backlog(Slot slot, int backlog, float intake) {
+    own_backlog_ = backlog;
+    if (intake >= intake_min && backlog <= awaited_backlog_max) {
+        hear_backlog(slot, backlog);
+    }
 }
 
-bool Admission::admit(Instant now, int backlog) {
-    const float room = std::max(0.F, 1 - static_cast<float>(backlog) / backlog_limit);
+void Admission::hear_backlog(Slot slot, int backlog) {
+    worst_at_slot_zero_ =
+        std::max(worst_at_slot_zero_, std::min(backlog, awaited_backlog_max) + faded_by(slot));
+}
+
+int Admission::worst_backlog(Slot slot) const {
+    return static_cast<int>(
+        std::clamp<std::int64_t>(worst_at_slot_zero_ - faded_by(slot), 0, awaited_backlog_max));
+}
+
+void Admission::note_marks(Instant now, std::span<const Mark> sources) {
+    const float kept = std::exp(-std::chrono::duration<float>(now - noted_).count() / rate_memory_s);
+    noted_ = now;
+    for (std::size_t lane = streams_.size(); lane < sources.size(); ++lane) {
+        streams_.push_back({sources[lane].count});
+    }
+    streams_.resize(sources.size());
+    for (std::size_t lane = 0; lane < sources.size(); ++lane) {
+        auto& [count, rate] = streams_[lane];
+        const std::uint64_t added = sources[lane].count - std::min(count, sources[lane].count);
+        rate = std::min(total_max, rate * kept + static_cast<float>(added) / rate_memory_s);
+        count = sources[lane].count;
+    }
+}
+
+// The level at which this console and all faster ones would share what the slower ones leave.
+float Admission::fair_share(float total, Lane own_lane) const {
+    boost::container::static_vector<float, consoles_max> rates;
+    for (std::size_t lane = 0; lane < streams_.size(); ++lane) {
+        if (lane != own_lane) {
+            rates.push_back(streams_[lane].rate);
+        }
+    }
+    std::ranges::sort(rates);
+    auto sharers = static_cast<float>(rates.size() + 1);
+    for (const float rate : rates) {
+        if (rate * sharers >= total) {
+            break;
+        }
+        total -= rate;
+        sharers -= 1;
+    }
+    return total / sharers;
+}
+
+bool Admission::admit(Instant now, Slot slot, Lane own_lane) {
+    const auto backlog = static_cast<float>(std::max(own_backlog_, worst_backlog(slot)));
+    const float room = std::clamp((backlog_limit - backlog) / (backlog_limit - free_backlog), 0.F, 1.F);
+    const float pace = std::max(pace_min, fair_share(total_max * room, own_lane));
     const auto gap = std::chrono::duration_cast<Duration>(
-        std::chrono::duration<float>{1 / std::max(pace_min, pace_max * room)});
+        std::chrono::duration<float>{static_cast<float>(pieces_) / pace});
     if (now - paid_until_ < gap) {
         return false;
     }

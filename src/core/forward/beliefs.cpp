@@ -13,6 +13,17 @@ constexpr float trust = 0.95F;
 // How far to count on the forwarders that a neighbour hears and I do not.
 constexpr float trust_elsewhere = 0.7F;
 
+// Of a link's quality, in a slot that others own too, and in one that they do not.
+constexpr float contested_share = 0.1F;
+constexpr float clean_boost = 1.2F;
+
+constexpr Duration row_time = 50ms;
+constexpr float unsolved_chance = 0.05F;
+constexpr float chance_min = 0.0001F;
+constexpr Duration overdue_doubling = 250ms;
+constexpr float overdue_doublings_max = 2;
+constexpr Batch bonus_batches_max = 8;
+
 constexpr float lead_trust = 0;
 constexpr float heavy_lead_trust = 1;
 
@@ -21,10 +32,8 @@ constexpr float forwarder_weight = 2;
 constexpr float plea_weight = 10;
 constexpr Duration plea_time = 500ms;
 // Equal ranks may hide different rows.
-constexpr float tie_deficit = 0.02F;
 constexpr float plea_tie_deficit = 0.8F;
 
-constexpr Duration report_time = 3s;
 // Mere doubt about a batch fades; only reports keep it in play.
 constexpr Duration doubt_time = 1500ms;
 constexpr float need_min = 0.25F;
@@ -32,6 +41,35 @@ constexpr int mixed_batches_max = 3;
 constexpr float older_batch_bonus = 2;
 // Under heavy load some symbols go to any open batch, so that no wrong belief can starve one.
 constexpr double exploring_share = 0.06;
+
+float ratio(Duration span, Duration unit) {
+    return std::chrono::duration<float>(span) / unit;
+}
+
+// Under heavy load most of what a neighbour gets is never overheard, so a reported lack soon goes stale:
+// the smaller, the sooner.
+float chance_of_helping(const Stock::Shelf& shelf, float their_rank, Duration report_age) {
+    const float lack = static_cast<float>(shelf.rank) - their_rank;
+    const float floor = shelf.width > shelf.rank && report_age < doubt_time ? unsolved_chance : chance_min;
+    if (lack <= 0) {
+        return floor;
+    }
+    const float staleness = ratio(report_age, row_time) / std::max(1.F, lack);
+    return std::max(floor, std::min(1.F, lack) * std::exp(-staleness * staleness));
+}
+
+// `late` is how long after this node's last new row the neighbour still lacked some.
+float overdue_bonus(Duration late) {
+    return late <= Duration{} ? 1 : std::exp2(std::min(ratio(late, overdue_doubling), overdue_doublings_max));
+}
+
+// A link's quality is a mean over its slots. With every slot in use, it is known which of them collide.
+void apply_slot(PerNeighbour<float>& chances, const Neighbours& neighbours, std::optional<Slot> busy_slot) {
+    for (NeighbourIndex listener = 0; busy_slot && listener < neighbours.table().size(); ++listener) {
+        const bool contested = (neighbours.reach().contested[listener] >> *busy_slot % cycle_slots & 1U) != 0;
+        chances[listener] = std::min(1.F, chances[listener] * (contested ? contested_share : clean_boost));
+    }
+}
 
 }  // namespace
 
@@ -52,7 +90,7 @@ void Beliefs::retire(Batch floor) {
 
 void Beliefs::hear_report(Instant now, NeighbourIndex neighbour, const Report& report,
                           std::span<const Term> terms, const Stock& stock, bool heavy) {
-    peers_[neighbour] = {now, report.first_open(), report.frontier.parcels, report.backlog, report.plea};
+    peers_[neighbour] = {now, report.first_open(), report.frontier.parcels, report.plea};
     const bool is_whole = !report.is_full();
     for (auto batch = ranks_.lower_bound(report.first_listed());
          batch != ranks_.end() && (is_whole || batch->first < report.ranks.back().batch); ++batch) {
@@ -103,17 +141,21 @@ void Beliefs::raise(const PerNeighbour<float>& chances, std::size_t count, Batch
 }
 
 void Beliefs::expect_heard(const Neighbours& neighbours, NeighbourIndex sender, BatchRange batches,
-                           const Stock& stock) {
-    raise(neighbours.reach().from[sender], neighbours.table().size(), batches, stock, sender);
+                           const Stock& stock, std::optional<Slot> busy_slot) {
+    PerNeighbour<float> chances = neighbours.reach().from[sender];
+    apply_slot(chances, neighbours, busy_slot);
+    raise(chances, neighbours.table().size(), batches, stock, sender);
 }
 
-void Beliefs::expect_mine_heard(const Neighbours& neighbours, BatchRange batches, const Stock& stock) {
+void Beliefs::expect_mine_heard(const Neighbours& neighbours, BatchRange batches, const Stock& stock,
+                                std::optional<Slot> busy_slot) {
     const Reach& reach = neighbours.reach();
-    PerNeighbour<float> chances{};
+    PerNeighbour<float> chances = reach.from_me;
+    apply_slot(chances, neighbours, busy_slot);
     for (NeighbourIndex listener = 0; listener < neighbours.table().size(); ++listener) {
         const float elsewhere =
             peers_[listener].plea > 0 ? 0 : trust_elsewhere * (1 - reach.missed_elsewhere[listener]);
-        chances[listener] = 1 - (1 - reach.from_me[listener]) * (1 - elsewhere);
+        chances[listener] = 1 - (1 - chances[listener]) * (1 - elsewhere);
     }
     raise(chances, neighbours.table().size(), batches, stock, std::nullopt);
 }
@@ -139,60 +181,83 @@ Offer Beliefs::best_offer(Instant now, const Neighbours& neighbours, const Stock
                           Random& random) {
     const std::size_t count = neighbours.table().size();
     PerNeighbour<float> weights{};
-    PerNeighbour<float> deficits{};
-    Offer offer;
+    float marks_value = 0;
     for (NeighbourIndex index = 0; index < count; ++index) {
         const Peer& peer = peers_[index];
         weights[index] =
             neighbours.reach().from_me[index] * weight(now, neighbours.table()[index], peer, stance);
         if (peer.plea > 0 && now - *peer.reported < plea_time &&
             peer.frontier_parcels < stance.frontier.parcels) {
-            offer.value = std::max(offer.value, weights[index]);
+            marks_value = std::max(marks_value, weights[index]);
         }
     }
     if (std::ranges::max(weights) == 0) {
-        return offer;
+        return {};
     }
+    apply_slot(weights, neighbours, stance.heavy ? std::optional{stance.slot} : std::nullopt);
+    const std::span<const float> listeners{weights.data(), count};
+    Offer offer = stance.heavy ? best_batch(now, listeners, stock, stance.first_open, random)
+                               : best_mix(now, listeners, stock);
+    offer.value = std::max(offer.value, marks_value);
+    return offer;
+}
 
-    float best_score = 0;
+Offer Beliefs::best_mix(Instant now, std::span<const float> weights, const Stock& stock) {
+    Offer offer;
+    PerNeighbour<float> deficits{};
     int needed_batches = 0;
-    const bool exploring = stance.heavy && random.chance(exploring_share);
     for (const auto& [batch, shelf] : stock.shelves()) {
         const PerNeighbour<float>& ranks = ranks_[batch];
-        const float offered =
-            static_cast<float>(shelf.rank) + (stance.heavy && batch >= stance.first_open ? tie_deficit : 0);
         PerNeighbour<float> here{};
         float need = 0;
-        for (NeighbourIndex index = 0; index < count; ++index) {
+        for (NeighbourIndex index = 0; index < weights.size(); ++index) {
             const Peer& peer = peers_[index];
             const Instant evidence = std::max(shelf.touched, peer.reported.value_or(shelf.touched));
             if (peer.first_open <= batch && now - evidence < doubt_time) {
-                here[index] = std::clamp(offered - ranks[index], 0.F, 1.F);
+                here[index] = std::clamp(static_cast<float>(shelf.rank) - ranks[index], 0.F, 1.F);
                 need += weights[index] * here[index];
             }
         }
-        if (shelf.rank == 0 || need <= (stance.heavy ? 0 : need_min)) {
-            continue;
-        }
-        ++needed_batches;
-        if (stance.heavy) {
-            const float bonus = std::pow(
-                older_batch_bonus, static_cast<float>(std::clamp<Batch>(stance.first_open - batch, -20, 20)));
-            // One batch a symbol: mixing them would keep the older from being solved.
-            if (exploring ? random.below(needed_batches) == 0 : need * bonus > best_score) {
-                best_score = need * bonus;
-                offer = {BatchRange{batch, batch}, need};
-            }
-        } else if (needed_batches <= mixed_batches_max) {
+        if (shelf.rank > 0 && need > need_min && ++needed_batches <= mixed_batches_max) {
             offer.batches = {offer.batches ? offer.batches->first : batch, batch};
             std::ranges::transform(deficits, here, deficits.begin(), std::plus{});
         }
     }
-    float value = 0;
-    for (NeighbourIndex index = 0; index < count; ++index) {
-        value += weights[index] * std::min(1.F, deficits[index]);
+    for (NeighbourIndex index = 0; index < weights.size(); ++index) {
+        offer.value += weights[index] * std::min(1.F, deficits[index]);
     }
-    offer.value = std::max(offer.value, value);
+    return offer;
+}
+
+// One batch a symbol: mixing them would keep the older from being solved.
+Offer Beliefs::best_batch(Instant now, std::span<const float> weights, const Stock& stock, Batch first_open,
+                          Random& random) {
+    Offer offer;
+    float best_score = 0;
+    int needed_batches = 0;
+    const bool exploring = random.chance(exploring_share);
+    for (const auto& [batch, shelf] : stock.shelves()) {
+        const PerNeighbour<float>& ranks = ranks_[batch];
+        float need = 0;
+        float score = 0;
+        for (NeighbourIndex index = 0; index < weights.size() && shelf.rank > 0; ++index) {
+            if (const Peer& peer = peers_[index]; peer.reported && peer.first_open <= batch) {
+                const float chance = chance_of_helping(shelf, ranks[index], now - *peer.reported);
+                need += weights[index] * chance;
+                score += weights[index] * chance * overdue_bonus(*peer.reported - shelf.touched);
+            }
+        }
+        if (need == 0) {
+            continue;
+        }
+        const auto age =
+            static_cast<float>(std::clamp(first_open - batch, -bonus_batches_max, bonus_batches_max));
+        score *= std::pow(older_batch_bonus, age);
+        if (exploring ? random.below(++needed_batches) == 0 : score > best_score) {
+            best_score = score;
+            offer = {BatchRange{batch, batch}, need};
+        }
+    }
     return offer;
 }
 
@@ -215,16 +280,6 @@ std::optional<Batch> Beliefs::oldest_unshared(Instant now, const Stock& stock) {
         }
     }
     return std::nullopt;
-}
-
-int Beliefs::backlog(Instant now) const {
-    int worst = 0;
-    for (const Peer& peer : peers_) {
-        if (peer.backlog > worst && now - *peer.reported < report_time) {
-            worst = peer.backlog;
-        }
-    }
-    return worst;
 }
 
 }  // namespace emberline

@@ -21,14 +21,16 @@ public:
                      const Stock& stock, bool heavy);
     // A neighbour sent a mix of these batches. Its report, already heard, says how much it had.
     void expect_heard(const Neighbours& neighbours, NeighbourIndex sender, BatchRange batches,
-                      const Stock& stock);
-    void expect_mine_heard(const Neighbours& neighbours, BatchRange batches, const Stock& stock);
+                      const Stock& stock, std::optional<Slot> busy_slot);
+    void expect_mine_heard(const Neighbours& neighbours, BatchRange batches, const Stock& stock,
+                           std::optional<Slot> busy_slot);
     // This node's marks have gone out, so pleas for them are answered.
     void expect_marks_heard(std::uint64_t frontier_parcels);
 
     struct Stance {
         bool volunteers = false;  // it forwards unasked
         bool heavy = false;
+        Slot slot = 0;
         Tally frontier;
         Batch first_open = 0;
     };
@@ -36,20 +38,21 @@ public:
                                    Stance stance, Random& random);
     // The oldest batch of which even the best-off neighbour that reports lacks a whole row.
     [[nodiscard]] std::optional<Batch> oldest_unshared(Instant now, const Stock& stock);
-    // The worst backlog that a neighbour has reported lately.
-    [[nodiscard]] int backlog(Instant now) const;
 
 private:
     struct Peer {
         std::optional<Instant> reported;
         Batch first_open = 0;
         std::uint64_t frontier_parcels = 0;
-        int backlog = 0;
         int plea = 0;
     };
 
     void raise(const PerNeighbour<float>& chances, std::size_t count, BatchRange batches, const Stock& stock,
                std::optional<NeighbourIndex> sender);
+    // Each takes how much every neighbour counts.
+    [[nodiscard]] Offer best_mix(Instant now, std::span<const float> weights, const Stock& stock);
+    [[nodiscard]] Offer best_batch(Instant now, std::span<const float> weights, const Stock& stock,
+                                   Batch first_open, Random& random);
     [[nodiscard]] float weight(Instant now, const Neighbour& neighbour, const Peer& peer,
                                Stance stance) const;
 

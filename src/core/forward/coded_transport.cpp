@@ -86,7 +86,7 @@ public:
             live_.follow_order(now, slot);
             live_.courier().tend(now, slot);
             if (order_.can_stamp()) {
-                live_.admit(now);
+                live_.admit(now, slot);
             }
             if (link_.can_send_in(now, slot)) {
                 send = use_slot(now, slot);
@@ -125,6 +125,10 @@ private:
         next_slot_ = order_.can_stamp() ? first : first + slots_until_own(first);
         if (presence_.next_hello_strays()) {
             next_slot_ = std::clamp(link_.clock().slot_at(presence_.hello_due()) + 2, first, next_slot_);
+        }
+        if (const auto meeting =
+                presence_.attends_meetings() ? presence_.next_meeting(first) : std::nullopt) {
+            next_slot_ = std::min(*meeting, next_slot_);
         }
         if (const auto errand = live_.courier().next_slot()) {
             next_slot_ = std::clamp(*errand, first, next_slot_);
@@ -175,7 +179,11 @@ private:
             return errand(slot, *turn);
         }
         const bool hello_due = now >= presence_.hello_due();
-        if (hello_due && presence_.next_hello_strays()) {
+        const bool meeting = presence_.next_meeting(slot) == slot;
+        if (meeting && !presence_.attends_meetings()) {
+            return std::nullopt;
+        }
+        if (meeting || (hello_due && presence_.next_hello_strays())) {
             Send send = hello(now, slot, random_.below(stray_delay_steps));
             send.transmission.only_if_clear = true;
             return send;

@@ -12,6 +12,7 @@ namespace {
 constexpr float heavy_rate = 15;
 constexpr int heavy_backlog = 40;
 // A node that is stuck catches up by other means, and must not hold back the consoles meanwhile.
+constexpr Duration starving_time = 1s;
 constexpr Duration stuck_time = 3s;
 // While parcels wait, forwarders speak this often whatever the price, so no lost mark stops the order.
 constexpr Duration trickle_gap = 2s;
@@ -31,6 +32,8 @@ constexpr Duration news_doubling = 25ms;
 constexpr Duration mending_time = 800ms;
 constexpr int mixed_span_max = 3;
 constexpr int marks_bits_min = 70;
+// A node far short of a batch needs a long recipe to pass anything on, and marks can wait until it is not.
+constexpr int heavy_marks_bits_min = 24;
 constexpr float hunger_memory_slots = 30;
 constexpr float rows_per_hunger = 4;
 constexpr float slots_per_own_rate = 0.5F;
@@ -98,6 +101,7 @@ void Live::flood(Instant now, const Parcel& parcel) {
     }
     count_pieces(now, pieces);
     own_tempo_.count(now, console_ ? pieces : 0);
+    admission_.note_stamped(pieces);
     unsent_.insert(unsent_.end(), pieces, batch_of(parcel.stamp));
 }
 
@@ -105,10 +109,12 @@ void Live::note_noise(Instant now) {
     shortfall_.hear_noise(now);
 }
 
-void Live::admit(Instant now) {
+void Live::admit(Instant now, Slot slot) {
     const bool waits_for_slots = std::ssize(unsent_) >= unsent_max;
-    if (!waits_for_slots &&
-        admission_.admit(now, std::max(backlog(now), static_cast<int>(order_.backlog())))) {
+    admission_.note_own_backlog(slot, backlog(), tempo_.quick_rate(now));
+    const auto& lanes = order_.lineup().lanes;
+    const Lane own_lane = std::ranges::find(lanes, neighbours_.self()) - lanes.begin();
+    if (!waits_for_slots && admission_.admit(now, slot, own_lane)) {
         order_.stamp_one(now);
     }
 }
@@ -135,8 +141,10 @@ bool Live::hear(Instant now, Incoming& frame) {
     std::vector<Parcel> parcels;
     if (stock_.add(now, span_of(terms), symbol, parcels)) {
         count_pieces(now, 1);
-        progressed_ =
+        const bool is_oldest =
             PieceName::of(terms.front().column).batch <= batch_of(order_.marks().holding.through + 1);
+        // Under heavy load a leap to a checkpoint costs far more than waiting to be served.
+        progressed_ = is_oldest || heavy_;
     }
     for (Parcel& parcel : parcels) {
         order_.hear_parcel(std::move(parcel));
@@ -159,25 +167,27 @@ bool Live::hear(Instant now, Incoming& frame) {
     frontier_news_.hear(neighbours_, frame.heard.index, report.frontier.parcels,
                         order_.marks().frontier.parcels);
 
+    admission_.hear_backlog(frame.origin.slot, report.backlog);
     beliefs_.hear_report(now, frame.heard.index, report, span_of(terms), stock_, heavy_);
     shortfall_.hear_report(now, report, stock_, order_.marks());
     if (!terms.empty()) {
         const BatchRange batches{PieceName::of(terms.front().column).batch,
                                  PieceName::of(terms.back().column).batch};
-        beliefs_.expect_heard(neighbours_, frame.heard.index, batches, stock_);
+        beliefs_.expect_heard(neighbours_, frame.heard.index, batches, stock_,
+                              heavy_ ? std::optional{frame.origin.slot} : std::nullopt);
     }
     return true;
 }
 
-int Live::backlog(Instant now) const {
-    const bool counts = shortfall_.stuck_for(now) < stuck_time;
-    return backlog_around(counts ? static_cast<int>(std::min<std::uint64_t>(order_.backlog(), 1000)) : 0,
-                          beliefs_.backlog(now));
+// In pieces, where that is more than in parcels.
+int Live::backlog() const {
+    return std::max(static_cast<int>(std::min<std::uint64_t>(order_.backlog(), 1000)),
+                    stock_.width_after(batch_of(order_.marks().frontier.through)));
 }
 
 bool Live::is_heavy(Instant now) const {
     return tempo_.quick_rate(now) >= heavy_rate ||
-           (backlog(now) >= heavy_backlog && shortfall_.stuck_for(now) < stuck_time);
+           (worst_backlog_ >= heavy_backlog && shortfall_.stuck_for(now) < stuck_time);
 }
 
 Load Live::load(Instant now) const {
@@ -185,6 +195,7 @@ Load Live::load(Instant now) const {
             .heavy = is_heavy(now),
             .originates = std::ranges::count(order_.lineup().seats, neighbours_.self()) > 0,
             .slots_needed = std::max(1, static_cast<int>(slots_per_own_rate * own_tempo_.quick_rate(now))),
+            .starved = shortfall_.behind_for(now) > starving_time,
             .hunger = std::min(hunger_max, static_cast<int>(hunger_ / rows_per_hunger))};
 }
 
@@ -223,7 +234,7 @@ std::optional<BatchRange> Live::widened(Instant now, std::optional<BatchRange> n
         const BatchRange wider =
             batches ? BatchRange{std::min(batch, batches->first), std::max(batch, batches->last)}
                     : BatchRange{batch, batch};
-        if (now - shelf.touched < mending_time && wider.last - wider.first < mixed_span_max) {
+        if (now - shelf.touched < mending_time && wider.last - wider.first < (heavy_ ? 1 : mixed_span_max)) {
             batches = wider;
         }
     }
@@ -243,12 +254,18 @@ std::optional<Live::Intent> Live::intent(Instant now, Slot slot, bool forwarder)
     beliefs_.retire(stock_.floor());
     budget_.forgive_if_idle(now);
 
+    admission_.note_own_backlog(slot, backlog(), tempo_.quick_rate(now));
+    worst_backlog_ = admission_.worst_backlog(slot);
+    if (console_) {
+        admission_.note_marks(now, marks.sources);
+    }
     const bool heavy = heavy_ = is_heavy(now);
     hunger_ += ((heavy ? static_cast<float>(shortfall_.lag(stock_)) : 0) - hunger_) / hunger_memory_slots;
     const auto& seats = order_.lineup().seats;
     const bool has_own_marks = console_ || std::ranges::find(seats, neighbours_.self()) != seats.end();
     const Beliefs::Stance stance{.volunteers = forwarder || heavy || now < originating_until_,
                                  .heavy = heavy,
+                                 .slot = slot,
                                  .frontier = marks.frontier,
                                  .first_open = batch_of(marks.holding.through + 1)};
     const Offer offer = beliefs_.best_offer(now, neighbours_, stock_, stance, random_);
@@ -283,11 +300,11 @@ std::optional<Live::Intent> Live::intent(Instant now, Slot slot, bool forwarder)
     return std::nullopt;
 }
 
-Report Live::report(Instant now) {
+Report Live::report(Instant now, Slot slot) {
     const Marks& marks = order_.marks();
     Report report{.frontier = marks.frontier,
                   .holding = marks.holding,
-                  .backlog = backlog(now),
+                  .backlog = admission_.worst_backlog(slot),
                   .plea = shortfall_.plead(now)};
     const Stock::Shelves& shelves = stock_.shelves();
     const auto open_batches =
@@ -317,11 +334,12 @@ Stamp Live::count_base(Instant now) const {
 
 Purpose Live::write_news(Instant now, const Origin& origin, std::optional<BatchRange> batches,
                          std::size_t bytes_max, BitWriter& out) {
-    const Report news = report(now);
+    const Report news = report(now, origin.slot);
     write_report(out, origin, news);
 
     const std::size_t lineup_bits = order_.lineup().lanes.size() + order_.lineup().seats.size();
-    const std::size_t reserved_bits = out.bit_count() + 8 * piece_symbol_bytes + lineup_bits + marks_bits_min;
+    const std::size_t reserved_bits = out.bit_count() + 8 * piece_symbol_bytes + lineup_bits +
+                                      (heavy_ ? heavy_marks_bits_min : marks_bits_min);
     Combination mixed;
     if (batches && 8 * bytes_max > reserved_bits) {
         mixed = stock_.mix(origin, *batches, 8 * bytes_max - reserved_bits, random_);
@@ -332,7 +350,8 @@ Purpose Live::write_news(Instant now, const Origin& origin, std::optional<BatchR
     out.flag(!mixed.terms.empty());
     if (!mixed.terms.empty()) {
         write_recipe(out, origin, span_of(mixed.terms));
-        beliefs_.expect_mine_heard(neighbours_, *batches, stock_);
+        beliefs_.expect_mine_heard(neighbours_, *batches, stock_,
+                                   heavy_ ? std::optional{origin.slot} : std::nullopt);
     }
     if (batches && !unsent_.empty() && batches->last >= unsent_.front()) {
         unsent_.pop_front();

@@ -22,7 +22,7 @@ public:
 
     // Follows ordering: its view, its frontier, and the parcels that it releases.
     void follow_order(Instant now, Slot slot);
-    void admit(Instant now);
+    void admit(Instant now, Slot slot);
     // A frame in a forwarder's slot was lost.
     void note_noise(Instant now);
     // Any frame, of any kind, from a neighbour.
@@ -55,9 +55,9 @@ private:
     [[nodiscard]] float marks_value(Instant now);
     [[nodiscard]] bool leaves_marks_to_errands(Instant now, Slot slot) const;
     void count_pieces(Instant now, int pieces);
-    [[nodiscard]] int backlog(Instant now) const;
+    [[nodiscard]] int backlog() const;
     [[nodiscard]] bool is_heavy(Instant now) const;
-    [[nodiscard]] Report report(Instant now);
+    [[nodiscard]] Report report(Instant now, Slot slot);
     [[nodiscard]] Stamp count_base(Instant now) const;
 
     OrderFeed& order_;
@@ -83,6 +83,7 @@ private:
     std::uint64_t frontier_when_spoke_ = 0;
     std::deque<Batch> unsent_;  // of each piece that starts from here and has not had a slot
     Batch next_survey_ = 0;
+    int worst_backlog_ = 0;
     float hunger_ = 0;
     bool forwarder_ = false;
     bool in_rounds_ = false;

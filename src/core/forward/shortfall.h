@@ -28,6 +28,8 @@ public:
     [[nodiscard]] int plead(Instant now);
     // How long the frontier has stood still with parcels waiting.
     [[nodiscard]] Duration stuck_for(Instant now) const { return waiting_ ? now - moved_ : Duration{}; }
+    // How long a neighbour has held through a point that this node has not reached.
+    [[nodiscard]] Duration behind_for(Instant now) const { return now - holding_.after({}).value_or(now); }
     // By how many rows the neighbours lead.
     [[nodiscard]] int lag(const Stock& stock) const;
 

@@ -1,5 +1,7 @@
 #include "core/forward/stock.h"
 
+#include <utility>
+
 namespace emberline {
 
 using namespace std::chrono_literals;
@@ -57,7 +59,17 @@ void thin_out(RowList& rows, Random& random) {
 
 }  // namespace
 
-void Stock::note_row(Instant now, Column pivot) {
+void Stock::note_row(Instant now, Column pivot, std::span<const Term> terms) {
+    for (auto term = terms.begin(); term != terms.end();) {
+        const Batch batch = PieceName::of(term->column).batch;
+        Shelf& named = shelves_[batch];
+        for (; term != terms.end() && PieceName::of(term->column).batch == batch; ++term) {
+            const PieceName name = PieceName::of(term->column);
+            const int more = std::max(0, name.place + 1 - named.lane_widths[name.lane]);
+            named.lane_widths[name.lane] += more;
+            named.width += more;
+        }
+    }
     Shelf& shelf = shelves_[PieceName::of(pivot).batch];
     ++shelf.rank;
     shelf.touched = now;
@@ -82,7 +94,7 @@ bool Stock::add(Instant now, std::span<const Term> terms, ByteView symbol, std::
     if (!pivot) {
         return false;
     }
-    note_row(now, *pivot);
+    note_row(now, *pivot, terms);
     for (const Column column : solved) {
         if (auto parcel = join_parcel(decoder_, column)) {
             parcels_.emplace(parcel->stamp, parcel->lane);
@@ -123,6 +135,9 @@ void Stock::void_lanes(std::uint32_t lanes, Stamp cut) {
     for (auto& [batch, shelf] : shelves_) {
         shelf.rank = static_cast<int>(decoder_.rows().lower_bound(PieceName{batch + 1}.column()) -
                                       decoder_.rows().lower_bound(PieceName{batch}.column()));
+        for (Lane lane = 0; lane < consoles_max && batch > batch_of(cut); ++lane) {
+            shelf.width -= changed(lane) ? std::exchange(shelf.lane_widths[lane], 0) : 0;
+        }
     }
 }
 
@@ -144,6 +159,14 @@ Combination Stock::mix(const Origin& origin, BatchRange batches, std::size_t roo
 int Stock::rank(Batch batch) const {
     const auto shelf = shelves_.find(batch);
     return shelf == shelves_.end() ? 0 : shelf->second.rank;
+}
+
+int Stock::width_after(Batch batch) const {
+    int width = 0;
+    for (auto shelf = shelves_.upper_bound(batch); shelf != shelves_.end(); ++shelf) {
+        width += shelf->second.width;
+    }
+    return width;
 }
 
 int Stock::pivots_outside(Batch batch, std::span<const Term> terms) const {

@@ -18,8 +18,10 @@ class Stock {
 public:
     struct Shelf {
         int rank = 0;
+        int width = 0;                  // the pieces that its rows show to exist
         Instant touched;                // when its rank last rose
         std::optional<Instant> passed;  // when the frontier passed the batch
+        std::array<std::uint16_t, consoles_max> lane_widths{};
     };
     using Shelves = boost::container::flat_map<Batch, Shelf>;
 
@@ -40,6 +42,7 @@ public:
     [[nodiscard]] int rank(Batch batch) const;
     // The rows of a batch whose pivots are not among `terms`.
     [[nodiscard]] int pivots_outside(Batch batch, std::span<const Term> terms) const;
+    [[nodiscard]] int width_after(Batch batch) const;
     [[nodiscard]] Batch floor() const { return floor_; }
     [[nodiscard]] std::size_t parcels_after(Stamp stamp) const;
     [[nodiscard]] std::optional<Stamp> oldest_after(Stamp stamp) const;
@@ -47,7 +50,7 @@ public:
     [[nodiscard]] Stamp newest_stamp() const;
 
 private:
-    void note_row(Instant now, Column pivot);
+    void note_row(Instant now, Column pivot, std::span<const Term> terms);
 
     Decoder decoder_{piece_symbol_bytes};
     Shelves shelves_;

@@ -1,7 +1,5 @@
 #include "core/wire/recipe.h"
 
-#include <utility>
-
 #include "core/base/random.h"
 
 namespace emberline {
@@ -11,7 +9,7 @@ namespace {
 // The layout: batches, each with a bit for every lane; for each lane present, one run of places; then the
 // exceptions, which are the columns in those runs whose factor is not the implied one.
 constexpr unsigned lane_count_bits = 5;
-constexpr unsigned exception_gap_order = 1;
+constexpr unsigned exception_gap_order = 2;
 constexpr std::uint64_t batches_max = 8;
 constexpr std::size_t columns_max = 1024;
 constexpr Batch batch_limit = Batch{1} << 34U;  // past any slot's, and within a column's bits
@@ -44,6 +42,36 @@ void read_runs(BitReader& in, const Origin& origin, Batch batch, Lane lane_count
         const Column last = first + in.number_up_to(columns_max - std::min(columns_max, covered.size()));
         for (Column column = first; column <= last; ++column) {
             covered.push_back({column, implied_factor(origin, column)});
+        }
+    }
+}
+
+// A sender's pivots tend to be a batch's first columns, so the exceptions come in runs too.
+void write_exceptions(BitWriter& out, const Origin& origin, const RecipeTerms& covered) {
+    const auto is_exception = [&](Term term) { return term.factor != implied_factor(origin, term.column); };
+    for (auto next = covered.begin();;) {
+        const auto first = std::find_if(next, covered.end(), is_exception);
+        out.flag(first != covered.end());
+        if (first == covered.end()) {
+            return;
+        }
+        out.number(first - next, exception_gap_order);
+        next = std::find_if_not(first, covered.end(), is_exception);
+        out.number(next - first - 1);
+        std::for_each(first, next, [&](Term term) { out.bits(term.factor, factor_bits); });
+    }
+}
+
+void read_exceptions(BitReader& in, RecipeTerms& covered) {
+    for (std::size_t next = 0; in.flag();) {
+        next += in.number_up_to(covered.size(), exception_gap_order);
+        const std::size_t end = next + 1 + in.number_up_to(covered.size());
+        if (end > covered.size()) {
+            in.fail();
+            return;
+        }
+        for (; next < end; ++next) {
+            covered[next].factor = in.bits(factor_bits);
         }
     }
 }
@@ -88,17 +116,7 @@ void write_recipe(BitWriter& out, const Origin& origin, std::span<const Term> te
         term = end;
     }
 
-    const auto is_exception = [&](Term term) { return term.factor != implied_factor(origin, term.column); };
-    out.number(std::ranges::count_if(covered, is_exception));
-    std::size_t gap = 0;
-    for (const Term& term : covered) {
-        if (is_exception(term)) {
-            out.number(std::exchange(gap, 0), exception_gap_order);
-            out.bits(term.factor, factor_bits);
-        } else {
-            ++gap;
-        }
-    }
+    write_exceptions(out, origin, covered);
 }
 
 RecipeTerms read_recipe(BitReader& in, const Origin& origin) {
@@ -116,15 +134,7 @@ RecipeTerms read_recipe(BitReader& in, const Origin& origin) {
         }
     }
 
-    std::size_t next = 0;
-    for (auto left = in.number_up_to(covered.size()); left > 0; --left) {
-        next += in.number_up_to(covered.size(), exception_gap_order);
-        if (next >= covered.size()) {
-            in.fail();
-            break;
-        }
-        covered[next++].factor = in.bits(factor_bits);
-    }
+    read_exceptions(in, covered);
     covered.erase(std::remove_if(covered.begin(), covered.end(), [](Term term) { return term.factor == 0; }),
                   covered.end());
     return covered;

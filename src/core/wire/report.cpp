@@ -9,7 +9,6 @@ constexpr unsigned frontier_age_order = 8;
 constexpr unsigned holding_lead_order = 5;
 constexpr unsigned count_order = 2;
 constexpr unsigned small_bits = 2;
-constexpr int backlog_step = 4;
 constexpr std::uint64_t count_max = 1U << 20U;
 
 }  // namespace

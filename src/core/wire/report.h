@@ -19,6 +19,7 @@ struct BatchRank {
 inline constexpr std::size_t ranks_max = 3;
 inline constexpr std::size_t survey_ranks_max = 12;
 inline constexpr int plea_max = 3;
+inline constexpr int backlog_step = 4;
 
 struct Report {
     Tally frontier;
