@@ -320,6 +320,9 @@ Report Live::report(Instant now, Slot slot) {
     }
     if (report.survey) {
         next_survey_ = report.is_full() ? report.ranks.back().batch + 1 : 0;
+        if (report.is_full()) {
+            shortfall_.plead_on();
+        }
     }
     return report;
 }

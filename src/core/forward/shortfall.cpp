@@ -112,7 +112,8 @@ std::optional<Instant> Shortfall::next_plea() const {
         return overdue;
     }
     const int doublings =
-        std::clamp(std::max(fruitless_pleas_, pleas_ / 4) - quick_pleas, 0, plea_doublings_max);
+        unfinished_ ? 0
+                    : std::clamp(std::max(fruitless_pleas_, pleas_ / 4) - quick_pleas, 0, plea_doublings_max);
     return std::max(*overdue, pleaded_ + plea_gap * (1 << doublings));
 }
 
@@ -121,6 +122,7 @@ int Shortfall::plead(Instant now) {
         return 0;
     }
     pleaded_ = now;
+    unfinished_ = false;
     ++fruitless_pleas_;
     false_hints_ += noises_ >= hint_noises ? 1 : 0;
     return std::min(++pleas_, plea_max);

@@ -21,6 +21,8 @@ public:
         stability_due_ = firm ? due : std::min(due, stability_due_);
     }
     void reset();
+    // The last plea had no room to show all that may be lacking, so the next follows without backing off.
+    void plead_on() { unfinished_ = true; }
 
     [[nodiscard]] std::optional<Instant> next_plea() const;
     [[nodiscard]] bool is_due(Instant now) const { return emberline::is_due(now, next_plea()); }
@@ -65,6 +67,7 @@ private:
     int false_hints_ = 0;
     int pleas_ = 0;
     int fruitless_pleas_ = 0;
+    bool unfinished_ = false;
     bool waiting_ = false;
     bool forwarder_ = false;
 };
