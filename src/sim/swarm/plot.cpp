@@ -14,6 +14,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t small_mesh_nodes_max = 16;  // enough that voters have stand-ins
+constexpr Duration short_run_max = 90s;
 
 class Plotter {
 public:
@@ -37,7 +38,8 @@ public:
             const std::size_t bytes = random_.chance(0.7) ? piece_bytes : draw_count(random_, 1, bytes_max);
             scenario_.commands.push_back({at, console, bytes});
         };
-        for (auto left = static_cast<int>(rate * to_seconds(scenario_.duration)); left > 0; --left) {
+        for (auto left = static_cast<int>(rate * to_seconds(std::min(scenario_.duration, short_run_max)));
+             left > 0; --left) {
             const TrueTime at = any_time();
             offer(at, draw_one(random_, consoles_));
         }
@@ -75,7 +77,8 @@ public:
             }
         }
         // Voters are replaced only once they have been gone for a good while.
-        for (std::size_t left = random_.chance(0.3) ? draw_count(random_, 1, 3) : 0; left > 0; --left) {
+        const bool voters_leave = scenario_.duration > short_run_max || random_.chance(0.3);
+        for (std::size_t left = voters_leave ? draw_count(random_, 1, 3) : 0; left > 0; --left) {
             const FaultKind kind = draw_one(random_, kinds);
             const NodeId founder = draw_one(random_, founders_);
             add_fault(kind, any_time() / 3, scenario_.duration, {founder});
@@ -166,7 +169,9 @@ private:
 Plot draw_plot(std::uint64_t seed, std::optional<std::size_t> nodes) {
     Random random{Random{Seed{seed}}.split()};
     const std::size_t count = nodes.value_or(draw_count(random, 1, small_mesh_nodes_max));
-    Plot plot = draw_field(random, count, draw_span(random, 15s, 90s));
+    const bool is_long = count > voters_max && random.chance(0.15);
+    Plot plot = draw_field(random, count,
+                           is_long ? random.between(150s, 200s) : draw_span(random, 15s, short_run_max));
     // With a short warm-up, the faults strike while the mesh is being founded.
     const Duration founding = count > small_mesh_nodes_max ? 60s : 20s;
     plot.scenario.warmup = boot_spread + (random.chance(0.2) ? 0s : founding);
