@@ -18,9 +18,7 @@ public:
     void hear_rider(Instant now, NodeId neighbour, BitReader& in, LogIndex base);
 
     [[nodiscard]] std::optional<Instant> report_due() const { return fetcher_.report_due(); }
-    [[nodiscard]] std::optional<Instant> unanswered_due() const {
-        return fetcher_.is_unanswered() ? report_due() : std::nullopt;
-    }
+
     void compose_wants(Instant now, BitWriter& out);
     [[nodiscard]] bool owes_symbol(Instant now) { return server_.has_offer(now); }
     [[nodiscard]] std::optional<NodeId> guest(Instant now);

@@ -21,8 +21,7 @@ public:
     [[nodiscard]] Wants wants() const;
     // When our wants need a frame of their own. They ride on our other repair frames, which puts it off.
     [[nodiscard]] std::optional<Instant> report_due() const { return report_due_; }
-    // No symbol has come since our last report.
-    [[nodiscard]] bool is_unanswered() const { return !has_news_; }
+
     // The one neighbour that our next report asks to serve us, or no_node to ask them all.
     [[nodiscard]] NodeId choose_host(Instant now);
     void on_reported(Instant now);

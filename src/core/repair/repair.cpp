@@ -65,7 +65,7 @@ public:
     }
 
     [[nodiscard]] std::optional<Instant> stray_due() const {
-        return earliest({checkpoints_.request_due(), refill_.unanswered_due()});
+        return earliest({checkpoints_.request_due(), refill_.report_due()});
     }
 
     std::optional<NodeId> guest(Instant now) {

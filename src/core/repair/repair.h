@@ -30,8 +30,8 @@ public:
     [[nodiscard]] Urgency poll(Instant now);
     // When poll() may next give another answer with no other event.
     [[nodiscard]] std::optional<Instant> next_deadline() const;
-    // When this node next asks for something, unless it is being served. Its usual chances may all collide,
-    // as after a long deafness, so compose() then deserves one at a random time.
+    // When this node next asks for something. That deserves a chance at a random time: its usual ones are
+    // few, and after a long deafness they may all collide.
     [[nodiscard]] std::optional<Instant> stray_due() const;
     // A neighbour that alone is behind, and has named this node to serve it. While there is one, compose()
     // deserves every chance that the two of them can spare.
