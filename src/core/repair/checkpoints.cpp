@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include <utility>
+
 #include "core/repair/backoff.h"
 #include "core/repair/message_kind.h"
 
@@ -19,6 +21,8 @@ constexpr Duration live_reach = 6s;
 constexpr Duration patience = 2500ms;
 // A node that has never heard of more ordered parcels than this was cut off, and need not be patient.
 constexpr std::uint64_t unknown_parcels_max = 4;
+// Likewise one that has just heard nothing for a while, and lags by more than a usual step.
+constexpr std::uint64_t deaf_lag_parcels = 12;
 constexpr Duration request_delay_max = 150ms;
 constexpr Backoff retry{.first = 250ms, .quick_tries = 8, .longest = 20s};
 // The neighbour that we hear best may not hear us, so later requests are open to anyone in turn.
@@ -60,6 +64,8 @@ Checkpoints::Checkpoints(const TransportContext& context, Seed seed)
       ours_{order_.lineup().number, order_.marks().frontier.parcels},
       moved_(context.now - live_reach),
       progressed_(moved_),
+      heard_(moved_),
+      deafness_ended_(moved_),
       quiet_until_(context.now) {}
 
 void Checkpoints::follow(Instant now, const Standing& ours) {
@@ -86,25 +92,33 @@ bool Checkpoints::is_out_of_reach(const Standing& theirs) const {
 }
 
 bool Checkpoints::would_adopt(Instant now, const Standing& theirs) const {
-    return is_ahead(theirs) && (is_out_of_reach(theirs) || tries_ > 0 || now - moved_ >= live_reach ||
-                                (leader_ && now >= patience_ends()));
+    return is_ahead(theirs) && (is_out_of_reach(theirs) || shows_cut(now, theirs) || tries_ > 0 ||
+                                now - moved_ >= live_reach || (leader_ && now >= patience_ends()));
 }
 
 void Checkpoints::hear_standing(Instant now, NodeId neighbour, const Standing& theirs) {
+    if (now - std::exchange(heard_, now) >= live_reach) {
+        deafness_ended_ = now;
+    }
     if (!is_ahead(theirs)) {
         return;
     }
-    if (leader_) {
-        leader_->node = neighbour;
-        leader_->standing = theirs;
-        return;
+    if (!leader_) {
+        leader_ = Leader{.since = now};
+        quiet_until_ = std::max(quiet_until_, now + random_.between({}, request_delay_max));
+    }
+    leader_->node = neighbour;
+    leader_->standing = theirs;
+    leader_->after_cut |= shows_cut(now, theirs);
+}
+
+bool Checkpoints::shows_cut(Instant now, const Standing& theirs) const {
+    if (now - deafness_ended_ < patience) {
+        return theirs.frontier_parcels > ours_.frontier_parcels + deaf_lag_parcels;
     }
     // A stall also keeps a frontier still, but then a node knows of the parcels that wait.
-    const bool after_cut =
-        now - moved_ >= live_reach &&
-        theirs.frontier_parcels > ours_.frontier_parcels + order_.backlog() + unknown_parcels_max;
-    leader_ = Leader{neighbour, theirs, now, after_cut};
-    quiet_until_ = std::max(quiet_until_, now + random_.between({}, request_delay_max));
+    return now - moved_ >= live_reach &&
+           theirs.frontier_parcels > ours_.frontier_parcels + order_.backlog() + unknown_parcels_max;
 }
 
 std::optional<Instant> Checkpoints::request_due() const {

@@ -50,6 +50,7 @@ private:
 
     [[nodiscard]] bool is_ahead(const Standing& theirs) const;
     [[nodiscard]] bool is_out_of_reach(const Standing& theirs) const;
+    [[nodiscard]] bool shows_cut(Instant now, const Standing& theirs) const;
     [[nodiscard]] bool would_adopt(Instant now, const Standing& theirs) const;
     [[nodiscard]] Instant patience_ends() const;  // if there is a leader
     [[nodiscard]] Transfer* find(BlobId id);
@@ -65,6 +66,8 @@ private:
     Standing ours_;
     Instant moved_;       // our frontier or view
     Instant progressed_;  // those, or live traffic towards them
+    Instant heard_;
+    Instant deafness_ended_;
     std::optional<Leader> leader_;
     unsigned tries_ = 0;
     Instant quiet_until_;
