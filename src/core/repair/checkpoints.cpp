@@ -64,7 +64,7 @@ Checkpoints::Checkpoints(const TransportContext& context, Seed seed)
       ours_{order_.lineup().number, order_.marks().frontier.parcels},
       moved_(context.now - live_reach),
       progressed_(moved_),
-      heard_(moved_),
+      heard_(context.now),
       deafness_ended_(moved_),
       quiet_until_(context.now) {}
 

@@ -53,6 +53,17 @@ TEST(CatchUp, WorksAcrossASingleLink) {
     EXPECT_TRUE(mesh.run_until_all(120s, has_log(entries)));
 }
 
+TEST(CatchUp, ALoneNodeNamesOneHostUntilItIsWhole) {
+    RepairMesh mesh(3, 3);
+    const std::vector<Bytes> entries = log_of(200);
+    mesh.write_log(entries, [](std::size_t place) { return place != 4; });
+    ASSERT_TRUE(mesh.run_until_all(60s, [](const FakeNode& node) { return node.has_entry(50); }));
+    EXPECT_EQ(mesh.guests(), std::vector{mesh.node(4).config.id});
+    ASSERT_TRUE(mesh.run_until_all(60s, has_log(entries)));
+    mesh.run_for(3s);
+    EXPECT_TRUE(mesh.guests().empty());
+}
+
 TEST(CatchUp, EntriesOfEveryLengthArriveIntact) {
     RepairMesh mesh(8, 3);
     std::vector<Bytes> entries;
