@@ -141,6 +141,7 @@ bool Live::hear(Instant now, Incoming& frame) {
     std::vector<Parcel> parcels;
     if (stock_.add(now, span_of(terms), symbol, parcels)) {
         count_pieces(now, 1);
+        shortfall_.note_progress();
         const bool is_oldest =
             PieceName::of(terms.front().column).batch <= batch_of(order_.marks().holding.through + 1);
         // Under heavy load a leap to a checkpoint costs far more than waiting to be served.

@@ -61,9 +61,7 @@ void Shortfall::update(Instant now, const Stock& stock, const Marks& marks, std:
         moved_ = now;
     }
     if (had + marks.frontier.parcels != progress_) {
-        fruitless_pleas_ = 0;
-        pleas_ = std::min(pleas_, plea_max);
-        false_hints_ = 0;
+        note_progress();
     }
     progress_ = had + marks.frontier.parcels;
     frontier_parcels_ = marks.frontier.parcels;
@@ -72,6 +70,12 @@ void Shortfall::update(Instant now, const Stock& stock, const Marks& marks, std:
     if (!emberline::is_due(now, overdue_at())) {
         pleas_ = 0;
     }
+}
+
+void Shortfall::note_progress() {
+    fruitless_pleas_ = 0;
+    pleas_ = std::min(pleas_, plea_max);
+    false_hints_ = 0;
 }
 
 void Shortfall::reset() {

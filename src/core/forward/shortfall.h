@@ -20,6 +20,8 @@ public:
     void expect_stability(Instant due, bool firm) {
         stability_due_ = firm ? due : std::min(due, stability_due_);
     }
+    // A new row counts too, though it solves nothing yet: a large batch takes many pleas.
+    void note_progress();
     void reset();
     // The last plea had no room to show all that may be lacking, so the next follows without backing off.
     void plead_on() { unfinished_ = true; }
