@@ -38,7 +38,9 @@ because neither ever hands it a void parcel that late.
 
 ## False alarms
 
-Two were mistakes of the checker, and were mended there without loosening what it demands.
+Three were mistakes of the checker, and were mended there without loosening what it demands.
 
 - A console saved "expired", lost power before saying so, and its client never asked again. Clients now ask after a restart.
 - A console that had had a twin rightly called its probe in doubt. It is now probed again, within the same limit.
+- Four voters were wiped, and so was a volunteer that a pending plan then seated in its old boot. Five blank voters of nine
+  are past the stated limit, and the search now says so.

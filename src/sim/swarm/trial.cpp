@@ -60,7 +60,12 @@ private:
             sign_off_or_on(*signed_off_.begin());
         }
         const TrueTime healed = mesh_.now();
-        if (const auto problem = demand_progress(mesh_, mesh_.nodes(), recovery_limit, forgetful_)) {
+        const auto problem = demand_progress(mesh_, mesh_.nodes(), recovery_limit, forgetful_);
+        if (problem && budget_.is_overdrawn([this](NodeId node) { return mesh_.status(node).voter; })) {
+            watch_.reach(Branch::too_many_wipes);
+            return;
+        }
+        if (problem) {
             result_.failure = fmt::format("{} s after the heal, {}", recovery_limit / 1s, *problem);
         }
         result_.recovery = mesh_.now() - healed;

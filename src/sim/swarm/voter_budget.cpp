@@ -31,6 +31,12 @@ bool VoterBudget::is_voter(NodeId node) const {
     return std::ranges::count(views_.rbegin()->second, node) > 0;
 }
 
+bool VoterBudget::is_overdrawn(const std::function<bool(NodeId)>& is_seated) const {
+    VoterBudget unforgiven = *this;
+    std::erase_if(unforgiven.stale_, [&](const auto& fault) { return is_seated(fault.first); });
+    return !unforgiven.bears(views_.rbegin()->second);
+}
+
 bool VoterBudget::bears(const std::vector<NodeId>& voters) const {
     std::size_t stale = 0;
     bool any_rolled_back = false;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "core/base/types.h"
@@ -16,6 +17,9 @@ public:
     // Counts the fault, unless some known view could not bear it.
     [[nodiscard]] bool spend(NodeId node, Staleness staleness);
     [[nodiscard]] bool is_voter(NodeId node) const;  // in the newest known view
+    // A view may be decided after a fault, and yet name a boot from before it. Whether that has left the
+    // newest view past the limits. A voter for which `is_seated` holds was named after its fault.
+    [[nodiscard]] bool is_overdrawn(const std::function<bool(NodeId)>& is_seated) const;
 
 private:
     [[nodiscard]] bool bears(const std::vector<NodeId>& voters) const;
