@@ -8,15 +8,15 @@ Replacing a voter as soon as its mark lags would replace live ones. So a source 
 
 At light load the transport hurries only five voters' marks, and the other four trail by up to a minute. Always waiting for 60 parcels or 90 s was built first, and failed the story in which
 a fire takes a voter every 15 s. The long wait now applies only where trailing is seen: four voters behind at once, or one that is behind and yet advances.
-Even so, a simulated fire at one command a second took five voters before any was replaced. Spare voters were then measured to trail by 17 s at most, so the long wait is 25 s, and a
+Even so, a simulated fire at one command a second took five voters before any was replaced. Spare voters were then measured to trail by 17 s at most, so the long wait is 18 s, and a
 new view no longer restarts it.
 
 An idle mesh sends no marks, so it has a pulse. A heartbeat from each voter would be nine floods where the pulse is one.
 
 ## Who takes the seat
 
-Hundreds are eligible, and a fixed chance of offering is either an implosion in a large mesh or a long wait in a small one. The chance starts at 1 in 2,048 and doubles each second. In the
-story with 200 nodes, no more than 10 notices stand at once. Restarting that delay at each new call starved a spreading fire of volunteers, so it now runs on.
+Hundreds are eligible, and a fixed chance of offering is either an implosion in a large mesh or a long wait in a small one. The chance starts at 1 in 2,048 and doubles every 0.6 s. In the
+story with 200 nodes, no more than 10 notices stand at once. Restarting that delay at each new call starved a spreading fire of volunteers, so it now runs on, and offers outlast calls.
 
 ## Moving founders inwards
 

@@ -217,6 +217,11 @@ void Board::hear_request(const Notice& notice) {
     }
 }
 
+// A voter must answer each call anew. A volunteer's offer stands for the view.
+bool Board::is_outdated(NodeId node, const Offer& offer) const {
+    return offer.call < facts_.call.number && view_.seat_of(node);
+}
+
 void Board::hear_call(const Notice& notice) {
     BitReader body{notice.body};
     Call call{.number = notice.version};
@@ -226,7 +231,7 @@ void Board::hear_call(const Notice& notice) {
     }
     facts_.call = call;
     for (auto offer = facts_.offers.begin(); offer != facts_.offers.end();) {
-        if (offer->second.call < call.number) {
+        if (is_outdated(offer->first, offer->second)) {
             bulletin_.retire({Topic::volunteer, offer->first, view_.number});
             offer = facts_.offers.erase(offer);
         } else {
@@ -246,7 +251,7 @@ void Board::hear_offer(const Notice& notice) {
             hops = static_cast<std::uint8_t>(body.number(hops_order));
         }
     }
-    if (offer.call >= facts_.call.number && keep(notice, body)) {
+    if (!is_outdated(notice.key.author, offer) && keep(notice, body)) {
         facts_.offers[notice.key.author] = offer;
     }
 }

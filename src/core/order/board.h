@@ -87,6 +87,7 @@ private:
     void hear_decision(const Notice& notice);
     void hear_vote(const Notice& notice);
     void hear_request(const Notice& notice);
+    [[nodiscard]] bool is_outdated(NodeId node, const Offer& offer) const;
     void hear_call(const Notice& notice);
     void hear_offer(const Notice& notice);
     void learn_decision();

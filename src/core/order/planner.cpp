@@ -64,15 +64,18 @@ void Planner::step(Timers& timers, bool signing_off) {
 void Planner::call_lost_voters(Timers& timers) {
     Board& board = common_.board;
 
-    SeatSet lost = common_.voter_watch.lost(timers, common_.timeline.marks());
+    SeatSet unfrozen = ~SeatSet{0};
     for (const auto& [seat, promise] : board.promises()) {
-        lost &= ~bit(seat);
+        unfrozen &= ~bit(seat);
     }
-    const SeatSet uncalled = lost & ~silent_seats(board);
-    const bool all_answered_before = (uncalled & ~board.call().seats) == 0;
-    if (voters_lost_.lasted(timers, uncalled != 0, turn() + (all_answered_before ? call_gap : Duration{}))) {
+    const Marks& marks = common_.timeline.marks();
+    const SeatSet uncalled = common_.voter_watch.lost(timers, marks) & unfrozen & ~silent_seats(board);
+    const bool was_false_alarm = silent_seats(board) == 0 && (uncalled & ~board.call().seats) == 0;
+    if (voters_lost_.lasted(timers, uncalled != 0, turn() + (was_false_alarm ? call_gap : Duration{}))) {
         voters_lost_.reset();
-        board.post(Call{board.call().number + 1, lost});
+        // Voters burn together, and asking the doubtful ones too costs only their answers.
+        const SeatSet seats = common_.voter_watch.late(timers, marks) & unfrozen;
+        board.post(Call{board.call().number + 1, seats});
     }
 }
 

@@ -9,8 +9,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// About one crossing, so that the first offers silence most of the others.
-constexpr Duration doubling_time = 1s;
+// Most of a crossing, so that the first offers silence most of the others.
+constexpr Duration doubling_time = 600ms;
 // The chance starts at one in 2^this: about one node of the largest mesh. Far fewer can offer a move.
 constexpr unsigned seat_doublings = 11;
 constexpr unsigned move_doublings = 6;

@@ -7,7 +7,7 @@
 namespace emberline::ordering {
 
 // Offers this node for an open seat or, while no commands flow, for the seat of a remote founder. The chance
-// of speaking doubles every second until enough offers have been heard, so a mesh of any size sends only a
+// of speaking keeps doubling until enough offers have been heard, so a mesh of any size sends only a
 // few, and well-placed nodes start sooner.
 class Volunteer {
 public:

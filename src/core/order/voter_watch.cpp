@@ -9,7 +9,7 @@ namespace {
 constexpr int quick_verdicts_max = 3;
 constexpr Duration trailing_remembered = std::chrono::minutes{5};
 constexpr std::uint64_t trailing_parcels_max = 60;
-constexpr Duration trailing_time_max = std::chrono::seconds{25};
+constexpr Duration trailing_time_max = std::chrono::seconds{18};
 }  // namespace
 
 void VoterWatch::start_view(const View& before, const View& view) {
@@ -52,21 +52,28 @@ void VoterWatch::add_probe(Instant now, const Timeline& timeline) {
     probes_.push_back({timeline.last_ordered(), marks.frontier.parcels, now});
 }
 
-SeatSet VoterWatch::lost(Timers& timers, const Marks& marks) const {
+SeatSet VoterWatch::late(Timers& timers, const Marks& marks) const {
     Stamp owed = 0;
-    Stamp long_owed = 0;
     for (std::size_t at = 0; at + 1 < probes_.size() && timers.reached(probes_[at + 1].at + probe_gap);
          ++at) {
-        const Probe& probe = probes_[at];
-        owed = probe.stamp;
+        owed = probes_[at].stamp;
+    }
+    return behind(marks, owed);
+}
+
+SeatSet VoterWatch::lost(Timers& timers, const Marks& marks) const {
+    const SeatSet seats = late(timers, marks);
+    if (std::popcount(seats) <= quick_verdicts_max && timers.now() >= trailing_until_) {
+        return seats;
+    }
+    Stamp long_owed = 0;
+    for (const Probe& probe : probes_) {
         if (marks.frontier.parcels >= probe.parcels + trailing_parcels_max ||
             timers.reached(probe.at + trailing_time_max)) {
             long_owed = probe.stamp;
         }
     }
-    const SeatSet late = behind(marks, owed);
-    const bool may_trail = std::popcount(late) > quick_verdicts_max || timers.now() < trailing_until_;
-    return may_trail ? behind(marks, long_owed) : late;
+    return seats & behind(marks, long_owed);
 }
 
 }  // namespace emberline::ordering

@@ -10,13 +10,15 @@ namespace emberline::ordering {
 class VoterWatch {
 public:
     void update(Instant now, const Timeline& timeline) {
-        if (probes_.empty() ||
-            (timeline.last_ordered() > probes_.back().stamp && now >= probes_.back().at + probe_gap)) {
+        if (probes_.empty() || (timeline.last_ordered() > std::max(probes_.back().stamp, start_) &&
+                                now >= probes_.back().at + probe_gap)) {
             add_probe(now, timeline);
         }
     }
     void start_view(const View& before, const View& view);
     [[nodiscard]] SeatSet lost(Timers& timers, const Marks& marks) const;
+    // Those, and the ones that may only be trailing.
+    [[nodiscard]] SeatSet late(Timers& timers, const Marks& marks) const;
 
 private:
     struct Probe {
