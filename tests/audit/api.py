@@ -1,0 +1,47 @@
+"""HTTP as any client would speak it."""
+
+import http.client
+import json
+from contextlib import closing
+from typing import Any, Iterator
+from urllib.parse import urlencode
+
+from .processes import Address
+from .record import Event, condense
+
+PATIENCE_S = 10  # Then a client gives up on a frozen node, and tries again.
+BROKEN = (OSError, http.client.HTTPException)
+
+
+def _open(address: Address) -> closing[http.client.HTTPConnection]:
+    return closing(http.client.HTTPConnection(address.host, timeout=PATIENCE_S))
+
+
+def _headers(address: Address) -> dict[str, str]:
+    return {"Authorization": f"Bearer {address.token}"}
+
+
+def request(address: Address, path: str, body: bytes | None = None, **options: Any) -> tuple[int, Event]:
+    """Posts if there is a body. Status 0 means that no answer came, so the request may or may not have acted."""
+    try:
+        with _open(address) as connection:
+            method = "GET" if body is None else "POST"
+            connection.request(method, f"{path}?{urlencode(options)}", body, _headers(address))
+            response = connection.getresponse()
+            text = response.read()
+    except BROKEN:
+        return 0, {}
+    # A kill within the headers looks like an answer with no body.
+    return (response.status, condense(json.loads(text))) if text else (0, {})
+
+
+def lines(address: Address, path: str, **options: Any) -> Iterator[Event]:
+    """Gives the whole lines of a list, until it ends or breaks."""
+    try:
+        with _open(address) as connection:
+            connection.request("GET", f"{path}?{urlencode(options)}", headers=_headers(address))
+            response = connection.getresponse()
+            while response.status == 200 and (line := response.readline()).endswith(b"\n"):
+                yield condense(json.loads(line))
+    except BROKEN:
+        return

@@ -1,0 +1,173 @@
+"""The promises about what senders are told."""
+
+import itertools
+from typing import Iterator
+
+from .history import History, grouped, precedes
+from .log_promises import Findings, unless
+from .record import Event
+
+FINAL = ("accepted", "expired", "cancelled")
+RECEIPT_RANK = {"unknown": 0, "delivered": 1, "done": 2, "failed": 2}
+# Mesh time may run at its top speed, and briefly faster when it makes up for a slow moment.
+EXPIRY_SLACK = 2
+
+
+def saved_answers(history: History, name: object) -> list[Event]:
+    """The answers which said that a command was on its console's disk, or further."""
+    return [answer for answer in history.answers.get(name, []) if answer["body"].get("state", "saving") != "saving"]
+
+
+def later_answers(history: History) -> Iterator[tuple[str, Event, Event]]:
+    """Each answer about a saved command, with the next one from the same disk."""
+    for name, answers in history.answers.items():
+        known = None
+        for answer in answers:
+            if known and not history.disk_changed(answer["node"], known["began"], answer["t"]):
+                yield str(name), known, answer
+            if answer["body"].get("state", "saving") != "saving":
+                known = answer
+
+
+def accepted_is_never_lost(history: History) -> Findings:
+    kept = [{entry["command"] for entry in log} for log in history.final_logs().values()]
+    for name in sorted({event["body"]["command"] for event in history.said("accepted")}):
+        lacking = sum(name not in names for names in kept)
+        yield unless(kept and not lacking, f"{name} was accepted, and {lacking} of {len(kept)} final logs lack it")
+
+
+def accepted_has_its_place(history: History) -> Findings:
+    """The index told is the true one, and nothing submitted afterwards gets in front."""
+    first_accepted: dict[str, Event] = {}
+    for event in history.statements:
+        name, index = event["body"]["command"], event["body"]["index"]
+        if index is not None:
+            yield unless(index == history.index_of.get(name), f"{name} was told index {index}, where it is not")
+        if event["body"]["state"] == "accepted":
+            first_accepted.setdefault(name, event)
+    latest: Event | None = None  # Of the commands in front, the one that was submitted last.
+    for _, entry in sorted(history.log.items()):
+        name = entry["command"]
+        if latest and name in first_accepted:
+            overtaken = precedes(first_accepted[name], latest)
+            yield unless(not overtaken, f"{latest['command']} was submitted after {name} was accepted, yet precedes it")
+        if name in history.asks and (not latest or history.first_ask(name)["began"] > latest["began"]):
+            latest = history.first_ask(name)
+
+
+def dropped_is_never_delivered(history: History) -> Findings:
+    dropped = {event["body"]["command"]: event["body"]["state"] for event in history.said("expired", "cancelled")}
+    for name, state in dropped.items():
+        yield unless(name not in history.index_of, f"{name} was {state}, and is at index {history.index_of.get(name)}")
+
+
+def refused_is_never_delivered(history: History) -> Findings:
+    for name, answers in history.answers.items():
+        if len(answers) == len(history.asks[name]) and not any("ticket" in answer["body"] for answer in answers):
+            yield unless(name not in history.index_of, f"{name} was only ever refused, and is in the log")
+
+
+def retry_keys_hold(history: History) -> Findings:
+    for name, known, answer in later_answers(history):
+        if "ticket" in answer["body"] or answer["status"] in (404, 409):
+            same = answer["body"].get("ticket") == known["body"]["ticket"]
+            yield unless(same, f"{name} had ticket {known['body']['ticket']}, and its retry got {answer['body']}")
+    for name, command in history.commands.items():
+        for answer in history.answers.get(name, []):
+            if command["reuses"]:
+                yield unless("ticket" not in answer["body"], f"{name} took another's key, and got {answer['body']}")
+            elif "ticket" in answer["body"]:
+                own = answer["body"]["digest"] == command["digest"]
+                yield unless(own, f"asking after {name} gave {answer['body']['command']}")
+
+
+def final_states_stay(history: History) -> Findings:
+    for name, known, answer in later_answers(history):
+        before, after = known["body"]["state"], answer["body"].get("state")
+        if before in FINAL and after:
+            yield unless(after == before, f"{name} was {before}, and then {after}")
+
+
+def nothing_is_dropped_without_cause(history: History) -> Findings:
+    by_ticket = {(event["node"], event["body"]["ticket"]): event["body"]["command"] for event in history.statements}
+    for event in history.said("expired", "cancelled", "in_doubt"):
+        body, console = event["body"], event["node"]
+        command, began = history.commands[body["command"]], history.first_ask(body["command"])["began"]
+        if body["state"] == "expired" and history.rebooted(console, began, event["t"]):
+            cause = command["expiry_s"] or (command["targets"] and not command["urgent"])
+        elif body["state"] == "expired":
+            longest_wait_s = (event["t"] - began) * history.settings.speed * EXPIRY_SLACK
+            cause = command["expiry_s"] and command["expiry_s"] <= longest_wait_s
+        elif body["state"] == "in_doubt":
+            cause = history.disk_changed(console, until=event["t"])
+        elif (console, body["cancelled_by"]) in by_ticket:
+            rival = history.commands[by_ticket[console, body["cancelled_by"]]]
+            cause = rival["urgent"] and not command["urgent"] and set(rival["targets"]) & set(command["targets"])
+        else:  # A crash hid the urgent command's ticket from every client.
+            cause = command["targets"] and not command["urgent"] and history.rebooted(console, began, float("inf"))
+        yield unless(cause, f"{body['command']} is {body['state']} for no stated reason")
+
+
+def saved_commands_are_settled(history: History) -> Findings:
+    """A queued command outlives kills and full disks: it is delivered, or its console says why not."""
+    dropped = {event["body"]["command"] for event in history.said("expired", "cancelled", "in_doubt")}
+    for name, command in history.commands.items():
+        saved = saved_answers(history, name)
+        if saved and not history.disk_changed(command["console"], saved[0]["began"]):
+            yield unless(name in history.index_of or name in dropped, f"{name} was saved, and then vanished")
+
+
+def urgent_is_not_followed_by_older(history: History) -> Findings:
+    aimed = [history.commands[name] for name in history.index_of if history.commands.get(name, {}).get("targets")]
+    for commands in grouped(aimed, "console").values():
+        for urgent, older in itertools.product([command for command in commands if command["urgent"]], commands):
+            name, old_name = urgent["command"], older["command"]
+            if set(urgent["targets"]) & set(older["targets"]) and (saved := saved_answers(history, old_name)):
+                if precedes(saved[0], history.first_ask(name)):
+                    in_order = history.index_of[old_name] < history.index_of[name]
+                    yield unless(in_order, f"{old_name} follows the later, urgent {name} to the same target")
+
+
+def receipts_are_true(history: History) -> Findings:
+    reports = {(report["node"], report["command"], report["outcome"]) for report in history.all("report")}
+    statuses = grouped(history.all("status"), "node")
+    first_heard: dict[tuple[str, int, str], Event] = {}
+    for event in history.statements:
+        body = event["body"]
+        states = [receipt["state"] for receipt in body["receipts"]]
+        if body["confirmed"]:
+            yield unless(set(states) <= {"done"}, f"{body['command']} is confirmed with receipts {states}")
+        for receipt in body["receipts"]:
+            if receipt["state"] != "unknown":
+                first_heard.setdefault((body["command"], receipt["target"], receipt["state"]), event)
+    for (name, target, state), event in first_heard.items():
+        reported = state == "delivered" or (target, name, state) in reports
+        yield unless(reported, f"{name} is {state} at node {target}, whose application did not report that first")
+        after = next((status for status in statuses.get(target, []) if precedes(event, status)), None)
+        if after and not history.disk_changed(target, until=after["t"]):
+            has_it = after["delivered"] >= history.index_of.get(name, float("inf"))
+            yield unless(has_it, f"{name} is {state} at node {target}, which has only {after['delivered']} entries")
+
+
+def receipts_only_advance(history: History) -> Findings:
+    for name, known, answer in later_answers(history):
+        for before, after in zip(known["body"]["receipts"], answer["body"].get("receipts", [])):
+            forward = before == after or RECEIPT_RANK[before["state"]] < RECEIPT_RANK[after["state"]]
+            yield unless(forward, f"a receipt of {name} went from {before} to {after}")
+
+
+def success_means_what_was_asked(history: History) -> Findings:
+    for answer in history.all("answer"):
+        if answer["status"] != 200 or not answer["wait"]:
+            continue
+        body, name = answer["body"], answer["command"]
+        receipts = {receipt["state"] for receipt in body["receipts"]}
+        logged = history.log.get(history.index_of.get(name, 0), {})
+        accepted = body["state"] == "accepted" and logged.get("verdict") != "overridden"
+        reached = {
+            "queued": body["state"] != "saving",
+            "accepted": accepted,
+            "delivered": accepted and body["index"] and "unknown" not in receipts,
+            "confirmed": accepted and receipts <= {"done"},
+        }
+        yield unless(reached[answer["wait"]], f"{name} waited for {answer['wait']}, and got 200 with {body}")

@@ -1,0 +1,79 @@
+"""Judges a record against every promise."""
+
+from collections import Counter
+from dataclasses import asdict, dataclass
+from typing import Callable
+
+from . import command_promises as commands
+from . import log_promises as logs
+from .history import History
+
+EXAMPLES = 3
+
+PROMISES: list[Callable[[History], logs.Findings]] = [
+    logs.one_order,
+    logs.only_what_was_sent,
+    commands.accepted_is_never_lost,
+    commands.accepted_has_its_place,
+    logs.no_skip_or_repeat,
+    logs.delivered_once,
+    logs.prefix_is_kept,
+    logs.everyone_catches_up,
+    commands.dropped_is_never_delivered,
+    commands.refused_is_never_delivered,
+    commands.nothing_is_dropped_without_cause,
+    commands.saved_commands_are_settled,
+    commands.final_states_stay,
+    commands.retry_keys_hold,
+    commands.urgent_is_not_followed_by_older,
+    logs.verdicts_follow_the_log,
+    commands.receipts_are_true,
+    commands.receipts_only_advance,
+    commands.success_means_what_was_asked,
+    logs.stale_entries_are_marked,
+    logs.foreign_cursors_are_refused,
+    logs.nothing_dies_or_halts,
+]
+
+
+@dataclass(frozen=True)
+class Verdict:
+    promise: str
+    cases: int
+    violations: list[str]
+
+    def __str__(self) -> str:
+        word = "BROKEN" if self.violations else "kept" if self.cases else "untested"
+        examples = [f"\n{'':12}{violation}" for violation in list(dict.fromkeys(self.violations))[:EXAMPLES]]
+        count = f"{len(self.violations)} of {self.cases}" if self.violations else self.cases
+        return f"  {word:9} {self.promise} ({count} cases)" + "".join(examples)
+
+
+def judge(history: History) -> list[Verdict]:
+    verdicts = []
+    for promise in PROMISES:
+        findings = list(promise(history))
+        verdicts.append(Verdict(promise.__name__.replace("_", " "), len(findings), list(filter(None, findings))))
+    return verdicts
+
+
+def describe(history: History, verdicts: list[Verdict]) -> str:
+    """Says what the run went through too, since a verdict is worth no more than that."""
+    voters = {voter for status in history.all("status") for voter in status["voters"]}
+    consoles = history.settings.console_ids()
+    faults = Counter(event["fault"] for event in history.all("fault") if event["fault"] not in ("wipe", "rollback"))
+    faults.update(event["change"] for event in history.all("disk"))
+    harmed = {event["node"] for event in history.all("disk")}
+    states = {event["body"]["command"]: event["body"]["state"] for event in history.statements}
+    felt = {key: len({s["node"] for s in history.all("status") if s[key]}) for key in ("cut_off", "disk_failing")}
+    options = " ".join(f"--{key.replace('_', '-')} {value:g}" for key, value in asdict(history.settings).items()
+                       if key != "seed")
+    return "\n".join([
+        f"Seed {history.settings.seed}: {len(history.commands)} commands, {len(history.log)} entries, "
+        f"{len(history.all('entry'))} deliveries, {len(history.all('boot'))} boots",
+        f"  commands  {dict(Counter(states.values()))}",
+        f"  faults    {dict(faults)}; nodes that said so: {felt}",
+        f"  disks     lost by voters {sorted(harmed & voters)} and consoles {sorted(harmed & set(consoles))}",
+        *map(str, verdicts),
+        f"Replay: python3 -m tests.audit run --seed {history.settings.seed} {options}",
+    ])

@@ -1,0 +1,108 @@
+"""The promises about what readers get. Each gives a finding for every case that it examines: None if all is well."""
+
+from typing import Iterator
+
+from .history import History, by_time, grouped, precedes
+from .record import Event
+
+Findings = Iterator[str | None]
+
+ENTRY_FIELDS = ("mesh", "command", "digest", "console", "targets", "if_quiet_since", "verdict", "stamp", "hash")
+SURELY_STALE_S = 20  # An entry is stale after 10 s, and its age may be rounded up by a few.
+
+
+def unless(holds: object, complaint: str) -> str | None:
+    return None if holds else complaint
+
+
+def one_order(history: History) -> Findings:
+    for event in history.all("entry"):
+        entry, first = event["entry"], history.log[event["entry"]["index"]]
+        same = all(entry[field] == first[field] for field in ENTRY_FIELDS)
+        yield None if same else f"node {event['node']} gave {entry}, and another {first}"
+
+
+def only_what_was_sent(history: History) -> Findings:
+    for index, entry in history.log.items():
+        sent = history.commands.get(entry["command"])
+        same = sent and all(entry[field] == sent[field] for field in ("digest", "console", "targets", "if_quiet_since"))
+        yield unless(same, f"entry {index} is {entry}, and the client sent {sent}")
+
+
+def no_skip_or_repeat(history: History) -> Findings:
+    for events in history.readings.values():
+        cursor = 0
+        for event in events:
+            index = event["entry"]["index"]
+            yield unless(index == cursor + 1, f"node {event['node']} gave {index} to a reader that was at {cursor}")
+            cursor = index
+
+
+def delivered_once(history: History) -> Findings:
+    for name, entries in grouped(history.log.values(), "command").items():
+        yield unless(len(entries) == 1, f"{name} is at indexes {[entry['index'] for entry in entries]}")
+
+
+def prefix_is_kept(history: History) -> Findings:
+    """A node that has handed an entry over still has it, unless its disk was changed."""
+    entries = grouped(history.all("entry"), "node")
+    for node, statuses in grouped(history.all("status"), "node").items():
+        for status in statuses:
+            yield unless(status["first_index"] == 1, f"node {node} starts at {status['first_index']} unbidden")
+        handed: list[Event] = []  # Later entries that reach no further add nothing.
+        for event in by_time(entries.get(node, []) + statuses):
+            if event["kind"] == "entry":
+                handed = [old for old in handed if not history.disk_changed(event["node"], old["began"], event["t"])]
+                if not handed or event["entry"]["index"] > handed[-1]["entry"]["index"]:
+                    handed = handed[-3:] + [event]
+                continue
+            for old in handed:
+                if precedes(old, event) and not history.disk_changed(event["node"], old["began"], event["t"]):
+                    index = old["entry"]["index"]
+                    yield unless(event["delivered"] >= index, f"node {node} fell from {index} to {event['delivered']}")
+
+
+def everyone_catches_up(history: History) -> Findings:
+    for event in history.all("stuck"):
+        yield f"the run never finished {event['stage']}"
+    logs, end = history.final_logs(), max(history.log, default=0)
+    summaries = {status["node"]: status["summary"] for status in history.all("status")}
+    for node in history.settings.node_ids():
+        length = len(logs.get(node, []))
+        yield unless(length == end > 0, f"node {node} ends with {length} of {end} entries: {summaries.get(node)}")
+
+
+def verdicts_follow_the_log(history: History) -> Findings:
+    last_named: dict[int, int] = {}
+    for index, entry in sorted(history.log.items()):
+        since = entry["if_quiet_since"]
+        overridden = since is not None and any(last_named.get(target, 0) > since for target in entry["targets"])
+        due = "overridden" if overridden else "applies"
+        if since is not None or entry["verdict"] != due:
+            yield unless(entry["verdict"] == due, f"entry {index} is {entry['verdict']}, and should be {due}")
+        last_named.update(dict.fromkeys(entry["targets"], index))
+    for event in history.statements:
+        body = event["body"]
+        if body["verdict"] and body["command"] in history.index_of:
+            logged = history.log[history.index_of[body["command"]]]["verdict"]
+            yield unless(body["verdict"] == logged, f"{body['command']} is {logged}; its sender got {body['verdict']}")
+
+
+def stale_entries_are_marked(history: History) -> Findings:
+    for event in history.all("entry"):
+        entry = event["entry"]
+        if entry["age_s"] is None or (entry["age_s"] > SURELY_STALE_S and not entry["targets"]):
+            yield unless(entry["catch_up"], f"node {event['node']} gave {entry['index']} as live at {entry['age_s']}")
+
+
+def foreign_cursors_are_refused(history: History) -> Findings:
+    for event in history.all("foreign_cursor"):
+        # 401 is another node that has taken over the port of one just killed.
+        yield unless(event["error"] == "other_mesh" or event["status"] == 401, f"another mesh's cursor got {event}")
+
+
+def nothing_dies_or_halts(history: History) -> Findings:
+    for event in history.all("died"):
+        yield f"{event['process']} ended by itself with code {event['code']}: {event['last_words']}"
+    for status in history.all("status"):
+        yield unless(not status["halted"], f"node {status['node']} halted: {status['summary']}")

@@ -1,0 +1,113 @@
+"""The real processes, and what can be done to them."""
+
+import json
+import os
+import resource
+import shutil
+import signal
+import subprocess
+import threading
+from dataclasses import dataclass
+from pathlib import Path
+
+from .record import Event, Recorder
+
+
+class Process:
+    """One program. It runs unless a fault holds its power off, and faults may overlap."""
+
+    def __init__(self, name: str, command: list[str], output: Path, recorder: Recorder) -> None:
+        self.command = command
+        self.greeting: Event | None = None  # The line that it prints once it listens.
+        self._name = name
+        self._output = output
+        self._recorder = recorder
+        self._lock = threading.RLock()
+        self._holds = 1
+        self._child: subprocess.Popen[bytes] | None = None
+
+    def power_on(self) -> None:
+        with self._lock:
+            self._holds -= 1
+            if self._holds == 0:
+                self._boot()
+
+    def power_off(self) -> None:
+        with self._lock:
+            self._holds += 1
+            self.greeting = None
+            if self._child:
+                if (code := self._child.poll()) is not None:
+                    last_words = self._output.read_text(errors="replace").splitlines()[-2:]
+                    self._recorder.write("died", process=self._name, code=code, last_words=last_words)
+                self._child.kill()
+                self._child.communicate()
+                self._child = None
+
+    def send(self, number: signal.Signals) -> None:
+        with self._lock:
+            if self._child:
+                self._child.send_signal(number)
+
+    def _boot(self) -> None:
+        with self._output.open("ab") as output:
+            # Its own session, so that Ctrl-C reaches the checker alone and is not taken for a death.
+            self._child = subprocess.Popen(self.command, stdout=subprocess.PIPE, stderr=output, start_new_session=True)
+        assert self._child.stdout
+        greeting = json.loads(self._child.stdout.readline() or "{}")
+        self.greeting = greeting if greeting and "error" not in greeting else None
+
+
+@dataclass(frozen=True)
+class Address:
+    """One boot of a node. Each boot takes a new port, so a request meant for one disk never reaches another."""
+
+    node: int
+    host: str
+    token: str
+    disk: int
+
+
+class Node(Process):
+    def __init__(self, node: int, command: list[str], bundle: Path, data: Path, output: Path, recorder: Recorder):
+        command = command + ["--bundle", str(bundle), "--data", str(data), "--listen", "127.0.0.1:0", "--json"]
+        super().__init__(f"node {node}", command, output, recorder)
+        self.id = node
+        self.disk = 0  # Counts the wipes and rollbacks.
+        self._data = data
+        self._token = (bundle / "api-token").read_text().strip()
+
+    def address(self) -> Address | None:
+        with self._lock:
+            return Address(self.id, self.greeting["url"].removeprefix("http://"), self._token, self.disk) \
+                if self.greeting else None
+
+    def limit_file_size(self, limit: int) -> None:
+        with self._lock:
+            if self._child and self._child.poll() is None:
+                resource.prlimit(self._child.pid, resource.RLIMIT_FSIZE, (limit, resource.RLIM_INFINITY))
+
+    def copy_disk(self, copy: Path) -> None:
+        """Copies the folder of a frozen process, which is what a crash at that instant would leave."""
+        with self._lock:
+            self.send(signal.SIGSTOP)
+            if self._child and self._child.returncode is None:
+                os.waitid(os.P_PID, self._child.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+            self._data.mkdir(parents=True, exist_ok=True)
+            shutil.copytree(self._data, copy)
+            self.send(signal.SIGCONT)
+
+    def replace_disk(self, copy: Path | None) -> None:
+        """With the power off, empties the folder or puts an old copy in its place."""
+        with self._lock:
+            assert self._child is None
+            self._recorder.write("disk", node=self.id, change="rollback" if copy else "wipe")
+            self.disk += 1
+            if self._data.exists():
+                shutil.rmtree(self._data)
+            if copy:
+                copy.rename(self._data)
+
+    def _boot(self) -> None:
+        self._recorder.write("boot", node=self.id)
+        super()._boot()

@@ -1,0 +1,114 @@
+"""The clients that read: an application at every node, readers that roam, and pollers of status."""
+
+import itertools
+import time
+import uuid
+
+from . import api
+from .part import Part
+from .processes import Address
+from .record import Event
+
+STATUS_GAP_S = 1
+STATUS_FIELDS = ("delivered", "first_index", "halted", "cut_off", "disk_failing", "voters", "summary")
+REPORTS: list[list[str]] = [["done"], ["done"], ["done", "failed"], ["failed", "done"], []]
+ROAM_AFTER = 7  # Entries read at one node before a roaming reader moves on.
+
+
+class Cursor:
+    """Reads from one past the last entry that it got, whatever that was. The judge looks for skips and repeats."""
+
+    def __init__(self, part: Part) -> None:
+        self.index = 0
+        self.names: set[str] = set()
+        self.reader = uuid.uuid4().hex[:12]
+        self._part = part
+
+    def options(self) -> Event:
+        return {"mesh": self._part.mesh, "from": self.index + 1}
+
+    def take(self, address: Address, began: float, entry: Event) -> None:
+        self._part.recorder.write("entry", reader=self.reader, node=address.node, began=began, entry=entry)
+        self.index = entry["index"]
+        self.names.add(entry["command"])
+
+
+class Application:
+    """Follows one node's log, and reports on the entries that name it. Its cursor shares the fate of the disk."""
+
+    def __init__(self, part: Part, node: int) -> None:
+        self.cursor = Cursor(part)
+        self._part = part
+        self._node = node
+
+    def follow(self) -> None:
+        disk = self._part.nodes[self._node].disk
+        while True:
+            address = self._part.reach(self._node)
+            if address.disk != disk:
+                disk, self.cursor = address.disk, Cursor(self._part)
+            began = time.time()
+            for entry in api.lines(address, "/v1/log", follow="true", **self.cursor.options()):
+                self.cursor.take(address, began, entry)
+                if self._node in entry["targets"] and entry["verdict"] == "applies":
+                    self._report(address, entry)
+            self._part.sleep()
+
+    def _report(self, address: Address, entry: Event) -> None:
+        """The bytes choose, so every boot reports alike. Some get no report, and some a contrary second one."""
+        outcomes = REPORTS[int(entry["digest"], 16) % len(REPORTS)]
+        if outcomes:
+            self._part.recorder.write("report", node=self._node, command=entry["command"], outcome=outcomes[0])
+        for outcome in outcomes:
+            if api.request(address, f"/v1/log/{entry['index']}/{outcome}", b"", mesh=self._part.mesh)[0] != 200:
+                return
+
+
+def roam(part: Part) -> None:
+    """Carries one cursor from node to node, and offers each of them another mesh's cursor too."""
+    chance = part.settings.chance("roam")
+    cursor = Cursor(part)
+    other_mesh = f"{int(part.mesh, 16) ^ 1:016x}"
+    while True:
+        part.sleep()
+        if address := part.nodes[chance.choice(list(part.nodes))].address():
+            began = time.time()
+            for entry in itertools.islice(api.lines(address, "/v1/log", **cursor.options()), ROAM_AFTER):
+                cursor.take(address, began, entry)
+            status, body = api.request(address, "/v1/log", mesh=other_mesh, limit=1)
+            if status:
+                part.recorder.write("foreign_cursor", node=address.node, status=status, error=body.get("error"))
+
+
+def read_whole_log(part: Part, node: int) -> None:
+    address, cursor, began = part.reach(node), Cursor(part), time.time()
+    for entry in api.lines(address, "/v1/log", **cursor.options()):
+        cursor.take(address, began, entry)
+    part.recorder.write("final_log", node=node, reader=cursor.reader)
+
+
+def read_status(part: Part, node: int) -> Event:
+    """Waits for an answer."""
+    while True:
+        address, began = part.reach(node), time.time()
+        status, body = api.request(address, "/v1/status")
+        if status == 200:
+            part.voters_ever.update(body["voters"])
+            part.recorder.write("status", node=node, began=began, **{key: body[key] for key in STATUS_FIELDS})
+            return body
+        part.sleep()
+
+
+def poll_status(part: Part, node: int) -> None:
+    while True:
+        read_status(part, node)
+        part.sleep(STATUS_GAP_S)
+
+
+def watch_commands(part: Part, console: int) -> None:
+    """Hears what a console says of its commands unasked, which covers those that an old disk brings back."""
+    while True:
+        address, began = part.reach(console), time.time()
+        for body in api.lines(address, "/v1/commands", follow="true"):
+            part.recorder.write("told", node=console, began=began, body=body)
+        part.sleep()

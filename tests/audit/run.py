@@ -1,0 +1,159 @@
+"""Prepares a mesh, and plays one machine's part of the run: its nodes, their clients and their faults."""
+
+import json
+import subprocess
+import threading
+import time
+from dataclasses import asdict, dataclass
+from pathlib import Path
+
+from . import plan, readers
+from .faults import Saboteur
+from .part import Part
+from .plan import Offer, Settings
+from .processes import Node, Process
+from .record import Recorder
+from .senders import Sender
+
+
+@dataclass(frozen=True)
+class Placement:
+    """What differs between the machines of one run."""
+
+    program: Path
+    field: Path  # The folder that `prepare` wrote.
+    data: Path
+    out: Path
+    nodes: range
+    medium: str
+    runs_medium: bool
+    voter_disks: int
+    patience_s: float
+    start_at: float | None = None  # Unix time; by default, once the mesh has admitted this part's consoles.
+    replacement: bool = False
+
+
+def prepare(program: Path, settings: Settings, field: Path) -> None:
+    field.mkdir(parents=True)
+    plan.write_scenario(settings, field)
+    provision = [str(program), "provision", "nodes.csv", "--out", "bundles", "--json"]
+    mesh = json.loads(subprocess.run(provision, cwd=field, check=True, capture_output=True).stdout)
+    # A medium writes its key when it first starts.
+    medium = make_medium(program, field, "127.0.0.1:0", settings, field, Recorder(Path("/dev/null")))
+    medium.power_on()
+    medium.power_off()
+    document = {"settings": asdict(settings), "mesh": mesh["mesh"], "founders": mesh["founders"]}
+    (field / "audit.json").write_text(json.dumps(document))
+
+
+def make_medium(program: Path, field: Path, listen: str, settings: Settings, out: Path, recorder: Recorder) -> Process:
+    command = [str(program), "medium", str(field / "scenario.toml"), "--key", str(field / "medium.key"), "--json"]
+    command += ["--speed", str(settings.speed), "--listen", listen]
+    return Process("the medium", command, out / "medium.log", recorder)
+
+
+class Run:
+    """Used in a `with`, which ends every process."""
+
+    def __init__(self, placement: Placement) -> None:
+        document = json.loads((placement.field / "audit.json").read_text())
+        placement.out.mkdir(parents=True, exist_ok=True)
+        placement.data.mkdir(parents=True, exist_ok=True)
+        settings, recorder = Settings(**document["settings"]), Recorder(placement.out / "record.jsonl")
+        recorder.write("part", settings=document["settings"], mesh=document["mesh"])
+        self._placement = placement
+        self._founders: list[int] = document["founders"]
+        self._part = Part(settings, document["mesh"], recorder, {}, set(self._founders))
+        self._consoles = [node for node in settings.console_ids() if node in placement.nodes]
+        self._applications = {node: readers.Application(self._part, node) for node in placement.nodes}
+        self._medium: Process | None = None
+        self._stage = "founding"
+
+    def __enter__(self) -> "Run":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._part.stopping.set()
+        for process in [*self._part.nodes.values(), *([self._medium] if self._medium else [])]:
+            process.power_off()
+
+    def play(self) -> None:
+        self._boot()
+        story = self._part.spawn(self._story)
+        lead_s = max((self._placement.start_at or 0) - time.time(), 0)
+        story.join(lead_s + self._part.settings.seconds + self._placement.patience_s)
+        if story.is_alive():
+            self._part.recorder.write("stuck", stage=self._stage)
+        for thread in [self._part.spawn(readers.read_whole_log, self._part, node) for node in self._part.nodes]:
+            thread.join(self._placement.patience_s / len(self._part.nodes) + 10)
+
+    def _boot(self) -> None:
+        place, part = self._placement, self._part
+        address = self._start_medium() if place.runs_medium else place.medium
+        command = [str(place.program), "node", "--medium", address, "--medium-key", str(place.field / "medium.key")]
+        for number in place.nodes:
+            bundle = place.field / "bundles" / str(number)
+            data, output = place.data / str(number), place.out / f"node-{number}.log"
+            part.nodes[number] = node = Node(number, command, bundle, data, output, part.recorder)
+            if place.replacement:
+                (bundle / "founder-entry").unlink(missing_ok=True)
+                node.replace_disk(None)
+        part.gather([part.spawn(node.power_on) for node in part.nodes.values()])
+        for number, application in self._applications.items():
+            part.spawn(application.follow)
+            part.spawn(readers.poll_status, part, number)
+        for console in self._consoles:
+            part.spawn(readers.watch_commands, part, console)
+        part.spawn(readers.roam, part)
+
+    def _start_medium(self) -> str:
+        place, part = self._placement, self._part
+        self._medium = make_medium(place.program, place.field, place.medium, part.settings, place.out, part.recorder)
+        self._medium.power_on()
+        if not self._medium.greeting:
+            raise SystemExit(f"the medium did not start: see {place.out / 'medium.log'}")
+        address: str = self._medium.greeting["listening"]
+        self._medium.command[-1] = address  # Its successors must take the port that it was given.
+        return address.replace("0.0.0.0", "127.0.0.1")
+
+    def _story(self) -> None:
+        part = self._part
+        while not self._placement.start_at and not all(readers.read_status(part, c)["source"] for c in self._consoles):
+            part.sleep()
+        senders = self._load_under_faults(self._placement.start_at or time.time())
+        self._stage = "emptying the consoles' queues"
+        part.gather([part.spawn(self._send_last, console) for console in self._consoles])
+        # No console has anything left once its last command is in the log, so all parts agree on the end.
+        self._stage = "delivering the last commands everywhere"
+        last_names = {f"last-{console}" for console in part.settings.console_ids()}
+        while not all(last_names <= application.cursor.names for application in self._applications.values()):
+            part.sleep()
+        self._stage = "asking after every command"
+        for sender in senders:
+            sender.ask_again()
+
+    def _load_under_faults(self, start: float) -> list[Sender]:
+        """A part that is started again leaves out what was due before."""
+        part = self._part
+        missed_s = time.time() - start if self._placement.start_at else 0
+        self._stage = "settling every command"
+        saboteur = Saboteur(part, self._medium, self._placement.data, self._placement.voter_disks)
+        faults = [fault for fault in plan.process_faults(part.settings, self._founders) if fault.at_s >= missed_s]
+        threads: list[threading.Thread] = [part.spawn(saboteur.play, fault, start) for fault in faults]
+        senders = []
+        for offer in plan.offers(part.settings):
+            if offer.console in self._consoles and offer.at_s >= missed_s:
+                part.sleep_until(start + offer.at_s)
+                senders.append(Sender(part, offer, self._applications[offer.console].cursor.index))
+                threads.append(part.spawn(senders[-1].see_through))
+        part.sleep_until(start + part.settings.seconds)
+        part.gather(threads)
+        return senders
+
+    def _send_last(self, console: int) -> None:
+        while (status := readers.read_status(self._part, console))["queued"] or status["pending"]:
+            self._part.sleep()
+        name = f"last-{console}"
+        while name not in self._applications[console].cursor.names:  # A disk that was full may refuse for a moment.
+            Sender(self._part, Offer(0, name, console, f"{name}|".encode()), 0).see_through()
+            self._part.sleep()

@@ -1,0 +1,166 @@
+"""The judge passes an honest record, and names the right promise when that record is doctored."""
+
+import json
+from dataclasses import asdict
+
+import pytest
+
+from .history import History
+from .judge import PROMISES, judge
+from .plan import Settings
+from .record import read_records
+
+
+class Story:
+    """Console 1 sends `open` and then an urgent `close` to gate 2, which cancels `ajar` and overrides `maybe`."""
+
+    def __init__(self):
+        self.events = []
+        self.add("part", settings=asdict(Settings(nodes=2, consoles=1, speed=1)), mesh="m")
+        self.submit("open", 1, wait="queued", state="queued")
+        self.submit("ajar", 2, wait="queued", state="queued")
+        self.submit("close", 3, urgent=True, index=2, receipt="delivered")
+        self.answer("open", 1, index=1)
+        self.answer("ajar", 2, status=410, state="cancelled", cancelled_by=3)
+        self.submit("maybe", 4, condition=1, status=409, index=3, verdict="overridden")
+        self.submit("late", 5, expiry_s=1, status=410, state="expired")
+        self.submit("impostor", None, reuses="open", status=409)
+        self.add("report", node=2, command="close", outcome="done")
+        self.answer("close", 3, wait="confirmed", index=2, receipt="done", confirmed=True)
+        self.add("foreign_cursor", node=1, status=409, error="other_mesh")
+        for node in (1, 2):
+            for index, name in enumerate(["open", "close", "maybe"], start=1):
+                self.deliver(node, index, name)
+            self.add("status", node=node, delivered=3, first_index=1, halted=False, summary="well")
+            self.add("final_log", node=node, reader=node)
+
+    def add(self, kind, **fields):
+        now = len(self.events)
+        self.events.append({"kind": kind, "began": now, "t": now + 0.5, "clock": "one", **fields})
+
+    def submit(self, name, ticket, urgent=False, condition=None, expiry_s=None, reuses=None, **answer):
+        self.add("command", command=name, digest=name, console=1, targets=[2], urgent=urgent,
+                 if_quiet_since=condition, expiry_s=expiry_s, reuses=reuses)
+        self.answer(name, ticket, **answer)
+
+    def answer(self, name, ticket, wait="accepted", status=200, receipt="unknown", **fields):
+        body = {"ticket": ticket, "command": name, "digest": name, "state": "accepted", "index": None, "verdict": None,
+                "cancelled_by": None, "confirmed": False, "receipts": [{"target": 2, "state": receipt}], **fields}
+        self.add("ask", command=name)
+        self.add("answer", command=name, node=1, wait=wait, status=status, body=body if ticket else {"error": "no"})
+
+    def deliver(self, node, index, name):
+        self.add("entry", reader=node, node=node, entry={
+            "mesh": "m", "index": index, "command": name, "digest": name, "console": 1, "targets": [2], "stamp": index,
+            "if_quiet_since": 1 if name == "maybe" else None, "verdict": "overridden" if name == "maybe" else "applies",
+            "hash": name, "age_s": None, "catch_up": True,
+        })
+
+    def find(self, kind, **fields):
+        return [event for event in self.events if event["kind"] == kind and fields.items() <= event.items()]
+
+    def entries(self, name):
+        return [event for event in self.find("entry") if event["entry"]["command"] == name]
+
+    def edit_entries(self, name, **fields):
+        for event in self.entries(name):
+            event["entry"].update(fields)
+
+    def edit_answer(self, name, **fields):
+        self.find("answer", command=name)[-1]["body"].update(fields)
+
+    def append_everywhere(self, name):
+        for node in (1, 2):
+            self.deliver(node, 4, name)
+
+    def swap(self, one, other):
+        for first, second in zip(self.entries(one), self.entries(other)):
+            a, b = first["entry"], second["entry"]
+            first["entry"], second["entry"] = b | {"index": a["index"]}, a | {"index": b["index"]}
+
+    def remove(self, events):
+        for event in events:
+            self.events.remove(event)
+
+    def broken(self):
+        return [verdict.promise for verdict in judge(History(self.events)) if verdict.violations]
+
+
+DOCTORINGS = [
+    ("one order", lambda s: s.entries("close")[1]["entry"].update(command="open")),
+    ("one order", lambda s: s.entries("maybe")[1]["entry"].update(verdict="applies")),
+    ("only what was sent", lambda s: s.edit_entries("open", digest="garbled")),
+    ("only what was sent", lambda s: s.append_everywhere("invented")),
+    ("accepted is never lost", lambda s: s.remove(s.entries("maybe"))),
+    ("accepted is never lost", lambda s: s.remove(s.entries("maybe")[1:])),
+    ("accepted has its place", lambda s: s.edit_answer("open", index=2)),
+    ("accepted has its place", lambda s: s.find("ask", command="open")[0].update(began=99)),
+    ("no skip or repeat", lambda s: s.remove(s.entries("close")[1:])),
+    ("no skip or repeat", lambda s: s.deliver(2, 3, "maybe")),
+    ("delivered once", lambda s: s.append_everywhere("open")),
+    ("prefix is kept", lambda s: s.find("status")[0].update(delivered=2)),
+    ("prefix is kept", lambda s: s.find("status")[0].update(first_index=2)),
+    ("everyone catches up", lambda s: s.remove(s.find("final_log", node=2))),
+    ("everyone catches up", lambda s: s.add("stuck", stage="settling")),
+    ("dropped is never delivered", lambda s: s.append_everywhere("late")),
+    ("dropped is never delivered", lambda s: s.append_everywhere("ajar")),
+    ("refused is never delivered", lambda s: s.append_everywhere("impostor")),
+    ("nothing is dropped without cause", lambda s: s.find("command", command="late")[0].update(expiry_s=None)),
+    ("nothing is dropped without cause", lambda s: s.find("command", command="late")[0].update(expiry_s=30)),
+    ("nothing is dropped without cause", lambda s: s.edit_answer("ajar", cancelled_by=1)),
+    ("nothing is dropped without cause", lambda s: s.edit_answer("late", state="in_doubt")),
+    ("saved commands are settled", lambda s: s.submit("lost", 6, wait="queued", state="queued")),
+    ("final states stay", lambda s: s.answer("open", 1, status=504, state="pending")),
+    ("retry keys hold", lambda s: s.answer("open", 9, index=1)),
+    ("retry keys hold", lambda s: s.answer("open", None, status=404)),
+    ("retry keys hold", lambda s: s.answer("impostor", 9, status=504, state="queued")),
+    ("urgent is not followed by older", lambda s: s.swap("open", "close")),
+    ("verdicts follow the log", lambda s: s.edit_entries("maybe", verdict="applies")),
+    ("verdicts follow the log", lambda s: s.edit_answer("maybe", verdict="applies")),
+    ("receipts are true", lambda s: s.find("report")[0].update(outcome="failed")),
+    ("receipts are true", lambda s: s.find("status", node=2)[0].update(delivered=1)),
+    ("receipts are true", lambda s: s.edit_answer("open", confirmed=True)),
+    ("receipts only advance", lambda s: s.answer("close", 3, index=2, receipt="delivered")),
+    ("success means what was asked", lambda s: s.find("answer", command="maybe")[0].update(status=200)),
+    ("success means what was asked", lambda s: s.answer("open", 1, index=1, wait="delivered")),
+    ("stale entries are marked", lambda s: s.edit_entries("open", catch_up=False)),
+    ("foreign cursors are refused", lambda s: s.find("foreign_cursor")[0].update(status=200, error=None)),
+    ("nothing dies or halts", lambda s: s.find("status")[0].update(halted=True)),
+    ("nothing dies or halts", lambda s: s.add("died", process="node 2", code=-6, last_words="")),
+]
+
+
+def test_an_honest_record_tests_every_promise_and_keeps_it():
+    assert [str(v) for v in judge(History(Story().events)) if v.violations or not v.cases] == []
+
+
+@pytest.mark.parametrize("promise, doctor", DOCTORINGS)
+def test_a_doctored_record_is_caught(promise, doctor):
+    story = Story()
+    doctor(story)
+    assert promise in story.broken()
+
+
+def test_every_promise_has_a_doctored_record():
+    assert {promise for promise, _ in DOCTORINGS} == {promise.__name__.replace("_", " ") for promise in PROMISES}
+
+
+def test_an_old_disk_excuses_forgetting_but_not_a_false_expiry():
+    story = Story()
+    story.add("disk", node=1, change="rollback")
+    story.add("boot", node=1)
+    story.answer("close", None, wait=None, status=404)
+    story.add("status", node=1, delivered=0, first_index=1, halted=False, summary="refilling")
+    assert story.broken() == []
+
+    story.answer("open", 1, wait=None, state="expired")
+    assert story.broken() == ["dropped is never delivered"]
+
+
+def test_records_merge_despite_a_torn_line(tmp_path):
+    lines = [json.dumps(event) for event in Story().events]
+    (tmp_path / "a").write_text("\n".join(lines[:9] + ['{"kind": "entry", "entry": {}'] + lines[9:-5]))
+    (tmp_path / "b").write_text("\n".join(lines[-5:] + ['{"kind": "sta\0\0']))
+    events = read_records([tmp_path / "a", tmp_path / "b"])
+    assert len(events) == len(lines)
+    assert not any(verdict.violations for verdict in judge(History(events)))
