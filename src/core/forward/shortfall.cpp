@@ -21,6 +21,9 @@ constexpr Duration plea_gap = 120ms;
 // After this many pleas that brought nothing, the gap doubles each time, up to half a minute.
 constexpr int quick_pleas = 3;
 constexpr int plea_doublings_max = 8;
+// But only up to two seconds while a neighbour is known to hold more, since asking it will work in the end.
+constexpr int hopeful_doublings_max = 4;
+constexpr Duration hope_time = 60s;
 
 }  // namespace
 
@@ -37,6 +40,9 @@ void Shortfall::hear_report(Instant now, const Report& theirs, const Stock& stoc
         if (batch >= batch_of(marks.holding.through + 1)) {
             ranks_[batch].see(now, rank, stock.rank(batch));
         }
+    }
+    if (theirs.holding.parcels > marks.holding.parcels) {
+        hopeful_until_ = now + hope_time;
     }
     reported_ = now;
     noises_ = 0;
@@ -115,9 +121,9 @@ std::optional<Instant> Shortfall::next_plea() const {
     if (!overdue || pleas_ == 0) {
         return overdue;
     }
+    const int doublings_max = pleaded_ < hopeful_until_ ? hopeful_doublings_max : plea_doublings_max;
     const int doublings =
-        unfinished_ ? 0
-                    : std::clamp(std::max(fruitless_pleas_, pleas_ / 4) - quick_pleas, 0, plea_doublings_max);
+        unfinished_ ? 0 : std::clamp(std::max(fruitless_pleas_, pleas_ / 4) - quick_pleas, 0, doublings_max);
     return std::max(*overdue, pleaded_ + plea_gap * (1 << doublings));
 }
 

@@ -69,6 +69,7 @@ private:
     int false_hints_ = 0;
     int pleas_ = 0;
     int fruitless_pleas_ = 0;
+    Instant hopeful_until_;
     bool unfinished_ = false;
     bool waiting_ = false;
     bool forwarder_ = false;
