@@ -10,23 +10,23 @@ namespace {
 
 // In pieces a second. Errands run a little past the load at which relays rely on them, so that nodes whose
 // measures differ still work together.
-constexpr float trust_rate_max = 6;
-constexpr float errand_rate_max = 6.4F;
+constexpr float trust_rate_max = 6.1F;
+constexpr float errand_rate_max = 6.3F;
 // In a mesh only a few hops wide, errands cost more than the floods that they save.
 constexpr float remoteness_min = 3.5F;
 // Takers give way by sensing each other, which weak links make unreliable, and a slow radio impossible.
 constexpr float weak_share_max = 0.05F;
 
-// A round costs about as much as one more command, so it waits for several to share it. The cost promise
-// starts at one command a second; well below that, nothing is gained by waiting.
-constexpr float pieces_per_wait = 4;
-constexpr float free_wait_s = 0.5F;
-constexpr float thrift_rate_min = 0.4F;
-constexpr Duration wait_min = 500ms;  // for the parcel to reach the consoles
-constexpr Duration wait_max = 3800ms;
-constexpr Duration spread = 100ms;  // errands that leave together jam the hub
+// A round starts early once this many parcels wait.
+constexpr int round_parcels_max = 8;
+constexpr Duration round_gap_min = 500ms;
+// Errands that leave together get in each other's way, so a round with time to spare spreads them out.
+constexpr float spread_share = 0.13F;
 
 constexpr Duration round_time = 2300ms;  // from its start until the whole mesh knows, with one repeat
+constexpr Duration outcome_time = 400ms;
+constexpr Duration lazy_wait_min = 1000ms;
+constexpr Duration held_gap = 8s;
 constexpr Duration resend_time = 1700ms;
 constexpr Duration reopen_time = 900ms;
 constexpr Duration same_round = 450ms;
@@ -54,7 +54,7 @@ Courier::Courier(const TransportContext& context, const Neighbours& neighbours, 
       stock_(stock),
       tempo_(tempo),
       random_(seed),
-      routes_(neighbours, order_),
+      routes_(neighbours, order_, context.config.role == Role::console),
       porter_(routes_, self_, random_.split()) {
     on_view_change();
 }
@@ -75,18 +75,31 @@ bool Courier::is_in_use(Instant now, float rate_max) const {
            routes_.ways()[*hub].remoteness >= remoteness_min && tempo_.is_below(now, rate_max);
 }
 
-Duration Courier::round_wait(Instant now) const {
-    const float rate = tempo_.steady_rate(now);
-    if (!tempo_.is_running(now) || rate < thrift_rate_min) {
-        return wait_min;
+std::optional<Slot> Courier::round_start(Stamp after) const {
+    const auto oldest = stock_.stamp_after(after, 0);
+    const auto enough = stock_.stamp_after(after, round_parcels_max - 1);
+    if (!oldest) {
+        return std::nullopt;
     }
-    const std::chrono::duration<float> wait{pieces_per_wait / rate - free_wait_s};
-    return std::clamp(std::chrono::duration_cast<Duration>(wait), wait_min, wait_max);
+    const Slot due = *oldest + slots_in(wait_.get());
+    return enough ? std::min(due, *enough + slots_in(round_gap_min)) : due;
+}
+
+Slot Courier::spread() const {
+    return static_cast<Slot>(spread_share * static_cast<float>(slots_in(wait_.get())));
+}
+
+Duration Courier::until_outcome(Slot slot) const {
+    const auto start = round_start(order_.marks().frontier.through);
+    const bool is_hurried = lane_ || seat_ || wait_.get() < lazy_wait_min;
+    return is_hurried
+               ? Duration{}
+               : (start.value_or(slot + slots_in(wait_.get())) + spread() - slot) * stamp_tick + outcome_time;
 }
 
 std::optional<Duration> Courier::patience(Instant now) const {
     return is_in_use(now, trust_rate_max) && !tempo_.is_starting(now)
-               ? std::optional{round_wait(now) + round_time}
+               ? std::optional{wait_.get() + spread() * stamp_tick + round_time}
                : std::nullopt;
 }
 
@@ -98,47 +111,57 @@ bool Courier::has_come(Slot slot, Slot due) {
     return slot >= due;
 }
 
-void Courier::send(Errand errand, Seat target, Slot slot) {
+void Courier::send(const Errand& errand, Seat target, Slot slot) {
     // Each lane has a shape of its own, as all consoles' errands are on their way at once.
-    const auto serial = random_.below(serials / errand_shapes) * errand_shapes +
-                        (errand.holders == 0 ? errand.lane % errand_shapes : random_.below(errand_shapes));
-    errand.id = {static_cast<std::uint16_t>(serial), target};
-    porter_.start(errand, slot);
+    const auto* const clock = std::get_if<ClockErrand>(&errand);
+    const auto shape = clock != nullptr ? clock->lane % errand_shapes : random_.below(errand_shapes);
+    const auto serial = random_.below(serials / errand_shapes) * errand_shapes + shape;
+    porter_.start({static_cast<std::uint16_t>(serial), target}, errand, slot);
 }
 
-void Courier::send_clock(Instant now, Slot slot) {
+void Courier::send_held(Slot slot) {
+    const Stamp held = order_.marks().held[*seat_];
+    if (held > held_sent_ && held <= order_.marks().stable &&
+        slot - std::max(passed_at_, held_sent_at_) > slots_in(held_gap)) {
+        held_sent_ = held;
+        held_sent_at_ = slot;
+        send(HeldErrand{*seat_, held}, *routes_.hub(), slot);
+    }
+}
+
+void Courier::send_clock(Slot slot) {
     const Stamp frontier = order_.marks().frontier.through;
     // The last round's outcome is the same at every console, so counting from it keeps them in step.
-    const bool is_answered = clock_sent_ - frontier < slots_in(same_round);
-    const auto oldest = stock_.oldest_after(is_answered ? frontier : clock_sent_);
-    const bool is_due = oldest && has_come(slot, std::max(*oldest + slots_in(round_wait(now)) + spread_,
-                                                          clock_sent_ + slots_in(wait_min)));
+    const bool is_answered = clock_sent_ - frontier < slots_in(same_round) + spread();
+    const auto start = round_start(is_answered ? frontier : clock_sent_);
+    const bool is_due =
+        start && has_come(slot, std::max(*start + spread() * *lane_ / std::ssize(order_.lineup().lanes),
+                                         clock_sent_ + slots_in(round_gap_min)));
     const bool is_overdue = !is_answered && stock_.oldest_after(frontier).value_or(slot) <= clock_sent_ &&
-                            has_come(slot, clock_sent_ + slots_in(resend_time));
+                            has_come(slot, clock_sent_ + spread() + slots_in(resend_time));
     // A console that is named in a lane but is not its source has a clock that stands still.
     const Mark mark = order_.marks().sources[*lane_];
     if ((is_due || is_overdue) && mark.clock > clock_sent_) {
         clock_sent_ = mark.clock;
-        spread_ = slots_in(random_.between({}, spread));
         if (routes_.hub() != seat_) {
-            send({.lane = *lane_, .mark = mark}, *routes_.hub(), slot);
+            send(ClockErrand{*lane_, mark}, *routes_.hub(), slot);
         }
     }
 }
 
-void Courier::open_vote(Instant now, Slot slot) {
+void Courier::open_vote(Slot slot) {
     const Marks& marks = order_.marks();
     if (opened_.through <= marks.stable || has_come(slot, opened_at_ + slots_in(reopen_time))) {
         opened_ = marks.frontier;
     }
-    const auto oldest = stock_.oldest_after(opened_.through);
-    if (marks.holding.parcels <= opened_.parcels || !oldest) {
+    const auto round = round_start(opened_.through);
+    if (marks.holding.parcels <= opened_.parcels || !round) {
         return;
     }
     // Clocks also arrive by chance, and each vote sets off a flood, so it waits for the round's own.
-    const Slot start = *oldest + slots_in(round_wait(now));
+    const Slot start = *round;
     if (has_come(slot, start) && (marks.holding.through >= start - slots_in(same_round) ||
-                                  has_come(slot, start + slots_in(reopen_time)))) {
+                                  has_come(slot, start + spread() + slots_in(reopen_time)))) {
         vote_ = opened_ = marks.holding;
         opened_at_ = slot;
     }
@@ -159,7 +182,7 @@ void Courier::pass_vote(Slot slot) {
         return;
     }
     if (const auto next = routes_.nearest_outside(holders); next && !is_stable) {
-        send({.holders = holders, .mark = {vote_->through, vote_->parcels}}, *next, slot);
+        send(VoteErrand{*vote_, holders, std::ranges::min(order_.marks().held)}, *next, slot);
     }
     vote_.reset();
     passed_at_ = slot;
@@ -171,12 +194,15 @@ bool Courier::is_announcing(Slot slot) const {
 
 void Courier::tend(Instant now, Slot slot) {
     next_due_.reset();
+    wait_.follow(order_.marks().frontier);
     if ((lane_ || seat_) && is_in_use(now, errand_rate_max)) {
         if (lane_) {
-            send_clock(now, slot);
+            send_clock(slot);
         }
         if (seat_ == routes_.hub()) {
-            open_vote(now, slot);
+            open_vote(slot);
+        } else if (seat_) {
+            send_held(slot);
         }
     }
     if (vote_) {
@@ -189,22 +215,34 @@ bool Courier::hear(const Origin& origin, BitReader& in) {
     if (!in.ok()) {
         return false;
     }
-    const auto errand = porter_.hear(frame, origin.slot, seat_ == frame.id.target);
-    if (errand && errand->holders == 0) {
-        order_.hear_mark(errand->lane, errand->mark);
-    } else if (errand) {
-        vote_ = Tally{errand->mark.clock, errand->mark.count};
-        order_.hear_tally(*vote_);
-        for (SeatSet left = errand->holders; left != 0; left &= left - 1) {
-            order_.hear_held(static_cast<Seat>(std::countr_zero(left)), vote_->through);
-        }
+    if (const auto arrived = porter_.hear(frame, origin.slot, seat_ == frame.id.target)) {
+        std::visit([&](const auto& errand) { take(errand); }, *arrived);
     }
     return true;
 }
 
+void Courier::take(const ClockErrand& errand) {
+    order_.hear_mark(errand.lane, errand.mark);
+}
+
+void Courier::take(const VoteErrand& errand) {
+    vote_ = errand.tally;
+    order_.hear_tally(errand.tally);
+    for (Seat seat = 0; seat < order_.lineup().seats.size(); ++seat) {
+        order_.hear_held(seat, (errand.holders >> seat & 1U) != 0 ? errand.tally.through : errand.all_hold);
+    }
+}
+
+void Courier::take(const HeldErrand& errand) {
+    order_.hear_held(errand.seat, errand.held);
+}
+
 std::optional<Slot> Courier::next_slot() const {
     const auto errand = porter_.next_slot();
-    return errand && next_due_ ? std::min(errand, next_due_) : std::max(errand, next_due_);
+    if (errand && next_due_) {
+        return std::min(errand, next_due_);
+    }
+    return errand ? errand : next_due_;
 }
 
 }  // namespace emberline

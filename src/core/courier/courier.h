@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/courier/porter.h"
+#include "core/courier/round_wait.h"
 #include "core/forward/stock.h"
 #include "core/forward/tempo.h"
 #include "core/transport.h"
@@ -27,6 +28,9 @@ public:
 
     // The age by which a round should have made a parcel stable everywhere; nothing if rounds are not in use.
     [[nodiscard]] std::optional<Duration> patience(Instant now) const;
+    // How long this node can do without the waiting parcels. Later floods often mend a lack by then, for
+    // free.
+    [[nodiscard]] Duration until_outcome(Slot slot) const;
     // Whether a vote has just passed this voter, so that the news of its outcome may start here.
     [[nodiscard]] bool is_announcing(Slot slot) const;
     [[nodiscard]] std::optional<Slot> next_slot() const;
@@ -35,12 +39,17 @@ public:
 
 private:
     [[nodiscard]] bool is_in_use(Instant now, float rate_max) const;
-    [[nodiscard]] Duration round_wait(Instant now) const;
+    [[nodiscard]] std::optional<Slot> round_start(Stamp after) const;
+    [[nodiscard]] Slot spread() const;
     [[nodiscard]] SeatSet holders_of(Stamp stamp) const;
     [[nodiscard]] bool has_come(Slot slot, Slot due);
-    void send(Errand errand, Seat target, Slot slot);
-    void send_clock(Instant now, Slot slot);
-    void open_vote(Instant now, Slot slot);
+    void send_held(Slot slot);
+    void take(const ClockErrand& errand);
+    void take(const VoteErrand& errand);
+    void take(const HeldErrand& errand);
+    void send(const Errand& errand, Seat target, Slot slot);
+    void send_clock(Slot slot);
+    void open_vote(Slot slot);
     void pass_vote(Slot slot);
 
     OrderFeed& order_;
@@ -52,15 +61,17 @@ private:
     Random random_;
     Routes routes_;
     Porter porter_;
+    RoundWait wait_;
 
     std::optional<Lane> lane_;
     std::optional<Seat> seat_;
     std::optional<Slot> next_due_;
     Stamp clock_sent_ = 0;
-    Slot spread_ = 0;
     Tally opened_;
     Slot opened_at_ = 0;
     Slot passed_at_ = 0;
+    Stamp held_sent_ = 0;
+    Slot held_sent_at_ = 0;
     std::optional<Tally> vote_;  // it waits here until this voter holds through it
 };
 

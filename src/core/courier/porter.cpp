@@ -55,11 +55,8 @@ Level Porter::level_towards(Seat target, Level above) const {
         static_cast<Level>(above - 1));
 }
 
-void Porter::start(const Errand& errand, Slot earliest) {
-    add({.id = errand.id,
-         .errand = errand,
-         .level = level_towards(errand.id.target, level_max),
-         .due = earliest});
+void Porter::start(ErrandId id, const Errand& errand, Slot earliest) {
+    add({.id = id, .errand = errand, .level = level_towards(id.target, level_max), .due = earliest});
 }
 
 void Porter::clear() {
@@ -108,6 +105,7 @@ std::optional<Porter::Turn> Porter::take_turn(Slot slot) {
     }
     Turn turn{.frame = {.id = task->id, .level = task->level, .errand = task->errand},
               .delay_steps = first_step_of(task->id) + task->rank.value_or(1),
+              .introduces = task->tries >= faithful_tries,
               .senses = task->rank != 0U};
     sent_ = {.id = task->id, .level = task->level, .slot = slot, .contended = task->rank.has_value()};
     if (task->errand) {

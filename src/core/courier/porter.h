@@ -18,7 +18,7 @@ class Porter {
 public:
     Porter(const Routes& routes, NodeId self, Seed seed) : routes_(routes), self_(self), random_(seed) {}
 
-    void start(const Errand& errand, Slot earliest);
+    void start(ErrandId id, const Errand& errand, Slot earliest);
     // Returns an errand that has reached this node, its target, for the first time.
     [[nodiscard]] std::optional<Errand> hear(const ErrandFrame& frame, Slot slot, bool is_target);
     // Carrier that began `late` into `slot` and gave no frame. If it has the shape of a taker's frame, it
@@ -29,7 +29,8 @@ public:
     struct Turn {
         ErrandFrame frame;
         unsigned delay_steps = 0;
-        bool senses = false;  // the carrier first
+        bool introduces = false;  // in case the takers do not know this node or its time
+        bool senses = false;      // the carrier first
     };
     [[nodiscard]] std::optional<Slot> next_slot() const;
     [[nodiscard]] std::optional<Turn> take_turn(Slot slot);

@@ -7,11 +7,19 @@ namespace emberline {
 namespace {
 
 constexpr float chance_min = 0.25F;
+constexpr Duration moving_memory = std::chrono::seconds{8};
 constexpr float frames_per_hop = 1.3F;  // with three takers at the usual loss
 // Smaller changes wait for the next hello that is due anyway.
 constexpr float news_frames = 2;
 constexpr float news_share = 0.25F;
 constexpr float remoteness_news_share = 0.15F;
+
+// What a neighbour's hello says of a console is soon out of date. One that was heard just now is in range.
+float chance_while_moving(const Neighbour& neighbour, Instant latest) {
+    return neighbour.is_listed() && latest - neighbour.heard < moving_memory
+               ? std::max(chance_min, neighbour.quality())
+               : 0;
+}
 
 Way way_to(const auto& ways, NodeId voter) {
     const auto found = std::ranges::find(ways, voter, &std::pair<NodeId, Way>::first);
@@ -52,14 +60,19 @@ Routes::Route Routes::route_to(Seat seat, std::uint32_t passed_over) const {
         NeighbourIndex index;
     };
     const Reach& reach = neighbours_.reach();
+    Instant latest = Instant::min();
+    for (const Neighbour& neighbour : neighbours_.table()) {
+        latest = neighbour.is_listed() ? std::max(latest, neighbour.heard) : latest;
+    }
     boost::container::static_vector<Candidate, neighbours_max> candidates;
     for (NeighbourIndex index = 0; index < neighbours_.table().size(); ++index) {
         const Neighbour& neighbour = neighbours_.table()[index];
         const Way way = way_to(heard_[index], order_.lineup().seats[seat]);
         const bool stays = !neighbour.is_mobile() || neighbour.is_forwarder() || way.distance == 0;
-        if (reach.sure_from_me[index] >= chance_min && stays && (passed_over >> index & 1U) == 0 &&
+        const float chance = moves_ ? chance_while_moving(neighbour, latest) : reach.sure_from_me[index];
+        if (chance >= chance_min && stays && (passed_over >> index & 1U) == 0 &&
             way.distance < distance_unknown) {
-            candidates.push_back({way, reach.sure_from_me[index], index});
+            candidates.push_back({way, chance, index});
         }
     }
     std::ranges::sort(candidates, {}, [](const Candidate& c) { return std::pair{c.way.distance, c.index}; });

@@ -13,7 +13,8 @@ using Takers = std::array<NodeId, takers_max>;
 // changes; nothing is ever routed towards a console.
 class Routes {
 public:
-    Routes(const Neighbours& neighbours, const OrderFeed& order) : neighbours_(neighbours), order_(order) {}
+    Routes(const Neighbours& neighbours, const OrderFeed& order, bool moves)
+        : neighbours_(neighbours), order_(order), moves_(moves) {}
 
     void forget(NeighbourIndex neighbour) { heard_[neighbour].clear(); }
     // The ways must be of our own view.
@@ -46,6 +47,7 @@ private:
 
     const Neighbours& neighbours_;
     const OrderFeed& order_;
+    bool moves_;
     // By voter rather than by seat, so that they outlast a change of view.
     PerNeighbour<WaysByVoter> heard_;
     WaysByVoter announced_;

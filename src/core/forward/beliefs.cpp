@@ -29,7 +29,7 @@ constexpr float heavy_lead_trust = 1;
 
 // A forwarder that lacks something holds up all who depend on it.
 constexpr float forwarder_weight = 2;
-constexpr float plea_weight = 10;
+constexpr float plea_weight = 16;
 constexpr Duration plea_time = 500ms;
 // Equal ranks may hide different rows.
 constexpr float plea_tie_deficit = 0.8F;

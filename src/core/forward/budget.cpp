@@ -10,7 +10,8 @@ namespace {
 
 constexpr float frames_per_piece = 0.56F;  // the promise is 0.6
 constexpr float credit_max = 2;
-constexpr float debt_max = 3;
+constexpr float dearest_debt = 3;
+constexpr float debt_max = 25;  // what a fault or a burst cost is paid back afterwards, up to this
 constexpr float price_min = 0.7F;
 constexpr float price_max = 4;  // a fresh piece, or an answer to a plea, is worth more than this
 constexpr Duration idle_time = 8s;
@@ -36,7 +37,8 @@ void Budget::forgive_if_idle(Instant now) {
 }
 
 float Budget::price() const {
-    return price_min * std::pow(price_max / price_min, (credit_max - credit_) / (credit_max + debt_max));
+    return price_min * std::pow(price_max / price_min,
+                                std::min(1.F, (credit_max - credit_) / (credit_max + dearest_debt)));
 }
 
 }  // namespace emberline

@@ -20,17 +20,17 @@ constexpr Duration trickle_gap = 2s;
 constexpr int silent_pieces_max = 5;
 constexpr int unsent_max = 3;
 constexpr Duration originating_time = 400ms;
-constexpr float light_price = 3.9F;
-constexpr float first_frame_price = 1.2F;
+constexpr float light_price = 6;
+constexpr float first_frame_price = 3;
 constexpr float leaf_share = 0.22F;
-constexpr float urgent_value = 4;
+constexpr float urgent_value = 6;
 constexpr std::uint64_t in_service_pieces = 12;
 
 constexpr float stability_share = 0.3F;
 constexpr Duration news_doubling = 25ms;
 
 constexpr Duration mending_time = 800ms;
-constexpr int mixed_span_max = 3;
+constexpr int light_span_max = 7;
 constexpr int marks_bits_min = 70;
 // A node far short of a batch needs a long recipe to pass anything on, and marks can wait until it is not.
 constexpr int heavy_marks_bits_min = 24;
@@ -230,12 +230,15 @@ float Live::price(bool forwarder) const {
 
 // A frame that is leaving anyway may as well mend the recent lacks that nobody has reported.
 std::optional<BatchRange> Live::widened(Instant now, std::optional<BatchRange> needed) const {
+    const int span_max = heavy_ ? 1 : light_span_max;
     std::optional<BatchRange> batches = needed;
     for (const auto& [batch, shelf] : stock_.shelves() | std::views::reverse) {
         const BatchRange wider =
             batches ? BatchRange{std::min(batch, batches->first), std::max(batch, batches->last)}
                     : BatchRange{batch, batch};
-        if (now - shelf.touched < mending_time && wider.last - wider.first < (heavy_ ? 1 : mixed_span_max)) {
+        if ((now - shelf.touched < mending_time ||
+             (in_rounds_ && now - shelf.passed.value_or(now) < mending_time)) &&
+            wider.last - wider.first < span_max) {
             batches = wider;
         }
     }
@@ -251,6 +254,7 @@ std::optional<Live::Intent> Live::intent(Instant now, Slot slot, bool forwarder)
         now + (in_rounds_ ? *courier_.patience(now) - (slot - waiting.value_or(slot)) * stamp_tick
                           : Duration{}),
         in_rounds_ || !waiting);
+    shortfall_.defer_until(now + (in_rounds_ ? courier_.until_outcome(slot) : Duration{}));
     stock_.retire(now, marks.frontier.through);
     beliefs_.retire(stock_.floor());
     budget_.forgive_if_idle(now);

@@ -91,14 +91,14 @@ void Shortfall::reset() {
 }
 
 void Shortfall::hear_noise(Instant now) {
-    if (now - reported_ > hint_quiet) {
+    if (now - reported_ > hint_quiet && now >= deferred_until_) {
         noises_ = now - noisy_ > hint_memory ? 1 : noises_ + 1;
         noisy_ = now;
     }
 }
 
 std::optional<Instant> Shortfall::overdue_at() const {
-    auto overdue = holding_.after(rank_patience);
+    std::optional<Instant> overdue;
     for (const auto& [batch, lag] : ranks_) {
         overdue = earliest({overdue, lag.after(rank_patience)});
     }
@@ -113,7 +113,8 @@ std::optional<Instant> Shortfall::overdue_at() const {
     if (noises_ >= hint_noises && false_hints_ < false_hints_max) {
         overdue = earliest({overdue, noisy_ + hint_patience});
     }
-    return overdue;
+    return earliest({overdue ? std::max(overdue, std::optional{deferred_until_}) : overdue,
+                     holding_.after(rank_patience)});
 }
 
 std::optional<Instant> Shortfall::next_plea() const {

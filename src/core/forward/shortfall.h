@@ -22,6 +22,8 @@ public:
     }
     // A new row counts too, though it solves nothing yet: a large batch takes many pleas.
     void note_progress();
+    // A lack is not worth a plea before this, unless a neighbour holds more.
+    void defer_until(Instant time) { deferred_until_ = time; }
     void reset();
     // The last plea had no room to show all that may be lacking, so the next follows without backing off.
     void plead_on() { unfinished_ = true; }
@@ -61,6 +63,7 @@ private:
     std::uint64_t frontier_parcels_ = 0;
     std::uint64_t progress_ = 0;
     Instant stability_due_;
+    Instant deferred_until_;
     Instant moved_;
     Instant pleaded_;
     Instant reported_;

@@ -185,9 +185,9 @@ std::size_t Stock::parcels_after(Stamp stamp) const {
     return parcels_.end() - parcels_.lower_bound({stamp + 1, 0});
 }
 
-std::optional<Stamp> Stock::oldest_after(Stamp stamp) const {
+std::optional<Stamp> Stock::stamp_after(Stamp stamp, int older) const {
     const auto oldest = parcels_.lower_bound({stamp + 1, 0});
-    return oldest == parcels_.end() ? std::nullopt : std::optional{oldest->first};
+    return parcels_.end() - oldest > older ? std::optional{oldest[older].first} : std::nullopt;
 }
 
 Stamp Stock::newest_stamp() const {

@@ -45,7 +45,9 @@ public:
     [[nodiscard]] int width_after(Batch batch) const;
     [[nodiscard]] Batch floor() const { return floor_; }
     [[nodiscard]] std::size_t parcels_after(Stamp stamp) const;
-    [[nodiscard]] std::optional<Stamp> oldest_after(Stamp stamp) const;
+    [[nodiscard]] std::optional<Stamp> oldest_after(Stamp stamp) const { return stamp_after(stamp, 0); }
+    // That of the solved parcel past `stamp` which has `older` such parcels before it.
+    [[nodiscard]] std::optional<Stamp> stamp_after(Stamp stamp, int older) const;
     // Past every parcel here, solved or not.
     [[nodiscard]] Stamp newest_stamp() const;
 

@@ -1,6 +1,8 @@
 // An errand goes hop by hop to one voter, where a live frame would spread everywhere.
 #pragma once
 
+#include <variant>
+
 #include "core/order/marks.h"
 #include "core/wire/recipe.h"
 
@@ -25,14 +27,26 @@ struct ErrandId {
     auto operator<=>(const ErrandId&) const = default;
 };
 
-struct Errand {
-    ErrandId id;
-    // With none, this comes from a console, and `mark` is that of its lane. Otherwise it passes from voter
-    // to voter, and `mark` is a tally that these seats hold through.
-    SeatSet holders = 0;
+// From a console to the hub.
+struct ClockErrand {
     Lane lane = 0;
     Mark mark;
 };
+
+// From voter to voter, until a majority have it.
+struct VoteErrand {
+    Tally tally;
+    SeatSet holders = 0;  // these hold through the tally
+    Stamp all_hold = 0;   // and every voter through this
+};
+
+// To the hub, from a voter that the votes do not need, so that it is known to live.
+struct HeldErrand {
+    Seat seat = 0;
+    Stamp held = 0;
+};
+
+using Errand = std::variant<ClockErrand, VoteErrand, HeldErrand>;
 
 // The first taker who hears it carries it on. With no errand, the frame says that `id` has reached `level`.
 struct ErrandFrame {

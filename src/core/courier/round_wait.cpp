@@ -1,0 +1,48 @@
+#include "core/courier/round_wait.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace emberline {
+
+using namespace std::chrono_literals;
+
+namespace {
+
+// A round costs about as much as one more command, so several must share it. At higher rates its outcome
+// rides on their floods, and fewer need to.
+constexpr float parcels_per_wait = 4;
+constexpr float free_wait_s = 0.55F;
+// The cost promise starts at one command a second. Well below that, nothing is gained by waiting.
+constexpr float thrift_rate_min = 0.4F;
+constexpr Duration wait_min = 400ms;  // for the parcel to reach most consoles
+constexpr Duration wait_max = 4000ms;
+
+constexpr float memory_s = 20;
+constexpr float lull_s = 12;
+constexpr float sample_min_s = 2;
+
+}  // namespace
+
+void RoundWait::follow(Tally frontier) {
+    if (frontier.parcels == frontier_.parcels) {
+        return;
+    }
+    const float seconds =
+        std::chrono::duration<float>((frontier.through - frontier_.through) * stamp_tick).count();
+    const float kept = std::exp(-seconds / memory_s);
+    const bool after_lull = seconds > lull_s;
+    parcels_ = after_lull ? 0 : parcels_ * kept + static_cast<float>(frontier.parcels - frontier_.parcels);
+    seconds_ = after_lull ? 0 : seconds_ * kept + seconds;
+    frontier_ = frontier;
+}
+
+Duration RoundWait::get() const {
+    if (seconds_ < sample_min_s || parcels_ < thrift_rate_min * seconds_) {
+        return wait_min;
+    }
+    const std::chrono::duration<float> wait{parcels_per_wait * seconds_ / parcels_ - free_wait_s};
+    return std::clamp(std::chrono::duration_cast<Duration>(wait), wait_min, wait_max);
+}
+
+}  // namespace emberline
