@@ -44,6 +44,7 @@ struct Reach {
     PerNeighbour<PerNeighbour<float>> from{};  // [sender][listener]
     // That a neighbour misses all its forwarders whom I cannot hear.
     PerNeighbour<float> missed_elsewhere{};
+    PerNeighbour<float> missed_without_me{};  // and all its forwarders but me
     // The slots in which a neighbour sends, or hears several senders, if all use theirs.
     PerNeighbour<SlotSet> contested{};
 };

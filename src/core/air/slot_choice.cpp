@@ -10,6 +10,8 @@ namespace {
 
 constexpr int tries = 48;
 constexpr int slots_max = 12;
+// A relay with one neighbour has only reports for it, which would pass for a good supply of pieces.
+constexpr int dead_end_slots_max = 3;
 // A listener's hardship is the cube of its shortfall from this many clean slots, so the worst-off rule.
 constexpr float clean_slots_wanted = 19;
 constexpr float shortfall_weight = 6.7F;
@@ -240,11 +242,15 @@ SlotSet choose_slots(const Neighbours& neighbours, const Hello& own, SlotWishes 
     while (std::popcount(best) > count_min && (best & ~game.useful()) != 0) {
         best &= ~one_of(best & ~game.useful(), random);
     }
+    const bool is_dead_end = !own.mobile && neighbours.count() == 1;
+    while (is_dead_end && std::popcount(best) > std::max(count_min, dead_end_slots_max)) {
+        best &= ~one_of(best, random);
+    }
     const SlotSet start = best;
     const float before = game.hardship(start);
     float lowest = before;
     // Growing slowly keeps nodes that choose at the same moment from all taking the same free slots.
-    const int count_max = std::min(slots_max, std::popcount(start) + 2);
+    const int count_max = std::min(is_dead_end ? dead_end_slots_max : slots_max, std::popcount(start) + 2);
     for (int attempt = 0; attempt < tries; ++attempt) {
         const SlotSet taken = attempt % 4 == 0 ? 0 : one_of(~best, random);
         const SlotSet dropped = attempt % 4 == 1 ? 0 : one_of(best, random);

@@ -4,19 +4,23 @@
 
 namespace emberline {
 
+using namespace std::chrono_literals;
+
 namespace {
+
+// Pieces a second: about what the worst-placed node of an even field can take in.
+constexpr float total_max = 33;
+// The total falls to nothing between these. The first is a little over a full pipeline.
+constexpr int free_backlog = 70;
+constexpr int backlog_limit = 190;
+constexpr float pace_min = 0.3F;  // so that even a stalled order lets an urgent command out
+constexpr int burst = 2;
+constexpr float rate_memory_s = 1;
 
 // All nodes take a step off at the same slots, so a backlog cannot be kept alive by its own echoes.
 constexpr int fade_slots = 20;
-constexpr float intake_min = 6;
-constexpr int awaited_backlog_max = 300;
-
-constexpr float total_max = 33;
-constexpr float free_backlog = 70;
-constexpr float backlog_limit = 190;
-constexpr float rate_memory_s = 1;
-constexpr float pace_min = 0.3F;  // so that even a stalled order lets an urgent command out
-constexpr int burst = 2;
+constexpr float awaited_intake_min = 6;
+constexpr Duration awaited_age_max = 7s;  // by then its neighbours have dropped the batches that it lacks
 
 std::int64_t faded_by(Slot slot) {
     return slot / fade_slots * backlog_step;
@@ -24,21 +28,19 @@ std::int64_t faded_by(Slot slot) {
 
 }  // namespace
 
-void Admission::note_own_backlog(Slot slot, int backlog, float intake) {
-    own_backlog_ = backlog;
-    if (intake >= intake_min && backlog <= awaited_backlog_max) {
-        hear_backlog(slot, backlog);
+void Admission::note_progress(Slot slot, Progress progress) {
+    own_backlog_ = static_cast<int>(std::min<std::uint64_t>(progress.backlog, backlog_limit));
+    if (progress.intake >= awaited_intake_min && progress.frontier_age <= awaited_age_max) {
+        hear_backlog(slot, own_backlog_);
     }
 }
 
 void Admission::hear_backlog(Slot slot, int backlog) {
-    worst_at_slot_zero_ =
-        std::max(worst_at_slot_zero_, std::min(backlog, awaited_backlog_max) + faded_by(slot));
+    worst_at_slot_zero_ = std::max(worst_at_slot_zero_, std::min(backlog, backlog_limit) + faded_by(slot));
 }
 
 int Admission::worst_backlog(Slot slot) const {
-    return static_cast<int>(
-        std::clamp<std::int64_t>(worst_at_slot_zero_ - faded_by(slot), 0, awaited_backlog_max));
+    return static_cast<int>(std::clamp<std::int64_t>(worst_at_slot_zero_ - faded_by(slot), 0, backlog_limit));
 }
 
 void Admission::note_marks(Instant now, std::span<const Mark> sources) {
@@ -77,8 +79,8 @@ float Admission::fair_share(float total, Lane own_lane) const {
 }
 
 bool Admission::admit(Instant now, Slot slot, Lane own_lane) {
-    const auto backlog = static_cast<float>(std::max(own_backlog_, worst_backlog(slot)));
-    const float room = std::clamp((backlog_limit - backlog) / (backlog_limit - free_backlog), 0.F, 1.F);
+    const int backlog = std::max({free_backlog, own_backlog_, worst_backlog(slot)});
+    const float room = static_cast<float>(backlog_limit - backlog) / (backlog_limit - free_backlog);
     const float pace = std::max(pace_min, fair_share(total_max * room, own_lane));
     const auto gap = std::chrono::duration_cast<Duration>(
         std::chrono::duration<float>{static_cast<float>(pieces_) / pace});

@@ -4,15 +4,20 @@
 
 namespace emberline {
 
-// A console stamps at a pace that falls as the worst backlog in the mesh grows. Every console gets the
-// same pace, so under overload each has a fair share, and the rest waits in their queues.
+// The consoles share a total pace, which falls as the worst backlog in the mesh grows. Those that want
+// little get it all, the others get equal shares of the rest, and what is over waits in their queues.
 class Admission {
 public:
     explicit Admission(Instant now) : paid_until_(now), noted_(now) {}
 
-    // `intake` is the pieces a second that reach this node. One that is too slow, or too far behind, to be
-    // worth waiting for keeps its backlog to itself, and catches up from the log.
-    void note_own_backlog(Slot slot, int backlog, float intake);
+    struct Progress {
+        std::uint64_t backlog = 0;
+        Duration frontier_age{};
+        float intake = 0;  // the pieces a second that reach this node
+    };
+    // A node that is too slow, or too far behind, to be worth waiting for keeps its backlog to itself, and
+    // catches up from the log.
+    void note_progress(Slot slot, Progress progress);
     void hear_backlog(Slot slot, int backlog);
     // The worst lately, anywhere. It fades with time, not with distance, so all consoles see about the same.
     [[nodiscard]] int worst_backlog(Slot slot) const;

@@ -17,6 +17,10 @@ constexpr float trust_elsewhere = 0.7F;
 constexpr float contested_share = 0.1F;
 constexpr float clean_boost = 1.2F;
 
+constexpr float sole_supplier_weight = 5;
+constexpr Duration straggling_time = 300ms;
+constexpr Duration straggler_memory = 600ms;
+
 constexpr Duration row_time = 50ms;
 constexpr float unsolved_chance = 0.05F;
 constexpr float chance_min = 0.0001F;
@@ -113,6 +117,10 @@ void Beliefs::hear_report(Instant now, NeighbourIndex neighbour, const Report& r
         ranks_[batch][neighbour] = believed;
         is_explained = is_explained || believed < mine;
     }
+    if (const auto shelf = stock.shelves().find(report.first_open());
+        shelf != stock.shelves().end() && now - shelf->second.passed.value_or(now) > straggling_time) {
+        straggler_heard_ = now;
+    }
     // A plea that no rank explains is for a row that equal ranks hide.
     if (report.plea == plea_max && !report.ranks.empty() && !is_explained) {
         const Batch batch = report.ranks.front().batch;
@@ -186,6 +194,7 @@ Offer Beliefs::best_offer(Instant now, const Neighbours& neighbours, const Stock
         const Peer& peer = peers_[index];
         weights[index] =
             neighbours.reach().from_me[index] * weight(now, neighbours.table()[index], peer, stance);
+        weights[index] *= 1 + sole_supplier_weight * neighbours.reach().missed_without_me[index];
         if (peer.plea > 0 && now - *peer.reported < plea_time &&
             peer.frontier_parcels < stance.frontier.parcels) {
             marks_value = std::max(marks_value, weights[index]);
@@ -259,6 +268,10 @@ Offer Beliefs::best_batch(Instant now, std::span<const float> weights, const Sto
         }
     }
     return offer;
+}
+
+bool Beliefs::has_straggler(Instant now) const {
+    return straggler_heard_ && now - *straggler_heard_ < straggler_memory;
 }
 
 std::optional<Batch> Beliefs::oldest_unshared(Instant now, const Stock& stock) {

@@ -36,6 +36,9 @@ public:
     };
     [[nodiscard]] Offer best_offer(Instant now, const Neighbours& neighbours, const Stock& stock,
                                    Stance stance, Random& random);
+    // A neighbour is still short of a batch that has been delivered here. It needs every slot, and
+    // symbols of one batch at a time, as under heavy load.
+    [[nodiscard]] bool has_straggler(Instant now) const;
     // The oldest batch of which even the best-off neighbour that reports lacks a whole row.
     [[nodiscard]] std::optional<Batch> oldest_unshared(Instant now, const Stock& stock);
 
@@ -56,6 +59,7 @@ private:
     [[nodiscard]] float weight(Instant now, const Neighbour& neighbour, const Peer& peer,
                                Stance stance) const;
 
+    std::optional<Instant> straggler_heard_;
     PerNeighbour<Peer> peers_{};
     boost::container::flat_map<Batch, PerNeighbour<float>> ranks_;
 };

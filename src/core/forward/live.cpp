@@ -10,7 +10,7 @@ namespace {
 
 // From this load on the budget pays for every slot, so every node uses its own.
 constexpr float heavy_rate = 15;
-constexpr int heavy_backlog = 40;
+constexpr std::uint64_t heavy_backlog = 40;
 // A node that is stuck catches up by other means, and must not hold back the consoles meanwhile.
 constexpr Duration starving_time = 1s;
 constexpr Duration stuck_time = 3s;
@@ -111,7 +111,7 @@ void Live::note_noise(Instant now) {
 
 void Live::admit(Instant now, Slot slot) {
     const bool waits_for_slots = std::ssize(unsent_) >= unsent_max;
-    admission_.note_own_backlog(slot, backlog(), tempo_.quick_rate(now));
+    note_backlog(now, slot);
     const auto& lanes = order_.lineup().lanes;
     const Lane own_lane = std::ranges::find(lanes, neighbours_.self()) - lanes.begin();
     if (!waits_for_slots && admission_.admit(now, slot, own_lane)) {
@@ -180,15 +180,16 @@ bool Live::hear(Instant now, Incoming& frame) {
     return true;
 }
 
-// In pieces, where that is more than in parcels.
-int Live::backlog() const {
-    return std::max(static_cast<int>(std::min<std::uint64_t>(order_.backlog(), 1000)),
-                    stock_.width_after(batch_of(order_.marks().frontier.through)));
+void Live::note_backlog(Instant now, Slot slot) {
+    const Stamp frontier = order_.marks().frontier.through;
+    // In pieces, where that is more than in parcels.
+    const auto backlog = std::max<std::uint64_t>(order_.backlog(), stock_.width_after(batch_of(frontier)));
+    admission_.note_progress(slot, {backlog, (slot - frontier) * stamp_tick, tempo_.quick_rate(now)});
 }
 
 bool Live::is_heavy(Instant now) const {
     return tempo_.quick_rate(now) >= heavy_rate ||
-           (worst_backlog_ >= heavy_backlog && shortfall_.stuck_for(now) < stuck_time);
+           (order_.backlog() >= heavy_backlog && shortfall_.stuck_for(now) < stuck_time);
 }
 
 Load Live::load(Instant now) const {
@@ -259,12 +260,11 @@ std::optional<Live::Intent> Live::intent(Instant now, Slot slot, bool forwarder)
     beliefs_.retire(stock_.floor());
     budget_.forgive_if_idle(now);
 
-    admission_.note_own_backlog(slot, backlog(), tempo_.quick_rate(now));
-    worst_backlog_ = admission_.worst_backlog(slot);
+    note_backlog(now, slot);
     if (console_) {
         admission_.note_marks(now, marks.sources);
     }
-    const bool heavy = heavy_ = is_heavy(now);
+    const bool heavy = heavy_ = is_heavy(now) || (!is_light(now) && beliefs_.has_straggler(now));
     hunger_ += ((heavy ? static_cast<float>(shortfall_.lag(stock_)) : 0) - hunger_) / hunger_memory_slots;
     const auto& seats = order_.lineup().seats;
     const bool has_own_marks = console_ || std::ranges::find(seats, neighbours_.self()) != seats.end();

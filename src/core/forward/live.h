@@ -55,7 +55,7 @@ private:
     [[nodiscard]] float marks_value(Instant now);
     [[nodiscard]] bool leaves_marks_to_errands(Instant now, Slot slot) const;
     void count_pieces(Instant now, int pieces);
-    [[nodiscard]] int backlog() const;
+    void note_backlog(Instant now, Slot slot);
     [[nodiscard]] bool is_heavy(Instant now) const;
     [[nodiscard]] Report report(Instant now, Slot slot);
     [[nodiscard]] Stamp count_base(Instant now) const;
@@ -83,7 +83,6 @@ private:
     std::uint64_t frontier_when_spoke_ = 0;
     std::deque<Batch> unsent_;  // of each piece that starts from here and has not had a slot
     Batch next_survey_ = 0;
-    int worst_backlog_ = 0;
     float hunger_ = 0;
     bool forwarder_ = false;
     bool in_rounds_ = false;
