@@ -193,7 +193,8 @@ void Neighbours::work_out_reach(NeighbourIndex listener) const {
     for (const Link& link : neighbour.hello->links) {
         reach_.contested[listener] |= owned & link.duty.slots;
         owned |= link.duty.slots;
-        reach_.missed_without_me[listener] *= link.duty.forwarder && link.from != self_ ? 1 - link.quality : 1;
+        reach_.missed_without_me[listener] *=
+            link.duty.forwarder && link.from != self_ ? 1 - link.quality : 1;
         if (link.from == self_) {
             reach_.from_me[listener] = link.quality;
             reach_.sure_from_me[listener] = std::min(link.quality, chance_alone(link.signal_db));

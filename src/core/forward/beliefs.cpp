@@ -17,7 +17,6 @@ constexpr float trust_elsewhere = 0.7F;
 constexpr float contested_share = 0.1F;
 constexpr float clean_boost = 1.2F;
 
-constexpr float sole_supplier_weight = 5;
 constexpr Duration straggling_time = 300ms;
 constexpr Duration straggler_memory = 600ms;
 
@@ -33,6 +32,8 @@ constexpr float heavy_lead_trust = 1;
 
 // A forwarder that lacks something holds up all who depend on it.
 constexpr float forwarder_weight = 2;
+// A neighbour with no other forwarder is worth a frame at any price.
+constexpr float sole_supplier_weight = 6;
 constexpr float plea_weight = 16;
 constexpr Duration plea_time = 500ms;
 // Equal ranks may hide different rows.
@@ -194,7 +195,8 @@ Offer Beliefs::best_offer(Instant now, const Neighbours& neighbours, const Stock
         const Peer& peer = peers_[index];
         weights[index] =
             neighbours.reach().from_me[index] * weight(now, neighbours.table()[index], peer, stance);
-        weights[index] *= 1 + sole_supplier_weight * neighbours.reach().missed_without_me[index];
+        const float dependence = neighbours.reach().missed_without_me[index];
+        weights[index] *= 1 + sole_supplier_weight * dependence * dependence;
         if (peer.plea > 0 && now - *peer.reported < plea_time &&
             peer.frontier_parcels < stance.frontier.parcels) {
             marks_value = std::max(marks_value, weights[index]);

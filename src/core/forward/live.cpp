@@ -8,8 +8,11 @@ using namespace std::chrono_literals;
 
 namespace {
 
-// From this load on the budget pays for every slot, so every node uses its own.
-constexpr float heavy_rate = 15;
+// From this load on the weakest nodes need every slot. Below it, mixing batches is quicker and cheaper.
+constexpr float heavy_rate = 25;
+// A load that is still climbing may well get there, and falling behind at its start is slow to mend.
+constexpr float surge_rate = 12;
+constexpr float surge_ratio = 1.6F;
 constexpr std::uint64_t heavy_backlog = 40;
 // A node that is stuck catches up by other means, and must not hold back the consoles meanwhile.
 constexpr Duration starving_time = 1s;
@@ -36,7 +39,7 @@ constexpr int marks_bits_min = 70;
 constexpr int heavy_marks_bits_min = 24;
 constexpr float hunger_memory_slots = 30;
 constexpr float rows_per_hunger = 4;
-constexpr float slots_per_own_rate = 0.5F;
+constexpr float slots_per_own_rate = 0.7F;
 
 std::span<const Term> span_of(const auto& terms) {
     return {terms.data(), terms.size()};
@@ -188,7 +191,8 @@ void Live::note_backlog(Instant now, Slot slot) {
 }
 
 bool Live::is_heavy(Instant now) const {
-    return tempo_.quick_rate(now) >= heavy_rate ||
+    const float rate = tempo_.quick_rate(now);
+    return rate >= heavy_rate || rate >= std::max(surge_rate, surge_ratio * tempo_.steady_rate(now)) ||
            (order_.backlog() >= heavy_backlog && shortfall_.stuck_for(now) < stuck_time);
 }
 
