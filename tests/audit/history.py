@@ -62,5 +62,5 @@ class History:
         """What each node gave when it was read from the start, after everything had healed."""
         return {
             final["node"]: [event["entry"] for event in self.readings.get(final["reader"], [])]
-            for final in self.all("final_log")
+            for final in by_time(self.all("final_log"))
         }

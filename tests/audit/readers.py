@@ -12,6 +12,7 @@ from .record import Event
 STATUS_GAP_S = 1
 STATUS_FIELDS = ("delivered", "first_index", "halted", "cut_off", "disk_failing", "voters", "summary")
 REPORTS: list[list[str]] = [["done"], ["done"], ["done", "failed"], ["failed", "done"], []]
+COMMANDS_REMEMBERED = 4096
 ROAM_AFTER = 7  # Entries read at one node before a roaming reader moves on.
 
 
@@ -109,6 +110,6 @@ def watch_commands(part: Part, console: int) -> None:
     """Hears what a console says of its commands unasked, which covers those that an old disk brings back."""
     while True:
         address, began = part.reach(console), time.time()
-        for body in api.lines(address, "/v1/commands", follow="true"):
+        for body in api.lines(address, "/v1/commands", follow="true", limit=COMMANDS_REMEMBERED):
             part.recorder.write("told", node=console, began=began, body=body)
         part.sleep()

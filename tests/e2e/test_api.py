@@ -70,7 +70,7 @@ def test_a_retry_makes_no_second_command_even_across_a_kill(mesh):
 def test_expired_and_cancelled_commands_are_told_and_never_delivered(stranded_console):
     console = stranded_console
     assert console.submit(b"stale", expiry_s=0.5).refusal == (410, "expired")
-    waiting = console.submit(b"open gate 3", targets=3, expiry_s=3600, timeout_s=0.2)
+    waiting = console.submit(b"open gate 3", targets=3, expiry_s="never", timeout_s=0.2)
     assert waiting.refusal == (504, "timed_out")
     console.send(b"routine", wait="queued")
     urgent = console.send(b"close gate 3", targets=3, urgent="true", wait="queued")
