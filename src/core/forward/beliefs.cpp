@@ -17,18 +17,21 @@ constexpr float trust_elsewhere = 0.7F;
 constexpr float contested_share = 0.1F;
 constexpr float clean_boost = 1.2F;
 
+// Longer than a healthy neighbour takes to follow, and than the gap between a straggler's reports.
 constexpr Duration straggling_time = 300ms;
 constexpr Duration straggler_memory = 600ms;
 
+// Under heavy load a neighbour makes up a row about this often from frames that are not overheard.
 constexpr Duration row_time = 50ms;
+// While a batch is still spreading from several sides, a lower rank may well hold other rows.
 constexpr float unsolved_chance = 0.05F;
-constexpr float chance_min = 0.0001F;
+// Old lacks go first, but not strictly: the air would idle while the last of each batch is waited for.
+constexpr float older_batch_bonus = 2;
+constexpr Batch bonus_batches_max = 8;
 constexpr Duration overdue_doubling = 250ms;
 constexpr float overdue_doublings_max = 2;
-constexpr Batch bonus_batches_max = 8;
-
-constexpr float lead_trust = 0;
-constexpr float heavy_lead_trust = 1;
+// Below this the newest batch is the better guess.
+constexpr float score_min = 0.02F;
 
 // A forwarder that lacks something holds up all who depend on it.
 constexpr float forwarder_weight = 2;
@@ -43,7 +46,6 @@ constexpr float plea_tie_deficit = 0.8F;
 constexpr Duration doubt_time = 1500ms;
 constexpr float need_min = 0.25F;
 constexpr int mixed_batches_max = 3;
-constexpr float older_batch_bonus = 2;
 // Under heavy load some symbols go to any open batch, so that no wrong belief can starve one.
 constexpr double exploring_share = 0.06;
 
@@ -55,7 +57,7 @@ float ratio(Duration span, Duration unit) {
 // the smaller, the sooner.
 float chance_of_helping(const Stock::Shelf& shelf, float their_rank, Duration report_age) {
     const float lack = static_cast<float>(shelf.rank) - their_rank;
-    const float floor = shelf.width > shelf.rank && report_age < doubt_time ? unsolved_chance : chance_min;
+    const float floor = shelf.width > shelf.rank && report_age < doubt_time ? unsolved_chance : 0;
     if (lack <= 0) {
         return floor;
     }
@@ -105,8 +107,8 @@ void Beliefs::hear_report(Instant now, NeighbourIndex neighbour, const Report& r
     for (const auto& [batch, rank] : report.ranks) {
         const auto mine = static_cast<float>(stock.rank(batch));
         auto believed = static_cast<float>(rank);
-        // Its lead may be in rows other than those that I shall get next.
-        believed -= (1 - (heavy ? heavy_lead_trust : lead_trust)) * std::max(0.F, believed - mine);
+        // Its lead may be in rows other than those that I shall get next. Under heavy load it gets those too.
+        believed = heavy ? believed : std::min(believed, mine);
         // Floods that cross leave equal ranks with different rows, but its recipe shows what it has not seen.
         const auto in_batch = std::ranges::equal_range(
             terms, batch, {}, [](Term term) { return PieceName::of(term.column).batch; });
@@ -244,27 +246,29 @@ Offer Beliefs::best_mix(Instant now, std::span<const float> weights, const Stock
 Offer Beliefs::best_batch(Instant now, std::span<const float> weights, const Stock& stock, Batch first_open,
                           Random& random) {
     Offer offer;
-    float best_score = 0;
-    int needed_batches = 0;
+    float best_score = score_min;
+    int open_batches = 0;
     const bool exploring = random.chance(exploring_share);
     for (const auto& [batch, shelf] : stock.shelves()) {
         const PerNeighbour<float>& ranks = ranks_[batch];
         float need = 0;
         float score = 0;
+        bool is_open = false;
         for (NeighbourIndex index = 0; index < weights.size() && shelf.rank > 0; ++index) {
             if (const Peer& peer = peers_[index]; peer.reported && peer.first_open <= batch) {
                 const float chance = chance_of_helping(shelf, ranks[index], now - *peer.reported);
+                is_open = true;
                 need += weights[index] * chance;
                 score += weights[index] * chance * overdue_bonus(*peer.reported - shelf.touched);
             }
         }
-        if (need == 0) {
+        if (!is_open) {
             continue;
         }
         const auto age =
             static_cast<float>(std::clamp(first_open - batch, -bonus_batches_max, bonus_batches_max));
         score *= std::pow(older_batch_bonus, age);
-        if (exploring ? random.below(++needed_batches) == 0 : score > best_score) {
+        if (exploring ? random.below(++open_batches) == 0 : score > best_score) {
             best_score = score;
             offer = {BatchRange{batch, batch}, need};
         }

@@ -96,8 +96,8 @@ bool Stock::add(Instant now, std::span<const Term> terms, ByteView symbol, std::
     }
     note_row(now, *pivot, terms);
     for (const Column column : solved) {
-        if (auto parcel = join_parcel(decoder_, column)) {
-            parcels_.emplace(parcel->stamp, parcel->lane);
+        if (auto parcel = join_parcel(decoder_, column);
+            parcel && parcels_.emplace(parcel->stamp, parcel->lane).second) {
             parcels.push_back(std::move(*parcel));
         }
     }

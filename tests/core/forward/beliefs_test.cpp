@@ -1,0 +1,154 @@
+#include "core/forward/beliefs.h"
+
+#include <gtest/gtest.h>
+
+#include "core/forward/hearing.h"
+#include "core/forward/stocked.h"
+
+namespace emberline {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr NodeId self{1};
+constexpr Batch older = 10;
+constexpr Batch newer = 11;
+constexpr int width = 20;
+constexpr Duty own_duty{.forwarder = true, .slots = 0b11};
+
+// This node has two whole batches, and owns slots 0 and 1.
+struct BeliefsTest : testing::Test {
+    BeliefsTest() {
+        stock_up(stock, now, older, 0, width);
+        stock_up(stock, now, newer, 0, width);
+    }
+
+    // It also hears three other forwarders, which own `other_slots`, unless that is empty.
+    NeighbourIndex add_neighbour(SlotSet other_slots = 0b100) {
+        Hello hello{.links = {strong_link(self, own_duty)}};
+        for (int other = 0; other < 3 && other_slots != 0; ++other) {
+            hello.links.push_back(strong_link(static_cast<NodeId>(100 + other), {true, other_slots}));
+        }
+        return hear_hello_from(neighbours, static_cast<NodeId>(2 + neighbours.count()), hello);
+    }
+
+    void report(NeighbourIndex neighbour, Batch first_open, int rank) {
+        const Tally holding{first_open * batch_stamps - 1, 0};
+        beliefs.hear_report(now, neighbour, {holding, holding, {{first_open, rank}}}, {}, stock, heavy);
+    }
+
+    Offer offer(Slot slot = 0) {
+        return beliefs.best_offer(now, neighbours, stock,
+                                  {.volunteers = true, .heavy = heavy, .slot = slot, .first_open = newer + 1},
+                                  random);
+    }
+
+    int offers_in_a_hundred(Batch batch, Slot slot = 0) {
+        int count = 0;
+        for (int turn = 0; turn < 100; ++turn) {
+            const auto batches = offer(slot).batches;
+            count += batches && batches->first == batch && batches->last == batch ? 1 : 0;
+        }
+        return count;
+    }
+
+    Instant now{};
+    bool heavy = false;
+    Random random{Seed{4}};
+    Neighbours neighbours{self, false};
+    Stock stock;
+    Beliefs beliefs;
+};
+
+TEST_F(BeliefsTest, UnderLightLoadOneSymbolCoversEveryLack) {
+    report(add_neighbour(), older, width - 1);
+    const auto batches = offer().batches;
+    ASSERT_TRUE(batches);
+    EXPECT_EQ(batches.value_or(BatchRange{}).first, older);
+    EXPECT_EQ(batches.value_or(BatchRange{}).last, newer);
+}
+
+TEST_F(BeliefsTest, SendingUsesUpALackUntilAReportRenewsIt) {
+    const NeighbourIndex neighbour = add_neighbour();
+    report(neighbour, newer, width - 1);
+    const float first = offer().value;
+    EXPECT_GT(first, 0.5F);
+    beliefs.expect_mine_heard(neighbours, {newer, newer}, stock, std::nullopt);
+    EXPECT_LT(offer().value, first / 2);
+    report(neighbour, newer, width - 1);
+    EXPECT_EQ(offer().value, first);
+    report(neighbour, newer, width);
+    EXPECT_FALSE(offer().batches);
+}
+
+TEST_F(BeliefsTest, ANeighbourWithNoOtherForwarderIsWorthSeveralThatHaveSome) {
+    const NeighbourIndex well_served = add_neighbour();
+    const NeighbourIndex dependent = add_neighbour(0);
+    report(well_served, newer, 1);
+    report(dependent, newer, width);
+    const float usual = offer().value;
+    report(well_served, newer, width);
+    report(dependent, newer, 1);
+    EXPECT_GT(offer().value, 4 * usual);
+}
+
+TEST_F(BeliefsTest, UnderHeavyLoadAFreshLackOfAnOldBatchGoesFirstButSoonGoesStale) {
+    heavy = true;
+    const NeighbourIndex behind = add_neighbour();
+    const NeighbourIndex ahead = add_neighbour();
+    report(behind, older, width - 1);
+    report(ahead, newer, width);
+    EXPECT_GT(offers_in_a_hundred(older), 85);
+
+    now += 300ms;
+    report(ahead, newer, 5);
+    EXPECT_GT(offers_in_a_hundred(newer), 85);
+}
+
+TEST_F(BeliefsTest, UnderHeavyLoadASymbolIsChosenForThoseWhoCanHearThatSlot) {
+    heavy = true;
+    report(add_neighbour(0b01), older, 5);
+    report(add_neighbour(), newer, 5);
+    beliefs.hear_report(now, 0,
+                        {.holding = {older * batch_stamps - 1, 0}, .ranks = {{older, 5}, {newer, width}}}, {},
+                        stock, heavy);
+    EXPECT_GT(offers_in_a_hundred(newer, 0), 85);
+    EXPECT_GT(offers_in_a_hundred(older, 1), 85);
+}
+
+TEST_F(BeliefsTest, ABatchThatAnUnheardNeighbourMayStillLackIsNeverQuiteStarved) {
+    heavy = true;
+    report(add_neighbour(), older, width);
+    now += 4s;
+    report(add_neighbour(), newer, 5);
+    int offers = 0;
+    for (int round = 0; round < 10; ++round) {
+        offers += offers_in_a_hundred(older);
+    }
+    EXPECT_GT(offers, 10);
+    EXPECT_LT(offers, 100);
+}
+
+TEST_F(BeliefsTest, AStragglerIsOneThatStillLacksWhatWasDeliveredAWhileAgo) {
+    const NeighbourIndex neighbour = add_neighbour();
+    stock.retire(now, newer * batch_stamps);
+    report(neighbour, older, width);
+    EXPECT_FALSE(beliefs.has_straggler(now));
+    now += 1s;
+    report(neighbour, newer, 1);
+    EXPECT_FALSE(beliefs.has_straggler(now));
+    report(neighbour, older, width);
+    EXPECT_TRUE(beliefs.has_straggler(now));
+    EXPECT_FALSE(beliefs.has_straggler(now + 2s));
+}
+
+TEST_F(BeliefsTest, ABatchIsUnsharedUntilSomeNeighbourHasAllOfIt) {
+    const NeighbourIndex neighbour = add_neighbour();
+    report(neighbour, older, width - 2);
+    EXPECT_EQ(beliefs.oldest_unshared(now, stock), older);
+    report(neighbour, newer, width);
+    EXPECT_FALSE(beliefs.oldest_unshared(now, stock));
+}
+
+}  // namespace
+}  // namespace emberline

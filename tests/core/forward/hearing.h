@@ -1,0 +1,17 @@
+#pragma once
+
+#include "core/air/neighbours.h"
+
+namespace emberline {
+
+inline Link strong_link(NodeId from, Duty duty) {
+    return {.from = from, .duty = duty, .signal_db = 30, .quality = 0.7F, .mutual = true, .common = 6};
+}
+
+inline NeighbourIndex hear_hello_from(Neighbours& neighbours, NodeId sender, Hello hello) {
+    const NeighbourIndex index = neighbours.hear(Instant{}, {sender, BootId{1}, 0, 1}, 0, 30).index;
+    neighbours.hear_hello(index, std::move(hello));
+    return index;
+}
+
+}  // namespace emberline
