@@ -23,11 +23,11 @@ constexpr Duration round_gap_min = 500ms;
 // Errands that leave together get in each other's way, so a round with time to spare spreads them out.
 constexpr float spread_share = 0.13F;
 
-constexpr Duration round_time = 2300ms;  // from its start until the whole mesh knows, with one repeat
+constexpr Duration round_time = 3000ms;  // from its start until the whole mesh knows, with one repeat
 constexpr Duration outcome_time = 400ms;
 constexpr Duration lazy_wait_min = 1000ms;
 constexpr Duration held_gap = 8s;
-constexpr Duration resend_time = 1700ms;
+constexpr Duration resend_time = 1500ms;
 constexpr Duration reopen_time = 900ms;
 constexpr Duration same_round = 450ms;
 

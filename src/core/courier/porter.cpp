@@ -14,7 +14,8 @@ namespace {
 constexpr std::size_t tasks_max = 12;  // beyond this, errands are dropped, and flooding takes over
 constexpr int tries_max = 12;
 constexpr float levels_per_frame = 4;
-constexpr unsigned steps_per_part = 7;
+// The last part ends in time for its takers to answer in the next slot.
+constexpr std::array<unsigned, errand_parts> part_steps{0, 7, 13};
 constexpr int faithful_tries = 3;
 constexpr int detour_levels = 12;  // each hop of a detour uses one up
 // A repeat any sooner would look to the taker like its own acknowledgement.
@@ -25,7 +26,7 @@ constexpr Duration length_tolerance = 140us;
 constexpr Duration start_tolerance = 500us;
 
 unsigned first_step_of(ErrandId id) {
-    return id.serial % errand_parts * steps_per_part;
+    return part_steps[id.serial % errand_parts];
 }
 
 }  // namespace
@@ -105,7 +106,6 @@ std::optional<Porter::Turn> Porter::take_turn(Slot slot) {
     }
     Turn turn{.frame = {.id = task->id, .level = task->level, .errand = task->errand},
               .delay_steps = first_step_of(task->id) + task->rank.value_or(1),
-              .introduces = task->tries >= faithful_tries,
               .senses = task->rank != 0U};
     sent_ = {.id = task->id, .level = task->level, .slot = slot, .contended = task->rank.has_value()};
     if (task->errand) {

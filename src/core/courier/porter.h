@@ -29,8 +29,7 @@ public:
     struct Turn {
         ErrandFrame frame;
         unsigned delay_steps = 0;
-        bool introduces = false;  // in case the takers do not know this node or its time
-        bool senses = false;      // the carrier first
+        bool senses = false;  // the carrier first
     };
     [[nodiscard]] std::optional<Slot> next_slot() const;
     [[nodiscard]] std::optional<Turn> take_turn(Slot slot);

@@ -11,12 +11,12 @@ namespace {
 
 // A round costs about as much as one more command, so several must share it. At higher rates its outcome
 // rides on their floods, and fewer need to.
-constexpr float parcels_per_wait = 4;
+constexpr float parcels_per_wait = 3.8F;
 constexpr float free_wait_s = 0.55F;
 // The cost promise starts at one command a second. Well below that, nothing is gained by waiting.
 constexpr float thrift_rate_min = 0.4F;
 constexpr Duration wait_min = 400ms;  // for the parcel to reach most consoles
-constexpr Duration wait_max = 4000ms;
+constexpr Duration wait_max = 3600ms;
 
 constexpr float memory_s = 20;
 constexpr float lull_s = 12;

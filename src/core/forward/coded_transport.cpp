@@ -254,7 +254,7 @@ private:
         const Origin origin = origin_at(slot);
         BitWriter out = begin_frame(FrameKind::errand, turn.delay_steps);
         write_errand(out, origin, turn.frame);
-        Send send{link_.seal(origin, turn.delay_steps, out.bytes(), turn.introduces), Purpose::errand};
+        Send send{link_.seal(origin, turn.delay_steps, out.bytes(), false), Purpose::errand};
         send.transmission.only_if_clear = turn.senses;
         live_.courier().porter().note_air_time(air_time(send.transmission.frame.size()));
         return send;

@@ -24,7 +24,8 @@ constexpr int silent_pieces_max = 5;
 constexpr int unsent_max = 3;
 constexpr Duration originating_time = 400ms;
 constexpr float light_price = 6;
-constexpr float first_frame_price = 3;
+constexpr float last_chance_price = 1;
+constexpr float first_frame_price = 4;
 constexpr float leaf_share = 0.22F;
 constexpr float urgent_value = 6;
 constexpr std::uint64_t in_service_pieces = 12;
@@ -223,11 +224,15 @@ float Live::marks_value(Instant now) {
            news * (1 + std::chrono::duration<float>(now - news_since_.value_or(now)) / news_doubling);
 }
 
-// The backbone is chosen so that every forwarder is needed, so the first frame with any news is cheap.
-float Live::price(bool forwarder) const {
-    const bool has_news =
-        pieces_ != pieces_when_spoke_ || order_.marks().frontier.parcels != frontier_when_spoke_;
-    if (forwarder && has_news && in_rounds_) {
+// A neighbour that a forwarder passes over senses nothing, so it cannot ask. A piece will be mended by a
+// later flood, if one is coming, but nothing follows the outcome of a round.
+float Live::price(Instant now, bool forwarder) const {
+    const bool has_piece = pieces_ != pieces_when_spoke_;
+    if (forwarder && in_rounds_ &&
+        (order_.marks().frontier.parcels != frontier_when_spoke_ || (has_piece && !tempo_.is_running(now)))) {
+        return last_chance_price;
+    }
+    if (forwarder && in_rounds_ && has_piece) {
         return first_frame_price;
     }
     return std::max(budget_.price(), in_rounds_ ? light_price : 0);
@@ -301,7 +306,7 @@ std::optional<Live::Intent> Live::intent(Instant now, Slot slot, bool forwarder)
         carries_marks &&
         ((!in_rounds_ && shortfall_.stuck_for(now) > stuck_time && now - spoke_ > trickle_gap) ||
          pieces_ - pieces_when_spoke_ > static_cast<std::uint64_t>(silent_pieces_max));
-    if (heavy || urgent || overdue || value >= price(forwarder) || shortfall_.is_due(now)) {
+    if (heavy || urgent || overdue || value >= price(now, forwarder) || shortfall_.is_due(now)) {
         return Intent{heavy ? (offer.batches ? offer.batches : widened(now, std::nullopt))
                             : widened(now, offer.batches),
                       urgent};

@@ -49,7 +49,7 @@ public:
 
 private:
     void follow_view();
-    [[nodiscard]] float price(bool forwarder) const;
+    [[nodiscard]] float price(Instant now, bool forwarder) const;
     [[nodiscard]] std::optional<BatchRange> widened(Instant now, std::optional<BatchRange> needed) const;
     void flood(Instant now, const Parcel& parcel);
     [[nodiscard]] float marks_value(Instant now);

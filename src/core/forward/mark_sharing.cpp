@@ -11,9 +11,9 @@ constexpr float full_advance_slots = 20;
 
 // A mark that has not moved is still worth repeating, since a third of its hearers missed it.
 constexpr float repeat_priority = 0.3F;
-constexpr float held_priority = 1;
 // One that is behind what the report proves matters only for telling who is alive.
-constexpr float stale_priority = 0.05F;
+constexpr float stale_source_priority = 0.02F;
+constexpr float stale_held_priority = 0.3F;
 
 float advance(Stamp sent, Stamp now, Stamp newest_parcel) {
     if (sent >= newest_parcel || now <= sent) {
@@ -69,20 +69,22 @@ MarkList MarkSharing::choose(const Origin& origin, const Report& report, std::op
         std::uint8_t index;
     };
     boost::container::static_vector<Candidate, consoles_max + voters_max> candidates;
-    const auto priority = [&](Sent sent, Stamp stamp, bool stale) {
-        return (stale ? stale_priority : 1) * (static_cast<float>(stamp - sent.stamp) +
-                                               repeat_priority * static_cast<float>(origin.slot - sent.slot));
+    const auto priority = [&](Sent sent, Stamp stamp, float share) {
+        return share * (static_cast<float>(stamp - sent.stamp) +
+                        repeat_priority * static_cast<float>(origin.slot - sent.slot));
     };
     for (Lane lane = 0; lane < marks.sources.size(); ++lane) {
         if (const Stamp clock = marks.sources[lane].clock;
             order_.lineup().lanes[lane] != no_node && clock >= base.value_or(0)) {
             candidates.push_back(
-                {priority(sources_[lane], clock, clock <= marks.holding.through), true, lane});
+                {priority(sources_[lane], clock, clock <= marks.holding.through ? stale_source_priority : 1),
+                 true, lane});
         }
     }
     for (Seat seat = 0; seat < marks.held.size(); ++seat) {
         const Stamp held = marks.held[seat];
-        candidates.push_back({held_priority * priority(held_[seat], held, held < marks.stable), false, seat});
+        candidates.push_back(
+            {priority(held_[seat], held, held < marks.stable ? stale_held_priority : 1), false, seat});
     }
     std::ranges::sort(candidates, std::greater{}, [](Candidate c) {
         return std::tuple{c.priority, c.is_source, c.index};

@@ -15,6 +15,9 @@ constexpr int hint_noises = 2;
 constexpr Duration hint_quiet = 150ms;
 constexpr Duration hint_memory = 250ms;
 constexpr Duration hint_patience = 100ms;
+// One lost frame is hint enough while the outcome of a round may be passing.
+constexpr Duration outcome_window = 2500ms;
+constexpr Duration lone_hint_patience = 300ms;
 constexpr int false_hints_max = 3;
 
 constexpr Duration plea_gap = 120ms;
@@ -97,6 +100,11 @@ void Shortfall::hear_noise(Instant now) {
     }
 }
 
+bool Shortfall::is_hinted() const {
+    const bool outcome_is_near = waiting_ && noisy_ > stability_due_ - outcome_window;
+    return false_hints_ < false_hints_max && noises_ >= (outcome_is_near ? 1 : hint_noises);
+}
+
 std::optional<Instant> Shortfall::overdue_at() const {
     std::optional<Instant> overdue;
     for (const auto& [batch, lag] : ranks_) {
@@ -110,8 +118,8 @@ std::optional<Instant> Shortfall::overdue_at() const {
         const Instant forgotten = std::max(stability_due_, std::max(moved_, reported_) + silence_patience);
         overdue = earliest({overdue, std::min(stuck, forgotten)});
     }
-    if (noises_ >= hint_noises && false_hints_ < false_hints_max) {
-        overdue = earliest({overdue, noisy_ + hint_patience});
+    if (is_hinted()) {
+        overdue = earliest({overdue, noisy_ + (noises_ >= hint_noises ? hint_patience : lone_hint_patience)});
     }
     return earliest({overdue ? std::max(overdue, std::optional{deferred_until_}) : overdue,
                      holding_.after(rank_patience)});
@@ -135,7 +143,7 @@ int Shortfall::plead(Instant now) {
     pleaded_ = now;
     unfinished_ = false;
     ++fruitless_pleas_;
-    false_hints_ += noises_ >= hint_noises ? 1 : 0;
+    false_hints_ += is_hinted() ? 1 : 0;
     return std::min(++pleas_, plea_max);
 }
 

@@ -55,6 +55,7 @@ private:
         std::optional<Instant> since_;
     };
 
+    [[nodiscard]] bool is_hinted() const;
     [[nodiscard]] std::optional<Instant> overdue_at() const;
 
     boost::container::flat_map<Batch, Lag> ranks_;

@@ -14,7 +14,7 @@ constexpr unsigned lane_bits = 5;
 constexpr unsigned stamp_age_order = 10;
 constexpr unsigned kind_bits = 2;
 constexpr unsigned count_order = 16;
-constexpr std::size_t body_bytes_min = 23;
+constexpr std::size_t body_bytes_min = 22;
 constexpr std::size_t length_step_bytes = 9;  // the least that polling the carrier can tell apart
 
 void write_load(BitWriter& out, const Origin& origin, const ClockErrand& errand) {
