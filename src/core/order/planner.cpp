@@ -21,6 +21,7 @@ constexpr Duration pulse_gap = 50s;
 constexpr Duration answer_time = 4s;
 // A voter that answers but stays behind must not cause a stream of calls.
 constexpr Duration call_gap = 30s;
+constexpr Duration call_gap_amid_losses = 5s;
 
 }  // namespace
 
@@ -70,8 +71,11 @@ void Planner::call_lost_voters(Timers& timers) {
     }
     const Marks& marks = common_.timeline.marks();
     const SeatSet uncalled = common_.voter_watch.lost(timers, marks) & unfrozen & ~silent_seats(board);
-    const bool was_false_alarm = silent_seats(board) == 0 && (uncalled & ~board.call().seats) == 0;
-    if (voters_lost_.lasted(timers, uncalled != 0, turn() + (was_false_alarm ? call_gap : Duration{}))) {
+    Duration gap{};
+    if ((uncalled & ~board.call().seats) == 0) {
+        gap = silent_seats(board) == 0 ? call_gap : call_gap_amid_losses;
+    }
+    if (voters_lost_.lasted(timers, uncalled != 0, turn() + gap)) {
         voters_lost_.reset();
         // Voters burn together, and asking the doubtful ones too costs only their answers.
         const SeatSet seats = common_.voter_watch.late(timers, marks) & unfrozen;

@@ -130,6 +130,17 @@ TEST(OrderVoters, ALiveVoterWhoseMarksAreLateAnswersTheCallAndStays) {
     EXPECT_EQ(mesh.status(0).voters, voters);
 }
 
+TEST(OrderVoters, AVoterThatAnswersButTrailsBesideADeadOneCausesNoStreamOfCalls) {
+    Mesh mesh{{.nodes = 5, .consoles = 1, .founders = 5}, Seed{1}};
+    ASSERT_TRUE(mesh.run_until_admitted());
+    mesh[0].uptake.lost_seat = 3;
+    mesh.crash(4);
+    send_for(mesh, 60s);
+    const Notice& call =
+        mesh[0].host->bulletin().notices().at({Topic::volunteer, no_node, mesh.status(0).view});
+    EXPECT_LE(call.version, 12U);
+}
+
 TEST(OrderVoters, WithoutAMajorityDeliveryPausesAndStatusSaysForWhom) {
     Mesh mesh{{.nodes = 4, .consoles = 1, .founders = 4}, Seed{1}};
     ASSERT_TRUE(mesh.run_until_admitted());
