@@ -24,7 +24,7 @@ constexpr std::uint64_t unknown_parcels_max = 4;
 // Likewise one that has just heard nothing for a while, and lags by more than a usual step.
 constexpr std::uint64_t deaf_lag_parcels = 12;
 constexpr Duration request_delay_max = 150ms;
-constexpr Backoff retry{.first = 250ms, .quick_tries = 8, .longest = 20s};
+constexpr Backoff retry{.first = 250ms, .quick_tries = 16, .longest = 20s};
 // The neighbour that we hear best may not hear us, so later requests are open to anyone in turn.
 constexpr unsigned named_tries = 2;
 constexpr double open_answer_chance = 0.5;
@@ -96,12 +96,18 @@ bool Checkpoints::would_adopt(Instant now, const Standing& theirs) const {
                                 now - moved_ >= live_reach || (leader_ && now >= patience_ends()));
 }
 
-void Checkpoints::hear_standing(Instant now, NodeId neighbour, const Standing& theirs) {
+bool Checkpoints::hear_standing(Instant now, NodeId neighbour, const Standing& theirs) {
     if (now - std::exchange(heard_, now) >= live_reach) {
         deafness_ended_ = now;
     }
     if (!is_ahead(theirs)) {
-        return;
+        return false;
+    }
+    // The requests that failed while we were cut off must not delay the first one that can succeed.
+    if (leader_ && now - leader_->heard >= patience && progress_of(theirs) > progress_of(leader_->standing)) {
+        leader_->after_cut = false;
+        tries_ = 0;
+        quiet_until_ = now + random_.between({}, request_delay_max);
     }
     if (!leader_) {
         leader_ = Leader{.since = now};
@@ -109,7 +115,8 @@ void Checkpoints::hear_standing(Instant now, NodeId neighbour, const Standing& t
     }
     leader_->node = neighbour;
     leader_->standing = theirs;
-    leader_->after_cut |= shows_cut(now, theirs);
+    leader_->heard = now;
+    return shows_cut(now, theirs) && !std::exchange(leader_->after_cut, true);
 }
 
 bool Checkpoints::shows_cut(Instant now, const Standing& theirs) const {
@@ -164,11 +171,9 @@ void Checkpoints::hear_request(Instant now, NodeId neighbour, const Standing& th
     log_.hear_tip(neighbour, tip);
     if (begun != nullptr && begun->blob.missing() == 0 && missing > 0) {
         begun->debt.raise_to(with_spares(std::min(missing, begun->blob.symbols())), now, names_us);
-        begun->asker = named == self_ ? neighbour : begun->asker;
     } else if (names_us) {
         Transfer& fresh = fresh_checkpoint(now);
         fresh.debt.raise_to(with_spares(fresh.blob.symbols()) + 1, now, true);
-        fresh.asker = named == self_ ? neighbour : fresh.asker;
     } else {
         quiet_until_ = std::max(quiet_until_, now + retry.after(0, random_));
     }
@@ -248,12 +253,6 @@ void Checkpoints::adopt(Instant now, Transfer& transfer) {
 
 bool Checkpoints::owes_symbol(Instant now) const {
     return std::ranges::any_of(transfers_, [&](const Transfer& one) { return one.debt.is_due(now); });
-}
-
-std::optional<NodeId> Checkpoints::asker(Instant now) const {
-    const auto asked = std::ranges::find_if(
-        transfers_, [&](const Transfer& one) { return one.asker && one.debt.is_due(now); });
-    return asked == transfers_.end() ? std::nullopt : asked->asker;
 }
 
 void Checkpoints::compose_symbol(Instant now, BitWriter& out) {

@@ -18,7 +18,8 @@ public:
     // Tells of our own standing, after every event.
     void follow(Instant now, const Standing& ours);
     void on_live_progress(Instant now) { progressed_ = now; }
-    void hear_standing(Instant now, NodeId neighbour, const Standing& theirs);
+    // True if it is the first sign that a cut has healed.
+    bool hear_standing(Instant now, NodeId neighbour, const Standing& theirs);
 
     void hear_request(Instant now, NodeId neighbour, const Standing& theirs, BitReader& in);
     void hear_symbol(Instant now, BitReader& in);
@@ -26,8 +27,6 @@ public:
     [[nodiscard]] std::optional<Instant> request_due() const;
     void compose_request(Instant now, BitWriter& out);
     [[nodiscard]] bool owes_symbol(Instant now) const;
-    // The neighbour that named us, while we owe it symbols.
-    [[nodiscard]] std::optional<NodeId> asker(Instant now) const;
     void compose_symbol(Instant now, BitWriter& out);
 
 private:
@@ -37,14 +36,14 @@ private:
         Instant began;
         Instant used;
         Debt debt;
-        std::optional<NodeId> asker;
     };
 
     // A neighbour that is ahead of us.
     struct Leader {
         NodeId node{};
         Standing standing;
-        Instant since;           // when we first heard any such, since our frontier last moved
+        Instant since;  // when we first heard any such, since our frontier last moved
+        Instant heard;
         bool after_cut = false;  // it showed that we had been cut off
     };
 

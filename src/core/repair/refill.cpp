@@ -1,6 +1,5 @@
 #include "core/repair/refill.h"
 
-#include "core/base/deadline.h"
 #include "core/repair/message_kind.h"
 #include "core/repair/repair.h"
 
@@ -9,8 +8,6 @@ namespace emberline {
 namespace {
 
 constexpr unsigned block_order = 8;
-// Outlasts a few lost reports.
-constexpr Duration hosting_time = std::chrono::seconds{2};
 
 }  // namespace
 
@@ -20,44 +17,27 @@ void Refill::follow_log(Instant now) {
     }
 }
 
-void Refill::take_wants(Instant now, NodeId neighbour, const Wants& wants) {
-    server_.hear_wants(now, neighbour, wants);
-    fetcher_.hear_wants(now, neighbour, wants);
+void Refill::take_wants(Instant now, NodeId neighbour, BitReader& in, LogIndex base) {
+    if (const Wants wants = read_wants(in, base); in.ok()) {
+        server_.hear_wants(now, neighbour, wants);
+        fetcher_.hear_wants(now, wants);
+    }
 }
 
 void Refill::hear_wants(Instant now, NodeId neighbour, BitReader& in) {
-    const auto host = static_cast<NodeId>(in.bits(node_id_bits));
-    const Wants wants = read_wants(in, 0);
-    if (!in.ok()) {
-        return;
-    }
-    take_wants(now, neighbour, wants);
-    if (host == self_) {
-        guest_ = neighbour;
-        guest_until_ = now + hosting_time;
-    } else if (guest_ == neighbour) {
-        guest_until_.reset();
-    }
+    take_wants(now, neighbour, in, 0);
 }
 
 void Refill::compose_wants(Instant now, BitWriter& out) {
     write_kind(out, MessageKind::wants);
-    out.bits(static_cast<std::uint64_t>(fetcher_.choose_host(now)), node_id_bits);
     write_wants(out, fetcher_.wants(), 0);
     fetcher_.on_reported(now);
 }
 
 void Refill::hear_rider(Instant now, NodeId neighbour, BitReader& in, LogIndex base) {
-    if (!in.flag()) {
-        return;
+    if (in.flag()) {
+        take_wants(now, neighbour, in, base);
     }
-    if (const Wants wants = read_wants(in, base); in.ok()) {
-        take_wants(now, neighbour, wants);
-    }
-}
-
-std::optional<NodeId> Refill::guest(Instant now) {
-    return if_after(now, guest_until_) && server_.has_offer(now) ? std::optional{guest_} : std::nullopt;
 }
 
 void Refill::write_rider(Instant now, BitWriter& out, LogIndex base, std::size_t room_bits) {
@@ -86,7 +66,7 @@ void Refill::hear_symbol(Instant now, NodeId neighbour, BitReader& in) {
     if (!in.ok()) {
         return;
     }
-    if (fetcher_.hear_symbol(now, neighbour, block, layer, std::move(symbol))) {
+    if (fetcher_.hear_symbol(now, block, layer, std::move(symbol))) {
         server_.reconsider();
     } else {
         server_.overhear(neighbour, block, layer);

@@ -7,9 +7,11 @@ namespace emberline {
 // Refills gaps in logs, ours and our neighbours': the messages between a fetcher and the servers around it.
 class Refill {
 public:
-    Refill(NodeId self, LogFeed& log, Random& seeds)
-        : self_(self), fetcher_(log, seeds.split()), server_(log, fetcher_, seeds.split()) {}
+    Refill(LogFeed& log, Random& seeds)
+        : fetcher_(log, seeds.split()), server_(log, fetcher_, seeds.split()) {}
 
+    // Whatever kept our reports from being answered may be over.
+    void on_healed(Instant now) { fetcher_.on_healed(now); }
     // Catches up with the log's gaps, after every event.
     void follow_log(Instant now);
 
@@ -21,19 +23,15 @@ public:
 
     void compose_wants(Instant now, BitWriter& out);
     [[nodiscard]] bool owes_symbol(Instant now) { return server_.has_offer(now); }
-    [[nodiscard]] std::optional<NodeId> guest(Instant now);
     void compose_symbol(Instant now, BitWriter& out);
     // Writes as much of our wants as fits in `room_bits`, which is 1 at least.
     void write_rider(Instant now, BitWriter& out, LogIndex base, std::size_t room_bits);
 
 private:
-    void take_wants(Instant now, NodeId neighbour, const Wants& wants);
+    void take_wants(Instant now, NodeId neighbour, BitReader& in, LogIndex base);
 
-    NodeId self_;
     RefillFetcher fetcher_;
     RefillServer server_;
-    NodeId guest_{};
-    std::optional<Instant> guest_until_;
 };
 
 }  // namespace emberline

@@ -17,8 +17,6 @@ constexpr Duration report_interval = 150ms;
 // Among others that refill, symbols flow anyway, and only a lull in them calls for a report.
 constexpr Backoff lull{.first = 400ms};
 constexpr Duration company_lifetime = 3s;
-// A host that sends nothing new for this long may not hear us, or may not have the entries.
-constexpr Duration host_patience = 900ms;
 constexpr Backoff retry{.first = 300ms, .quick_tries = 6, .longest = 20s};
 // A neighbour that lacks the same has asked for both of us, and will pass on what it gets.
 constexpr Backoff deference{.first = 1s};
@@ -65,8 +63,7 @@ void RefillFetcher::plan_blocks() {
     }
 }
 
-bool RefillFetcher::hear_symbol(Instant now, NodeId neighbour, BlockNumber block, Layer layer,
-                                Combination symbol) {
+bool RefillFetcher::hear_symbol(Instant now, BlockNumber block, Layer layer, Combination symbol) {
     const auto found = blocks_.find(block);
     if (found == blocks_.end() || !found->second.add(log_, layer, std::move(symbol))) {
         return false;
@@ -78,9 +75,6 @@ bool RefillFetcher::hear_symbol(Instant now, NodeId neighbour, BlockNumber block
     }
     fruitless_reports_ = 0;
     has_news_ = true;
-    if (neighbour == host_) {
-        host_served_ = now;
-    }
     defer_until_.reset();
     if (!gap_) {
         report_due_.reset();
@@ -92,9 +86,8 @@ bool RefillFetcher::hear_symbol(Instant now, NodeId neighbour, BlockNumber block
     return true;
 }
 
-void RefillFetcher::hear_wants(Instant now, NodeId neighbour, const Wants& theirs) {
+void RefillFetcher::hear_wants(Instant now, const Wants& theirs) {
     if (theirs.blocks.empty()) {
-        candidate_ = neighbour;
         return;
     }
     company_until_ = now + company_lifetime;
@@ -133,16 +126,11 @@ Wants RefillFetcher::wants() const {
     return wants;
 }
 
-NodeId RefillFetcher::choose_host(Instant now) {
-    if (if_after(now, company_until_)) {
-        return host_ = no_node;
+void RefillFetcher::on_healed(Instant now) {
+    fruitless_reports_ = 0;
+    if (report_due_) {
+        report_due_ = std::min(*report_due_, now + retry.after(0, random_));
     }
-    if (host_ == no_node || now - host_served_ > host_patience) {
-        const NodeId next = std::exchange(candidate_, no_node);
-        host_ = next == host_ ? no_node : next;
-        host_served_ = now;
-    }
-    return host_;
 }
 
 void RefillFetcher::on_reported(Instant now) {

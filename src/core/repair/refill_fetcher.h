@@ -14,17 +14,16 @@ public:
     // Catches up with the log's gaps, after every event. True if they changed.
     bool follow_log(Instant now);
     // True if it told us something new.
-    bool hear_symbol(Instant now, NodeId neighbour, BlockNumber block, Layer layer, Combination symbol);
-    void hear_wants(Instant now, NodeId neighbour, const Wants& theirs);
+    bool hear_symbol(Instant now, BlockNumber block, Layer layer, Combination symbol);
+    void hear_wants(Instant now, const Wants& theirs);
 
     [[nodiscard]] const RefillBlock* block(BlockNumber number) const;
     [[nodiscard]] Wants wants() const;
     // When our wants need a frame of their own. They ride on our other repair frames, which puts it off.
     [[nodiscard]] std::optional<Instant> report_due() const { return report_due_; }
 
-    // The one neighbour that our next report asks to serve us, or no_node to ask them all.
-    [[nodiscard]] NodeId choose_host(Instant now);
     void on_reported(Instant now);
+    void on_healed(Instant now);
 
 private:
     void plan_blocks();
@@ -37,10 +36,7 @@ private:
     unsigned fruitless_reports_ = 0;
     std::optional<Instant> company_until_;  // while neighbours are known to be refilling too
     std::optional<Instant> defer_until_;    // the longest that their reports may put ours off
-    NodeId host_{};
-    Instant host_served_;    // when it last gave us something new
-    NodeId candidate_{};     // the last neighbour heard to lack nothing
-    bool has_news_ = false;  // a symbol came since our last report
+    bool has_news_ = false;                 // a symbol came since our last report
 };
 
 }  // namespace emberline

@@ -24,7 +24,7 @@ public:
           gossip_(context.notices, seeds_.split()),
           anti_entropy_(context.config.id, gossip_, seeds_.split()),
           checkpoints_(context, seeds_.split()),
-          refill_(context.config.id, context.log, seeds_),
+          refill_(context.log, seeds_),
           now_(context.now) {}
 
     [[nodiscard]] Standing standing() const {
@@ -39,7 +39,9 @@ public:
         sender_ = theirs;
         gossip_.hear_neighbour(now, neighbour);
         anti_entropy_.hear_standing(now, neighbour, theirs);
-        checkpoints_.hear_standing(now, neighbour, theirs);
+        if (checkpoints_.hear_standing(now, neighbour, theirs)) {
+            refill_.on_healed(now);
+        }
     }
 
     bool hear(Instant now, NodeId neighbour, BitReader& in) {
@@ -64,14 +66,7 @@ public:
         return std::max(gossip_.urgency(now), refill_.owes_symbol(now) ? Urgency::background : Urgency::none);
     }
 
-    [[nodiscard]] std::optional<Instant> stray_due() const {
-        return earliest({checkpoints_.request_due(), refill_.report_due()});
-    }
-
-    std::optional<NodeId> guest(Instant now) {
-        const std::optional<NodeId> asker = checkpoints_.asker(now);
-        return asker ? asker : refill_.guest(now);
-    }
+    [[nodiscard]] std::optional<Instant> stray_due() const { return checkpoints_.request_due(); }
 
     [[nodiscard]] std::optional<Instant> next_deadline() const {
         return earliest({gossip_.deadline(now_), if_after(now_, anti_entropy_.due()),
@@ -194,10 +189,6 @@ void Repair::set_forwarder(bool forwarder) {
 
 void Repair::on_live_progress(Instant now) {
     parts_->on_live_progress(now);
-}
-
-std::optional<NodeId> Repair::guest(Instant now) {
-    return parts_->guest(now);
 }
 
 std::optional<Instant> Repair::stray_due() const {

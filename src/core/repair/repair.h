@@ -30,12 +30,9 @@ public:
     [[nodiscard]] Urgency poll(Instant now);
     // When poll() may next give another answer with no other event.
     [[nodiscard]] std::optional<Instant> next_deadline() const;
-    // When this node next asks for something. That deserves a chance at a random time: its usual ones are
+    // When this node next asks for a checkpoint. That deserves a chance at a random time: its usual ones are
     // few, and after a long deafness they may all collide.
     [[nodiscard]] std::optional<Instant> stray_due() const;
-    // A neighbour that alone is behind, and has named this node to serve it. While there is one, compose()
-    // deserves every chance that the two of them can spare.
-    [[nodiscard]] std::optional<NodeId> guest(Instant now);
     // Adds the most useful message to `out`, which may grow by repair_message_bytes_max.
     Purpose compose(Instant now, BitWriter& out);
 

@@ -53,15 +53,27 @@ TEST(CatchUp, WorksAcrossASingleLink) {
     EXPECT_TRUE(mesh.run_until_all(120s, has_log(entries)));
 }
 
-TEST(CatchUp, ALoneNodeNamesOneHostUntilItIsWhole) {
+TEST(CatchUp, RequestsThatFailedDuringACutDoNotDelayTheCatchUp) {
     RepairMesh mesh(3, 3);
-    const std::vector<Bytes> entries = log_of(200);
-    mesh.write_log(entries, [](std::size_t place) { return place != 4; });
-    ASSERT_TRUE(mesh.run_until_all(60s, [](const FakeNode& node) { return node.has_entry(50); }));
-    EXPECT_EQ(mesh.guests(), std::vector{mesh.node(4).config.id});
-    ASSERT_TRUE(mesh.run_until_all(60s, has_log(entries)));
-    mesh.run_for(3s);
-    EXPECT_TRUE(mesh.guests().empty());
+    const auto outside = [](std::size_t place) { return place != 4; };
+    mesh.set_hello_interval(200ms);
+    mesh.write_log(log_of(5), everyone);
+    mesh.run_for(1s);
+    mesh.write_log(log_of(6), everyone);
+    mesh.write_log(log_of(7), outside);
+    mesh.run_for(300ms);
+    for (std::size_t place = 0; place < mesh.size(); ++place) {
+        mesh.set_deaf(place, true);
+    }
+    mesh.run_for(100s);
+    ASSERT_GT(mesh.take_count(Purpose::request), 10);
+
+    const std::vector<Bytes> entries = log_of(40);
+    mesh.write_log(entries, outside);
+    for (std::size_t place = 0; place < mesh.size(); ++place) {
+        mesh.set_deaf(place, false);
+    }
+    EXPECT_TRUE(mesh.run_until_all(3s, has_log(entries)));
 }
 
 TEST(CatchUp, EntriesOfEveryLengthArriveIntact) {

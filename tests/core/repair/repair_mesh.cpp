@@ -43,16 +43,6 @@ void RepairMesh::write_log(const std::vector<Bytes>& entries,
     }
 }
 
-std::vector<NodeId> RepairMesh::guests() {
-    std::vector<NodeId> guests;
-    for (Member& member : members_) {
-        if (const std::optional<NodeId> guest = member.repair.guest(now_)) {
-            guests.push_back(*guest);
-        }
-    }
-    return guests;
-}
-
 void RepairMesh::run_for(Duration span) {
     for (const Instant end = now_ + span; now_ < end;) {
         run_slot();

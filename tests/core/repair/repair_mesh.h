@@ -19,9 +19,6 @@ public:
     [[nodiscard]] FakeNode& node(std::size_t place) { return members_.at(place).node; }
     [[nodiscard]] bool all(const std::function<bool(const FakeNode&)>& holds) const;
 
-    // One for each node that has a guest.
-    [[nodiscard]] std::vector<NodeId> guests();
-
     // Gives the nodes for which `is_present` holds a frontier and a log of these entries.
     void write_log(const std::vector<Bytes>& entries, const std::function<bool(std::size_t)>& is_present);
     void set_deaf(std::size_t place, bool deaf) { members_.at(place).deaf = deaf; }
