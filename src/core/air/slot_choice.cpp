@@ -15,7 +15,9 @@ constexpr int dead_end_slots_max = 3;
 // A listener's hardship is the cube of its shortfall from this many clean slots, so the worst-off rule.
 constexpr float clean_slots_wanted = 19;
 constexpr float shortfall_weight = 6.7F;
-constexpr float hunger_weight = 0.5F;
+// A console keeps driving into collisions that nobody knows of yet, so it needs clean slots to spare.
+constexpr float mobile_weight = 3;
+constexpr float hunger_weight = 1;
 // Every link wants a clean slot or two; a neck's links want more.
 constexpr float link_weight = 1;
 constexpr float neck_common = 8;
@@ -201,7 +203,8 @@ private:
     }
 
     void add(Hello hello, SlotSet deaf) {
-        const float weight = 1 + hunger_weight * static_cast<float>(hello.hunger);
+        const float weight =
+            (hello.mobile ? mobile_weight : 1) + hunger_weight * static_cast<float>(hello.hunger);
         change(listeners_.emplace_back(hello.links, deaf, neighbours_.self(), weight), 0, chosen_);
         usual_ += listeners_.back().hardship();
         if (own_.duty.forwarder) {

@@ -13,6 +13,8 @@ constexpr float heavy_rate = 25;
 // A load that is still climbing may well get there, and falling behind at its start is slow to mend.
 constexpr float surge_rate = 12;
 constexpr float surge_ratio = 1.6F;
+constexpr float tangled_rate_min = 2;
+constexpr int surge_backlog = 56;
 constexpr std::uint64_t heavy_backlog = 40;
 // A node that is stuck catches up by other means, and must not hold back the consoles meanwhile.
 constexpr Duration starving_time = 1s;
@@ -189,11 +191,13 @@ void Live::note_backlog(Instant now, Slot slot) {
     // In pieces, where that is more than in parcels.
     const auto backlog = std::max<std::uint64_t>(order_.backlog(), stock_.width_after(batch_of(frontier)));
     admission_.note_progress(slot, {backlog, (slot - frontier) * stamp_tick, tempo_.quick_rate(now)});
+    worst_backlog_ = admission_.worst_backlog(slot);
 }
 
 bool Live::is_heavy(Instant now) const {
     const float rate = tempo_.quick_rate(now);
-    return rate >= heavy_rate || rate >= std::max(surge_rate, surge_ratio * tempo_.steady_rate(now)) ||
+    return rate >= heavy_rate || (rate >= surge_rate && worst_backlog_ >= surge_backlog) ||
+           rate >= std::max(surge_rate, surge_ratio * tempo_.steady_rate(now)) ||
            (order_.backlog() >= heavy_backlog && shortfall_.stuck_for(now) < stuck_time);
 }
 
@@ -273,7 +277,8 @@ std::optional<Live::Intent> Live::intent(Instant now, Slot slot, bool forwarder)
     if (console_) {
         admission_.note_marks(now, marks.sources);
     }
-    const bool heavy = heavy_ = is_heavy(now) || (!is_light(now) && beliefs_.has_straggler(now));
+    const bool heavy = heavy_ = is_heavy(now) || (!is_light(now) && beliefs_.has_straggler(now)) ||
+                                (tempo_.quick_rate(now) > tangled_rate_min && stock_.is_tangled());
     hunger_ += ((heavy ? static_cast<float>(shortfall_.lag(stock_)) : 0) - hunger_) / hunger_memory_slots;
     const auto& seats = order_.lineup().seats;
     const bool has_own_marks = console_ || std::ranges::find(seats, neighbours_.self()) != seats.end();

@@ -83,6 +83,7 @@ private:
     std::uint64_t frontier_when_spoke_ = 0;
     std::deque<Batch> unsent_;  // of each piece that starts from here and has not had a slot
     Batch next_survey_ = 0;
+    int worst_backlog_ = 0;
     float hunger_ = 0;
     bool forwarder_ = false;
     bool in_rounds_ = false;
