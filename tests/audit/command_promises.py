@@ -9,8 +9,8 @@ from .record import Event
 
 FINAL = ("accepted", "expired", "cancelled")
 RECEIPT_RANK = {"unknown": 0, "delivered": 1, "done": 2, "failed": 2}
-# Mesh time may run at its top speed, and briefly faster when it makes up for a slow moment.
-EXPIRY_SLACK = 2
+# Mesh time runs at its top speed at most, and may also make up this much that it had fallen behind.
+MADE_UP_S = 0.5
 
 
 def saved_answers(history: History, name: object) -> list[Event]:
@@ -96,7 +96,8 @@ def nothing_is_dropped_without_cause(history: History) -> Findings:
         if body["state"] == "expired" and history.rebooted(console, began, event["t"]):
             cause = command["expiry_s"] or (command["targets"] and not command["urgent"])
         elif body["state"] == "expired":
-            longest_wait_s = (event["t"] - began) * history.settings.speed * EXPIRY_SLACK
+            waited_s = event["t"] - history.clock_ran_until(console, began)
+            longest_wait_s = waited_s * history.settings.speed + MADE_UP_S
             cause = command["expiry_s"] and command["expiry_s"] <= longest_wait_s
         elif body["state"] == "in_doubt":
             cause = history.disk_changed(console, until=event["t"])

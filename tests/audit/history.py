@@ -1,12 +1,16 @@
 """A merged record, sorted into what the promises ask about."""
 
 from collections import defaultdict
+from itertools import pairwise
 from typing import Iterable
 
 from .plan import Settings
 from .record import Event
 
 CLOCK_SKEW_S = 0.5  # The most by which two machines' clocks are taken to differ.
+SILENCE_S = 1.5  # After this the medium goes on without a node.
+REJOIN_S = 2  # A node that speaks again has had a turn by then, if the medium lives.
+NO_MEDIUM = "The radio does not answer"
 
 
 def grouped(events: Iterable[Event], key: str) -> dict[object, list[Event]]:
@@ -41,7 +45,7 @@ class History:
         for event in self.all("entry"):
             self.log.setdefault(event["entry"]["index"], event["entry"])
         self.index_of = {entry["command"]: index for index, entry in self.log.items()}
-        self._by_node = {kind: grouped(self.all(kind), "node") for kind in ("boot", "disk")}
+        self._by_node = {kind: grouped(self.all(kind), "node") for kind in ("boot", "disk", "status")}
 
     def all(self, kind: str) -> list[Event]:
         return self._kinds.get(kind, [])
@@ -57,6 +61,14 @@ class History:
 
     def disk_changed(self, node: int, since: float = 0, until: float = float("inf")) -> bool:
         return any(since <= event["t"] <= until for event in self._by_node["disk"].get(node, []))
+
+    def clock_ran_until(self, node: int, moment: float) -> float:
+        """The moment itself, unless the node was frozen or without its medium then: its clock stood from before."""
+        well = [status["t"] for status in self._by_node["status"].get(node, []) if NO_MEDIUM not in status["summary"]]
+        for earlier, later in pairwise([*(time for time in well if time < moment), moment]):
+            if later - earlier > SILENCE_S and moment - later < REJOIN_S:
+                return float(earlier)
+        return moment
 
     def final_logs(self) -> dict[int, list[Event]]:
         """What each node gave when it was read from the start, after everything had healed."""

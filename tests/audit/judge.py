@@ -6,7 +6,7 @@ from typing import Callable
 
 from . import command_promises as commands
 from . import log_promises as logs
-from .history import History
+from .history import History, by_time
 
 EXAMPLES = 3
 
@@ -59,7 +59,8 @@ def judge(history: History) -> list[Verdict]:
 
 def describe(history: History, verdicts: list[Verdict]) -> str:
     """Says what the run went through too, since a verdict is worth no more than that."""
-    voters = {voter for status in history.all("status") for voter in status["voters"]}
+    seated = {voter: status["t"] for status in reversed(by_time(history.all("status"))) for voter in status["voters"]}
+    voters = {event["node"] for event in history.all("disk") if seated.get(event["node"], event["t"]) < event["t"]}
     consoles = history.settings.console_ids()
     faults = Counter(event["fault"] for event in history.all("fault") if event["fault"] not in ("wipe", "rollback"))
     faults.update(event["change"] for event in history.all("disk"))
@@ -73,7 +74,7 @@ def describe(history: History, verdicts: list[Verdict]) -> str:
         f"{len(history.all('entry'))} deliveries, {len(history.all('boot'))} boots",
         f"  commands  {dict(Counter(states.values()))}",
         f"  faults    {dict(faults)}; nodes that said so: {felt}",
-        f"  disks     lost by voters {sorted(harmed & voters)} and consoles {sorted(harmed & set(consoles))}",
+        f"  disks     lost by voters {sorted(voters)} and consoles {sorted(harmed & set(consoles))}",
         *map(str, verdicts),
         f"Replay: python3 -m tests.audit run --seed {history.settings.seed} {options}",
     ])

@@ -157,6 +157,19 @@ def test_an_old_disk_excuses_forgetting_but_not_a_false_expiry():
     assert story.broken() == ["dropped is never delivered"]
 
 
+@pytest.mark.parametrize("summary, broken", [
+    ("The radio does not answer", []),
+    ("Cut off", ["nothing is dropped without cause"]),
+])
+def test_only_a_stopped_clock_excuses_an_early_expiry(summary, broken):
+    story = Story()
+    for words in ["well"] + [summary] * 40:
+        story.add("status", node=1, delivered=3, first_index=1, halted=False, summary=words)
+    story.add("ask", command="hasty")
+    story.submit("hasty", 6, expiry_s=30, status=410, state="expired")
+    assert story.broken() == broken
+
+
 def test_records_merge_despite_a_torn_line(tmp_path):
     lines = [json.dumps(event) for event in Story().events]
     (tmp_path / "a").write_text("\n".join(lines[:9] + ['{"kind": "entry", "entry": {}'] + lines[9:-5]))
