@@ -9,7 +9,7 @@ namespace emberline {
 void add_node_command(Command program) {
     Command command = program.subcommand(
         {"node", "Run one node: its radio, its log and its HTTP API.",
-         "emberline node --bundle bundles/7 --data data/7 --medium 127.0.0.1:7700 --medium-key medium.key"});
+         "emberline node --bundle bundles/7 --data data/7 --medium 127.0.0.1:7500 --medium-key medium.key"});
     auto& options = command.state<DaemonOptions>();
     command.option("--bundle", options.bundle, "This node's folder from `emberline provision`").required();
     command.option("--data", options.data, "Where it keeps its log; made if missing").required();
