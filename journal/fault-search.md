@@ -31,6 +31,8 @@ probe was wrong, because a later proposal replaces the earlier one in the bullet
 | Logs fork | 4 of 500 seeds, with coded forwarding only | The coder keeps the batch that a cut falls in. It solved a dropped source's parcel late, and ordering took it for the lane's next source's. |
 | A cancelled command is delivered | 1 of 3,000 | The console's disk was rolled back to before the cancellation. |
 | A busy console is dropped and readmitted for ever, or a view change never ends | 76 of 2,000 | A console with a queue never mended its own lost frames. A node with more than three open batches could not show what it lacked. |
+| A relay that returns behind holds admission shut for 110 s | p99 of 5 to 100 s in each 6 hours of the long incident | Its backlog counted towards admission. With the new admission rule, p99 there is 0.7 s. |
+| A view change on a line takes minutes | 4 of 1,500 | Pleas backed off to half a minute although a neighbour was known to hold more. |
 | Two neighbours keep different notices for good | A few in 10,000 | Their 8-bit digests were equal. |
 
 The fork is the argument for searching the whole node. Ordering had passed its own search, and 26,000 seeds over MPL,

@@ -1,1 +1,6 @@
 emberline_layer(sim emberline_radio emberline_record Threads::Threads)
+
+if(TARGET sim_tests)
+  # tests/sim/nonce_test.cpp watches what the cipher is given.
+  target_link_options(sim_tests PRIVATE LINKER:--wrap=EVP_CipherInit_ex)
+endif()

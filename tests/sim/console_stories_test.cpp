@@ -1,0 +1,134 @@
+// No console may hold the others up for long, whatever becomes of it.
+#include "sim/stories.h"
+
+namespace emberline {
+namespace {
+
+Scenario busy_field(double per_second) {
+    Scenario scenario = incident_field();
+    add_load(scenario, nodes(1, 12), per_second, 0s, 25s);
+    return scenario;
+}
+
+TEST(ConsoleStory, OneThatIsSilentForTenMinutesDelaysNobodyAndIsAsFastAsEver) {
+    Scenario scenario = field(grid_of(25), 3);
+    add_load(scenario, nodes(2, 3), 0.2, 0s, 610s);
+    add_load(scenario, {node(1)}, 1, 602s, 603s);
+    const RunReport report = play(scenario, 620s);
+    EXPECT_LE(report.everywhere.p99, 3);
+    EXPECT_LE(report.consoles.at(0).everywhere.max, report.everywhere.p99);
+}
+
+class LostConsole : public testing::TestWithParam<FaultKind> {};
+
+TEST_P(LostConsole, StallsTheRestForFiveSecondsAtMost) {
+    Scenario scenario = busy_field(20);
+    add_fault(scenario, GetParam(), {node(1)}, 10s);
+    EXPECT_LE(play(scenario, 40s).stall, 5);
+}
+
+INSTANTIATE_TEST_SUITE_P(ConsoleStory, LostConsole,
+                         testing::Values(FaultKind::crash, FaultKind::pause, FaultKind::jam, FaultKind::mute),
+                         [](const auto& fault) {
+                             return std::string{fault_kind_names.at(static_cast<std::size_t>(fault.param))};
+                         });
+
+TEST(ConsoleStory, OneThatDrivesOutOfRangeAndBackLosesNoCommand) {
+    Scenario scenario = busy_field(10);
+    add_load(scenario, nodes(2, 12), 10, 25s, 60s);  // the rest, whom it must not stall
+    const Point home = scenario.nodes[0].place;
+    scenario.nodes[0].moves = {{20s, {home.x_m - 8 * layout_range_m, home.y_m}}, {40s, home}};
+    const RunReport report = play(scenario, 70s);
+    EXPECT_LE(report.stall, 5);
+    EXPECT_EQ(report.counts.accepted, report.counts.submitted);
+}
+
+TEST(ConsoleStory, OneThatDiesWithAVoterStallsTheRestForTenSecondsAtMost) {
+    for (std::size_t seat = 0; seat < 2; ++seat) {
+        Scenario scenario = busy_field(10);
+        Mesh rehearsal{scenario};
+        rehearsal.run_for(70s);
+        add_fault(scenario, FaultKind::crash, {node(1), rehearsal.status(node(1)).voters.at(seat)}, 10s);
+        EXPECT_LE(play(scenario, 45s).stall, 10);
+    }
+}
+
+TEST(ConsoleStory, ElevenOfTwelveGoAtOnceAndTheLastStillWorks) {
+    Scenario scenario = incident_field();
+    add_load(scenario, {node(12)}, 2, 0s, 25s);
+    add_fault(scenario, FaultKind::crash, nodes(1, 11), 10s);
+    EXPECT_LE(play(scenario, 35s).stall, 5);
+}
+
+TEST(ConsoleStory, AJoinCausesNoStall) {
+    Scenario scenario = busy_field(5);
+    add_fault(scenario, FaultKind::crash, {node(1)}, -60s, 10s);
+    EXPECT_LE(play(scenario, 40s).stall, 2);
+}
+
+TEST(ConsoleStory, OneThatSignsOffIsNotWaitedFor) {
+    Mesh mesh{field(grid_of(25), 3)};
+    warm_up(mesh);
+    mesh.call(node(1), [](Node& console, Instant now) { console.sign_off(now); });
+    ASSERT_TRUE(mesh.run_until([&] { return !mesh.status(node(1)).source; }, 10s));
+    mesh.crash(node(1));
+    const ViewNumber view = mesh.status(node(2)).view;
+    EXPECT_TRUE(makes_progress(mesh, 3s));
+    EXPECT_EQ(mesh.status(node(2)).view, view);
+}
+
+TEST(ConsoleStory, OverloadAloneDropsNobody) {
+    Scenario scenario = incident_field();
+    add_load(scenario, nodes(1, 12), 80, 0s, 15s);
+    Mesh mesh{scenario};
+    warm_up(mesh);
+    const auto has_dropped_one = [&] { return mesh.status(node(50)).sources.size() < 12; };
+    EXPECT_FALSE(mesh.run_until(has_dropped_one, 40s));
+    EXPECT_TRUE(makes_progress(mesh, 60s));
+}
+
+TEST(ConsoleStory, OneThatRebootsEveryTwentySecondsCannotKeepStallingTheRest) {
+    Scenario scenario = field(grid_of(25), 3);
+    // The others go on until it is back, or its own wait for readmission would count as a stall.
+    add_load(scenario, nodes(2, 3), 2, 0s, 350s);
+    add_load(scenario, {node(1)}, 0.2, 2s, 300s);
+    for (TrueTime at = 10s; at < 300s; at += 20s) {
+        add_fault(scenario, FaultKind::crash, {node(1)}, at, at + 1s);
+    }
+    const RunReport report = play(scenario, 360s);
+    EXPECT_LE(report.stall, 5);
+    EXPECT_LE(report.consoles.at(1).everywhere.p90, 3);
+}
+
+TEST(ConsoleStory, OneThatFlapsCannotKeepStallingTheRest) {
+    Scenario scenario = field(grid_of(25), 3);
+    add_load(scenario, nodes(2, 3), 2, 0s, 200s);
+    for (TrueTime at = 10s; at < 200s; at += 8s) {
+        add_fault(scenario, FaultKind::partition, {node(1)}, at, at + 4s);
+    }
+    const RunReport report = play(scenario, 230s);
+    EXPECT_LE(report.stall, 5);
+    EXPECT_LE(report.consoles.back().everywhere.p90, 3);
+}
+
+TEST(ConsoleStory, TwoCopiesOfOneConsoleKeepOneOrderAndRaiseAnAlarm) {
+    Mesh mesh{field(grid_of(16), 2), {.spares = {{node(1), {140, 140}}}}};
+    warm_up(mesh);
+    const NodeId copy = spare_node(0);
+    mesh.boot_twin(copy, true);
+    mesh.run_for(20s);
+    mesh.submit(node(1), "from the first");
+    mesh.submit(copy, "from the copy");
+    mesh.run_for(20s);
+    EXPECT_THAT(mesh.delivered(node(16)), ElementsAre("from the first"));
+    EXPECT_THAT(mesh.status(copy).alarms, testing::Not(IsEmpty()));
+
+    mesh.crash(node(1));
+    mesh.submit(node(2), "from the other");
+    mesh.run_for(45s);
+    EXPECT_THAT(mesh.delivered(node(16)),
+                testing::UnorderedElementsAre("from the first", "from the other", "from the copy"));
+}
+
+}  // namespace
+}  // namespace emberline

@@ -1,0 +1,155 @@
+// Power cuts, and disks that are empty, old, full or damaged.
+#include "sim/stories.h"
+
+namespace emberline {
+namespace {
+
+TEST(DiskStory, ARelayThatRebootsEveryTwentySecondsMissesNothingAndDelaysNobody) {
+    Scenario scenario = field(grid_of(25), 3);
+    add_load(scenario, nodes(1, 3), 2, 0s, 200s);
+    Mesh rehearsal{scenario};
+    warm_up(rehearsal);
+    const NodeId voter = rehearsal.status(node(1)).voters.back();
+    for (TrueTime at = 10s; at < 200s; at += 20s) {
+        add_fault(scenario, FaultKind::crash, {voter}, at, at + 1s);
+    }
+    EXPECT_LE(play(scenario, 230s).stall, 3);
+}
+
+TEST(DiskStory, AfterABlackoutWithStaleDisksDeliveryResumesWithinThirtySeconds) {
+    Scenario scenario = incident_field();
+    add_load(scenario, nodes(1, 12), 3, 0s, 70s);
+    Mesh rehearsal{scenario};
+    rehearsal.run_for(80s);
+    const std::vector<NodeId> voters = rehearsal.status(node(1)).voters;
+    add_fault(scenario, FaultKind::crash, nodes(1, 100), 20s, 30s);
+    add_fault(scenario, FaultKind::wipe, {node(2), voters.at(0)}, 20s, 30s);
+    add_fault(scenario, FaultKind::rollback, {node(1), voters.at(1)}, 20s, 30s, 10s);
+    EXPECT_LE(play(scenario, 100s).resumes.at(0).took, 30);
+}
+
+TEST(DiskStory, AWipedRelayGetsTheSameCommandsAtTheSameIndexes) {
+    Mesh mesh{field(line_of(5), 1)};
+    warm_up(mesh);
+    mesh.submit(node(1), "open gate 7");
+    mesh.submit(node(1), "close gate 7");
+    mesh.run_for(10s);
+    mesh.crash(node(5));
+    mesh.act(ActionKind::wipe_disk, node(5));
+    EXPECT_THAT(mesh.delivered(node(5)), IsEmpty());
+    mesh.boot(node(5));
+    mesh.run_for(30s);
+    EXPECT_THAT(mesh.delivered(node(5)), ElementsAre("open gate 7", "close gate 7"));
+}
+
+TEST(DiskStory, AnAcceptedCommandOutlivesItsConsoleAndAPowerCut) {
+    Mesh mesh{field(grid_of(16), 2)};
+    warm_up(mesh);
+    const Mesh::Label command = mesh.submit(node(1), "evacuate sector 4");
+    while (!mesh.submitted().at(command).accepted_at && mesh.now() < 10s) {
+        mesh.run_for(100us);
+    }
+    for (const NodeId victim : mesh.nodes()) {
+        mesh.crash(victim);
+    }
+    for (const NodeId survivor : nodes(2, 16)) {
+        mesh.boot(survivor);
+    }
+    mesh.run_for(30s);
+    EXPECT_THAT(mesh.delivered(node(16)), ElementsAre("evacuate sector 4"));
+}
+
+TEST(DiskStory, ARolledBackConsoleRepeatsNothing) {
+    Mesh mesh{field(grid_of(16), 2)};
+    warm_up(mesh);
+    mesh.submit(node(1), "sound the siren once");
+    mesh.run_for(6ms);
+    mesh.act(ActionKind::copy_disk, node(1));
+    mesh.run_for(10s);
+    mesh.submit(node(1), "all clear");
+    mesh.run_for(10s);
+    mesh.crash(node(1));
+    mesh.act(ActionKind::restore_disk, node(1));
+    mesh.boot(node(1));
+    mesh.run_for(30s);
+    EXPECT_THAT(mesh.delivered(node(1)), ElementsAre("sound the siren once", "all clear"));
+    EXPECT_TRUE(makes_progress(mesh));
+}
+
+TEST(DiskStory, ARolledBackConsoleDoesNotSendACommandThatItHadCancelled) {
+    Mesh mesh{field(yard_of(12), 1)};
+    mesh.cut(FaultKind::partition, {node(1)});
+    warm_up(mesh);
+    const Mesh::Label open =
+        mesh.submit(node(1), {.payload = {'o'}, .expiry = std::nullopt, .targets = {node(7)}});
+    mesh.run_for(1s);
+    mesh.act(ActionKind::copy_disk, node(1));
+    mesh.submit(node(1), {.payload = {'c'}, .urgent = true, .targets = {node(7)}});
+    mesh.run_for(1s);
+    ASSERT_EQ(mesh.submitted().at(open).progress.state, CommandState::cancelled);
+
+    mesh.crash(node(1));
+    mesh.act(ActionKind::restore_disk, node(1));
+    mesh.boot(node(1));
+    mesh.heal();
+    mesh.run_for(30s);
+    EXPECT_THAT(mesh.delivered(node(7)), IsEmpty());
+}
+
+TEST(DiskStory, NothingIsAcceptedWhileMostVotersCannotSave) {
+    Mesh mesh{field(yard_of(5), 1)};
+    warm_up(mesh);
+    for (const NodeId voter : nodes(3, 5)) {
+        mesh.act(ActionKind::fill_disk, voter);
+    }
+    const Mesh::Label command = mesh.submit(node(1), "close gate 7");
+    mesh.run_for(30s);
+    EXPECT_FALSE(mesh.submitted().at(command).accepted_at);
+    EXPECT_TRUE(mesh.status(node(3)).disk_failing);
+
+    for (const NodeId voter : nodes(3, 5)) {
+        mesh.act(ActionKind::free_disk, voter);
+    }
+    EXPECT_TRUE(makes_progress(mesh));
+}
+
+TEST(DiskStory, ARelayWithAFullDiskSaysSoAndKeepsForwarding) {
+    Mesh mesh{field(bridge_between(6), 1)};
+    warm_up(mesh);
+    const NodeId bridge = node(13);
+    mesh.act(ActionKind::fill_disk, bridge);
+    mesh.submit(node(1), "close gate 7");
+    mesh.run_for(15s);
+    EXPECT_THAT(mesh.delivered(node(2)), ElementsAre("close gate 7"));
+    EXPECT_THAT(mesh.delivered(bridge), IsEmpty());
+    EXPECT_THAT(mesh.status(bridge).summary, testing::HasSubstr("no space left"));
+}
+
+TEST(DiskStory, DamageIsReportedAndRefilledFromNeighbours) {
+    Scenario scenario = field(grid_of(16), 2);
+    add_load(scenario, nodes(1, 2), 2, 0s, 10s);
+    Mesh mesh{scenario};
+    mesh.run_for(80s);
+    ASSERT_TRUE(mesh.host(node(7)).disk().damage_entry());
+    mesh.crash(node(8));
+    ASSERT_TRUE(mesh.host(node(8)).disk().damage_record());
+    mesh.boot(node(8));
+    EXPECT_THAT(mesh.status(node(8)).alarms, testing::Not(IsEmpty()));
+    EXPECT_TRUE(makes_progress(mesh));
+    EXPECT_GT(mesh.status(node(7)).entries_refilled, 0);
+}
+
+TEST(DiskStory, AReplacementThatStartsAtThePresentSaysWhere) {
+    Scenario scenario = field(grid_of(16), 2);
+    add_load(scenario, nodes(1, 2), 3, 0s, 20s);
+    add_fault(scenario, FaultKind::wipe, {node(16)}, 0s, 30s);
+    Mesh mesh{scenario};
+    mesh.run_for(90s);
+    mesh.call(node(16), [](Node& relay, Instant now) { relay.start_at_present(now); });
+    mesh.run_for(20s);
+    EXPECT_TRUE(makes_progress(mesh));
+    EXPECT_EQ(mesh.status(node(16)).first_index, scenario.commands.size() + 1);
+}
+
+}  // namespace
+}  // namespace emberline

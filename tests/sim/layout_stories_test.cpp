@@ -1,0 +1,57 @@
+// Shapes of field on which other meshes have failed.
+#include "sim/stories.h"
+
+namespace emberline {
+namespace {
+
+TEST(LayoutStory, AGateBehindASingleRelayIsNotStarved) {
+    // The relay hears the whole yard say everything, and the gate hears only the relay.
+    std::vector<Point> places = yard_of(20);
+    places.push_back({0.8, 0});
+    places.push_back({1.6, 0});
+    Scenario scenario = field(places, 3);
+    add_load(scenario, nodes(1, 3), 3, 0s, 30s);
+    EXPECT_LE(play(scenario, 40s).everywhere.max, 5);
+}
+
+TEST(LayoutStory, TwoClustersAgreeAcrossOneBridge) {
+    Scenario scenario = field(bridge_between(15), 4);
+    add_load(scenario, nodes(1, 4), 3, 0s, 30s);
+    EXPECT_LE(play(scenario, 40s).everywhere.max, 5);
+}
+
+TEST(LayoutStory, AFifthOfTheLinksAreOneWayAndAHilltopHearsFew) {
+    Scenario scenario = incident_field();
+    list_links(scenario);
+    std::vector<ListedLink>& links = *scenario.radio.links;
+    const NodeId hilltop = node(50);
+    std::size_t heard_by_hilltop = 0;
+    Random random{Seed{1}};
+    std::erase_if(links, [&](const ListedLink& link) {
+        return link.from == hilltop || (link.to == hilltop ? ++heard_by_hilltop > 2 : random.chance(1.0 / 9));
+    });
+    for (const NodeId listener : nodes(1, 100)) {
+        if (listener != hilltop) {
+            links.push_back({hilltop, listener, 0.3});
+        }
+    }
+    add_load(scenario, nodes(1, 12), 3, 0s, 30s);
+    EXPECT_LE(play(scenario, 45s).everywhere.p99, 5);
+}
+
+TEST(LayoutStory, SixHundredNodesArePoweredInOneYard) {
+    Mesh mesh{field(yard_of(600), 12)};
+    warm_up(mesh);
+    EXPECT_TRUE(makes_progress(mesh));
+}
+
+TEST(LayoutStory, ALoneConsoleIsAMesh) {
+    Mesh mesh{field(line_of(1), 1)};
+    warm_up(mesh);
+    mesh.submit(node(1), "close gate 7");
+    mesh.run_for(5s);
+    EXPECT_THAT(mesh.delivered(node(1)), ElementsAre("close gate 7"));
+}
+
+}  // namespace
+}  // namespace emberline

@@ -1,0 +1,129 @@
+// Cuts, fires and what follows a heal.
+#include "sim/stories.h"
+
+namespace emberline {
+namespace {
+
+constexpr Point centre{210, 210};
+constexpr Point west_edge{-1000, 210};
+
+TEST(PartitionStory, ACutOffRelayPausesThenCatchesUp) {
+    Mesh mesh{field(line_of(5), 1)};
+    warm_up(mesh);
+    mesh.cut(FaultKind::partition, {node(5)});
+    mesh.submit(node(1), "close gate 7");
+    mesh.run_for(10s);
+    EXPECT_THAT(mesh.delivered(node(4)), ElementsAre("close gate 7"));
+    EXPECT_THAT(mesh.delivered(node(5)), IsEmpty());
+
+    mesh.heal();
+    mesh.run_for(5s);
+    EXPECT_THAT(mesh.delivered(node(5)), ElementsAre("close gate 7"));
+}
+
+TEST(PartitionStory, TheSideWithMostVotersGoesOnAndTheOtherPauses) {
+    Mesh mesh{field(yard_of(9), 2)};
+    warm_up(mesh);
+    mesh.cut(FaultKind::partition, {node(2), node(3), node(4), node(5)});
+    mesh.submit(node(1), "from five voters");
+    const Mesh::Label cut_off = mesh.submit(node(2), "from four");
+    mesh.run_for(30s);
+    EXPECT_THAT(mesh.delivered(node(9)), ElementsAre("from five voters"));
+    EXPECT_THAT(mesh.delivered(node(3)), IsEmpty());
+    EXPECT_FALSE(mesh.submitted().at(cut_off).accepted_at);
+    EXPECT_TRUE(mesh.status(node(2)).pause);
+
+    mesh.heal();
+    mesh.run_for(30s);
+    EXPECT_THAT(mesh.delivered(node(3)), ElementsAre("from five voters", "from four"));
+}
+
+TEST(PartitionStory, LosingAWholeCommandPostDoesNotStopTheOrder) {
+    Scenario scenario = incident_field();
+    for (std::size_t console = 0; console < 8; ++console) {
+        scenario.nodes[console].place = {centre.x_m + static_cast<double>(console), centre.y_m};
+    }
+    add_load(scenario, nodes(9, 12), 3, 0s, 40s);
+    add_fault(scenario, FaultKind::crash, nodes(1, 8), 10s);
+    add_fault(scenario, FaultKind::crash, relays_near(scenario, centre, 12), 10s);
+    EXPECT_LE(play(scenario, 55s).stall, 10);
+}
+
+TEST(PartitionStory, AFireThatTakesAThirdOfTheFieldOverMinutesDoesNotStopTheOrder) {
+    for (const Point start : {west_edge, centre}) {
+        Scenario scenario = incident_field();
+        add_load(scenario, nodes(1, 12), 1, 0s, 150s);
+        TrueTime burns = 0s;
+        for (const NodeId relay : relays_near(scenario, start, 33)) {
+            add_fault(scenario, FaultKind::crash, {relay}, burns += 4s);
+        }
+        EXPECT_LE(play(scenario, 170s).stall, 10);
+    }
+}
+
+TEST(PartitionStory, ReplacingAVoterCausesNoStall) {
+    Scenario scenario = incident_field();
+    add_load(scenario, nodes(1, 12), 5, 0s, 50s);
+    Mesh mesh{scenario};
+    warm_up(mesh);
+    const NodeId voter = mesh.status(node(1)).voters.back();
+    mesh.crash(voter);
+    mesh.run_for(50s);
+    EXPECT_THAT(mesh.status(node(1)).voters,
+                testing::AllOf(testing::SizeIs(9), testing::Not(testing::Contains(voter))));
+
+    add_fault(scenario, FaultKind::crash, {voter}, 0s);
+    EXPECT_LE(play(scenario, 60s).stall, 2);
+}
+
+Heal heal_after(FaultKind kind, const std::vector<NodeId>& victims, Duration cut, Duration load_after_heal,
+                Duration wait = 15s) {
+    Scenario scenario = incident_field();
+    std::vector<NodeId> consoles = nodes(1, 12);
+    std::erase_if(consoles,
+                  [&](NodeId console) { return scenario.nodes[scenario.index_of(console)].place.x_m < 150; });
+    add_load(scenario, consoles, 5, 0s, 5s + cut + load_after_heal);
+    add_fault(scenario, kind, victims, 5s, 5s + cut);
+    const RunReport report = play(scenario, 5s + cut + wait);
+    return report.heals.at(0);
+}
+
+TEST(CatchUpStory, OneNodeGetsAHundredCommandsWithinFiveSeconds) {
+    const Heal heal = heal_after(FaultKind::jam, relays_near(incident_field(), centre, 1), 19s, 5s);
+    EXPECT_GE(heal.backlog, 85);
+    EXPECT_LE(heal.catch_up, 5);
+}
+
+TEST(CatchUpStory, ARegionGetsFiftyCommandsWithinFiveSeconds) {
+    const Heal heal = heal_after(FaultKind::partition, relays_near(incident_field(), west_edge, 20), 10s, 5s);
+    EXPECT_GE(heal.backlog, 30);
+    EXPECT_LE(heal.catch_up, 5);
+}
+
+TEST(CatchUpStory, ARegionNoticesItsGapThoughNoLaterCommandComes) {
+    const Heal heal =
+        heal_after(FaultKind::partition, relays_near(incident_field(), west_edge, 20), 70s, -62s);
+    EXPECT_GE(heal.backlog, 30);
+    EXPECT_LE(heal.catch_up, 5);
+}
+
+TEST(CatchUpStory, OneNodeRefillsALargeBacklogAtFortyASecondUnderLiveTraffic) {
+    const Heal heal = heal_after(FaultKind::jam, relays_near(incident_field(), centre, 1), 100s, 15s, 30s);
+    EXPECT_GE(static_cast<double>(heal.backlog) / heal.catch_up, 40);
+}
+
+TEST(CatchUpStory, ANodeThatReturnsFarBehindDoesNotHoldAdmissionShut) {
+    Scenario scenario = field(grid_of(16), 3);
+    add_load(scenario, nodes(1, 3), 10, 0s, 90s);
+    add_fault(scenario, FaultKind::crash, {node(11)}, 10s, 46s);
+    EXPECT_LE(play(scenario, 110s).stamped.p99, 3);
+}
+
+TEST(CatchUpStory, ARegionRefillsALargeBacklogAtTwelveASecondUnderLiveTraffic) {
+    const Heal heal =
+        heal_after(FaultKind::partition, relays_near(incident_field(), west_edge, 20), 60s, 25s, 40s);
+    EXPECT_GE(static_cast<double>(heal.backlog) / heal.catch_up, 12);
+}
+
+}  // namespace
+}  // namespace emberline

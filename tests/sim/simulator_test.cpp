@@ -1,0 +1,125 @@
+// The simulator's own parts: a search is worth only as much as its checks.
+#include "core/base/require.h"
+#include "sim/stories.h"
+#include "sim/swarm/swarm.h"
+#include "sim/swarm/voter_budget.h"
+
+namespace emberline {
+namespace {
+
+class AgreementTest : public testing::Test {
+protected:
+    AgreementTest() {
+        for (const Digest digest : {10U, 20U, 30U}) {
+            agreement.submitted(node(1), digest);
+        }
+        deliver(1, 100, 10);
+    }
+    void deliver(LogIndex index, Stamp stamp, Digest digest) {
+        agreement.delivered({.index = index, .console = node(1), .stamp = stamp}, digest);
+    }
+    Agreement agreement;
+};
+
+TEST_F(AgreementTest, TakesOneOrderFromManyNodes) {
+    agreement.accepted({200, node(1), 20});
+    deliver(2, 200, 20);
+    deliver(1, 100, 10);
+    agreement.accepted({100, node(1), 10});
+    EXPECT_EQ(agreement.log().size(), 2);
+}
+
+TEST_F(AgreementTest, CatchesAForkAGapARepeatAndAnInvention) {
+    EXPECT_THROW(deliver(1, 100, 20), BrokenInvariant);
+    EXPECT_THROW(deliver(3, 300, 30), BrokenInvariant);
+    EXPECT_THROW(deliver(2, 50, 20), BrokenInvariant);
+    EXPECT_THROW(deliver(2, 200, 10), BrokenInvariant);
+    EXPECT_THROW(deliver(2, 200, 99), BrokenInvariant);
+}
+
+TEST_F(AgreementTest, CatchesAnAcceptedCommandThatTheOrderSkips) {
+    EXPECT_THROW(agreement.accepted({50, node(1), 20}), BrokenInvariant);
+    agreement.accepted({200, node(1), 20});
+    EXPECT_THROW(deliver(2, 300, 30), BrokenInvariant);
+}
+
+TEST_F(AgreementTest, CatchesAnExpiredCommandThatIsDelivered) {
+    EXPECT_THROW(agreement.withdrawn(node(1), 10), BrokenInvariant);
+    agreement.withdrawn(node(1), 20);
+    EXPECT_THROW(deliver(2, 200, 20), BrokenInvariant);
+}
+
+TEST(SimulatedDisk, APowerCutKeepsAnUnsyncedBatchWholeOrNotAtAll) {
+    EntryPool pool;
+    std::set<bool> outcomes;
+    for (std::uint64_t seed = 0; seed < 20; ++seed) {
+        SimulatedDisk disk{pool, Random{Seed{seed}}};
+        disk.start_write({1, {{"synced", Bytes{1}}}, {}});
+        ASSERT_TRUE(disk.sync());
+        disk.start_write({2, {{"unsynced", Bytes{2}}}, {{1, Bytes{3}}}});
+        disk.lose_power();
+        EXPECT_TRUE(disk.recover().records.contains("synced"));
+        EXPECT_EQ(disk.recover().records.contains("unsynced"), disk.read_entry(1).has_value());
+        outcomes.insert(disk.read_entry(1).has_value());
+    }
+    EXPECT_THAT(outcomes, ElementsAre(false, true));
+}
+
+TEST(SimulatedDisk, DisksShareAnEntryButNotItsDamage) {
+    EntryPool pool;
+    std::vector<SimulatedDisk> disks(2, SimulatedDisk{pool, Random{Seed{1}}});
+    for (SimulatedDisk& disk : disks) {
+        disk.start_write({1, {}, {{1, Bytes{7}}}});
+        ASSERT_TRUE(disk.sync());
+    }
+    EXPECT_EQ(disks[0].folder.entries, disks[1].folder.entries);
+    ASSERT_TRUE(disks[0].damage_entry());
+    EXPECT_EQ(disks[0].read_entry(1), std::nullopt);
+    EXPECT_EQ(disks[1].read_entry(1), Bytes{7});
+}
+
+TEST(VoterBudget, AllowsAMinorityOfWipesButOnlyTwoStaleDisksOnceOneIsRolledBack) {
+    VoterBudget wipes;
+    wipes.add_view(0, nodes(1, 9));
+    VoterBudget mixed = wipes;
+    for (const NodeId voter : nodes(1, 4)) {
+        EXPECT_TRUE(wipes.spend(voter, Staleness::wiped));
+    }
+    EXPECT_FALSE(wipes.spend(node(5), Staleness::wiped));
+    EXPECT_FALSE(wipes.spend(node(1), Staleness::rolled_back));
+    EXPECT_TRUE(wipes.spend(node(10), Staleness::rolled_back));
+
+    wipes.add_view(1, {node(1), node(2), node(3), node(4), node(10), node(6), node(7), node(8), node(9)});
+    EXPECT_TRUE(wipes.is_overdrawn([](NodeId) { return false; }));
+    EXPECT_FALSE(wipes.is_overdrawn([](NodeId voter) { return voter == node(10); }));
+
+    EXPECT_TRUE(mixed.spend(node(1), Staleness::rolled_back));
+    EXPECT_TRUE(mixed.spend(node(2), Staleness::wiped));
+    EXPECT_FALSE(mixed.spend(node(3), Staleness::wiped));
+}
+
+TEST(Simulation, TheSameSeedGivesTheSameFramesAndAnotherSeedOthers) {
+    EXPECT_EQ(run_trial(1, {}).fingerprint, run_trial(1, {.trace = [](std::string_view) {}}).fingerprint);
+    EXPECT_NE(run_trial(1, {}).fingerprint, run_trial(2, {}).fingerprint);
+}
+
+TEST(Simulation, ProgressIsDeniedToAMeshWithoutAQuorum) {
+    Mesh mesh{field(yard_of(3), 1)};
+    warm_up(mesh);
+    EXPECT_TRUE(makes_progress(mesh));
+    mesh.crash(node(2));
+    mesh.crash(node(3));
+    EXPECT_FALSE(makes_progress(mesh));
+}
+
+TEST(Swarm, AFixedBatchFindsNothingAndReachesEveryRareBranch) {
+    const SwarmResult result = run_swarm({.seeds = 200, .threads = 2});
+    EXPECT_THAT(result.failures, IsEmpty())
+        << "replay one with: emberline swarm --first SEED --seeds 1 --trace";
+    for (std::size_t branch = 0; branch < branch_names.size(); ++branch) {
+        EXPECT_GT(result.reached.at(branch), 0) << branch_names.at(branch);
+    }
+}
+
+}  // namespace
+}  // namespace emberline

@@ -1,0 +1,80 @@
+#include "sim/stories.h"
+
+#include "scenario/geometry.h"
+#include "sim/swarm/draw.h"
+
+namespace emberline {
+
+std::vector<NodeId> nodes(std::size_t first, std::size_t last) {
+    std::vector<NodeId> ids;
+    for (std::size_t id = first; id <= last; ++id) {
+        ids.push_back(node(id));
+    }
+    return ids;
+}
+
+Scenario field(const std::vector<Point>& places, std::size_t consoles) {
+    Scenario scenario = field_of(places, consoles);
+    scenario.warmup = 60s;
+    return scenario;
+}
+
+Scenario incident_field() {
+    std::vector<Point> places = grid_of(100);
+    Random random{Seed{1}};
+    shuffle(random, places);
+    return field(places, 12);
+}
+
+void add_load(Scenario& scenario, const std::vector<NodeId>& consoles, double per_second, TrueTime from,
+              TrueTime until) {
+    std::size_t turn = 0;
+    for (TrueTime at = from; at < until; at += from_seconds(1 / per_second)) {
+        scenario.commands.push_back({at, consoles[turn++ % consoles.size()], 200});
+    }
+    std::ranges::stable_sort(scenario.commands, {}, &OfferedCommand::at);
+}
+
+void add_fault(Scenario& scenario, FaultKind kind, std::vector<NodeId> victims, TrueTime at, TrueTime until,
+               Duration age) {
+    std::ranges::sort(victims);
+    scenario.faults.push_back({at, until, kind, std::move(victims), age});
+    std::ranges::stable_sort(scenario.faults, {}, &Fault::at);
+}
+
+std::vector<NodeId> relays_near(const Scenario& scenario, Point place, std::size_t count) {
+    std::vector<std::pair<double, NodeId>> relays;
+    for (const ScenarioNode& relay : scenario.nodes) {
+        if (relay.role == Role::relay) {
+            relays.emplace_back(distance_m(place, relay.place), relay.id);
+        }
+    }
+    std::ranges::sort(relays);
+    std::vector<NodeId> nearest;
+    nearest.reserve(count);
+    for (std::size_t rank = 0; rank < count; ++rank) {
+        nearest.push_back(relays.at(rank).second);
+    }
+    return nearest;
+}
+
+RunReport play(Scenario scenario, TrueTime end) {
+    scenario.duration = end;
+    const RecordedRun run = simulate(scenario, {});
+    EXPECT_EQ(run.failure, std::nullopt);
+    EXPECT_TRUE(run.report.safe) << summary_text(run.report);
+    EXPECT_TRUE(run.report.complete) << run.report.first_late;
+    EXPECT_GT(run.report.counts.everywhere, 0);
+    return run.report;
+}
+
+void warm_up(Mesh& mesh) {
+    mesh.run_for(-mesh.now());
+}
+
+testing::AssertionResult makes_progress(Mesh& mesh, Duration limit, const std::set<NodeId>& forgetful) {
+    const std::optional<std::string> problem = demand_progress(mesh, mesh.running(), limit, forgetful);
+    return problem ? testing::AssertionFailure() << *problem : testing::AssertionSuccess();
+}
+
+}  // namespace emberline

@@ -1,0 +1,81 @@
+// Frames from another time or another mesh.
+#include "scenario/provisioning.h"
+#include "sim/stories.h"
+
+namespace emberline {
+namespace {
+
+TEST(StrangerStory, FramesReplayedMinutesLaterChangeNothing) {
+    Scenario scenario = field(grid_of(16), 2);
+    add_load(scenario, nodes(1, 2), 2, 0s, 20s);
+    add_fault(scenario, FaultKind::crash, {node(1)}, 10s, 12s);
+    Mesh mesh{scenario, {.spares = {{node(1), {70, 70}}}}};
+    std::vector<Bytes> recording;
+    mesh.on_air = [&](const AirRecord& air) { recording.emplace_back(air.frame.begin(), air.frame.end()); };
+    mesh.run_for(90s);
+    mesh.on_air = nullptr;
+    mesh.run_for(5min);
+
+    // A node that has just booted has the least to tell old frames from new by.
+    mesh.crash(node(6));
+    mesh.boot(node(6));
+    const LogIndex length = mesh.delivered_count(node(16));
+    for (Bytes& frame : recording) {
+        ASSERT_TRUE(mesh.transmit(spare_node(0), std::move(frame)));
+        mesh.run_for(30ms);
+    }
+    EXPECT_EQ(mesh.delivered_count(node(16)), length);
+    EXPECT_THAT(mesh.status(node(16)).sources, testing::SizeIs(2));
+    EXPECT_TRUE(makes_progress(mesh));
+}
+
+// One node is cut off and one is frozen, while the rest count on: hours of ticks and batches, thousands of
+// commands, and hundreds of views.
+TEST(StrangerStory, ACutOutlastsTheWrapOfEveryShortenedNumber) {
+    Scenario scenario = field(yard_of(7), 2);
+    add_load(scenario, {node(1)}, 2.5, 0s, 30min);
+    Mesh mesh{scenario};
+    mesh.run_for(70s);
+    mesh.cut(FaultKind::partition, {node(6)});
+    mesh.act(ActionKind::pause, node(7));
+    const ViewNumber first_view = mesh.status(node(1)).view;
+    while (mesh.status(node(1)).view < first_view + 256 && mesh.now() < 3h) {
+        mesh.call(node(2), [](Node& console, Instant now) {
+            console.status(now).source ? console.sign_off(now) : console.sign_on(now);
+        });
+        mesh.run_for(7s);
+    }
+    ASSERT_GE(mesh.status(node(1)).view, first_view + 256);
+    mesh.call(node(2), [](Node& console, Instant now) { console.sign_on(now); });
+    mesh.run_for(std::max<Duration>(3h - mesh.now(), 0s));
+
+    mesh.heal();
+    mesh.act(ActionKind::resume, node(7));
+    EXPECT_TRUE(makes_progress(mesh, 3min));
+}
+
+TEST(StrangerStory, TwoMeshesShareTheAirAndNeverMix) {
+    Scenario scenario = field(grid_of(24), 0);
+    std::array<Scenario, 2> meshes{Scenario{.seed = 1}, Scenario{.seed = 2}};
+    for (std::size_t station = 0; station < scenario.nodes.size(); ++station) {
+        // Both number their nodes from 1, with node 1 as the console.
+        meshes.at(station % 2)
+            .nodes.push_back({node(station / 2 + 1), station < 2 ? Role::console : Role::relay});
+    }
+    MeshOptions options;
+    for (std::size_t station = 0; station < scenario.nodes.size(); ++station) {
+        options.simulation.configs.push_back(provision_run(meshes.at(station % 2)).at(station / 2));
+    }
+    Mesh mesh{scenario, options};
+    warm_up(mesh);
+    mesh.submit(node(1), "ours");
+    mesh.submit(node(2), "theirs");
+    mesh.run_for(15s);
+    for (std::size_t id = 1; id <= 24; ++id) {
+        EXPECT_THAT(mesh.delivered(node(id)), ElementsAre(id % 2 == 1 ? "ours" : "theirs"));
+    }
+    EXPECT_GT(mesh.status(node(11)).transport.frames_rejected, 0);
+}
+
+}  // namespace
+}  // namespace emberline
