@@ -20,6 +20,10 @@ constexpr Duration wait_max = 3600ms;
 
 constexpr float memory_s = 20;
 constexpr float lull_s = 12;
+// A short sample leans towards a higher rate: a few rounds too many cost less than a few long waits.
+constexpr float sure_s = 14;
+constexpr float doubt_s = 4;
+constexpr float doubt_parcels = 20;
 constexpr float sample_min_s = 2;
 
 }  // namespace
@@ -41,7 +45,9 @@ Duration RoundWait::get() const {
     if (seconds_ < sample_min_s || parcels_ < thrift_rate_min * seconds_) {
         return wait_min;
     }
-    const std::chrono::duration<float> wait{parcels_per_wait * seconds_ / parcels_ - free_wait_s};
+    const float doubt = std::max(0.F, 1 - seconds_ / sure_s);
+    const std::chrono::duration<float> wait{
+        parcels_per_wait * (seconds_ + doubt * doubt_s) / (parcels_ + doubt * doubt_parcels) - free_wait_s};
     return std::clamp(std::chrono::duration_cast<Duration>(wait), wait_min, wait_max);
 }
 

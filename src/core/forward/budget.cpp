@@ -8,7 +8,7 @@ using namespace std::chrono_literals;
 
 namespace {
 
-constexpr float frames_per_piece = 0.56F;  // the promise is 0.6
+constexpr float frames_per_piece = 0.58F;  // the promise is 0.6
 constexpr float credit_max = 2;
 constexpr float dearest_debt = 3;
 constexpr float debt_max = 25;  // what a fault or a burst cost is paid back afterwards, up to this

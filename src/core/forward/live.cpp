@@ -32,6 +32,7 @@ constexpr float leaf_share = 0.22F;
 constexpr float urgent_value = 6;
 constexpr std::uint64_t in_service_pieces = 12;
 
+constexpr float news_min = 0.4F;
 constexpr float stability_share = 0.3F;
 constexpr Duration news_doubling = 25ms;
 
@@ -42,6 +43,9 @@ constexpr int marks_bits_min = 70;
 constexpr int heavy_marks_bits_min = 24;
 constexpr float hunger_memory_slots = 30;
 constexpr float rows_per_hunger = 4;
+constexpr float console_slots = 6;
+constexpr float spare_slots_per_own_rate = 0.9F;
+constexpr float spare_slots_max = 10;
 constexpr float slots_per_own_rate = 0.7F;
 
 std::span<const Term> span_of(const auto& terms) {
@@ -201,11 +205,20 @@ bool Live::is_heavy(Instant now) const {
            (order_.backlog() >= heavy_backlog && shortfall_.stuck_for(now) < stuck_time);
 }
 
+// Everything that a console stamps must cross its first hop, in slots that it chose on a map that its own
+// driving keeps making stale. So it owns spare ones, while the air has room for them.
+int Live::slots_needed(Instant now) const {
+    const float own = slots_per_own_rate * own_tempo_.quick_rate(now);
+    const float spare =
+        console_ && !heavy_ ? console_slots + spare_slots_per_own_rate * own_tempo_.steady_rate(now) : 1;
+    return static_cast<int>(std::max(own, std::min(spare, spare_slots_max)));
+}
+
 Load Live::load(Instant now) const {
     return {.in_service = pieces_ >= in_service_pieces,
             .heavy = is_heavy(now),
             .originates = std::ranges::count(order_.lineup().seats, neighbours_.self()) > 0,
-            .slots_needed = std::max(1, static_cast<int>(slots_per_own_rate * own_tempo_.quick_rate(now))),
+            .slots_needed = slots_needed(now),
             .starved = shortfall_.behind_for(now) > starving_time,
             .hunger = std::min(hunger_max, static_cast<int>(hunger_ / rows_per_hunger))};
 }
@@ -222,10 +235,9 @@ float Live::marks_value(Instant now) {
         return stability;
     }
     // News waits a little for a piece to ride on, and the dearer frames are, the longer.
-    const float news = marks_.news_value(stock_.newest_stamp());
-    news_since_ = news > 0 ? news_since_.value_or(now) : std::optional<Instant>{};
-    return stability_share * stability +
-           news * (1 + std::chrono::duration<float>(now - news_since_.value_or(now)) / news_doubling);
+    const float news = stability_share * stability + marks_.news_value(stock_.newest_stamp());
+    news_since_ = news > news_min ? news_since_.value_or(now) : std::optional<Instant>{};
+    return news * (1 + std::chrono::duration<float>(now - news_since_.value_or(now)) / news_doubling);
 }
 
 // A neighbour that a forwarder passes over senses nothing, so it cannot ask. A piece will be mended by a

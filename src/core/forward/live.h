@@ -49,6 +49,7 @@ public:
 
 private:
     void follow_view();
+    [[nodiscard]] int slots_needed(Instant now) const;
     [[nodiscard]] float price(Instant now, bool forwarder) const;
     [[nodiscard]] std::optional<BatchRange> widened(Instant now, std::optional<BatchRange> needed) const;
     void flood(Instant now, const Parcel& parcel);
