@@ -123,6 +123,9 @@ private:
         const Slot first =
             std::max(last_slot_ + 1, link_.clock().slot_at(now + wake_lead_ - Duration{1}) + 1);
         next_slot_ = order_.can_stamp() ? first : first + slots_until_own(first);
+        if (const auto request = repair_.stray_due()) {
+            next_slot_ = std::clamp(link_.clock().slot_at(*request) + 2, first, next_slot_);
+        }
         if (presence_.next_hello_strays()) {
             next_slot_ = std::clamp(link_.clock().slot_at(presence_.hello_due()) + 2, first, next_slot_);
         }
@@ -189,6 +192,9 @@ private:
             return send;
         }
         if (slots_until_own(slot) > 0) {
+            if (is_due(now, repair_.stray_due()) && repair_.poll(now) != Urgency::none) {
+                return repair(now, slot);
+            }
             return light_ && is_due(now, live_.next_plea()) && random_.chance(stray_plea_chance)
                        ? std::optional{stray_plea(now, slot)}
                        : std::nullopt;
