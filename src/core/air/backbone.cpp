@@ -13,6 +13,8 @@ namespace {
 // miss costs a plea, its answers, and time. The gap between the two keeps roles from flapping.
 constexpr float misses_saved_to_join = 0.22F;
 constexpr float misses_saved_to_stay = 0.16F;
+// A crowd has many listeners but few slots: this gives it about four forwarders.
+constexpr float crowd_weight = 4;
 // The backbone must hang together on good links, and on poor ones where there are no others.
 constexpr float good_link = 0.33F;
 constexpr float poor_link = 0.1F;
@@ -43,7 +45,7 @@ bool is_judged(const Neighbour& neighbour, const Hello& own) {
 }
 
 float misses_saved(const Neighbours& neighbours, const Hello& own) {
-    float saved = own.crowded ? miss_chance(neighbours, own) : 0;
+    float saved = own.crowded ? crowd_weight * miss_chance(neighbours, own) : 0;
     for (const Neighbour& neighbour : neighbours.table()) {
         const Link* const from_me =
             is_judged(neighbour, own) ? neighbour.hello->link_from(neighbours.self()) : nullptr;
@@ -91,7 +93,8 @@ public:
         bool has_neighbours = false;
         for (const Link& link : own_.links) {
             const Neighbour& neighbour = *neighbours_.find(link.from);
-            if (strength(link) < strength_min_ || !is_judged(neighbour, own_)) {
+            // Even a crowd's lists have room for its forwarders.
+            if (strength(link) < strength_min_ || !(is_judged(neighbour, own_) || neighbour.is_forwarder())) {
                 continue;
             }
             auto theirs = groups_of(*neighbour.hello);

@@ -29,7 +29,19 @@ constexpr Duration busy_silence = 3s;
 constexpr float busy_silence_frames = 10;
 constexpr int false_absences_max = 4;
 constexpr Duration absent_silence = 45s;
+constexpr float neighbour_density_share = 0.7F;
 constexpr Duration crowd_memory = 120s;
+
+constexpr int common_unknown = 6;  // as in an even field
+
+Link link_from(const Neighbour& neighbour) {
+    return {.from = neighbour.id,
+            .duty = neighbour.hello ? neighbour.hello->duty : Duty{},
+            .signal_db = neighbour.signal_db,
+            .quality = neighbour.absent ? 0 : neighbour.quality(),
+            .mutual = neighbour.hello && neighbour.hellos_without_me == 0,
+            .common = common_unknown};
+}
 
 }  // namespace
 
@@ -64,10 +76,13 @@ NeighbourIndex Neighbours::make_room(Instant now) {
         return free;
     }
     crowded_at_ = now;
-    // Keep those who send data, and those outside the crowd, who may have nobody else.
+    // Keep those who own slots, and those outside the crowd, who may have nobody else.
     const auto worth = [](const Neighbour& neighbour) {
+        const bool owner =
+            neighbour.is_forwarder() || (neighbour.hello && neighbour.hello->crowded &&
+                                         neighbour.hello->duty.slots != 0 && !neighbour.absent);
         const bool outsider = neighbour.hello && !neighbour.hello->crowded;
-        return std::pair{neighbour.is_forwarder() || neighbour.is_mobile() || outsider, neighbour.heard};
+        return std::tuple{owner, outsider, neighbour.heard};
     };
     return std::ranges::min_element(table_, {}, worth) - table_.begin();
 }
@@ -127,9 +142,27 @@ Neighbours::Heard Neighbours::hear(Instant now, const Origin& origin, unsigned c
     return heard;
 }
 
+// A list is cut short where nodes stand close, so its sender is taken to hear whom this node hears.
+// Otherwise the slots and the cover of those left out would seem to be missing.
+void Neighbours::complete(Hello& hello, const Neighbour& sender) const {
+    if (hello.crowded) {
+        std::erase_if(hello.links,
+                      [&](const Link& link) { return link.duty.slots == 0 && link.from != self_; });
+    }
+    for (const Neighbour& other : table_) {
+        const bool matters = other.hello && other.hello->duty.slots != 0 && other.id != sender.id;
+        if (matters && hello.links.size() < neighbours_max && hello.link_from(other.id) == nullptr) {
+            hello.links.push_back(link_from(other));
+        }
+    }
+}
+
 void Neighbours::hear_hello(NeighbourIndex index, Hello hello) {
     Neighbour& neighbour = table_[index];
     neighbour.hellos_without_me = hello.may_hear(self_) ? 0 : neighbour.hellos_without_me + 1;
+    if (hello.cut_short || hello.crowded) {
+        complete(hello, neighbour);
+    }
     neighbour.hello = std::move(hello);
     stale_reach_ |= std::uint32_t{1} << index;
 }
@@ -176,6 +209,19 @@ bool Neighbours::review(Instant now) {
     return std::exchange(forwarders_changed_, false);
 }
 
+float Neighbours::density() const {
+    auto links = static_cast<float>(count());
+    for (const Neighbour& neighbour : table_) {
+        if (neighbour.hello && !neighbour.is_mobile()) {
+            const std::size_t theirs = neighbour.hello->cut_short || neighbour.hello->crowded
+                                           ? neighbours_max
+                                           : neighbour.hello->links.size();
+            links = std::max(links, neighbour_density_share * static_cast<float>(theirs));
+        }
+    }
+    return links * (1 - weak_share_);
+}
+
 void Neighbours::work_out_reach(NeighbourIndex listener) const {
     const Neighbour& neighbour = table_[listener];
     for (NeighbourIndex sender = 0; sender < table_.size(); ++sender) {
@@ -216,26 +262,19 @@ const Reach& Neighbours::reach() const {
 }
 
 std::vector<Link> Neighbours::links() const {
-    constexpr int common_unknown = 6;  // as in an even field
     std::vector<Link> links;
     for (const Neighbour& neighbour : table_) {
         if (!neighbour.is_listed()) {
             continue;
         }
-        Link link{.from = neighbour.id,
-                  .signal_db = neighbour.signal_db,
-                  .quality = neighbour.absent ? 0 : neighbour.quality(),
-                  .common = common_unknown};
+        links.push_back(link_from(neighbour));
         if (neighbour.hello) {
-            link.duty = neighbour.hello->duty;
-            link.mutual = neighbour.hellos_without_me == 0;
-            link.common = static_cast<int>(std::ranges::count_if(
+            links.back().common = static_cast<int>(std::ranges::count_if(
                 neighbour.hello->links, [&](const Link& theirs) { return find(theirs.from) != nullptr; }));
         }
-        links.push_back(link);
     }
     std::ranges::sort(links, std::greater{}, [](const Link& link) {
-        return std::tuple{link.duty.forwarder, link.signal_db, link.from};
+        return std::tuple{link.duty.forwarder, link.duty.slots != 0, link.signal_db, link.from};
     });
     return links;
 }

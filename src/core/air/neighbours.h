@@ -84,6 +84,8 @@ public:
     // The share of links with no signal to spare, at the last review. Where there are any, frames carry
     // further than they can be read.
     [[nodiscard]] float weak_share() const { return weak_share_; }
+    // How many senders compete here, or for a fixed neighbour that has far more.
+    [[nodiscard]] float density() const;
     [[nodiscard]] const Reach& reach() const;
     // Forwarders first, and then the strongest, in case they do not all fit a hello.
     [[nodiscard]] std::vector<Link> links() const;
@@ -93,6 +95,7 @@ private:
     void work_out_reach(NeighbourIndex listener) const;
     NeighbourIndex make_room(Instant now);
     [[nodiscard]] Neighbour newcomer(const Origin& origin, unsigned counter, float signal_db) const;
+    void complete(Hello& hello, const Neighbour& sender) const;
     void list(NeighbourIndex index, Neighbour neighbour);
     [[nodiscard]] NeighbourIndex index_of(NodeId id) const;
     [[nodiscard]] bool is_absent(Instant now, const Neighbour& neighbour) const;

@@ -45,6 +45,16 @@ constexpr int answer_doublings_max = 6;
 constexpr Duration discord_memory = 100s;
 constexpr std::size_t few_links = 3;
 constexpr int change_hellos = 2;
+constexpr int farewell_hellos = 4;  // so that nearly all of a crowd learn that a forwarder has retired
+constexpr Duration guest_hello_gap = 24s;
+// From this many links on, slots are rationed, and moves are made one at a time.
+constexpr float dense_links = 19;
+constexpr float dense_links_to_stay = 17;
+constexpr float dense_turn_share = 0.4F;
+constexpr int dense_forwarder_slots = 6;  // and half that in a crowd, where every console and voter needs one
+constexpr float usual_links = 14;
+constexpr float crowd_rivals = 512;
+constexpr int crowd_busy_carriers = 5;
 constexpr int meeting_gap_slots = 97;  // odd, so that every owner gives up a slot in turn
 
 constexpr float forwarder_haste = 40;
@@ -83,6 +93,7 @@ Presence::Presence(Instant now, bool mobile, Seed seed, std::optional<Duty> kept
 void Presence::describe(const Neighbours& neighbours) {
     own_.links = neighbours.links();
     own_.crowded = neighbours.is_crowded();
+    dense_ = dense_ || own_.crowded;
     orphan_ = std::ranges::none_of(own_.links, &Link::mutual);
 }
 
@@ -113,6 +124,13 @@ void Presence::tend(Instant now, Neighbours& neighbours, Load load) {
     }
     next_turn_ = now + random_.between(turn_gap / 2, turn_gap * 3 / 2);
     follow_load(now, neighbours);
+    own_.crowded = neighbours.is_crowded();
+    const bool was_guest = is_guest();
+    dense_ = own_.crowded || neighbours.density() >= (dense_ ? dense_links_to_stay : dense_links);
+    if (is_guest() != was_guest) {
+        owe_hellos(change_hellos);
+        unsettled_ = true;
+    }
     if (neighbours.review(now)) {
         owe_hellos(load.heavy ? 0 : 1);
         unsettled_ = true;
@@ -126,29 +144,61 @@ void Presence::tend(Instant now, Neighbours& neighbours, Load load) {
     if (unsettled_ && (is_free || is_short_of_slots)) {
         take_turn(now, neighbours);
     }
+    busy_carriers_ = 0;
+}
+
+// Where many nodes see the same need, all would meet it at once. So each waits for a chance that starts
+// small and doubles every turn, and most hear first that another has acted.
+void Presence::choose_role(const Neighbours& neighbours) {
+    if (should_forward(neighbours, own_) == own_.duty.forwarder) {
+        doubts_ = 0;
+        return;
+    }
+    const float size = static_cast<float>(own_.links.size()) / usual_links;
+    // A crowd that has just been switched on is too loud to be counted, but its carrier shows it.
+    const bool in_crowd = own_.crowded || busy_carriers_ >= crowd_busy_carriers;
+    const float rivals = in_crowd && !own_.duty.forwarder ? crowd_rivals : size * size;
+    if (random_.chance(std::exp2(static_cast<float>(doubts_++)) / rivals)) {
+        own_.duty.forwarder = !own_.duty.forwarder;
+        doubts_ = 0;
+    }
 }
 
 void Presence::take_turn(Instant now, const Neighbours& neighbours) {
     describe(neighbours);
     const Duty old = own_.duty;
     if (now >= role_held_until_ || is_settling()) {
-        own_.duty.forwarder = should_forward(neighbours, own_);
+        choose_role(neighbours);
     }
+    if (is_guest()) {
+        own_.duty.slots = SlotSet{1} << random_.below(cycle_slots);
+        unsettled_ = doubts_ > 0 || now < role_held_until_;
+        owe_hellos(old.forwarder ? change_hellos : 0);
+        return;
+    }
+    farewells_ = own_.crowded ? farewell_hellos : 0;
 
     SlotWishes wishes{.inertia = load_.heavy || own_.mobile ? heavy_inertia : light_inertia};
-    if (own_.duty.forwarder || own_.mobile || load_.originates) {
+    if (is_pressed()) {
         wishes.haste = own_.duty.forwarder ? forwarder_haste : console_haste;
     }
     wishes.count_min = load_.slots_needed;
+    if (dense_) {
+        wishes.count_max = own_.duty.forwarder ? dense_forwarder_slots / (own_.crowded ? 2 : 1) : 1;
+    }
     if (is_settling()) {
         wishes.daring = load_.in_service ? 0 : first_daring * std::max(0.F, 1 - settled_ / daring_share);
         wishes.inertia = heavy_inertia * settled_ * settled_ * settled_;
     }
+    if (dense_ && own_.duty == old && wishes.count_min == 1 && !random_.chance(dense_turn_share)) {
+        return;  // or all would move to the same free slot at once
+    }
     own_.duty.slots = choose_slots(neighbours, own_, wishes, random_);
 
-    unsettled_ = own_.duty != old || is_settling() || (!load_.heavy && now < role_held_until_);
+    unsettled_ = own_.duty != old || is_settling() || doubts_ > 0 || (!load_.heavy && now < role_held_until_);
     if (own_.duty != old) {
         owe_hellos(change_hellos);
+        strays_ = strays_ || dense_;  // another may have moved there too, and then neither would be heard
     }
 }
 
@@ -165,7 +215,7 @@ void Presence::hear_hello(const Neighbour& neighbour, const Hello& hello, NodeId
         me != nullptr ? me->duty.forwarder != own_.duty.forwarder
                       : !hello.may_hear(self) &&
                             (hello.links.size() < few_links || neighbour.hellos_without_me < greetings_max);
-    if ((is_news && !own_.crowded) || misses_me) {
+    if ((is_news && !(own_.crowded && (is_guest() || hello.duty.slots == 0))) || misses_me) {
         owe_hellos(1);
     }
 }
@@ -176,7 +226,8 @@ void Presence::on_discord(Instant now, Discord discord) {
         return;
     }
     // A stranger is soon introduced by its own hellos, so only a node in need of company asks.
-    if (discord == Discord::none || (discord == Discord::stranger && own_.links.size() >= few_links)) {
+    if (discord == Discord::none || (is_guest() && own_.crowded) ||
+        (discord == Discord::stranger && own_.links.size() >= few_links)) {
         return;
     }
     answers_ = now - answered_ > discord_memory ? 0 : answers_;
@@ -189,8 +240,9 @@ void Presence::on_discord(Instant now, Discord discord) {
 
 // In a crowd the hellos themselves fill the air. Elsewhere commands do, and leave gaps.
 void Presence::on_carrier_busy(Instant now) {
+    ++busy_carriers_;
     owe_hellos(1);
-    if (own_.crowded) {
+    if (is_guest() && own_.crowded && farewells_ == 0) {
         backoff_ = std::min(backoff_max, 2 * backoff_);
     } else {
         retry_ = now + scaled(retry_gap, jitter_);
@@ -203,10 +255,13 @@ Instant Presence::hello_due() const {
         return *retry_;
     }
     Duration gap = own_.mobile ? mobile_hello_gap : hello_gap;
-    if (is_settling()) {
-        gap = scaled(settling_hello_gap, own_.crowded ? backoff_max / 2 : 1);
-    } else if (owed_ > 0) {
-        gap = scaled(owed_hello_gap, own_.crowded ? backoff_max / 2 : 1);
+    if (is_guest() && own_.crowded) {
+        gap = owed_ > 0 ? guest_hello_gap : hello_gap;
+        gap = farewells_ > 0 ? owed_hello_gap : gap;
+    } else if (is_settling() && !own_.crowded) {
+        gap = settling_hello_gap;
+    } else if (is_settling() || owed_ > 0) {
+        gap = owed_hello_gap;
     }
     const Instant due = said_ + scaled(gap, jitter_ * backoff_);
     if (lonely_hellos_ >= lonely_hellos_max) {
@@ -222,7 +277,7 @@ std::optional<Slot> Presence::next_meeting(Slot slot) const {
     return (slot + meeting_gap_slots - 1) / meeting_gap_slots * meeting_gap_slots;
 }
 
-const Hello& Presence::say_hello(Instant now, const Neighbours& neighbours) {
+Hello Presence::say_hello(Instant now, const Neighbours& neighbours) {
     describe(neighbours);
     lonely_hellos_ = now - heard_ < deafness ? 0 : lonely_hellos_ + 1;
     said_ = now;
@@ -230,8 +285,13 @@ const Hello& Presence::say_hello(Instant now, const Neighbours& neighbours) {
     owed_ = std::max(0, owed_ - 1);
     backoff_ = std::max(1.F, backoff_ * 0.7F);
     jitter_ = 0.5F + static_cast<float>(random_.fraction());
-    strays_ = orphan_ || own_.crowded || random_.chance(stray_share);
-    return own_;
+    strays_ = orphan_ || is_guest() || random_.chance(stray_share);
+    Hello hello = own_;
+    if (is_guest()) {
+        hello.duty.slots = 0;
+        farewells_ = std::max(0, farewells_ - 1);
+    }
+    return hello;
 }
 
 }  // namespace emberline

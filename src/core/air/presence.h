@@ -33,6 +33,9 @@ public:
 
     [[nodiscard]] Duty duty() const { return own_.duty; }
     [[nodiscard]] bool is_settling() const { return settled_ < 1; }
+    // A dense spot has too few slots to go round. Those with nothing of their own to send are its guests:
+    // they announce no slot, send no data, and speak only where they sense that no owner does.
+    [[nodiscard]] bool is_guest() const { return dense_ && !is_pressed(); }
     [[nodiscard]] Instant hello_due() const;
     // Such a hello goes in a random slot, to reach neighbours that this node's own slots may not.
     [[nodiscard]] bool next_hello_strays() const { return strays_; }
@@ -41,9 +44,11 @@ public:
     // `slot` on.
     [[nodiscard]] std::optional<Slot> next_meeting(Slot slot) const;
     [[nodiscard]] bool attends_meetings() const { return own_.mobile || load_.starved; }
-    [[nodiscard]] const Hello& say_hello(Instant now, const Neighbours& neighbours);
+    [[nodiscard]] Hello say_hello(Instant now, const Neighbours& neighbours);
 
 private:
+    [[nodiscard]] bool is_pressed() const { return own_.duty.forwarder || own_.mobile || load_.originates; }
+    void choose_role(const Neighbours& neighbours);
     void describe(const Neighbours& neighbours);
     void take_turn(Instant now, const Neighbours& neighbours);
     void follow_load(Instant now, Neighbours& neighbours);
@@ -60,12 +65,16 @@ private:
     Hello own_;
     Load load_;
     int owed_ = 0;
+    int farewells_ = 0;      // prompt hellos that a new guest still owes
+    int busy_carriers_ = 0;  // since the last turn
+    int doubts_ = 0;         // turns running in which its role has seemed wrong
     int lonely_hellos_ = 0;
     int answers_ = 0;    // to discords, with no long pause between
     float settled_ = 0;  // the share of its settling that is behind it
     float backoff_ = 1;
     float jitter_ = 1;
     bool resuming_;  // it booted with a kept duty, and has not yet checked that it is where it was
+    bool dense_ = false;
     bool strays_ = true;
     bool orphan_ = true;
     bool unsettled_ = true;  // something has changed since the last turn that changed nothing

@@ -232,6 +232,22 @@ SlotSet one_of(SlotSet slots, Random& random) {
     return slots & -slots;
 }
 
+// When every slot is taken, none will ever be offered. So a node that reaches nobody moves in on the
+// neighbour with the most slots, which then finds that one useless and gives it up.
+SlotSet claimed(const Neighbours& neighbours, SlotSet own, Random& random) {
+    SlotSet rich = 0;
+    SlotSet taken = 0;
+    SlotSet shared = 0;
+    for (const Neighbour& neighbour : neighbours.table()) {
+        const SlotSet theirs = neighbour.hello ? neighbour.hello->duty.slots : 0;
+        rich = std::popcount(theirs) > std::popcount(rich) ? theirs : rich;
+        shared |= std::popcount(theirs) == 1 ? theirs : taken & theirs;
+        taken |= theirs;
+    }
+    const bool awaits_its_claim = (own & taken & ~shared) != 0;
+    return awaits_its_claim || (rich & ~shared) == 0 ? own : one_of(rich & ~shared, random);
+}
+
 }  // namespace
 
 SlotSet choose_slots(const Neighbours& neighbours, const Hello& own, SlotWishes wishes, Random& random) {
@@ -246,14 +262,18 @@ SlotSet choose_slots(const Neighbours& neighbours, const Hello& own, SlotWishes 
         best &= ~one_of(best & ~game.useful(), random);
     }
     const bool is_dead_end = !own.mobile && neighbours.count() == 1;
-    while (is_dead_end && std::popcount(best) > std::max(count_min, dead_end_slots_max)) {
+    const int ration = std::clamp(is_dead_end ? dead_end_slots_max : wishes.count_max, count_min, slots_max);
+    while (std::popcount(best) > ration) {
         best &= ~one_of(best, random);
+    }
+    if (wishes.haste > 0 && count_min == 1 && (best & game.useful()) == 0) {
+        return game.useful() != 0 ? one_of(game.useful(), random) : claimed(neighbours, old, random);
     }
     const SlotSet start = best;
     const float before = game.hardship(start);
     float lowest = before;
     // Growing slowly keeps nodes that choose at the same moment from all taking the same free slots.
-    const int count_max = std::min(is_dead_end ? dead_end_slots_max : slots_max, std::popcount(start) + 2);
+    const int count_max = std::min(ration, std::popcount(start) + 2);
     for (int attempt = 0; attempt < tries; ++attempt) {
         const SlotSet taken = attempt % 4 == 0 ? 0 : one_of(~best, random);
         const SlotSet dropped = attempt % 4 == 1 ? 0 : one_of(best, random);

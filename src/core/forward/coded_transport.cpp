@@ -187,7 +187,8 @@ private:
             return std::nullopt;
         }
         if (meeting || (hello_due && presence_.next_hello_strays())) {
-            Send send = hello(now, slot, random_.below(stray_delay_steps));
+            Send send =
+                hello(now, slot, presence_.is_guest() ? guest_delay() : random_.below(stray_delay_steps));
             send.transmission.only_if_clear = true;
             return send;
         }
@@ -212,12 +213,15 @@ private:
         repair_.set_forwarder(forwarder);
         const auto intent = live_.intent(now, slot, forwarder);
         const Urgency urgency = repair_.poll(now);
+        if (presence_.is_guest()) {
+            return speak_as_guest(now, slot, urgency);
+        }
         const bool live_first = intent && intent->urgent && slots_since_live_ > 0;
         if (urgency == Urgency::pressing
                 ? !live_first
                 : urgency == Urgency::background && (!intent || ++waited_ % background_turn == 0)) {
             ++slots_since_live_;
-            return repair(now, slot);
+            return repair(now, slot, 0);
         }
         if (hello_due && !live_first) {
             ++slots_since_live_;
@@ -225,6 +229,23 @@ private:
         }
         slots_since_live_ = 0;
         return intent ? std::optional{live(now, slot, intent->batches)} : std::nullopt;
+    }
+
+    [[nodiscard]] unsigned guest_delay() { return 1 + random_.below(stray_delay_steps - 1); }
+
+    std::optional<Send> speak_as_guest(Instant now, Slot slot, Urgency urgency) {
+        std::optional<Send> send;
+        if (urgency != Urgency::none) {
+            send = repair(now, slot, 1);  // its longest message leaves no time for more delay
+        } else if (is_due(now, live_.next_plea())) {
+            send = stray_plea(now, slot);
+        } else if (now >= presence_.hello_due()) {
+            send = hello(now, slot, guest_delay());
+        }
+        if (send) {
+            send->transmission.only_if_clear = true;
+        }
+        return send;
     }
 
     [[nodiscard]] Origin origin_at(Slot slot) const { return link_.origin_at(slot, order_.lineup().number); }
@@ -244,7 +265,7 @@ private:
         const std::size_t bytes_max =
             body_bytes_max(origin, LabelForm::full) - delay_steps * delay_step / byte_air_time;
         BitWriter out = begin_frame(FrameKind::hello, delay_steps);
-        const Hello& own = presence_.say_hello(now, link_.neighbours());
+        const Hello own = presence_.say_hello(now, link_.neighbours());
         if (!presence_.is_settling()) {
             keepsake_.offer(now, own);
         }
@@ -276,10 +297,10 @@ private:
         return send;
     }
 
-    Send repair(Instant now, Slot slot) {
-        BitWriter out = begin_frame(FrameKind::repair, 0);
+    Send repair(Instant now, Slot slot, unsigned delay_steps) {
+        BitWriter out = begin_frame(FrameKind::repair, delay_steps);
         const Purpose purpose = repair_.compose(now, out);
-        return {link_.seal(origin_at(slot), 0, out.bytes(), true), purpose};
+        return {link_.seal(origin_at(slot), delay_steps, out.bytes(), true), purpose};
     }
 
     Send live(Instant now, Slot slot, std::optional<BatchRange> batches) {
