@@ -5,7 +5,6 @@
 
 #include "core/air/backbone.h"
 #include "core/air/signal.h"
-#include "core/air/slot_choice.h"
 
 namespace emberline {
 
@@ -115,7 +114,7 @@ void Presence::follow_load(Instant now, Neighbours& neighbours) {
 
 void Presence::tend(Instant now, Neighbours& neighbours, Load load) {
     unsettled_ = unsettled_ || load.heavy != load_.heavy || load.slots_needed != load_.slots_needed ||
-                 load.originates != load_.originates;
+                 load.originates != load_.originates || load.berths != load_.berths;
     load_ = load;
     role_held_until_ = load.heavy ? now + heavy_role_hold : role_held_until_;
     const bool is_short_of_slots = load.slots_needed > std::popcount(own_.duty.slots) && !resuming_;
@@ -164,6 +163,23 @@ void Presence::choose_role(const Neighbours& neighbours) {
     }
 }
 
+SlotWishes Presence::slot_wishes() const {
+    SlotWishes wishes{.inertia = load_.heavy || own_.mobile ? heavy_inertia : light_inertia};
+    if (is_pressed()) {
+        wishes.haste = own_.duty.forwarder ? forwarder_haste : console_haste;
+    }
+    wishes.count_min = load_.slots_needed;
+    if (dense_) {
+        wishes.count_max = own_.duty.forwarder ? dense_forwarder_slots / (own_.crowded ? 2 : 1) : 1;
+    }
+    if (is_settling()) {
+        wishes.daring = load_.in_service ? 0 : first_daring * std::max(0.F, 1 - settled_ / daring_share);
+        wishes.inertia = heavy_inertia * settled_ * settled_ * settled_;
+    }
+    wishes.barred = load_.berths.all & ~load_.berths.own;
+    return wishes;
+}
+
 void Presence::take_turn(Instant now, const Neighbours& neighbours) {
     describe(neighbours);
     const Duty old = own_.duty;
@@ -178,22 +194,13 @@ void Presence::take_turn(Instant now, const Neighbours& neighbours) {
     }
     farewells_ = own_.crowded ? farewell_hellos : 0;
 
-    SlotWishes wishes{.inertia = load_.heavy || own_.mobile ? heavy_inertia : light_inertia};
-    if (is_pressed()) {
-        wishes.haste = own_.duty.forwarder ? forwarder_haste : console_haste;
-    }
-    wishes.count_min = load_.slots_needed;
-    if (dense_) {
-        wishes.count_max = own_.duty.forwarder ? dense_forwarder_slots / (own_.crowded ? 2 : 1) : 1;
-    }
-    if (is_settling()) {
-        wishes.daring = load_.in_service ? 0 : first_daring * std::max(0.F, 1 - settled_ / daring_share);
-        wishes.inertia = heavy_inertia * settled_ * settled_ * settled_;
-    }
-    if (dense_ && own_.duty == old && wishes.count_min == 1 && !random_.chance(dense_turn_share)) {
+    if (load_.berths.own != 0 && !own_.duty.forwarder && load_.slots_needed == 1) {
+        own_.duty.slots = load_.berths.own;
+    } else if (dense_ && own_.duty == old && load_.slots_needed == 1 && !random_.chance(dense_turn_share)) {
         return;  // or all would move to the same free slot at once
+    } else {
+        own_.duty.slots = load_.berths.own | choose_slots(neighbours, own_, slot_wishes(), random_);
     }
-    own_.duty.slots = choose_slots(neighbours, own_, wishes, random_);
 
     unsettled_ = own_.duty != old || is_settling() || doubts_ > 0 || (!load_.heavy && now < role_held_until_);
     if (own_.duty != old) {

@@ -1,7 +1,9 @@
 #pragma once
 
+#include "core/air/berths.h"
 #include "core/air/discord.h"
 #include "core/air/neighbours.h"
+#include "core/air/slot_choice.h"
 #include "core/base/random.h"
 
 namespace emberline {
@@ -14,6 +16,7 @@ struct Load {
     int slots_needed = 1;     // to send this console's own commands
     bool starved = false;     // neighbours have long had what it lacks, so they may not hear it
     int hunger = 0;
+    Berths berths{};
 };
 
 // A node's duty, and when it says hello. A new mesh talks freely until it has settled; after that a hello
@@ -49,6 +52,7 @@ public:
 private:
     [[nodiscard]] bool is_pressed() const { return own_.duty.forwarder || own_.mobile || load_.originates; }
     void choose_role(const Neighbours& neighbours);
+    [[nodiscard]] SlotWishes slot_wishes() const;
     void describe(const Neighbours& neighbours);
     void take_turn(Instant now, const Neighbours& neighbours);
     void follow_load(Instant now, Neighbours& neighbours);

@@ -234,10 +234,10 @@ SlotSet one_of(SlotSet slots, Random& random) {
 
 // When every slot is taken, none will ever be offered. So a node that reaches nobody moves in on the
 // neighbour with the most slots, which then finds that one useless and gives it up.
-SlotSet claimed(const Neighbours& neighbours, SlotSet own, Random& random) {
+SlotSet claimed(const Neighbours& neighbours, SlotSet own, SlotSet allowed, Random& random) {
     SlotSet rich = 0;
     SlotSet taken = 0;
-    SlotSet shared = 0;
+    SlotSet shared = ~allowed;
     for (const Neighbour& neighbour : neighbours.table()) {
         const SlotSet theirs = neighbour.hello ? neighbour.hello->duty.slots : 0;
         rich = std::popcount(theirs) > std::popcount(rich) ? theirs : rich;
@@ -253,21 +253,23 @@ SlotSet claimed(const Neighbours& neighbours, SlotSet own, Random& random) {
 SlotSet choose_slots(const Neighbours& neighbours, const Hello& own, SlotWishes wishes, Random& random) {
     SlotGame game{neighbours, own, wishes.haste};
     const SlotSet old = own.duty.slots;
-    SlotSet best = old;
-    const int count_min = std::min(wishes.count_min, slots_max);
+    const SlotSet allowed = ~wishes.barred;
+    const SlotSet useful = game.useful() & allowed;
+    SlotSet best = old & allowed;
+    const int count_min = std::min({wishes.count_min, slots_max, std::popcount(allowed) - 1});
     while (std::popcount(best) < count_min) {
-        best |= one_of(~best, random);
+        best |= one_of(allowed & ~best, random);
     }
-    while (std::popcount(best) > count_min && (best & ~game.useful()) != 0) {
-        best &= ~one_of(best & ~game.useful(), random);
+    while (std::popcount(best) > count_min && (best & ~useful) != 0) {
+        best &= ~one_of(best & ~useful, random);
     }
     const bool is_dead_end = !own.mobile && neighbours.count() == 1;
     const int ration = std::clamp(is_dead_end ? dead_end_slots_max : wishes.count_max, count_min, slots_max);
     while (std::popcount(best) > ration) {
         best &= ~one_of(best, random);
     }
-    if (wishes.haste > 0 && count_min == 1 && (best & game.useful()) == 0) {
-        return game.useful() != 0 ? one_of(game.useful(), random) : claimed(neighbours, old, random);
+    if (wishes.haste > 0 && count_min == 1 && (best & useful) == 0) {
+        return useful != 0 ? one_of(useful, random) : claimed(neighbours, best, allowed, random);
     }
     const SlotSet start = best;
     const float before = game.hardship(start);
@@ -275,7 +277,7 @@ SlotSet choose_slots(const Neighbours& neighbours, const Hello& own, SlotWishes 
     // Growing slowly keeps nodes that choose at the same moment from all taking the same free slots.
     const int count_max = std::min(ration, std::popcount(start) + 2);
     for (int attempt = 0; attempt < tries; ++attempt) {
-        const SlotSet taken = attempt % 4 == 0 ? 0 : one_of(~best, random);
+        const SlotSet taken = attempt % 4 == 0 || best == allowed ? 0 : one_of(allowed & ~best, random);
         const SlotSet dropped = attempt % 4 == 1 ? 0 : one_of(best, random);
         const SlotSet tried = (best | taken) & ~dropped;
         if (std::popcount(tried) < count_min || std::popcount(tried) > count_max) {

@@ -8,9 +8,10 @@ namespace emberline {
 struct SlotWishes {
     int count_min = 1;
     int count_max = cycle_slots;  // unless count_min is more
-    float haste = 0;              // how much short waits between its own slots matter to this node
-    float inertia = 0;            // the gain, in units of the usual hardship here, that a change must bring
-    float daring = 0;             // how much worse a step of the search may make things, in the same units
+    SlotSet barred = 0;
+    float haste = 0;    // how much short waits between its own slots matter to this node
+    float inertia = 0;  // the gain, in units of the usual hardship here, that a change must bring
+    float daring = 0;   // how much worse a step of the search may make things, in the same units
 };
 
 // One turn of the slot game: this node takes, drops or moves a few slots so that the worst-off listeners

@@ -220,7 +220,8 @@ Load Live::load(Instant now) const {
             .originates = std::ranges::count(order_.lineup().seats, neighbours_.self()) > 0,
             .slots_needed = slots_needed(now),
             .starved = shortfall_.behind_for(now) > starving_time,
-            .hunger = std::min(hunger_max, static_cast<int>(hunger_ / rows_per_hunger))};
+            .hunger = std::min(hunger_max, static_cast<int>(hunger_ / rows_per_hunger)),
+            .berths = neighbours_.is_crowded() ? berths_in(order_.lineup(), neighbours_.self()) : Berths{}};
 }
 
 bool Live::leaves_marks_to_errands(Instant now, Slot slot) const {
