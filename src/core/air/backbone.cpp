@@ -136,6 +136,25 @@ private:
     Groups groups_;
 };
 
+// Whether its neighbours fall into groups that no other node joins, whatever its role.
+bool is_only_bridge(const Neighbours& neighbours) {
+    Groups groups;
+    std::vector<NodeId> known;
+    for (const Neighbour& neighbour : neighbours.table()) {
+        if (!neighbour.hello || neighbour.absent) {
+            continue;
+        }
+        known.push_back(neighbour.id);
+        for (const Link& link : neighbour.hello->links) {
+            if (link.from != neighbours.self() && strength(link) >= poor_link) {
+                groups.merge(neighbour.id, link.from);
+            }
+        }
+    }
+    return std::ranges::any_of(known,
+                               [&](NodeId node) { return groups.of(node) != groups.of(known.front()); });
+}
+
 }  // namespace
 
 bool should_forward(const Neighbours& neighbours, const Hello& own) {
@@ -145,8 +164,10 @@ bool should_forward(const Neighbours& neighbours, const Hello& own) {
         // A link near the bar changes nothing: both readings of it must agree on a new role.
         return strict == own.duty.forwarder ? strict : apart(strength_min * link_hysteresis);
     };
+    // A console may drive off, so it takes the role only where no relay could.
     if (own.mobile) {
-        return is_needed_on(poor_link) && (own.duty.forwarder || miss_chance(neighbours, own) == 1);
+        return is_needed_on(poor_link) &&
+               (own.duty.forwarder || miss_chance(neighbours, own) == 1 || is_only_bridge(neighbours));
     }
     return misses_saved(neighbours, own) >
                (own.duty.forwarder ? misses_saved_to_stay : misses_saved_to_join) ||

@@ -30,6 +30,7 @@ constexpr float busy_silence_frames = 10;
 constexpr int false_absences_max = 4;
 constexpr Duration absent_silence = 45s;
 constexpr float neighbour_density_share = 0.7F;
+constexpr float spilling_weak_share = 0.05F;
 constexpr Duration crowd_memory = 120s;
 
 constexpr int common_unknown = 6;  // as in an even field
@@ -207,6 +208,10 @@ bool Neighbours::review(Instant now) {
         crowded_at_.reset();
     }
     return std::exchange(forwarders_changed_, false);
+}
+
+bool Neighbours::spills() const {
+    return weak_share_ > spilling_weak_share;
 }
 
 float Neighbours::density() const {

@@ -81,9 +81,10 @@ public:
     [[nodiscard]] const std::vector<Neighbour>& table() const { return table_; }
     [[nodiscard]] std::size_t count() const;
     [[nodiscard]] bool is_crowded() const { return crowded_at_.has_value(); }
-    // The share of links with no signal to spare, at the last review. Where there are any, frames carry
-    // further than they can be read.
+    // The share of links with no signal to spare, at the last review.
     [[nodiscard]] float weak_share() const { return weak_share_; }
+    // Whether frames here carry further than they can be read, as weak links show.
+    [[nodiscard]] bool spills() const;
     // How many senders compete here, or for a fixed neighbour that has far more.
     [[nodiscard]] float density() const;
     [[nodiscard]] const Reach& reach() const;

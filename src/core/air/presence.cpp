@@ -44,6 +44,7 @@ constexpr int answer_doublings_max = 6;
 constexpr Duration discord_memory = 100s;
 constexpr std::size_t few_links = 3;
 constexpr int change_hellos = 2;
+constexpr int hunger_hellos = 3;    // where a hungry node is likely to be hard to hear
 constexpr int farewell_hellos = 4;  // so that nearly all of a crowd learn that a forwarder has retired
 constexpr Duration guest_hello_gap = 24s;
 // From this many links on, slots are rationed, and moves are made one at a time.
@@ -51,7 +52,7 @@ constexpr float dense_links = 19;
 constexpr float dense_links_to_stay = 17;
 constexpr float dense_turn_share = 0.4F;
 constexpr int dense_forwarder_slots = 6;  // and half that in a crowd, where every console and voter needs one
-constexpr float usual_links = 14;
+constexpr float twin_share = 0.85F;       // of its neighbours, that a rival for its role hears too
 constexpr float crowd_rivals = 512;
 constexpr int crowd_busy_carriers = 5;
 constexpr int meeting_gap_slots = 97;  // odd, so that every owner gives up a slot in turn
@@ -136,7 +137,7 @@ void Presence::tend(Instant now, Neighbours& neighbours, Load load) {
     }
     if (std::abs(load.hunger - own_.hunger) > 1) {
         own_.hunger = load.hunger;
-        owe_hellos(1);
+        owe_hellos(neighbours.spills() && load.hunger > 0 ? hunger_hellos : 1);
     }
     // Neighbours choose by the duty that they last heard, so it changes again only once they have.
     const bool is_free = now >= held_until_ && (owed_ < change_hellos || is_settling());
@@ -153,18 +154,24 @@ void Presence::choose_role(const Neighbours& neighbours) {
         doubts_ = 0;
         return;
     }
-    const float size = static_cast<float>(own_.links.size()) / usual_links;
+    const auto twins = std::ranges::count_if(own_.links, [&](const Link& link) {
+        return static_cast<float>(link.common + 1) >= twin_share * static_cast<float>(own_.links.size());
+    });
     // A crowd that has just been switched on is too loud to be counted, but its carrier shows it.
     const bool in_crowd = own_.crowded || busy_carriers_ >= crowd_busy_carriers;
-    const float rivals = in_crowd && !own_.duty.forwarder ? crowd_rivals : size * size;
-    if (random_.chance(std::exp2(static_cast<float>(doubts_++)) / rivals)) {
+    const float rivals = in_crowd && !own_.duty.forwarder ? crowd_rivals : static_cast<float>(twins);
+    if (random_.chance(std::exp2(static_cast<float>(doubts_++)) / std::max(1.F, rivals))) {
         own_.duty.forwarder = !own_.duty.forwarder;
         doubts_ = 0;
     }
 }
 
-SlotWishes Presence::slot_wishes() const {
-    SlotWishes wishes{.inertia = load_.heavy || own_.mobile ? heavy_inertia : light_inertia};
+SlotWishes Presence::slot_wishes(const Neighbours& neighbours) const {
+    const bool hungry_neighbour = std::ranges::any_of(neighbours.table(), [](const Neighbour& neighbour) {
+        return neighbour.hello && neighbour.hello->hunger > 0;
+    });
+    SlotWishes wishes{.inertia =
+                          load_.heavy || own_.mobile || hungry_neighbour ? heavy_inertia : light_inertia};
     if (is_pressed()) {
         wishes.haste = own_.duty.forwarder ? forwarder_haste : console_haste;
     }
@@ -199,7 +206,7 @@ void Presence::take_turn(Instant now, const Neighbours& neighbours) {
     } else if (dense_ && own_.duty == old && load_.slots_needed == 1 && !random_.chance(dense_turn_share)) {
         return;  // or all would move to the same free slot at once
     } else {
-        own_.duty.slots = load_.berths.own | choose_slots(neighbours, own_, slot_wishes(), random_);
+        own_.duty.slots = load_.berths.own | choose_slots(neighbours, own_, slot_wishes(neighbours), random_);
     }
 
     unsettled_ = own_.duty != old || is_settling() || doubts_ > 0 || (!load_.heavy && now < role_held_until_);

@@ -52,7 +52,7 @@ public:
 private:
     [[nodiscard]] bool is_pressed() const { return own_.duty.forwarder || own_.mobile || load_.originates; }
     void choose_role(const Neighbours& neighbours);
-    [[nodiscard]] SlotWishes slot_wishes() const;
+    [[nodiscard]] SlotWishes slot_wishes(const Neighbours& neighbours) const;
     void describe(const Neighbours& neighbours);
     void take_turn(Instant now, const Neighbours& neighbours);
     void follow_load(Instant now, Neighbours& neighbours);

@@ -27,11 +27,13 @@ constexpr float unheard_price = 300;
 constexpr float backbone_weight = 0.4F;
 // Weak neighbours show that frames carry further than they can be read, so that each slot harms strangers.
 // The price must not follow the local hardship, or those who serve a starving listener would pay most.
-constexpr float spill_price = 700;
+constexpr float spill_price = 1200;
+// Only hunger shows the listeners that those strangers drown out.
+constexpr float spill_hunger_weight = 2;
 // A console's links are soon stale, and the order waits for each of them.
 constexpr float mobile_price_share = 0.2F;
 // With every slot in use, far senders are this much louder than chance_against() allows for.
-constexpr float full_load_din = 1;
+constexpr float full_load_din = 3;
 constexpr float open_chance = 0.05F;
 
 bool has(SlotSet slots, int slot) {
@@ -204,7 +206,8 @@ private:
 
     void add(Hello hello, SlotSet deaf) {
         const float weight =
-            (hello.mobile ? mobile_weight : 1) + hunger_weight * static_cast<float>(hello.hunger);
+            (hello.mobile ? mobile_weight : 1) +
+            (neighbours_.spills() ? spill_hunger_weight : hunger_weight) * static_cast<float>(hello.hunger);
         change(listeners_.emplace_back(hello.links, deaf, neighbours_.self(), weight), 0, chosen_);
         usual_ += listeners_.back().hardship();
         if (own_.duty.forwarder) {

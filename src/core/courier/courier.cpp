@@ -14,8 +14,6 @@ constexpr float trust_rate_max = 6.1F;
 constexpr float errand_rate_max = 6.3F;
 // In a mesh only a few hops wide, errands cost more than the floods that they save.
 constexpr float remoteness_min = 3.5F;
-// Takers give way by sensing each other, which weak links make unreliable, and a slow radio impossible.
-constexpr float weak_share_max = 0.05F;
 
 // A round starts early once this many parcels wait.
 constexpr int round_parcels_max = 8;
@@ -71,7 +69,8 @@ void Courier::on_view_change() {
 
 bool Courier::is_in_use(Instant now, float rate_max) const {
     const auto hub = routes_.hub();
-    return turns_quickly_ && neighbours_.weak_share() < weak_share_max && hub &&
+    // Takers give way by sensing each other, which weak links make unreliable, and a slow radio impossible.
+    return turns_quickly_ && !neighbours_.spills() && hub &&
            routes_.ways()[*hub].remoteness >= remoteness_min && tempo_.is_below(now, rate_max);
 }
 

@@ -13,6 +13,13 @@ constexpr float total_max = 33;
 // The total falls to nothing between these. The first is a little over a full pipeline.
 constexpr int free_backlog = 70;
 constexpr int backlog_limit = 190;
+// Where frames carry further than they can be read, the air holds far less, and so does the pipeline.
+constexpr float spill_total_max = 14.5F;
+constexpr float spill_backlog_weight = 2.3F;
+constexpr int spill_slowness = 2;
+// Nor can it absorb the first second's rush, before the consoles have heard of each other's.
+constexpr float spill_first_pace = 1;
+constexpr float spill_growth = 1.2F;
 constexpr float pace_min = 0.3F;  // so that even a stalled order lets an urgent command out
 constexpr int burst = 2;
 constexpr float rate_memory_s = 1;
@@ -30,7 +37,10 @@ std::int64_t faded_by(Slot slot) {
 
 void Admission::note_progress(Slot slot, Progress progress) {
     own_backlog_ = static_cast<int>(std::min<std::uint64_t>(progress.backlog, backlog_limit));
-    if (progress.intake >= awaited_intake_min && progress.frontier_age <= awaited_age_max) {
+    spills_ = progress.spills;
+    const int slowness = spills_ ? spill_slowness : 1;
+    if (progress.intake * static_cast<float>(slowness) >= awaited_intake_min &&
+        progress.frontier_age <= slowness * awaited_age_max) {
         hear_backlog(slot, own_backlog_);
     }
 }
@@ -79,9 +89,16 @@ float Admission::fair_share(float total, Lane own_lane) const {
 }
 
 bool Admission::admit(Instant now, Slot slot, Lane own_lane) {
-    const int backlog = std::max({free_backlog, own_backlog_, worst_backlog(slot)});
+    const int worst = std::max(own_backlog_, worst_backlog(slot));
+    const int backlog =
+        std::clamp(static_cast<int>(static_cast<float>(worst) * (spills_ ? spill_backlog_weight : 1)),
+                   free_backlog, backlog_limit);
     const float room = static_cast<float>(backlog_limit - backlog) / (backlog_limit - free_backlog);
-    const float pace = std::max(pace_min, fair_share(total_max * room, own_lane));
+    float pace = fair_share((spills_ ? spill_total_max : total_max) * room, own_lane);
+    if (spills_ && own_lane < streams_.size()) {
+        pace = std::min(pace, spill_first_pace + spill_growth * streams_[own_lane].rate);
+    }
+    pace = std::max(pace, pace_min);
     const auto gap = std::chrono::duration_cast<Duration>(
         std::chrono::duration<float>{static_cast<float>(pieces_) / pace});
     if (now - paid_until_ < gap) {

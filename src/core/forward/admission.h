@@ -13,7 +13,8 @@ public:
     struct Progress {
         std::uint64_t backlog = 0;
         Duration frontier_age{};
-        float intake = 0;  // the pieces a second that reach this node
+        float intake = 0;     // the pieces a second that reach this node
+        bool spills = false;  // frames here carry further than they can be read
     };
     // A node that is too slow, or too far behind, to be worth waiting for keeps its backlog to itself, and
     // catches up from the log.
@@ -40,6 +41,7 @@ private:
     std::vector<Stream> streams_;  // by lane
     Instant paid_until_;
     Instant noted_;
+    bool spills_ = false;
     int pieces_ = 1;
     int own_backlog_ = 0;
     std::int64_t worst_at_slot_zero_ = 0;

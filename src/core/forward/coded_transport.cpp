@@ -172,7 +172,7 @@ private:
         }
         const bool sound = !same_view || live_.hear(now, frame);
         if (live_.take_progress()) {
-            repair_.on_live_progress(now);
+            repair_.on_live_progress(now, link_.neighbours().spills());
         }
         return sound;
     }

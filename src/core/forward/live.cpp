@@ -42,6 +42,7 @@ constexpr int marks_bits_min = 70;
 // A node far short of a batch needs a long recipe to pass anything on, and marks can wait until it is not.
 constexpr int heavy_marks_bits_min = 24;
 constexpr float hunger_memory_slots = 30;
+constexpr float spill_rows_per_hunger = 2;  // rows come half as fast where frames spill
 constexpr float rows_per_hunger = 4;
 constexpr float console_slots = 6;
 constexpr float spare_slots_per_own_rate = 0.9F;
@@ -155,7 +156,7 @@ bool Live::hear(Instant now, Incoming& frame) {
         const bool is_oldest =
             PieceName::of(terms.front().column).batch <= batch_of(order_.marks().holding.through + 1);
         // Under heavy load a leap to a checkpoint costs far more than waiting to be served.
-        progressed_ = is_oldest || heavy_;
+        progressed_ = is_oldest || heavy_ || neighbours_.spills();
     }
     for (Parcel& parcel : parcels) {
         order_.hear_parcel(std::move(parcel));
@@ -194,7 +195,8 @@ void Live::note_backlog(Instant now, Slot slot) {
     const Stamp frontier = order_.marks().frontier.through;
     // In pieces, where that is more than in parcels.
     const auto backlog = std::max<std::uint64_t>(order_.backlog(), stock_.width_after(batch_of(frontier)));
-    admission_.note_progress(slot, {backlog, (slot - frontier) * stamp_tick, tempo_.quick_rate(now)});
+    admission_.note_progress(
+        slot, {backlog, (slot - frontier) * stamp_tick, tempo_.quick_rate(now), neighbours_.spills()});
     worst_backlog_ = admission_.worst_backlog(slot);
 }
 
@@ -220,7 +222,9 @@ Load Live::load(Instant now) const {
             .originates = std::ranges::count(order_.lineup().seats, neighbours_.self()) > 0,
             .slots_needed = slots_needed(now),
             .starved = shortfall_.behind_for(now) > starving_time,
-            .hunger = std::min(hunger_max, static_cast<int>(hunger_ / rows_per_hunger)),
+            .hunger = std::min(
+                hunger_max,
+                static_cast<int>(hunger_ / (neighbours_.spills() ? spill_rows_per_hunger : rows_per_hunger))),
             .berths = neighbours_.is_crowded() ? berths_in(order_.lineup(), neighbours_.self()) : Berths{}};
 }
 
@@ -282,7 +286,7 @@ std::optional<Live::Intent> Live::intent(Instant now, Slot slot, bool forwarder)
                           : Duration{}),
         in_rounds_ || !waiting);
     shortfall_.defer_until(now + (in_rounds_ ? courier_.until_outcome(slot) : Duration{}));
-    stock_.retire(now, marks.frontier.through);
+    stock_.retire(now, marks.frontier.through, neighbours_.spills());
     beliefs_.retire(stock_.floor());
     budget_.forgive_if_idle(now);
 
@@ -292,7 +296,8 @@ std::optional<Live::Intent> Live::intent(Instant now, Slot slot, bool forwarder)
     }
     const bool heavy = heavy_ = is_heavy(now) || (!is_light(now) && beliefs_.has_straggler(now)) ||
                                 (tempo_.quick_rate(now) > tangled_rate_min && stock_.is_tangled());
-    hunger_ += ((heavy ? static_cast<float>(shortfall_.lag(stock_)) : 0) - hunger_) / hunger_memory_slots;
+    hunger_ += ((heavy || neighbours_.spills() ? static_cast<float>(shortfall_.lag(stock_)) : 0) - hunger_) /
+               hunger_memory_slots;
     const auto& seats = order_.lineup().seats;
     const bool has_own_marks = console_ || std::ranges::find(seats, neighbours_.self()) != seats.end();
     const Beliefs::Stance stance{.volunteers = forwarder || heavy || now < originating_until_,

@@ -10,6 +10,7 @@ namespace {
 
 // A neighbour that lags by more than this catches up from the log instead.
 constexpr Duration keep_time = 6s;
+constexpr Duration spill_keep_time = 14s;  // weak links leave no room for that under load
 // Well past what admission lets into the mesh. When it is reached, further symbols are ignored.
 constexpr std::size_t rows_max = 4096;
 constexpr int tangle_rows = 8;
@@ -106,14 +107,15 @@ bool Stock::add(Instant now, std::span<const Term> terms, ByteView symbol, std::
     return true;
 }
 
-void Stock::retire(Instant now, Stamp frontier) {
+void Stock::retire(Instant now, Stamp frontier, bool spills) {
     const Batch old_floor = floor_;
     for (auto& [batch, shelf] : shelves_) {
         if (batch >= batch_of(frontier + 1)) {
             break;
         }
         shelf.passed = shelf.passed.value_or(now);
-        if (now - *shelf.passed > keep_time || decoder_.rows().size() > rows_max / 2) {
+        if (now - *shelf.passed > (spills ? spill_keep_time : keep_time) ||
+            decoder_.rows().size() > rows_max / 2) {
             floor_ = batch + 1;
         }
     }

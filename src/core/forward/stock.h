@@ -30,7 +30,7 @@ public:
     // True if the symbol is news. The parcels that it completes are appended to `parcels`.
     bool add(Instant now, std::span<const Term> terms, ByteView symbol, std::vector<Parcel>& parcels);
     // Drops the batches that neighbours have had time to finish, once the frontier has passed them.
-    void retire(Instant now, Stamp frontier);
+    void retire(Instant now, Stamp frontier, bool spills = false);
     // Drops what a change of view made void, so that the lanes' next sources can use its names.
     void void_lanes(std::uint32_t lanes, Stamp cut);
 

@@ -16,6 +16,7 @@ using namespace std::chrono_literals;
 // Live coding keeps about this much of the past.
 constexpr std::uint64_t live_reach_parcels = 200;
 constexpr Duration live_reach = 6s;
+constexpr Duration slow_live_reach = 13s;
 // How long live traffic gets to bring something to a frontier that lags. It is the cheaper way, and a refill
 // takes slots from it, so one hasty checkpoint in a congested spot leads to the next.
 constexpr Duration patience = 2500ms;
@@ -92,8 +93,9 @@ bool Checkpoints::is_out_of_reach(const Standing& theirs) const {
 }
 
 bool Checkpoints::would_adopt(Instant now, const Standing& theirs) const {
-    return is_ahead(theirs) && (is_out_of_reach(theirs) || shows_cut(now, theirs) || tries_ > 0 ||
-                                now - moved_ >= live_reach || (leader_ && now >= patience_ends()));
+    return is_ahead(theirs) &&
+           (is_out_of_reach(theirs) || shows_cut(now, theirs) || tries_ > 0 ||
+            (!slow_ && now - moved_ >= live_reach) || (leader_ && now >= patience_ends()));
 }
 
 bool Checkpoints::hear_standing(Instant now, NodeId neighbour, const Standing& theirs) {
@@ -140,7 +142,8 @@ std::optional<Instant> Checkpoints::request_due() const {
 
 // Live traffic that keeps arriving, but never moves the frontier, must not hold a request back for ever.
 Instant Checkpoints::patience_ends() const {
-    return std::min(std::max(leader_->since, progressed_) + patience, leader_->since + live_reach);
+    return std::min(std::max(leader_->since, progressed_) + patience,
+                    leader_->since + (slow_ ? slow_live_reach : live_reach));
 }
 
 void Checkpoints::compose_request(Instant now, BitWriter& out) {

@@ -17,7 +17,10 @@ public:
 
     // Tells of our own standing, after every event.
     void follow(Instant now, const Standing& ours);
-    void on_live_progress(Instant now) { progressed_ = now; }
+    void on_live_progress(Instant now, bool slow) {
+        progressed_ = now;
+        slow_ = slow;
+    }
     // True if it is the first sign that a cut has healed.
     bool hear_standing(Instant now, NodeId neighbour, const Standing& theirs);
 
@@ -71,6 +74,7 @@ private:
     unsigned tries_ = 0;
     Instant quiet_until_;
     std::list<Transfer> transfers_;  // oldest first
+    bool slow_ = false;
 };
 
 }  // namespace emberline

@@ -32,7 +32,7 @@ public:
     }
 
     void set_forwarder(bool forwarder) { gossip_.set_forwarder(forwarder); }
-    void on_live_progress(Instant now) { checkpoints_.on_live_progress(now); }
+    void on_live_progress(Instant now, bool slow) { checkpoints_.on_live_progress(now, slow); }
 
     void hear_standing(Instant now, NodeId neighbour, const Standing& theirs) {
         follow(now);
@@ -187,8 +187,8 @@ void Repair::set_forwarder(bool forwarder) {
     parts_->set_forwarder(forwarder);
 }
 
-void Repair::on_live_progress(Instant now) {
-    parts_->on_live_progress(now);
+void Repair::on_live_progress(Instant now, bool slow) {
+    parts_->on_live_progress(now, slow);
 }
 
 std::optional<Instant> Repair::stray_due() const {

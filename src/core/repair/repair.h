@@ -23,8 +23,8 @@ public:
     // A forwarder passes new notices on even when it overhears a few other nodes do so.
     void set_forwarder(bool forwarder);
     // Live forwarding took something new towards the parcels that the frontier waits for. While it does, a
-    // node that lags waits for it, and asks for no checkpoint.
-    void on_live_progress(Instant now);
+    // node that lags waits for it, and asks for no checkpoint. Over `slow` links the past is kept longer.
+    void on_live_progress(Instant now, bool slow = false);
 
     // Looks at the bulletin, the log and the timers. Called after every event, so it is cheap.
     [[nodiscard]] Urgency poll(Instant now);
