@@ -30,7 +30,7 @@ constexpr Duration owed_hello_gap = 1500ms;
 constexpr Duration mobile_hello_gap = 8s;
 constexpr Duration hello_gap = 36s;
 // A node that hears nothing may be cut off. It calls often at first, so that it notices a heal soon.
-constexpr Duration deafness = 14s;
+constexpr Duration deafness = 20s;
 constexpr Duration lonely_hello_gap = 1500ms;
 constexpr int lonely_hellos_max = 200;
 constexpr float backoff_max = 32;

@@ -14,8 +14,8 @@ constexpr float total_max = 33;
 constexpr int free_backlog = 70;
 constexpr int backlog_limit = 190;
 // Where frames carry further than they can be read, the air holds far less, and so does the pipeline.
-constexpr float spill_total_max = 14.5F;
-constexpr float spill_backlog_weight = 2.3F;
+constexpr float spill_total_max = 13;
+constexpr float spill_backlog_weight = 2;
 constexpr int spill_slowness = 2;
 // Nor can it absorb the first second's rush, before the consoles have heard of each other's.
 constexpr float spill_first_pace = 1;

@@ -1,0 +1,48 @@
+# Hellos
+
+## The problem
+
+Roles and slots are chosen from two hops' knowledge, which only hellos carry. At one command a second the whole budget is 0.6 frames
+a node a second, so a settled mesh can afford about 0.03. A new mesh needs a hundred from each node.
+
+The idealised prototypes sent one every 8 s (0.125 a second) or drew slots by lottery (0.016, with 60% of the goodput). Here a node
+talks freely while it settles, and then only for a reason or after about 36 s. An idle field measured 0.035.
+
+## How long to settle
+
+| settling | forwarders' frames that collide | p50 at 10 a second, two seeds |
+| --- | --- | --- |
+| 50 s | 18% | 1.90, 1.86 s |
+| 90 s | 14% | 1.81, 1.67 s |
+
+The shorter one would also halve the simulator's warm-up, but the schedule lasts for days. Once commands flow, what is left of the
+90 s passes six times as fast.
+
+## Silent neighbours
+
+The first version dropped a forwarder after 20 pieces of silence. Under `sinr` overload that fed itself: a dropped neighbour's
+frames could not be opened, its cover was replaced, and the new forwarders drowned out more links. In 30 s the backbone grew from 49%
+to 91% of the nodes. A silent forwarder is now only marked absent, each false alarm doubles its allowance, and under heavy load
+roles and link measurements stand still.
+
+## After a power cut
+
+Settling afresh under a backlog made collisions look like poor links: measured quality fell from 0.62 to 0.33, two nodes in three
+became forwarders, and nothing was delivered for 30 s. A settled node now keeps its hello on disk, and resumes that duty if most of
+the same neighbours answer. The stall fell to 5.5 s.
+
+## Dense spots
+
+Twenty nodes in one yard stalled for 14 s at 3 a second, and 600 delivered nothing. There were five causes.
+
+| cause | cure |
+| --- | --- |
+| a slot jammed for every listener harmed nobody further, so all took the same twelve | a slot that reaches nobody is given up |
+| more owners than slots | from 19 links on, idle nodes own none, and speak only into a clear carrier |
+| lists cut short by the frame made taken slots look free | a cut list is completed from the hearer's own |
+| all saw the same need, and moved or joined at once | each acts by a chance that starts at one over its rivals, and doubles |
+| past 32 neighbours no list is good enough to negotiate by | consoles and voters take slots by their place in the lineup |
+
+The second cure alone made things worse (79% of frames collided), since it came with shorter hellos. With the first four, the yard
+of 20 had a p99 of 1.7 s, but a yard of 100 still lost its order on some runs. With all five, 600 nodes in one yard have a p99 of
+1.4 s at 3 a second and 2.5 s at 20.
