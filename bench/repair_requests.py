@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 """Count the repair requests when 5, 50 and 500 nodes miss the same commands, in a quiet mesh of 1,500.
+Live forwarding's pleas count as requests too.
 
 example: bench/repair_requests.py --seeds 1,2
 """

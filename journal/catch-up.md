@@ -33,3 +33,21 @@ ever about an entry that neither has.
 
 - A server mixed only the range of its neediest client. With scattered damage each range was one entry, so nothing was coded. It now mixes all clients' ranges four times in five.
 - A request named the neighbour last heard ahead. The fault search found a node whose chattiest neighbour could not hear it. From the third request on, every other one is open to all.
+- A node that began asking just before it was jammed had backed off for 10 s by the heal. A neighbour heard again after a silence now resets the backoff.
+- Live traffic first got only 1.2 s to move a frontier. In a congested spot, nodes three parcels behind adopted checkpoints, and their refill took the slots that
+  would have kept them up. It now gets 2.5 s, and a node that was deaf or cut off does not wait at all.
+
+## On the real transport
+
+A lone node refills at 13 to 20 a second, not 40. Three attempts to raise that failed. Catch-up times in `heal-node`, in seconds, on the same commit within each pair:
+
+| attempt | with | without |
+| --- | --- | --- |
+| the node names a host, which also sends in every slot that nobody near it owns (in `d7b4b5d`, removed in `2b7cf13`); seeds 1 to 5 | 5.4, 4.2, 5.4, 15.2, 7.2 | 5.4, 4.3, 6.9, 8.8, 8.6 |
+| the same, for a node with one neighbour; seeds 1 and 2 | 3.0, 5.1 | 3.6, 6.1 |
+| nodes that are not forwarders give way to the first symbol that they overhear; seeds 1 to 5 | 5.7, 4.3, 5.5, 9.2, 7.7 | 5.4, 4.3, 6.9, 8.8, 8.6 |
+| servers slow down when a client gains under a quarter of what is sent; seeds 101 to 103 | 21.2, 14.2, 4.7 | 5.6, 10.4, 4.2 |
+
+Forwarders own nearly every slot, so a host had few to spare. And the collisions were not refill's own: `frames.csv` showed over 200 short frames a second around
+the slowest nodes, which then heard about one frame in ten. With errands switched off, at `c26b076` and on seeds 101 to 103, `heal-node` took 3.1 to 4.0 s and `heal-region`
+2.0 to 5.8 s, but cost rose to 0.65. These runs all sent checkpoint requests in random slots.
