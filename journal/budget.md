@@ -1,0 +1,54 @@
+# Holding the cost: one budget, one price
+
+## The problem
+
+Cost is a promise over the whole mesh, at every load, with hellos and repair included, and no node knows the
+load, the loss or the mesh's size. The prototypes met it with a hand-set rule for each load, and the one
+hand-over between two protocols that they tried cost a fifth of the goodput.
+
+## Options
+
+- **A fixed allowance for each forwarder.** The share of forwarders varies from field to field (and from
+  32 to 50% between radios), so any fixed number is either wasteful or over the bound. Not built.
+- **A ledger of the neighbourhood** (chosen). Each node earns 0.58 of a frame for each piece, and pays
+  1 / (the sender's neighbours + 1) for each frame sent around it, counted from gaps in frame counters. The
+  payments add up to the mesh's true count. Credit sets the price that a frame's value must reach.
+
+Measured cost at 10 a second follows the earning within 0.02: 0.55 at 0.56, and 0.56 to 0.57 at 0.58.
+
+## What the money is spent on
+
+Forwarders alone, sending whenever they had anything to say, could spend only 0.47 to 0.55 at 10 a second. The
+rest goes to other relays, whose news counts for a share of a forwarder's (seeds 2 and 3, 40 s):
+
+| their share | p50 | cost |
+| --- | --- | --- |
+| 0 | 1.53, 1.67 | 0.47 |
+| 0.1 | 1.49, 1.55 | 0.52 |
+| 0.25 | 1.41, 1.37 | 0.58 |
+| 0.6 | 1.34, 1.30 | 0.63 |
+
+Even every slot in use (cost 0.93) only reached 1.49 s on an earlier build with voters placed at random. The floor
+is the two crossings, at about 50 ms a hop.
+
+## What mattered more than money
+
+| change | p50 at 10 a second |
+| --- | --- |
+| first build: a symbol only when ranks show a need | 2.7 s |
+| every frame that leaves mixes in the recent batches, and a neighbour's recipe shows what it has not seen | 1.85 s |
+| news gains value as it waits | 1.68 s |
+| voters moved towards the middle | 1.5 s |
+
+The first row was a wrong guess: marks were suspected, but they were 0.45 s old on average while holding was 1.8 s
+old. Where two floods cross, neighbours have equal ranks and different rows, so rank alone says that nobody needs
+anything.
+
+The slowest commands then had two causes. A busy console's first hop, in three or four slots chosen on a stale map,
+sometimes took 2 s; consoles now own six or more while the air has room (p99 on the worst seed: 3.0 to 2.0 s).
+And the last commands of a load took 3 s, because nothing earned credit for their final news.
+
+## Debt
+
+The first ledger forgot any debt beyond three frames, and `console-dies` cost 0.62 to 0.66. A debt of up to 25 is
+now remembered and paid back at the highest price.
