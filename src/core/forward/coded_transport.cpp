@@ -194,7 +194,7 @@ private:
         }
         if (slots_until_own(slot) > 0) {
             if (is_due(now, repair_.stray_due()) && repair_.poll(now) != Urgency::none) {
-                return repair(now, slot);
+                return repair(now, slot, 0);
             }
             return light_ && is_due(now, live_.next_plea()) && random_.chance(stray_plea_chance)
                        ? std::optional{stray_plea(now, slot)}
