@@ -116,9 +116,11 @@ void Presence::follow_load(Instant now, Neighbours& neighbours) {
 void Presence::tend(Instant now, Neighbours& neighbours, Load load) {
     unsettled_ = unsettled_ || load.heavy != load_.heavy || load.slots_needed != load_.slots_needed ||
                  load.originates != load_.originates || load.berths != load_.berths;
+    const bool needs_more = load.slots_needed > load_.slots_needed;
     load_ = load;
     role_held_until_ = load.heavy ? now + heavy_role_hold : role_held_until_;
-    const bool is_short_of_slots = load.slots_needed > std::popcount(own_.duty.slots) && !resuming_;
+    const bool is_short_of_slots =
+        needs_more && load.slots_needed > std::popcount(own_.duty.slots) && !resuming_;
     if (now < next_turn_ && !is_short_of_slots) {
         return;
     }
@@ -229,7 +231,8 @@ void Presence::hear_hello(const Neighbour& neighbour, const Hello& hello, NodeId
         me != nullptr ? me->duty.forwarder != own_.duty.forwarder
                       : !hello.may_hear(self) &&
                             (hello.links.size() < few_links || neighbour.hellos_without_me < greetings_max);
-    if ((is_news && !(own_.crowded && (is_guest() || hello.duty.slots == 0))) || misses_me) {
+    const bool is_crowd_gossip = own_.crowded && (is_guest() || hello.duty.slots == 0);
+    if ((is_news && !is_crowd_gossip) || misses_me) {
         owe_hellos(1);
     }
 }

@@ -235,16 +235,26 @@ SlotSet one_of(SlotSet slots, Random& random) {
     return slots & -slots;
 }
 
+SlotSet sole_slots(const Neighbours& neighbours) {
+    SlotSet sole = 0;
+    for (const Neighbour& neighbour : neighbours.table()) {
+        sole |= neighbour.hello && std::has_single_bit(neighbour.hello->duty.slots)
+                    ? neighbour.hello->duty.slots
+                    : 0;
+    }
+    return sole;
+}
+
 // When every slot is taken, none will ever be offered. So a node that reaches nobody moves in on the
 // neighbour with the most slots, which then finds that one useless and gives it up.
 SlotSet claimed(const Neighbours& neighbours, SlotSet own, SlotSet allowed, Random& random) {
     SlotSet rich = 0;
     SlotSet taken = 0;
-    SlotSet shared = ~allowed;
+    SlotSet shared = ~allowed | sole_slots(neighbours);
     for (const Neighbour& neighbour : neighbours.table()) {
         const SlotSet theirs = neighbour.hello ? neighbour.hello->duty.slots : 0;
         rich = std::popcount(theirs) > std::popcount(rich) ? theirs : rich;
-        shared |= std::popcount(theirs) == 1 ? theirs : taken & theirs;
+        shared |= taken & theirs;
         taken |= theirs;
     }
     const bool awaits_its_claim = (own & taken & ~shared) != 0;
@@ -256,12 +266,17 @@ SlotSet claimed(const Neighbours& neighbours, SlotSet own, SlotSet allowed, Rand
 SlotSet choose_slots(const Neighbours& neighbours, const Hello& own, SlotWishes wishes, Random& random) {
     SlotGame game{neighbours, own, wishes.haste};
     const SlotSet old = own.duty.slots;
-    const SlotSet allowed = ~wishes.barred;
+    SlotSet allowed = ~wishes.barred;
+    // A busy console takes slots whatever the harm, but never a neighbour's only one.
+    if (const SlotSet spare = allowed & ~sole_slots(neighbours);
+        wishes.count_min > 1 && std::popcount(spare) > 1) {
+        allowed = spare;
+    }
     const SlotSet useful = game.useful() & allowed;
     SlotSet best = old & allowed;
-    const int count_min = std::min({wishes.count_min, slots_max, std::popcount(allowed) - 1});
+    const int count_min = std::min({wishes.count_min, slots_max, std::popcount(allowed) / 2});
     while (std::popcount(best) < count_min) {
-        best |= one_of(allowed & ~best, random);
+        best |= one_of(((useful & ~best) != 0 ? useful : allowed) & ~best, random);
     }
     while (std::popcount(best) > count_min && (best & ~useful) != 0) {
         best &= ~one_of(best & ~useful, random);
