@@ -47,7 +47,7 @@ constexpr Duration doubt_time = 1500ms;
 constexpr float need_min = 0.25F;
 constexpr int mixed_batches_max = 3;
 // Under heavy load some symbols go to any open batch, so that no wrong belief can starve one.
-constexpr double exploring_share = 0.06;
+constexpr double exploring_share = 0.02;
 
 float ratio(Duration span, Duration unit) {
     return std::chrono::duration<float>(span) / unit;

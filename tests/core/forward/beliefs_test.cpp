@@ -125,7 +125,7 @@ TEST_F(BeliefsTest, ABatchThatAnUnheardNeighbourMayStillLackIsNeverQuiteStarved)
     for (int round = 0; round < 10; ++round) {
         offers += offers_in_a_hundred(older);
     }
-    EXPECT_GT(offers, 10);
+    EXPECT_GT(offers, 2);
     EXPECT_LT(offers, 100);
 }
 
