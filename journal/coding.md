@@ -41,5 +41,5 @@ are no news, and there were twice as many tails.
 **Mixing adjacent batches** removes the choice of batch, and with it the errors, but a node that is behind solves nothing until it has caught up with all of
 them. At 20 a second mixing wins (p99 1.7 and 1.9 s at cost 0.45, against 2.1 s at 0.54 with one batch a symbol in every slot). In a burst of 30 it loses
 (4.6 and 4.2 s against 3.6 and 3.9). So nodes mix up to 25 a second, and stop early if the load is still climbing: waiting for 25 gave 5.4 and 4.0 s.
-They also stop when a neighbour straggles, or their own unsolved rows span three batches. That last rule is a guard, and unproven: it did not rescue
-the two crowded fields that prompted it, whose fault lay in their slots.
+They also stop when a neighbour straggles. Stopping when a node's own unsolved rows span three batches (`c26b076`) did not rescue the two crowded fields
+that prompted it, whose fault lay in their slots, and was removed.

@@ -43,7 +43,6 @@ public:
 
     [[nodiscard]] const Rows& rows() const { return rows_; }
     [[nodiscard]] const Bytes* solution(Column column) const;
-    [[nodiscard]] std::span<const Column> unsolved_pivots() const { return unsolved_; }
     [[nodiscard]] std::size_t unsolved_rows() const { return unsolved_.size(); }
 
 private:

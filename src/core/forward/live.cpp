@@ -13,7 +13,6 @@ constexpr float heavy_rate = 25;
 // A load that is still climbing may well get there, and falling behind at its start is slow to mend.
 constexpr float surge_rate = 12;
 constexpr float surge_ratio = 1.6F;
-constexpr float tangled_rate_min = 2;
 constexpr int surge_backlog = 56;
 constexpr std::uint64_t heavy_backlog = 40;
 // A node that is stuck catches up by other means, and must not hold back the consoles meanwhile.
@@ -47,6 +46,7 @@ constexpr float rows_per_hunger = 4;
 constexpr float console_slots = 6;
 constexpr float spare_slots_per_own_rate = 0.9F;
 constexpr float spare_slots_max = 10;
+constexpr float post_slots = 26;  // for all the consoles that stand together
 constexpr float slots_per_own_rate = 0.7F;
 
 std::span<const Term> span_of(const auto& terms) {
@@ -213,7 +213,9 @@ int Live::slots_needed(Instant now) const {
     const float own = slots_per_own_rate * own_tempo_.quick_rate(now);
     const float spare =
         console_ && !heavy_ ? console_slots + spare_slots_per_own_rate * own_tempo_.steady_rate(now) : 1;
-    return static_cast<int>(std::max(own, std::min(spare, spare_slots_max)));
+    const auto consoles_here = 1 + std::ranges::count_if(neighbours_.table(), &Neighbour::is_mobile);
+    const float room = std::clamp(post_slots / static_cast<float>(consoles_here), 1.F, spare_slots_max);
+    return static_cast<int>(std::max(own, std::min(spare, room)));
 }
 
 Load Live::load(Instant now) const {
@@ -294,8 +296,7 @@ std::optional<Live::Intent> Live::intent(Instant now, Slot slot, bool forwarder)
     if (console_) {
         admission_.note_marks(now, marks.sources);
     }
-    const bool heavy = heavy_ = is_heavy(now) || (!is_light(now) && beliefs_.has_straggler(now)) ||
-                                (tempo_.quick_rate(now) > tangled_rate_min && stock_.is_tangled());
+    const bool heavy = heavy_ = is_heavy(now) || (!is_light(now) && beliefs_.has_straggler(now));
     hunger_ += ((heavy || neighbours_.spills() ? static_cast<float>(shortfall_.lag(stock_)) : 0) - hunger_) /
                hunger_memory_slots;
     const auto& seats = order_.lineup().seats;

@@ -13,8 +13,6 @@ constexpr Duration keep_time = 6s;
 constexpr Duration spill_keep_time = 14s;  // weak links leave no room for that under load
 // Well past what admission lets into the mesh. When it is reached, further symbols are ignored.
 constexpr std::size_t rows_max = 4096;
-constexpr int tangle_rows = 8;
-constexpr int tangle_span = 2;
 
 using RowList = boost::container::small_vector<const Combination*, 128>;
 
@@ -171,15 +169,6 @@ int Stock::width_after(Batch batch) const {
         width += shelf->second.width;
     }
     return width;
-}
-
-bool Stock::is_tangled() const {
-    const auto pivots = decoder_.unsolved_pivots();
-    if (std::ssize(pivots) < tangle_rows) {
-        return false;
-    }
-    const auto [oldest, newest] = std::ranges::minmax(pivots);
-    return PieceName::of(newest).batch - PieceName::of(oldest).batch >= tangle_span;
 }
 
 int Stock::pivots_outside(Batch batch, std::span<const Term> terms) const {

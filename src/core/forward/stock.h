@@ -43,8 +43,6 @@ public:
     // The rows of a batch whose pivots are not among `terms`.
     [[nodiscard]] int pivots_outside(Batch batch, std::span<const Term> terms) const;
     [[nodiscard]] int width_after(Batch batch) const;
-    // Mixes have chained its batches together faster than it can solve them.
-    [[nodiscard]] bool is_tangled() const;
     [[nodiscard]] Batch floor() const { return floor_; }
     [[nodiscard]] std::size_t parcels_after(Stamp stamp) const;
     [[nodiscard]] std::optional<Stamp> oldest_after(Stamp stamp) const { return stamp_after(stamp, 0); }
