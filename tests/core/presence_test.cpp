@@ -204,6 +204,31 @@ TEST(Presence, EndlessReplaysEarnEverFewerHellos) {
     EXPECT_LE(field.members[0].hellos - before, 60);
 }
 
+TEST(Presence, InADenseYardOnlyForwardersAnnounceSlots) {
+    Field field{25, in_a_yard};
+    field.run_for(2 * settling);
+    for (const Member& member : field.members) {
+        EXPECT_EQ(member.said.duty.slots != 0, member.said.duty.forwarder);
+    }
+    EXPECT_FALSE(std::ranges::all_of(field.members, &Presence::is_guest, &Member::presence));
+}
+
+TEST(Berths, EachConsoleAndVoterHasItsOwnUnlessTheyWouldFillTheCycle) {
+    Lineup lineup;
+    for (int id = 1; id <= 21; ++id) {
+        (id <= 12 ? lineup.lanes : lineup.seats).push_back(static_cast<NodeId>(id));
+    }
+    SlotSet taken = 0;
+    for (int id = 1; id <= 22; ++id) {
+        const SlotSet own = berths_in(lineup, static_cast<NodeId>(id)).own;
+        EXPECT_EQ(std::popcount(own & ~taken), id <= 21 ? 1 : 0);
+        taken |= own;
+    }
+    EXPECT_EQ(berths_in(lineup, NodeId{1}).all, taken);
+    lineup.lanes.resize(consoles_max, NodeId{99});
+    EXPECT_EQ(berths_in(lineup, NodeId{1}), Berths{});
+}
+
 TEST(Keepsake, ItSavesANewDutySeldomAndIgnoresADamagedRecord) {
     testing::FakeNode node{NodeId{1}};
     TransportContext context = node.context(Instant{});

@@ -20,8 +20,8 @@ constexpr float mobile_signal_memory_frames = 12;
 constexpr float reach_unconfirmed = 0.3F;
 
 // Each silence is long enough that loss alone seldom explains it.
-constexpr Duration relay_silence = 300s;
-constexpr Duration forwarder_silence = 180s;
+constexpr Duration relay_silence = 400s;
+constexpr Duration forwarder_silence = 320s;
 constexpr Duration mobile_silence = 40s;
 constexpr Duration heavy_mobile_silence = 3s;  // every node then uses every slot that it owns
 constexpr Duration busy_silence = 3s;
@@ -187,7 +187,7 @@ bool Neighbours::is_gone(Instant now, const Neighbour& neighbour) const {
     if (neighbour.is_mobile()) {
         return silence > mobile_silence;
     }
-    return silence > (mobile_ ? relay_silence / 4 : relay_silence);
+    return silence > (mobile_ ? relay_silence / 5 : relay_silence);
 }
 
 bool Neighbours::review(Instant now) {

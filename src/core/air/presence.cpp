@@ -25,28 +25,14 @@ constexpr Duration settling_time_in_service = 15s;
 constexpr float busy_rate = 35;  // frames a second from all neighbours
 constexpr Duration turn_gap = 1400ms;
 
-constexpr Duration settling_hello_gap = 700ms;
-constexpr Duration owed_hello_gap = 1500ms;
-constexpr Duration mobile_hello_gap = 8s;
-constexpr Duration hello_gap = 36s;
-// A node that hears nothing may be cut off. It calls often at first, so that it notices a heal soon.
-constexpr Duration deafness = 20s;
-constexpr Duration lonely_hello_gap = 1500ms;
-constexpr int lonely_hellos_max = 200;
-constexpr float backoff_max = 32;
-constexpr Duration retry_gap = 60ms;
 // Two nodes whose slots are jammed at each other meet only through hellos sent outside them.
 constexpr double stray_share = 0.25;
-// Neither a neighbour that cannot hear this node, nor a replay, nor another mesh may keep it talking.
-constexpr int greetings_max = 4;
-constexpr Duration answer_gap = 1s;
-constexpr int answer_doublings_max = 6;
-constexpr Duration discord_memory = 100s;
+constexpr int greetings_max = 4;  // to a neighbour that may be unable to hear this node
 constexpr std::size_t few_links = 3;
 constexpr int change_hellos = 2;
 constexpr int hunger_hellos = 3;    // where a hungry node is likely to be hard to hear
 constexpr int farewell_hellos = 4;  // so that nearly all of a crowd learn that a forwarder has retired
-constexpr Duration guest_hello_gap = 24s;
+
 // From this many links on, slots are rationed, and moves are made one at a time.
 constexpr float dense_links = 19;
 constexpr float dense_links_to_stay = 17;
@@ -55,6 +41,7 @@ constexpr int dense_forwarder_slots = 6;  // and half that in a crowd, where eve
 constexpr float twin_share = 0.85F;       // of its neighbours, that a rival for its role hears too
 constexpr float crowd_rivals = 512;
 constexpr int crowd_busy_carriers = 5;
+
 constexpr int meeting_gap_slots = 97;  // odd, so that every owner gives up a slot in turn
 
 constexpr float forwarder_haste = 40;
@@ -65,10 +52,6 @@ constexpr float light_inertia = 1.5F;
 constexpr float first_daring = 0.15F;
 constexpr float daring_share = 0.7F;  // of the settling time
 
-Duration scaled(Duration span, float factor) {
-    return std::chrono::duration_cast<Duration>(span * factor);
-}
-
 bool is_strong(float signal_db) {
     return chance_alone(signal_db) > 0.3F;
 }
@@ -77,17 +60,14 @@ bool is_strong(float signal_db) {
 
 Presence::Presence(Instant now, bool mobile, Seed seed, std::optional<Duty> kept)
     : random_(seed),
+      timer_(now, random_.split()),
       tended_(now),
-      heard_(now),
-      said_(now),
       next_turn_(now + (kept ? resuming_time : sounding_time)),
       held_until_(now),
       role_held_until_(now),
-      answered_(now),
       own_{.mobile = mobile},
       resuming_(kept.has_value()) {
     own_.duty = kept.value_or(Duty{.slots = SlotSet{1} << random_.below(cycle_slots)});
-    jitter_ = static_cast<float>(random_.fraction());
 }
 
 void Presence::describe(const Neighbours& neighbours) {
@@ -113,6 +93,26 @@ void Presence::follow_load(Instant now, Neighbours& neighbours) {
     }
 }
 
+void Presence::look_around(Instant now, Neighbours& neighbours) {
+    own_.crowded = neighbours.is_crowded();
+    const bool was_guest = is_guest();
+    dense_ = own_.crowded || neighbours.density() >= (dense_ ? dense_links_to_stay : dense_links);
+    if (is_guest() != was_guest) {
+        owe_hellos(change_hellos);
+        unsettled_ = true;
+    }
+    if (neighbours.review(now)) {
+        owe_hellos(load_.heavy ? 0 : 1);
+        unsettled_ = true;
+    }
+    if (std::abs(load_.hunger - own_.hunger) > 1) {
+        own_.hunger = load_.hunger;
+        owe_hellos(neighbours.spills() && load_.hunger > 0 ? hunger_hellos : 1);
+    } else if (load_.hunger == 0) {
+        own_.hunger = 0;  // too small a change for a hello of its own
+    }
+}
+
 void Presence::tend(Instant now, Neighbours& neighbours, Load load) {
     unsettled_ = unsettled_ || load.heavy != load_.heavy || load.slots_needed != load_.slots_needed ||
                  load.originates != load_.originates || load.berths != load_.berths;
@@ -126,23 +126,9 @@ void Presence::tend(Instant now, Neighbours& neighbours, Load load) {
     }
     next_turn_ = now + random_.between(turn_gap / 2, turn_gap * 3 / 2);
     follow_load(now, neighbours);
-    own_.crowded = neighbours.is_crowded();
-    const bool was_guest = is_guest();
-    dense_ = own_.crowded || neighbours.density() >= (dense_ ? dense_links_to_stay : dense_links);
-    if (is_guest() != was_guest) {
-        owe_hellos(change_hellos);
-        unsettled_ = true;
-    }
-    if (neighbours.review(now)) {
-        owe_hellos(load.heavy ? 0 : 1);
-        unsettled_ = true;
-    }
-    if (std::abs(load.hunger - own_.hunger) > 1) {
-        own_.hunger = load.hunger;
-        owe_hellos(neighbours.spills() && load.hunger > 0 ? hunger_hellos : 1);
-    }
+    look_around(now, neighbours);
     // Neighbours choose by the duty that they last heard, so it changes again only once they have.
-    const bool is_free = now >= held_until_ && (owed_ < change_hellos || is_settling());
+    const bool is_free = now >= held_until_ && (timer_.owed() < change_hellos || is_settling());
     if (unsettled_ && (is_free || is_short_of_slots)) {
         take_turn(now, neighbours);
     }
@@ -247,44 +233,23 @@ void Presence::on_discord(Instant now, Discord discord) {
         (discord == Discord::stranger && own_.links.size() >= few_links)) {
         return;
     }
-    answers_ = now - answered_ > discord_memory ? 0 : answers_;
-    if (now - answered_ > answer_gap * (1 << std::min(answers_ / greetings_max, answer_doublings_max))) {
-        answered_ = now;
-        ++answers_;
-        owe_hellos(1);
-    }
+    timer_.answer(now);
 }
 
-// In a crowd the hellos themselves fill the air. Elsewhere commands do, and leave gaps.
 void Presence::on_carrier_busy(Instant now) {
     ++busy_carriers_;
-    owe_hellos(1);
-    if (is_guest() && own_.crowded && farewells_ == 0) {
-        backoff_ = std::min(backoff_max, 2 * backoff_);
-    } else {
-        retry_ = now + scaled(retry_gap, jitter_);
-        strays_ = true;
-    }
+    timer_.on_skipped(now, pace());
 }
 
-Instant Presence::hello_due() const {
-    if (retry_) {
-        return *retry_;
-    }
-    Duration gap = own_.mobile ? mobile_hello_gap : hello_gap;
+HelloTimer::Pace Presence::pace() const {
+    using Pace = HelloTimer::Pace;
     if (is_guest() && own_.crowded) {
-        gap = owed_ > 0 ? guest_hello_gap : hello_gap;
-        gap = farewells_ > 0 ? owed_hello_gap : gap;
-    } else if (is_settling() && !own_.crowded) {
-        gap = settling_hello_gap;
-    } else if (is_settling() || owed_ > 0) {
-        gap = owed_hello_gap;
+        return farewells_ > 0 ? Pace::prompt : Pace::crowd;
     }
-    const Instant due = said_ + scaled(gap, jitter_ * backoff_);
-    if (lonely_hellos_ >= lonely_hellos_max) {
-        return due;
+    if (is_settling()) {
+        return own_.crowded ? Pace::prompt : Pace::settling;
     }
-    return std::min(due, std::max(heard_ + deafness, said_ + scaled(lonely_hello_gap, jitter_ * backoff_)));
+    return own_.mobile ? Pace::mobile : Pace::fixed;
 }
 
 std::optional<Slot> Presence::next_meeting(Slot slot) const {
@@ -296,12 +261,7 @@ std::optional<Slot> Presence::next_meeting(Slot slot) const {
 
 Hello Presence::say_hello(Instant now, const Neighbours& neighbours) {
     describe(neighbours);
-    lonely_hellos_ = now - heard_ < deafness ? 0 : lonely_hellos_ + 1;
-    said_ = now;
-    retry_.reset();
-    owed_ = std::max(0, owed_ - 1);
-    backoff_ = std::max(1.F, backoff_ * 0.7F);
-    jitter_ = 0.5F + static_cast<float>(random_.fraction());
+    timer_.on_said(now);
     strays_ = orphan_ || is_guest() || random_.chance(stray_share);
     Hello hello = own_;
     if (is_guest()) {

@@ -2,6 +2,7 @@
 
 #include "core/air/berths.h"
 #include "core/air/discord.h"
+#include "core/air/hello_timer.h"
 #include "core/air/neighbours.h"
 #include "core/air/slot_choice.h"
 #include "core/base/random.h"
@@ -19,17 +20,17 @@ struct Load {
     Berths berths{};
 };
 
-// A node's duty, and when it says hello. A new mesh talks freely until it has settled; after that a hello
-// needs a reason, or half a minute.
+// A node's duty, and its reasons to say hello. A new node tries duties freely until it has settled; after
+// that every change must earn the hellos that it costs.
 class Presence {
 public:
     Presence(Instant now, bool mobile, Seed seed, std::optional<Duty> kept = {});
 
     // Drops silent neighbours and, now and then, reconsiders the duty.
     void tend(Instant now, Neighbours& neighbours, Load load);
-    void owe_hellos(int count) { owed_ = std::max(owed_, count); }
+    void owe_hellos(int count) { timer_.owe(count); }
     void hear_hello(const Neighbour& neighbour, const Hello& hello, NodeId self);
-    void on_heard(Instant now) { heard_ = now; }
+    void on_heard(Instant now) { timer_.on_heard(now); }
     void on_discord(Instant now, Discord discord);
     // The last hello was not sent.
     void on_carrier_busy(Instant now);
@@ -39,9 +40,9 @@ public:
     // A dense spot has too few slots to go round. Those with nothing of their own to send are its guests:
     // they announce no slot, send no data, and speak only where they sense that no owner does.
     [[nodiscard]] bool is_guest() const { return dense_ && !is_pressed(); }
-    [[nodiscard]] Instant hello_due() const;
+    [[nodiscard]] Instant hello_due() const { return timer_.due(pace()); }
     // Such a hello goes in a random slot, to reach neighbours that this node's own slots may not.
-    [[nodiscard]] bool next_hello_strays() const { return strays_; }
+    [[nodiscard]] bool next_hello_strays() const { return strays_ || timer_.is_retrying(); }
     // Under heavy load the link to a newcomer is born collided, both ways. So now and then all leave a
     // slot free, and those who move, or seem unheard, say hello in it. This is the first such slot from
     // `slot` on.
@@ -51,6 +52,8 @@ public:
 
 private:
     [[nodiscard]] bool is_pressed() const { return own_.duty.forwarder || own_.mobile || load_.originates; }
+    [[nodiscard]] HelloTimer::Pace pace() const;
+    void look_around(Instant now, Neighbours& neighbours);
     void choose_role(const Neighbours& neighbours);
     [[nodiscard]] SlotWishes slot_wishes(const Neighbours& neighbours) const;
     void describe(const Neighbours& neighbours);
@@ -58,26 +61,18 @@ private:
     void follow_load(Instant now, Neighbours& neighbours);
 
     Random random_;
+    HelloTimer timer_;
     Instant tended_;
-    Instant heard_;
-    Instant said_;
     Instant next_turn_;
     Instant held_until_;
     Instant role_held_until_;
-    std::optional<Instant> retry_;
-    Instant answered_;  // a discord
     Hello own_;
     Load load_;
-    int owed_ = 0;
     int farewells_ = 0;      // prompt hellos that a new guest still owes
     int busy_carriers_ = 0;  // since the last turn
     int doubts_ = 0;         // turns running in which its role has seemed wrong
-    int lonely_hellos_ = 0;
-    int answers_ = 0;    // to discords, with no long pause between
-    float settled_ = 0;  // the share of its settling that is behind it
-    float backoff_ = 1;
-    float jitter_ = 1;
-    bool resuming_;  // it booted with a kept duty, and has not yet checked that it is where it was
+    float settled_ = 0;      // the share of its settling that is behind it
+    bool resuming_;          // it booted with a kept duty, and has not yet checked that it is where it was
     bool dense_ = false;
     bool strays_ = true;
     bool orphan_ = true;
