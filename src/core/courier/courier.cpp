@@ -21,11 +21,11 @@ constexpr Duration round_gap_min = 500ms;
 // Errands that leave together get in each other's way, so a round with time to spare spreads them out.
 constexpr float spread_share = 0.13F;
 
-constexpr Duration round_time = 3000ms;  // from its start until the whole mesh knows, with one repeat
+constexpr Duration round_time = 2300ms;  // from its start until the whole mesh knows, with one repeat
 constexpr Duration outcome_time = 400ms;
 constexpr Duration lazy_wait_min = 1000ms;
 constexpr Duration held_gap = 8s;
-constexpr Duration resend_time = 1500ms;
+constexpr Duration resend_time = 1300ms;
 constexpr Duration reopen_time = 900ms;
 constexpr Duration same_round = 450ms;
 
@@ -84,6 +84,17 @@ std::optional<Slot> Courier::round_start(Stamp after) const {
     return enough ? std::min(due, *enough + slots_in(round_gap_min)) : due;
 }
 
+// A failed round costs a flood of marks, which a lighter load can less afford, so it is given longer.
+Duration Courier::allowance() const {
+    return wait_.get() + 2 * spread() * stamp_tick + round_time;
+}
+
+// Then marks are spreading on their own, and more errands would only get in their way.
+bool Courier::has_failed(Slot slot) const {
+    const auto waiting = stock_.oldest_after(order_.marks().frontier.through);
+    return waiting && slot - *waiting > slots_in(allowance());
+}
+
 Slot Courier::spread() const {
     return static_cast<Slot>(spread_share * static_cast<float>(slots_in(wait_.get())));
 }
@@ -97,9 +108,8 @@ Duration Courier::until_outcome(Slot slot) const {
 }
 
 std::optional<Duration> Courier::patience(Instant now) const {
-    return is_in_use(now, trust_rate_max) && !tempo_.is_starting(now)
-               ? std::optional{wait_.get() + spread() * stamp_tick + round_time}
-               : std::nullopt;
+    return is_in_use(now, trust_rate_max) && !tempo_.is_starting(now) ? std::optional{allowance()}
+                                                                      : std::nullopt;
 }
 
 // Books a wake-up if it has not.
@@ -194,7 +204,7 @@ bool Courier::is_announcing(Slot slot) const {
 void Courier::tend(Instant now, Slot slot) {
     next_due_.reset();
     wait_.follow(order_.marks().frontier);
-    if ((lane_ || seat_) && is_in_use(now, errand_rate_max)) {
+    if ((lane_ || seat_) && is_in_use(now, errand_rate_max) && !has_failed(slot)) {
         if (lane_) {
             send_clock(slot);
         }

@@ -33,6 +33,8 @@ public:
     [[nodiscard]] Duration until_outcome(Slot slot) const;
     // Whether a vote has just passed this voter, so that the news of its outcome may start here.
     [[nodiscard]] bool is_announcing(Slot slot) const;
+    // Whether a parcel has waited longer than that.
+    [[nodiscard]] bool has_failed(Slot slot) const;
     [[nodiscard]] std::optional<Slot> next_slot() const;
     [[nodiscard]] Routes& routes() { return routes_; }
     [[nodiscard]] Porter& porter() { return porter_; }
@@ -40,6 +42,7 @@ public:
 private:
     [[nodiscard]] bool is_in_use(Instant now, float rate_max) const;
     [[nodiscard]] std::optional<Slot> round_start(Stamp after) const;
+    [[nodiscard]] Duration allowance() const;
     [[nodiscard]] Slot spread() const;
     [[nodiscard]] SeatSet holders_of(Stamp stamp) const;
     [[nodiscard]] bool has_come(Slot slot, Slot due);

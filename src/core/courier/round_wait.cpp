@@ -15,8 +15,9 @@ constexpr float parcels_per_wait = 3.8F;
 constexpr float free_wait_s = 0.55F;
 // The cost promise starts at one command a second. Well below that, nothing is gained by waiting.
 constexpr float thrift_rate_min = 0.4F;
-constexpr Duration wait_min = 400ms;  // for the parcel to reach most consoles
-constexpr Duration wait_max = 3600ms;
+constexpr Duration wait_min = 400ms;        // for the parcel to reach most consoles
+constexpr Duration busy_wait_min = 1050ms;  // rounds that follow closer jam the hub
+constexpr Duration wait_max = 3400ms;
 
 constexpr float memory_s = 20;
 constexpr float lull_s = 12;
@@ -48,7 +49,7 @@ Duration RoundWait::get() const {
     const float doubt = std::max(0.F, 1 - seconds_ / sure_s);
     const std::chrono::duration<float> wait{
         parcels_per_wait * (seconds_ + doubt * doubt_s) / (parcels_ + doubt * doubt_parcels) - free_wait_s};
-    return std::clamp(std::chrono::duration_cast<Duration>(wait), wait_min, wait_max);
+    return std::clamp(std::chrono::duration_cast<Duration>(wait), busy_wait_min, wait_max);
 }
 
 }  // namespace emberline

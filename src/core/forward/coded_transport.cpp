@@ -136,7 +136,7 @@ private:
         if (const auto errand = live_.courier().next_slot()) {
             next_slot_ = std::clamp(*errand, first, next_slot_);
         }
-        if (const auto plea = light_ ? live_.next_plea() : std::nullopt) {
+        if (const auto plea = light_ ? live_.next_stray_plea() : std::nullopt) {
             next_slot_ = std::clamp(link_.clock().slot_at(*plea) + 2, first, next_slot_);
         }
     }
@@ -196,7 +196,7 @@ private:
             if (is_due(now, repair_.stray_due()) && repair_.poll(now) != Urgency::none) {
                 return repair(now, slot, 0);
             }
-            return light_ && is_due(now, live_.next_plea()) && random_.chance(stray_plea_chance)
+            return light_ && is_due(now, live_.next_stray_plea()) && random_.chance(stray_plea_chance)
                        ? std::optional{stray_plea(now, slot)}
                        : std::nullopt;
         }

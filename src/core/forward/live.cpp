@@ -230,12 +230,6 @@ Load Live::load(Instant now) const {
             .berths = neighbours_.is_crowded() ? berths_in(order_.lineup(), neighbours_.self()) : Berths{}};
 }
 
-bool Live::leaves_marks_to_errands(Instant now, Slot slot) const {
-    const auto patience = courier_.patience(now);
-    const auto waiting = stock_.oldest_after(order_.marks().frontier.through);
-    return patience && (!waiting || (slot - *waiting) * stamp_tick <= *patience);
-}
-
 float Live::marks_value(Instant now) {
     const float stability = frontier_news_.value(neighbours_, order_.marks().frontier.parcels);
     if (in_rounds_) {
@@ -281,7 +275,7 @@ std::optional<BatchRange> Live::widened(Instant now, std::optional<BatchRange> n
 std::optional<Live::Intent> Live::intent(Instant now, Slot slot, bool forwarder) {
     const Marks& marks = order_.marks();
     forwarder_ = forwarder;
-    in_rounds_ = leaves_marks_to_errands(now, slot);
+    in_rounds_ = is_light(now) && !courier_.has_failed(slot);
     const auto waiting = stock_.oldest_after(marks.frontier.through);
     shortfall_.expect_stability(
         now + (in_rounds_ ? *courier_.patience(now) - (slot - waiting.value_or(slot)) * stamp_tick

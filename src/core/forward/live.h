@@ -43,6 +43,7 @@ public:
     [[nodiscard]] Load load(Instant now) const;
     [[nodiscard]] bool is_light(Instant now) const { return courier_.patience(now).has_value(); }
     [[nodiscard]] std::optional<Instant> next_plea() const { return shortfall_.next_plea(); }
+    [[nodiscard]] std::optional<Instant> next_stray_plea() const { return shortfall_.next_stray_plea(); }
     // Whether it has moved towards its oldest open batch since the last call.
     [[nodiscard]] bool take_progress() { return std::exchange(progressed_, false); }
     [[nodiscard]] Courier& courier() { return courier_; }
@@ -54,7 +55,6 @@ private:
     [[nodiscard]] std::optional<BatchRange> widened(Instant now, std::optional<BatchRange> needed) const;
     void flood(Instant now, const Parcel& parcel);
     [[nodiscard]] float marks_value(Instant now);
-    [[nodiscard]] bool leaves_marks_to_errands(Instant now, Slot slot) const;
     void count_pieces(Instant now, int pieces);
     void note_backlog(Instant now, Slot slot);
     [[nodiscard]] bool is_heavy(Instant now) const;

@@ -16,13 +16,15 @@ constexpr Duration hint_quiet = 150ms;
 constexpr Duration hint_memory = 250ms;
 constexpr Duration hint_patience = 100ms;
 // One lost frame is hint enough while the outcome of a round may be passing.
-constexpr Duration outcome_window = 2500ms;
+constexpr Duration outcome_window = 2000ms;
 constexpr Duration lone_hint_patience = 300ms;
 constexpr int false_hints_max = 3;
 
 constexpr Duration plea_gap = 120ms;
 // After this many pleas that brought nothing, the gap doubles each time, up to half a minute.
 constexpr int quick_pleas = 3;
+constexpr int unheard_plea_weight = 3;
+constexpr int stray_pleas_max = 2;
 constexpr int plea_doublings_max = 8;
 // But only up to two seconds while a neighbour is known to hold more, since asking it will work in the end.
 constexpr int hopeful_doublings_max = 4;
@@ -136,13 +138,19 @@ std::optional<Instant> Shortfall::next_plea() const {
     return std::max(*overdue, pleaded_ + plea_gap * (1 << doublings));
 }
 
+// Pleas that have not helped may be part of the trouble, so further ones keep to the node's own slots.
+std::optional<Instant> Shortfall::next_stray_plea() const {
+    return pleas_ < stray_pleas_max ? next_plea() : std::nullopt;
+}
+
 int Shortfall::plead(Instant now) {
     if (!is_due(now)) {
         return 0;
     }
+    // A node that has heard nothing since its last plea may be deaf, and can learn nothing by asking.
+    fruitless_pleas_ += pleas_ > 0 && reported_ < pleaded_ ? unheard_plea_weight : 1;
     pleaded_ = now;
     unfinished_ = false;
-    ++fruitless_pleas_;
     false_hints_ += is_hinted() ? 1 : 0;
     return std::min(++pleas_, plea_max);
 }

@@ -29,6 +29,7 @@ public:
     void plead_on() { unfinished_ = true; }
 
     [[nodiscard]] std::optional<Instant> next_plea() const;
+    [[nodiscard]] std::optional<Instant> next_stray_plea() const;
     [[nodiscard]] bool is_due(Instant now) const { return emberline::is_due(now, next_plea()); }
     // The level for a report that is leaving now; 0 if nothing is overdue.
     [[nodiscard]] int plead(Instant now);
