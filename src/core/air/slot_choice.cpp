@@ -17,6 +17,10 @@ constexpr float clean_slots_wanted = 19;
 constexpr float shortfall_weight = 6.7F;
 // A console keeps driving into collisions that nobody knows of yet, so it needs clean slots to spare.
 constexpr float mobile_weight = 3;
+// More together would take the slots of the relays that carry their commands away.
+constexpr int post_consoles = 3;
+// The order waits for every console, so a link from one counts as a neck.
+constexpr int console_common_max = 3;
 constexpr float hunger_weight = 1;
 // Every link wants a clean slot or two; a neck's links want more.
 constexpr float link_weight = 1;
@@ -143,7 +147,10 @@ float mean_wait(SlotSet slots) {
 class SlotGame {
 public:
     SlotGame(const Neighbours& neighbours, const Hello& own, float haste)
-        : neighbours_(neighbours), own_(own), chosen_(own.duty.slots) {
+        : neighbours_(neighbours),
+          own_(own),
+          consoles_(std::ranges::count_if(neighbours.table(), &Neighbour::is_mobile) + (own.mobile ? 1 : 0)),
+          chosen_(own.duty.slots) {
         listeners_.reserve(2 * (neighbours.count() + 1));
         add(own, 0);
         for (const Neighbour& neighbour : neighbours.table()) {
@@ -204,9 +211,19 @@ private:
         }
     }
 
+    [[nodiscard]] bool is_console(NodeId node) const {
+        const Neighbour* const known = neighbours_.find(node);
+        return node == neighbours_.self() ? own_.mobile : known != nullptr && known->is_mobile();
+    }
+
     void add(Hello hello, SlotSet deaf) {
+        for (Link& link : hello.links) {
+            if (consoles_ > 0 && !hello.mobile && is_console(link.from)) {
+                link.common = std::min(link.common, console_common_max);
+            }
+        }
         const float weight =
-            (hello.mobile ? mobile_weight : 1) +
+            (hello.mobile && consoles_ <= post_consoles ? mobile_weight : 1) +
             (neighbours_.spills() ? spill_hunger_weight : hunger_weight) * static_cast<float>(hello.hunger);
         change(listeners_.emplace_back(hello.links, deaf, neighbours_.self(), weight), 0, chosen_);
         usual_ += listeners_.back().hardship();
@@ -220,6 +237,7 @@ private:
 
     const Neighbours& neighbours_;
     const Hello& own_;
+    std::ptrdiff_t consoles_;  // the chooser and its neighbours
     SlotSet chosen_;
     SlotSet useful_ = 0;
     std::vector<Listener> listeners_;
