@@ -43,11 +43,16 @@ nothing on the other.
 **A dead end fools its parent.** A relay with one neighbour took 11 slots, which its parent counted as clean although they could never bring news. It is now
 held to three.
 
+**Twelve consoles at one post** took each other's slots until one went unheard and was dropped. Spare slots are now shared among consoles that stand together,
+their triple hardship applies only where there are three or fewer, and a link from a console counts as a neck. The last step took p99 at 10 a second from
+14.2, 7.1 and 3.7 s to 4.3 s, undelivered after 8 s of drain, and 2.7 s. So on one seed in three this field still stalls for 6 s.
+
 ## Wrong guesses
 
 - A steeper hardship (the ninth power instead of the cube) should lift the worst listener. It made the game unstable: every gain exceeded the inertia,
   nodes chose on stale hellos for ever, and the average node fell to 24 frames a second.
 - Tripling the weight of shortfall against that of links lifted the weakest percent from 39 to 41 frames a second, but left more nodes mute, and with that
   mended it gained no goodput.
+- Giving six slots at once to a console whose pieces pile up under heavy load made things worse: p99 6.4 and 4.8 s against 3.4 and 4.2.
 - Less inertia under load changed nothing beyond the noise.
 - Extra weight for hungry nodes changes nothing on an even field under the disc radio at 30 a second: they never lag by enough to ask.

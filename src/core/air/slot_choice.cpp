@@ -279,6 +279,33 @@ SlotSet claimed(const Neighbours& neighbours, SlotSet own, SlotSet allowed, Rand
     return awaits_its_claim || (rich & ~shared) == 0 ? own : one_of(rich & ~shared, random);
 }
 
+struct Bounds {
+    SlotSet allowed = 0;
+    int count_min = 0;
+    int count_max = 0;
+};
+
+// Takes, drops and moves slots at random. Returns where that led, and by how much the hardship fell.
+std::pair<SlotSet, float> search(SlotGame& game, SlotSet best, Bounds bounds, float daring, Random& random) {
+    const float before = game.hardship(best);
+    float lowest = before;
+    for (int attempt = 0; attempt < tries; ++attempt) {
+        const SlotSet taken =
+            attempt % 4 == 0 || best == bounds.allowed ? 0 : one_of(bounds.allowed & ~best, random);
+        const SlotSet dropped = attempt % 4 == 1 ? 0 : one_of(best, random);
+        const SlotSet tried = (best | taken) & ~dropped;
+        if (std::popcount(tried) < bounds.count_min || std::popcount(tried) > bounds.count_max) {
+            continue;
+        }
+        const float slack = daring * game.usual_hardship() * static_cast<float>(random.fraction());
+        if (const float hardship = game.hardship(tried); hardship < lowest + slack) {
+            best = tried;
+            lowest = hardship;
+        }
+    }
+    return {best, before - lowest};
+}
+
 }  // namespace
 
 SlotSet choose_slots(const Neighbours& neighbours, const Hello& own, SlotWishes wishes, Random& random) {
@@ -307,26 +334,10 @@ SlotSet choose_slots(const Neighbours& neighbours, const Hello& own, SlotWishes 
     if (wishes.haste > 0 && count_min == 1 && (best & useful) == 0) {
         return useful != 0 ? one_of(useful, random) : claimed(neighbours, best, allowed, random);
     }
-    const SlotSet start = best;
-    const float before = game.hardship(start);
-    float lowest = before;
     // Growing slowly keeps nodes that choose at the same moment from all taking the same free slots.
-    const int count_max = std::min(ration, std::popcount(start) + 2);
-    for (int attempt = 0; attempt < tries; ++attempt) {
-        const SlotSet taken = attempt % 4 == 0 || best == allowed ? 0 : one_of(allowed & ~best, random);
-        const SlotSet dropped = attempt % 4 == 1 ? 0 : one_of(best, random);
-        const SlotSet tried = (best | taken) & ~dropped;
-        if (std::popcount(tried) < count_min || std::popcount(tried) > count_max) {
-            continue;
-        }
-        const float slack = wishes.daring * game.usual_hardship() * static_cast<float>(random.fraction());
-        if (const float hardship = game.hardship(tried); hardship < lowest + slack) {
-            best = tried;
-            lowest = hardship;
-        }
-    }
-    return start != old || lowest < before + (wishes.daring - wishes.inertia) * game.usual_hardship() ? best
-                                                                                                      : old;
+    const Bounds bounds{allowed, count_min, std::min(ration, std::popcount(best) + 2)};
+    const auto [found, gain] = search(game, best, bounds, wishes.daring, random);
+    return best != old || gain > (wishes.inertia - wishes.daring) * game.usual_hardship() ? found : old;
 }
 
 }  // namespace emberline

@@ -177,7 +177,7 @@ void Beliefs::expect_marks_heard(std::uint64_t frontier_parcels) {
     }
 }
 
-float Beliefs::weight(Instant now, const Neighbour& neighbour, const Peer& peer, Stance stance) const {
+float Beliefs::weight(Instant now, const Neighbour& neighbour, const Peer& peer, Stance stance) {
     // Others leave a first plea to the forwarders.
     if (peer.plea > (stance.volunteers ? 0 : 1) && now - *peer.reported < plea_time) {
         return stance.heavy ? forwarder_weight : plea_weight;

@@ -20,6 +20,7 @@ public:
     void hear_report(Instant now, NeighbourIndex neighbour, const Report& report, std::span<const Term> terms,
                      const Stock& stock, bool heavy);
     // A neighbour sent a mix of these batches. Its report, already heard, says how much it had.
+    // `busy_slot` is the frame's slot, if the load is such that all its owners used it.
     void expect_heard(const Neighbours& neighbours, NeighbourIndex sender, BatchRange batches,
                       const Stock& stock, std::optional<Slot> busy_slot);
     void expect_mine_heard(const Neighbours& neighbours, BatchRange batches, const Stock& stock,
@@ -56,8 +57,8 @@ private:
     [[nodiscard]] Offer best_mix(Instant now, std::span<const float> weights, const Stock& stock);
     [[nodiscard]] Offer best_batch(Instant now, std::span<const float> weights, const Stock& stock,
                                    Batch first_open, Random& random);
-    [[nodiscard]] float weight(Instant now, const Neighbour& neighbour, const Peer& peer,
-                               Stance stance) const;
+    [[nodiscard]] static float weight(Instant now, const Neighbour& neighbour, const Peer& peer,
+                                      Stance stance);
 
     std::optional<Instant> straggler_heard_;
     PerNeighbour<Peer> peers_{};
