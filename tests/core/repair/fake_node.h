@@ -30,6 +30,7 @@ public:
     NodeConfig config;
     Lineup view;
     Marks known;
+    std::map<Stamp, std::uint64_t> counts;  // every lane's, where it can count
     std::size_t checkpoint_bytes = 700;
     std::size_t adoptions = 0;
     std::map<LogIndex, Bytes> entries;
@@ -39,13 +40,21 @@ public:
 
     [[nodiscard]] const Lineup& lineup() const override { return view; }
     [[nodiscard]] const Marks& marks() const override { return known; }
-    [[nodiscard]] std::optional<std::uint64_t> count_at(Lane /*lane*/, Stamp /*stamp*/) const override {
-        return {};
+    [[nodiscard]] std::optional<std::uint64_t> count_at(Lane /*lane*/, Stamp stamp) const override {
+        return counts.contains(stamp) ? std::optional{counts.at(stamp)} : std::nullopt;
     }
     [[nodiscard]] std::uint64_t backlog() const override { return 0; }
     void hear_parcel(Parcel /*parcel*/) override {}
-    void hear_mark(Lane /*lane*/, Mark /*mark*/) override {}
-    void hear_held(Seat /*seat*/, Stamp /*held*/) override {}
+    void hear_mark(Lane lane, Mark mark) override {
+        if (lane < known.sources.size() && mark.clock > known.sources[lane].clock) {
+            known.sources[lane] = mark;
+        }
+    }
+    void hear_held(Seat seat, Stamp held) override {
+        if (seat < known.held.size()) {
+            known.held[seat] = std::max(known.held[seat], held);
+        }
+    }
     void hear_tally(Tally /*tally*/) override {}
     void set_siting(const Siting& /*siting*/) override {}
     void set_marks_delay(Duration /*delay*/) override {}

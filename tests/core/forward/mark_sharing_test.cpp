@@ -1,0 +1,84 @@
+#include "core/forward/mark_sharing.h"
+
+#include <gtest/gtest.h>
+
+#include "core/repair/fake_node.h"
+
+namespace emberline {
+namespace {
+
+constexpr Stamp base = 900;
+constexpr Origin origin{.slot = 1000};
+constexpr std::size_t ample_bits = 2000;
+
+// A node in the largest view, whose sources have each stamped 40 parcels through its frontier.
+struct Sharer {
+    Sharer() {
+        node.view = {.lanes = std::vector(consoles_max, NodeId{2}),
+                     .seats = std::vector(voters_max, NodeId{3})};
+        node.known = {std::vector(consoles_max, Mark{base, 40}), std::vector(voters_max, base), base,
+                      report.frontier, report.frontier};
+        node.counts = {{base, 40}};
+    }
+
+    Report report{.frontier = {base, 40 * consoles_max}};
+    testing::FakeNode node{NodeId{1}};
+    MarkSharing sharing{node};
+};
+
+TEST(MarkSharing, ACountArrivesExactlyWithOrWithoutABase) {
+    for (const std::optional<Stamp> from : {std::optional{base}, std::optional<Stamp>{}}) {
+        Sharer sender;
+        Sharer hearer;
+        sender.node.known.sources[5] = {990, 43};
+        sender.node.known.held[2] = 950;
+        hearer.sharing.hear(sender.sharing.choose(origin, sender.report, from, ample_bits));
+        EXPECT_EQ(hearer.node.known.sources, sender.node.known.sources);
+        EXPECT_EQ(hearer.node.known.held, sender.node.known.held);
+    }
+}
+
+TEST(MarkSharing, ANodeThatCannotCountToTheBaseSkipsTheMarkRatherThanGuess) {
+    Sharer sender;
+    Sharer behind;
+    behind.node.counts.clear();
+    sender.node.known.sources[5] = {990, 43};
+    sender.node.known.held[2] = 950;
+    behind.sharing.hear(sender.sharing.choose(origin, sender.report, base, ample_bits));
+    EXPECT_EQ(behind.node.known.sources[5], (Mark{base, 40}));
+    EXPECT_EQ(behind.node.known.held[2], 950);
+}
+
+TEST(MarkSharing, WhenRoomIsShortEveryMarkGetsItsTurn) {
+    constexpr std::size_t room_bits = 100;
+    Sharer sender;
+    Sharer hearer;
+    std::ranges::fill(sender.node.known.sources, Mark{990, 41});
+    std::ranges::fill(sender.node.known.held, 950);
+    for (Origin frame = origin; frame.slot < origin.slot + 12; ++frame.slot) {
+        const MarkList list = sender.sharing.choose(frame, sender.report, base, room_bits);
+        BitWriter out;
+        write_marks(out, frame, sender.report, list);
+        EXPECT_LE(out.bit_count(), room_bits);
+        hearer.sharing.hear(list);
+    }
+    EXPECT_EQ(hearer.node.known.sources, sender.node.known.sources);
+    EXPECT_EQ(hearer.node.known.held, sender.node.known.held);
+}
+
+TEST(MarkSharing, AClockIsNewsOnlyUntilItHasBeenSentPastTheNewestParcel) {
+    constexpr Stamp newest_parcel = 960;
+    Sharer sender;
+    const auto send = [&] { std::ignore = sender.sharing.choose(origin, sender.report, base, ample_bits); };
+    send();
+    EXPECT_EQ(sender.sharing.news_value(newest_parcel), 0);
+
+    sender.node.known.sources[5].clock = 970;
+    EXPECT_GT(sender.sharing.news_value(newest_parcel), 0);
+    send();
+    sender.node.known.sources[5].clock = 999;
+    EXPECT_EQ(sender.sharing.news_value(newest_parcel), 0);
+}
+
+}  // namespace
+}  // namespace emberline
