@@ -21,20 +21,10 @@ namespace {
 // Every id of the largest cluster, with its comma.
 constexpr std::size_t body_bytes_max = 6 * airlink::cluster_nodes_max;
 
-// They hold no data, and a browser cannot send a token for them.
-std::optional<HttpResponse> page_file(const std::string& path) {
-    constexpr std::string_view script_type = "text/javascript; charset=utf-8";
-    static const std::map<std::string, std::pair<std::string_view, std::string_view>> files{
-        {"/", {"text/html; charset=utf-8", embedded::cluster_html}},
-        {"/cluster.css", {"text/css; charset=utf-8", embedded::cluster_css}},
-        {"/cluster.js", {script_type, embedded::cluster_js}},
-        {"/map.js", {script_type, embedded::map_js}}};
-    const auto file = files.find(path);
-    if (file == files.end()) {
-        return std::nullopt;
-    }
-    return HttpResponse{.content_type = file->second.first, .body = std::string{file->second.second}};
-}
+constexpr std::array page_files{PageFile{"/", html_type, embedded::cluster_html},
+                                PageFile{"/cluster.css", style_type, embedded::cluster_css},
+                                PageFile{"/cluster.js", script_type, embedded::cluster_js},
+                                PageFile{"/map.js", script_type, embedded::map_js}};
 
 HttpResponse no_such_request() {
     return error_response(HttpStatus::not_found, "not_found",
@@ -60,14 +50,7 @@ PageServer::PageServer(const Scenario& scenario, Runner& runner, const HostPort&
 }
 
 void PageServer::handle(const HttpRequest& request, const ExchangePointer& exchange) {
-    std::optional<HttpResponse> answer = check_site(request, {host_name_});
-    if (!answer && request.method == "GET") {
-        answer = page_file(request.path);
-    }
-    if (!answer) {
-        answer = check_token(request, token_);
-    }
-    if (answer) {
+    if (auto answer = guard_request(request, {host_name_}, token_, page_files)) {
         exchange->reply(std::move(*answer));
     } else if (request.method == "POST" && request.path == "/v1/send") {
         send(request, exchange);

@@ -17,22 +17,9 @@
 namespace emberline {
 namespace {
 
-// The page's files hold no data, and a browser cannot send a token for them.
-std::optional<HttpResponse> page_file(std::string_view path) {
-    const auto file = [](std::string_view type, std::string_view content) {
-        return HttpResponse{.content_type = type, .body = std::string{content}};
-    };
-    if (path == "/") {
-        return file("text/html; charset=utf-8", embedded::console_html);
-    }
-    if (path == "/console.js") {
-        return file("text/javascript; charset=utf-8", embedded::console_js);
-    }
-    if (path == "/console.css") {
-        return file("text/css; charset=utf-8", embedded::console_css);
-    }
-    return std::nullopt;
-}
+constexpr std::array page_files{PageFile{"/", html_type, embedded::console_html},
+                                PageFile{"/console.css", style_type, embedded::console_css},
+                                PageFile{"/console.js", script_type, embedded::console_js}};
 
 // If `path` fits `pattern`, the number that stands for its #, or 0 if it has none.
 std::optional<std::uint64_t> match(std::string_view pattern, std::string_view path) {
@@ -84,13 +71,7 @@ std::vector<Api::Route> Api::make_routes() {
 
 void Api::handle(const HttpRequest& request, const ExchangePointer& exchange) {
     try {
-        std::optional<HttpResponse> answer = check_site(request, host_names_);
-        if (!answer && request.method == "GET") {
-            answer = page_file(request.path);
-        }
-        if (!answer) {
-            answer = check_token(request, token_);
-        }
+        std::optional<HttpResponse> answer = guard_request(request, host_names_, token_, page_files);
         answer ? exchange->reply(std::move(*answer)) : route(request, exchange);
     } catch (const InputError& error) {
         exchange->reply(error_response(HttpStatus::bad_request, "invalid", error.what()));

@@ -19,8 +19,8 @@ bool is_our_name(const std::string& host, const std::vector<std::string>& host_n
     return !not_an_address || matches("localhost") || std::ranges::any_of(host_names, matches);
 }
 
-}  // namespace
-
+// Refuses what a browser sends for another site's page: from its origin, or to a name that it has pointed
+// at this node (DNS rebinding).
 std::optional<HttpResponse> check_site(const HttpRequest& request,
                                        const std::vector<std::string>& host_names) {
     // Browsers always send a Host, so its absence is no danger.
@@ -50,6 +50,21 @@ std::optional<HttpResponse> check_token(const HttpRequest& request, std::string_
         return error_response(HttpStatus::unauthorized, "wrong_token", "that is not this node's token");
     }
     return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<HttpResponse> guard_request(const HttpRequest& request,
+                                          const std::vector<std::string>& host_names, std::string_view token,
+                                          std::span<const PageFile> page) {
+    if (auto refusal = check_site(request, host_names)) {
+        return refusal;
+    }
+    const auto file = std::ranges::find(page, request.path, &PageFile::path);
+    if (request.method == "GET" && file != page.end()) {
+        return HttpResponse{.content_type = file->content_type, .body = std::string{file->content}};
+    }
+    return check_token(request, token);
 }
 
 }  // namespace emberline

@@ -1,18 +1,30 @@
-// Who may use the API. Each check gives its refusal, or nothing.
+// Who may use an API, and what anyone may fetch.
 #pragma once
 
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "daemon/http/exchange.h"
 
 namespace emberline {
 
-// Refuses what a browser sends for another site's page: from its origin, or to a name that it has pointed
-// at this node (DNS rebinding). Addresses, "localhost" and `host_names` are ours.
-[[nodiscard]] std::optional<HttpResponse> check_site(const HttpRequest& request,
-                                                     const std::vector<std::string>& host_names);
+inline constexpr std::string_view html_type = "text/html; charset=utf-8";
+inline constexpr std::string_view style_type = "text/css; charset=utf-8";
+inline constexpr std::string_view script_type = "text/javascript; charset=utf-8";
 
-[[nodiscard]] std::optional<HttpResponse> check_token(const HttpRequest& request, std::string_view token);
+// A page's files hold no data, and a browser cannot send a token for them.
+struct PageFile {
+    std::string_view path;
+    std::string_view content_type;
+    std::string_view content;
+};
+
+// Gives a refusal or one of the page's files; nothing if the request has the token, and may go on.
+// Addresses, "localhost" and `host_names` are ours.
+[[nodiscard]] std::optional<HttpResponse> guard_request(const HttpRequest& request,
+                                                        const std::vector<std::string>& host_names,
+                                                        std::string_view token,
+                                                        std::span<const PageFile> page);
 
 }  // namespace emberline
