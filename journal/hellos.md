@@ -46,3 +46,6 @@ Twenty nodes in one yard stalled for 14 s at 3 a second, and 600 delivered nothi
 The second cure alone made things worse (79% of frames collided), since it came with shorter hellos. With the first four, the yard
 of 20 had a p99 of 1.7 s, but a yard of 100 still lost its order on some runs. With all five, 600 nodes in one yard have a p99 of
 1.4 s at 3 a second and 2.5 s at 20.
+
+Counting as rivals only the nodes with nearly the same neighbours was not enough. In an even field of degree 20 there are none, a
+quarter of all roles changed every 10 s for ever, and p99 at 10 a second was 10.7 s. Rivals now also grow with the square of the degree.

@@ -29,6 +29,9 @@ constexpr Duration busy_silence = 3s;
 constexpr float busy_silence_frames = 10;
 constexpr int false_absences_max = 4;
 constexpr Duration absent_silence = 45s;
+// From this many strong links on, slots are rationed. A neighbour's links count for less.
+constexpr float dense_links = 19;
+constexpr float dense_links_to_stay = 17;
 constexpr float neighbour_density_share = 0.7F;
 constexpr float spilling_weak_share = 0.05F;
 constexpr Duration crowd_memory = 120s;
@@ -204,6 +207,7 @@ bool Neighbours::review(Instant now) {
         weak += neighbour.is_listed() ? 1 - chance_alone(neighbour.signal_db) : 0;
     }
     weak_share_ = weak / static_cast<float>(1 + count());
+    dense_ = density() >= (dense_ ? dense_links_to_stay : dense_links);
     if (crowded_at_ && now - *crowded_at_ > crowd_memory) {
         crowded_at_.reset();
     }

@@ -85,8 +85,8 @@ public:
     [[nodiscard]] float weak_share() const { return weak_share_; }
     // Whether frames here carry further than they can be read, as weak links show.
     [[nodiscard]] bool spills() const;
-    // How many senders compete here, or for a fixed neighbour that has far more.
-    [[nodiscard]] float density() const;
+    // Whether there are too few slots to go round, here or at a fixed neighbour.
+    [[nodiscard]] bool is_dense() const { return dense_ || is_crowded(); }
     [[nodiscard]] const Reach& reach() const;
     // Forwarders first, and then the strongest, in case they do not all fit a hello.
     [[nodiscard]] std::vector<Link> links() const;
@@ -97,6 +97,7 @@ private:
     NeighbourIndex make_room(Instant now);
     [[nodiscard]] Neighbour newcomer(const Origin& origin, unsigned counter, float signal_db) const;
     void complete(Hello& hello, const Neighbour& sender) const;
+    [[nodiscard]] float density() const;
     void list(NeighbourIndex index, Neighbour neighbour);
     [[nodiscard]] NeighbourIndex index_of(NodeId id) const;
     [[nodiscard]] bool is_absent(Instant now, const Neighbour& neighbour) const;
@@ -106,6 +107,7 @@ private:
     bool mobile_;
     float weak_share_ = 0;
     std::optional<Instant> congested_;  // since when
+    bool dense_ = false;
     bool forwarders_changed_ = false;
     std::vector<Neighbour> table_;
     std::vector<NodeId> ids_;  // the table's, packed for the search that every frame makes

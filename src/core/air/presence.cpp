@@ -33,12 +33,10 @@ constexpr int change_hellos = 2;
 constexpr int hunger_hellos = 3;    // where a hungry node is likely to be hard to hear
 constexpr int farewell_hellos = 4;  // so that nearly all of a crowd learn that a forwarder has retired
 
-// From this many links on, slots are rationed, and moves are made one at a time.
-constexpr float dense_links = 19;
-constexpr float dense_links_to_stay = 17;
-constexpr float dense_turn_share = 0.4F;
+constexpr float dense_turn_share = 0.4F;  // so that moves come one at a time
 constexpr int dense_forwarder_slots = 6;  // and half that in a crowd, where every console and voter needs one
 constexpr float twin_share = 0.85F;       // of its neighbours, that a rival for its role hears too
+constexpr float unrivalled_links = 11;    // in an even field, rivals grow with the square of this
 constexpr float crowd_rivals = 512;
 constexpr int crowd_busy_carriers = 5;
 
@@ -94,15 +92,15 @@ void Presence::follow_load(Instant now, Neighbours& neighbours) {
 }
 
 void Presence::look_around(Instant now, Neighbours& neighbours) {
-    own_.crowded = neighbours.is_crowded();
-    const bool was_guest = is_guest();
-    dense_ = own_.crowded || neighbours.density() >= (dense_ ? dense_links_to_stay : dense_links);
-    if (is_guest() != was_guest) {
-        owe_hellos(change_hellos);
-        unsettled_ = true;
-    }
     if (neighbours.review(now)) {
         owe_hellos(load_.heavy ? 0 : 1);
+        unsettled_ = true;
+    }
+    own_.crowded = neighbours.is_crowded();
+    const bool was_guest = is_guest();
+    dense_ = neighbours.is_dense();
+    if (is_guest() != was_guest) {
+        owe_hellos(change_hellos);
         unsettled_ = true;
     }
     if (std::abs(load_.hunger - own_.hunger) > 1) {
@@ -147,7 +145,9 @@ void Presence::choose_role(const Neighbours& neighbours) {
     });
     // A crowd that has just been switched on is too loud to be counted, but its carrier shows it.
     const bool in_crowd = own_.crowded || busy_carriers_ >= crowd_busy_carriers;
-    const float rivals = in_crowd && !own_.duty.forwarder ? crowd_rivals : static_cast<float>(twins);
+    const float size = static_cast<float>(own_.links.size()) / unrivalled_links;
+    const float rivals =
+        in_crowd && !own_.duty.forwarder ? crowd_rivals : std::max(static_cast<float>(twins), size * size);
     if (random_.chance(std::exp2(static_cast<float>(doubts_++)) / std::max(1.F, rivals))) {
         own_.duty.forwarder = !own_.duty.forwarder;
         doubts_ = 0;

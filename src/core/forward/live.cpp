@@ -214,7 +214,9 @@ int Live::slots_needed(Instant now) const {
     const float spare =
         console_ && !heavy_ ? console_slots + spare_slots_per_own_rate * own_tempo_.steady_rate(now) : 1;
     const auto consoles_here = 1 + std::ranges::count_if(neighbours_.table(), &Neighbour::is_mobile);
-    const float room = std::clamp(post_slots / static_cast<float>(consoles_here), 1.F, spare_slots_max);
+    const float room = neighbours_.is_dense()
+                           ? 1
+                           : std::clamp(post_slots / static_cast<float>(consoles_here), 1.F, spare_slots_max);
     return static_cast<int>(std::max(own, std::min(spare, room)));
 }
 
