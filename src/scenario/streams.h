@@ -12,8 +12,7 @@ enum class Stream : std::uint8_t {
     boot,
     clock,
     link_loss,
-    air,
-    node,
+    node = 7,  // the numbers go into the seeds, so they never change
     disk
 };
 
