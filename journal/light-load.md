@@ -78,3 +78,15 @@ frame rise from 1.2 to 4: data fell from 0.50 to 0.43. The outcome keeps a low p
 Carrier with no frame in a forwarder's slot is a hint that a flood passed unheard. Without the hint, p90 at one a
 second rose from 4.7 to 7.2 s. Acting on a single such frame at any time cost 0.23 more, so one is enough only
 while an outcome is due.
+
+## Small meshes do without
+
+An errand costs about as many frames in any mesh, and a small one has few nodes to share them. With 100 nodes, on
+two seeds, cost at three commands a second was 1.11 with errands and 1.11 without. At one a second it was 1.2
+against 2.6, still twice the promise, while p99 rose from 2.1 to 6.6 s and a lost console or voter went unnoticed
+for seconds longer: eleven lost consoles stalled the last for 6 s, and a fire stalled the order for up to 46 s.
+With 300 nodes errands gave 0.77 against 2.0.
+
+The hub's remoteness cannot tell the two apart, as voters gather in the middle of any field: it was 3.75 to 5 with
+100 nodes, and 5 to 6.25 with 600. So provisioning tells every node the size of the mesh at its founding, and errands
+need 200. The price is that a mesh founded small and grown large keeps flooding its marks.

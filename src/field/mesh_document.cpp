@@ -32,6 +32,7 @@ std::string checksum(const json& document) {
 json mesh_to_json(const Bundle& bundle) {
     json document{{"mesh", hex_name(bundle.config.mesh)},
                   {"key", key_to_hex(bundle.config.key)},
+                  {"nodes_at_founding", bundle.config.nodes_at_founding},
                   {"founders", json::array()}};
     for (const Founder& founder : bundle.config.founders) {
         document["founders"].push_back({{"node", founder.node}, {"boot", hex_name(founder.boot)}});
@@ -48,6 +49,7 @@ Bundle mesh_from_json(const json& document) {
     Bundle bundle;
     bundle.config.mesh = from_hex<MeshId>(document.at("mesh"));
     bundle.config.key = key_from_hex(document.at("key").get<std::string>());
+    bundle.config.nodes_at_founding = document.value("nodes_at_founding", std::size_t{0});
     for (const json& founder : document.at("founders")) {
         bundle.config.founders.push_back(
             {node_from_json(founder.at("node")), from_hex<BootId>(founder.at("boot"))});

@@ -107,8 +107,10 @@ Bundle draw_mesh(const Roster& roster, std::span<const NodeId> not_founders) {
     if (candidates.empty()) {
         throw InputError("no node is left to found the mesh");
     }
-    return {.config = {
-                .mesh = MeshId{fresh_number()}, .key = fresh_key(), .founders = choose_founders(candidates)}};
+    return {.config = {.mesh = MeshId{fresh_number()},
+                       .key = fresh_key(),
+                       .founders = choose_founders(candidates),
+                       .nodes_at_founding = roster.units.size()}};
 }
 
 Provisioned found_mesh(const Bundle& mesh, const Roster& roster, const fs::path& folder,

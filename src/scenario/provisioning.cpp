@@ -45,7 +45,8 @@ std::vector<NodeConfig> provision_run(const Scenario& scenario) {
                            key,
                            founders,
                            {},
-                           {scenario.radio.turnaround, scenario.radio.timing_error}});
+                           {scenario.radio.turnaround, scenario.radio.timing_error},
+                           roster.size()});
     }
     return configs;
 }

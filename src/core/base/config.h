@@ -28,6 +28,7 @@ struct NodeConfig {
     std::vector<Founder> founders;
     Inheritance inheritance;
     RadioTiming radio;
+    std::size_t nodes_at_founding = 0;  // the same in every bundle, however the mesh grows
 };
 
 }  // namespace emberline

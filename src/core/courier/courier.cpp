@@ -14,6 +14,9 @@ constexpr float trust_rate_max = 6.1F;
 constexpr float errand_rate_max = 6.3F;
 // In a mesh only a few hops wide, errands cost more than the floods that they save.
 constexpr float remoteness_min = 3.5F;
+// Errands cost about as many frames in any mesh. Shared among fewer nodes than this, they cannot keep the
+// cost promise, so it is not worth making commands wait and noticing failures later.
+constexpr std::size_t nodes_min = 200;
 
 // A round starts early once this many parcels wait.
 constexpr int round_parcels_max = 8;
@@ -47,7 +50,8 @@ Courier::Courier(const TransportContext& context, const Neighbours& neighbours, 
                  const Tempo& tempo, Seed seed)
     : order_(context.order),
       neighbours_(neighbours),
-      turns_quickly_(context.config.radio.turnaround + carrier_window <= delay_step),
+      suits_mesh_(context.config.nodes_at_founding >= nodes_min &&
+                  context.config.radio.turnaround + carrier_window <= delay_step),
       self_(neighbours.self()),
       stock_(stock),
       tempo_(tempo),
@@ -70,8 +74,8 @@ void Courier::on_view_change() {
 bool Courier::is_in_use(Instant now, float rate_max) const {
     const auto hub = routes_.hub();
     // Takers give way by sensing each other, which weak links make unreliable, and a slow radio impossible.
-    return turns_quickly_ && !neighbours_.spills() && hub &&
-           routes_.ways()[*hub].remoteness >= remoteness_min && tempo_.is_below(now, rate_max);
+    return suits_mesh_ && !neighbours_.spills() && hub && routes_.ways()[*hub].remoteness >= remoteness_min &&
+           tempo_.is_below(now, rate_max);
 }
 
 std::optional<Slot> Courier::round_start(Stamp after) const {

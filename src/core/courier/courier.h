@@ -57,7 +57,7 @@ private:
 
     OrderFeed& order_;
     const Neighbours& neighbours_;
-    bool turns_quickly_;
+    bool suits_mesh_;
     NodeId self_;
     const Stock& stock_;
     const Tempo& tempo_;
