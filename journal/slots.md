@@ -54,5 +54,7 @@ their triple hardship applies only where there are three or fewer, and a link fr
 - Tripling the weight of shortfall against that of links lifted the weakest percent from 39 to 41 frames a second, but left more nodes mute, and with that
   mended it gained no goodput.
 - Giving six slots at once to a console whose pieces pile up under heavy load made things worse: p99 6.4 and 4.8 s against 3.4 and 4.2.
+- Letting a busy console own up to ten spare slots instead of six did nothing at 10 a second (mean p99 2.20 against 2.16 s, four seeds), and took the p99
+  of a burst of 30 from 3.1, 3.7, 3.8 and 4.4 s to 5.0, 4.4, 5.9 and 7.3 s.
 - Less inertia under load changed nothing beyond the noise.
 - Extra weight for hungry nodes changes nothing on an even field under the disc radio at 30 a second: they never lag by enough to ask.

@@ -43,10 +43,8 @@ constexpr int heavy_marks_bits_min = 24;
 constexpr float hunger_memory_slots = 30;
 constexpr float spill_rows_per_hunger = 2;  // rows come half as fast where frames spill
 constexpr float rows_per_hunger = 4;
-constexpr float console_slots = 6;
-constexpr float spare_slots_per_own_rate = 0.9F;
-constexpr float spare_slots_max = 10;
-constexpr float post_slots = 26;  // for all the consoles that stand together
+constexpr float console_slots = 6;  // more would starve its neighbours when a burst begins
+constexpr float post_slots = 26;    // for all the consoles that stand together
 constexpr float slots_per_own_rate = 0.7F;
 
 std::span<const Term> span_of(const auto& terms) {
@@ -211,13 +209,11 @@ bool Live::is_heavy(Instant now) const {
 // driving keeps making stale. So it owns spare ones, while the air has room for them.
 int Live::slots_needed(Instant now) const {
     const float own = slots_per_own_rate * own_tempo_.quick_rate(now);
-    const float spare =
-        console_ && !heavy_ ? console_slots + spare_slots_per_own_rate * own_tempo_.steady_rate(now) : 1;
     const auto consoles_here = 1 + std::ranges::count_if(neighbours_.table(), &Neighbour::is_mobile);
-    const float room = neighbours_.is_dense()
-                           ? 1
-                           : std::clamp(post_slots / static_cast<float>(consoles_here), 1.F, spare_slots_max);
-    return static_cast<int>(std::max(own, std::min(spare, room)));
+    const float spare = console_ && !heavy_ && !neighbours_.is_dense()
+                            ? std::min(console_slots, post_slots / static_cast<float>(consoles_here))
+                            : 1;
+    return static_cast<int>(std::max({1.F, own, spare}));
 }
 
 Load Live::load(Instant now) const {
