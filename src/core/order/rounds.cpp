@@ -7,8 +7,9 @@ namespace emberline::ordering {
 namespace {
 // Promises in, the proposal out, acceptances in, and one to spare.
 constexpr int round_crossings = 4;
-// A leader that has not even promised by then is gone.
-constexpr int leaderless_round_crossings = 2;
+// A leader that has not even promised by then is gone. It is not counted in crossings: the waits for clocks,
+// which measure those, are longest just when nodes are failing, and notices are no slower then.
+constexpr Duration leaderless_round_time = std::chrono::seconds{2};
 // Rounds lengthen until one is long enough, whatever the mesh's real speed.
 constexpr int extra_crossings_max = 60;
 // If any answer may come from an old disk, every further answer makes the outcome surer.
@@ -76,8 +77,8 @@ bool Rounds::has_failed(Timers& timers, Ballot ballot) {
     }
     saw_majority_ = present >= view.majority();
     const bool led = is_in_round(leader_seat(view, ballot.round), ballot.round);
-    const int crossings = led ? round_crossings : leaderless_round_crossings;
-    const Duration length = lag_.crossing() * (crossings + std::min(2 * rounds_failed_, extra_crossings_max));
+    const Duration length = (led ? round_crossings * lag_.crossing() : leaderless_round_time) +
+                            std::min(2 * rounds_failed_, extra_crossings_max) * lag_.crossing();
     return majority_in_round_.lasted(timers, saw_majority_,
                                      length + (memory_ == Memory::named ? Duration{} : restart_allowance));
 }
