@@ -2,6 +2,7 @@
 
 import argparse
 import os
+import resource
 import shutil
 import signal
 import sys
@@ -121,6 +122,8 @@ def make_parser() -> argparse.ArgumentParser:
 
 if __name__ == "__main__":
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that it too ends every node.
+    files_max = resource.getrlimit(resource.RLIMIT_NOFILE)[1]  # Each node and each waiting sender takes some.
+    resource.setrlimit(resource.RLIMIT_NOFILE, (files_max, files_max))
     arguments = make_parser().parse_args()
     try:
         sys.exit(0 if arguments.act(arguments) else 1)
