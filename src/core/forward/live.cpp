@@ -8,44 +8,18 @@ using namespace std::chrono_literals;
 
 namespace {
 
-// From this load on the weakest nodes need every slot. Below it, mixing batches is quicker and cheaper.
-constexpr float heavy_rate = 25;
-// A load that is still climbing may well get there, and falling behind at its start is slow to mend.
-constexpr float surge_rate = 12;
-constexpr float surge_ratio = 1.6F;
-constexpr int surge_backlog = 56;
-constexpr std::uint64_t heavy_backlog = 40;
-// A node that is stuck catches up by other means, and must not hold back the consoles meanwhile.
-constexpr Duration starving_time = 1s;
-constexpr Duration stuck_time = 3s;
-// While parcels wait, forwarders speak this often whatever the price, so no lost mark stops the order.
-constexpr Duration trickle_gap = 2s;
-// And once in this many pieces, so that their neighbours can tell that they live.
-constexpr int silent_pieces_max = 5;
+// A console stamps no further ahead of its slots than this.
 constexpr int unsent_max = 3;
+// For this long after a piece starts here, this node repeats it as a forwarder would.
 constexpr Duration originating_time = 400ms;
-constexpr float light_price = 6;
-constexpr float last_chance_price = 1;
-constexpr float first_frame_price = 4;
-constexpr float leaf_share = 0.22F;
+// A fresh piece, or an answer to a plea, is worth more than this, and goes at any price.
 constexpr float urgent_value = 6;
-constexpr std::uint64_t in_service_pieces = 12;
-
-constexpr float news_min = 0.4F;
-constexpr float stability_share = 0.3F;
-constexpr Duration news_doubling = 25ms;
 
 constexpr Duration mending_time = 800ms;
-constexpr int light_span_max = 7;
+constexpr int mixed_span_max = 7;  // as many batches as wait for one round
 constexpr int marks_bits_min = 70;
 // A node far short of a batch needs a long recipe to pass anything on, and marks can wait until it is not.
 constexpr int heavy_marks_bits_min = 24;
-constexpr float hunger_memory_slots = 30;
-constexpr float spill_rows_per_hunger = 2;  // rows come half as fast where frames spill
-constexpr float rows_per_hunger = 4;
-constexpr float console_slots = 6;  // more would starve its neighbours when a burst begins
-constexpr float post_slots = 26;    // for all the consoles that stand together
-constexpr float slots_per_own_rate = 0.7F;
 
 std::span<const Term> span_of(const auto& terms) {
     return {terms.data(), terms.size()};
@@ -59,13 +33,11 @@ Live::Live(const TransportContext& context, Neighbours& neighbours, Seed seed)
       console_(context.config.role == Role::console),
       random_(seed),
       marks_(order_),
-      budget_(context.now),
+      gauge_(context, neighbours, shortfall_),
+      pricing_(context.now, order_, neighbours, marks_, gauge_.tempo()),
       admission_(context.now),
-      tempo_(context.now),
-      own_tempo_(context.now),
-      courier_(context, neighbours, stock_, tempo_, random_.split()),
+      courier_(context, neighbours, stock_, gauge_.tempo(), random_.split()),
       view_(order_.lineup().number),
-      spoke_(context.now),
       originating_until_(context.now) {}
 
 void Live::follow_view() {
@@ -84,13 +56,12 @@ void Live::follow_view() {
     marks_.reset();
 }
 
-void Live::count_pieces(Instant now, int pieces) {
+void Live::count_pieces(Instant now, int pieces, bool own) {
     for (int piece = 0; piece < pieces; ++piece) {
         neighbours_.count_piece();
     }
-    pieces_ += pieces;
-    budget_.earn(now, pieces);
-    tempo_.count(now, pieces);
+    pricing_.earn(now, pieces);
+    gauge_.count(now, pieces, own);
 }
 
 void Live::follow_order(Instant now, Slot slot) {
@@ -108,8 +79,7 @@ void Live::flood(Instant now, const Parcel& parcel) {
     for (Parcel& other : completed) {
         order_.hear_parcel(std::move(other));
     }
-    count_pieces(now, pieces);
-    own_tempo_.count(now, console_ ? pieces : 0);
+    count_pieces(now, pieces, true);
     admission_.note_stamped(pieces);
     unsent_.insert(unsent_.end(), pieces, batch_of(parcel.stamp));
 }
@@ -134,7 +104,7 @@ void Live::note_frame(const Neighbours::Heard& heard) {
         courier_.routes().forget(heard.index);
     }
     const auto& hello = neighbours_.table()[heard.index].hello;
-    budget_.pay(heard.frames, hello ? hello->links.size() : neighbours_.count());
+    pricing_.budget().pay(heard.frames, hello ? hello->links.size() : neighbours_.count());
 }
 
 bool Live::hear(Instant now, Incoming& frame) {
@@ -149,12 +119,12 @@ bool Live::hear(Instant now, Incoming& frame) {
 
     std::vector<Parcel> parcels;
     if (stock_.add(now, span_of(terms), symbol, parcels)) {
-        count_pieces(now, 1);
+        count_pieces(now, 1, false);
         shortfall_.note_progress();
         const bool is_oldest =
             PieceName::of(terms.front().column).batch <= batch_of(order_.marks().holding.through + 1);
         // Under heavy load a leap to a checkpoint costs far more than waiting to be served.
-        progressed_ = is_oldest || heavy_ || neighbours_.spills();
+        progressed_ = is_oldest || gauge_.is_heavy() || neighbours_.spills();
     }
     for (Parcel& parcel : parcels) {
         order_.hear_parcel(std::move(parcel));
@@ -174,17 +144,16 @@ bool Live::hear(Instant now, Incoming& frame) {
             return true;
         }
     }
-    frontier_news_.hear(neighbours_, frame.heard.index, report.frontier.parcels,
-                        order_.marks().frontier.parcels);
+    pricing_.hear_frontier(frame.heard.index, report.frontier.parcels);
 
     admission_.hear_backlog(frame.origin.slot, report.backlog);
-    beliefs_.hear_report(now, frame.heard.index, report, span_of(terms), stock_, heavy_);
+    beliefs_.hear_report(now, frame.heard.index, report, span_of(terms), stock_, gauge_.is_heavy());
     shortfall_.hear_report(now, report, stock_, order_.marks());
     if (!terms.empty()) {
         const BatchRange batches{PieceName::of(terms.front().column).batch,
                                  PieceName::of(terms.back().column).batch};
         beliefs_.expect_heard(neighbours_, frame.heard.index, batches, stock_,
-                              heavy_ ? std::optional{frame.origin.slot} : std::nullopt);
+                              gauge_.is_heavy() ? std::optional{frame.origin.slot} : std::nullopt);
     }
     return true;
 }
@@ -193,69 +162,14 @@ void Live::note_backlog(Instant now, Slot slot) {
     const Stamp frontier = order_.marks().frontier.through;
     // In pieces, where that is more than in parcels.
     const auto backlog = std::max<std::uint64_t>(order_.backlog(), stock_.width_after(batch_of(frontier)));
-    admission_.note_progress(
-        slot, {backlog, (slot - frontier) * stamp_tick, tempo_.quick_rate(now), neighbours_.spills()});
-    worst_backlog_ = admission_.worst_backlog(slot);
-}
-
-bool Live::is_heavy(Instant now) const {
-    const float rate = tempo_.quick_rate(now);
-    return rate >= heavy_rate || (rate >= surge_rate && worst_backlog_ >= surge_backlog) ||
-           rate >= std::max(surge_rate, surge_ratio * tempo_.steady_rate(now)) ||
-           (order_.backlog() >= heavy_backlog && shortfall_.stuck_for(now) < stuck_time);
-}
-
-// Everything that a console stamps must cross its first hop, in slots that it chose on a map that its own
-// driving keeps making stale. So it owns spare ones, while the air has room for them.
-int Live::slots_needed(Instant now) const {
-    const float own = slots_per_own_rate * own_tempo_.quick_rate(now);
-    const auto consoles_here = 1 + std::ranges::count_if(neighbours_.table(), &Neighbour::is_mobile);
-    const float spare = console_ && !heavy_ && !neighbours_.is_dense()
-                            ? std::min(console_slots, post_slots / static_cast<float>(consoles_here))
-                            : 1;
-    return static_cast<int>(std::max({1.F, own, spare}));
-}
-
-Load Live::load(Instant now) const {
-    return {.in_service = pieces_ >= in_service_pieces,
-            .heavy = is_heavy(now),
-            .originates = std::ranges::count(order_.lineup().seats, neighbours_.self()) > 0,
-            .slots_needed = slots_needed(now),
-            .starved = shortfall_.behind_for(now) > starving_time,
-            .hunger = std::min(
-                hunger_max,
-                static_cast<int>(hunger_ / (neighbours_.spills() ? spill_rows_per_hunger : rows_per_hunger))),
-            .berths = neighbours_.is_crowded() ? berths_in(order_.lineup(), neighbours_.self()) : Berths{}};
-}
-
-float Live::marks_value(Instant now) {
-    const float stability = frontier_news_.value(neighbours_, order_.marks().frontier.parcels);
-    if (in_rounds_) {
-        return stability;
-    }
-    // News waits a little for a piece to ride on, and the dearer frames are, the longer.
-    const float news = stability_share * stability + marks_.news_value(stock_.newest_stamp());
-    news_since_ = news > news_min ? news_since_.value_or(now) : std::optional<Instant>{};
-    return news * (1 + std::chrono::duration<float>(now - news_since_.value_or(now)) / news_doubling);
-}
-
-// A neighbour that a forwarder passes over senses nothing, so it cannot ask. A piece will be mended by a
-// later flood, if one is coming, but nothing follows the outcome of a round.
-float Live::price(Instant now, bool forwarder) const {
-    const bool has_piece = pieces_ != pieces_when_spoke_;
-    if (forwarder && in_rounds_ &&
-        (order_.marks().frontier.parcels != frontier_when_spoke_ || (has_piece && !tempo_.is_running(now)))) {
-        return last_chance_price;
-    }
-    if (forwarder && in_rounds_ && has_piece) {
-        return first_frame_price;
-    }
-    return std::max(budget_.price(), in_rounds_ ? light_price : 0);
+    admission_.note_progress(slot, {backlog, (slot - frontier) * stamp_tick, gauge_.tempo().quick_rate(now),
+                                    neighbours_.spills()});
+    gauge_.note_worst_backlog(admission_.worst_backlog(slot));
 }
 
 // A frame that is leaving anyway may as well mend the recent lacks that nobody has reported.
 std::optional<BatchRange> Live::widened(Instant now, std::optional<BatchRange> needed) const {
-    const int span_max = heavy_ ? 1 : light_span_max;
+    const int span_max = gauge_.is_heavy() ? 1 : mixed_span_max;
     std::optional<BatchRange> batches = needed;
     for (const auto& [batch, shelf] : stock_.shelves() | std::views::reverse) {
         const BatchRange wider =
@@ -270,62 +184,65 @@ std::optional<BatchRange> Live::widened(Instant now, std::optional<BatchRange> n
     return batches;
 }
 
-std::optional<Live::Intent> Live::intent(Instant now, Slot slot, bool forwarder) {
+void Live::tend(Instant now, Slot slot) {
     const Marks& marks = order_.marks();
-    forwarder_ = forwarder;
-    in_rounds_ = is_light(now) && !courier_.has_failed(slot);
+    const auto patience = courier_.patience(now);
     const auto waiting = stock_.oldest_after(marks.frontier.through);
-    shortfall_.expect_stability(
-        now + (in_rounds_ ? *courier_.patience(now) - (slot - waiting.value_or(slot)) * stamp_tick
-                          : Duration{}),
-        in_rounds_ || !waiting);
+    in_rounds_ = patience && !courier_.has_failed(slot);
+    const Duration until_stable =
+        in_rounds_ ? *patience - (slot - waiting.value_or(slot)) * stamp_tick : Duration{};
+    shortfall_.expect_stability(now + until_stable, in_rounds_ || !waiting);
     shortfall_.defer_until(now + (in_rounds_ ? courier_.until_outcome(slot) : Duration{}));
     stock_.retire(now, marks.frontier.through, neighbours_.spills());
     beliefs_.retire(stock_.floor());
-    budget_.forgive_if_idle(now);
 
     note_backlog(now, slot);
     if (console_) {
         admission_.note_marks(now, marks.sources);
     }
-    const bool heavy = heavy_ = is_heavy(now) || (!is_light(now) && beliefs_.has_straggler(now));
-    hunger_ += ((heavy || neighbours_.spills() ? static_cast<float>(shortfall_.lag(stock_)) : 0) - hunger_) /
-               hunger_memory_slots;
-    const auto& seats = order_.lineup().seats;
-    const bool has_own_marks = console_ || std::ranges::find(seats, neighbours_.self()) != seats.end();
-    const Beliefs::Stance stance{.volunteers = forwarder || heavy || now < originating_until_,
-                                 .heavy = heavy,
-                                 .slot = slot,
-                                 .frontier = marks.frontier,
-                                 .first_open = batch_of(marks.holding.through + 1)};
-    const Offer offer = beliefs_.best_offer(now, neighbours_, stock_, stance, random_);
+    gauge_.update(now, !patience && beliefs_.has_straggler(now), shortfall_.lag(stock_));
+}
+
+// Nobody else can send what starts here, whatever the neighbours' ranks suggest.
+std::optional<BatchRange> Live::own_batches(Instant now) {
     // A console mends its lost frames before it sends more, or with a long queue it never would.
     const auto unshared = console_ ? beliefs_.oldest_unshared(now, stock_) : std::nullopt;
     if (unshared && (unsent_.empty() || *unshared < unsent_.front())) {
-        return Intent{BatchRange{*unshared, *unshared}, true};
+        return BatchRange{*unshared, *unshared};
     }
-    if (!unsent_.empty()) {
-        // Nobody else can send these, whatever the neighbours' ranks suggest.
-        originating_until_ = now + originating_time;
-        const BatchRange own{unsent_.front(), unsent_.front()};
-        // With more to come, mixing would chain each batch to the next, and none would be solved.
-        return Intent{heavy || order_.can_stamp() ? own : widened(now, own), true};
+    if (unsent_.empty()) {
+        return std::nullopt;
     }
-    const bool urgent = offer.value >= urgent_value;
+    originating_until_ = now + originating_time;
+    const BatchRange own{unsent_.front(), unsent_.front()};
+    // With more to come, mixing would chain each batch to the next, and none would be solved.
+    return gauge_.is_heavy() || order_.can_stamp() ? own : widened(now, own);
+}
 
-    const bool carries_marks = forwarder || has_own_marks;
-    const float news = carries_marks ? marks_value(now)
-                       : in_rounds_  ? 0
-                                     : leaf_share * marks_.news_value(stock_.newest_stamp());
-    const float value = offer.value + (forwarder || !in_rounds_ || courier_.is_announcing(slot) ? news : 0);
-    const bool overdue =
-        carries_marks &&
-        ((!in_rounds_ && shortfall_.stuck_for(now) > stuck_time && now - spoke_ > trickle_gap) ||
-         pieces_ - pieces_when_spoke_ > static_cast<std::uint64_t>(silent_pieces_max));
-    if (heavy || urgent || overdue || value >= price(now, forwarder) || shortfall_.is_due(now)) {
-        return Intent{heavy ? (offer.batches ? offer.batches : widened(now, std::nullopt))
-                            : widened(now, offer.batches),
-                      urgent};
+std::optional<Live::Intent> Live::intent(Instant now, Slot slot, bool forwarder) {
+    forwarder_ = forwarder;
+    tend(now, slot);
+    const bool heavy = gauge_.is_heavy();
+    const Beliefs::Stance stance{.volunteers = forwarder || heavy || now < originating_until_,
+                                 .heavy = heavy,
+                                 .slot = slot,
+                                 .frontier = order_.marks().frontier,
+                                 .first_open = batch_of(order_.marks().holding.through + 1)};
+    const Offer offer = beliefs_.best_offer(now, neighbours_, stock_, stance, random_);
+    if (const auto own = own_batches(now)) {
+        return Intent{own, true};
+    }
+    const Pricing::Bid bid{
+        .symbol_value = offer.value,
+        .newest_parcel = stock_.newest_stamp(),
+        .forwarder = forwarder,
+        .has_own_marks = console_ || std::ranges::count(order_.lineup().seats, neighbours_.self()) > 0,
+        .in_rounds = in_rounds_,
+        .announces = courier_.is_announcing(slot),
+        .stuck = shortfall_.is_stuck(now)};
+    const bool urgent = offer.value >= urgent_value;
+    if (pricing_.is_worth_sending(now, bid) || heavy || urgent || shortfall_.is_due(now)) {
+        return Intent{heavy && offer.batches ? offer.batches : widened(now, offer.batches), urgent};
     }
     return std::nullopt;
 }
@@ -339,7 +256,7 @@ Report Live::report(Instant now, Slot slot) {
     const Stock::Shelves& shelves = stock_.shelves();
     const auto open_batches =
         static_cast<std::size_t>(shelves.end() - shelves.lower_bound(report.first_open()));
-    if (report.plea > 0 && open_batches > ranks_max && shortfall_.stuck_for(now) > stuck_time) {
+    if (report.plea > 0 && open_batches > ranks_max && shortfall_.is_stuck(now)) {
         report.survey = std::max(next_survey_, report.first_open());
     }
     for (auto shelf = shelves.lower_bound(report.first_listed()); shelf != shelves.end() && !report.is_full();
@@ -361,8 +278,8 @@ Report Live::report(Instant now, Slot slot) {
 Stamp Live::count_base(Instant now) const {
     const Stamp frontier = order_.marks().frontier.through;
     const Stamp earlier = frontier - batch_stamps / 2;
-    return is_heavy(now) && earlier > order_.lineup().start && order_.count_at(0, earlier) ? earlier
-                                                                                           : frontier;
+    return gauge_.is_loaded(now) && earlier > order_.lineup().start && order_.count_at(0, earlier) ? earlier
+                                                                                                   : frontier;
 }
 
 Purpose Live::write_news(Instant now, const Origin& origin, std::optional<BatchRange> batches,
@@ -372,7 +289,7 @@ Purpose Live::write_news(Instant now, const Origin& origin, std::optional<BatchR
 
     const std::size_t lineup_bits = order_.lineup().lanes.size() + order_.lineup().seats.size();
     const std::size_t reserved_bits = out.bit_count() + 8 * piece_symbol_bytes + lineup_bits +
-                                      (heavy_ ? heavy_marks_bits_min : marks_bits_min);
+                                      (gauge_.is_heavy() ? heavy_marks_bits_min : marks_bits_min);
     Combination mixed;
     if (batches && 8 * bytes_max > reserved_bits) {
         mixed = stock_.mix(origin, *batches, 8 * bytes_max - reserved_bits, random_);
@@ -384,7 +301,7 @@ Purpose Live::write_news(Instant now, const Origin& origin, std::optional<BatchR
     if (!mixed.terms.empty()) {
         write_recipe(out, origin, span_of(mixed.terms));
         beliefs_.expect_mine_heard(neighbours_, *batches, stock_,
-                                   heavy_ ? std::optional{origin.slot} : std::nullopt);
+                                   gauge_.is_heavy() ? std::optional{origin.slot} : std::nullopt);
     }
     if (batches && !unsent_.empty() && batches->last >= unsent_.front()) {
         unsent_.pop_front();
@@ -398,11 +315,7 @@ Purpose Live::write_news(Instant now, const Origin& origin, std::optional<BatchR
     out.raw(mixed.symbol);
 
     beliefs_.expect_marks_heard(news.frontier.parcels);
-    frontier_news_.expect_mine_heard(neighbours_, news.frontier.parcels);
-    spoke_ = now;
-    news_since_.reset();
-    pieces_when_spoke_ = pieces_;
-    frontier_when_spoke_ = news.frontier.parcels;
+    pricing_.note_spoken(now);
     if (!mixed.terms.empty()) {
         return Purpose::data;
     }

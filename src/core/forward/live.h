@@ -3,13 +3,11 @@
 #include <deque>
 
 #include "core/air/link_layer.h"
-#include "core/air/presence.h"
 #include "core/courier/courier.h"
 #include "core/forward/admission.h"
 #include "core/forward/beliefs.h"
-#include "core/forward/budget.h"
-#include "core/forward/frontier_news.h"
-#include "core/forward/mark_sharing.h"
+#include "core/forward/gauge.h"
+#include "core/forward/pricing.h"
 #include "core/forward/shortfall.h"
 
 namespace emberline {
@@ -27,7 +25,7 @@ public:
     void note_noise(Instant now);
     // Any frame, of any kind, from a neighbour.
     void note_frame(const Neighbours::Heard& heard);
-    void note_own_frame() { budget_.pay(1, neighbours_.count()); }
+    void note_own_frame() { pricing_.budget().pay(1, neighbours_.count()); }
     // Reads what write_news() wrote, in our own view. False if it is malformed.
     [[nodiscard]] bool hear(Instant now, Incoming& frame);
 
@@ -40,7 +38,7 @@ public:
     Purpose write_news(Instant now, const Origin& origin, std::optional<BatchRange> batches,
                        std::size_t bytes_max, BitWriter& out);
 
-    [[nodiscard]] Load load(Instant now) const;
+    [[nodiscard]] Load load(Instant now) const { return gauge_.load(now); }
     [[nodiscard]] bool is_light(Instant now) const { return courier_.patience(now).has_value(); }
     [[nodiscard]] std::optional<Instant> next_plea() const { return shortfall_.next_plea(); }
     [[nodiscard]] std::optional<Instant> next_stray_plea() const { return shortfall_.next_stray_plea(); }
@@ -50,14 +48,12 @@ public:
 
 private:
     void follow_view();
-    [[nodiscard]] int slots_needed(Instant now) const;
-    [[nodiscard]] float price(Instant now, bool forwarder) const;
+    void tend(Instant now, Slot slot);
+    [[nodiscard]] std::optional<BatchRange> own_batches(Instant now);
     [[nodiscard]] std::optional<BatchRange> widened(Instant now, std::optional<BatchRange> needed) const;
     void flood(Instant now, const Parcel& parcel);
-    [[nodiscard]] float marks_value(Instant now);
-    void count_pieces(Instant now, int pieces);
+    void count_pieces(Instant now, int pieces, bool own);
     void note_backlog(Instant now, Slot slot);
-    [[nodiscard]] bool is_heavy(Instant now) const;
     [[nodiscard]] Report report(Instant now, Slot slot);
     [[nodiscard]] Stamp count_base(Instant now) const;
 
@@ -69,28 +65,18 @@ private:
     Beliefs beliefs_;
     Shortfall shortfall_;
     MarkSharing marks_;
-    FrontierNews frontier_news_;
-    Budget budget_;
+    Gauge gauge_;
+    Pricing pricing_;
     Admission admission_;
-    Tempo tempo_;
-    Tempo own_tempo_;
     Courier courier_;
 
     ViewNumber view_;
-    Instant spoke_;
     Instant originating_until_;
-    std::uint64_t pieces_ = 0;
-    std::uint64_t pieces_when_spoke_ = 0;
-    std::uint64_t frontier_when_spoke_ = 0;
     std::deque<Batch> unsent_;  // of each piece that starts from here and has not had a slot
     Batch next_survey_ = 0;
-    int worst_backlog_ = 0;
-    float hunger_ = 0;
     bool forwarder_ = false;
     bool in_rounds_ = false;
-    bool heavy_ = false;
     bool progressed_ = false;
-    std::optional<Instant> news_since_;
 };
 
 }  // namespace emberline

@@ -10,6 +10,7 @@ constexpr Duration rank_patience = 150ms;
 // Counts outrun data, and stability takes two crossings.
 constexpr Duration count_patience = 2500ms;
 constexpr Duration stability_patience = 4s;
+constexpr Duration stuck_time = 3s;
 constexpr Duration silence_patience = 500ms;
 constexpr int hint_noises = 2;
 constexpr Duration hint_quiet = 150ms;
@@ -153,6 +154,10 @@ int Shortfall::plead(Instant now) {
     unfinished_ = false;
     false_hints_ += is_hinted() ? 1 : 0;
     return std::min(++pleas_, plea_max);
+}
+
+bool Shortfall::is_stuck(Instant now) const {
+    return waiting_ && now - moved_ > stuck_time;
 }
 
 int Shortfall::lag(const Stock& stock) const {

@@ -33,8 +33,8 @@ public:
     [[nodiscard]] bool is_due(Instant now) const { return emberline::is_due(now, next_plea()); }
     // The level for a report that is leaving now; 0 if nothing is overdue.
     [[nodiscard]] int plead(Instant now);
-    // How long the frontier has stood still with parcels waiting.
-    [[nodiscard]] Duration stuck_for(Instant now) const { return waiting_ ? now - moved_ : Duration{}; }
+    // Whether the frontier has stood still for long, with parcels waiting.
+    [[nodiscard]] bool is_stuck(Instant now) const;
     // How long a neighbour has held through a point that this node has not reached.
     [[nodiscard]] Duration behind_for(Instant now) const { return now - holding_.after({}).value_or(now); }
     // By how many rows the neighbours lead.

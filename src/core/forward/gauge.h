@@ -1,0 +1,43 @@
+#pragma once
+
+#include "core/air/presence.h"
+#include "core/forward/shortfall.h"
+#include "core/forward/tempo.h"
+#include "core/transport.h"
+
+namespace emberline {
+
+// Judges how hard the mesh is working here, and what this node therefore wants of the slot game.
+class Gauge {
+public:
+    Gauge(const TransportContext& context, const Neighbours& neighbours, const Shortfall& shortfall);
+
+    // `own`: they start from this node.
+    void count(Instant now, int pieces, bool own);
+    void note_worst_backlog(int backlog) { worst_backlog_ = backlog; }
+    // Called in each of this node's slots. `lag` is the number of rows by which its neighbours lead.
+    void update(Instant now, bool has_straggler, int lag);
+
+    // Whether the load calls for every slot.
+    [[nodiscard]] bool is_loaded(Instant now) const;
+    // Whether this node uses every slot: for the load, or for a neighbour that is falling behind.
+    [[nodiscard]] bool is_heavy() const { return heavy_; }
+    [[nodiscard]] Load load(Instant now) const;
+    [[nodiscard]] const Tempo& tempo() const { return tempo_; }
+
+private:
+    [[nodiscard]] int slots_needed(Instant now) const;
+
+    const OrderFeed& order_;
+    const Neighbours& neighbours_;
+    const Shortfall& shortfall_;
+    bool console_;
+    Tempo tempo_;
+    Tempo own_tempo_;
+    std::uint64_t pieces_ = 0;
+    int worst_backlog_ = 0;
+    float hunger_ = 0;
+    bool heavy_ = false;
+};
+
+}  // namespace emberline
