@@ -23,6 +23,9 @@ constexpr Duration cold_view_grace = 10s;
 // A window closes only once it has seen enough waits, so a quiet mesh remembers for longer.
 constexpr Duration window_time = 8s;
 constexpr int window_waits = 100;
+// A wait this long, while a quiet mesh brought other marks quickly, was the source's own outage. To learn
+// from it would let a flapping console teach the voters to wait for it every time.
+constexpr Duration outage_min = 2s;
 constexpr Duration crossing_min = 1s;
 constexpr Duration crossing_max = 4s;
 
@@ -70,7 +73,13 @@ LaneSet LagWatch::unusually_silent(Instant now) const {
 void LagWatch::track(Instant now, Gauge& gauge, std::size_t lane, Stamp reached, Stamp goal) const {
     std::optional<Wait>& wait = gauge.waits[lane];
     if (wait && reached >= wait->until) {
-        gauge.peak.add(now, now - wait->since);
+        const Duration waited = now - wait->since;
+        const bool was_outage = !busy_ && delay_ == Duration{} && waited > outage_min &&
+                                gauge.last_quick_start > wait->since + waited / 2;
+        gauge.peak.add(now, was_outage ? Duration{} : waited);
+        if (waited < crossing_min) {
+            gauge.last_quick_start = std::max(gauge.last_quick_start, wait->since);
+        }
         wait.reset();
     }
     if (!wait && reached < goal) {

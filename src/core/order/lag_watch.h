@@ -47,6 +47,7 @@ private:
     struct Gauge {
         RecentPeak peak;
         std::array<std::optional<Wait>, consoles_max> waits;
+        Instant last_quick_start = Instant::min();  // of the waits that ended within the shortest crossing
     };
     struct Patience;
 
