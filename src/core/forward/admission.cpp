@@ -21,6 +21,8 @@ constexpr int spill_slowness = 2;
 constexpr float spill_first_pace = 1;
 constexpr float spill_growth = 1.2F;
 constexpr float pace_min = 0.3F;  // so that even a stalled order lets an urgent command out
+// A console that hears nothing cannot mend its lost frames, and the order would wait for them.
+constexpr Duration unanswered_time_max = 1500ms;
 constexpr int burst = 2;
 constexpr float rate_memory_s = 1;
 
@@ -89,6 +91,9 @@ float Admission::fair_share(float total, Lane own_lane) const {
 }
 
 bool Admission::admit(Instant now, Slot slot, Lane own_lane) {
+    if (own_backlog_ > 0 && now - unanswered_since_.value_or(now) > unanswered_time_max) {
+        return false;
+    }
     const int worst = std::max(own_backlog_, worst_backlog(slot));
     const int backlog =
         std::clamp(static_cast<int>(static_cast<float>(worst) * (spills_ ? spill_backlog_weight : 1)),
@@ -105,6 +110,7 @@ bool Admission::admit(Instant now, Slot slot, Lane own_lane) {
         return false;
     }
     paid_until_ = std::max(paid_until_ + gap, now - (burst - 1) * gap);
+    unanswered_since_ = unanswered_since_.value_or(now);
     return true;
 }
 

@@ -24,6 +24,7 @@ public:
     [[nodiscard]] int worst_backlog(Slot slot) const;
 
     // Counts outrun data, so they show soonest how fast the other consoles stamp.
+    void note_frame() { unanswered_since_.reset(); }
     void note_marks(Instant now, std::span<const Mark> sources);
 
     [[nodiscard]] bool admit(Instant now, Slot slot, Lane own_lane);
@@ -43,6 +44,7 @@ private:
     Instant noted_;
     bool spills_ = false;
     int pieces_ = 1;
+    std::optional<Instant> unanswered_since_;  // the first stamp since a frame was last heard
     int own_backlog_ = 0;
     std::int64_t worst_at_slot_zero_ = 0;
 };

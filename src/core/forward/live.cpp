@@ -99,6 +99,7 @@ void Live::admit(Instant now, Slot slot) {
 }
 
 void Live::note_frame(const Neighbours::Heard& heard) {
+    admission_.note_frame();
     if (heard.is_new) {
         beliefs_.forget(heard.index);
         courier_.routes().forget(heard.index);
