@@ -109,6 +109,10 @@ void AntiEntropy::raise(Instant now, Dispute& dispute, NodeId neighbour, bool th
     dispute.heard = now;
     dispute.they_lag = they_lag;
     if (!dispute.due && now >= dispute.quiet_until) {
+        // What a neighbour in the view before lacks is plain without lists, and the order may wait for it.
+        if (dispute.difference.views == 1 && dispute.tries < tells_max) {
+            gossip_.resend_decisions(now);
+        }
         dispute.due = now + (they_lag ? random_.between(tell_delay_min, tell_delay_max)
                                       : random_.between(ask_delay_min, ask_delay_max));
     }

@@ -127,6 +127,14 @@ void NoticeGossip::resend(Instant now, BlobId id, bool eager) {
     owed_.insert(id);
 }
 
+void NoticeGossip::resend_decisions(Instant now) {
+    for (const auto& [id, one] : rumours_) {
+        if (one.state == State::held && one.topic == Topic::view) {
+            resend(now, id, false);
+        }
+    }
+}
+
 void NoticeGossip::owe_forward(Instant now, BlobId id) {
     const bool sparse = sparseness_.is_sparse(now);
     for (unsigned frames = sparse ? sparse_frames : 1; frames > 0; --frames) {

@@ -35,6 +35,7 @@ public:
     [[nodiscard]] std::vector<BlobId> known(Instant now) const;
     [[nodiscard]] std::vector<BlobId> held() const;
     void resend(Instant now, BlobId id, bool eager);
+    void resend_decisions(Instant now);
 
     void hear_notices(Instant now, BitReader& in);
     // True if its notice is still incomplete.
