@@ -15,6 +15,8 @@ public:
     void on_dropped(Instant now, bool by_choice);
     void ask(Timers& timers);
     void defend(Timers& timers);
+    // Whether its last two admissions both ended soon.
+    [[nodiscard]] bool keeps_failing() const { return strikes_ > 1; }
     [[nodiscard]] bool has_live_rival() const;
 
 private:

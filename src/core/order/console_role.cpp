@@ -16,7 +16,7 @@ void ConsoleRole::start_view(Instant now) {
     if (source_) {
         source_->planner.start_view();
     } else if (lane && view.sources[*lane].member == common_.self) {
-        source_.emplace(common_, queue_, *lane);
+        source_.emplace(common_, queue_, *lane, applicant_.keeps_failing());
         applicant_.on_admitted();
     }
     applicant_.start_view();

@@ -27,8 +27,8 @@ public:
 
 private:
     struct OwnSource {
-        OwnSource(const Common& common, OrderQueue& queue, Lane lane)
-            : stamper(common, queue, lane), planner(common, lane) {}
+        OwnSource(const Common& common, OrderQueue& queue, Lane lane, bool starts_slowly)
+            : stamper(common, queue, lane, starts_slowly), planner(common, lane) {}
         Stamper stamper;
         Planner planner;
     };

@@ -7,10 +7,17 @@ namespace emberline::ordering {
 namespace {
 // Eight seconds of the channel's peak rate. It bounds every node's pool while the order is paused.
 constexpr std::size_t unaccepted_max = 256;
+// A long queue, sent all at once over poor links, may be the very thing that gets a console dropped each
+// time. A slow start has this many parcels under way, and one more for each that is accepted.
+constexpr std::size_t slow_start_parcels = 4;
 }  // namespace
 
-Stamper::Stamper(const Common& common, OrderQueue& queue, Lane lane)
-    : common_(common), queue_(queue), lane_(lane), source_(common.view().sources[lane]) {}
+Stamper::Stamper(const Common& common, OrderQueue& queue, Lane lane, bool starts_slowly)
+    : common_(common),
+      queue_(queue),
+      lane_(lane),
+      source_(common.view().sources[lane]),
+      window_(starts_slowly ? slow_start_parcels : unaccepted_max) {}
 
 bool Stamper::survives_in(const View& view) const {
     return view.has_source(lane_) && view.sources[lane_].is(source_);
@@ -54,13 +61,14 @@ void Stamper::step(Instant now, Stamp mesh_time, std::vector<Parcel>& released) 
 void Stamper::accept_through(Instant now, Stamp through) {
     const auto rest = std::ranges::upper_bound(unaccepted_, through);
     if (rest != unaccepted_.begin()) {
+        window_ = std::min(window_ + static_cast<std::size_t>(rest - unaccepted_.begin()), unaccepted_max);
         unaccepted_.erase(unaccepted_.begin(), rest);
         queue_.on_accepted(now, through);
     }
 }
 
 bool Stamper::has_room() const {
-    return queue_knows_ && unaccepted_.size() < unaccepted_max && !common_.records.is_failing();
+    return queue_knows_ && unaccepted_.size() < window_ && !common_.records.is_failing();
 }
 
 Stamp Stamper::next_stamp() const {

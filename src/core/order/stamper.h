@@ -9,7 +9,7 @@ namespace emberline::ordering {
 // This console as a source, from its admission until it is dropped: its clock, and its unaccepted parcels.
 class Stamper {
 public:
-    Stamper(const Common& common, OrderQueue& queue, Lane lane);
+    Stamper(const Common& common, OrderQueue& queue, Lane lane, bool starts_slowly);
 
     [[nodiscard]] Lane lane() const { return lane_; }
     [[nodiscard]] bool survives_in(const View& view) const;
@@ -42,6 +42,7 @@ private:
     OrderQueue& queue_;
     Lane lane_;
     Source source_;
+    std::size_t window_;  // the most parcels that may be unaccepted
     bool queue_knows_ = false;
     Stamp clock_ = 0;
     Stamp last_stamp_ = 0;
