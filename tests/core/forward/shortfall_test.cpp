@@ -88,7 +88,7 @@ TEST_F(ShortfallStory, ParcelsThatStayUnstableAreAskedAfterOnceTheyAreOverdue) {
     update(1);
     EXPECT_FALSE(shortfall.is_due(now + 5s));
     EXPECT_TRUE(shortfall.is_due(now + 20s));
-    EXPECT_EQ(shortfall.stuck_for(now + 20s), 20s);
+    EXPECT_TRUE(shortfall.is_stuck(now + 20s));
 
     marks.frontier = marks.holding = {1, 2};
     update();
