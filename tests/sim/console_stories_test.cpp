@@ -71,8 +71,8 @@ TEST(ConsoleStory, OneThatSignsOffIsNotWaitedFor) {
     warm_up(mesh);
     mesh.call(node(1), [](Node& console, Instant now) { console.sign_off(now); });
     ASSERT_TRUE(mesh.run_until([&] { return !mesh.status(node(1)).source; }, 10s));
+    const ViewNumber view = mesh.status(node(1)).view;
     mesh.crash(node(1));
-    const ViewNumber view = mesh.status(node(2)).view;
     EXPECT_TRUE(makes_progress(mesh, 3s));
     EXPECT_EQ(mesh.status(node(2)).view, view);
 }

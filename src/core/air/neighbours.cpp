@@ -218,7 +218,18 @@ bool Neighbours::spills() const {
     return weak_share_ > spilling_weak_share;
 }
 
+// A console's own table also holds those that it has driven past, so it goes by its neighbours' lists.
 float Neighbours::density() const {
+    float links = 0;
+    float lists = 0;
+    for (const Neighbour& neighbour : table_) {
+        links += neighbour.hello && !neighbour.is_mobile() ? static_cast<float>(neighbour.hello->links.size()) : 0;
+        lists += neighbour.hello && !neighbour.is_mobile() ? 1 : 0;
+    }
+    return mobile_ && lists > 0 ? std::min(own_density(), links / lists) : own_density();
+}
+
+float Neighbours::own_density() const {
     auto links = static_cast<float>(count());
     for (const Neighbour& neighbour : table_) {
         if (neighbour.hello && !neighbour.is_mobile()) {

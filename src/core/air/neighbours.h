@@ -101,6 +101,7 @@ private:
     void list(NeighbourIndex index, Neighbour neighbour);
     [[nodiscard]] NeighbourIndex index_of(NodeId id) const;
     [[nodiscard]] bool is_absent(Instant now, const Neighbour& neighbour) const;
+    [[nodiscard]] float own_density() const;
     [[nodiscard]] bool is_gone(Instant now, const Neighbour& neighbour) const;
 
     NodeId self_;

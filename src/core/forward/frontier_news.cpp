@@ -22,6 +22,7 @@ void FrontierNews::hear(const Neighbours& neighbours, NeighbourIndex sender, std
                         std::uint64_t frontier) {
     follow(frontier);
     if (theirs < frontier) {
+        unaware_[sender] = 1;
         return;
     }
     const PerNeighbour<float>& reach = neighbours.reach().from[sender];

@@ -15,6 +15,7 @@ constexpr Duration originating_time = 400ms;
 // A fresh piece, or an answer to a plea, is worth more than this, and goes at any price.
 constexpr float urgent_value = 6;
 
+constexpr std::size_t in_flight_max = 4;  // parcels, at light load
 constexpr Duration mending_time = 800ms;
 constexpr int mixed_span_max = 7;  // as many batches as wait for one round
 constexpr int marks_bits_min = 70;
@@ -189,7 +190,9 @@ void Live::tend(Instant now, Slot slot) {
     const Marks& marks = order_.marks();
     const auto patience = courier_.patience(now);
     const auto waiting = stock_.oldest_after(marks.frontier.through);
-    in_rounds_ = patience && !courier_.has_failed(slot);
+    // A node that is being starved measures a light load, but the counts tell it otherwise.
+    const bool is_starved = order_.backlog() > stock_.parcels_after(marks.frontier.through) + in_flight_max;
+    in_rounds_ = patience && !is_starved && !courier_.has_failed(slot);
     const Duration until_stable =
         in_rounds_ ? *patience - (slot - waiting.value_or(slot)) * stamp_tick : Duration{};
     shortfall_.expect_stability(now + until_stable, in_rounds_ || !waiting);

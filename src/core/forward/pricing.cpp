@@ -24,6 +24,11 @@ constexpr float thrifty_rate = 8;
 constexpr float thrift_per_rate = 1.2F;
 constexpr float thrift_max = 4;
 
+constexpr float draining_pieces = 2.5F;  // that should have come by now
+constexpr Duration draining_time = 2500ms;
+constexpr float draining_price = 0.4F;
+constexpr Duration draining_gap = 150ms;
+
 // While parcels are stuck, forwarders speak this often whatever the price, so no lost mark stops the order.
 constexpr Duration trickle_gap = 2s;
 // And once in this many pieces, so that their neighbours can tell that they live.
@@ -70,7 +75,17 @@ float Pricing::marks_value(Instant now, const Bid& bid) {
     return news * (1 + std::chrono::duration<float>(now - news_since_.value_or(now)) / news_doubling);
 }
 
+// When a load ends, the marks of its last parcels have nothing left to ride on.
+bool Pricing::is_draining(Instant now, const Bid& bid) const {
+    const Duration lull = tempo_.lull_so_far(now);
+    return !bid.in_rounds && order_.backlog() > 0 && lull < draining_time &&
+           std::chrono::duration<float>(lull).count() * tempo_.steady_rate(now) > draining_pieces;
+}
+
 float Pricing::price(Instant now, const Bid& bid) const {
+    if (is_draining(now, bid)) {
+        return draining_price;
+    }
     if (!bid.in_rounds) {
         const bool is_thrifty = budget_.is_in_debt() && tempo_.is_running(now) && !bid.stuck;
         const float thrift =
@@ -89,7 +104,8 @@ float Pricing::price(Instant now, const Bid& bid) const {
 bool Pricing::is_overdue(Instant now, const Bid& bid) const {
     return (bid.forwarder || bid.has_own_marks) &&
            ((!bid.in_rounds && bid.stuck && now - spoke_ > trickle_gap) ||
-            pieces_since_spoke_ > silent_pieces_max);
+            pieces_since_spoke_ > silent_pieces_max ||
+            (now - spoke_ > draining_gap && is_draining(now, bid)));
 }
 
 bool Pricing::is_worth_sending(Instant now, const Bid& bid) {

@@ -33,6 +33,7 @@ public:
 private:
     [[nodiscard]] bool has_outcome() const;
     [[nodiscard]] float marks_value(Instant now, const Bid& bid);
+    [[nodiscard]] bool is_draining(Instant now, const Bid& bid) const;
     [[nodiscard]] float price(Instant now, const Bid& bid) const;
     [[nodiscard]] bool is_overdue(Instant now, const Bid& bid) const;
 

@@ -15,7 +15,7 @@ constexpr float quick_allowance = 1.8F;
 constexpr Duration lull = 8s;
 constexpr Duration lone_lull = 1s;
 constexpr Duration sample_min = 250ms;
-constexpr Duration run_up = 1500ms;
+constexpr Duration run_up = 2000ms;
 
 float fade(Duration age, Duration memory) {
     return std::exp(-std::chrono::duration<float>(age) / memory);
