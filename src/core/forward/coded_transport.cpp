@@ -122,7 +122,8 @@ private:
     void plan(Instant now) {
         const Slot first =
             std::max(last_slot_ + 1, link_.clock().slot_at(now + wake_lead_ - Duration{1}) + 1);
-        next_slot_ = order_.can_stamp() ? first : first + slots_until_own(first);
+        next_slot_ =
+            order_.can_stamp() || repair_.speaks_in_booking(now) ? first : first + slots_until_own(first);
         if (const auto request = repair_.stray_due()) {
             next_slot_ = std::clamp(link_.clock().slot_at(*request) + 2, first, next_slot_);
         }
@@ -178,6 +179,9 @@ private:
     }
 
     std::optional<Send> use_slot(Instant now, Slot slot) {
+        if (const SlotUse use = repair_.use_of(now, slot); use != SlotUse::as_usual) {
+            return use == SlotUse::repair ? std::optional{repair(now, slot, 0)} : std::nullopt;
+        }
         if (const auto turn = live_.courier().porter().take_turn(slot)) {
             return errand(slot, *turn);
         }
@@ -211,15 +215,16 @@ private:
         presence_.tend(now, link_.neighbours(), live_.load(now));
         const bool forwarder = presence_.duty().forwarder;
         repair_.set_forwarder(forwarder);
+        repair_.set_room(live_.has_room(now));
         const auto intent = live_.intent(now, slot, forwarder);
         const Urgency urgency = repair_.poll(now);
         if (presence_.is_guest()) {
             return speak_as_guest(now, slot, urgency);
         }
         const bool live_first = intent && intent->urgent && slots_since_live_ > 0;
-        if (urgency == Urgency::pressing
-                ? !live_first
-                : urgency == Urgency::background && (!intent || ++waited_ % background_turn == 0)) {
+        const bool has_turn = intent ? urgency == Urgency::background && ++waited_ % background_turn == 0
+                                     : urgency != Urgency::none;
+        if (urgency == Urgency::pressing ? !live_first : has_turn) {
             ++slots_since_live_;
             return repair(now, slot, 0);
         }

@@ -19,6 +19,7 @@ constexpr Duration starving_time = 1s;
 constexpr float hunger_memory_slots = 30;
 constexpr float spill_rows_per_hunger = 2;  // rows come half as fast where frames spill
 constexpr float rows_per_hunger = 4;
+constexpr float roomy_rate_max = 8.5F;
 constexpr float console_slots = 6;  // more would starve its neighbours when a burst begins
 constexpr float post_slots = 26;    // for all the consoles that stand together
 constexpr float slots_per_own_rate = 0.7F;
@@ -61,6 +62,10 @@ int Gauge::slots_needed(Instant now) const {
                             ? std::min(console_slots, post_slots / static_cast<float>(consoles_here))
                             : 1;
     return static_cast<int>(std::max({1.F, own, spare}));
+}
+
+bool Gauge::has_room(Instant now) const {
+    return tempo_.steady_rate(now) < roomy_rate_max && !neighbours_.spills();
 }
 
 Load Gauge::load(Instant now) const {

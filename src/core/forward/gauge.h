@@ -22,6 +22,8 @@ public:
     [[nodiscard]] bool is_loaded(Instant now) const;
     // Whether this node uses every slot: for the load, or for a neighbour that is falling behind.
     [[nodiscard]] bool is_heavy() const { return heavy_; }
+    // Whether live traffic could do with a quarter of the slots for a while.
+    [[nodiscard]] bool has_room(Instant now) const;
     [[nodiscard]] Load load(Instant now) const;
     [[nodiscard]] const Tempo& tempo() const { return tempo_; }
 

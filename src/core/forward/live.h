@@ -39,6 +39,7 @@ public:
                        std::size_t bytes_max, BitWriter& out);
 
     [[nodiscard]] Load load(Instant now) const { return gauge_.load(now); }
+    [[nodiscard]] bool has_room(Instant now) const { return gauge_.has_room(now); }
     [[nodiscard]] bool is_light(Instant now) const { return courier_.patience(now).has_value(); }
     [[nodiscard]] std::optional<Instant> next_plea() const { return shortfall_.next_plea(); }
     [[nodiscard]] std::optional<Instant> next_stray_plea() const { return shortfall_.next_stray_plea(); }

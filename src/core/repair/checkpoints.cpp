@@ -25,7 +25,10 @@ constexpr std::uint64_t unknown_parcels_max = 4;
 // Likewise one that has just heard nothing for a while, and lags by more than a usual step.
 constexpr std::uint64_t deaf_lag_parcels = 12;
 constexpr Duration request_delay_max = 150ms;
-constexpr Backoff retry{.first = 250ms, .quick_tries = 16, .longest = 20s};
+// In a busy mesh only about one request in three arrives.
+constexpr Backoff retry{.first = 120ms, .quick_tries = 24, .longest = 20s};
+// After overhearing a request or a symbol.
+constexpr Backoff answer_wait{.first = 250ms};
 // The neighbour that we hear best may not hear us, so later requests are open to anyone in turn.
 constexpr unsigned named_tries = 2;
 constexpr double open_answer_chance = 0.5;
@@ -66,12 +69,20 @@ Checkpoints::Checkpoints(const TransportContext& context, Seed seed)
       moved_(context.now - live_reach),
       progressed_(moved_),
       heard_(context.now),
-      deafness_ended_(moved_),
+      unhindered_(context.now),
+      cut_ended_(moved_),
       quiet_until_(context.now) {}
 
 void Checkpoints::follow(Instant now, const Standing& ours) {
     const bool moved = ours.frontier_parcels != ours_.frontier_parcels;
     ours_ = ours;
+    // The first news after a heal often lets a frontier take one old step, which is no sign of health.
+    if (moved && waiting_ && now - unhindered_ >= live_reach) {
+        cut_ended_ = now;
+    }
+    if (!std::exchange(waiting_, order_.backlog() > 0) || moved) {
+        unhindered_ = now;
+    }
     if (moved) {
         moved_ = progressed_ = now;
         tries_ = 0;
@@ -100,7 +111,7 @@ bool Checkpoints::would_adopt(Instant now, const Standing& theirs) const {
 
 bool Checkpoints::hear_standing(Instant now, NodeId neighbour, const Standing& theirs) {
     if (now - std::exchange(heard_, now) >= live_reach) {
-        deafness_ended_ = now;
+        cut_ended_ = now;
     }
     if (!is_ahead(theirs)) {
         return false;
@@ -122,7 +133,7 @@ bool Checkpoints::hear_standing(Instant now, NodeId neighbour, const Standing& t
 }
 
 bool Checkpoints::shows_cut(Instant now, const Standing& theirs) const {
-    if (now - deafness_ended_ < patience) {
+    if (now - cut_ended_ < patience) {
         return theirs.frontier_parcels > ours_.frontier_parcels + deaf_lag_parcels;
     }
     // A stall also keeps a frontier still, but then a node knows of the parcels that wait.
@@ -178,7 +189,7 @@ void Checkpoints::hear_request(Instant now, NodeId neighbour, const Standing& th
         Transfer& fresh = fresh_checkpoint(now);
         fresh.debt.raise_to(with_spares(fresh.blob.symbols()) + 1, now, true);
     } else {
-        quiet_until_ = std::max(quiet_until_, now + retry.after(0, random_));
+        quiet_until_ = std::max(quiet_until_, now + answer_wait.after(0, random_));
     }
 }
 
@@ -235,7 +246,7 @@ void Checkpoints::hear_symbol(Instant now, BitReader& in) {
         transfer->debt.on_copy_heard();
         return;
     }
-    quiet_until_ = std::max(quiet_until_, now + retry.after(0, random_));
+    quiet_until_ = std::max(quiet_until_, now + answer_wait.after(0, random_));
     transfer->debt.add_frame(now, true);
     transfer->used = now;
     if (transfer->blob.missing() == 0) {

@@ -69,11 +69,13 @@ private:
     Instant moved_;       // our frontier or view
     Instant progressed_;  // those, or live traffic towards them
     Instant heard_;
-    Instant deafness_ended_;
+    Instant unhindered_;  // the last time that no parcel waited, or the frontier moved
+    Instant cut_ended_;   // a long silence, or a long wait of parcels
     std::optional<Leader> leader_;
     unsigned tries_ = 0;
     Instant quiet_until_;
     std::list<Transfer> transfers_;  // oldest first
+    bool waiting_ = false;
     bool slow_ = false;
 };
 

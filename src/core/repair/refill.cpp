@@ -8,6 +8,8 @@ namespace emberline {
 namespace {
 
 constexpr unsigned block_order = 8;
+// A smaller gap is closed before a booking would pay, and does not justify slowing live traffic.
+constexpr int booking_entries_min = 24;
 
 }  // namespace
 
@@ -25,18 +27,71 @@ void Refill::take_wants(Instant now, NodeId neighbour, BitReader& in, LogIndex b
 }
 
 void Refill::hear_wants(Instant now, NodeId neighbour, BitReader& in) {
+    const NodeId host = in.flag() ? static_cast<NodeId>(in.bits(node_id_bits)) : no_node;
     take_wants(now, neighbour, in, 0);
+    if (in.ok()) {
+        booking_.hear(now, neighbour, host);
+    }
+}
+
+bool Refill::wants_booking(Instant now) const {
+    return booking_.has_host(now) && !fetcher_.has_company(now) &&
+           fetcher_.gap_entries() >= (booking_.is_client(now) ? 1 : booking_entries_min);
+}
+
+bool Refill::speaks_in_booking(Instant now) const {
+    return booking_.is_client(now) || booking_.is_host(now) || wants_booking(now);
+}
+
+SlotUse Refill::use_of(Instant now, Stamp slot) {
+    if (!booking_.stands(now) && wants_booking(now)) {
+        booking_.renew(now, true);
+    }
+    // A node that was deaf cannot know the load, so its neighbours judge for themselves.
+    if (!has_room_ && !booking_.is_client(now)) {
+        return SlotUse::as_usual;
+    }
+    const SlotUse use = booking_.use_of(now, slot);
+    if (use != SlotUse::repair || !booking_.is_host(now)) {
+        return use;
+    }
+    // The slot is good for nothing else, and the reports that would tell what was lost may be lost too.
+    if (!server_.has_offer(now)) {
+        server_.doubt(booking_.client());
+    }
+    return server_.has_offer(now) ? use : SlotUse::as_usual;
+}
+
+Urgency Refill::urgency(Instant now) {
+    if (!server_.has_offer(now)) {
+        return Urgency::none;
+    }
+    // The slots that a booking leaves are for live traffic.
+    if (booking_.stands(now) && has_room_) {
+        return Urgency::spare;
+    }
+    return has_room_ ? Urgency::pressing : Urgency::background;
 }
 
 void Refill::compose_wants(Instant now, BitWriter& out) {
     write_kind(out, MessageKind::wants);
+    const NodeId host = booking_.renew(now, wants_booking(now));
+    out.flag(host != no_node);
+    if (host != no_node) {
+        out.bits(static_cast<std::uint64_t>(host), node_id_bits);
+    }
     write_wants(out, fetcher_.wants(), 0);
     fetcher_.on_reported(now);
 }
 
 void Refill::hear_rider(Instant now, NodeId neighbour, BitReader& in, LogIndex base) {
-    if (in.flag()) {
-        take_wants(now, neighbour, in, base);
+    if (!in.flag()) {
+        return;
+    }
+    const bool can_host = in.flag();
+    take_wants(now, neighbour, in, base);
+    if (can_host && in.ok()) {
+        booking_.hear_server(now, neighbour);
     }
 }
 
@@ -45,7 +100,7 @@ void Refill::write_rider(Instant now, BitWriter& out, LogIndex base, std::size_t
     const auto fits = [&] {
         BitWriter trial;
         write_wants(trial, wants, base);
-        return 1 + trial.bit_count() <= room_bits;
+        return 2 + trial.bit_count() <= room_bits;
     };
     while (wants.blocks.size() > 1 && !fits()) {
         wants.drop_last_block();
@@ -53,6 +108,7 @@ void Refill::write_rider(Instant now, BitWriter& out, LogIndex base, std::size_t
     const bool rides = fits();
     out.flag(rides);
     if (rides) {
+        out.flag(has_room_ && wants.blocks.empty());
         write_wants(out, wants, base);
         fetcher_.on_reported(now);
     }

@@ -78,7 +78,7 @@ bool RefillFetcher::hear_symbol(Instant now, BlockNumber block, Layer layer, Com
     defer_until_.reset();
     if (!gap_) {
         report_due_.reset();
-    } else if (if_after(now, company_until_)) {
+    } else if (has_company(now)) {
         report_due_ = now + lull.after(0, random_);
     } else {
         report_due_ = earliest({report_due_, now + report_interval});
@@ -109,6 +109,10 @@ const RefillBlock* RefillFetcher::block(BlockNumber number) const {
     return found == blocks_.end() ? nullptr : &found->second;
 }
 
+std::int64_t RefillFetcher::gap_entries() const {
+    return gap_ ? static_cast<std::int64_t>(gap_->last - gap_->first + 1) : 0;
+}
+
 Wants RefillFetcher::wants() const {
     Wants wants;
     for (const auto& [number, block] : blocks_) {
@@ -137,10 +141,9 @@ void RefillFetcher::on_reported(Instant now) {
     if (report_due_) {
         const bool was_due = *report_due_ <= now;
         fruitless_reports_ += was_due && !has_news_ ? 1 : 0;
-        const Instant next =
-            now + (if_after(now, company_until_) && fruitless_reports_ == 0 ? deference : retry)
-                      .after(fruitless_reports_, random_);
-        report_due_ = has_news_ && !if_after(now, company_until_) ? next : std::max(*report_due_, next);
+        const Instant next = now + (has_company(now) && fruitless_reports_ == 0 ? deference : retry)
+                                       .after(fruitless_reports_, random_);
+        report_due_ = has_news_ && !has_company(now) ? next : std::max(*report_due_, next);
         has_news_ = false;
     }
 }

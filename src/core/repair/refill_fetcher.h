@@ -19,6 +19,9 @@ public:
 
     [[nodiscard]] const RefillBlock* block(BlockNumber number) const;
     [[nodiscard]] Wants wants() const;
+    [[nodiscard]] std::int64_t gap_entries() const;
+    // Whether a neighbour is known to be refilling too.
+    [[nodiscard]] bool has_company(Instant now) const { return company_until_ && now < *company_until_; }
     // When our wants need a frame of their own. They ride on our other repair frames, which puts it off.
     [[nodiscard]] std::optional<Instant> report_due() const { return report_due_; }
 

@@ -41,6 +41,16 @@ void RefillServer::overhear(NodeId sender, BlockNumber block, Layer layer) {
     discount(sender, block, layer, overheard_worth);
 }
 
+void RefillServer::doubt(NodeId neighbour) {
+    if (const auto found = clients_.find(neighbour); found != clients_.end()) {
+        Client& client = found->second;
+        for (std::size_t place = 0; place < client.deficits.size(); ++place) {
+            client.deficits[place] = client.wants.blocks[place].deficit > 0 ? 1 : 0;
+        }
+        reconsider();
+    }
+}
+
 void RefillServer::discount(NodeId sender, BlockNumber block, Layer layer, double symbols) {
     for (auto& [node, client] : clients_) {
         const std::size_t place = block - client.wants.first_block();

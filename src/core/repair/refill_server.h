@@ -20,6 +20,8 @@ public:
     void hear_wants(Instant now, NodeId neighbour, const Wants& wants);
     // Another node sent a symbol that was no news to us.
     void overhear(NodeId sender, BlockNumber block, Layer layer);
+    // A neighbour may still lack a little of each block that it last reported.
+    void doubt(NodeId neighbour);
     // What we can offer has changed.
     void reconsider() { offers_.reset(); }
 

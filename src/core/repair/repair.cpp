@@ -24,13 +24,14 @@ public:
           gossip_(context.notices, seeds_.split()),
           anti_entropy_(context.config.id, gossip_, seeds_.split()),
           checkpoints_(context, seeds_.split()),
-          refill_(context.log, seeds_),
+          refill_(context.config.id, context.log, seeds_),
           now_(context.now) {}
 
     [[nodiscard]] Standing standing() const {
         return {order_.lineup().number, order_.marks().frontier.parcels, gossip_.digest()};
     }
 
+    [[nodiscard]] Refill& refill() { return refill_; }
     void set_forwarder(bool forwarder) { gossip_.set_forwarder(forwarder); }
     void on_live_progress(Instant now, bool slow) { checkpoints_.on_live_progress(now, slow); }
 
@@ -63,7 +64,7 @@ public:
             is_due(now, anti_entropy_.due()) || is_due(now, refill_.report_due())) {
             return Urgency::pressing;
         }
-        return std::max(gossip_.urgency(now), refill_.owes_symbol(now) ? Urgency::background : Urgency::none);
+        return std::max(gossip_.urgency(now), refill_.urgency(now));
     }
 
     [[nodiscard]] std::optional<Instant> stray_due() const { return checkpoints_.request_due(); }
@@ -201,6 +202,18 @@ Urgency Repair::poll(Instant now) {
 
 std::optional<Instant> Repair::next_deadline() const {
     return parts_->next_deadline();
+}
+
+void Repair::set_room(bool has_room) {
+    parts_->refill().set_room(has_room);
+}
+
+SlotUse Repair::use_of(Instant now, Stamp slot) {
+    return parts_->refill().use_of(now, slot);
+}
+
+bool Repair::speaks_in_booking(Instant now) const {
+    return parts_->refill().speaks_in_booking(now);
 }
 
 Purpose Repair::compose(Instant now, BitWriter& out) {

@@ -33,6 +33,12 @@ public:
     // When this node next asks for a checkpoint. That deserves a chance at a random time: its usual ones are
     // few, and after a long deafness they may all collide.
     [[nodiscard]] std::optional<Instant> stray_due() const;
+    // While live traffic leaves room, refill goes first, and a node that refills alone may book most of the
+    // slots around it. Only a transport with slots says so. It then asks what each slot is for, and wakes
+    // for every slot while this node speaks in a booking.
+    void set_room(bool has_room);
+    [[nodiscard]] SlotUse use_of(Instant now, Stamp slot);
+    [[nodiscard]] bool speaks_in_booking(Instant now) const;
     // Adds the most useful message to `out`, which may grow by repair_message_bytes_max.
     Purpose compose(Instant now, BitWriter& out);
 

@@ -12,8 +12,12 @@ struct Standing {
     bool operator==(const Standing&) const = default;
 };
 
+// What a booking asks of a node in one slot.
+enum class SlotUse : std::uint8_t { as_usual, quiet, repair };
+
 enum class Urgency : std::uint8_t {
     none,
+    spare,       // only if the chance would go unused
     background,  // refill and receipts: they should leave live traffic its share
     pressing,    // the order, here or at a neighbour, waits for it
 };
