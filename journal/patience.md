@@ -23,3 +23,16 @@ A fixed timeout was not tried, since measured waits differed tenfold between sce
 - **Restarted voters all opened their own ballot,** and after `blackout` eight voters promised 24 times. Speaking in turn, with the first to speak highest, took 11.
 
 The wait for a source's parcels, 4 s at least, is the slowest of the three. It cannot be much shorter, since in overload parcels trail their marks by seconds.
+
+## Consoles that fail in part
+
+Found by playing the fault stories on other seeds, and by the fault search.
+
+- **A flapping console taught the voters patience.** Once it came back just before it was dropped, its 4 s outage became the longest
+  recent wait, and it then stalled the rest for 4.4 s at every flap (one seed in four). Such lone waits are no longer learnt in a quiet mesh, and 12 seeds
+  of 12 pass. A busy mesh still learns them, since there they cannot be told from overload.
+- **A deaf console went on stamping,** and could not mend its lost frames, so the 4 s wait for parcels applied: stalls of 5.7 and 7.4 s in four seeds. It now
+  stops 1.5 s after a stamp that no frame follows. One seed in nine still takes 5.6 s, after a forced end that dropped nobody.
+- **A console with a long queue was dropped for ever,** in 5 of 10,000 small seeds. It stamped 80 parcels at each admission, and they did not arrive in time.
+  Starting with four after repeated drops ends all five.
+- **A dead leader cost 6 s,** as two crossings, because failing consoles had tripled the measured crossing. It now costs 2 s.

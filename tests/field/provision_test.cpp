@@ -70,6 +70,8 @@ TEST_F(Provisioning, ALaterNodeJoinsTheSameMeshAndChangesNoOtherBundle) {
     EXPECT_THAT(extend().added, ElementsAre(NodeId{700}));
     EXPECT_EQ(bundle_of(NodeId{700}).config.key, before.config.key);
     EXPECT_EQ(bundle_of(NodeId{700}).config.founders, before.config.founders);
+    EXPECT_GT(before.config.nodes_at_founding, 0);
+    EXPECT_EQ(bundle_of(NodeId{700}).config.nodes_at_founding, before.config.nodes_at_founding);
     EXPECT_EQ(bundle_of(founder).api_token, before.api_token);
     EXPECT_TRUE(bundle_of(founder).founder_entry);
     EXPECT_THAT(extend().added, IsEmpty());

@@ -106,5 +106,15 @@ TEST(Admission, ABacklogDiesAwayHoweverOftenNeighboursEchoIt) {
     EXPECT_EQ(one.worst_backlog(slot), 0);
 }
 
+TEST(Admission, AConsoleThatHearsNothingStopsStampingUntilItDoes) {
+    constexpr Slot later = 3s / stamp_tick;
+    Admission console{start_of(0)};
+    console.note_progress(later, healthy);
+    EXPECT_TRUE(console.admit(start_of(later), later, 0));
+    EXPECT_FALSE(console.admit(start_of(2 * later), 2 * later, 0));
+    console.note_frame();
+    EXPECT_TRUE(console.admit(start_of(2 * later), 2 * later, 0));
+}
+
 }  // namespace
 }  // namespace emberline

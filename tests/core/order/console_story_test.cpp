@@ -109,6 +109,26 @@ TEST_F(OrderConsoles, ASourceWhoseParcelsNeverArriveIsDropped) {
     EXPECT_LE(stall_during(12s), 8s);
 }
 
+TEST_F(OrderConsoles, OneThatIsDroppedAgainAndAgainStartsWithAFewOfItsCommands) {
+    for (std::size_t node = 0; node < mesh.size(); ++node) {
+        mesh[node].uptake.lost_lane = 1;
+    }
+    Serial last{};
+    for (int command = 0; command < 50; ++command) {
+        last = mesh.submit(1);
+    }
+    mesh.run_for(40s);
+    ASSERT_TRUE(mesh.run_until(60s, [&] { return mesh.status(1).admission == SourceState::asking; }));
+    ASSERT_TRUE(mesh.run_until(60s, [&] { return mesh.status(1).admission == SourceState::admitted; }));
+    mesh.run_for(3s);
+    EXPECT_EQ(mesh.order(1).backlog(), 4U);
+
+    for (std::size_t node = 0; node < mesh.size(); ++node) {
+        mesh[node].uptake = {};
+    }
+    EXPECT_TRUE(mesh.run_until_accepted(last, 60s));
+}
+
 TEST_F(OrderConsoles, SigningOffAndOnAgainStallsNobody) {
     stall_during(3s);
     const Serial last = mesh.submit(1);
