@@ -135,9 +135,8 @@ void AntiEntropy::count_try(Instant now) {
             dispute.quiet_until = now + retry.after(++dispute.tries, random_);
             // In a quiet mesh no further frame may come to show that the answer was lost.
             const bool waits_for_us = dispute.difference.views > 0 || dispute.difference.parcels_behind > 0;
-            const bool unprompted = dispute.tries < (!dispute.they_lag ? retry.quick_tries
-                                                     : waits_for_us    ? tells_max
-                                                                       : 0);
+            const unsigned tells = waits_for_us ? tells_max : 0;
+            const bool unprompted = dispute.tries < (dispute.they_lag ? tells : retry.quick_tries);
             dispute.due = unprompted ? std::optional{dispute.quiet_until} : std::nullopt;
         } else if (dispute.tries >= retry.quick_tries) {
             dispute.quiet_until = now + retry.after(dispute.tries, random_);
