@@ -25,7 +25,7 @@ void Mesh::boot(std::size_t node) {
 }
 
 std::size_t Mesh::add_twin(std::size_t node, Disk disk) {
-    witness_.allow_twins();
+    witness_.allow_twin(units_[node].config.id);
     units_.push_back({.config = units_[node].config, .disk = std::move(disk)});
     boot(units_.size() - 1);
     return units_.size() - 1;

@@ -37,7 +37,7 @@ void Witness::appended(LogIndex index, Serial command, Stamp stamp, const Lineup
     expect(!commands_[command].logged, "a command was delivered twice");
     expect_majority_copies(command);
     const NodeId console = commands_[command].console;
-    expect(twins_ || !last_logged_.contains(console) || last_logged_[console] < command,
+    expect(twinned_.contains(console) || !last_logged_.contains(console) || last_logged_[console] < command,
            "a console's commands changed places");
     expect(stamps_.empty() || stamps_.back() <= stamp, "the log is not in stamp order");
     const auto earlier =

@@ -32,14 +32,16 @@ public:
     void entered(const Lineup& lineup);
     void posted(const Notice& notice);
     // Two live copies of a console have no one order of submission.
-    void allow_twins() { twins_ = true; }
+    void allow_twin(NodeId node) { twinned_.insert(node); }
     void count(const std::string& event) { ++events_[event]; }
 
     [[nodiscard]] const std::vector<Serial>& log() const { return log_; }
     [[nodiscard]] bool is_logged(Serial command) const { return commands_[command].logged; }
     [[nodiscard]] bool is_accepted(Serial command) const { return commands_[command].accepted; }
     // A running console can lose track of a command only if a twin has stamped in its place.
-    [[nodiscard]] bool is_lost_to_twin(Serial command) const { return twins_ && commands_[command].in_doubt; }
+    [[nodiscard]] bool is_lost_to_twin(Serial command) const {
+        return commands_[command].in_doubt && twinned_.contains(commands_[command].console);
+    }
     [[nodiscard]] bool has_logged_all_accepted() const;
     [[nodiscard]] const Lineup& newest_view() const { return views_.rbegin()->second; }
     [[nodiscard]] const std::map<std::string, std::uint64_t>& events() const { return events_; }
@@ -63,7 +65,7 @@ private:
     std::map<ViewNumber, Lineup> views_;
     std::map<std::uint64_t, Bytes> decisions_;
     std::map<std::string, std::uint64_t> events_;
-    bool twins_ = false;
+    std::set<NodeId> twinned_;
 };
 
 }  // namespace emberline::order_test
