@@ -223,7 +223,8 @@ float Neighbours::density() const {
     float links = 0;
     float lists = 0;
     for (const Neighbour& neighbour : table_) {
-        links += neighbour.hello && !neighbour.is_mobile() ? static_cast<float>(neighbour.hello->links.size()) : 0;
+        links +=
+            neighbour.hello && !neighbour.is_mobile() ? static_cast<float>(neighbour.hello->links.size()) : 0;
         lists += neighbour.hello && !neighbour.is_mobile() ? 1 : 0;
     }
     return mobile_ && lists > 0 ? std::min(own_density(), links / lists) : own_density();

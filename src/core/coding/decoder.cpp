@@ -19,8 +19,10 @@ void add_terms(Terms& sum, Factor factor, std::span<const Term> terms) {
         const Factor scaled = multiply(factor, term.factor);
         if (at == sum.end() || at->column != term.column) {
             at = sum.insert(at, Term{term.column, scaled});
-        } else if ((at->factor ^= scaled) == 0) {
+        } else if (at->factor == scaled) {
             at = sum.erase(at);
+        } else {
+            at->factor ^= scaled;
         }
     }
 }
@@ -48,10 +50,10 @@ std::optional<Column> Decoder::add(std::span<const Term> terms, ByteView symbol,
     boost::container::small_vector<std::pair<Factor, const Combination*>, usual_terms_max> used;
     auto row = rows_.begin();
     for (const Term& term : terms) {
-        if (row != rows_.end() && row->first < term.column && ++row != rows_.end() &&
-            row->first < term.column) {
-            row = rows_.lower_bound(term.column);
-        }
+        // Terms mostly follow one another, so the next row is tried before a search.
+        const auto is_behind = [&] { return row != rows_.end() && row->first < term.column; };
+        row += is_behind() ? 1 : 0;
+        row = is_behind() ? rows_.lower_bound(term.column) : row;
         if (row == rows_.end() || row->first != term.column) {
             add_terms(rest, 1, {&term, 1});
         } else {

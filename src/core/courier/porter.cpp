@@ -31,9 +31,9 @@ unsigned first_step_of(ErrandId id) {
 
 }  // namespace
 
-void Porter::add(Task task) {
+void Porter::add(const Task& task) {
     if (tasks_.size() < tasks_max) {
-        tasks_.push_back(std::move(task));
+        tasks_.push_back(task);
     }
 }
 

@@ -47,7 +47,7 @@ private:
         int tries = 0;
     };
 
-    void add(Task task);
+    void add(const Task& task);
     // Notes that an errand has got as far as `level`, and drops any copy here that is behind. Returns the
     // furthest that it was known to have got before.
     Level note_progress(ErrandId id, Level level);

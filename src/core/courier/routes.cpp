@@ -85,8 +85,8 @@ Routes::Route Routes::route_to(Seat seat, std::uint32_t passed_over) const {
         if (chosen.size() == takers_max || way.distance >= route.way.distance) {
             break;
         }
-        if (!std::ranges::all_of(chosen, [&, index = index](NeighbourIndex better) {
-                return reach.from[better][index] > 0;
+        if (!std::ranges::all_of(chosen, [&, listener = index](NeighbourIndex better) {
+                return reach.from[better][listener] > 0;
             })) {
             continue;
         }

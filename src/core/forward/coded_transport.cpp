@@ -196,14 +196,20 @@ private:
             send.transmission.only_if_clear = true;
             return send;
         }
-        if (slots_until_own(slot) > 0) {
-            if (is_due(now, repair_.stray_due()) && repair_.poll(now) != Urgency::none) {
-                return repair(now, slot, 0);
-            }
-            return light_ && is_due(now, live_.next_stray_plea()) && random_.chance(stray_plea_chance)
-                       ? std::optional{stray_plea(now, slot)}
-                       : std::nullopt;
+        return slots_until_own(slot) > 0 ? use_others_slot(now, slot) : use_own_slot(now, slot, hello_due);
+    }
+
+    std::optional<Send> use_others_slot(Instant now, Slot slot) {
+        if (is_due(now, repair_.stray_due()) && repair_.poll(now) != Urgency::none) {
+            return repair(now, slot, 0);
         }
+        if (light_ && is_due(now, live_.next_stray_plea()) && random_.chance(stray_plea_chance)) {
+            return stray_plea(now, slot);
+        }
+        return std::nullopt;
+    }
+
+    void tend(Instant now, Slot slot) {
         light_ = live_.is_light(now);
         if (slot > routes_refreshed_ + routes_gap_slots && std::exchange(routes_stale_, false)) {
             routes_refreshed_ = slot;
@@ -213,10 +219,13 @@ private:
         }
         order_.set_marks_delay(live_.courier().patience(now).value_or(Duration{}));
         presence_.tend(now, link_.neighbours(), live_.load(now));
-        const bool forwarder = presence_.duty().forwarder;
-        repair_.set_forwarder(forwarder);
+        repair_.set_forwarder(presence_.duty().forwarder);
         repair_.set_room(live_.has_room(now));
-        const auto intent = live_.intent(now, slot, forwarder);
+    }
+
+    std::optional<Send> use_own_slot(Instant now, Slot slot, bool hello_due) {
+        tend(now, slot);
+        const auto intent = live_.intent(now, slot, presence_.duty().forwarder);
         const Urgency urgency = repair_.poll(now);
         if (presence_.is_guest()) {
             return speak_as_guest(now, slot, urgency);

@@ -13,12 +13,12 @@ constexpr float first_frame_price = 4;
 constexpr float last_chance_price = 1;
 
 // Other relays spend what the forwarders leave of the budget, on hurrying marks.
-constexpr float leaf_share = 0.22F;
+constexpr float leaf_share = 0.14F;
 // Outside rounds the frontier moves all the time, and mostly follows from marks that count already.
 constexpr float stability_share = 0.3F;
 // News waits a little for a piece to ride on, gaining value as it does.
 constexpr float news_min = 0.4F;
-constexpr Duration news_doubling = 25ms;
+constexpr Duration news_doubling = 12ms;
 // Just above the load at which rounds take over, the budget's highest price is not enough to keep to it.
 constexpr float thrifty_rate = 8;
 constexpr float thrift_per_rate = 1.2F;
