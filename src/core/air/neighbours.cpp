@@ -292,6 +292,12 @@ std::vector<Link> Neighbours::links() const {
         if (neighbour.hello) {
             links.back().common = static_cast<int>(std::ranges::count_if(
                 neighbour.hello->links, [&](const Link& theirs) { return find(theirs.from) != nullptr; }));
+        } else if (const auto old = std::ranges::find(remembered_, neighbour.id, &Link::from);
+                   old != remembered_.end()) {
+            // Or neighbours would take a rebooted node for uncovered, and change roles and slots to suit.
+            links.back().duty = old->duty;
+            links.back().mutual = old->mutual;
+            links.back().common = old->common;
         }
     }
     std::ranges::sort(links, std::greater{}, [](const Link& link) {

@@ -214,7 +214,7 @@ void Presence::hear_hello(const Neighbour& neighbour, const Hello& hello, NodeId
                          (neighbour.hello->duty != hello.duty && (load_.heavy || !hello.mobile));
     const Link* const me = hello.link_from(self);
     const bool misses_me =
-        me != nullptr ? me->duty.forwarder != own_.duty.forwarder
+        me != nullptr ? me->duty.forwarder != own_.duty.forwarder || (!me->mutual && !own_.crowded)
                       : !hello.may_hear(self) &&
                             (hello.links.size() < few_links || neighbour.hellos_without_me < greetings_max);
     const bool is_crowd_gossip = own_.crowded && (is_guest() || hello.duty.slots == 0);
@@ -247,7 +247,7 @@ HelloTimer::Pace Presence::pace() const {
         return farewells_ > 0 ? Pace::prompt : Pace::crowd;
     }
     if (is_settling()) {
-        return own_.crowded ? Pace::prompt : Pace::settling;
+        return own_.crowded || resuming_ ? Pace::prompt : Pace::settling;
     }
     return own_.mobile ? Pace::mobile : Pace::fixed;
 }
