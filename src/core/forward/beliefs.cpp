@@ -103,6 +103,10 @@ void Beliefs::hear_report(Instant now, NeighbourIndex neighbour, const Report& r
          batch != ranks_.end() && (is_whole || batch->first < report.ranks.back().batch); ++batch) {
         batch->second[neighbour] = 0;
     }
+    for (auto solved = ranks_.lower_bound(report.first_open());
+         report.plea == 0 && solved != ranks_.end() && solved->first < report.first_listed(); ++solved) {
+        solved->second[neighbour] = static_cast<float>(stock.rank(solved->first));
+    }
     bool is_explained = heavy;
     for (const auto& [batch, rank] : report.ranks) {
         const auto mine = static_cast<float>(stock.rank(batch));

@@ -26,6 +26,25 @@ std::span<const Term> span_of(const auto& terms) {
     return {terms.data(), terms.size()};
 }
 
+// A batch that looks solved may lack a piece that no recipe has named, so some reports still list those.
+constexpr double pass_over_chance = 0.7;
+constexpr double pass_over_all_chance = 0.85;
+
+// Where a report of many open batches may start. A console that was silent keeps a node's holding at
+// batches that it has solved, and only a parcel in a much later one can move it on.
+std::optional<Batch> past_solved(const Stock::Shelves& shelves, Batch first_open, Random& random) {
+    const auto first = shelves.lower_bound(first_open);
+    const auto solved =
+        std::find_if(first, shelves.end() - (ranks_max - 1),
+                     [](const auto& shelf) { return shelf.second.rank < shelf.second.width; }) -
+        first;
+    if (solved == 0 || !random.chance(pass_over_chance)) {
+        return std::nullopt;
+    }
+    return first[random.chance(pass_over_all_chance) ? solved : 1 + static_cast<int>(random.below(solved))]
+        .first;
+}
+
 }  // namespace
 
 Live::Live(const TransportContext& context, Neighbours& neighbours, Seed seed)
@@ -262,6 +281,8 @@ Report Live::report(Instant now, Slot slot) {
         static_cast<std::size_t>(shelves.end() - shelves.lower_bound(report.first_open()));
     if (report.plea > 0 && open_batches > ranks_max && shortfall_.is_stuck(now)) {
         report.survey = std::max(next_survey_, report.first_open());
+    } else if (report.plea == 0 && open_batches > ranks_max) {
+        report.survey = past_solved(shelves, report.first_open(), random_);
     }
     for (auto shelf = shelves.lower_bound(report.first_listed()); shelf != shelves.end() && !report.is_full();
          ++shelf) {
@@ -269,7 +290,7 @@ Report Live::report(Instant now, Slot slot) {
             report.ranks.push_back({shelf->first, shelf->second.rank});
         }
     }
-    if (report.survey) {
+    if (report.survey && report.plea > 0) {
         next_survey_ = report.is_full() ? report.ranks.back().batch + 1 : 0;
         if (report.is_full()) {
             shortfall_.plead_on();

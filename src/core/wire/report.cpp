@@ -30,9 +30,7 @@ void write_report(BitWriter& out, const Origin& origin, const Report& report) {
         out.number(report.holding.parcels - report.frontier.parcels, count_order);
     }
     out.bits(report.plea, small_bits);
-    if (report.plea > 0) {
-        out.flag(report.survey.has_value());
-    }
+    out.flag(report.survey.has_value());
     if (report.survey) {
         out.number(*report.survey - report.first_open());
         out.number(report.ranks.size());
@@ -56,7 +54,7 @@ Report read_report(BitReader& in, const Origin& origin, std::uint64_t frontier_p
         report.holding.parcels += in.number_up_to(count_max, count_order);
     }
     report.plea = static_cast<int>(in.bits(small_bits));
-    if (report.plea > 0 && in.flag()) {
+    if (in.flag()) {
         report.survey =
             report.first_open() + static_cast<Batch>(in.number_up_to(stamp_gap_max / batch_stamps));
     }

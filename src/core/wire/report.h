@@ -28,13 +28,15 @@ struct Report {
     boost::container::static_vector<BatchRank, survey_ranks_max> ranks;
     int backlog = 0;  // the worst around, for admission; rounded down on air
     int plea = 0;     // how many times running it has asked, up to plea_max
-    // Only with a plea. The list starts here instead and is longer: a node that is stuck with many open
-    // batches shows them all in turn, since what it lacks may lie in any.
+    // The list starts here instead, since what a node with many open batches lacks may lie in any. With a
+    // plea the list is longer, and shows them all in turn. Without, the batches passed over look solved.
     std::optional<Batch> survey;
 
     [[nodiscard]] Batch first_open() const { return batch_of(holding.through + 1); }
     [[nodiscard]] Batch first_listed() const { return survey.value_or(first_open()); }
-    [[nodiscard]] bool is_full() const { return ranks.size() == (survey ? survey_ranks_max : ranks_max); }
+    [[nodiscard]] bool is_full() const {
+        return ranks.size() == (survey && plea > 0 ? survey_ranks_max : ranks_max);
+    }
 };
 
 // The frontier's parcel count travels earlier in the frame.

@@ -115,5 +115,12 @@ TEST(Report, ASurveyListsMoreBatchesFromFurtherOn) {
     EXPECT_GT(read.ranks.size(), ranks_max);
 }
 
+TEST(Report, ASurveyWithoutAPleaIsFullAtTheUsualLength) {
+    const Report read = after_round_trip(
+        {.ranks = {{this_batch - 5, 2}, {this_batch - 4, 7}, {this_batch - 2, 1}}, .survey = this_batch - 5});
+    EXPECT_EQ(read.first_listed(), this_batch - 5);
+    EXPECT_TRUE(read.is_full());
+}
+
 }  // namespace
 }  // namespace emberline
