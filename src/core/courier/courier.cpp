@@ -28,7 +28,7 @@ constexpr Duration round_time = 2300ms;  // from its start until the whole mesh 
 constexpr Duration outcome_time = 400ms;
 constexpr Duration lazy_wait_min = 1000ms;
 constexpr Duration held_gap = 8s;
-constexpr Duration resend_time = 1300ms;
+constexpr Duration resend_time = 1450ms;
 constexpr Duration reopen_time = 900ms;
 constexpr Duration same_round = 450ms;
 
