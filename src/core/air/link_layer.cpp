@@ -11,6 +11,8 @@ namespace {
 
 // A frame belongs to the slot that starts up to this long after it, by our clock.
 constexpr Duration early_start_max = 3500us;
+constexpr Duration deafness = 20s;
+constexpr Duration recall_time = 40s;  // by then the neighbours have said hello
 constexpr Duration heard_lately = 120s;
 
 }  // namespace
@@ -24,20 +26,40 @@ LinkLayer::LinkLayer(const TransportContext& context, Slot first_slot)
       clock_(context.now, first_slot, context.config.radio.timestamp_error),
       neighbours_(self_, context.config.role == Role::console) {}
 
+// A node that was deaf has dropped its neighbours, and would otherwise have to wait for their hellos.
+std::optional<Origin> LinkLayer::recall(NodeId node, Instant now) {
+    if (const Neighbour* const listed = neighbours_.find(node); listed != nullptr) {
+        return Origin{listed->id, listed->boot, 0, listed->view};
+    }
+    if (status_.last_heard && now - *status_.last_heard > deafness) {
+        recalls_until_ = now + recall_time;
+    }
+    const auto former = std::ranges::find(introduced_, node, &Origin::node);
+    return now < recalls_until_ && former != introduced_.end() ? std::optional{*former} : std::nullopt;
+}
+
+void LinkLayer::note_introduction(const Origin& origin) {
+    std::erase_if(introduced_, [&](const Origin& known) { return known.node == origin.node; });
+    if (introduced_.size() == neighbours_max) {
+        introduced_.erase(introduced_.begin());
+    }
+    introduced_.push_back(origin);
+}
+
 bool LinkLayer::open(const Reception& reception, Label& label) {
     const Slot slot = clock_.slot_at(reception.started + early_start_max);
     if (label.form == LabelForm::brief) {
-        const Neighbour* const sender = neighbours_.find(label.origin.node);
-        if (sender != nullptr) {
-            label.origin = {sender->id, sender->boot, slot, expand_view(label.origin.view, sender->view)};
+        const std::optional<Origin> sender = recall(label.origin.node, reception.started);
+        if (sender) {
+            label.origin = {sender->node, sender->boot, slot, expand_view(label.origin.view, sender->view)};
         }
-        bool opened = sender != nullptr && envelope_.open(reception.frame, label, body_);
-        if (!opened && sender != nullptr) {
+        bool opened = sender && envelope_.open(reception.frame, label, body_);
+        if (!opened && sender) {
             --label.origin.slot;  // a short frame may start late in its slot
             opened = envelope_.open(reception.frame, label, body_);
         }
         if (!opened) {
-            note(sender == nullptr ? Discord::stranger : Discord::out_of_step);
+            note(sender ? Discord::out_of_step : Discord::stranger);
         }
         return opened;
     }
@@ -66,6 +88,9 @@ std::optional<Incoming> LinkLayer::receive(Instant now, const Reception& recepti
     if (!body.ok()) {
         reject();
         return std::nullopt;
+    }
+    if (label->form == LabelForm::full) {
+        note_introduction(label->origin);
     }
     ++status_.frames_received;
     status_.last_heard = now;

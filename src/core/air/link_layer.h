@@ -43,6 +43,8 @@ public:
     [[nodiscard]] TransportStatus status(Instant now) const;
 
 private:
+    [[nodiscard]] std::optional<Origin> recall(NodeId node, Instant now);
+    void note_introduction(const Origin& origin);
     [[nodiscard]] bool open(const Reception& reception, Label& label);
     void note(Discord discord) { discord_ = std::max(discord_, discord); }
 
@@ -53,6 +55,8 @@ private:
     Envelope envelope_;
     MeshClock clock_;
     Neighbours neighbours_;
+    std::vector<Origin> introduced_;  // the latest senders of full labels, oldest first
+    Instant recalls_until_ = Instant::min();
     Bytes body_;
     TransportStatus status_;
     Slot sealed_slot_ = -1;
