@@ -39,7 +39,7 @@ ever about an entry that neither has.
 
 ## On the real transport
 
-A lone node refills at 13 to 20 a second, not 40. Three attempts to raise that failed. Catch-up times in `heal-node`, in seconds, on the same commit within each pair:
+A lone node first refilled at 13 to 20 a second, not 40. Three attempts to raise that failed. Catch-up times in `heal-node`, in seconds, on the same commit within each pair:
 
 | attempt | with | without |
 | --- | --- | --- |
@@ -51,3 +51,34 @@ A lone node refills at 13 to 20 a second, not 40. Three attempts to raise that f
 Forwarders own nearly every slot, so a host had few to spare. And the collisions were not refill's own: `frames.csv` showed over 200 short frames a second around
 the slowest nodes, which then heard about one frame in ten. With errands switched off, at `c26b076` and on seeds 101 to 103, `heal-node` took 3.1 to 4.0 s and `heal-region`
 2.0 to 5.8 s, but cost rose to 0.65. These runs all sent checkpoint requests in random slots.
+
+## Booking the slots
+
+A trace of one node showed why. Its neighbours sent some 100 symbols a second and it heard 10 to 35, since owned slots are shared between nodes that cannot hear each
+other. The earlier host had only the slots that nobody owned. What was missing is that the *other* neighbours keep quiet, and only the node itself can ask all of them.
+
+Figures are from the catch-up stories' 100-node field at 5 commands a second, without errands, as the range over seeds 1 to 5 or more.
+
+| one node, 500 entries | a second |
+| --- | --- |
+| every neighbour in its own slots | 22 to 26 |
+| a host in 16 slots of 24, one report a period | 33 to 41 |
+| two reports a period; a host that has nothing left to send goes round the blocks again | 38 to 51 |
+| the same, and other servers go before live traffic in the unbooked slots | 30 to 47 |
+| they take only idle slots, and a node that was deaf can still open its former neighbours' frames | **42 to 49** |
+
+The last step removed up to 2 s in which the node, having dropped its neighbours, waited for a hello. Letting the node judge the load for itself failed: the burst of
+pieces after a heal looked like heavy load, and it booked 4 s late. Its host now judges.
+
+A region of 20 took 8 to 11 s for 50 entries. Half of that was noticing: the first frame after the heal let the frontier take one old step, which looked like health.
+
+| region of 20, seeds 1 to 8 | 50 entries, s | 300 entries, a second |
+| --- | --- | --- |
+| refill gets one slot in three | 4.1 to 8.2 | 12.5 to 17.8 (seeds 1 to 4) |
+| refill always goes first | 3.7 to 6.8 | 11.5 to 19.0, and once 7.6 |
+| only nodes with a whole log put it first | 3.8 to 6.6 | 12.9 to 17.3 |
+| a node sends 0.6 symbols for each new one that it gets | 3.6 to 6.5 | 12.5 to 18.2 |
+| **it goes first unless the sender lacks over 64 entries** | 3.7 to 6.8 | 13.8 to 17.1 |
+
+Reports in random slots, shorter lulls and a higher bar for passing on undecoded symbols changed nothing beyond the noise. A region still misses 5 s on some seeds: a node
+there hears one frame in six of those sent around it.

@@ -179,7 +179,11 @@ private:
     }
 
     std::optional<Send> use_slot(Instant now, Slot slot) {
-        if (const SlotUse use = repair_.use_of(now, slot); use != SlotUse::as_usual) {
+        const SlotUse use = repair_.use_of(now, slot);
+        if (use != SlotUse::as_usual) {
+            live_.courier().porter().clear();  // they would use up the few slots left, and can go round
+        }
+        if (use == SlotUse::repair || use == SlotUse::quiet) {
             return use == SlotUse::repair ? std::optional{repair(now, slot, 0)} : std::nullopt;
         }
         if (const auto turn = live_.courier().porter().take_turn(slot)) {

@@ -48,8 +48,11 @@ void Booking::hear(Instant now, NodeId client, NodeId host) {
 
 SlotUse Booking::use_of(Instant now, Stamp slot) const {
     const Stamp place = slot % period_slots;
-    if (!stands(now) || place >= booked_slots) {
+    if (!stands(now)) {
         return SlotUse::as_usual;
+    }
+    if (place >= booked_slots) {
+        return SlotUse::unbooked;
     }
     return (place % report_gap == 0 ? client_ : host_) == self_ ? SlotUse::repair : SlotUse::quiet;
 }

@@ -11,6 +11,9 @@ constexpr unsigned block_order = 8;
 // A smaller gap is closed before a booking would pay, and does not justify slowing live traffic.
 constexpr int booking_entries_min = 24;
 
+// A refill longer than this lasts too long to go before live traffic: the region would fall behind again.
+constexpr int sprint_entries_max = 64;
+
 }  // namespace
 
 void Refill::follow_log(Instant now) {
@@ -35,8 +38,11 @@ void Refill::hear_wants(Instant now, NodeId neighbour, BitReader& in) {
 }
 
 bool Refill::wants_booking(Instant now) const {
-    return booking_.has_host(now) && !fetcher_.has_company(now) &&
-           fetcher_.gap_entries() >= (booking_.is_client(now) ? 1 : booking_entries_min);
+    if (!booking_.has_host(now) || fetcher_.has_company(now)) {
+        return false;
+    }
+    return booking_.is_client(now) ? fetcher_.gap_entries() > 0
+                                   : !booking_.stands(now) && fetcher_.gap_entries() >= booking_entries_min;
 }
 
 bool Refill::speaks_in_booking(Instant now) const {
@@ -70,7 +76,8 @@ Urgency Refill::urgency(Instant now) {
     if (booking_.stands(now) && has_room_) {
         return Urgency::spare;
     }
-    return has_room_ ? Urgency::pressing : Urgency::background;
+    return has_room_ && fetcher_.gap_entries() <= sprint_entries_max ? Urgency::pressing
+                                                                     : Urgency::background;
 }
 
 void Refill::compose_wants(Instant now, BitWriter& out) {
@@ -108,7 +115,8 @@ void Refill::write_rider(Instant now, BitWriter& out, LogIndex base, std::size_t
     const bool rides = fits();
     out.flag(rides);
     if (rides) {
-        out.flag(has_room_ && wants.blocks.empty());
+        out.flag(has_room_ &&
+                 (wants.blocks.empty() || (base > 0 && wants.range.first > base + block_entries)));
         write_wants(out, wants, base);
         fetcher_.on_reported(now);
     }

@@ -87,7 +87,8 @@ bool RefillFetcher::hear_symbol(Instant now, BlockNumber block, Layer layer, Com
 }
 
 void RefillFetcher::hear_wants(Instant now, const Wants& theirs) {
-    if (theirs.blocks.empty()) {
+    // A neighbour that lacks only later entries is no company: what it fetches is of no use to us yet.
+    if (theirs.blocks.empty() || (!blocks_.empty() && theirs.first_block() > blocks_.rbegin()->first)) {
         return;
     }
     company_until_ = now + company_lifetime;

@@ -13,7 +13,7 @@ struct Standing {
 };
 
 // What a booking asks of a node in one slot.
-enum class SlotUse : std::uint8_t { as_usual, quiet, repair };
+enum class SlotUse : std::uint8_t { as_usual, unbooked, quiet, repair };
 
 enum class Urgency : std::uint8_t {
     none,
