@@ -78,7 +78,8 @@ A region of 20 took 8 to 11 s for 50 entries. Half of that was noticing: the fir
 | refill always goes first | 3.7 to 6.8 | 11.5 to 19.0, and once 7.6 |
 | only nodes with a whole log put it first | 3.8 to 6.6 | 12.9 to 17.3 |
 | a node sends 0.6 symbols for each new one that it gets | 3.6 to 6.5 | 12.5 to 18.2 |
-| **it goes first unless the sender lacks over 64 entries** | 3.7 to 6.8 | 13.8 to 17.1 |
+| it goes first unless the sender lacks over 64 entries | 3.7 to 6.8 | 13.8 to 17.1 |
+| **the same; no live frames while a checkpoint is awaited, four more spares in it, an overheard symbol counted as 2.3, reports in random slots** | 3.1 to 5.4 | 12.5 to 19.5 |
 
-Reports in random slots, shorter lulls and a higher bar for passing on undecoded symbols changed nothing beyond the noise. A region still misses 5 s on some seeds: a node
+Shorter lulls and a higher bar for passing on undecoded symbols changed nothing beyond the noise. A region still misses 5 s on some seeds: a node
 there hears one frame in six of those sent around it.

@@ -229,7 +229,10 @@ private:
 
     std::optional<Send> use_own_slot(Instant now, Slot slot, bool hello_due) {
         tend(now, slot);
-        const auto intent = live_.intent(now, slot, presence_.duty().forwarder);
+        auto intent = live_.intent(now, slot, presence_.duty().forwarder);
+        if (repair_.awaits_checkpoint()) {
+            intent.reset();
+        }
         const Urgency urgency = repair_.poll(now);
         if (presence_.is_guest()) {
             return speak_as_guest(now, slot, urgency);

@@ -35,6 +35,8 @@ constexpr double open_answer_chance = 0.5;
 // Whoever adopts a checkpoint must still be within reach of live coding.
 constexpr Duration fresh_for = 700ms;
 constexpr Duration transfer_lifetime = 3s;
+// After a heal the air is so busy that an answer needs more spares than the links alone call for.
+constexpr std::size_t extra_frames = 4;
 constexpr std::size_t transfers_max = 4;
 
 constexpr unsigned hash_bits = 64;
@@ -141,6 +143,10 @@ bool Checkpoints::shows_cut(Instant now, const Standing& theirs) const {
            theirs.frontier_parcels > ours_.frontier_parcels + order_.backlog() + unknown_parcels_max;
 }
 
+bool Checkpoints::is_awaited() const {
+    return leader_ && leader_->after_cut && tries_ < retry.quick_tries;
+}
+
 std::optional<Instant> Checkpoints::request_due() const {
     if (!leader_) {
         return std::nullopt;
@@ -184,10 +190,11 @@ void Checkpoints::hear_request(Instant now, NodeId neighbour, const Standing& th
     // A checkpoint would hide a fork from the node that adopts it.
     log_.hear_tip(neighbour, tip);
     if (begun != nullptr && begun->blob.missing() == 0 && missing > 0) {
-        begun->debt.raise_to(with_spares(std::min(missing, begun->blob.symbols())), now, names_us);
+        begun->debt.raise_to(with_spares(std::min(missing, begun->blob.symbols())) + extra_frames, now,
+                             names_us);
     } else if (names_us) {
         Transfer& fresh = fresh_checkpoint(now);
-        fresh.debt.raise_to(with_spares(fresh.blob.symbols()) + 1, now, true);
+        fresh.debt.raise_to(with_spares(fresh.blob.symbols()) + 1 + extra_frames, now, true);
     } else {
         quiet_until_ = std::max(quiet_until_, now + answer_wait.after(0, random_));
     }

@@ -27,6 +27,7 @@ public:
     void hear_request(Instant now, NodeId neighbour, const Standing& theirs, BitReader& in);
     void hear_symbol(Instant now, BitReader& in);
 
+    [[nodiscard]] bool is_awaited() const;
     [[nodiscard]] std::optional<Instant> request_due() const;
     void compose_request(Instant now, BitWriter& out);
     [[nodiscard]] bool owes_symbol(Instant now) const;

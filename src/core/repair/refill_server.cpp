@@ -12,7 +12,7 @@ constexpr std::size_t clients_max = 24;
 // The share of our frames that reach a neighbour.
 constexpr double sent_worth = 0.6;
 // Each frame that we overhear stands for the others that we do not, and that the neighbour may.
-constexpr double overheard_worth = 1.6;
+constexpr double overheard_worth = 2.3;
 constexpr double surplus_min = 0.3;
 // So many neighbours may answer one report at once. A block that lacks fewer symbols gets only some of them.
 constexpr double rival_servers = 6;

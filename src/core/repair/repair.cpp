@@ -32,6 +32,7 @@ public:
     }
 
     [[nodiscard]] Refill& refill() { return refill_; }
+    [[nodiscard]] bool awaits_checkpoint() const { return checkpoints_.is_awaited(); }
     void set_forwarder(bool forwarder) { gossip_.set_forwarder(forwarder); }
     void on_live_progress(Instant now, bool slow) { checkpoints_.on_live_progress(now, slow); }
 
@@ -67,7 +68,9 @@ public:
         return std::max(gossip_.urgency(now), refill_.urgency(now));
     }
 
-    [[nodiscard]] std::optional<Instant> stray_due() const { return checkpoints_.request_due(); }
+    [[nodiscard]] std::optional<Instant> stray_due() const {
+        return earliest({checkpoints_.request_due(), refill_.report_due()});
+    }
 
     [[nodiscard]] std::optional<Instant> next_deadline() const {
         return earliest({gossip_.deadline(now_), if_after(now_, anti_entropy_.due()),
@@ -202,6 +205,10 @@ Urgency Repair::poll(Instant now) {
 
 std::optional<Instant> Repair::next_deadline() const {
     return parts_->next_deadline();
+}
+
+bool Repair::awaits_checkpoint() const {
+    return parts_->awaits_checkpoint();
 }
 
 void Repair::set_room(bool has_room) {

@@ -26,12 +26,15 @@ public:
     // node that lags waits for it, and asks for no checkpoint. Over `slow` links the past is kept longer.
     void on_live_progress(Instant now, bool slow = false);
 
+    // Whether this node was cut off and expects a checkpoint, which will make its live news and pleas moot.
+    [[nodiscard]] bool awaits_checkpoint() const;
+
     // Looks at the bulletin, the log and the timers. Called after every event, so it is cheap.
     [[nodiscard]] Urgency poll(Instant now);
     // When poll() may next give another answer with no other event.
     [[nodiscard]] std::optional<Instant> next_deadline() const;
-    // When this node next asks for a checkpoint. That deserves a chance at a random time: its usual ones are
-    // few, and after a long deafness they may all collide.
+    // When this node next asks for a checkpoint or entries. That deserves a chance at a random time: its
+    // usual ones are few, and after a long deafness they may all collide.
     [[nodiscard]] std::optional<Instant> stray_due() const;
     // While live traffic leaves room, refill goes first, and a node that refills alone may book most of the
     // slots around it. Only a transport with slots says so. It then asks what each slot is for, and wakes
