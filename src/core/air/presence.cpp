@@ -40,6 +40,10 @@ constexpr float unrivalled_links = 11;    // in an even field, rivals grow with 
 constexpr float crowd_rivals = 512;
 constexpr int crowd_busy_carriers = 5;
 
+// Neighbours whose hellos a latecomer has yet to hear seem to it to have no role and no slots.
+constexpr float latecomer_known_share = 0.9F;
+constexpr int latecomer_slots = 2;
+
 constexpr int meeting_gap_slots = 97;  // odd, so that every owner gives up a slot in turn
 
 constexpr float forwarder_haste = 40;
@@ -52,6 +56,12 @@ constexpr float daring_share = 0.7F;  // of the settling time
 
 bool is_strong(float signal_db) {
     return chance_alone(signal_db) > 0.3F;
+}
+
+bool knows_nearly_all(const Neighbours& neighbours) {
+    const auto known = std::ranges::count_if(
+        neighbours.table(), [](const Neighbour& neighbour) { return neighbour.hello.has_value(); });
+    return static_cast<float>(known) >= latecomer_known_share * static_cast<float>(neighbours.count());
 }
 
 }  // namespace
@@ -171,6 +181,9 @@ SlotWishes Presence::slot_wishes(const Neighbours& neighbours) const {
         wishes.daring = load_.in_service ? 0 : first_daring * std::max(0.F, 1 - settled_ / daring_share);
         wishes.inertia = heavy_inertia * settled_ * settled_ * settled_;
     }
+    if (is_latecomer()) {
+        wishes.count_max = std::min(wishes.count_max, latecomer_slots);
+    }
     wishes.barred = load_.berths.all & ~load_.berths.own;
     return wishes;
 }
@@ -178,7 +191,7 @@ SlotWishes Presence::slot_wishes(const Neighbours& neighbours) const {
 void Presence::take_turn(Instant now, const Neighbours& neighbours) {
     describe(neighbours);
     const Duty old = own_.duty;
-    if (now >= role_held_until_ || is_settling()) {
+    if (is_latecomer() ? knows_nearly_all(neighbours) : now >= role_held_until_ || is_settling()) {
         choose_role(neighbours);
     }
     if (is_guest()) {

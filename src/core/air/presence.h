@@ -28,6 +28,8 @@ public:
 
     // Drops silent neighbours and, now and then, reconsiders the duty.
     void tend(Instant now, Neighbours& neighbours, Load load);
+    // A new node that refills has joined a working mesh. It needs to listen more than to speak.
+    void set_refilling(bool refilling) { refilling_ = refilling; }
     void owe_hellos(int count) { timer_.owe(count); }
     void hear_hello(const Neighbour& neighbour, const Hello& hello, NodeId self);
     void on_heard(Instant now) { timer_.on_heard(now); }
@@ -52,6 +54,7 @@ public:
 
 private:
     [[nodiscard]] bool is_pressed() const { return own_.duty.forwarder || own_.mobile || load_.originates; }
+    [[nodiscard]] bool is_latecomer() const { return refilling_ && is_settling() && !own_.mobile; }
     [[nodiscard]] HelloTimer::Pace pace() const;
     void look_around(Instant now, Neighbours& neighbours);
     void choose_role(const Neighbours& neighbours);
@@ -73,6 +76,7 @@ private:
     int doubts_ = 0;         // turns running in which its role has seemed wrong
     float settled_ = 0;      // the share of its settling that is behind it
     bool resuming_;          // it booted with a kept duty, and has not yet checked that it is where it was
+    bool refilling_ = false;
     bool dense_ = false;
     bool strays_ = true;
     bool orphan_ = true;

@@ -18,6 +18,10 @@ constexpr unsigned tip_index_order = 12;
 constexpr double stray_plea_chance = 0.4;
 // Under load, refill gets one slot in this many.
 constexpr unsigned background_turn = 3;
+// And in this many once ordering falls behind, as it does when many nodes refill at once.
+constexpr int strained_turn = 8;
+constexpr int strained_backlog = 28;
+constexpr Duration strained_age = std::chrono::seconds{3};
 // Shorter frames are errands, and say nothing of a flood.
 constexpr Duration flood_noise_min{2450};
 
@@ -222,9 +226,10 @@ private:
             order_.set_siting(routes.siting());
         }
         order_.set_marks_delay(live_.courier().patience(now).value_or(Duration{}));
+        presence_.set_refilling(log_.first_gap().has_value());
         presence_.tend(now, link_.neighbours(), live_.load(now));
         repair_.set_forwarder(presence_.duty().forwarder);
-        repair_.set_room(live_.has_room(now));
+        repair_.set_room(live_.has_room(now) && !is_strained(slot));
     }
 
     std::optional<Send> use_own_slot(Instant now, Slot slot, bool hello_due) {
@@ -238,8 +243,9 @@ private:
             return speak_as_guest(now, slot, urgency);
         }
         const bool live_first = intent && intent->urgent && slots_since_live_ > 0;
-        const bool has_turn = intent ? urgency == Urgency::background && ++waited_ % background_turn == 0
-                                     : urgency != Urgency::none;
+        const unsigned turn = is_strained(slot) ? strained_turn : background_turn;
+        const bool has_turn = intent ? urgency == Urgency::background && ++waited_ % turn == 0
+                                     : urgency != Urgency::none && !hello_due;
         if (urgency == Urgency::pressing ? !live_first : has_turn) {
             ++slots_since_live_;
             return repair(now, slot, 0);
@@ -250,6 +256,11 @@ private:
         }
         slots_since_live_ = 0;
         return intent ? std::optional{live(now, slot, intent->batches)} : std::nullopt;
+    }
+
+    [[nodiscard]] bool is_strained(Slot slot) const {
+        return std::cmp_greater_equal(order_.backlog(), strained_backlog) &&
+               (slot - order_.marks().frontier.through) * stamp_tick > strained_age;
     }
 
     [[nodiscard]] unsigned guest_delay() { return 1 + random_.below(stray_delay_steps - 1); }
