@@ -5,15 +5,16 @@
 
 namespace emberline {
 
+// The numbers go into the seeds, so they never change.
 enum class Stream : std::uint8_t {
-    payload,
-    shadowing,
-    provisioning,
-    boot,
-    clock,
-    link_loss,
-    node = 7,  // the numbers go into the seeds, so they never change
-    disk
+    payload = 0,
+    shadowing = 1,
+    provisioning = 2,
+    boot = 3,
+    clock = 4,
+    link_loss = 5,
+    node = 7,
+    disk = 8
 };
 
 // Each step mixes fully, so neighbouring seeds and items give unrelated streams.

@@ -18,8 +18,10 @@ constexpr std::size_t reserved_bytes = std::size_t{512} << 20U;
 
 void prefer_huge_pages() {
     // With these the block comes from the heap, and stays there for later allocations once it is freed.
+    // NOLINTBEGIN(concurrency-mt-unsafe): it runs before any other thread starts
     mallopt(M_MMAP_MAX, 0);
     mallopt(M_TRIM_THRESHOLD, std::numeric_limits<int>::max());
+    // NOLINTEND(concurrency-mt-unsafe)
     const std::unique_ptr<void, decltype(&std::free)> block{
         std::aligned_alloc(huge_page_bytes, reserved_bytes), std::free};
     if (block) {

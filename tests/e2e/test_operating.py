@@ -87,6 +87,7 @@ def test_a_replacement_takes_an_exported_log_but_no_altered_one(mesh, cli):
     files = ("--bundle", relay.bundle, "--data", relay.data)
     assert cli("log", "export", "log.jsonl", "--data", mesh.consoles[0].data, "--json")["entries"] == 3
     exported = (mesh.folder / "log.jsonl").read_text()
+    assert "exists already" in cli("log", "export", "log.jsonl", "--data", mesh.consoles[0].data, code=2).stderr
     (mesh.folder / "altered.jsonl").write_text(exported.replace("dHdv", "dHdw"))
     assert "line 2: entry 2 does not match its hash" in cli("log", "import", "altered.jsonl", *files, code=2).stderr
     (mesh.folder / "torn.jsonl").write_text(exported[:-20])

@@ -78,7 +78,8 @@ private:
         const Bytes frame = spoil(sender, transmission);
         now_ = std::max(now_, transmission.at);
         for (Host& host : hosts_) {
-            if (&host != &sender && !(&host == &hosts_.back() && now_ > deaf_from && now_ < deaf_until)) {
+            const bool is_deaf = &host == &hosts_.back() && now_ > deaf_from && now_ < deaf_until;
+            if (&host != &sender && !is_deaf) {
                 host.node.on_frame(now_, {transmission.at, 30, frame});
                 finish_event(host);
             }

@@ -58,11 +58,19 @@ void read_log_file(const fs::path& path, Output& output,
     }
 }
 
+// An earlier export may be the only copy of a longer log.
+fs::path draft_for(const fs::path& path) {
+    if (fs::exists(path)) {
+        throw InputError(path.string() + " exists already. Choose another name, or remove it first.");
+    }
+    return path.string() + ".part";
+}
+
 }  // namespace
 
 LogExport::LogExport(const fs::path& path, Output& output)
     : path_(path),
-      draft_(path.string() + ".part"),
+      draft_(draft_for(path)),
       output_(output),
       file_(create_file(draft_)),
       writer_(file_, boost::iequals(path.extension().string(), ".csv") ? "csv" : "jsonl") {}

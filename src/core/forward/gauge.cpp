@@ -21,7 +21,10 @@ constexpr float spill_rows_per_hunger = 2;  // rows come half as fast where fram
 constexpr float rows_per_hunger = 4;
 constexpr float roomy_rate_max = 8.5F;
 constexpr float console_slots = 6;  // more would starve its neighbours when a burst begins
-constexpr float post_slots = 26;    // for all the consoles that stand together
+// Even where slots are rationed, a console that stamps often gets more than one.
+constexpr float console_slots_min = 1.6F;
+constexpr float own_steady_slots = 0.9F;
+constexpr float post_slots = 26;  // for all the consoles that stand together
 constexpr float slots_per_own_rate = 0.7F;
 
 }  // namespace
@@ -61,7 +64,10 @@ int Gauge::slots_needed(Instant now) const {
     const float spare = console_ && !heavy_ && !neighbours_.is_dense()
                             ? std::min(console_slots, post_slots / static_cast<float>(consoles_here))
                             : 1;
-    return static_cast<int>(std::max({1.F, own, spare}));
+    const float rationed =
+        std::min(console_slots, console_slots_min + own_steady_slots * own_tempo_.steady_rate(now));
+    const float least = console_ && !heavy_ && !neighbours_.is_crowded() ? rationed : 1;
+    return static_cast<int>(std::max({least, own, spare}));
 }
 
 bool Gauge::has_room(Instant now) const {
@@ -77,7 +83,7 @@ Load Gauge::load(Instant now) const {
             .hunger = std::min(
                 hunger_max,
                 static_cast<int>(hunger_ / (neighbours_.spills() ? spill_rows_per_hunger : rows_per_hunger))),
-            .berths = neighbours_.is_crowded() ? berths_in(order_.lineup(), neighbours_.self()) : Berths{}};
+            .berths = berths_around(order_.lineup(), neighbours_)};
 }
 
 }  // namespace emberline

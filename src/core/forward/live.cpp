@@ -16,6 +16,8 @@ constexpr Duration originating_time = 400ms;
 constexpr float urgent_value = 6;
 
 constexpr std::size_t in_flight_max = 4;  // parcels, at light load
+constexpr Duration deafness = 500ms;
+constexpr float never_silent_rate = 7;  // from this load on, the air is never quiet for that long
 constexpr Duration mending_time = 800ms;
 constexpr int mixed_span_max = 7;  // as many batches as wait for one round
 constexpr int marks_bits_min = 70;
@@ -138,6 +140,7 @@ bool Live::hear(Instant now, Incoming& frame) {
         return false;
     }
 
+    heard_ = now;
     std::vector<Parcel> parcels;
     if (stock_.add(now, span_of(terms), symbol, parcels)) {
         count_pieces(now, 1, false);
@@ -307,6 +310,11 @@ Stamp Live::count_base(Instant now) const {
                                                                                                    : frontier;
 }
 
+// It cannot mend what is lost of its parcels, and a trickle of marks would only put off its being dropped.
+bool Live::is_deaf_console(Instant now) const {
+    return console_ && now - heard_ > deafness && gauge_.tempo().steady_rate(now) > never_silent_rate;
+}
+
 Purpose Live::write_news(Instant now, const Origin& origin, std::optional<BatchRange> batches,
                          std::size_t bytes_max, BitWriter& out) {
     const Report news = report(now, origin.slot);
@@ -335,8 +343,8 @@ Purpose Live::write_news(Instant now, const Origin& origin, std::optional<BatchR
     // Whole counts need no common ground, so they go wherever there is room.
     const auto base = mixed.terms.empty() ? std::nullopt : std::optional{count_base(now)};
     const std::size_t end_bits = 8 * (bytes_max - mixed.symbol.size());
-    write_marks(out, origin, news,
-                marks_.choose(origin, news, base, end_bits - std::min(end_bits, out.bit_count())));
+    const std::size_t room_bits = is_deaf_console(now) ? 0 : end_bits - std::min(end_bits, out.bit_count());
+    write_marks(out, origin, news, marks_.choose(origin, news, base, room_bits));
     out.raw(mixed.symbol);
 
     beliefs_.expect_marks_heard(news.frontier.parcels);

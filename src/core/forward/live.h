@@ -49,6 +49,7 @@ public:
 
 private:
     void follow_view();
+    [[nodiscard]] bool is_deaf_console(Instant now) const;
     void tend(Instant now, Slot slot);
     [[nodiscard]] std::optional<BatchRange> own_batches(Instant now);
     [[nodiscard]] std::optional<BatchRange> widened(Instant now, std::optional<BatchRange> needed) const;
@@ -73,6 +74,7 @@ private:
 
     ViewNumber view_;
     Instant originating_until_;
+    Instant heard_;
     std::deque<Batch> unsent_;  // of each piece that starts from here and has not had a slot
     Batch next_survey_ = 0;
     bool forwarder_ = false;
