@@ -51,6 +51,7 @@ constexpr float console_haste = 60;
 // A change of slots costs a hello from every neighbour, which a light load can least afford.
 constexpr float heavy_inertia = 0.25F;
 constexpr float light_inertia = 1.5F;
+constexpr float sparse_inertia = 8;
 constexpr float first_daring = 0.15F;
 constexpr float daring_share = 0.7F;  // of the settling time
 
@@ -168,8 +169,9 @@ SlotWishes Presence::slot_wishes(const Neighbours& neighbours) const {
     const bool hungry_neighbour = std::ranges::any_of(neighbours.table(), [](const Neighbour& neighbour) {
         return neighbour.hello && neighbour.hello->hunger > 0;
     });
+    const float calm_inertia = load_.sparse ? sparse_inertia : light_inertia;
     SlotWishes wishes{.inertia =
-                          load_.heavy || own_.mobile || hungry_neighbour ? heavy_inertia : light_inertia};
+                          load_.heavy || own_.mobile || hungry_neighbour ? heavy_inertia : calm_inertia};
     if (is_pressed()) {
         wishes.haste = own_.duty.forwarder ? forwarder_haste : console_haste;
     }

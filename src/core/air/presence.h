@@ -13,6 +13,7 @@ namespace emberline {
 struct Load {
     bool in_service = false;  // commands have begun, so every hello counts against their budget
     bool heavy = false;       // every slot is in use
+    bool sparse = false;      // so few frames are sent that a better slot would gain nothing
     bool originates = false;  // it is a voter, so floods and marks start here
     int slots_needed = 1;     // to send this console's own commands
     bool starved = false;     // neighbours have long had what it lacks, so they may not hear it

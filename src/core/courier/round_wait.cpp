@@ -11,13 +11,13 @@ namespace {
 
 // A round costs about as much as one more command, so several must share it. At higher rates its outcome
 // rides on their floods, and fewer need to.
-constexpr float parcels_per_wait = 4.7F;
-constexpr float free_wait_s = 0.6F;
+constexpr float parcels_per_wait = 5.3F;
+constexpr float free_wait_s = 0.75F;
 // The cost promise starts at one command a second. Well below that, nothing is gained by waiting.
 constexpr float thrift_rate_min = 0.4F;
 constexpr Duration wait_min = 400ms;        // for the parcel to reach most consoles
 constexpr Duration busy_wait_min = 1050ms;  // rounds that follow closer jam the hub
-constexpr Duration wait_max = 4400ms;
+constexpr Duration wait_max = 4900ms;
 
 constexpr float memory_s = 20;
 constexpr float lull_s = 12;

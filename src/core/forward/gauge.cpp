@@ -7,13 +7,14 @@ using namespace std::chrono_literals;
 namespace {
 
 // From this load on the weakest nodes need every slot. Below it, mixing batches is quicker and cheaper.
-constexpr float heavy_rate = 25;
+constexpr float heavy_rate = 17;
 // A load that is still climbing may well get there, and falling behind at its start is slow to mend.
 constexpr float surge_rate = 12;
 constexpr float surge_ratio = 1.6F;
 constexpr int surge_backlog = 56;
 constexpr std::uint64_t heavy_backlog = 40;
 constexpr std::uint64_t in_service_pieces = 12;  // more than founding takes
+constexpr float sparse_rate = 2;
 constexpr Duration starving_time = 1s;
 
 constexpr float hunger_memory_slots = 30;
@@ -77,6 +78,7 @@ bool Gauge::has_room(Instant now) const {
 Load Gauge::load(Instant now) const {
     return {.in_service = pieces_ >= in_service_pieces,
             .heavy = is_loaded(now),
+            .sparse = tempo_.steady_rate(now) < sparse_rate,
             .originates = std::ranges::count(order_.lineup().seats, neighbours_.self()) > 0,
             .slots_needed = slots_needed(now),
             .starved = shortfall_.behind_for(now) > starving_time,

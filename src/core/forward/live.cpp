@@ -18,8 +18,10 @@ constexpr float urgent_value = 6;
 constexpr std::size_t in_flight_max = 4;  // parcels, at light load
 constexpr Duration deafness = 500ms;
 constexpr float never_silent_rate = 7;  // from this load on, the air is never quiet for that long
-constexpr Duration mending_time = 800ms;
-constexpr int mixed_span_max = 7;  // as many batches as wait for one round
+constexpr Duration mending_time = 600ms;
+// Under load a lagging neighbour could solve nothing while more batches kept being mixed together.
+constexpr int mixed_span_max = 2;
+constexpr int round_span_max = 7;  // as many batches as wait for one round
 constexpr int marks_bits_min = 70;
 // A node far short of a batch needs a long recipe to pass anything on, and marks can wait until it is not.
 constexpr int heavy_marks_bits_min = 24;
@@ -193,7 +195,8 @@ void Live::note_backlog(Instant now, Slot slot) {
 
 // A frame that is leaving anyway may as well mend the recent lacks that nobody has reported.
 std::optional<BatchRange> Live::widened(Instant now, std::optional<BatchRange> needed) const {
-    const int span_max = gauge_.is_heavy() ? 1 : mixed_span_max;
+    const int light_span_max = in_rounds_ ? round_span_max : mixed_span_max;
+    const int span_max = gauge_.is_heavy() ? 1 : light_span_max;
     std::optional<BatchRange> batches = needed;
     for (const auto& [batch, shelf] : stock_.shelves() | std::views::reverse) {
         const BatchRange wider =
