@@ -45,7 +45,7 @@ old. Where two floods cross, neighbours have equal ranks and different rows, so 
 anything.
 
 The slowest commands then had two causes. A busy console's first hop, in three or four slots chosen on a stale map,
-sometimes took 2 s; consoles now own six or more while the air has room (p99 on the worst seed: 3.0 to 2.0 s).
+sometimes took 2 s; consoles now own six while the air has room (p99 on the worst seed: 3.0 to 2.0 s).
 And the last commands of a load took 3 s, because nothing earned credit for their final news.
 
 ## Debt

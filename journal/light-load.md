@@ -44,7 +44,7 @@ partly on later parcels' frames. All errands are short. Its first run gave p99 9
 a second, and 5.9 to 8.2 s at 0.63 to 0.67 for three; the steps below brought both under 0.6.
 
 A round costs about 0.23 N in errands and up to 0.37 N for its outcome. At one a second the budget has 0.12 N a
-command left for it, so four or five commands must share one, and the oldest waits three to four seconds. That
+command left for it, so five or six commands must share one, and the oldest waits four to five seconds. That
 is why `steady-1` misses its latency target: the cost bound is a promise, and it wins.
 
 ## Making errands cheap and reliable

@@ -45,7 +45,14 @@ held to three.
 
 **Twelve consoles at one post** took each other's slots until one went unheard and was dropped. Spare slots are now shared among consoles that stand together,
 their triple hardship applies only where there are three or fewer, and a link from a console counts as a neck. The last step took p99 at 10 a second from
-14.2, 7.1 and 3.7 s to 4.3 s, undelivered after 8 s of drain, and 2.7 s. So on one seed in three this field still stalls for 6 s.
+14.2, 7.1 and 3.7 s to 4.3 s, undelivered after 8 s of drain, and 2.7 s. One seed in three still stalled for 6 s, because consoles went on picking the same slots at the same time. Where three or
+more stand together, each now has a fixed slot by its place in the view: on three further seeds, p99 went from 23.4 s, undelivered and 4.1 s to 3.5, 4.6 and 2.5 s.
+
+**A driving console took itself for dense,** from the stale neighbours that it had passed, and kept one slot. A console that stamps often now keeps several, even where slots are rationed.
+
+**Idle nodes kept trading slots,** and each trade cost a hello. More inertia in an idle mesh took it from 0.21 to 0.10 frames a node a second, and to 0.15 on the worst of three fresh seeds.
+
+**Heavy mode began too late.** Using every owned slot from 17 pieces a second instead of 25 took p99 at 20 a second from 4.0 and 4.2 s to 2.2 and 2.7 s.
 
 ## Wrong guesses
 
