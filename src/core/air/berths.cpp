@@ -27,8 +27,7 @@ Berths berths_around(const Lineup& lineup, const Neighbours& neighbours) {
     if (neighbours.is_crowded()) {
         return berths_in(lineup, neighbours.self());
     }
-    if (!neighbours.is_dense() ||
-        std::ranges::count_if(neighbours.table(), &Neighbour::is_mobile) < post_consoles_min) {
+    if (!neighbours.is_dense() || neighbours.mobile_count() < post_consoles_min) {
         return {};
     }
     return berths_in(lineup, neighbours.self(), [&](NodeId node) {

@@ -63,6 +63,10 @@ const Neighbour* Neighbours::find(NodeId id) const {
     return index < table_.size() ? &table_[index] : nullptr;
 }
 
+std::ptrdiff_t Neighbours::mobile_count() const {
+    return std::ranges::count_if(table_, &Neighbour::is_mobile);
+}
+
 std::size_t Neighbours::count() const {
     return ids_.size() - std::ranges::count(ids_, no_node);
 }

@@ -80,6 +80,7 @@ public:
     [[nodiscard]] const Neighbour* find(NodeId id) const;
     [[nodiscard]] const std::vector<Neighbour>& table() const { return table_; }
     [[nodiscard]] std::size_t count() const;
+    [[nodiscard]] std::ptrdiff_t mobile_count() const;
     [[nodiscard]] bool is_crowded() const { return crowded_at_.has_value(); }
     // The share of links with no signal to spare, at the last review.
     [[nodiscard]] float weak_share() const { return weak_share_; }

@@ -149,7 +149,7 @@ public:
     SlotGame(const Neighbours& neighbours, const Hello& own, float haste)
         : neighbours_(neighbours),
           own_(own),
-          consoles_(std::ranges::count_if(neighbours.table(), &Neighbour::is_mobile) + (own.mobile ? 1 : 0)),
+          consoles_(neighbours.mobile_count() + (own.mobile ? 1 : 0)),
           chosen_(own.duty.slots) {
         listeners_.reserve(2 * (neighbours.count() + 1));
         add(own, 0);

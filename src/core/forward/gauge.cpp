@@ -61,7 +61,7 @@ bool Gauge::is_loaded(Instant now) const {
 // driving keeps making stale. So it owns spare ones, while the air has room for them.
 int Gauge::slots_needed(Instant now) const {
     const float own = slots_per_own_rate * own_tempo_.quick_rate(now);
-    const auto consoles_here = 1 + std::ranges::count_if(neighbours_.table(), &Neighbour::is_mobile);
+    const auto consoles_here = 1 + neighbours_.mobile_count();
     const float spare = console_ && !heavy_ && !neighbours_.is_dense()
                             ? std::min(console_slots, post_slots / static_cast<float>(consoles_here))
                             : 1;
