@@ -37,6 +37,12 @@ SubmitResult Node::submit(Instant now, Submission submission) {
     return result;
 }
 
+void Node::postdate(Ticket ticket, Instant submitted) {
+    if (parts_->console_) {
+        parts_->console_->queue().postdate(ticket, submitted);
+    }
+}
+
 void Node::sign_off(Instant now) {
     if (parts_->console_ && parts_->sign_off_ == Parts::SignOff::no) {
         parts_->sign_off_ = Parts::SignOff::draining;

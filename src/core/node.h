@@ -34,6 +34,9 @@ public:
     Node& operator=(const Node&) = delete;
 
     SubmitResult submit(Instant now, Submission submission);
+    // For a host whose clock stood still and then jumped: that command was really submitted this late. Call
+    // it before any other event with the new time.
+    void postdate(Ticket ticket, Instant submitted);
     // Refuses further commands, sends those queued, then leaves the view, so that nobody waits for this
     // console when it is switched off. sign_on() or a restart undoes it.
     void sign_off(Instant now);

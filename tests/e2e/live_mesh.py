@@ -142,9 +142,9 @@ class LiveMesh:
         self.processes.append(process)
         return process
 
-    def start_medium(self):
+    def start_medium(self, speed=SPEED):
         self.medium = self.spawn("medium", "scenario.toml", "--key", "medium.key", "--listen", self.medium_address,
-                                 "--speed", SPEED, "--json")
+                                 "--speed", speed, "--json")
         self.medium_address = json.loads(self.medium.stdout.readline())["listening"]
 
     def start(self):

@@ -3,7 +3,9 @@
 import base64
 import http.client
 import json
+import signal
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 from live_mesh import eventually
@@ -81,6 +83,23 @@ def test_expired_and_cancelled_commands_are_told_and_never_delivered(stranded_co
         relay.start()
     console.send(b"last")
     assert console.texts(3) == ["close gate 3", "routine", "last"]
+
+
+def test_a_command_submitted_as_a_freeze_ends_gets_its_whole_expiry(stranded_console):
+    console, mesh, expiry_s = stranded_console, stranded_console.mesh, 4
+    mesh.medium.kill()
+    mesh.medium.wait()
+    mesh.start_medium(speed=1)
+    eventually(lambda: "radio does not answer" not in console.status()["summary"])
+    console.process.send_signal(signal.SIGSTOP)
+    time.sleep(2 * expiry_s)
+    mesh.medium.send_signal(signal.SIGSTOP)  # so that the command is sure to come before the clock's jump
+    console.process.send_signal(signal.SIGCONT)
+    began = time.monotonic()
+    command = console.send(b"close", expiry_s=expiry_s, wait="queued")
+    mesh.medium.send_signal(signal.SIGCONT)
+    assert console.call("GET", f"/v1/commands/{command['ticket']}", wait="accepted").refusal == (410, "expired")
+    assert time.monotonic() - began > expiry_s / 2  # a slow host only makes this later
 
 
 def test_receipts_go_from_unknown_to_delivered_to_the_applications_report(mesh):

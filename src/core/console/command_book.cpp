@@ -133,7 +133,7 @@ std::vector<CommandUpdate> CommandBook::take_updates() {
     return std::exchange(updates_, {});
 }
 
-const BookedCommand* CommandBook::find(Ticket ticket) const {
+BookedCommand* CommandBook::find(Ticket ticket) const {
     const auto command = by_ticket_.find(ticket);
     return command == by_ticket_.end() ? nullptr : command->second;
 }

@@ -26,7 +26,7 @@ public:
     // Saves a change to its index, verdict or receipts.
     void save(BookedCommand& command);
 
-    [[nodiscard]] const BookedCommand* find(Ticket ticket) const;
+    [[nodiscard]] BookedCommand* find(Ticket ticket) const;
     [[nodiscard]] const BookedCommand* find_retry(const std::string& retry_key) const;
     [[nodiscard]] std::vector<BookedCommand*> find_stamped(Stamp stamp) const;
     [[nodiscard]] std::map<std::uint64_t, BookedCommand>& by_sequence() { return commands_; }
@@ -52,8 +52,8 @@ private:
     std::map<std::uint64_t, BookedCommand> commands_;
     std::map<Ticket, BookedCommand*> by_ticket_;
     std::map<std::string, BookedCommand*> by_retry_key_;
-    std::multimap<Stamp, BookedCommand*>
-        by_stamp_;                        // a command in doubt may share its stamp with a later one
+    // A command in doubt may share its stamp with a later one.
+    std::multimap<Stamp, BookedCommand*> by_stamp_;
     std::deque<BookedCommand*> settled_;  // oldest first
     std::deque<Untold> untold_;
     std::vector<CommandUpdate> updates_;

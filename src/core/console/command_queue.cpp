@@ -124,6 +124,18 @@ void CommandQueue::cancel_overtaken_by(const BookedCommand& urgent) {
     }
 }
 
+void CommandQueue::postdate(Ticket ticket, Instant submitted) {
+    BookedCommand* command = book_.find(ticket);
+    if (command == nullptr || !command->submitted || submitted <= *command->submitted) {
+        return;
+    }
+    const std::optional<Instant> old_expiry = expiry_of(*command);
+    command->submitted = submitted;
+    if (old_expiry && expiries_.erase({*old_expiry, ticket}) > 0) {
+        expiries_[{expiry_of(*command).value(), ticket}] = command;
+    }
+}
+
 void CommandQueue::expire(Instant now) {
     while (!expiries_.empty() && expiries_.begin()->first.first <= now) {
         BookedCommand& command = *expiries_.begin()->second;

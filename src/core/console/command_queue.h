@@ -14,6 +14,8 @@ public:
 
     // A retry is answered even when `obstacle` refuses new commands.
     SubmitResult submit(Instant now, Submission submission, std::optional<SubmitResult> obstacle = {});
+    // Moves a command's submission later, never earlier, and its expiry with it.
+    void postdate(Ticket ticket, Instant submitted);
     void expire(Instant now);
     [[nodiscard]] std::optional<Instant> next_expiry() const;
     // The log has forked, so nothing more is stamped or called accepted.

@@ -85,8 +85,8 @@ void CommandRoutes::submit(const HttpRequest& request, const ExchangePointer& ex
     if (!waiter) {
         return;
     }
-    host_.soon([this, waiter, submission = std::move(submission)](Node& node, Instant now) mutable {
-        const SubmitResult result = node.submit(now, std::move(submission));
+    host_.soon([this, waiter, submission = std::move(submission)](Node&, Instant now) mutable {
+        const SubmitResult result = host_.submit(now, std::move(submission));
         if (result.refusal) {
             waiter->exchange->reply(
                 error_response(status_of(*result.refusal),

@@ -10,12 +10,7 @@ namespace {
 // A node with an empty folder cannot tell a new mesh from an old one that it has not heard yet.
 constexpr const char* founding_advice =
     " Switch them on, or bring this node in range. Only if the mesh has never run and they are lost, found "
-    "it again:"
-    " emberline provision ROSTER.csv --out NEW_FOLDER --not-founders ID,ID";
-
-}  // namespace
-
-namespace {
+    "it again: emberline provision ROSTER.csv --out NEW_FOLDER --not-founders ID,ID";
 
 NodeConfig with_timing(NodeConfig config, const RadioPort& radio) {
     config.radio = radio.timing();
@@ -31,7 +26,8 @@ NodeHost::NodeHost(boost::asio::io_context& loop, const NodeConfig& config, Stor
       store_(store),
       radio_(radio),
       node_(with_timing(config, radio), store.recover(), store, seed, radio.now()),
-      delivered_(node_.status(radio.now()).delivered) {}
+      delivered_(node_.status(radio.now()).delivered),
+      submit_times_(radio.now(), std::chrono::steady_clock::now()) {}
 
 NodeHost::~NodeHost() {
     disk_thread_.join();
@@ -43,11 +39,25 @@ void NodeHost::start(NodeObserver& observer) {
     soon([](Node&, Instant) {});  // a boot has effects of its own
 }
 
+void NodeHost::handle(Instant now, const auto& event) {
+    for (const auto& [ticket, submitted] :
+         submit_times_.note_reading(now, std::chrono::steady_clock::now())) {
+        node_.postdate(ticket, submitted);
+    }
+    event();
+    apply_effects(now);
+}
+
 void NodeHost::soon(std::function<void(Node&, Instant)> task) {
-    radio_.soon([this, task = std::move(task)](Instant now) {
-        task(node_, now);
-        apply_effects(now);
-    });
+    radio_.soon([this, task = std::move(task)](Instant now) { handle(now, [&] { task(node_, now); }); });
+}
+
+SubmitResult NodeHost::submit(Instant now, Submission submission) {
+    SubmitResult result = node_.submit(now, std::move(submission));
+    if (!result.refusal && !result.repeated) {
+        submit_times_.note_submit(result.command.ticket, std::chrono::steady_clock::now());
+    }
+    return result;
 }
 
 std::optional<Entry> NodeHost::entry(LogIndex index) {
@@ -84,23 +94,19 @@ NodeStatus NodeHost::status(Instant now) const {
 }
 
 void NodeHost::on_frame(Instant now, const Reception& reception) {
-    node_.on_frame(now, reception);
-    apply_effects(now);
+    handle(now, [&] { node_.on_frame(now, reception); });
 }
 
 void NodeHost::on_noise(Instant now, Noise noise) {
-    node_.on_noise(now, noise);
-    apply_effects(now);
+    handle(now, [&] { node_.on_noise(now, noise); });
 }
 
 void NodeHost::on_send_skipped(Instant now) {
-    node_.on_send_skipped(now);
-    apply_effects(now);
+    handle(now, [&] { node_.on_send_skipped(now); });
 }
 
 void NodeHost::on_timer(Instant now) {
-    node_.on_timer(now);
-    apply_effects(now);
+    handle(now, [&] { node_.on_timer(now); });
 }
 
 void NodeHost::apply_effects(Instant now) {
@@ -146,16 +152,13 @@ void NodeHost::finish_write(Instant now, WriteId write, const std::optional<std:
             spdlog::error("cannot save, so this node only forwards until it can: {}", *failure);
         }
         ++counters_.writes_failed;
-        node_.on_write_failed(now, write, *failure);
+        handle(now, [&] { node_.on_write_failed(now, write, *failure); });
     } else {
         if (was_failing) {
             spdlog::info("the disk works again");
         }
         ++counters_.writes;
-        node_.on_durable(now, write);
-    }
-    apply_effects(now);
-    if (!failure) {
+        handle(now, [&] { node_.on_durable(now, write); });
         observer_->on_log_changed(now);
     }
 }

@@ -5,6 +5,7 @@
 
 #include "airlink/radio_port.h"
 #include "core/node.h"
+#include "daemon/host/submit_times.h"
 #include "store/store.h"
 
 namespace emberline {
@@ -37,6 +38,8 @@ public:
     void start(NodeObserver& observer);
     // Runs `task` with a fresh reading of the clock, then carries out the node's effects.
     void soon(std::function<void(Node&, Instant)> task);
+    // Only from such a task.
+    SubmitResult submit(Instant now, Submission submission);
 
     [[nodiscard]] const Node& node() const { return node_; }
     [[nodiscard]] const NodeConfig& config() const { return config_; }
@@ -56,6 +59,8 @@ private:
     [[nodiscard]] std::optional<Instant> next_deadline() const override { return node_.next_deadline(); }
     [[nodiscard]] RadioSettings radio_settings() const override { return node_.radio_settings(); }
 
+    // Every event reaches the node through this.
+    void handle(Instant now, const auto& event);
     void apply_effects(Instant now);
     void start_write(WriteBatch batch);
     void finish_write(Instant now, WriteId write, const std::optional<std::string>& failure);
@@ -67,6 +72,7 @@ private:
     Node node_;
     NodeObserver* observer_ = nullptr;
     LogIndex delivered_;
+    SubmitTimes submit_times_;
     bool disk_failing_ = false;
     HostCounters counters_;
     boost::asio::thread_pool disk_thread_{1};

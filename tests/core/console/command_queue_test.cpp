@@ -73,6 +73,24 @@ TEST(CommandQueue, AStampedCommandExpiresOnlyOnceACutProvesItVoid) {
     EXPECT_FALSE(console.queue().has_next());
 }
 
+TEST(CommandQueue, APostdatedCommandExpiresThatMuchLaterWhetherStampedOrNot) {
+    ConsoleRig console;
+    console.admit();
+    const Ticket stamped = console.submit({.payload = {1}});
+    const Ticket unstamped = console.submit({.payload = {2}});
+    console.stamp();
+    for (const Ticket ticket : {stamped, unstamped}) {
+        console.queue().postdate(ticket, console.now + 50s);
+        console.queue().postdate(ticket, console.now + 1s);
+    }
+    console.queue().on_dropped(console.now += 60s);
+    console.admit();
+    console.queue().expire(console.now += 19s);
+    EXPECT_EQ(std::pair(console.state(stamped), console.state(unstamped)), std::pair(queued, queued));
+    console.queue().expire(console.now += 1s);
+    EXPECT_EQ(std::pair(console.state(stamped), console.state(unstamped)), std::pair(expired, expired));
+}
+
 TEST(CommandQueue, ARestartAcceptsWhatReachedTheLogAndSendsTheRestAgain) {
     ConsoleRig console;
     console.admit();
