@@ -34,8 +34,7 @@ void generate_site(const PlanOptions& options) {
             fmt::format("{} exists already; --generate never overwrites", options.site.string()));
     }
     FieldRecipe recipe = options.recipe;
-    recipe.layout =
-        static_cast<Layout>(std::ranges::find(layout_names, *options.layout) - layout_names.begin());
+    recipe.layout = from_name<Layout>(options.layout.value(), layout_names).value();
     write_site_plan({options.site, generate_field(recipe)});
 }
 

@@ -5,6 +5,7 @@
 
 #include "cli/commands.h"
 #include "cli/operate/node_target.h"
+#include "core/base/names.h"
 #include "daemon/api/command_goal.h"
 #include "daemon/http/url.h"
 #include "field/secrets.h"
@@ -55,7 +56,7 @@ std::string submit_target(const SendOptions& options, const std::string& retry_k
 
 ExitCode send(const SendOptions& options, Output& output) {
     // With a key, whoever gets no answer can ask again without making a second command.
-    const std::string retry_key = options.retry_key.value_or(fmt::format("send-{:016x}", fresh_number()));
+    const std::string retry_key = options.retry_key.value_or("send-" + hex_name(fresh_number()));
     const std::string retry_hint = fmt::format(
         "It may still be delivered. To learn its fate without sending it twice, repeat this with --retry-key "
         "{}",

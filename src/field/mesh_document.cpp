@@ -17,8 +17,7 @@ constexpr int document_format = 1;
 
 template <typename Number>
 Number from_hex(const json& value) {
-    constexpr int base = 16;
-    return static_cast<Number>(std::stoull(value.get<std::string>(), nullptr, base));
+    return from_hex_name<Number>(value.get<std::string>()).value();
 }
 
 // A changed digit in a key, an id or a founder would otherwise make a node that quietly misbehaves.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "core/base/names.h"
 #include "core/base/require.h"
 #include "record/files.h"
 #include "record/recorder.h"
@@ -14,7 +15,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::size_t digest_digits = 16;
 constexpr std::int64_t count_max = std::numeric_limits<std::int64_t>::max();
 
 std::uint64_t count_in(const CsvReader& table, CsvColumn column) {
@@ -30,21 +30,19 @@ std::optional<TrueTime> optional_time_in(const CsvReader& table, std::optional<C
 }
 
 Digest digest_in(const CsvReader& table, CsvColumn column) {
-    const std::string_view text = table.text(column);
-    const char* const end = text.data() + text.size();
-    Digest digest = 0;
-    if (text.size() != digest_digits || std::from_chars(text.data(), end, digest, 16).ptr != end) {
+    const std::optional<Digest> digest = from_hex_name(table.text(column));
+    if (!digest) {
         table.fail(column, "is not 16 hex digits");
     }
-    return digest;
+    return *digest;
 }
 
 Purpose purpose_in(const CsvReader& table, CsvColumn column) {
-    const auto* const found = std::ranges::find(purpose_names, table.text(column));
-    if (found == purpose_names.end()) {
+    const std::optional<Purpose> purpose = from_name<Purpose>(table.text(column), purpose_names);
+    if (!purpose) {
         table.fail(column, fmt::format("is not one of {}", fmt::join(purpose_names, ", ")));
     }
-    return static_cast<Purpose>(found - purpose_names.begin());
+    return *purpose;
 }
 
 std::vector<CommandRow> read_command_rows(const fs::path& path, const Scenario& scenario) {

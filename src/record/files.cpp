@@ -13,11 +13,9 @@ namespace {
 namespace fs = std::filesystem;
 using fmt::underlying;
 
-constexpr int time_decimals = 6;
-
 void put_seconds(CsvWriter& table, std::optional<double> seconds) {
     if (!seconds) {
-        table.text("");
+        table.empty();
     } else if (*seconds == never) {
         table.text("inf");
     } else {
@@ -48,7 +46,7 @@ void write_airtime(const fs::path& folder, const Rows<AirRow>& air) {
     air([&](const AirRow& row) {
         const AirTally& sum = row.tally;
         put_time(table, row.at);
-        table.text(purpose_names[underlying(row.purpose)]).integer(sum.frames).integer(sum.bytes);
+        table.text(name_of(row.purpose, purpose_names)).integer(sum.frames).integer(sum.bytes);
         table.integer(sum.arrived).integer(sum.collided).integer(sum.lost).integer(sum.unheard).end_row();
     });
     table.finish();
@@ -103,7 +101,7 @@ void write_frame(CsvWriter& table, const AirRow& frame, NodeId sender, std::span
     }
     put_time(table, frame.at);
     table.integer(underlying(sender)).integer(frame.tally.bytes).text(receivers);
-    table.text(purpose_names[underlying(frame.purpose)]).end_row();
+    table.text(name_of(frame.purpose, purpose_names)).end_row();
 }
 
 void write_deliveries(const fs::path& folder, const Record& record) {

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "core/base/names.h"
 #include "record/report.h"
 
 namespace emberline {
@@ -23,7 +24,7 @@ Json json_of(const Spread& spread) {
 
 Json json_of(const PromiseVerdict& verdict) {
     return {{"name", verdict.name},
-            {"verdict", judgement_names[static_cast<std::size_t>(verdict.judgement)]},
+            {"verdict", name_of(verdict.judgement, judgement_names)},
             {"detail", verdict.detail}};
 }
 

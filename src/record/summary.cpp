@@ -1,3 +1,4 @@
+#include "core/base/names.h"
 #include "record/report.h"
 #include "record/wording.h"
 
@@ -31,8 +32,7 @@ std::string summary_text(const RunReport& report) {
     for (std::size_t promise = 0; promise < report.promises.size(); ++promise) {
         const PromiseVerdict& verdict = report.promises[promise];
         text += fmt::format("promise {}  {:<{}}{:<{}} {}\n", promise + 1, verdict.name, promise_width,
-                            judgement_names[static_cast<std::size_t>(verdict.judgement)], cell_width,
-                            verdict.detail);
+                            name_of(verdict.judgement, judgement_names), cell_width, verdict.detail);
     }
     return text + (report.passed() ? "PASSED\n" : "FAILED\n");
 }

@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <toml++/toml.h>
 
 #include <sstream>
@@ -12,20 +13,16 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int time_decimals = 6;
-
-std::uint16_t number_of(NodeId id) {
-    return static_cast<std::uint16_t>(id);
-}
+using fmt::underlying;
 
 void save_field(const Scenario& scenario, const fs::path& folder) {
     CsvWriter nodes{folder / "nodes.csv", {"id", "role", "x_m", "y_m"}};
     CsvWriter moves{folder / "moves.csv", {"t_s", "id", "x_m", "y_m"}};
     for (const ScenarioNode& node : scenario.nodes) {
-        nodes.integer(number_of(node.id)).text(role_name(node.role));
+        nodes.integer(underlying(node.id)).text(role_name(node.role));
         nodes.number(node.place.x_m).number(node.place.y_m).end_row();
         for (const Waypoint& move : node.moves) {
-            moves.number(to_seconds(move.at), time_decimals).integer(number_of(node.id));
+            moves.number(to_seconds(move.at), time_decimals).integer(underlying(node.id));
             moves.number(move.place.x_m).number(move.place.y_m).end_row();
         }
     }
@@ -36,7 +33,7 @@ void save_field(const Scenario& scenario, const fs::path& folder) {
 void save_commands(const Scenario& scenario, const fs::path& folder) {
     CsvWriter table{folder / "commands.csv", {"t_s", "console", "bytes"}};
     for (const OfferedCommand& command : scenario.commands) {
-        table.number(to_seconds(command.at), time_decimals).integer(number_of(command.console));
+        table.number(to_seconds(command.at), time_decimals).integer(underlying(command.console));
         table.integer(command.bytes).end_row();
     }
     table.finish();
@@ -45,13 +42,13 @@ void save_commands(const Scenario& scenario, const fs::path& folder) {
 void save_links(std::span<const ListedLink> links, const fs::path& folder) {
     CsvWriter table{folder / "links.csv", {"from", "to", "loss"}};
     for (const ListedLink& link : links) {
-        table.integer(number_of(link.from)).integer(number_of(link.to)).number(link.loss).end_row();
+        table.integer(underlying(link.from)).integer(underlying(link.to)).number(link.loss).end_row();
     }
     table.finish();
 }
 
 toml::table radio_table(const RadioSpec& radio) {
-    toml::table table{{"model", radio_model_names[static_cast<std::size_t>(radio.model)]},
+    toml::table table{{"model", name_of(radio.model, radio_model_names)},
                       {"turnaround_us", radio.turnaround.count()},
                       {"timing_error_us", radio.timing_error.count()}};
     if (radio.links) {
@@ -69,11 +66,10 @@ toml::table radio_table(const RadioSpec& radio) {
 toml::table fault_table(const Fault& fault) {
     toml::array nodes;
     for (const NodeId id : fault.nodes) {
-        nodes.push_back(number_of(id));
+        nodes.push_back(underlying(id));
     }
-    toml::table table{{"at_s", to_seconds(fault.at)},
-                      {"kind", fault_kind_names[static_cast<std::size_t>(fault.kind)]},
-                      {"nodes", nodes}};
+    toml::table table{
+        {"at_s", to_seconds(fault.at)}, {"kind", name_of(fault.kind, fault_kind_names)}, {"nodes", nodes}};
     if (fault.until != forever) {
         table.insert("for_s", to_seconds(fault.until - fault.at));
     }

@@ -16,6 +16,9 @@ inline constexpr TrueTime forever = TrueTime::max();
 // Nodes first boot at random times within this much of the warm-up's start.
 inline constexpr Duration boot_spread = std::chrono::seconds{10};
 
+// Files give times in seconds, to the microsecond.
+inline constexpr int time_decimals = 6;
+
 constexpr double to_seconds(Duration time) {
     return std::chrono::duration<double>{time}.count();
 }

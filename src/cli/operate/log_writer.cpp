@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "core/base/names.h"
 #include "table/text.h"
 
 namespace emberline {
@@ -40,7 +41,7 @@ void write_row(CsvWriter& table, const LogLine& line) {
         .text(text_of(entry))
         .text(target_list(entry));
     entry.if_quiet_since ? table.integer(*entry.if_quiet_since) : table.empty();
-    table.text(verdict_names.at(static_cast<std::size_t>(entry.verdict)));
+    table.text(name_of(entry.verdict, verdict_names));
     line.freshness.age ? table.number(std::chrono::duration<double>{*line.freshness.age}.count(), 1)
                        : table.empty();
     // The prefix keeps a spreadsheet from reading the digits as a number.

@@ -4,6 +4,7 @@
 
 #include "core/base/bits.h"
 #include "core/base/formats.h"
+#include "core/base/names.h"
 #include "core/base/require.h"
 #include "core/log/envelope.h"
 
@@ -64,9 +65,8 @@ void check_identity(const NodeConfig& config, const Records& records) {
                                      version, disk_format_version));
     }
     if (const std::uint64_t mesh = in.bits(mesh_bits); static_cast<MeshId>(mesh) != config.mesh) {
-        throw InputError(
-            fmt::format("this data folder belongs to mesh {:016x}, and this node to mesh {:016x}", mesh,
-                        static_cast<std::uint64_t>(config.mesh)));
+        throw InputError(fmt::format("this data folder belongs to mesh {}, and this node to mesh {}",
+                                     hex_name(mesh), hex_name(config.mesh)));
     }
     if (const std::uint64_t node = in.bits(node_bits); static_cast<NodeId>(node) != config.id) {
         throw InputError(fmt::format(

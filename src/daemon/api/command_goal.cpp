@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "core/base/names.h"
+
 namespace emberline {
 namespace {
 
@@ -43,7 +45,7 @@ std::string describe_accepted(const CommandUpdate& progress) {
     }
     for (const Receipt& receipt : progress.receipts) {
         words += fmt::format("; node {}: {}", fmt::underlying(receipt.target),
-                             receipt_state_names.at(static_cast<std::size_t>(receipt.state)));
+                             name_of(receipt.state, receipt_state_names));
     }
     return words;
 }

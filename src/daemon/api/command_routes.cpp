@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "core/base/names.h"
 #include "core/base/require.h"
 #include "daemon/api/documents.h"
 #include "daemon/api/query_options.h"
@@ -88,9 +89,8 @@ void CommandRoutes::submit(const HttpRequest& request, const ExchangePointer& ex
     host_.soon([this, waiter, submission = std::move(submission)](Node&, Instant now) mutable {
         const SubmitResult result = host_.submit(now, std::move(submission));
         if (result.refusal) {
-            waiter->exchange->reply(
-                error_response(status_of(*result.refusal),
-                               refusal_names.at(static_cast<std::size_t>(*result.refusal)), result.reason));
+            waiter->exchange->reply(error_response(status_of(*result.refusal),
+                                                   name_of(*result.refusal, refusal_names), result.reason));
         } else {
             start_waiting(waiter, result.command.ticket);
         }
@@ -130,7 +130,7 @@ bool CommandRoutes::answer(const Waiter& waiter, bool out_of_time) {
     }
     Document document = command_document(host_.config().id, *report);
     if (reach != GoalReach::reached) {
-        document["error"] = reach_names.at(static_cast<std::size_t>(reach));
+        document["error"] = name_of(reach, reach_names);
         document["message"] = describe(report->progress);
     }
     waiter.exchange->reply({.status = status_of(reach), .body = to_line(document)});

@@ -3,7 +3,6 @@
 #include <fmt/chrono.h>
 #include <openssl/evp.h>
 
-#include <charconv>
 #include <nlohmann/json.hpp>
 
 #include "core/base/formats.h"
@@ -36,13 +35,8 @@ Bytes from_base64(const std::string& text) {
 }
 
 std::uint64_t from_hex(const std::string& text) {
-    constexpr int base = 16;
-    std::uint64_t value = 0;
-    const auto [stop, error] = std::from_chars(text.data(), text.data() + text.size(), value, base);
-    if (error != std::errc{} || stop != text.data() + text.size()) {
-        throw InputError(in_quotes(text) + " is not a hexadecimal number");
-    }
-    return value;
+    const std::optional<std::uint64_t> value = from_hex_name(text);
+    return value ? *value : throw InputError(in_quotes(text) + " is not 16 hexadecimal digits");
 }
 
 template <typename T>
@@ -53,11 +47,6 @@ Document or_null(const std::optional<T>& value) {
 Document seconds_or_null(std::optional<Duration> duration) {
     using Tenths = std::chrono::duration<std::int64_t, std::deci>;
     return duration ? Document(Seconds{std::chrono::ceil<Tenths>(*duration)}.count()) : Document{};
-}
-
-template <typename Enum, std::size_t count>
-std::string_view name_of(Enum value, const std::array<std::string_view, count>& names) {
-    return names.at(static_cast<std::size_t>(value));
 }
 
 void add_payload(Document& document, const Bytes& payload) {
@@ -128,10 +117,8 @@ LogLine parse_log_line(std::string_view line) {
         if (const auto& age = document.at("age_s"); age.is_number()) {
             parsed.freshness.age = std::chrono::round<Duration>(Seconds{age.get<double>()});
         }
-        const auto* verdict = std::ranges::find(verdict_names, document.at("verdict").get<std::string>());
-        parsed.entry.verdict = verdict == verdict_names.end()
-                                   ? Verdict::unknown
-                                   : static_cast<Verdict>(verdict - verdict_names.begin());
+        parsed.entry.verdict = from_name<Verdict>(document.at("verdict").get<std::string>(), verdict_names)
+                                   .value_or(Verdict::unknown);
         return parsed;
     } catch (const nlohmann::json::exception& error) {
         throw InputError("not an entry of a log in JSON Lines: " + printable(error.what()));

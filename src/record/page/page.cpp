@@ -1,5 +1,6 @@
 #include "record/page/page.h"
 
+#include "core/base/names.h"
 #include "embedded/report_css.h"
 #include "record/page/plots.h"
 #include "record/wording.h"
@@ -40,10 +41,10 @@ std::string promise_rows(const RunReport& report) {
     std::string rows;
     int number = 0;
     for (const PromiseVerdict& verdict : report.promises) {
-        rows += fmt::format(R"(<tr><th>{0}. {1}<td><span class="badge" data-result="{2}">{2}</span><td>{3})"
-                            "\n",
-                            ++number, verdict.name, judgement_names[fmt::underlying(verdict.judgement)],
-                            verdict.detail);
+        rows +=
+            fmt::format(R"(<tr><th>{0}. {1}<td><span class="badge" data-result="{2}">{2}</span><td>{3})"
+                        "\n",
+                        ++number, verdict.name, name_of(verdict.judgement, judgement_names), verdict.detail);
     }
     return rows;
 }
