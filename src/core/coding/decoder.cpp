@@ -42,6 +42,11 @@ void Combination::add(Factor factor, const Combination& other) {
     add_scaled(symbol, factor, other.symbol);
 }
 
+Term Combination::pivot() const {
+    const Column generation_start = terms.back().column >> generation_shift << generation_shift;
+    return *std::ranges::lower_bound(terms, generation_start, {}, &Term::column);
+}
+
 std::optional<Column> Decoder::add(std::span<const Term> terms, ByteView symbol,
                                    std::vector<Column>& solved) {
     require(symbol.size() <= symbol_bytes_, "a symbol fits its decoder");
@@ -56,9 +61,12 @@ std::optional<Column> Decoder::add(std::span<const Term> terms, ByteView symbol,
         row = is_behind() ? rows_.lower_bound(term.column) : row;
         if (row == rows_.end() || row->first != term.column) {
             add_terms(rest, 1, {&term, 1});
-        } else {
-            add_terms(rest, term.factor, terms_of(row->second).subspan(1));
-            used.emplace_back(term.factor, &row->second);
+            continue;
+        }
+        used.emplace_back(term.factor, &row->second);
+        if (!row->second.is_solved()) {
+            add_terms(rest, term.factor, terms_of(row->second));
+            add_terms(rest, 1, {&term, 1});  // cancels the row's pivot
         }
     }
     if (rest.empty()) {
@@ -70,10 +78,10 @@ std::optional<Column> Decoder::add(std::span<const Term> terms, ByteView symbol,
     for (const auto& [factor, known] : used) {
         add_scaled(reduced.symbol, factor, known->symbol);
     }
+    const auto [pivot, pivot_factor] = reduced.pivot();
     Combination added;
-    added.add(inverse(rest.front().factor), reduced);
+    added.add(inverse(pivot_factor), reduced);
 
-    const Column pivot = rest.front().column;
     clear_column(added, solved);
     (added.is_solved() ? solved : unsolved_).push_back(pivot);
     rows_.emplace(pivot, std::move(added));
@@ -81,7 +89,7 @@ std::optional<Column> Decoder::add(std::span<const Term> terms, ByteView symbol,
 }
 
 void Decoder::clear_column(const Combination& row, std::vector<Column>& solved) {
-    const Column pivot = row.terms.front().column;
+    const Column pivot = row.pivot().column;
     std::erase_if(unsolved_, [&](Column other_pivot) {
         Combination& other = rows_.at(other_pivot);
         const auto term = std::ranges::lower_bound(other.terms, pivot, {}, &Term::column);

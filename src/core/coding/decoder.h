@@ -9,7 +9,9 @@
 
 namespace emberline {
 
-using Column = std::uint64_t;  // names one source symbol; lower columns are solved first
+using Column = std::uint64_t;  // names one source symbol
+// A column's bits from here up name its generation. Older generations have lower columns.
+inline constexpr unsigned generation_shift = 24;
 
 struct Term {
     Column column = 0;
@@ -24,11 +26,14 @@ struct Combination {
 
     // this += factor * other
     void add(Factor factor, const Combination& other);
+    // The first term of its newest generation, so that a row never waits for a later generation than its
+    // pivot's. Else each mix of two would tie one to the next, and a node that lags could solve none.
+    [[nodiscard]] Term pivot() const;
     [[nodiscard]] bool is_solved() const { return terms.size() == 1; }
 };
 
-// Gauss-Jordan elimination, one combination at a time. Each row starts with its pivot, with factor 1, and
-// no other row names that column. Rows can be mixed and sent on before they are solved.
+// Gauss-Jordan elimination, one combination at a time. Each row's pivot has factor 1, and no other row
+// names that column. Rows can be mixed and sent on before they are solved.
 class Decoder {
 public:
     using Rows = boost::container::flat_map<Column, Combination>;

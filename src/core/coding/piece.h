@@ -19,7 +19,7 @@ struct PieceName {
     std::uint16_t place = 0;
 
     static constexpr unsigned lane_shift = 16;
-    static constexpr unsigned batch_shift = 24;
+    static constexpr unsigned batch_shift = generation_shift;
 
     [[nodiscard]] constexpr Column column() const {
         return static_cast<Column>(batch) << batch_shift | Column{lane} << lane_shift | place;

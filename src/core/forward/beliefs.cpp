@@ -140,8 +140,10 @@ void Beliefs::raise(const PerNeighbour<float>& chances, std::size_t count, Batch
                     const Stock& stock, std::optional<NeighbourIndex> sender) {
     PerNeighbour<float> unused;  // of the one rank that a symbol can bring
     unused.fill(1);
-    const auto end = stock.shelves().upper_bound(batches.last);
-    for (auto shelf = stock.shelves().lower_bound(batches.first); shelf < end; ++shelf) {
+    // The rank goes to the newest batch in which the symbol is news.
+    const auto end = std::reverse_iterator{stock.shelves().lower_bound(batches.first)};
+    for (auto shelf = std::reverse_iterator{stock.shelves().upper_bound(batches.last)}; shelf < end;
+         ++shelf) {
         PerNeighbour<float>& ranks = ranks_[shelf->first];
         const bool is_partial = sender && peers_[*sender].first_open <= shelf->first;
         const float offered = is_partial ? ranks[*sender] : static_cast<float>(shelf->second.rank);

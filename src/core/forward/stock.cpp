@@ -23,7 +23,7 @@ std::span<const Term> span_of(const Combination& combination) {
 Combination mix_rows(const Origin& origin, const RowList& rows) {
     Combination mixed;
     for (const Combination* const row : rows) {
-        mixed.add(implied_factor(origin, row->terms.front().column), *row);
+        mixed.add(implied_factor(origin, row->pivot().column), *row);
     }
     return mixed;
 }
@@ -36,7 +36,7 @@ bool fits(const Origin& origin, const Combination& mixed, std::size_t room_bits)
 
 // Drops the rows that are dearest to describe: the newest batch of several, then unsolved rows, then lanes.
 void thin_out(RowList& rows, Random& random) {
-    const auto name = [](const Combination* row) { return PieceName::of(row->terms.front().column); };
+    const auto name = [](const Combination* row) { return PieceName::of(row->pivot().column); };
     const auto drop = [&](auto&& is_dropped) {
         rows.erase(std::remove_if(rows.begin(), rows.end(), is_dropped), rows.end());
     };
@@ -107,20 +107,41 @@ bool Stock::add(Instant now, std::span<const Term> terms, ByteView symbol, std::
 
 void Stock::retire(Instant now, Stamp frontier, bool spills) {
     const Batch old_floor = floor_;
+    const Batch first_open = batch_of(frontier + 1);
+    bool leaves_unsolved = false;
     for (auto& [batch, shelf] : shelves_) {
-        if (batch >= batch_of(frontier + 1)) {
+        if (batch >= first_open) {
             break;
         }
+        leaves_unsolved = leaves_unsolved || shelf.rank < shelf.width;
         shelf.passed = shelf.passed.value_or(now);
         if (now - *shelf.passed > (spills ? spill_keep_time : keep_time) ||
             decoder_.rows().size() > rows_max / 2) {
             floor_ = batch + 1;
         }
     }
+    if (leaves_unsolved) {
+        untie_from_before(first_open);
+    }
     if (floor_ != old_floor) {
         shelves_.erase(shelves_.begin(), shelves_.lower_bound(floor_));
         parcels_.erase(parcels_.begin(), parcels_.lower_bound({floor_ * batch_stamps, 0}));
         decoder_.forget([&](Column column) { return PieceName::of(column).batch < floor_; });
+    }
+}
+
+// Nobody offers a batch that this node has leapt over. A row that waits for one would hide a lack for ever.
+void Stock::untie_from_before(Batch batch) {
+    const Column first = PieceName{batch}.column();
+    std::vector<Column> tied;
+    for (auto row = decoder_.rows().lower_bound(first); row != decoder_.rows().end(); ++row) {
+        if (row->second.terms.front().column < first) {
+            tied.push_back(row->first);
+            --shelves_[PieceName::of(row->first).batch].rank;
+        }
+    }
+    if (!tied.empty()) {
+        decoder_.forget([&](Column column) { return std::ranges::binary_search(tied, column); });
     }
 }
 

@@ -52,6 +52,7 @@ public:
     [[nodiscard]] Stamp newest_stamp() const;
 
 private:
+    void untie_from_before(Batch batch);
     void note_row(Instant now, Column pivot, std::span<const Term> terms);
 
     Decoder decoder_{piece_symbol_bytes};

@@ -12,9 +12,10 @@ constexpr std::size_t roomy = 230;
 
 struct StockTest : testing::Test {
     // Sends one mix, as a frame would carry it. True if it was news.
-    bool pass(const Stock& from, Stock& to, std::size_t room_bits = roomy) {
+    bool pass(const Stock& from, Stock& to, std::size_t room_bits = roomy,
+              BatchRange batches = {batch, batch}) {
         ++origin.slot;
-        const Combination mixed = from.mix(origin, {batch, batch}, room_bits, random);
+        const Combination mixed = from.mix(origin, batches, room_bits, random);
         if (mixed.terms.empty()) {
             return false;
         }
@@ -71,6 +72,24 @@ TEST_F(StockTest, ABatchTooWideForOneRecipeArrivesInParts) {
     }
     fill(source, sink, 2 * consoles_max, 90);
     EXPECT_EQ(completed.size(), 2 * consoles_max);
+}
+
+TEST_F(StockTest, ABatchOfFullRankIsSolvedWhateverTheNextOneLacks) {
+    stock_up(source, now, batch, 0, 3);
+    stock_up(source, now, batch + 1, 0, 5);
+    pass(source, sink, roomy, {batch, batch + 1});
+    fill(source, sink, 3);
+    EXPECT_EQ(completed.size(), 3);
+    EXPECT_EQ(sink.rank(batch + 1), 1);
+}
+
+TEST_F(StockTest, ARowThatWaitsForABatchThatWasLeaptOverNoLongerCounts) {
+    stock_up(source, now, batch - 1, 0, 3);
+    stock_up(source, now, batch, 0, 2);
+    pass(source, sink, roomy, {batch - 1, batch});
+    sink.retire(now, batch * batch_stamps - 1);
+    fill(source, sink, 2);
+    EXPECT_EQ(completed.size(), 2);
 }
 
 TEST_F(StockTest, ABatchStaysOnOfferUntilWellAfterTheFrontierHasPassedIt) {
