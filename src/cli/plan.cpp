@@ -14,7 +14,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr double standard_range_m = 520;  // 12 neighbours each, with 600 nodes on 40 km²
 constexpr double length_max_m = 100'000;  // past any radio's horizon
 constexpr double area_min_km2 = 0.0001;   // a yard
 constexpr double area_max_km2 = 100'000;
@@ -36,13 +35,6 @@ void generate_site(const PlanOptions& options) {
     FieldRecipe recipe = options.recipe;
     recipe.layout = from_name<Layout>(options.layout.value(), layout_names).value();
     write_site_plan({options.site, generate_field(recipe)});
-}
-
-void save_map(const Survey& survey, const fs::path& path) {
-    if (path.extension() != ".svg") {
-        throw InputError(fmt::format("the map is an SVG picture, so {} must end in .svg", path.string()));
-    }
-    write_text_file(path, draw_site_map(survey));
 }
 
 nlohmann::json to_json(const Survey& survey, const Roster& site) {
@@ -104,6 +96,10 @@ std::string describe(const Survey& survey, const Roster& site) {
 }
 
 ExitCode run_plan(const PlanOptions& options, Output& output) {
+    if (options.map && options.map->extension() != ".svg") {
+        throw InputError(
+            fmt::format("the map is an SVG picture, so {} must end in .svg", options.map->string()));
+    }
     if (options.layout) {
         generate_site(options);
     }
@@ -111,7 +107,7 @@ ExitCode run_plan(const PlanOptions& options, Output& output) {
     const Survey survey = survey_site(site, options.range_m);
     std::string words = describe(survey, site);
     if (options.map) {
-        save_map(survey, *options.map);
+        write_text_file(*options.map, draw_site_map(survey));
         words += fmt::format("Map: {}\n", printable(options.map->string()));
     }
     output.result(to_json(survey, site), words);
@@ -134,7 +130,7 @@ void add_plan_command(Command program) {
     const Option generate = command.option("--generate", options.layout, "First write SITE, with this layout")
                                 .one_of({layout_names.begin(), layout_names.end()});
     FieldRecipe& recipe = options.recipe;
-    command.option("--nodes", recipe.nodes, "Consoles included").between(1, UINT16_MAX).needs(generate);
+    command.option("--nodes", recipe.nodes, "Consoles included").between(1, node_id_max).needs(generate);
     command.option("--consoles", recipe.consoles, "They get the first ids")
         .between(1, consoles_max)
         .needs(generate);

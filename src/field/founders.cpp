@@ -37,13 +37,12 @@ void sort_along_longer_side(std::span<Unit> units) {
 }
 
 // Cuts the units into `count` compact groups of equal size, and takes the one nearest each group's centre.
-void spread(std::span<Unit> units, std::size_t count, std::vector<RosterEntry>& chosen) {
+void spread(std::span<Unit> units, std::size_t count, std::vector<Unit>& chosen) {
     if (count == 1) {
         const auto off_centre = [centre = centre_of(units)](const Unit& unit) {
             return distance_m(centre, *unit.place);
         };
-        const Unit& middle = *std::ranges::min_element(units, {}, off_centre);
-        chosen.push_back({middle.id, middle.role});
+        chosen.push_back(std::ranges::min(units, {}, off_centre));
         return;
     }
     sort_along_longer_side(units);
@@ -62,14 +61,12 @@ bool can_spread_founders(std::span<const Unit> candidates) {
 }
 
 std::vector<Founder> choose_founders(std::span<const Unit> candidates) {
-    std::vector<RosterEntry> shortlist;
+    std::vector<Unit> shortlist;
     if (can_spread_founders(candidates)) {
         std::vector<Unit> relays = placed_relays(candidates);
         spread(relays, voters_max, shortlist);
     } else {
-        for (const Unit& unit : candidates) {
-            shortlist.push_back({unit.id, unit.role});
-        }
+        shortlist.assign(candidates.begin(), candidates.end());
     }
     Random random{Seed{fresh_number()}};
     return pick_founders(shortlist, random);

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/base/config.h"
-#include "field/roster.h"
+#include "scenario/roster.h"
 
 namespace emberline {
 

@@ -1,7 +1,7 @@
 // Made-up fields, to start a site plan from or to try the mesh on.
 #pragma once
 
-#include "field/roster.h"
+#include "scenario/roster.h"
 
 namespace emberline {
 

@@ -5,7 +5,7 @@
 #include <functional>
 
 #include "field/bundle.h"
-#include "field/roster.h"
+#include "scenario/roster.h"
 
 namespace emberline {
 

@@ -1,7 +1,7 @@
 // What a site plan's geometry says about the mesh that it would make.
 #pragma once
 
-#include "field/roster.h"
+#include "scenario/roster.h"
 
 namespace emberline {
 

@@ -10,7 +10,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr double default_range_m = 520;
 constexpr double default_loss = 0.3;
 constexpr double range_min_m = 0.001;
 constexpr double microsecond_s = 1e-6;
@@ -34,7 +33,7 @@ RadioSpec radio_of(const Settings& settings) {
     }
     RadioSpec radio{
         .model = static_cast<RadioModel>(settings.choice("model", radio_model_names).value_or(0)),
-        .range_m = settings.number("range_m", range_min_m, scenario_metres_max).value_or(default_range_m),
+        .range_m = settings.number("range_m", range_min_m, scenario_metres_max).value_or(standard_range_m),
         .loss_min = loss.front(),
         .loss_max = loss.back(),
         .turnaround = radio_delay_in(settings, "turnaround_us", radio_turnaround),

@@ -6,11 +6,11 @@
 
 namespace emberline {
 
-std::vector<Founder> pick_founders(std::span<const RosterEntry> roster, Random& random) {
+std::vector<Founder> pick_founders(std::span<const Unit> roster, Random& random) {
     // Neighbouring ids tend to be dropped side by side, and would burn together: so draw lots.
     std::vector<std::tuple<bool, std::uint64_t, NodeId>> lots;
-    for (const RosterEntry& entry : roster) {
-        lots.emplace_back(entry.role == Role::console, random.next(), entry.id);
+    for (const Unit& unit : roster) {
+        lots.emplace_back(unit.role == Role::console, random.next(), unit.id);
     }
     std::ranges::sort(lots);
     lots.resize(std::min(lots.size(), voters_max));
@@ -25,7 +25,7 @@ std::vector<Founder> pick_founders(std::span<const RosterEntry> roster, Random& 
 }
 
 std::vector<NodeConfig> provision_run(const Scenario& scenario) {
-    std::vector<RosterEntry> roster;
+    std::vector<Unit> roster;
     roster.reserve(scenario.nodes.size());
     for (const ScenarioNode& node : scenario.nodes) {
         roster.push_back({node.id, node.role});
@@ -38,15 +38,14 @@ std::vector<NodeConfig> provision_run(const Scenario& scenario) {
 
     std::vector<NodeConfig> configs;
     configs.reserve(roster.size());
-    for (const RosterEntry& entry : roster) {
-        configs.push_back({entry.id,
-                           entry.role,
-                           mesh,
-                           key,
-                           founders,
-                           {},
-                           {scenario.radio.turnaround, scenario.radio.timing_error},
-                           roster.size()});
+    for (const Unit& unit : roster) {
+        configs.push_back({.id = unit.id,
+                           .role = unit.role,
+                           .mesh = mesh,
+                           .key = key,
+                           .founders = founders,
+                           .radio = {scenario.radio.turnaround, scenario.radio.timing_error},
+                           .nodes_at_founding = roster.size()});
     }
     return configs;
 }

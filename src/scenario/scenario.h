@@ -50,6 +50,8 @@ struct ListedLink {
     double loss = 0;
 };
 
+inline constexpr double standard_range_m = 520;  // 12 neighbours each, with 600 nodes on 40 km²
+
 enum class RadioModel : std::uint8_t { disc, sinr };
 inline constexpr std::array<std::string_view, 2> radio_model_names{"disc", "sinr"};
 

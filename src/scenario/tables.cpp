@@ -6,7 +6,6 @@
 #include <map>
 
 #include "core/base/require.h"
-#include "table/text.h"
 
 namespace emberline {
 namespace {
@@ -23,7 +22,7 @@ TrueTime time_in(const CsvReader& table, CsvColumn column) {
 }  // namespace
 
 NodeId known_node(const CsvReader& table, CsvColumn column, const Scenario& scenario) {
-    const auto id = static_cast<NodeId>(table.integer(column, 1, node_id_max));
+    const NodeId id = node_id_in(table, column);
     if (!scenario.find(id)) {
         table.fail(column, "is not one of the scenario's nodes");
     }
@@ -31,33 +30,17 @@ NodeId known_node(const CsvReader& table, CsvColumn column, const Scenario& scen
 }
 
 void read_nodes(const std::filesystem::path& path, bool needs_positions, Scenario& scenario) {
-    CsvReader table{path, {"id", "role"}};
-    const CsvColumn id = table.column("id");
-    const CsvColumn role = table.column("role");
-    std::map<NodeId, std::size_t> lines;
-    std::size_t consoles = 0;
-    while (table.next()) {
-        ScenarioNode node{.id = static_cast<NodeId>(table.integer(id, 1, node_id_max)),
-                          .role = static_cast<Role>(table.choice(role, {"relay", "console"}))};
-        if (needs_positions || (table.find_column("x_m") && !table.text(table.column("x_m")).empty())) {
-            const CsvColumn x = table.column("x_m");
-            node.place = place_in(table, x, table.column("y_m"));
-        }
-        if (const auto [earlier, is_new] = lines.emplace(node.id, table.line()); !is_new) {
-            table.fail(id, fmt::format("is already on line {}", earlier->second));
-        }
-        if (node.role == Role::console && ++consoles > consoles_max) {
-            table.fail(fmt::format("a mesh has at most {} consoles", consoles_max));
-        }
-        if (lines.size() > scenario_nodes_max) {
-            table.fail(fmt::format("a scenario has at most {} nodes", scenario_nodes_max));
-        }
-        scenario.nodes.push_back(std::move(node));
+    const Roster roster = read_roster(path);
+    if (roster.units.size() > scenario_nodes_max) {
+        throw InputError{fmt::format("{} has {} nodes, and a scenario has at most {}", path.string(),
+                                     roster.units.size(), scenario_nodes_max)};
     }
-    if (scenario.nodes.empty()) {
-        throw InputError{fmt::format("{}: it lists no nodes", printable(path.string()))};
+    for (const Unit& unit : roster.units) {
+        if (needs_positions && !unit.place) {
+            roster.fail(unit, "has no place; give x_m and y_m, or latitude and longitude");
+        }
+        scenario.nodes.push_back({.id = unit.id, .role = unit.role, .place = unit.place.value_or(Point{})});
     }
-    std::ranges::sort(scenario.nodes, {}, &ScenarioNode::id);
 }
 
 void read_moves(const std::filesystem::path& path, Scenario& scenario) {

@@ -1,18 +1,14 @@
 // A scenario's CSV files.
 #pragma once
 
-#include "scenario/scenario.h"
-#include "table/csv_reader.h"
+#include "scenario/roster.h"
 
 namespace emberline {
 
 // Three years: far from where microseconds overflow, or a double stops holding them exactly.
 inline constexpr double scenario_seconds_max = 1e8;
-// Enough for any map projection's eastings and northings.
-inline constexpr double scenario_metres_max = 1e8;
 // The medium and the judge both look at every pair of nodes.
 inline constexpr std::size_t scenario_nodes_max = 10'000;
-inline constexpr std::int64_t node_id_max = 65535;
 
 // The id in a cell, which must be that of one of the scenario's nodes.
 [[nodiscard]] NodeId known_node(const CsvReader& table, CsvColumn column, const Scenario& scenario);

@@ -98,6 +98,12 @@ TEST_F(Loading, ListedLinksNeedNoPositionsAndSurviveACopy) {
     expect_refusal("[radio]", "x_m");
 }
 
+TEST_F(Loading, TakesASitePlanInDegreesAsItsNodes) {
+    folder.write("nodes.csv", "Unit;Type;Lat;Lon\n9;Relay;45,01;-122\n2;Console;45;-122\n");
+    const Scenario scenario = load("[radio]");
+    EXPECT_NEAR(scenario.nodes[1].place.y_m - scenario.nodes[0].place.y_m, 1111.3, 0.5);
+}
+
 TEST_F(Loading, NamesTheLineAndKeyOfABadSetting) {
     expect_refusal("seed = 1\nduration_s = 3 s", "scenario.toml, line 2: this is not valid TOML");
     expect_refusal("[radio]\nlos = 0.3", "line 2: radio.los is not a known key");
@@ -134,7 +140,7 @@ TEST_F(Loading, NamesTheLineOfABadRow) {
     expect_table_refusal("moves.csv", "t_s,id,x_m,y_m\n1,4,0,0\n", "not one of the scenario's nodes");
     expect_table_refusal("nodes.csv", "id,role,x_m,y_m\n2,relay,0,0\n2,relay,0,0\n", "already on line 2");
     expect_table_refusal("nodes.csv", "id,role,x_m,y_m\n65536,relay,0,0\n", "nodes.csv, line 2: id");
-    expect_table_refusal("nodes.csv", "id,role,x_m,y_m\n", "lists no nodes");
+    expect_table_refusal("nodes.csv", "id,role,x_m,y_m\n", "has a header but no nodes");
 }
 
 TEST(Examples, TheDemoHas600Nodes) {

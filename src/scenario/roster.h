@@ -1,12 +1,17 @@
-// A roster lists a mesh's units. With their places it is also a site plan.
+// A roster lists a mesh's units. With their places it is also a site plan, and a scenario's table of nodes.
 #pragma once
 
 #include <filesystem>
 #include <optional>
 
 #include "scenario/scenario.h"
+#include "table/csv_reader.h"
 
 namespace emberline {
+
+inline constexpr std::int64_t node_id_max = std::numeric_limits<std::underlying_type_t<NodeId>>::max();
+// Enough for any map projection's eastings and northings.
+inline constexpr double scenario_metres_max = 1e8;
 
 struct Unit {
     NodeId id{};
@@ -22,6 +27,8 @@ struct Roster {
     [[nodiscard]] const Unit* find(NodeId id) const;
     [[noreturn]] void fail(const Unit& unit, std::string_view why) const;  // throws InputError
 };
+
+[[nodiscard]] NodeId node_id_in(const CsvReader& table, CsvColumn column);
 
 // Columns: id and role; and, if you like, x_m and y_m, or latitude and longitude. Throws InputError.
 [[nodiscard]] Roster read_roster(const std::filesystem::path& path);

@@ -1,4 +1,4 @@
-#include "field/place_columns.h"
+#include "scenario/place_columns.h"
 
 #include <fmt/core.h>
 
@@ -21,7 +21,6 @@ constexpr std::string_view latitude_names = "latitude|latitude_deg|lat|lat_deg";
 
 constexpr double longitude_max = 180;
 constexpr double latitude_max = 90;
-constexpr double coordinate_max_m = 4e7;  // once around the Earth, so any national grid fits
 // The projection's error is still under 0.05% here. A unit farther out has a wrong sign or swapped columns.
 constexpr double field_radius_max_m = 300'000;
 
@@ -86,8 +85,8 @@ std::optional<Point> PlaceColumns::read(const CsvReader& table) const {
         const double latitude = read_angle(table, *north_, DMS::LATITUDE);
         return Point{read_angle(table, *east_, DMS::LONGITUDE), latitude};
     }
-    return Point{table.number(*east_, -coordinate_max_m, coordinate_max_m),
-                 table.number(*north_, -coordinate_max_m, coordinate_max_m)};
+    return Point{table.number(*east_, -scenario_metres_max, scenario_metres_max),
+                 table.number(*north_, -scenario_metres_max, scenario_metres_max)};
 }
 
 void PlaceColumns::convert_to_metres(Roster& roster) const {

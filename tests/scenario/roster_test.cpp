@@ -1,4 +1,4 @@
-#include "field/roster.h"
+#include "scenario/roster.h"
 
 #include <fmt/core.h>
 

@@ -1,7 +1,7 @@
 // The two columns that place a roster's units: metres on any flat grid, or degrees on the globe.
 #pragma once
 
-#include "field/roster.h"
+#include "scenario/roster.h"
 #include "table/csv_reader.h"
 
 namespace emberline {

@@ -1,4 +1,4 @@
-#include "field/roster.h"
+#include "scenario/roster.h"
 
 #include <fmt/format.h>
 
@@ -7,7 +7,7 @@
 
 #include "core/base/names.h"
 #include "core/base/require.h"
-#include "field/place_columns.h"
+#include "scenario/place_columns.h"
 #include "table/csv_writer.h"
 
 namespace emberline {
@@ -17,7 +17,7 @@ constexpr std::string_view id_names = "id|node id|node|unit id|unit";
 constexpr std::string_view role_names = "role|type|kind";
 
 Unit read_unit(const CsvReader& table, CsvColumn id, CsvColumn role) {
-    return {.id = NodeId{static_cast<std::uint16_t>(table.integer(id, 1, UINT16_MAX))},
+    return {.id = node_id_in(table, id),
             .role = table.choice(role, {"relay", "console"}) == 0 ? Role::relay : Role::console,
             .line = table.line()};
 }
@@ -32,6 +32,10 @@ const Unit* Roster::find(NodeId id) const {
 void Roster::fail(const Unit& unit, std::string_view why) const {
     throw InputError(
         fmt::format("{}, line {}: node {} {}", path.string(), unit.line, fmt::underlying(unit.id), why));
+}
+
+NodeId node_id_in(const CsvReader& table, CsvColumn column) {
+    return static_cast<NodeId>(table.integer(column, 1, node_id_max));
 }
 
 Roster read_roster(const std::filesystem::path& path) {
