@@ -1,0 +1,19 @@
+# Expiry on a clock that stops
+
+## The problem
+
+A node's clock stands while its process is frozen or its medium is gone, and then jumps to the mesh's time ([lockstep](lockstep.md)).
+A command submitted in between was dated when the clock stopped. After a freeze longer than its expiry it therefore expired at once.
+The answer was true, but the command was never tried.
+
+| option | why not, or why |
+| --- | --- |
+| run the node's clock by the wall meanwhile | if mesh time stood too, the node returns ahead of its neighbours' grid |
+| add the length of the stop to the expiry | if mesh time stood too, the command is sent that much too late |
+| refuse commands until the clock runs | a console must queue commands when it is cut off |
+| interpolate between the readings before and after the jump | a thawed process may first get one old reading, which hides the stop |
+| **at the jump, date the command by how long it waited on the machine's clock** | chosen |
+
+These were weighed on paper, and only the last was built. The machine's clock does not count a suspend, so the rule alone would make
+a command that slept with its laptop young again. A command is therefore never dated later than the node's clock would have read,
+had it run without a stop until the submit.
