@@ -139,7 +139,7 @@ class Controller:
 
 def position_in(entry: Document) -> str:
     """The command's first word if it is a position, as in "close gate 7"; otherwise empty."""
-    word = str(entry["text"]).partition(" ")[0]
+    word = str(entry["text"]).strip().lower().partition(" ")[0]
     return word if word in POSITIONS else ""
 
 

@@ -14,10 +14,25 @@ struct InstallOptions {
     std::filesystem::path folder = "/var/lib/emberline/bundle";  // where the systemd unit looks
 };
 
+std::optional<NodeConfig> installed_in(const std::filesystem::path& folder) {
+    try {
+        return read_bundle(folder).config;
+    } catch (const InputError&) {
+        return std::nullopt;
+    }
+}
+
 ExitCode run_install(const InstallOptions& options, Output& output) {
+    const std::optional<NodeConfig> before = installed_in(options.folder);
     const Bundle bundle = install_bundle(options.source, options.folder);
     const NodeConfig& config = bundle.config;
     const std::string mesh = hex_name(config.mesh);
+    if (before && (before->mesh != config.mesh || before->id != config.id)) {
+        output.note(fmt::format(
+            "This unit was node {} of mesh {}. Move that node's data folder aside, or the new one "
+            "will refuse to start.",
+            fmt::underlying(before->id), hex_name(before->mesh)));
+    }
     output.result(
         {{"node", config.id},
          {"role", role_name(config.role)},

@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include <iostream>
 #include <nlohmann/json.hpp>
 
@@ -26,6 +28,11 @@ struct ImportOptions {
     std::filesystem::path data;
 };
 
+struct LateStartOptions {
+    NodeTarget node;
+    std::optional<NodeId> confirmed;
+};
+
 void add_show(Command& command) {
     auto& options = command.state<ShowOptions>();
     command.option("--from", options.range.from, "The first index to show").value_name("INDEX");
@@ -33,8 +40,7 @@ void add_show(Command& command) {
     command.flag("-f,--follow", options.range.follow, "Wait for more, across the node's restarts");
     command.option("--mesh", options.range.mesh, "Refuse any other mesh's log").value_name("ID");
     command.option("--format", options.format, "--json means jsonl").one_of({"text", "csv", "jsonl"});
-    options.node.add_options(command);
-    options.node.add_stopped_option(command);
+    options.node.add_options_for_stopped_too(command);
     command.on_run([&options](Output& output) {
         LogWriter writer{std::cout, output.wants_json() ? "jsonl" : options.format};
         read_log(options.node, options.range, output, [&](const LogLine& line, LogIndex /*newest*/) {
@@ -53,8 +59,7 @@ void add_export(Command command) {
     command
         .option("FILE", options.file, "CSV if it ends in .csv; otherwise JSON Lines, which can be imported")
         .required();
-    options.node.add_options(command);
-    options.node.add_stopped_option(command);
+    options.node.add_options_for_stopped_too(command);
     command.on_run([&options](Output& output) {
         LogExport file{options.file, output};
         read_log(options.node, {}, output,
@@ -82,24 +87,40 @@ void add_import(Command command) {
     });
 }
 
+std::string late_start_warning(const LogExtent& log) {
+    return fmt::format(
+        "If node {0} lacks any entry, this makes it GIVE UP ALL HISTORY before the present.\n"
+        "  - Its applications never get the skipped entries, and it cannot judge a condition on them.\n"
+        "  - It loses the entries that it has, too: {1} so far.\n"
+        "  - It never votes. `emberline log import` is as quick, and keeps the history.\n"
+        "Nothing was done. To go ahead, repeat this with --give-up-history {0}",
+        fmt::underlying(log.node), log.delivered + 1 - log.first);
+}
+
+ExitCode start_at_present(const LateStartOptions& options, Output& output) {
+    const NodeTarget& node = options.node;
+    if (const LogExtent log = log_extent(node); options.confirmed != log.node) {
+        throw CommandFailure(ExitCode::negative, late_start_warning(log));
+    }
+    if (node.bundle()) {
+        DataFolder folder{*node.bundle(), node.data()};
+        folder.install();
+        folder.store.write(late_start_order());
+    } else {
+        std::ignore = node.ask("POST", "/v1/start-at-present");
+    }
+    output.result(
+        {{"start_at_present", true}},
+        "If this node lacks any entry, it starts at the present. `emberline status` shows its first index.");
+    return ExitCode::ok;
+}
+
 void add_start_at_present(Command command) {
-    auto& node = command.state<NodeTarget>();
-    node.add_options(command);
-    node.add_stopped_option(command);
-    command.on_run([&node](Output& output) {
-        if (node.bundle()) {
-            DataFolder folder{*node.bundle(), node.data()};
-            folder.demand_sound();
-            folder.install();
-            folder.store.write(late_start_order());
-        } else {
-            std::ignore = node.ask("POST", "/v1/start-at-present");
-        }
-        output.result({{"start_at_present", true}},
-                      "This node will skip the entries that it lacks, for good. It will not vote, or judge a "
-                      "condition on them.");
-        return ExitCode::ok;
-    });
+    auto& options = command.state<LateStartOptions>();
+    command.option("--give-up-history", options.confirmed,
+                   "The node's id. Without it, this only says what would be lost");
+    options.node.add_options_for_stopped_too(command);
+    command.on_run([&options](Output& output) { return start_at_present(options, output); });
 }
 
 }  // namespace
@@ -113,9 +134,9 @@ void add_log_command(Command program) {
     add_import(command.subcommand(
         {"import", "Give a stopped node a copy of the log, so that it need not fetch it by radio.",
          "emberline log import log.jsonl --bundle bundles/8 --data data/8"}));
-    add_start_at_present(
-        command.subcommand({"start-at-present", "Make a replacement node skip the history that it lacks.",
-                            "emberline log start-at-present --data data/8"}));
+    add_start_at_present(command.subcommand(
+        {"start-at-present", "Make a replacement node give up the history, in place of refilling it.",
+         "emberline log start-at-present --data data/8 --give-up-history 8"}));
 }
 
 }  // namespace emberline

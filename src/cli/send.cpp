@@ -4,6 +4,8 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
+#include "cli/frame/wording.h"
+#include "cli/operate/command_answer.h"
 #include "cli/operate/node_target.h"
 #include "core/base/names.h"
 #include "daemon/api/command_goal.h"
@@ -17,7 +19,7 @@ struct SendOptions {
     NodeTarget node;
     std::optional<std::string> text;
     std::optional<std::filesystem::path> file;
-    std::vector<std::uint16_t> targets;
+    std::vector<NodeId> targets;
     std::string expiry = std::to_string(expiry_default.count());
     bool urgent = false;
     std::optional<LogIndex> if_quiet_since;
@@ -46,7 +48,7 @@ std::string submit_target(const SendOptions& options, const std::string& retry_k
                                      url_encoded(retry_key), url_encoded(options.expiry), options.urgent,
                                      options.wait, options.timeout_s);
     if (!options.targets.empty()) {
-        target += fmt::format("&targets={}", fmt::join(options.targets, ","));
+        target += fmt::format("&targets={}", joined(options.targets, ","));
     }
     if (options.if_quiet_since) {
         target += fmt::format("&if_quiet_since={}", *options.if_quiet_since);
@@ -54,13 +56,24 @@ std::string submit_target(const SendOptions& options, const std::string& retry_k
     return target;
 }
 
+// A mistyped index past the log's end would make the condition hold whatever had happened.
+void check_condition(const NodeTarget& node, LogIndex quiet_since) {
+    const nlohmann::json status = node.ask("GET", "/v1/status");
+    const auto newest = status.at("newest_index").get<LogIndex>();
+    if (quiet_since > newest + status.at("backlog").get<LogIndex>()) {
+        throw InputError(fmt::format("--if-quiet-since {} is past the end of this console's log, at index {}",
+                                     quiet_since, newest));
+    }
+}
+
 ExitCode send(const SendOptions& options, Output& output) {
+    if (options.if_quiet_since) {
+        check_condition(options.node, *options.if_quiet_since);
+    }
     // With a key, whoever gets no answer can ask again without making a second command.
     const std::string retry_key = options.retry_key.value_or("send-" + hex_name(fresh_number()));
-    const std::string retry_hint = fmt::format(
-        "It may still be delivered. To learn its fate without sending it twice, repeat this with --retry-key "
-        "{}",
-        printable(retry_key));
+    const std::string retry_hint =
+        "To learn its fate without sending it twice, repeat this with --retry-key " + printable(retry_key);
     const auto patience =
         std::chrono::ceil<std::chrono::seconds>(std::chrono::duration<double>{options.timeout_s});
     const ApiReply reply = call_node(options.node.address(), {.method = "POST",
@@ -68,22 +81,14 @@ ExitCode send(const SendOptions& options, Output& output) {
                                                               .body = read_payload(options),
                                                               .patience = patience + answer_patience});
     if (!reply.failure.empty() && reply.connected) {
-        throw CommandFailure(ExitCode::undecided, reply.failure + "\n" + retry_hint);
+        throw CommandFailure(ExitCode::undecided,
+                             reply.failure + "\nIt may still be delivered. " + retry_hint);
     }
-    const auto command = nlohmann::json::parse(reply.body, nullptr, false);
-    if (!command.contains("ticket")) {
-        fail_with(reply);
-    }
-    output.result(command, fmt::format("Command {}: {}", command.at("ticket").dump(),
-                                       printable(command.value("summary", ""))));
-    const std::string error = command.value("error", "");
-    if (error == "timed_out" && command.at("state") != "accepted") {
+    const ExitCode code = print_command_answer(reply, output);
+    if (code == ExitCode::undecided) {
         output.note(retry_hint);
     }
-    if (error == "timed_out" || error == "in_doubt") {
-        return ExitCode::undecided;
-    }
-    return reply.ok() ? ExitCode::ok : ExitCode::negative;
+    return code;
 }
 
 }  // namespace

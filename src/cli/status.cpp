@@ -1,9 +1,11 @@
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
 #include "cli/frame/wording.h"
+#include "cli/operate/command_answer.h"
 #include "cli/operate/node_target.h"
 
 namespace emberline {
@@ -16,7 +18,9 @@ struct StatusOptions {
 };
 
 std::string id_list(const nlohmann::json& ids) {
-    return ids.empty() ? "none" : listed(ids.get<std::vector<NodeId>>());
+    auto sorted = ids.get<std::vector<NodeId>>();
+    std::ranges::sort(sorted);
+    return sorted.empty() ? "none" : listed(sorted);
 }
 
 std::string log_words(const nlohmann::json& status) {
@@ -80,11 +84,9 @@ ExitCode show_status(const StatusOptions& options, Output& output) {
         return ExitCode::ok;
     }
     if (options.ticket) {
-        const nlohmann::json command =
-            options.node.ask("GET", fmt::format("/v1/commands/{}", *options.ticket));
-        output.result(
-            command, fmt::format("Command {}: {}", *options.ticket, printable(command.value("summary", ""))));
-        return ExitCode::ok;
+        const std::string target = fmt::format("/v1/commands/{}?wait=accepted&timeout_s=0", *options.ticket);
+        return print_command_answer(
+            call_node(options.node.address(), {.target = target, .patience = answer_patience}), output);
     }
     const nlohmann::json status = options.node.ask("GET", "/v1/status");
     output.result(status, status_words(status));
@@ -99,7 +101,7 @@ void add_status_command(Command program) {
          "emberline status --data data/7"});
     auto& options = command.state<StatusOptions>();
     const Option ticket =
-        command.option("--command", options.ticket, "Show one command's state and receipts instead")
+        command.option("--command", options.ticket, "Show one command instead, and exit as `send` would")
             .value_name("TICKET");
     command.flag("--page", options.page, "Print a link to the node's page instead; it holds the token")
         .excludes(ticket);

@@ -107,8 +107,7 @@ void add_successor_command(Command program) {
         .option("--abandon-mesh", options.abandoned,
                 "The old mesh's id. Without it, this only says what would be lost")
         .value_name("ID");
-    options.node.add_options(command);
-    options.node.add_stopped_option(command);
+    options.node.add_options_for_stopped_too(command);
     command.on_run([&options](Output& output) { return start_successor(options, output); });
 }
 

@@ -29,6 +29,7 @@ def test_a_spreadsheet_is_planned_provisioned_and_installed(cli, tmp_path):
     first = cli("install", "bundles/2", "--to", "unit", "--json")
     assert (first["mesh"], first["founder_entry"]) == (mesh["mesh"], True)
     assert not cli("install", "bundles/2", "--to", "another", "--json")["founder_entry"]
+    assert "was node 2 of mesh" in cli("install", "bundles/3", "--to", "another").stderr
     assert cli("provision", "site.csv", "--replace", "3,4", "--json")["replaced"] == [3, 4]
 
 

@@ -49,7 +49,7 @@ def test_each_command_moves_the_gate_once_across_kills_of_controller_and_node(ga
     gate.start()
     gate.node.kill()
     gate.node.start()
-    assert gate.order(b"close gate 3", wait="confirmed").status == 200
+    assert gate.order(b"Close gate 3", wait="confirmed").status == 200
     assert gate.moves() == ["open", "close"]
 
 

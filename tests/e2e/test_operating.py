@@ -24,7 +24,10 @@ def test_send_log_and_status_find_their_node_in_three_ways(mesh, cli):
 
 def test_exit_codes_tell_scripts_what_happened(stranded_console, cli):
     where = ("--data", stranded_console.data)
-    assert "expired" in cli("send", "x", "--expiry", 0.2, *where, code=1).stdout
+    expired = cli("send", "x", "--expiry", 0.2, *where, "--json", code=1)
+    assert "expired" in cli("status", "--command", expired["ticket"], *where, code=1).stdout
+    queued = cli("send", "x", "--expiry", "never", "--wait", "queued", *where, "--json")
+    assert "queued" in cli("status", "--command", queued["ticket"], *where, code=4).stdout
     assert "--retry-key" in cli("send", "x", "--timeout", 0.2, *where, code=4).stderr
     assert "at most 1024 bytes" in cli("send", "--file", "/dev/zero", *where, code=2).stderr
     status = cli("status", *where, "--json", code=1)
@@ -33,6 +36,16 @@ def test_exit_codes_tell_scripts_what_happened(stranded_console, cli):
     stranded_console.kill()
     assert "no answer" in cli("status", *where, code=3).stderr
     assert "no node is running" in cli("send", "x", "--data", "nowhere", code=3).stderr
+
+
+def test_an_option_that_would_quietly_do_nothing_is_refused(lone_console, cli):
+    where = ("--data", lone_console.data)
+    lone_console.send(b"close", targets=1, wait="delivered")
+    assert "past the end" in cli("send", "open", "--to", 1, "--if-quiet-since", 10, *where, code=2).stderr
+    assert "retry key is empty" in cli("send", "open", "--retry-key", "", *where, code=2).stderr
+    assert "--data stands before" in cli("log", *where, "export", "log.csv", code=2).stderr
+    assert "excludes" in cli("log", "--bundle", lone_console.bundle, "--cluster", "addresses.csv", code=2).stderr
+    assert cli("send", "open", "--to", 1, "--if-quiet-since", 1, *where, "--json")["index"] == 2
 
 
 def test_a_commands_bytes_stay_text_in_terminals_and_spreadsheets(lone_console, cli):
@@ -107,7 +120,11 @@ def test_a_replacement_starts_at_the_present_only_when_ordered(mesh, cli):
     for node in mesh.nodes[:-1]:  # so that the three are history, and no longer live traffic
         node.stop()
         node.start()
-    cli("log", "start-at-present", "--bundle", relay.bundle, "--data", relay.data)
+    order = ("log", "start-at-present", "--bundle", relay.bundle, "--data", relay.data)
+    assert f"--give-up-history {relay.id}" in cli(*order, code=1).stderr
+    wrong_node = cli("log", "start-at-present", "--data", mesh.consoles[0].data, "--give-up-history", relay.id, code=1)
+    assert "3 so far" in wrong_node.stderr
+    cli(*order, "--give-up-history", relay.id)
     relay.start()
     with relay.open("GET", "/v1/log", follow="true", limit=1) as stream:
         eventually(lambda: relay.status()["first_index"] == 4)
@@ -115,6 +132,7 @@ def test_a_replacement_starts_at_the_present_only_when_ordered(mesh, cli):
         entry = json.load(stream)
     assert (entry["index"], entry["verdict"]) == (4, "unknown")
     assert relay.call("GET", "/v1/log", **{"from": 1}).refusal == (410, "before_first_index")
+    assert "lacks all earlier entries" in cli("log", "export", "part.jsonl", "--data", relay.data).stderr
 
 
 def test_a_successor_mesh_goes_on_from_one_nodes_log(mesh, cli):

@@ -8,6 +8,7 @@
 namespace emberline {
 namespace {
 
+constexpr const char* json_flag = "--json";
 constexpr std::string_view exit_codes_help =
     "Exit codes: 0 done, 1 the answer is no, 2 bad input, 3 unreachable, 4 not decided yet, 5 failed.";
 
@@ -23,6 +24,16 @@ std::string understood_part(const CLI::App& app) {
         words += " " + chosen.front()->get_name();
     }
     return words;
+}
+
+// In `log --data X export`, the export would not see the option, and would read the default node.
+void refuse_unused_options(const CLI::App& parent) {
+    for (const CLI::Option* option : parent.parse_order()) {
+        if (option->get_name() != json_flag) {
+            throw InputError(fmt::format("options go after `{}`, and {} stands before it",
+                                         understood_part(parent), option->get_name()));
+        }
+    }
 }
 
 ExitCode parse_and_run(CLI::App& app, const Invocation& invocation, int argc, const char* const* argv) {
@@ -88,10 +99,12 @@ Command Command::subcommand(const CommandHelp& help) {
 }
 
 void Command::on_run(CommandAction action) {
-    app_->add_flag("--json", invocation_->json, "Print the result as JSON");
+    app_->add_flag(json_flag, invocation_->json, "Print the result as JSON");
     // A nested subcommand's callback runs before its parent's, and wins.
-    app_->callback([invocation = invocation_, action = std::move(action)] {
-        if (!invocation->chosen) {
+    app_->callback([app = app_, invocation = invocation_, action = std::move(action)] {
+        if (invocation->chosen) {
+            refuse_unused_options(*app);
+        } else {
             invocation->chosen = action;
         }
     });
@@ -122,7 +135,7 @@ int run_program(const CommandHelp& help, const std::function<void(Command)>& add
                 const char* const* argv) {
     Invocation invocation;
     const auto fail = [&](ExitCode code, const std::exception& error) {
-        const bool json = std::find(argv, argv + argc, std::string_view{"--json"}) != argv + argc;
+        const bool json = std::find(argv, argv + argc, std::string_view{json_flag}) != argv + argc;
         Output{json}.error(help.name, error.what());
         return static_cast<int>(code);
     };

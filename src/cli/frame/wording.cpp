@@ -15,11 +15,16 @@ std::string counted(std::size_t count, std::string_view noun) {
     return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
 }
 
-std::string listed(std::span<const NodeId> ids) {
+std::string joined(std::span<const NodeId> ids, std::string_view separator) {
     std::string words;
-    for (const NodeId id : ids.first(std::min(ids.size(), listed_max))) {
-        words += fmt::format("{}{}", words.empty() ? "" : ", ", fmt::underlying(id));
+    for (const NodeId id : ids) {
+        words += fmt::format("{}{}", words.empty() ? "" : separator, fmt::underlying(id));
     }
+    return words;
+}
+
+std::string listed(std::span<const NodeId> ids) {
+    const std::string words = joined(ids.first(std::min(ids.size(), listed_max)), ", ");
     return ids.size() <= listed_max ? words : fmt::format("{} and {} more", words, ids.size() - listed_max);
 }
 

@@ -31,7 +31,31 @@ void read_once(const NodeTarget& node, LogRange& range, const std::function<void
     }
 }
 
-void read_saved_log(DataFolder& folder, const LogRange& range, const EntryHandler& on_entry) {
+// A part of the log must not pass for the whole.
+void note_what_is_missing(const LogExtent& extent, const LogRange& range, Output& output) {
+    if (extent.first > 1 && !range.from) {
+        output.note(
+            fmt::format("This node was started at index {}, and lacks all earlier entries.", extent.first));
+    }
+    if (extent.known > extent.delivered) {
+        output.note(
+            fmt::format("This node is still refilling: it has the log through index {}, of at least {}.",
+                        extent.delivered, extent.known));
+    }
+}
+
+LogExtent extent_in(const nlohmann::json& status) {
+    return {.node = status.at("node"),
+            .first = status.at("first_index"),
+            .delivered = status.at("delivered"),
+            .known = status.at(status.at("entries_missing") > 0 ? "newest_index" : "delivered")};
+}
+
+LogExtent extent_of(const SavedLog& log, NodeId node) {
+    return {node, log.first_index(), log.delivered(), log.newest()};
+}
+
+void read_saved_log(DataFolder& folder, const LogRange& range, Output& output, const EntryHandler& on_entry) {
     const NodeConfig& config = folder.bundle.config;
     if (range.mesh && *range.mesh != hex_name(config.mesh)) {
         throw InputError(
@@ -44,6 +68,7 @@ void read_saved_log(DataFolder& folder, const LogRange& range, const EntryHandle
         throw InputError(
             fmt::format("that node was started at index {}, and has no entry {}", log.first_index(), first));
     }
+    note_what_is_missing(extent_of(log, config.id), range, output);
     for (LogIndex index = first; index <= log.delivered() && index - first != range.limit; ++index) {
         on_entry({.mesh = config.mesh, .entry = log.entry(index)}, log.delivered());
     }
@@ -60,22 +85,33 @@ std::unique_ptr<DataFolder> open_used_folder(const std::filesystem::path& bundle
 
 }  // namespace
 
+LogExtent log_extent(const NodeTarget& node) {
+    if (!node.bundle()) {
+        return extent_in(node.ask("GET", "/v1/status"));
+    }
+    DataFolder folder{*node.bundle(), node.data()};
+    folder.demand_sound();
+    const NodeConfig& config = folder.bundle.config;
+    return extent_of(SavedLog{config, folder.store.recover(), folder.store}, config.id);
+}
+
 void read_log(const NodeTarget& node, LogRange range, Output& output, const EntryHandler& on_entry) {
     if (node.bundle()) {
         if (range.follow) {
             throw InputError("a stopped node's log cannot be followed; leave out --bundle");
         }
-        read_saved_log(*open_used_folder(*node.bundle(), node.data()), range, on_entry);
+        read_saved_log(*open_used_folder(*node.bundle(), node.data()), range, output, on_entry);
         return;
     }
     const nlohmann::json status = node.ask("GET", "/v1/status");
-    const LogIndex newest = status.at("delivered");
+    const LogExtent extent = extent_in(status);
+    note_what_is_missing(extent, range, output);
     range.mesh = range.mesh.value_or(status.at("mesh").get<std::string>());
     for (bool told = false;; std::this_thread::sleep_for(reconnect_interval)) {
         try {
             read_once(node, range, [&](const LogLine& line) {
                 told = false;
-                on_entry(line, newest);
+                on_entry(line, extent.delivered);
             });
             return;
         } catch (const CommandFailure& failure) {

@@ -12,6 +12,16 @@ struct LogRange {
     bool follow = false;
 };
 
+// How much of the log a node has.
+struct LogExtent {
+    NodeId node{};
+    LogIndex first = 1;
+    LogIndex delivered = 0;
+    LogIndex known = 0;  // past `delivered` while it refills
+};
+
+[[nodiscard]] LogExtent log_extent(const NodeTarget& node);
+
 // `newest` is the last index that the node had delivered when the reading began.
 using EntryHandler = std::function<void(const LogLine& line, LogIndex newest)>;
 

@@ -4,19 +4,12 @@
 
 #include <nlohmann/json.hpp>
 
+#include "cli/frame/wording.h"
 #include "core/base/names.h"
 #include "table/text.h"
 
 namespace emberline {
 namespace {
-
-std::string target_list(const Entry& entry) {
-    std::string list;
-    for (const NodeId target : entry.targets) {
-        list += fmt::format("{}{}", list.empty() ? "" : " ", fmt::underlying(target));
-    }
-    return list;
-}
 
 std::string text_of(const Entry& entry) {
     return printable(std::string{entry.payload.begin(), entry.payload.end()});
@@ -26,7 +19,7 @@ std::string text_of(const Entry& entry) {
 std::string in_words(const Entry& entry) {
     std::string words = fmt::format("{:>6}  console {}", entry.index, fmt::underlying(entry.console));
     if (!entry.targets.empty()) {
-        words += " to " + target_list(entry);
+        words += " to " + joined(entry.targets, " ");
     }
     if (entry.verdict != Verdict::applies) {
         words += entry.verdict == Verdict::overridden ? " (overridden)" : " (condition not judged)";
@@ -39,7 +32,7 @@ void write_row(CsvWriter& table, const LogLine& line) {
     table.integer(entry.index)
         .integer(fmt::underlying(entry.console))
         .text(text_of(entry))
-        .text(target_list(entry));
+        .text(joined(entry.targets, " "));
     entry.if_quiet_since ? table.integer(*entry.if_quiet_since) : table.empty();
     table.text(name_of(entry.verdict, verdict_names));
     line.freshness.age ? table.number(std::chrono::duration<double>{*line.freshness.age}.count(), 1)

@@ -1,16 +1,18 @@
 #include "cli/operate/node_target.h"
 
+#include <fmt/format.h>
+
 #include <boost/algorithm/string/trim.hpp>
 #include <nlohmann/json.hpp>
 
 #include "daemon/client/address_file.h"
 #include "daemon/http/exchange.h"
 #include "field/private_files.h"
-#include "table/csv_reader.h"
+#include "scenario/roster.h"
 
 namespace emberline {
 
-void NodeTarget::add_options(Command& command) {
+std::array<Option, 2> NodeTarget::add_address_options(Command& command) {
     const Option data = command.option("--data", data_, "The node's data folder");
     Option cluster =
         command.option("--cluster", cluster_, "Or the address file of `emberline cluster up`").excludes(data);
@@ -21,10 +23,18 @@ void NodeTarget::add_options(Command& command) {
                      .excludes(cluster);
     url.needs(
         command.option("--token-file", token_file_, "The api-token file in that node's bundle").needs(url));
+    return {cluster, url};
 }
 
-void NodeTarget::add_stopped_option(Command& command) {
-    command.option("--bundle", bundle_, "If the node is stopped: its bundle, along with --data");
+void NodeTarget::add_options(Command& command) {
+    add_address_options(command);
+}
+
+void NodeTarget::add_options_for_stopped_too(Command& command) {
+    const auto [cluster, url] = add_address_options(command);
+    command.option("--bundle", bundle_, "If the node is stopped: its bundle, along with --data")
+        .excludes(cluster)
+        .excludes(url);
 }
 
 NodeAddress NodeTarget::address() const {
@@ -46,16 +56,15 @@ NodeAddress NodeTarget::address() const {
 NodeAddress NodeTarget::address_in_cluster() const {
     CsvReader table{cluster_.value(), {"id", "role", "url", "token"}};
     while (table.next()) {
-        const bool wanted =
-            node_ ? table.integer(table.column("id"), 1, std::numeric_limits<std::uint16_t>::max()) == *node_
-                  : table.text(table.column("role")) == "console";
+        const bool wanted = node_ ? node_id_in(table, table.column("id")) == *node_
+                                  : table.text(table.column("role")) == "console";
         if (wanted) {
             return {.url = std::string{table.text(table.column("url"))},
                     .token = std::string{table.text(table.column("token"))}};
         }
     }
     throw InputError(fmt::format("{} lists no {}", cluster_->string(),
-                                 node_ ? fmt::format("node {}", *node_) : "console"));
+                                 node_ ? fmt::format("node {}", fmt::underlying(*node_)) : "console"));
 }
 
 nlohmann::json NodeTarget::ask(const std::string& method, const std::string& target) const {

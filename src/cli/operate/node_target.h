@@ -1,6 +1,7 @@
 // Which node a client command talks to.
 #pragma once
 
+#include <array>
 #include <nlohmann/json_fwd.hpp>
 
 #include "cli/frame/command.h"
@@ -14,8 +15,8 @@ inline constexpr std::chrono::seconds answer_patience{15};
 class NodeTarget {
 public:
     void add_options(Command& command);
-    // Adds --bundle, with which a command works on a stopped node's files.
-    void add_stopped_option(Command& command);
+    // The same and --bundle, with which a command works on a stopped node's files.
+    void add_options_for_stopped_too(Command& command);
 
     // Looked up afresh each time, since a restarted node may have another port.
     [[nodiscard]] NodeAddress address() const;
@@ -26,12 +27,14 @@ public:
     [[nodiscard]] const std::optional<std::filesystem::path>& bundle() const { return bundle_; }
 
 private:
+    // Gives the two options that lead to a node without its data folder.
+    std::array<Option, 2> add_address_options(Command& command);
     [[nodiscard]] NodeAddress address_in_cluster() const;
 
     std::filesystem::path data_ = "/var/lib/emberline/data";
     std::optional<std::filesystem::path> bundle_;
     std::optional<std::filesystem::path> cluster_;
-    std::optional<std::uint16_t> node_;
+    std::optional<NodeId> node_;
     std::optional<std::string> url_;
     std::optional<std::filesystem::path> token_file_;
 };

@@ -45,6 +45,10 @@ LogIndex SavedLog::delivered() const {
     return ledger_->delivered();
 }
 
+LogIndex SavedLog::newest() const {
+    return ledger_->tip().index;
+}
+
 Entry SavedLog::entry(LogIndex index) {
     std::optional<Entry> entry = ledger_->entry(index);
     if (!entry) {

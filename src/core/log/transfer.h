@@ -22,6 +22,7 @@ public:
 
     [[nodiscard]] LogIndex first_index() const;
     [[nodiscard]] LogIndex delivered() const;
+    [[nodiscard]] LogIndex newest() const;  // past delivered() while the log has a gap
     // Throws if the entry is damaged.
     [[nodiscard]] Entry entry(LogIndex index);
 

@@ -22,6 +22,9 @@ Submission read_submission(const QueryOptions& options, const std::string& body)
                           .urgent = options.flag("urgent"),
                           .targets = options.nodes("targets"),
                           .if_quiet_since = options.whole_number("if_quiet_since", 0)};
+    if (options.text("retry_key") == "") {
+        throw InputError("the retry key is empty, and would protect nothing; give one, or leave it out");
+    }
     if (options.text("expiry_s") == "never") {
         submission.expiry.reset();
     } else {

@@ -194,7 +194,8 @@ async function send(event) {
     byId("send").reset();
   } catch (error) {
     if (error instanceof Refusal) {
-      retryKey = null;
+      // A refusal says nothing of an earlier try that got no answer, so its key stays.
+      retryKey = error.answer.ticket ? null : retryKey;
       show("send-problem", `${error.answer.ticket ? "Sent before" : "Not sent"}: ${error.message}`);
     } else {
       show("send-problem", "No answer, so it may or may not be queued. Sending it again unchanged is safe.");
