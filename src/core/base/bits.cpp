@@ -8,33 +8,26 @@ namespace {
 constexpr unsigned number_width_max = 63;
 }
 
-void BitWriter::bits(std::uint64_t value, unsigned width) {
-    while (width > 0) {
-        const unsigned used = bit_count_ % 8;
-        if (used == 0) {
-            bytes_.push_back(0);
-        }
-        const unsigned taken = std::min(width, 8 - used);
-        bytes_.back() |= static_cast<std::uint8_t>((value & ((1U << taken) - 1)) << used);
-        value >>= taken;
-        width -= taken;
-        bit_count_ += taken;
-    }
+void BitWriter::grow(std::size_t bytes_min) {
+    buffer_.resize(std::max(bytes_min, 2 * buffer_.size()));
 }
 
 void BitWriter::number(std::uint64_t value, unsigned order) {
     require(std::bit_width(value) <= number_width_max, "a number is below 2^63");
     const std::uint64_t high = (value >> order) + 1;
     const auto length = static_cast<unsigned>(std::bit_width(high)) - 1;
-    bits(0, length);
-    bits(1, 1);
+    bits(std::uint64_t{1} << length, length + 1);
     bits(high, length);
     bits(value, order);
 }
 
 void BitWriter::raw(ByteView bytes) {
-    bytes_.insert(bytes_.end(), bytes.begin(), bytes.end());
-    bit_count_ = bytes_.size() * 8;
+    const std::size_t at = (bit_count_ + 7) / 8;
+    if (at + bytes.size() > buffer_.size()) {
+        grow(at + bytes.size());
+    }
+    std::ranges::copy(bytes, buffer_.data() + at);
+    bit_count_ = (at + bytes.size()) * 8;
 }
 
 void BitWriter::blob(ByteView bytes) {
@@ -42,20 +35,24 @@ void BitWriter::blob(ByteView bytes) {
     raw(bytes);
 }
 
-std::uint64_t BitReader::number(unsigned order) {
-    auto length = static_cast<unsigned>(std::countr_zero(window()));
-    if (length < window_bits) {
-        bits(length + 1);
-    } else {
-        for (length = 0; ok_ && length <= number_width_max && !flag();) {
-            ++length;
-        }
+std::uint64_t BitReader::last_window() const {
+    std::uint64_t word = 0;
+    for (std::size_t end = bytes_.size(); end > position_ / 8; --end) {
+        word = word << 8U | bytes_[end - 1];
+    }
+    return word >> (position_ % 8);
+}
+
+std::uint64_t BitReader::long_number(unsigned order) {
+    unsigned length = 0;
+    while (ok_ && length <= number_width_max && !flag()) {
+        ++length;
     }
     if (length + order > number_width_max) {
         return fail();
     }
-    const std::uint64_t high = ((std::uint64_t{1} << length) | bits(length)) - 1;
-    const std::uint64_t value = (high << order) | bits(order);
+    const std::uint64_t high = bits(length);
+    const std::uint64_t value = join(length, high, bits(order), order);
     return ok_ && std::bit_width(value) <= number_width_max ? value : fail();
 }
 

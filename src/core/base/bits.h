@@ -3,13 +3,21 @@
 
 #include <algorithm>
 #include <bit>
+#include <boost/container/small_vector.hpp>
 #include <cstring>
 
 #include "core/base/types.h"
 
 namespace emberline {
 
-static_assert(std::endian::native == std::endian::little, "BitReader loads whole words");
+static_assert(std::endian::native == std::endian::little, "bits move in whole words");
+
+// The widest field that one word holds, wherever in a byte it starts.
+inline constexpr unsigned word_field_bits = 56;
+
+constexpr std::uint64_t lowest_bits(std::uint64_t value, unsigned width) {  // below 64
+    return value & ((std::uint64_t{1} << width) - 1);
+}
 
 // The bits that BitWriter::number spends on `value`.
 constexpr std::size_t number_bits(std::uint64_t value, unsigned order = 0) {
@@ -27,7 +35,15 @@ constexpr std::int64_t unzigzag(std::uint64_t value) {
 
 class BitWriter {
 public:
-    void bits(std::uint64_t value, unsigned width);  // the low `width` bits, at most 64
+    // The low `width` bits, at most 64.
+    void bits(std::uint64_t value, unsigned width) {
+        if (width > word_field_bits) {
+            append(value, 32);
+            append(value >> 32U, width - 32);
+        } else {
+            append(value, width);
+        }
+    }
     void flag(bool value) { bits(value ? 1 : 0, 1); }
     // Exp-Golomb: any value below 2^63 exactly, and those below 2^order in order + 1 bits.
     void number(std::uint64_t value, unsigned order = 0);
@@ -36,11 +52,25 @@ public:
     void blob(ByteView bytes);  // its length, then raw
 
     [[nodiscard]] std::size_t bit_count() const { return bit_count_; }
-    [[nodiscard]] const Bytes& bytes() const { return bytes_; }
-    [[nodiscard]] Bytes take() && { return std::move(bytes_); }
+    [[nodiscard]] ByteView bytes() const { return {buffer_.data(), (bit_count_ + 7) / 8}; }
+    [[nodiscard]] Bytes take() && { return {bytes().begin(), bytes().end()}; }
 
 private:
-    Bytes bytes_;
+    static constexpr std::size_t usual_bytes_max = 272;  // a frame and a word; more spills onto the heap
+    using Buffer = boost::container::small_vector<std::uint8_t, usual_bytes_max>;
+
+    void append(std::uint64_t value, unsigned width) {
+        const std::size_t at = bit_count_ / 8;
+        if (at + sizeof value > buffer_.size()) [[unlikely]] {
+            grow(at + sizeof value);
+        }
+        const std::uint64_t word = buffer_[at] | lowest_bits(value, width) << bit_count_ % 8;
+        bit_count_ += width;
+        std::memcpy(&buffer_[at], &word, sizeof word);
+    }
+    void grow(std::size_t bytes_min);
+
+    Buffer buffer_ = Buffer(usual_bytes_max);  // all zeros past what is written
     std::size_t bit_count_ = 0;
 };
 
@@ -50,19 +80,24 @@ public:
     explicit BitReader(ByteView bytes) : bytes_(bytes) {}
 
     std::uint64_t bits(unsigned width) {
-        if (width > window_bits) {
-            const std::uint64_t low = bits(32);
-            return low | (bits(width - 32) << 32U);
+        if (width > word_field_bits) {
+            const std::uint64_t low = take(32);
+            return low | (take(width - 32) << 32U);
         }
-        if (width > bits_left()) {
-            return fail();
-        }
-        const std::uint64_t value = window() & ((std::uint64_t{1} << width) - 1);
-        position_ += width;
-        return value;
+        return take(width);
     }
-    bool flag() { return bits(1) != 0; }
-    std::uint64_t number(unsigned order = 0);
+    bool flag() { return take(1) != 0; }
+    std::uint64_t number(unsigned order = 0) {
+        const std::uint64_t word = window();
+        const auto length = static_cast<unsigned>(std::countr_zero(word));
+        const unsigned width = 2 * length + 1 + order;
+        if (width > word_field_bits || width > bits_left()) [[unlikely]] {
+            return long_number(order);
+        }
+        position_ += width;
+        const std::uint64_t digits = word >> (length + 1);
+        return join(length, lowest_bits(digits, length), lowest_bits(digits >> length, order), order);
+    }
     std::uint64_t number_up_to(std::uint64_t bound, unsigned order = 0) {
         const std::uint64_t value = number(order);
         return value <= bound ? value : fail();
@@ -83,20 +118,31 @@ public:
     static constexpr unsigned blob_length_order = 5;
 
 private:
-    static constexpr unsigned window_bits = 56;
+    static std::uint64_t join(unsigned length, std::uint64_t high, std::uint64_t low, unsigned order) {
+        return ((std::uint64_t{1} << length | high) - 1) << order | low;
+    }
 
+    // The next word_field_bits at least, with zeros past the end.
     [[nodiscard]] std::uint64_t window() const {
         std::uint64_t word = 0;
         const std::size_t at = position_ / 8;
-        if (at + sizeof word <= bytes_.size()) {
-            std::memcpy(&word, bytes_.data() + at, sizeof word);
-        } else {
-            for (std::size_t i = at; i < bytes_.size(); ++i) {
-                word |= std::uint64_t{bytes_[i]} << (8 * (i - at));
-            }
+        if (at + sizeof word > bytes_.size()) [[unlikely]] {
+            return last_window();
         }
+        std::memcpy(&word, bytes_.data() + at, sizeof word);
         return word >> (position_ % 8);
     }
+    [[nodiscard]] std::uint64_t last_window() const;
+
+    std::uint64_t take(unsigned width) {
+        if (width > bits_left()) [[unlikely]] {
+            return fail();
+        }
+        const std::uint64_t value = lowest_bits(window(), width);
+        position_ += width;
+        return value;
+    }
+    std::uint64_t long_number(unsigned order);  // or a malformed one
 
     ByteView bytes_;
     std::size_t position_ = 0;
