@@ -8,22 +8,31 @@ namespace emberline {
 
 namespace {
 
-constexpr std::size_t usual_terms_max = 64;  // more than this spill onto the heap
 using ScratchTerms = boost::container::small_vector<Term, usual_terms_max>;
+using ScratchSymbols = boost::container::small_vector<ScaledSymbol, usual_terms_max>;
 
 template <class Terms>
 void add_terms(Terms& sum, Factor factor, std::span<const Term> terms) {
-    auto at = sum.begin();
     for (const Term& term : terms) {
-        at = std::ranges::lower_bound(at, sum.end(), term.column, {}, &Term::column);
         const Factor scaled = multiply(factor, term.factor);
-        if (at == sum.end() || at->column != term.column) {
-            at = sum.insert(at, Term{term.column, scaled});
+        if (sum.empty() || sum.back().column < term.column) {
+            sum.push_back({term.column, scaled});
+            continue;
+        }
+        const auto at = std::ranges::lower_bound(sum, term.column, {}, &Term::column);
+        if (at->column != term.column) {
+            sum.insert(at, Term{term.column, scaled});
         } else if (at->factor == scaled) {
-            at = sum.erase(at);
+            sum.erase(at);
         } else {
             at->factor ^= scaled;
         }
+    }
+}
+
+void scale(auto& parts, Factor factor) {
+    for (auto& part : parts) {
+        part.factor = multiply(factor, part.factor);
     }
 }
 
@@ -47,12 +56,22 @@ Term Combination::pivot() const {
     return *std::ranges::lower_bound(terms, generation_start, {}, &Term::column);
 }
 
+Combination combine(const ScaledRows& rows) {
+    ScratchTerms terms;
+    ScratchSymbols symbols;
+    for (const auto& [factor, row] : rows) {
+        add_terms(terms, factor, terms_of(*row));
+        symbols.push_back({factor, row->symbol});
+    }
+    return {{terms.begin(), terms.end()}, sum_scaled({symbols.data(), symbols.size()})};
+}
+
 std::optional<Column> Decoder::add(std::span<const Term> terms, ByteView symbol,
                                    std::vector<Column>& solved) {
     require(symbol.size() <= symbol_bytes_, "a symbol fits its decoder");
     // Most combinations bring nothing new, so the terms are reduced before any symbol is touched.
     ScratchTerms rest;
-    boost::container::small_vector<std::pair<Factor, const Combination*>, usual_terms_max> used;
+    ScratchSymbols used;
     auto row = rows_.begin();
     for (const Term& term : terms) {
         // Terms mostly follow one another, so the next row is tried before a search.
@@ -63,7 +82,7 @@ std::optional<Column> Decoder::add(std::span<const Term> terms, ByteView symbol,
             add_terms(rest, 1, {&term, 1});
             continue;
         }
-        used.emplace_back(term.factor, &row->second);
+        used.push_back({term.factor, row->second.symbol});
         if (!row->second.is_solved()) {
             add_terms(rest, term.factor, terms_of(row->second));
             add_terms(rest, 1, {&term, 1});  // cancels the row's pivot
@@ -73,14 +92,13 @@ std::optional<Column> Decoder::add(std::span<const Term> terms, ByteView symbol,
         return std::nullopt;
     }
 
-    Combination reduced{{rest.begin(), rest.end()}, Bytes(symbol.begin(), symbol.end())};
-    reduced.symbol.resize(symbol_bytes_);
-    for (const auto& [factor, known] : used) {
-        add_scaled(reduced.symbol, factor, known->symbol);
-    }
-    const auto [pivot, pivot_factor] = reduced.pivot();
-    Combination added;
-    added.add(inverse(pivot_factor), reduced);
+    Combination added{.terms = {rest.begin(), rest.end()}, .symbol = Bytes(symbol_bytes_)};
+    std::ranges::copy(symbol, added.symbol.begin());
+    used.push_back({1, added.symbol});
+    const auto [pivot, pivot_factor] = added.pivot();
+    scale(added.terms, inverse(pivot_factor));
+    scale(used, inverse(pivot_factor));
+    added.symbol = sum_scaled({used.data(), used.size()});
 
     clear_column(added, solved);
     (added.is_solved() ? solved : unsolved_).push_back(pivot);

@@ -32,6 +32,15 @@ struct Combination {
     [[nodiscard]] bool is_solved() const { return terms.size() == 1; }
 };
 
+struct ScaledRow {
+    Factor factor = 0;  // not zero
+    const Combination* row = nullptr;
+};
+using ScaledRows = boost::container::small_vector<ScaledRow, usual_terms_max>;
+
+// The sum of one or more rows, whose symbols have one length.
+[[nodiscard]] Combination combine(const ScaledRows& rows);
+
 // Gauss-Jordan elimination, one combination at a time. Each row's pivot has factor 1, and no other row
 // names that column. Rows can be mixed and sent on before they are solved.
 class Decoder {

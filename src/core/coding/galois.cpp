@@ -4,7 +4,9 @@
 #include <isa-l/gf_vect_mul.h>
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 
+#include "core/base/prefetch.h"
 #include "core/base/require.h"
 
 namespace emberline {
@@ -15,10 +17,12 @@ constexpr std::size_t field_size = 16;
 constexpr int subfield_step = 17;  // 255 / 15: this power of GF(256)'s generator generates GF(16)
 constexpr std::size_t isal_table_bytes = 32;
 
+using Scaling = std::array<std::uint8_t, isal_table_bytes>;
+
 struct Tables {
     std::array<std::array<Factor, field_size>, field_size> product{};
     std::array<Factor, field_size> inverse{};
-    std::array<std::array<std::uint8_t, isal_table_bytes>, field_size> scaling{};
+    std::array<Scaling, field_size> scaling{};
 };
 
 Tables make_tables() {
@@ -50,6 +54,12 @@ Tables& tables() {
     return made;
 }
 
+// ISA-L's signatures have no const, but it only reads a source.
+std::uint8_t* as_source(ByteView symbol, std::size_t length) {
+    require(symbol.size() == length && length >= symbol_bytes_min, "symbols have one, safe length");
+    return const_cast<std::uint8_t*>(symbol.data());  // NOLINT(*-const-cast)
+}
+
 }  // namespace
 
 Factor multiply(Factor left, Factor right) {
@@ -61,10 +71,24 @@ Factor inverse(Factor nonzero) {
 }
 
 void add_scaled(std::span<std::uint8_t> sum, Factor factor, ByteView symbol) {
-    require(sum.size() == symbol.size() && sum.size() >= symbol_bytes_min, "symbols have one, safe length");
-    // ISA-L's signature has no const, but it only reads the source.
-    auto* const source = const_cast<std::uint8_t*>(symbol.data());  // NOLINT(*-const-cast)
-    gf_vect_mad(static_cast<int>(sum.size()), 1, 0, tables().scaling[factor].data(), source, sum.data());
+    gf_vect_mad(static_cast<int>(sum.size()), 1, 0, tables().scaling[factor].data(),
+                as_source(symbol, sum.size()), sum.data());
+}
+
+Bytes sum_scaled(std::span<const ScaledSymbol> parts) {
+    require(!parts.empty(), "a sum has a length");
+    const std::size_t length = parts.front().symbol.size();
+    boost::container::small_vector<Scaling, usual_terms_max> scalings;
+    boost::container::small_vector<std::uint8_t*, usual_terms_max> sources;
+    for (const auto& [factor, symbol] : parts) {
+        prefetch(symbol);
+        scalings.push_back(tables().scaling[factor]);
+        sources.push_back(as_source(symbol, length));
+    }
+    Bytes sum(length);
+    gf_vect_dot_prod(static_cast<int>(length), static_cast<int>(parts.size()), scalings.front().data(),
+                     sources.data(), sum.data());
+    return sum;
 }
 
 }  // namespace emberline

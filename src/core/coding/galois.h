@@ -19,4 +19,13 @@ inline constexpr std::size_t symbol_bytes_min = 64;
 // sum += factor * symbol. Both have one length, symbol_bytes_min at least.
 void add_scaled(std::span<std::uint8_t> sum, Factor factor, ByteView symbol);
 
+struct ScaledSymbol {
+    Factor factor = 0;
+    ByteView symbol;
+};
+// The sum of one or more such products. It is quicker than adding them one by one.
+[[nodiscard]] Bytes sum_scaled(std::span<const ScaledSymbol> parts);
+
+inline constexpr std::size_t usual_terms_max = 64;  // of a sum; scratch space for more is on the heap
+
 }  // namespace emberline

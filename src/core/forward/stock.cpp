@@ -21,11 +21,11 @@ std::span<const Term> span_of(const Combination& combination) {
 }
 
 Combination mix_rows(const Origin& origin, const RowList& rows) {
-    Combination mixed;
+    ScaledRows scaled;
     for (const Combination* const row : rows) {
-        mixed.add(implied_factor(origin, row->pivot().column), *row);
+        scaled.push_back({implied_factor(origin, row->pivot().column), row});
     }
-    return mixed;
+    return combine(scaled);
 }
 
 bool fits(const Origin& origin, const Combination& mixed, std::size_t room_bits) {
