@@ -16,6 +16,10 @@ void BitWriter::number(std::uint64_t value, unsigned order) {
     require(std::bit_width(value) <= number_width_max, "a number is below 2^63");
     const std::uint64_t high = (value >> order) + 1;
     const auto length = static_cast<unsigned>(std::bit_width(high)) - 1;
+    if (const unsigned width = 2 * length + 1 + order; width <= word_field_bits) {
+        append(((value << length | lowest_bits(high, length)) << 1U | 1U) << length, width);
+        return;
+    }
     bits(std::uint64_t{1} << length, length + 1);
     bits(high, length);
     bits(value, order);

@@ -53,7 +53,7 @@ public:
 
     [[nodiscard]] std::size_t bit_count() const { return bit_count_; }
     [[nodiscard]] ByteView bytes() const { return {buffer_.data(), (bit_count_ + 7) / 8}; }
-    [[nodiscard]] Bytes take() && { return {bytes().begin(), bytes().end()}; }
+    [[nodiscard]] Bytes take() && { return {buffer_.begin(), buffer_.begin() + std::ssize(bytes())}; }
 
 private:
     static constexpr std::size_t usual_bytes_max = 272;  // a frame and a word; more spills onto the heap

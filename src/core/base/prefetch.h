@@ -1,37 +1,25 @@
-// Hints that memory is about to be read. They change no result.
-//
-// A host with many nodes meets each with a cold cache, and an event reads some hundreds of cache lines.
-// Found one by one, each costs a trip to memory; asked for at the start, they travel together.
+// A host with many nodes meets each with a cold cache. Found one by one, each cache line costs a trip to
+// memory; asked for in advance, they travel together. Such hints change no result.
 #pragma once
 
-#include <ranges>
+#include <atomic>
 #include <span>
 
 namespace emberline {
 
-inline void prefetch_bytes(std::span<const std::byte> bytes) {
-    constexpr std::size_t cache_line_bytes = 64;
+inline constexpr std::size_t cache_line_bytes = 64;
+
+template <class Element>
+void prefetch(std::span<const Element> elements) {
+    const std::span<const std::byte> bytes = std::as_bytes(elements);
     for (std::size_t at = 0; at < bytes.size(); at += cache_line_bytes) {
         __builtin_prefetch(&bytes[at]);
     }
     if (!bytes.empty()) {
         __builtin_prefetch(&bytes.back());
     }
-}
-
-// An object's own bytes, or a contiguous range's elements; never what they point to.
-template <class Part>
-void prefetch(const Part& part) {
-    if constexpr (std::ranges::range<Part>) {
-        prefetch_bytes(std::as_bytes(std::span{std::to_address(part.begin()), part.size()}));
-    } else {
-        prefetch_bytes(std::as_bytes(std::span{&part, 1}));
-    }
-}
-
-template <class... Parts>
-void prefetch(const Parts&... parts) {
-    (prefetch(parts), ...);
+    // GCC drops a call that does nothing but prefetch. This fence emits no code, and prevents that.
+    std::atomic_signal_fence(std::memory_order_acquire);
 }
 
 }  // namespace emberline
