@@ -24,6 +24,20 @@ the run.
 A trace is checksummed batches in a plain file. SQLite would do the same job, but its checkpoints would stall the
 medium's loop, and a trace is only ever read from start to end.
 
+## What five real machines showed
+
+Killed processes on one machine had hidden three faults in the record. None was in the mesh.
+
+- **A cut-off machine came back as over 100 heals.** Its 250 nodes spoke again over 0.24 s, each at its own keepalive, and
+  the judge took many of those heals for the return of one node, which is promised less time. The merge could have
+  rounded the times, but then nodes would deliver while the record called them paused. Instead the medium stands still
+  for two keepalives, which costs only real time.
+- **The medium's power cut lost 95 s of its trace,** which it had only flushed. The merge noticed nothing: the record
+  lacked those frames, and a 48 s outage of a quarter of the field. Traces are now synced, and the merge demands the
+  trace of the medium that began the run.
+- **Commands in flight at a power cut were never recorded as accepted,** 9 in one run, because the restarted share had
+  stopped listening for them. They are the ones most at risk, so it now finds them in its trace.
+
 ## The time of a delivery
 
 A node could stamp its own deliveries, but the record should show what a client saw. So the runner takes a turn from the

@@ -22,6 +22,8 @@ struct Opened {
 struct Ended {};
 
 // From the medium.
+// It started the run's time, and did not take over from an earlier medium.
+struct Began {};
 struct Transmitted {
     TrueTime at{};
     NodeId node{};
@@ -73,13 +75,16 @@ struct Accepted {
 
 // A Delivery's boot is left for the merge to count, since a replaced machine cannot know it.
 using Row = std::variant<Opened, Transmitted, Lost, Found, Ended, Booted, Played, Submitted, Refused, Stamped,
-                         Accepted, Delivery>;
+                         Accepted, Delivery, Began>;
 using RowHandler = std::function<void(const Row&)>;
 
 }  // namespace trace
 
 // The trace's name in a process's --out folder.
 inline constexpr std::string_view trace_file_name = "trace.bin";
+
+// In a run on several machines, a power cut costs a trace no more than this.
+inline constexpr std::chrono::milliseconds trace_sync_period{250};
 
 // Tells apart the scenarios that people are likely to mix up.
 [[nodiscard]] std::uint64_t fingerprint_of(const Scenario& scenario);

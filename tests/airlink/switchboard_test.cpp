@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <map>
+
 #include "airlink/small_field.h"
 
 namespace emberline::airlink {
@@ -16,7 +18,11 @@ protected:
     void send(const UdpEndpoint& /*to*/, ByteView message) override {
         sent_.push_back(decode_medium_message(message).value());
     }
-    void record(const trace::Row& /*row*/) override {}
+    void record(const trace::Row& row) override {
+        if (const auto* found = std::get_if<trace::Found>(&row)) {
+            found_[found->node] = found->at;
+        }
+    }
 
     void say(PeerMessage& message) {
         ++message.count;
@@ -39,7 +45,7 @@ protected:
             }
             board_.look_after_peers();
             if (board_.is_running()) {
-                lockstep_.advance_to(lockstep_.now() + 10ms);
+                board_.advance_to(lockstep_.now() + 10ms);
             }
         }
     }
@@ -56,8 +62,9 @@ protected:
     Scenario scenario_ = line_of(3);
     WallTime wall_;
     std::vector<MediumMessage> sent_;
+    std::map<NodeId, TrueTime> found_;
     Switchboard board_;
-    Lockstep& lockstep_ = board_.lockstep();
+    const Lockstep& lockstep_ = board_.lockstep();
 };
 
 TEST_F(Switchboards, AnUnansweredTurnIsRepeatedAndTimeWaitsForAsLongAsTheNodeLives) {
@@ -89,6 +96,34 @@ TEST_F(Switchboards, SilentNodesAreGivenUpTogetherAndTakenBackWhenTheySpeak) {
     returning.answer = {};
     pass(10s, {&returning});
     EXPECT_EQ(lockstep_.totals().frames, 0);
+}
+
+TEST_F(Switchboards, NodesThatWereCutOffTogetherReturnAtOneInstantThoughTheySpeakInTurn) {
+    PeerMessage first = join(1, 11);
+    PeerMessage second = join(2, 22);
+    pass(peer_patience + 1s, {});
+    const TrueTime healed = lockstep_.now();
+
+    pass(10ms, {&first});
+    first.answered = turns_of(11).back().number;
+    pass(keepalive_period, {&first});
+    pass(10ms, {&first, &second});
+    EXPECT_THAT(found_,
+                testing::ElementsAre(testing::Pair(NodeId{1}, healed), testing::Pair(NodeId{2}, healed)));
+
+    second.answered = turns_of(22).back().number;
+    pass(2s, {&first, &second});
+    EXPECT_GT(lockstep_.now(), healed + 1s);
+}
+
+TEST_F(Switchboards, ANodeThatWasLostAloneHoldsNobodyUp) {
+    join(2, 22);
+    pass(peer_patience + 1s, {});
+    PeerMessage returning = join(1, 11);
+    pass(peer_patience + 1s, {});
+    say(returning);
+    EXPECT_TRUE(lockstep_.is_present(0));
+    EXPECT_FALSE(board_.is_regrouping());
 }
 
 TEST_F(Switchboards, AStoppedMediumDoesNotBlameItsPeers) {

@@ -12,23 +12,23 @@ import tomllib
 
 import pytest
 from live_mesh import PATIENCE_S, eventually
-from small_cluster import LOAD, NODES, Background, assert_right_answers, deliveries_of, write_scenario
+from small_cluster import LOAD, NODES, Background, assert_right_answers, deliveries_of, rows_of, write_scenario
 
 SHARES = 4
 
 
 class Shares:
-    def __init__(self, start, folder, speed):
+    def __init__(self, start, folder, speed, faults=()):
         self.start = start
         self.folder = folder
         self.speed = speed
-        self.scenario = write_scenario(folder / "scenario", duration_s=45)
+        self.scenario = write_scenario(folder / "scenario", faults, duration_s=45)
         self.address = "127.0.0.1:0"
         self.start_medium()
 
-    def start_medium(self):
+    def start_medium(self, out="medium"):
         self.medium = self.start("medium", self.scenario, "--key", "medium.key", "--listen", self.address,
-                                 "--shares", SHARES, "--out", "medium", "--speed", self.speed)
+                                 "--shares", SHARES, "--out", out, "--speed", self.speed)
         self.address = json.loads(self.medium.stdout.readline())["listening"]
 
     def start_share(self, number, out=None, address=None):
@@ -90,6 +90,38 @@ def test_the_record_survives_a_power_cut_a_replaced_machine_and_a_killed_medium(
 
     forgetful = cli("cluster", "merge", run.scenario, "medium", "share-1", "--out", "partial", code=2)
     assert "node 2 is missing" in forgetful.stderr
+
+
+def test_a_replaced_medium_carries_on_and_the_merge_needs_both_of_its_traces(start, cli, tmp_path):
+    run = Shares(start, tmp_path, speed=10)
+    shares = [run.start_share(number) for number in range(1, SHARES + 1)]
+
+    run.await_entries(4)
+    run.medium.kill()
+    run.medium.wait()
+    run.start_medium(out="medium-new")
+
+    assert [process.wait(4 * PATIENCE_S) for process in [run.medium, *shares]] == [0] * (SHARES + 1)
+    assert_right_answers(run.merge("medium-new"))
+    traces = [f"share-{number + 1}" for number in range(SHARES)]
+    forgetful = cli("cluster", "merge", run.scenario, "medium-new", *traces, "--out", "partial", code=2)
+    assert "the medium that began the run is missing" in forgetful.stderr
+
+
+def test_a_restarted_share_hears_the_fate_of_commands_that_it_submitted_before(start, tmp_path):
+    """Console 2 is cut off at first, so its commands are still open when its share is killed."""
+    run = Shares(start, tmp_path, speed=5, faults=[{"at_s": 0, "for_s": 30, "kind": "partition", "nodes": [2]}])
+    shares = {number: run.start_share(number) for number in range(1, SHARES + 1)}
+
+    run.await_entries(4)
+    shares[2].kill()
+    shares[2].wait()
+    shares[2] = run.start_share(2)
+
+    assert [process.wait(4 * PATIENCE_S) for process in [run.medium, *shares.values()]] == [0] * (SHARES + 1)
+    assert_right_answers(run.merge())
+    first = next(row for row in rows_of(tmp_path / "record/commands.csv") if row["console"] == "2")
+    assert float(first["submitted_s"]) < 1 and float(first["accepted_s"]) > 30
 
 
 def test_a_share_of_another_run_is_refused(start, cli, tmp_path):

@@ -55,7 +55,7 @@ public:
                 do_chores(wall);
             }
             if (pace_) {
-                lockstep_.advance_to(std::min(end_, pace_->allowed(lockstep_.now(), wall)));
+                switchboard_.advance_to(std::min(end_, pace_->allowed(lockstep_.now(), wall)));
             }
             outbox_.flush();
             if (drained) {
@@ -102,24 +102,40 @@ private:
         next_chores_ = wall + chore_period;
         switchboard_.look_after_peers();
         if (!pace_ && switchboard_.is_running()) {
-            if (continues_trace_ && !switchboard_.has_resumed()) {
-                throw InputError(fmt::format("{} holds the trace of another run", options_.folder.string()));
+            if (!switchboard_.has_resumed()) {
+                begin_trace();
             }
             pace_.emplace(options_.speed, lockstep_.now(), wall);
             gauge_ = {};
         }
         if (trace_ && pace_) {
-            trace_->flush();
+            save_trace(wall);
         }
         if (gauge_.update(lockstep_.now(), wall)) {
             observer_.on_progress(progress());
         }
     }
 
+    void begin_trace() {
+        if (continues_trace_) {
+            throw InputError(fmt::format("{} holds the trace of another run", options_.folder.string()));
+        }
+        record(trace::Began{});
+    }
+
+    // Shares on other machines outlive this one's power. Frames that it forgot would flatter the cost.
+    void save_trace(WallTime wall) {
+        trace_->flush();
+        if (options_.runners > 1 && wall >= next_sync_) {
+            trace_->sync();
+            next_sync_ = wall + trace_sync_period;
+        }
+    }
+
     void wait_for_work() {
         const WallTime wall = WallClock::now();
         WallTime until = next_chores_;
-        if (pace_ && lockstep_.next_due() != forever) {
+        if (pace_ && !switchboard_.is_regrouping() && lockstep_.next_due() != forever) {
             const WallTime due = pace_->wall_time_of(lockstep_.next_due());
             // What is overdue waits for an answer, and not for the clock.
             if (due > wall || !lockstep_.is_waiting()) {
@@ -161,12 +177,13 @@ private:
     Outbox outbox_{socket_, key_};
     std::array<std::uint8_t, datagram_bytes_max> received_{};
     Switchboard switchboard_;
-    Lockstep& lockstep_ = switchboard_.lockstep();
+    const Lockstep& lockstep_ = switchboard_.lockstep();
     std::optional<Pace> pace_;
     SpeedGauge gauge_;
     std::optional<TraceWriter> trace_;
     bool continues_trace_ = false;
     WallTime next_chores_;
+    WallTime next_sync_;
     std::uint64_t datagrams_rejected_ = 0;
 };
 

@@ -28,11 +28,15 @@ public:
     void on_message(const UdpEndpoint& from, PeerMessage message);
     // Repeats turns and gives up on silent peers. Call it every few milliseconds, with no message unread.
     void look_after_peers();
+    // Moves mesh time as far towards `time` as the peers allow.
+    void advance_to(TrueTime time);
 
-    // False while the medium is still gathering its peers: the lockstep must not be advanced yet.
+    // False while the medium is still gathering its peers: mesh time must not be advanced yet.
     [[nodiscard]] bool is_running() const { return running_; }
+    // True while mesh time stands, so that peers which were lost together come back together.
+    [[nodiscard]] bool is_regrouping() const { return wall_ < regrouping_until_; }
     [[nodiscard]] bool has_resumed() const { return witnessed_.has_value(); }
-    [[nodiscard]] Lockstep& lockstep() { return lockstep_; }
+    [[nodiscard]] const Lockstep& lockstep() const { return lockstep_; }
     [[nodiscard]] std::size_t runners_present() const;
 
 private:
@@ -40,6 +44,7 @@ private:
         JoinTicket ticket = 0;
         std::optional<SessionId> session;
         bool new_process = false;  // the lockstep has not met this session yet
+        bool lost = false;         // given up for its silence, and not heard since
         UdpEndpoint address;
         std::uint64_t count = 0;
         WallTime heard;
@@ -57,6 +62,7 @@ private:
     [[nodiscard]] std::optional<Party> party_of(PeerId peer) const;
     [[nodiscard]] bool is_indispensable(Party party) const;
     bool try_join(Line& line, const PeerMessage& message);
+    void await_companions(const Line& returning);
     void take_part(Party party, PeerMessage message);
     void try_to_start();
 
@@ -66,6 +72,7 @@ private:
     std::vector<Line> lines_;
     WallTime wall_;
     WallTime opened_;
+    WallTime regrouping_until_;
     bool running_ = false;
     std::optional<TrueTime> witnessed_;  // the latest turn that any peer had from an earlier medium
 };

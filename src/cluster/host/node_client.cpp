@@ -93,7 +93,7 @@ void NodeClient::on_command(std::string_view line) {
 }
 
 void NodeClient::submit(std::size_t command, const Bytes& payload) {
-    unaccepted_.emplace(command, std::nullopt);
+    watch(command);
     waiting_.emplace_back(command, std::string{payload.begin(), payload.end()});
     post_waiting();
 }

@@ -22,6 +22,9 @@ public:
 
     // Waits for connect() if the node is still starting.
     void submit(std::size_t command, const Bytes& payload);
+    // Listens for the fate of a command that an earlier client submitted, or stops listening.
+    void watch(std::size_t command) { unaccepted_.emplace(command, std::nullopt); }
+    void forget(std::size_t command) { unaccepted_.erase(command); }
 
     // The last index handed over. The application keeps it on the node's disk, so it shares that disk's fate.
     [[nodiscard]] LogIndex cursor() const { return cursor_; }

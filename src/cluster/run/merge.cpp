@@ -17,6 +17,7 @@ struct Survey {
     fs::path file;
     TrueTime first_boot = forever;
     bool from_medium = false;
+    bool began = false;
     bool ended = false;
 };
 
@@ -37,6 +38,7 @@ Survey survey(const fs::path& file, const trace::Opened& expected, Outages& outa
         } else if (const auto* found = std::get_if<trace::Found>(&row)) {
             heard.insert(found->node);
         }
+        result.began |= std::holds_alternative<trace::Began>(row);
         result.ended |= std::holds_alternative<trace::Ended>(row);
     });
     return result;
@@ -56,6 +58,10 @@ std::vector<Survey> survey_all(const Scenario& scenario, std::span<const fs::pat
     }
     if (std::ranges::none_of(surveys, [](const Survey& part) { return part.from_medium && part.ended; })) {
         throw InputError("none of these is the trace of a medium that reached the scenario's end");
+    }
+    // Without it, frames and outages would be missing from the record, and nothing would show that.
+    if (std::ranges::none_of(surveys, &Survey::began)) {
+        throw InputError("the trace of the medium that began the run is missing");
     }
     for (const NodeId node : heard) {
         if (!booted.contains(node)) {

@@ -23,7 +23,7 @@ constexpr std::chrono::milliseconds boot_poll_period{2};
 constexpr std::chrono::seconds boot_wait_max{120};
 // A command later than this was offered while this machine was away, so it counts as not submitted.
 constexpr Duration submit_lateness_max = std::chrono::milliseconds{100};
-constexpr std::chrono::milliseconds check_period{250};
+constexpr std::chrono::milliseconds check_period = trace_sync_period;
 
 }  // namespace
 
@@ -53,16 +53,26 @@ Runner::Runner(const Scenario& scenario, RunnerOptions options, const Observer& 
 // After a power cut the folders are as the played actions left them, but no process runs.
 void Runner::resume_from(const trace::Row& row) {
     if (const auto* delivery = std::get_if<Delivery>(&row)) {
-        const std::optional<std::size_t> station = scenario_.find(delivery->node);
-        if (!station || !fleet_.hosts(static_cast<Station>(*station))) {
-            throw InputError(fmt::format("{} is the trace of another share", options_.trace_file->string()));
-        }
-        fleet_.at(static_cast<Station>(*station)).client.set_cursor(delivery->index);
+        client_in_trace(delivery->node).set_cursor(delivery->index);
+    } else if (const auto* submitted = std::get_if<trace::Submitted>(&row)) {
+        client_in_trace(scenario_.commands.at(submitted->command).console).watch(submitted->command);
+        ++submitted_;
+    } else if (const auto* accepted = std::get_if<trace::Accepted>(&row)) {
+        client_in_trace(scenario_.commands.at(accepted->command).console).forget(accepted->command);
+        ++accepted_;
     } else if (const auto* played = std::get_if<trace::Played>(&row)) {
         for (; played_ < std::min(played->actions, script_.size()); ++played_) {
             fleet_.recall(script_[played_]);
         }
     }
+}
+
+NodeClient& Runner::client_in_trace(NodeId node) {
+    const std::optional<std::size_t> station = scenario_.find(node);
+    if (!station || !fleet_.hosts(static_cast<Station>(*station))) {
+        throw InputError(fmt::format("{} is the trace of another share", options_.trace_file->string()));
+    }
+    return fleet_.at(static_cast<Station>(*station)).client;
 }
 
 void Runner::run(std::function<void()> on_check) {
@@ -133,6 +143,11 @@ void Runner::record_pending(TrueTime time) {
     pending_.clear();
 }
 
+// A lone share's power cut ends the run, so it need not wait for the disk.
+void Runner::save_trace() {
+    options_.fleet.shares > 1 ? trace_->sync() : trace_->flush();
+}
+
 void Runner::play_script() {
     const std::size_t first = played_;
     std::vector<Action> submits;
@@ -156,7 +171,7 @@ void Runner::play_script() {
     if (trace_ && !pending_.empty()) {
         record_pending(now_);
         // Other machines may outlive this one, and must not deliver a command that no trace knows.
-        options_.fleet.shares > 1 ? trace_->sync() : trace_->flush();
+        save_trace();
     }
     for (const Action& action : submits) {
         fleet_.at(action.station).client.submit(action.item, command_payload(scenario_, action.item));
@@ -187,7 +202,7 @@ void Runner::answer_once_booted(WallTime since) {
 void Runner::check() {
     fleet_.check_processes([this](const Member& member, const Exit& exit) { on_exit(member, exit); });
     if (trace_) {
-        trace_->flush();
+        save_trace();
     }
     on_check_();
     gauge_.update(now_, WallClock::now());

@@ -43,9 +43,11 @@ public:
 
 private:
     void resume_from(const trace::Row& row);
+    [[nodiscard]] NodeClient& client_in_trace(NodeId node);
     void on_row(const trace::Row& row);
     void on_turn(const airlink::Turn& turn);
     void record_pending(TrueTime time);
+    void save_trace();
     void play_script();
     void answer_once_booted(airlink::WallTime since);
     void check();
