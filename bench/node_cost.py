@@ -17,6 +17,8 @@ import time
 import urllib.request
 from pathlib import Path
 
+from harness.processes import arguments_of, cpu_seconds_by_thread, numbers_in
+
 COMMANDS_PER_SECOND = 10
 FIRST_INDEX = 50  # past the start of the load
 DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -28,15 +30,6 @@ def node_processes(cluster: subprocess.Popen[bytes]) -> list[Path]:
     return [child for child in children if "node" in arguments_of(child)]
 
 
-def arguments_of(process: Path) -> list[str]:
-    return (process / "cmdline").read_text().split("\0")
-
-
-def numbers_in(text: str) -> dict[str, float]:
-    rows = [line.replace(":", " ").split() for line in text.splitlines()]
-    return {row[0]: float(row[1]) for row in rows if len(row) > 1 and row[1].isdigit()}
-
-
 def counters_of(process: Path) -> dict[str, float]:
     arguments = arguments_of(process)
     address = json.loads((process / "cwd" / arguments[arguments.index("--data") + 1] / "api.json").read_text())
@@ -45,9 +38,9 @@ def counters_of(process: Path) -> dict[str, float]:
     with DIRECT.open(request) as answer:
         text = answer.read().decode()
     counters = numbers_in(text + (process / "io").read_text() + (process / "smaps_rollup").read_text())
-    for task in (process / "task").iterdir():
-        thread = "loop_ns" if task.name == process.name else "disk_ns"
-        counters[thread] = counters.get(thread, 0) + int((task / "schedstat").read_text().split()[0])
+    threads = cpu_seconds_by_thread(process)
+    counters["loop_s"] = threads.pop(process.name)
+    counters["disk_s"] = sum(threads.values())
     return counters
 
 
@@ -68,7 +61,7 @@ def costs(before: dict[str, float], after: dict[str, float]) -> dict[str, float]
         commands = after["emberline_delivered_index"] - before["emberline_delivered_index"]
         return (after[name] - before[name]) / max(commands, 1)
 
-    loop, disk = (per_command(name) * COMMANDS_PER_SECOND / 1e7 for name in ("loop_ns", "disk_ns"))
+    loop, disk = (100 * per_command(name) * COMMANDS_PER_SECOND for name in ("loop_s", "disk_s"))
     return {f"% of a core at {COMMANDS_PER_SECOND} commands a second": loop + disk,
             "  of which the disk's thread": disk,
             "own memory, MB": (after["Private_Clean"] + after["Private_Dirty"]) / 1000,

@@ -11,13 +11,15 @@ import time
 from collections import defaultdict
 from pathlib import Path
 
+from harness.processes import arguments_of, cpu_seconds_by_thread, numbers_in
+
 
 def find_processes(folder: str) -> dict[Path, str]:
     """The subcommand of each `emberline` whose arguments name the folder, by its place under /proc."""
     found = {}
     for process in Path("/proc").glob("[0-9]*"):
         try:
-            program, *arguments = (process / "cmdline").read_text().split("\0")
+            program, *arguments = arguments_of(process)
         except OSError:
             continue
         if Path(program).name == "emberline" and any(folder in argument for argument in arguments):
@@ -26,14 +28,12 @@ def find_processes(folder: str) -> dict[Path, str]:
 
 
 def cpu_seconds(process: Path) -> float:
-    """Of all its threads, user and system together. The scheduler's own count is finer than `stat`'s ticks."""
-    return sum(int(thread.read_text().split()[0]) for thread in process.glob("task/*/schedstat")) / 1e9
+    return sum(cpu_seconds_by_thread(process).values())
 
 
 def own_megabytes(process: Path) -> float:
     """Its private pages, and its share of those that the processes have in common."""
-    lines = (process / "smaps_rollup").read_text().splitlines()
-    return next(int(line.split()[1]) for line in lines if line.startswith("Pss:")) / 1024
+    return numbers_in((process / "smaps_rollup").read_text())["Pss"] / 1024
 
 
 def main() -> None:
