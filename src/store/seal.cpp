@@ -7,17 +7,19 @@ namespace emberline {
 namespace {
 
 constexpr std::uint64_t seal_place = 0;
+constexpr unsigned format_bits = 32;   // first in every format, so that any version can read it
+constexpr unsigned number_width = 64;  // fixed, so that a new copy covers the old one exactly
 
 }  // namespace
 
 Bytes encode_seal(const Seal& seal) {
     BitWriter out;
-    out.bits(seal.format, 32);
-    out.bits(static_cast<std::uint64_t>(seal.mesh), 64);
-    out.bits(static_cast<std::uint64_t>(seal.node), 16);
-    out.bits(seal.commits, 64);
-    out.bits(seal.records_digest, 64);
-    out.bits(seal.highest_index, 64);
+    out.bits(seal.format, format_bits);
+    out.bits(static_cast<std::uint64_t>(seal.mesh), mesh_bits);
+    out.bits(static_cast<std::uint64_t>(seal.node), node_bits);
+    out.bits(seal.commits, number_width);
+    out.bits(seal.records_digest, number_width);
+    out.bits(seal.highest_index, number_width);
     return with_checksum(out.bytes(), seal_place);
 }
 
@@ -27,13 +29,13 @@ std::optional<Seal> decode_seal(ByteView stored) {
         return std::nullopt;
     }
     BitReader in{*value};
-    Seal seal{.format = static_cast<std::uint32_t>(in.bits(32))};
+    Seal seal{.format = static_cast<std::uint32_t>(in.bits(format_bits))};
     if (seal.format == disk_format_version) {
-        seal.mesh = MeshId{in.bits(64)};
-        seal.node = static_cast<NodeId>(in.bits(16));
-        seal.commits = in.bits(64);
-        seal.records_digest = in.bits(64);
-        seal.highest_index = in.bits(64);
+        seal.mesh = MeshId{in.bits(mesh_bits)};
+        seal.node = static_cast<NodeId>(in.bits(node_bits));
+        seal.commits = in.bits(number_width);
+        seal.records_digest = in.bits(number_width);
+        seal.highest_index = in.bits(number_width);
     }
     return in.ok() ? std::optional{seal} : std::nullopt;
 }

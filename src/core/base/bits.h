@@ -12,6 +12,12 @@ namespace emberline {
 
 static_assert(std::endian::native == std::endian::little, "bits move in whole words");
 
+// Ids and hashes are written whole.
+inline constexpr unsigned node_bits = 8 * sizeof(NodeId);
+inline constexpr unsigned boot_bits = 8 * sizeof(BootId);
+inline constexpr unsigned mesh_bits = 8 * sizeof(MeshId);
+inline constexpr unsigned hash_bits = 8 * sizeof(LogHash);
+
 // The widest field that one word holds, wherever in a byte it starts.
 inline constexpr unsigned word_field_bits = 56;
 

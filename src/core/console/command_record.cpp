@@ -11,8 +11,6 @@ namespace emberline {
 
 namespace {
 
-constexpr unsigned boot_bits = 64;
-constexpr unsigned node_bits = 16;
 constexpr unsigned receipt_bits = 2;
 
 // Both map "nothing" to 0.

@@ -14,8 +14,6 @@ namespace {
 
 constexpr const char* identity_key = "identity";
 constexpr unsigned version_bits = 16;  // first in every format, so that any node can read it
-constexpr unsigned mesh_bits = 64;
-constexpr unsigned node_bits = 16;
 
 // The end of a run of readable entries from index 1, by bisection. Holes that it misses are refilled later.
 std::optional<LogPosition> find_surviving_entries(const LogReader& reader) {

@@ -9,9 +9,6 @@ namespace emberline {
 
 namespace {
 
-constexpr unsigned node_bits = 16;
-constexpr unsigned hash_bits = 64;
-
 void write_position(BitWriter& out, LogPosition position) {
     out.number(position.index);
     out.bits(position.hash, hash_bits);

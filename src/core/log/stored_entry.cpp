@@ -10,11 +10,9 @@ namespace emberline {
 
 namespace {
 
-constexpr unsigned console_bits = 16;
 constexpr unsigned stamp_width_bits = 6;
 constexpr unsigned verdict_bits = 2;  // 0 for none, then the verdicts in order
-constexpr unsigned hash_bits = 64;
-static_assert(console_bits + 1 + stamp_width_bits + packed_stamp_bits_max == packed_entry_overhead * 8);
+static_assert(node_bits + 1 + stamp_width_bits + packed_stamp_bits_max == packed_entry_overhead * 8);
 
 unsigned stamp_width(Stamp stamp) {
     return static_cast<unsigned>(std::bit_width(static_cast<std::uint64_t>(stamp)));
@@ -27,7 +25,7 @@ unsigned check_width(Stamp stamp) {
 void write_head(BitWriter& out, const StoredEntry& entry) {
     const unsigned length = stamp_width(entry.stamp);
     require(length <= packed_stamp_bits_max, "a stamp fits an entry");
-    out.bits(static_cast<std::uint64_t>(entry.console), console_bits);
+    out.bits(static_cast<std::uint64_t>(entry.console), node_bits);
     out.flag(entry.kind == ParcelKind::addressed);
     out.bits(length, stamp_width_bits);
     out.bits(static_cast<std::uint64_t>(entry.stamp), length);
@@ -35,7 +33,7 @@ void write_head(BitWriter& out, const StoredEntry& entry) {
 
 StoredEntry read_head(BitReader& in) {
     StoredEntry entry;
-    entry.console = static_cast<NodeId>(in.bits(console_bits));
+    entry.console = static_cast<NodeId>(in.bits(node_bits));
     entry.kind = in.flag() ? ParcelKind::addressed : ParcelKind::plain;
     const auto width = static_cast<unsigned>(in.bits(stamp_width_bits));
     entry.stamp = static_cast<Stamp>(width <= packed_stamp_bits_max ? in.bits(width) : in.fail());

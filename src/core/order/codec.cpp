@@ -5,8 +5,6 @@
 namespace emberline::ordering {
 
 namespace {
-constexpr unsigned node_bits = 16;
-constexpr unsigned boot_bits = 64;
 constexpr unsigned name_bits = 32;
 constexpr unsigned count_order = 2;
 constexpr unsigned stamp_order = 10;

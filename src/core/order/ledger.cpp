@@ -4,9 +4,7 @@
 
 namespace emberline::ordering {
 
-namespace {
-constexpr unsigned log_hash_bits = 64;
-}
+namespace {}
 
 void Ledger::count(const Parcel& parcel) {
     Frontier::LaneEnd& end = frontier.lanes[parcel.lane];
@@ -90,7 +88,7 @@ void write(BitWriter& out, const Checkpoint& checkpoint) {
     const Ledger& ledger = checkpoint.ledger;
     write_all(out, ledger.view, ledger.frontier, checkpoint.decision, ledger.past_last);
     write(out, checkpoint.position.index);
-    out.bits(checkpoint.position.hash, log_hash_bits);
+    out.bits(checkpoint.position.hash, hash_bits);
 }
 
 void read(BitReader& in, Checkpoint& checkpoint) {
@@ -98,7 +96,7 @@ void read(BitReader& in, Checkpoint& checkpoint) {
     read_all(in, ledger.view, ledger.frontier, checkpoint.decision);
     read(in, ledger.past_last, in.bits_left() / 8);
     read(in, checkpoint.position.index);
-    checkpoint.position.hash = in.bits(log_hash_bits);
+    checkpoint.position.hash = in.bits(hash_bits);
     if (!ledger.is_consistent()) {
         in.fail();
     }

@@ -39,7 +39,6 @@ constexpr Duration transfer_lifetime = 3s;
 constexpr std::size_t extra_frames = 4;
 constexpr std::size_t transfers_max = 4;
 
-constexpr unsigned hash_bits = 64;
 constexpr unsigned index_order = 12;
 // Enough to tell how far off a checkpoint is. A wrong guess costs frames only: ordering judges the contents.
 constexpr unsigned view_bits = 8;

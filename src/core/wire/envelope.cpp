@@ -14,8 +14,6 @@ namespace {
 
 constexpr unsigned version_bits = 3;
 constexpr unsigned view_low_bits = 4;
-constexpr unsigned node_bits = 16;
-constexpr unsigned boot_bits = 64;
 constexpr unsigned slot_bits = 40;  // three centuries
 constexpr std::size_t label_bytes_max = 24;
 

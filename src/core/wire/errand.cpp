@@ -8,7 +8,6 @@ namespace {
 
 constexpr unsigned serial_bits = 16;
 constexpr unsigned seat_bits = 4;
-constexpr unsigned node_bits = 16;
 constexpr unsigned level_bits = 8;
 constexpr unsigned lane_bits = 5;
 constexpr unsigned stamp_age_order = 10;

@@ -6,7 +6,6 @@ namespace emberline {
 
 namespace {
 
-constexpr unsigned node_bits = 16;
 constexpr unsigned slot_bits = 5;
 constexpr unsigned level_bits = 4;
 constexpr float level_max = 15;
