@@ -15,7 +15,7 @@ using fmt::underlying;
 
 void put_seconds(CsvWriter& table, std::optional<double> seconds) {
     if (!seconds) {
-        table.empty();
+        table.text("");
     } else if (*seconds == never) {
         table.text("inf");
     } else {

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <boost/algorithm/hex.hpp>
 #include <boost/locale/utf.hpp>
 
 namespace emberline {
@@ -37,7 +38,8 @@ std::string printable(std::string_view text) {
         const char* next = text.data();
         const utf::code_point point = utf::utf_traits<char>::decode(next, text.data() + text.size());
         if (point == utf::illegal || point == utf::incomplete || steers_a_terminal(point)) {
-            result += fmt::format("\\x{:02x}", static_cast<unsigned char>(text.front()));
+            result += "\\x";
+            boost::algorithm::hex_lower(text.substr(0, 1), std::back_inserter(result));
             text.remove_prefix(1);
         } else {
             result.append(text.data(), next);

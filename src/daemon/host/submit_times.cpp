@@ -1,6 +1,7 @@
 #include "daemon/host/submit_times.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 namespace emberline {
@@ -28,13 +29,13 @@ std::vector<SubmitTimes::Correction> SubmitTimes::note_reading(Instant now, Wall
     const Duration lead = now - as_instant(wall);
     lead_max_ = std::max(lead_max_, lead);
     std::vector<Correction> corrections;
-    for (auto submit = submits_.rbegin(); submit != submits_.rend(); ++submit) {
-        const Instant submitted = as_instant(submit->wall) + lead;
+    for (const Submit& submit : std::views::reverse(submits_)) {
+        const Instant submitted = as_instant(submit.wall) + lead;
         if (submitted <= before) {
             break;
         }
         // A machine that slept missed the jump too, and its waiting commands must not grow younger by it.
-        corrections.push_back({submit->ticket, std::min(submitted, submit->latest)});
+        corrections.push_back({submit.ticket, std::min(submitted, submit.latest)});
     }
     return corrections;
 }
