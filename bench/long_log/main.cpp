@@ -6,8 +6,8 @@
 
 #include "cli/frame/command.h"
 #include "core/base/require.h"
-#include "core/disk/recovery.h"
 #include "core/log/ledger.h"
+#include "core/log/recovery.h"
 #include "core/node.h"
 #include "store/store.h"
 

@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "core/base/deadline.h"
-#include "core/disk/recovery.h"
+#include "core/log/recovery.h"
 #include "core/node_parts.h"
 
 namespace emberline {

@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "core/base/deadline.h"
-#include "core/disk/recovery.h"
+#include "core/log/recovery.h"
 #include "core/order/view.h"
 
 namespace emberline {

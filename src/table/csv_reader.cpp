@@ -169,10 +169,6 @@ double CsvReader::unambiguous_number(CsvColumn column) const {
     return number->value;
 }
 
-std::optional<double> CsvReader::optional_number(CsvColumn column) const {
-    return text(column).empty() ? std::nullopt : std::optional{number(column)};
-}
-
 std::int64_t CsvReader::integer(CsvColumn column, std::int64_t low, std::int64_t high) const {
     std::string_view digits = text(column);
     // A spreadsheet may show 7 as 7.0 or 7,00; but 7.000 may be seven thousand.

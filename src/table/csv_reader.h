@@ -34,7 +34,6 @@ public:
     [[nodiscard]] std::string_view text(CsvColumn column) const;
     [[nodiscard]] double number(CsvColumn column, double low = std::numeric_limits<double>::lowest(),
                                 double high = std::numeric_limits<double>::max()) const;
-    [[nodiscard]] std::optional<double> optional_number(CsvColumn column) const;  // nothing if empty
     [[nodiscard]] std::int64_t integer(CsvColumn column, std::int64_t low, std::int64_t high) const;
     // The place of the cell among `words`, in any case.
     [[nodiscard]] std::size_t choice(CsvColumn column, std::initializer_list<std::string_view> words) const;

@@ -55,8 +55,7 @@ public:
     explicit Option(CLI::Option* option) : option_(option) {}
 
     Option& required();
-    Option& value_name(const std::string& name);       // shown in --help
-    Option& environment(const std::string& variable);  // supplies the value if the option is absent
+    Option& value_name(const std::string& name);  // shown in --help
     Option& one_of(const std::vector<std::string>& words);
     Option& between(double low, double high);
     Option& excludes(const Option& other);

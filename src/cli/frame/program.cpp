@@ -65,11 +65,6 @@ Option& Option::value_name(const std::string& name) {
     return *this;
 }
 
-Option& Option::environment(const std::string& variable) {
-    option_->envname(variable);
-    return *this;
-}
-
 Option& Option::one_of(const std::vector<std::string>& words) {
     option_->check(CLI::IsMember(words));
     return *this;

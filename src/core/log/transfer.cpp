@@ -3,9 +3,9 @@
 #include <fmt/core.h>
 
 #include "core/base/require.h"
-#include "core/disk/recovery.h"
 #include "core/log/envelope.h"
 #include "core/log/ledger.h"
+#include "core/log/recovery.h"
 
 namespace emberline {
 

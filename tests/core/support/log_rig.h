@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <memory>
 
-#include "core/disk/recovery.h"
 #include "core/log/envelope.h"
 #include "core/log/ledger.h"
+#include "core/log/recovery.h"
 #include "core/support/memory_disk.h"
 
 namespace emberline {

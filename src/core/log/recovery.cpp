@@ -1,4 +1,4 @@
-#include "core/disk/recovery.h"
+#include "core/log/recovery.h"
 
 #include <fmt/core.h>
 
