@@ -77,7 +77,7 @@ void add_import(Command command) {
     command.option("--bundle", options.bundle, "The stopped node's bundle").required();
     command.option("--data", options.data, "Its data folder; made if missing").required();
     command.on_run([&options](Output& output) {
-        DataFolder folder{options.bundle, options.data};
+        StoppedNode folder{options.bundle, options.data};
         const std::uint64_t count = import_log(options.file, folder, output);
         output.result(
             {{"entries", count}},
@@ -103,7 +103,7 @@ ExitCode start_at_present(const LateStartOptions& options, Output& output) {
         throw CommandFailure(ExitCode::negative, late_start_warning(log));
     }
     if (node.bundle()) {
-        DataFolder folder{*node.bundle(), node.data()};
+        StoppedNode folder{*node.bundle(), node.data()};
         folder.install();
         folder.store.write(late_start_order());
     } else {

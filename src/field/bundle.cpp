@@ -1,7 +1,6 @@
 #include "field/bundle.h"
 
 #include <fmt/core.h>
-#include <unistd.h>
 
 #include <utility>
 
@@ -80,9 +79,7 @@ Bundle install_bundle(const std::filesystem::path& source, const std::filesystem
         bundle.founder_entry = true;
         write_bundle(folder, bundle);
     }
-    if (::geteuid() == 0) {
-        hand_to_parents_owner(folder);
-    }
+    hand_to_owner_of(folder / "..", folder);
     return bundle;
 }
 

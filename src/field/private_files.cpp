@@ -47,13 +47,16 @@ void remove_for_good(const fs::path& path) {
     }
 }
 
-void hand_to_parents_owner(const fs::path& folder) {
-    struct stat parent {};
-    bool worked = ::stat((folder / "..").c_str(), &parent) == 0;
-    for (const fs::directory_entry& file : fs::directory_iterator{folder}) {
-        worked = worked && ::lchown(file.path().c_str(), parent.st_uid, parent.st_gid) == 0;
+void hand_to_owner_of(const fs::path& model, const fs::path& folder) {
+    if (::geteuid() != 0) {
+        return;
     }
-    if (!worked || ::lchown(folder.c_str(), parent.st_uid, parent.st_gid) != 0) {
+    struct stat owner {};
+    bool worked = ::stat(model.c_str(), &owner) == 0;
+    for (const fs::directory_entry& file : fs::directory_iterator{folder}) {
+        worked = worked && ::lchown(file.path().c_str(), owner.st_uid, owner.st_gid) == 0;
+    }
+    if (!worked || ::lchown(folder.c_str(), owner.st_uid, owner.st_gid) != 0) {
         throw std::system_error(errno, std::generic_category(), "cannot hand over " + folder.string());
     }
 }

@@ -2,8 +2,10 @@
 
 import csv
 import json
+import os
 import shutil
 
+import pytest
 from live_mesh import eventually
 
 
@@ -113,6 +115,16 @@ def test_a_replacement_takes_an_exported_log_but_no_altered_one(mesh, cli):
     assert relay.status()["entries_refilled"] == 0
     relay.stop()
     assert len(cli("log", *files).stdout.splitlines()) == 3
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root writes into another user's folder")
+def test_an_import_under_sudo_leaves_the_data_to_the_nodes_user(lone_console, cli, tmp_path):
+    lone_console.send(b"one", wait="delivered")
+    cli("log", "export", "log.jsonl", "--data", lone_console.data)
+    service_user = 54321
+    os.chown(lone_console.bundle, service_user, service_user)
+    cli("log", "import", "log.jsonl", "--bundle", lone_console.bundle, "--data", "fresh")
+    assert {path.stat().st_uid for path in [tmp_path / "fresh", *tmp_path.glob("fresh/*")]} == {service_user}
 
 
 def test_a_replacement_starts_at_the_present_only_when_ordered(mesh, cli):

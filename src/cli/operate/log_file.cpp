@@ -96,8 +96,7 @@ std::uint64_t LogExport::finish() {
     return count_;
 }
 
-std::uint64_t import_log(const fs::path& path, DataFolder& folder, Output& output) {
-    folder.demand_sound();
+std::uint64_t import_log(const fs::path& path, StoppedNode& folder, Output& output) {
     std::optional<LogImport> import;
     WriteBatch batch;
     std::uint64_t count = 0;

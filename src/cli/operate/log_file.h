@@ -5,7 +5,7 @@
 
 #include "cli/frame/output.h"
 #include "cli/operate/log_writer.h"
-#include "daemon/host/data_folder.h"
+#include "cli/operate/stopped_node.h"
 
 namespace emberline {
 
@@ -30,6 +30,6 @@ private:
 };
 
 // Gives the number of entries. If it throws, the node ignores whatever it had written.
-std::uint64_t import_log(const std::filesystem::path& path, DataFolder& folder, Output& output);
+std::uint64_t import_log(const std::filesystem::path& path, StoppedNode& folder, Output& output);
 
 }  // namespace emberline

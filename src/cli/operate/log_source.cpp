@@ -3,9 +3,9 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "cli/operate/stopped_node.h"
 #include "core/base/names.h"
 #include "core/log/transfer.h"
-#include "daemon/host/data_folder.h"
 #include "daemon/http/url.h"
 
 namespace emberline {
@@ -55,13 +55,13 @@ LogExtent extent_of(const SavedLog& log, NodeId node) {
     return {node, log.first_index(), log.delivered(), log.newest()};
 }
 
-void read_saved_log(DataFolder& folder, const LogRange& range, Output& output, const EntryHandler& on_entry) {
+void read_saved_log(StoppedNode& folder, const LogRange& range, Output& output,
+                    const EntryHandler& on_entry) {
     const NodeConfig& config = folder.bundle.config;
     if (range.mesh && *range.mesh != hex_name(config.mesh)) {
         throw InputError(
             fmt::format("that log is of mesh {}, not {}", hex_name(config.mesh), in_quotes(*range.mesh)));
     }
-    folder.demand_sound();
     SavedLog log{config, folder.store.recover(), folder.store};
     const LogIndex first = range.from.value_or(log.first_index());
     if (first < log.first_index()) {
@@ -74,9 +74,9 @@ void read_saved_log(DataFolder& folder, const LogRange& range, Output& output, c
     }
 }
 
-std::unique_ptr<DataFolder> open_used_folder(const std::filesystem::path& bundle,
-                                             const std::filesystem::path& data) {
-    auto folder = std::filesystem::exists(data) ? std::make_unique<DataFolder>(bundle, data) : nullptr;
+std::unique_ptr<StoppedNode> open_used_folder(const std::filesystem::path& bundle,
+                                              const std::filesystem::path& data) {
+    auto folder = std::filesystem::exists(data) ? std::make_unique<StoppedNode>(bundle, data) : nullptr;
     if (!folder || folder->store.is_blank()) {
         throw InputError(fmt::format("no node has saved anything in {}", data.string()));
     }
@@ -89,8 +89,7 @@ LogExtent log_extent(const NodeTarget& node) {
     if (!node.bundle()) {
         return extent_in(node.ask("GET", "/v1/status"));
     }
-    DataFolder folder{*node.bundle(), node.data()};
-    folder.demand_sound();
+    StoppedNode folder{*node.bundle(), node.data()};
     const NodeConfig& config = folder.bundle.config;
     return extent_of(SavedLog{config, folder.store.recover(), folder.store}, config.id);
 }

@@ -1,6 +1,5 @@
 #include "daemon/host/data_folder.h"
 
-#include "core/base/require.h"
 #include "core/node.h"
 
 namespace emberline {
@@ -9,13 +8,6 @@ DataFolder::DataFolder(std::filesystem::path bundle_folder, const std::filesyste
     : bundle_path(std::move(bundle_folder)),
       bundle(read_bundle(bundle_path)),
       store(data_folder, bundle.config.mesh, bundle.config.id) {}
-
-void DataFolder::demand_sound() const {
-    if (!store.damage().empty()) {
-        throw InputError("the data folder is damaged (" + store.damage() +
-                         "); start its node, which mends it");
-    }
-}
 
 void DataFolder::install() {
     if (!bundle.founder_entry) {

@@ -12,9 +12,6 @@ struct DataFolder {
     // Call it before anything is written. It moves a founder's entry from the bundle to a blank folder, so
     // that a folder emptied later never gets one again.
     void install();
-    // For tools that use the folder in the node's place. A write would hide the damage from the node, which
-    // must answer it, so this throws InputError if there is any.
-    void demand_sound() const;
 
     std::filesystem::path bundle_path;
     Bundle bundle;
