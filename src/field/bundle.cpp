@@ -6,6 +6,7 @@
 
 #include "core/base/names.h"
 #include "core/base/require.h"
+#include "field/handover.h"
 #include "field/mesh_document.h"
 #include "field/private_files.h"
 
@@ -69,6 +70,7 @@ Bundle install_bundle(const std::filesystem::path& source, const std::filesystem
     if (is_symlink(folder) || (exists(folder) && equivalent(source, folder))) {
         throw InputError(fmt::format("cannot install into {}: it is a link, or the source", folder.string()));
     }
+    const Handover handover{folder, folder / ".."};
     // Installing twice before the first start must not lose the entry that the first time moved.
     const bool moved_before = has_founder_entry(folder, bundle.config);
     const bool moving = std::exchange(bundle.founder_entry, moved_before);
@@ -79,7 +81,7 @@ Bundle install_bundle(const std::filesystem::path& source, const std::filesystem
         bundle.founder_entry = true;
         write_bundle(folder, bundle);
     }
-    hand_to_owner_of(folder / "..", folder);
+    handover.finish();
     return bundle;
 }
 

@@ -2,8 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <sys/stat.h>
-#include <unistd.h>
 
 #include <fstream>
 #include <system_error>
@@ -44,20 +42,6 @@ void write_private_file(const fs::path& path, std::string_view text) {
 void remove_for_good(const fs::path& path) {
     if (fs::remove(path)) {
         sync_folder_of(path);
-    }
-}
-
-void hand_to_owner_of(const fs::path& model, const fs::path& folder) {
-    if (::geteuid() != 0) {
-        return;
-    }
-    struct stat owner {};
-    bool worked = ::stat(model.c_str(), &owner) == 0;
-    for (const fs::directory_entry& file : fs::directory_iterator{folder}) {
-        worked = worked && ::lchown(file.path().c_str(), owner.st_uid, owner.st_gid) == 0;
-    }
-    if (!worked || ::lchown(folder.c_str(), owner.st_uid, owner.st_gid) != 0) {
-        throw std::system_error(errno, std::generic_category(), "cannot hand over " + folder.string());
     }
 }
 

@@ -10,8 +10,6 @@ namespace emberline {
 void create_private_folder(const std::filesystem::path& folder);
 void write_private_file(const std::filesystem::path& path, std::string_view text);
 void remove_for_good(const std::filesystem::path& path);
-// Root gives `folder` and its files to the owner of `model`, who is a service's user. Others change nothing.
-void hand_to_owner_of(const std::filesystem::path& model, const std::filesystem::path& folder);
 // Throws InputError if it is missing, or far too large to be ours.
 [[nodiscard]] std::string read_small_file(const std::filesystem::path& path);
 

@@ -126,6 +126,13 @@ def test_an_import_under_sudo_leaves_the_data_to_the_nodes_user(lone_console, cl
     cli("log", "import", "log.jsonl", "--bundle", lone_console.bundle, "--data", "fresh")
     assert {path.stat().st_uid for path in [tmp_path / "fresh", *tmp_path.glob("fresh/*")]} == {service_user}
 
+    mistaken = tmp_path / "home"
+    mistaken.mkdir()
+    (mistaken / "notes").touch()
+    os.chown(mistaken, service_user, service_user)
+    cli("log", "import", "log.jsonl", "--bundle", lone_console.bundle, "--data", mistaken)
+    assert [(mistaken / name).stat().st_uid for name in ("node.db", "notes")] == [service_user, 0]
+
 
 def test_a_replacement_starts_at_the_present_only_when_ordered(mesh, cli):
     relay = replace_relay(mesh)

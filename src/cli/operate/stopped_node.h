@@ -1,6 +1,7 @@
 #pragma once
 
 #include "daemon/host/data_folder.h"
+#include "field/handover.h"
 
 namespace emberline {
 
@@ -9,17 +10,16 @@ namespace emberline {
 class StoppedNode : public DataFolder {
 public:
     StoppedNode(const std::filesystem::path& bundle_folder, const std::filesystem::path& data_folder);
-    // Under sudo, whatever the tool has made would be root's, and the service could not start on it.
     ~StoppedNode();
     StoppedNode(const StoppedNode&) = delete;
     StoppedNode& operator=(const StoppedNode&) = delete;
 
 private:
-    StoppedNode(const std::filesystem::path& bundle_folder, const std::filesystem::path& data_folder,
-                bool is_new);
+    // So that the handover begins before the folder is opened.
+    StoppedNode(Handover handover, const std::filesystem::path& bundle_folder,
+                const std::filesystem::path& data_folder);
 
-    std::filesystem::path data_;
-    std::filesystem::path owners_file_;  // the data folder itself, or the bundle if the tool made that
+    Handover handover_;
 };
 
 }  // namespace emberline
