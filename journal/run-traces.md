@@ -26,7 +26,7 @@ medium's loop, and a trace is only ever read from start to end.
 
 ## What five real machines showed
 
-Killed processes on one machine had hidden three faults in the record. None was in the mesh.
+Killed processes on one machine had hidden four faults in the record. None was in the mesh.
 
 - **A cut-off machine came back as over 100 heals.** Its 250 nodes spoke again over 0.24 s, each at its own keepalive, and
   the judge took many of those heals for the return of one node, which is promised less time. The merge could have
@@ -35,6 +35,8 @@ Killed processes on one machine had hidden three faults in the record. None was 
 - **The medium's power cut lost 95 s of its trace,** which it had only flushed. The merge noticed nothing: the record
   lacked those frames, and a 48 s outage of a quarter of the field. Traces are now synced, and the merge demands the
   trace of the medium that began the run.
+- **A medium that was cut off blamed every node.** Time stood, so each had a pause of 5 ms at most, but the judge then
+  excused all commands in flight. A medium that hears no runner now gives nobody up.
 - **Commands in flight at a power cut were never recorded as accepted,** 9 in one run, because the restarted share had
   stopped listening for them. They are the ones most at risk, so it now finds them in its trace.
 

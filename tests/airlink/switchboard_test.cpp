@@ -181,5 +181,19 @@ TEST_F(TwoShares, TimeStartsWithBothAndGoesOnWithOneButNotWithNone) {
     EXPECT_EQ(lockstep_.now(), 2s + runner_lookahead);
 }
 
+TEST_F(TwoShares, AMediumThatIsCutOffBlamesOnlyThoseWhoStaySilentAfterwards) {
+    PeerMessage runner = join(first_runner_peer, 11);
+    join(first_runner_peer + 1, 22);
+    PeerMessage node = join(1, 33);
+    pass(10s, {});
+    pass(keepalive_period, {&runner});
+    EXPECT_TRUE(lockstep_.is_present(0));
+    EXPECT_EQ(board_.runners_present(), 2);
+
+    pass(peer_patience, {&runner, &node});
+    EXPECT_TRUE(lockstep_.is_present(0));
+    EXPECT_EQ(board_.runners_present(), 1);
+}
+
 }  // namespace
 }  // namespace emberline::airlink

@@ -128,7 +128,7 @@ private:
         trace_->flush();
         if (options_.runners > 1 && wall >= next_sync_) {
             trace_->sync();
-            next_sync_ = wall + trace_sync_period;
+            next_sync_ = WallClock::now() + trace_sync_period;  // a slow disk must leave time for work
         }
     }
 

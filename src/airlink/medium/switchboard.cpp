@@ -33,6 +33,7 @@ void Switchboard::set_wall_time(WallTime wall) {
         for (Line& line : lines_) {
             line.heard += gap;
         }
+        runner_heard_ += gap;
     }
     wall_ = wall;
 }
@@ -55,6 +56,9 @@ void Switchboard::on_message(const UdpEndpoint& from, PeerMessage message) {
     line.count = message.count;
     line.address = from;
     line.heard = wall_;
+    if (message.peer >= first_runner_peer) {
+        runner_heard_ = wall_;
+    }
     if (message.wants_pulse) {
         host_.send(from, encode(Pulse{message.session}));
     }
@@ -109,9 +113,12 @@ void Switchboard::advance_to(TrueTime time) {
 }
 
 void Switchboard::look_after_peers() {
+    if (misses_every_runner()) {
+        patient_until_ = wall_ + peer_patience;
+    }
     for (Party party = 0; party < lines_.size(); ++party) {
         Line& line = lines_[party];
-        if (lockstep_.is_present(party) && wall_ - line.heard > peer_patience && !is_indispensable(party)) {
+        if (lockstep_.is_present(party) && wall_ > std::max(line.heard + peer_patience, patient_until_)) {
             line.lost = true;
             lockstep_.lose(party);
         } else if (lockstep_.owes_answer(party) && wall_ >= line.repeat_at) {
@@ -125,9 +132,11 @@ void Switchboard::look_after_peers() {
     }
 }
 
-// With no runner, the scenario's load would go unplayed and the nodes unwatched. So time waits for the last.
-bool Switchboard::is_indispensable(Party party) const {
-    return party >= scenario_.nodes.size() && runners_present() == 1 && lockstep_.now() < scenario_.duration;
+// With no runner, the scenario's load would go unplayed and the nodes unwatched, so time waits for one.
+// It may be the medium that is cut off, which is no outage of any node's.
+bool Switchboard::misses_every_runner() const {
+    return lines_.size() > scenario_.nodes.size() && lockstep_.now() < scenario_.duration &&
+           wall_ - runner_heard_ > gathering_time;
 }
 
 std::size_t Switchboard::runners_present() const {

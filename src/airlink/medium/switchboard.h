@@ -60,7 +60,7 @@ private:
     void record(const trace::Row& row) override { host_.record(row); }
 
     [[nodiscard]] std::optional<Party> party_of(PeerId peer) const;
-    [[nodiscard]] bool is_indispensable(Party party) const;
+    [[nodiscard]] bool misses_every_runner() const;
     bool try_join(Line& line, const PeerMessage& message);
     void await_companions(const Line& returning);
     void take_part(Party party, PeerMessage message);
@@ -73,6 +73,8 @@ private:
     WallTime wall_;
     WallTime opened_;
     WallTime regrouping_until_;
+    WallTime runner_heard_;
+    WallTime patient_until_;  // nobody is given up before this
     bool running_ = false;
     std::optional<TrueTime> witnessed_;  // the latest turn that any peer had from an earlier medium
 };
