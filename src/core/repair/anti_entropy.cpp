@@ -21,10 +21,15 @@ constexpr Duration tell_delay_min = 250ms;
 constexpr Duration tell_delay_max = 600ms;
 // While frontiers move, frames are frequent enough to show a neighbour that it lags.
 constexpr Duration quiet_after = 1500ms;
-// A view change takes less than this. From then on, a mere suspicion is retried at about the same interval.
+// A view change takes less than this.
 constexpr Duration votes_linger = 8s;
+// A mere suspicion starts at the slowest of the urgent tries.
 constexpr unsigned suspicion_tries = 9;
 constexpr Backoff retry{.first = 250ms, .quick_tries = 5, .longest = 60s};
+// While the order may be waiting, one try a minute through a lossy link would stop it for minutes. So tries
+// go on unprompted, from one hello of the neighbour to the next.
+constexpr Backoff urgent_retry{.first = retry.first, .quick_tries = retry.quick_tries, .longest = 2s};
+constexpr Duration urgent_for = 60s;
 // A neighbour that is behind in the order is told so this often, unless it answers.
 constexpr unsigned tells_max = 3;
 // Besides the one that an inventory names, about two neighbours answer it.
@@ -53,6 +58,12 @@ struct Page {
 void AntiEntropy::follow(Instant now, const Standing& ours) {
     if (ours.frontier_parcels != ours_.frontier_parcels) {
         frontier_moved_ = now;
+    }
+    if (ours.view != ours_.view || !gossip_.holds_votes()) {
+        votes_since_.reset();
+    }
+    if (gossip_.holds_votes()) {
+        votes_since_ = votes_since_.value_or(now);
     }
     if (ours.view != ours_.view || ours.notices != ours_.notices) {
         notices_changed_ = now;
@@ -86,9 +97,10 @@ void AntiEntropy::hear_standing(Instant now, NodeId neighbour, const Standing& t
     raise(now, dispute_over(now, difference), neighbour, they_lag);
 }
 
-// One pair of bulletins in 255 has equal digests. A view change that lingers is a reason to compare in full.
+// One pair of bulletins in 255 has equal digests, and keeps them however many notices both learn. A view
+// change that lingers is a reason to compare in full.
 void AntiEntropy::suspect_clash(Instant now, NodeId neighbour) {
-    if (!gossip_.holds_votes() || now - notices_changed_ < votes_linger) {
+    if (now - votes_since_.value_or(now) < votes_linger) {
         return;
     }
     Dispute& dispute = dispute_over(now, {});
@@ -129,17 +141,25 @@ AntiEntropy::Dispute& AntiEntropy::dispute_over(Instant now, const Difference& d
     return disputes_.emplace_back(Dispute{.difference = difference, .quiet_until = now});
 }
 
+bool AntiEntropy::is_urgent(Instant now, const Dispute& dispute) const {
+    const std::int64_t views_ahead = dispute.difference.views;
+    return (views_ahead < 0 || (views_ahead == 0 && gossip_.holds_votes())) &&
+           now - dispute.heard < urgent_for;
+}
+
 void AntiEntropy::count_try(Instant now) {
     for (Dispute& dispute : disputes_) {
+        const bool urgent = is_urgent(now, dispute);
+        const Backoff& backoff = urgent ? urgent_retry : retry;
         if (dispute.due) {
-            dispute.quiet_until = now + retry.after(++dispute.tries, random_);
+            dispute.quiet_until = now + backoff.after(++dispute.tries, random_);
             // In a quiet mesh no further frame may come to show that the answer was lost.
             const bool waits_for_us = dispute.difference.views > 0 || dispute.difference.parcels_behind > 0;
             const unsigned tells = waits_for_us ? tells_max : 0;
-            const bool unprompted = dispute.tries < (dispute.they_lag ? tells : retry.quick_tries);
+            const bool unprompted = urgent || dispute.tries < (dispute.they_lag ? tells : retry.quick_tries);
             dispute.due = unprompted ? std::optional{dispute.quiet_until} : std::nullopt;
         } else if (dispute.tries >= retry.quick_tries) {
-            dispute.quiet_until = now + retry.after(dispute.tries, random_);
+            dispute.quiet_until = now + backoff.after(dispute.tries, random_);
         }
     }
 }

@@ -44,6 +44,7 @@ private:
     Dispute& dispute_over(Instant now, const Difference& difference);
     void suspect_clash(Instant now, NodeId neighbour);
     void raise(Instant now, Dispute& dispute, NodeId neighbour, bool they_lag);
+    [[nodiscard]] bool is_urgent(Instant now, const Dispute& dispute) const;
     void count_try(Instant now);
 
     NodeId self_;
@@ -51,6 +52,7 @@ private:
     Random random_;
     Standing ours_;
     Instant notices_changed_;
+    std::optional<Instant> votes_since_;  // in this view
     Instant frontier_moved_;
     std::vector<Dispute> disputes_;
     std::size_t next_page_ = 0;  // nonzero while a long inventory is under way

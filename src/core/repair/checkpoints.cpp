@@ -26,7 +26,9 @@ constexpr std::uint64_t unknown_parcels_max = 4;
 constexpr std::uint64_t deaf_lag_parcels = 12;
 constexpr Duration request_delay_max = 150ms;
 // In a busy mesh only about one request in three arrives.
-constexpr Backoff retry{.first = 120ms, .quick_tries = 24, .longest = 20s};
+constexpr Backoff retry{.first = 120ms, .quick_tries = 24, .longest = 2s};
+// Requests stop once no neighbour has shown a lead for this long, which is more than the gap between hellos.
+constexpr Duration leader_memory = 60s;
 // After overhearing a request or a symbol.
 constexpr Backoff answer_wait{.first = 250ms};
 // The neighbour that we hear best may not hear us, so later requests are open to anyone in turn.
@@ -88,6 +90,10 @@ void Checkpoints::follow(Instant now, const Standing& ours) {
         moved_ = progressed_ = now;
         tries_ = 0;
         quiet_until_ = std::min(quiet_until_, now + retry.first);
+    }
+    if (leader_ && now - leader_->heard > leader_memory) {
+        leader_.reset();
+        tries_ = 0;
     }
     if (leader_ && (moved || !is_ahead(leader_->standing))) {
         leader_.reset();

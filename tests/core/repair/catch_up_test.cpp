@@ -76,6 +76,32 @@ TEST(CatchUp, RequestsThatFailedDuringACutDoNotDelayTheCatchUp) {
     EXPECT_TRUE(mesh.run_until_all(3s, has_log(entries)));
 }
 
+TEST(CatchUp, ANodeThatLongWentUnheardGetsItsCheckpointSoonAfterwards) {
+    for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+        RepairMesh mesh(2, 1, Seed{seed});
+        mesh.set_hello_interval(2s);
+        mesh.set_deaf(0, true);
+        mesh.write_log(log_of(5), [](std::size_t place) { return place == 0; });
+        mesh.run_for(200s);
+        mesh.set_deaf(0, false);
+        mesh.run_for(20s);
+        EXPECT_EQ(mesh.node(1).adoptions, 1) << seed;
+    }
+}
+
+TEST(CatchUp, ANodeThatHearsNobodyStopsAsking) {
+    RepairMesh mesh(2, 1);
+    mesh.set_hello_interval(2s);
+    mesh.set_deaf(0, true);
+    mesh.write_log(log_of(5), [](std::size_t place) { return place == 0; });
+    mesh.run_for(20s);
+    mesh.set_deaf(1, true);
+    mesh.run_for(70s);
+    ASSERT_GT(mesh.take_count(Purpose::request), 0);
+    mesh.run_for(100s);
+    EXPECT_EQ(mesh.take_count(Purpose::request), 0);
+}
+
 TEST(CatchUp, EntriesOfEveryLengthArriveIntact) {
     RepairMesh mesh(8, 3);
     std::vector<Bytes> entries;

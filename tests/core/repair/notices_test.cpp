@@ -88,7 +88,8 @@ TEST(Notices, ANodeThatSleptThroughHundredsGetsThemAllInAQuietMesh) {
     EXPECT_TRUE(mesh.run_until_all(30s, holds_count(300)));
 }
 
-TEST(Notices, VotesSpreadEvenWhenDigestsClash) {
+// Two votes whose digests are equal.
+std::pair<Notice, Notice> clashing_votes() {
     const auto digest_of = [](const Notice& only) {
         FakeNode node(NodeId{1});
         node.notices.post(only);
@@ -101,16 +102,50 @@ TEST(Notices, VotesSpreadEvenWhenDigestsClash) {
     while (digest_of(notice(Topic::promise, author, 40)) != digest_of(first)) {
         ++author;
     }
+    return {first, notice(Topic::promise, author, 40)};
+}
 
-    RepairMesh mesh(2, 1);
+// Two nodes, each with a vote that the other has missed.
+RepairMesh after_a_cut(const Notice& first, const Notice& second, Seed seed) {
+    RepairMesh mesh(2, 1, seed);
     mesh.set_deaf(0, true);
     mesh.set_deaf(1, true);
     mesh.node(0).notices.post(first);
-    mesh.node(1).notices.post(notice(Topic::promise, author, 40));
+    mesh.node(1).notices.post(second);
     mesh.run_for(10s);
     mesh.set_deaf(0, false);
     mesh.set_deaf(1, false);
+    return mesh;
+}
+
+TEST(Notices, VotesSpreadWhenDigestsClashAlthoughOtherNoticesKeepComing) {
+    const auto [first, second] = clashing_votes();
+    RepairMesh mesh = after_a_cut(first, second, Seed{1});
+    for (std::uint64_t round = 1; round <= 10; ++round) {
+        for (std::size_t place = 0; place < mesh.size(); ++place) {
+            mesh.node(place).notices.post(notice(Topic::proposal, 0, 40, round));
+        }
+        mesh.run_for(6s);
+    }
+    EXPECT_TRUE(mesh.all(holds_count(3)));
+}
+
+TEST(Notices, VotesSpreadWhenDigestsClashInAQuietMesh) {
+    const auto [first, second] = clashing_votes();
+    RepairMesh mesh = after_a_cut(first, second, Seed{1});
     EXPECT_TRUE(mesh.run_until_all(300s, holds_count(2)));
+}
+
+TEST(Notices, TriesThatFailedOnAOneWayLinkDoNotHoldAVoteBack) {
+    for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+        RepairMesh mesh(2, 1, Seed{seed});
+        mesh.set_hello_interval(5s);
+        mesh.set_deaf(1, true);
+        mesh.node(0).notices.post(notice(Topic::promise, 1, 40));
+        mesh.run_for(300s);
+        mesh.set_deaf(1, false);
+        EXPECT_TRUE(mesh.run_until_all(40s, holds_count(1))) << seed;
+    }
 }
 
 // Every node also sends five other frames a second, each of which shows the difference again.
