@@ -105,9 +105,11 @@ LaneSet Rounds::lanes_to_drop() const {
             charges[lane] += (promise.laggards & bit(lane)) != 0 ? 1 : 0;
         }
     }
+    // Accusers that lack different sources' parcels may have no majority, and then the most accused go.
+    const std::size_t charges_min = std::clamp<std::size_t>(std::ranges::max(charges), 1, accusers / 2 + 1);
     LaneSet accused = 0;
     for (std::size_t lane = 0; lane < consoles_max; ++lane) {
-        accused |= 2 * charges[lane] > accusers ? bit(lane) : 0;
+        accused |= charges[lane] >= charges_min ? bit(lane) : 0;
     }
     return lag_.laggards() | (accused & lag_.suspects()) | contested_lanes(common_.board);
 }

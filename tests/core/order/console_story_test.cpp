@@ -78,6 +78,26 @@ TEST_F(OrderConsoles, APatientLeaderDropsTheConsoleThatTheOthersFrozeFor) {
     EXPECT_EQ(mesh.status(0).view, view + 1);
 }
 
+TEST_F(OrderConsoles, AForcedEndDropsASourceEvenIfItsAccusersDisagree) {
+    constexpr std::size_t leader = 4;
+    // One slow parcel makes the leader more patient than the rest.
+    mesh.run_for(3s);
+    mesh[leader].uptake = {.checkpoint = 0, .lost_lane = 1};
+    mesh.submit(1);
+    stall_during(3600ms);
+    mesh[leader].uptake = {};
+    stall_during(1s);
+
+    const ViewNumber view = mesh.status(0).view;
+    for (std::size_t node = 0; node < mesh.size(); ++node) {
+        mesh[node].uptake.lost_lane = 1 + node % 2;
+    }
+    mesh.submit(1);
+    mesh.submit(2);
+    ASSERT_TRUE(mesh.run_until(15s, [&] { return mesh.status(0).view > view; }));
+    EXPECT_LT(mesh.status(0).sources.size(), 3U);
+}
+
 TEST_F(OrderConsoles, ARestartedConsoleStampsNothingAgainBeforeItHasReachedTheCut) {
     mesh[1].uptake = {.parcels = 0, .checkpoint = 0};
     mesh.submit(0);
