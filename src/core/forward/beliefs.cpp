@@ -46,6 +46,8 @@ constexpr float plea_tie_deficit = 0.8F;
 constexpr Duration doubt_time = 1500ms;
 constexpr float need_min = 0.25F;
 constexpr int mixed_batches_max = 3;
+// A symbol also mixes the batches in between, and with more of those no recipe would reach the last one.
+constexpr Batch mixed_span_max = 8;
 // Under heavy load some symbols go to any open batch, so that no wrong belief can starve one.
 constexpr double exploring_share = 0.02;
 
@@ -105,10 +107,13 @@ void Beliefs::hear_report(Instant now, NeighbourIndex neighbour, const Report& r
     }
     for (auto solved = ranks_.lower_bound(report.first_open());
          report.plea == 0 && solved != ranks_.end() && solved->first < report.first_listed(); ++solved) {
-        solved->second[neighbour] = static_cast<float>(stock.rank(solved->first));
+        // A batch of which it has no row at all is passed over too.
+        if (float& believed = solved->second[neighbour]; believed > 0) {
+            believed = static_cast<float>(stock.rank(solved->first));
+        }
     }
     bool is_explained = heavy;
-    for (const auto& [batch, rank] : report.ranks) {
+    for (const auto& [batch, rank, outline] : report.ranks) {
         const auto mine = static_cast<float>(stock.rank(batch));
         auto believed = static_cast<float>(rank);
         // Its lead may be in rows other than those that I shall get next. Under heavy load it gets those too.
@@ -128,12 +133,30 @@ void Beliefs::hear_report(Instant now, NeighbourIndex neighbour, const Report& r
         shelf != stock.shelves().end() && now - shelf->second.passed.value_or(now) > straggling_time) {
         straggler_heard_ = now;
     }
-    // A plea that no rank explains is for a row that equal ranks hide.
-    if (report.plea == plea_max && !report.ranks.empty() && !is_explained) {
-        const Batch batch = report.ranks.front().batch;
-        float& believed = ranks_[batch][neighbour];
-        believed = std::min(believed, static_cast<float>(stock.rank(batch)) - plea_tie_deficit);
+    // A plea that no rank explains is for a row that equal ranks hide. A survey shows such rows itself.
+    if (report.plea == plea_max && !report.ranks.empty() && !is_explained && !report.survey) {
+        suspect_hidden_row(neighbour, report.ranks.front().batch, stock);
     }
+}
+
+void Beliefs::compare_outlines(NeighbourIndex neighbour, const Report& report, Slot slot, const Stock& stock,
+                               Batch first_open) {
+    if (!report.is_pleading_survey()) {
+        return;
+    }
+    for (const auto& [batch, rank, outline] : report.ranks) {
+        // Its further rows are void if this node holds the batch, and then no plea of mine evens them out.
+        const int mine = stock.rank(batch);
+        const bool is_tie = rank == mine || (rank > mine && mine > 0 && batch < first_open);
+        if (is_tie && stock.outline(batch, slot) != outline) {
+            suspect_hidden_row(neighbour, batch, stock);
+        }
+    }
+}
+
+void Beliefs::suspect_hidden_row(NeighbourIndex neighbour, Batch batch, const Stock& stock) {
+    float& believed = ranks_[batch][neighbour];
+    believed = std::min(believed, static_cast<float>(stock.rank(batch)) - plea_tie_deficit);
 }
 
 void Beliefs::raise(const PerNeighbour<float>& chances, std::size_t count, BatchRange batches,
@@ -226,6 +249,9 @@ Offer Beliefs::best_mix(Instant now, std::span<const float> weights, const Stock
     PerNeighbour<float> deficits{};
     int needed_batches = 0;
     for (const auto& [batch, shelf] : stock.shelves()) {
+        if (offer.batches && batch >= offer.batches->first + mixed_span_max) {
+            break;
+        }
         const PerNeighbour<float>& ranks = ranks_[batch];
         PerNeighbour<float> here{};
         float need = 0;

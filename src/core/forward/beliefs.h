@@ -19,6 +19,9 @@ public:
     void retire(Batch floor);
     void hear_report(Instant now, NeighbourIndex neighbour, const Report& report, std::span<const Term> terms,
                      const Stock& stock, bool heavy);
+    // Finds the batches in which the equal ranks of that report, sent in `slot`, hide a row.
+    void compare_outlines(NeighbourIndex neighbour, const Report& report, Slot slot, const Stock& stock,
+                          Batch first_open);
     // A neighbour sent a mix of these batches. Its report, already heard, says how much it had.
     // `busy_slot` is the frame's slot, if the load is such that all its owners used it.
     void expect_heard(const Neighbours& neighbours, NeighbourIndex sender, BatchRange batches,
@@ -51,6 +54,7 @@ private:
         int plea = 0;
     };
 
+    void suspect_hidden_row(NeighbourIndex neighbour, Batch batch, const Stock& stock);
     void raise(const PerNeighbour<float>& chances, std::size_t count, BatchRange batches, const Stock& stock,
                std::optional<NeighbourIndex> sender);
     // Each takes how much every neighbour counts.

@@ -174,6 +174,8 @@ bool Live::hear(Instant now, Incoming& frame) {
 
     admission_.hear_backlog(frame.origin.slot, report.backlog);
     beliefs_.hear_report(now, frame.heard.index, report, span_of(terms), stock_, gauge_.is_heavy());
+    beliefs_.compare_outlines(frame.heard.index, report, frame.origin.slot, stock_,
+                              batch_of(order_.marks().holding.through + 1));
     shortfall_.hear_report(now, report, stock_, order_.marks());
     if (!terms.empty()) {
         const BatchRange batches{PieceName::of(terms.front().column).batch,
@@ -285,7 +287,7 @@ Report Live::report(Instant now, Slot slot) {
     const Stock::Shelves& shelves = stock_.shelves();
     const auto open_batches =
         static_cast<std::size_t>(shelves.end() - shelves.lower_bound(report.first_open()));
-    if (report.plea > 0 && open_batches > ranks_max && shortfall_.is_stuck(now)) {
+    if (report.plea > 0 && open_batches > 0 && shortfall_.is_stuck(now)) {
         report.survey = std::max(next_survey_, report.first_open());
     } else if (report.plea == 0 && open_batches > ranks_max) {
         report.survey = past_solved(shelves, report.first_open(), random_);
@@ -293,10 +295,11 @@ Report Live::report(Instant now, Slot slot) {
     for (auto shelf = shelves.lower_bound(report.first_listed()); shelf != shelves.end() && !report.is_full();
          ++shelf) {
         if (shelf->second.rank > 0) {
-            report.ranks.push_back({shelf->first, shelf->second.rank});
+            const unsigned outline = report.is_pleading_survey() ? stock_.outline(shelf->first, slot) : 0;
+            report.ranks.push_back({shelf->first, shelf->second.rank, outline});
         }
     }
-    if (report.survey && report.plea > 0) {
+    if (report.is_pleading_survey()) {
         next_survey_ = report.is_full() ? report.ranks.back().batch + 1 : 0;
         if (report.is_full()) {
             shortfall_.plead_on();

@@ -42,7 +42,7 @@ void Shortfall::Lag::see(Instant now, std::uint64_t theirs, std::uint64_t mine) 
 }
 
 void Shortfall::hear_report(Instant now, const Report& theirs, const Stock& stock, const Marks& marks) {
-    for (const auto& [batch, rank] : theirs.ranks) {
+    for (const auto& [batch, rank, outline] : theirs.ranks) {
         if (batch >= batch_of(marks.holding.through + 1)) {
             ranks_[batch].see(now, rank, stock.rank(batch));
         }

@@ -184,6 +184,18 @@ int Stock::rank(Batch batch) const {
     return shelf == shelves_.end() ? 0 : shelf->second.rank;
 }
 
+// The rows are fully reduced, so two nodes that know the same have the same rows.
+unsigned Stock::outline(Batch batch, Slot slot) const {
+    auto hash = static_cast<std::uint64_t>(slot);
+    const auto end = decoder_.rows().lower_bound(PieceName{batch + 1}.column());
+    for (auto row = decoder_.rows().lower_bound(PieceName{batch}.column()); row != end; ++row) {
+        for (const Term& term : row->second.terms) {
+            hash = Random{Seed{hash + term.column}}.next() + term.factor;
+        }
+    }
+    return hash % (1U << outline_bits);
+}
+
 int Stock::width_after(Batch batch) const {
     int width = 0;
     for (auto shelf = shelves_.upper_bound(batch); shelf != shelves_.end(); ++shelf) {

@@ -40,6 +40,9 @@ public:
 
     [[nodiscard]] const Shelves& shelves() const { return shelves_; }
     [[nodiscard]] int rank(Batch batch) const;
+    // A short hash of a batch's rows. Each slot salts it anew, so rows that differ do not look alike for
+    // long.
+    [[nodiscard]] unsigned outline(Batch batch, Slot slot) const;
     // The rows of a batch whose pivots are not among `terms`.
     [[nodiscard]] int pivots_outside(Batch batch, std::span<const Term> terms) const;
     [[nodiscard]] int width_after(Batch batch) const;

@@ -38,9 +38,12 @@ void write_report(BitWriter& out, const Origin& origin, const Report& report) {
         out.bits(report.ranks.size(), small_bits);
     }
     Batch next = report.first_listed();
-    for (const auto& [batch, rank] : report.ranks) {
+    for (const auto& [batch, rank, outline] : report.ranks) {
         out.number(batch - next);
         out.number(rank - 1, count_order + 1);
+        if (report.is_pleading_survey()) {
+            out.bits(outline, outline_bits);
+        }
         next = batch + 1;
     }
     out.number(report.backlog / backlog_step, count_order);
@@ -62,7 +65,9 @@ Report read_report(BitReader& in, const Origin& origin, std::uint64_t frontier_p
     for (auto left = report.survey ? in.number_up_to(survey_ranks_max) : in.bits(small_bits); left > 0;
          --left) {
         const Batch batch = next + static_cast<Batch>(in.number_up_to(stamp_gap_max / batch_stamps));
-        report.ranks.push_back({batch, static_cast<int>(in.number_up_to(count_max, count_order + 1)) + 1});
+        const int rank = static_cast<int>(in.number_up_to(count_max, count_order + 1)) + 1;
+        const auto outline = static_cast<unsigned>(report.is_pleading_survey() ? in.bits(outline_bits) : 0);
+        report.ranks.push_back({batch, rank, outline});
         next = batch + 1;
     }
     report.backlog = static_cast<int>(in.number_up_to(count_max, count_order)) * backlog_step;

@@ -13,11 +13,13 @@ namespace emberline {
 struct BatchRank {
     Batch batch = 0;
     int rank = 0;
+    unsigned outline = 0;  // in a pleading survey: a hash that tells apart equal ranks with different rows
     bool operator==(const BatchRank&) const = default;
 };
 
 inline constexpr std::size_t ranks_max = 3;
 inline constexpr std::size_t survey_ranks_max = 12;
+inline constexpr unsigned outline_bits = 4;
 inline constexpr int plea_max = 3;
 inline constexpr int backlog_step = 4;
 
@@ -34,8 +36,9 @@ struct Report {
 
     [[nodiscard]] Batch first_open() const { return batch_of(holding.through + 1); }
     [[nodiscard]] Batch first_listed() const { return survey.value_or(first_open()); }
+    [[nodiscard]] bool is_pleading_survey() const { return survey && plea > 0; }
     [[nodiscard]] bool is_full() const {
-        return ranks.size() == (survey && plea > 0 ? survey_ranks_max : ranks_max);
+        return ranks.size() == (is_pleading_survey() ? survey_ranks_max : ranks_max);
     }
 };
 

@@ -142,6 +142,62 @@ TEST_F(BeliefsTest, AStragglerIsOneThatStillLacksWhatWasDeliveredAWhileAgo) {
     EXPECT_FALSE(beliefs.has_straggler(now + 2s));
 }
 
+// A neighbour that has long been cut off, and whose holding is stuck at the older batch.
+struct SurveyTest : BeliefsTest {
+    static constexpr Batch far = 50;
+
+    void hear_survey(Slot slot = 0) {
+        Report survey{.holding = stuck_at, .plea = plea_max, .survey = older};
+        for (const auto& [batch, shelf] : theirs.shelves()) {
+            survey.ranks.push_back({batch, shelf.rank, theirs.outline(batch, slot)});
+        }
+        beliefs.hear_report(now, neighbour, survey, {}, stock, heavy);
+        beliefs.compare_outlines(neighbour, survey, slot, stock, far + 1);
+    }
+
+    std::optional<std::pair<Batch, Batch>> offered() {
+        const auto batches = offer().batches;
+        return batches ? std::optional{std::pair{batches->first, batches->last}} : std::nullopt;
+    }
+
+    NeighbourIndex neighbour = add_neighbour();
+    Tally stuck_at{older * batch_stamps - 1, 0};
+    Stock theirs = stock;
+};
+
+TEST_F(SurveyTest, EqualRowsDrawNoAnswer) {
+    hear_survey();
+    EXPECT_FALSE(offered());
+}
+
+TEST_F(SurveyTest, EqualRanksWithDifferentRowsAreFoundInAnyBatch) {
+    stock_up(stock, now, far, 0, 1);
+    stock_up(theirs, now, far, 1, 1);
+    hear_survey();
+    EXPECT_EQ(offered(), std::pair(far, far));
+}
+
+TEST_F(SurveyTest, VoidRowsDoNotHideALack) {
+    stock_up(stock, now, far, 0, 1);
+    stock_up(theirs, now, far, 1, 4);
+    hear_survey();
+    EXPECT_EQ(offered(), std::pair(far, far));
+}
+
+TEST_F(SurveyTest, LacksFarApartAreServedOneAfterTheOther) {
+    stock_up(stock, now, newer, 1, 1);
+    stock_up(stock, now, far, 0, 1);
+    hear_survey();
+    EXPECT_EQ(offered(), std::pair(newer, newer));
+}
+
+TEST_F(SurveyTest, ABatchThatItNeverHeardOfIsNotTakenForSolved) {
+    stock_up(stock, now, far, 0, 1);
+    hear_survey();
+    beliefs.hear_report(now, neighbour, {.holding = stuck_at, .survey = far + 1}, {}, stock, heavy);
+    EXPECT_EQ(offered(), std::pair(far, far));
+}
+
 TEST_F(BeliefsTest, ABatchIsUnsharedUntilSomeNeighbourHasAllOfIt) {
     const NeighbourIndex neighbour = add_neighbour();
     report(neighbour, older, width - 2);
