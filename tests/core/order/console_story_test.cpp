@@ -80,22 +80,28 @@ TEST_F(OrderConsoles, APatientLeaderDropsTheConsoleThatTheOthersFrozeFor) {
 
 TEST_F(OrderConsoles, AForcedEndDropsASourceEvenIfItsAccusersDisagree) {
     constexpr std::size_t leader = 4;
-    // One slow parcel makes the leader more patient than the rest.
+    constexpr std::size_t consoles = 3;
+    const auto all_submit = [&] {
+        for (std::size_t console = 0; console < consoles; ++console) {
+            mesh.submit(console);
+        }
+    };
+    // Slow parcels make the leader more patient than the rest.
     mesh.run_for(3s);
-    mesh[leader].uptake = {.checkpoint = 0, .lost_lane = 1};
-    mesh.submit(1);
-    stall_during(3600ms);
+    mesh[leader].uptake = {.parcels = 0, .checkpoint = 0};
+    all_submit();
+    mesh.run_for(3600ms);
     mesh[leader].uptake = {};
-    stall_during(1s);
+    mesh.run_for(2s);
 
     const ViewNumber view = mesh.status(0).view;
     for (std::size_t node = 0; node < mesh.size(); ++node) {
-        mesh[node].uptake.lost_lane = 1 + node % 2;
+        mesh[node].uptake.lost_lane = node % consoles;
     }
-    mesh.submit(1);
-    mesh.submit(2);
+    mesh[leader].uptake.parcels = 0;
+    all_submit();
     ASSERT_TRUE(mesh.run_until(15s, [&] { return mesh.status(0).view > view; }));
-    EXPECT_LT(mesh.status(0).sources.size(), 3U);
+    EXPECT_LT(mesh.status(0).sources.size(), consoles);
 }
 
 TEST_F(OrderConsoles, ARestartedConsoleStampsNothingAgainBeforeItHasReachedTheCut) {

@@ -136,14 +136,14 @@ TEST(Notices, VotesSpreadWhenDigestsClashInAQuietMesh) {
     EXPECT_TRUE(mesh.run_until_all(300s, holds_count(2)));
 }
 
-TEST(Notices, TriesThatFailedOnAOneWayLinkDoNotHoldAVoteBack) {
+TEST(Notices, MinutesOfFailedTriesDoNotHoldAVoteBack) {
     for (std::uint64_t seed = 1; seed <= 20; ++seed) {
         RepairMesh mesh(2, 1, Seed{seed});
-        mesh.set_hello_interval(5s);
-        mesh.set_deaf(1, true);
+        mesh.set_hello_interval(2s);
+        mesh.node(1).refuses_notices = true;
         mesh.node(0).notices.post(notice(Topic::promise, 1, 40));
         mesh.run_for(300s);
-        mesh.set_deaf(1, false);
+        mesh.node(1).refuses_notices = false;
         EXPECT_TRUE(mesh.run_until_all(40s, holds_count(1))) << seed;
     }
 }
