@@ -125,5 +125,20 @@ TEST(CatchUpStory, ARegionRefillsALargeBacklogAtTwelveASecondUnderLiveTraffic) {
     EXPECT_GE(static_cast<double>(heal.backlog) / heal.catch_up, 12);
 }
 
+std::vector<NodeId> every_fourth_relay() {
+    std::vector<NodeId> relays = nodes(13, 100);
+    std::erase_if(relays, [](NodeId relay) { return static_cast<int>(relay) % 4 != 0; });
+    return relays;
+}
+
+TEST(CatchUpStory, AQuarterOfTheFieldRefillsEmptyDisksWithoutHoldingUpTheOrder) {
+    Scenario scenario = incident_field();
+    add_load(scenario, nodes(1, 12), 10, 0s, 80s);
+    add_fault(scenario, FaultKind::wipe, every_fourth_relay(), 40s, 45s);
+    const RunReport report = play(scenario, 110s);
+    EXPECT_LE(report.stall, 2);
+    EXPECT_LE(report.accepted.p99, 3);
+}
+
 }  // namespace
 }  // namespace emberline

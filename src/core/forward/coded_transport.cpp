@@ -37,7 +37,7 @@ public:
           presence_(context.now, context.config.role == Role::console, random_.split(),
                     keepsake_.last() ? std::optional{keepsake_.last()->duty} : std::nullopt),
           live_(context, link_.neighbours(), random_.split()),
-          repair_(context) {
+          repair_(context, &link_.neighbours()) {
         link_.neighbours().remember(keepsake_.last().value_or(Hello{}).links);
         on_change(context.now);
     }
@@ -71,6 +71,8 @@ public:
             live_.courier().porter().on_send_skipped();
         } else if (sent_ == FrameKind::hello) {
             presence_.on_carrier_busy(now);
+        } else if (sent_ == FrameKind::repair) {
+            repair_.on_send_skipped(now);
         }
         plan(now);
     }
@@ -150,6 +152,7 @@ private:
         const NodeId sender = frame.origin.node;
         presence_.on_heard(now);
         live_.note_frame(frame.heard);
+        repair_.count_frames(now, frame.heard.frames);
         repair_.hear_standing(now, sender,
                               {frame.origin.view, frame.head.frontier_parcels, frame.head.notices});
         if (frame.head.kind == FrameKind::repair) {
@@ -209,7 +212,7 @@ private:
 
     std::optional<Send> use_others_slot(Instant now, Slot slot) {
         if (is_due(now, repair_.stray_due()) && repair_.poll(now) != Urgency::none) {
-            return repair(now, slot, 0);
+            return stray_request(now, slot);
         }
         if (light_ && is_due(now, live_.next_stray_plea()) && random_.chance(stray_plea_chance)) {
             return stray_plea(now, slot);
@@ -229,7 +232,8 @@ private:
         presence_.set_refilling(log_.first_gap().has_value());
         presence_.tend(now, link_.neighbours(), live_.load(now));
         repair_.set_forwarder(presence_.duty().forwarder);
-        repair_.set_room(live_.has_room(now) && !is_strained(slot));
+        const Room room = live_.has_room(now) ? Room::ample : Room::little;
+        repair_.set_room(is_strained(slot) ? Room::none : room);
     }
 
     std::optional<Send> use_own_slot(Instant now, Slot slot, bool hello_due) {
@@ -333,6 +337,15 @@ private:
         BitWriter out = begin_frame(FrameKind::repair, delay_steps);
         const Purpose purpose = repair_.compose(now, out);
         return {link_.seal(origin_at(slot), delay_steps, out.bytes(), true), purpose};
+    }
+
+    // In a slot that is in use nearby it would only spoil a frame, and be lost itself.
+    Send stray_request(Instant now, Slot slot) {
+        BitWriter out = begin_frame(FrameKind::repair, 1);
+        repair_.compose_request(now, out);
+        Send send{link_.seal(origin_at(slot), 1, out.bytes(), true), Purpose::request};
+        send.transmission.only_if_clear = true;
+        return send;
     }
 
     Send live(Instant now, Slot slot, std::optional<BatchRange> batches) {

@@ -24,6 +24,8 @@ constexpr Duration patience = 2500ms;
 constexpr std::uint64_t unknown_parcels_max = 4;
 // Likewise one that has just heard nothing for a while, and lags by more than a usual step.
 constexpr std::uint64_t deaf_lag_parcels = 12;
+// A node that has just booted has lost its rows, and its neighbours have dropped theirs: any lag is a cut.
+constexpr Duration waking_time = 4s;
 constexpr Duration request_delay_max = 150ms;
 // In a busy mesh only about one request in three arrives.
 constexpr Backoff retry{.first = 120ms, .quick_tries = 24, .longest = 2s};
@@ -71,10 +73,11 @@ Checkpoints::Checkpoints(const TransportContext& context, Seed seed)
       ours_{order_.lineup().number, order_.marks().frontier.parcels},
       moved_(context.now - live_reach),
       progressed_(moved_),
-      heard_(context.now),
+      heard_(moved_),
       unhindered_(context.now),
       cut_ended_(moved_),
-      quiet_until_(context.now) {}
+      quiet_until_(context.now),
+      booted_(context.now) {}
 
 void Checkpoints::follow(Instant now, const Standing& ours) {
     const bool moved = ours.frontier_parcels != ours_.frontier_parcels;
@@ -141,7 +144,8 @@ bool Checkpoints::hear_standing(Instant now, NodeId neighbour, const Standing& t
 
 bool Checkpoints::shows_cut(Instant now, const Standing& theirs) const {
     if (now - cut_ended_ < patience) {
-        return theirs.frontier_parcels > ours_.frontier_parcels + deaf_lag_parcels;
+        return theirs.frontier_parcels >
+               ours_.frontier_parcels + (now - booted_ < waking_time ? 0 : deaf_lag_parcels);
     }
     // A stall also keeps a frontier still, but then a node knows of the parcels that wait.
     return now - moved_ >= live_reach &&
@@ -180,6 +184,11 @@ void Checkpoints::compose_request(Instant now, BitWriter& out) {
     out.bits(tip.hash, hash_bits);
     out.bits(begun != nullptr ? begun->blob.id() : 0, blob_id_bits);
     out.number(begun != nullptr ? begun->blob.missing() : 0);
+}
+
+void Checkpoints::on_request_skipped(Instant now) {
+    tries_ -= std::min(tries_, 1U);
+    quiet_until_ = now;
 }
 
 void Checkpoints::hear_request(Instant now, NodeId neighbour, const Standing& theirs, BitReader& in) {

@@ -30,6 +30,7 @@ public:
     [[nodiscard]] bool is_awaited() const;
     [[nodiscard]] std::optional<Instant> request_due() const;
     void compose_request(Instant now, BitWriter& out);
+    void on_request_skipped(Instant now);
     [[nodiscard]] bool owes_symbol(Instant now) const;
     void compose_symbol(Instant now, BitWriter& out);
 
@@ -76,6 +77,7 @@ private:
     unsigned tries_ = 0;
     Instant quiet_until_;
     std::list<Transfer> transfers_;  // oldest first
+    Instant booted_;
     bool waiting_ = false;
     bool slow_ = false;
 };

@@ -10,9 +10,12 @@ namespace {
 constexpr unsigned block_order = 8;
 // A smaller gap is closed before a booking would pay, and does not justify slowing live traffic.
 constexpr int booking_entries_min = 24;
-
-// A refill longer than this lasts too long to go before live traffic: the region would fall behind again.
-constexpr int sprint_entries_max = 64;
+// A symbol that is less likely than this to arrive can wait for a better slot.
+constexpr double short_value_min = 0.2;
+constexpr double long_value_min = 0.3;
+// However full the air, a long refill creeps on: it sends a symbol when it has heard none for this long.
+constexpr Duration symbol_gap_max = std::chrono::milliseconds{300};
+constexpr std::size_t rider_flag_bits = 3;
 
 }  // namespace
 
@@ -25,7 +28,7 @@ void Refill::follow_log(Instant now) {
 void Refill::take_wants(Instant now, NodeId neighbour, BitReader& in, LogIndex base) {
     if (const Wants wants = read_wants(in, base); in.ok()) {
         server_.hear_wants(now, neighbour, wants);
-        fetcher_.hear_wants(now, wants);
+        fetcher_.hear_wants(now, neighbour, wants);
     }
 }
 
@@ -38,7 +41,10 @@ void Refill::hear_wants(Instant now, NodeId neighbour, BitReader& in) {
 }
 
 bool Refill::wants_booking(Instant now) const {
-    if (!booking_.has_host(now) || fetcher_.has_company(now)) {
+    // Those who join near a long booking's end are the neighbours that it has held back.
+    const bool is_finishing =
+        booking_.is_client(now) && fetcher_.is_long() && fetcher_.gap_entries() <= short_refill_entries_max;
+    if (!booking_.has_host(now) || (fetcher_.has_company(now) && !is_finishing)) {
         return false;
     }
     return booking_.is_client(now) ? fetcher_.gap_entries() > 0
@@ -50,14 +56,19 @@ bool Refill::speaks_in_booking(Instant now) const {
 }
 
 SlotUse Refill::use_of(Instant now, Stamp slot) {
+    reports_in_this_slot_ = false;
+    if (server_.has_offer(now)) {
+        airspace_.enter(now, slot);
+    }
     if (!booking_.stands(now) && wants_booking(now)) {
         booking_.renew(now, true);
     }
     // A node that was deaf cannot know the load, so its neighbours judge for themselves.
-    if (!has_room_ && !booking_.is_client(now)) {
+    if (!has_room() && !booking_.is_client(now)) {
         return SlotUse::as_usual;
     }
     const SlotUse use = booking_.use_of(now, slot);
+    reports_in_this_slot_ = use == SlotUse::repair && booking_.is_client(now);
     if (use != SlotUse::repair || !booking_.is_host(now)) {
         return use;
     }
@@ -73,11 +84,24 @@ Urgency Refill::urgency(Instant now) {
         return Urgency::none;
     }
     // The slots that a booking leaves are for live traffic.
-    if (booking_.stands(now) && has_room_) {
+    if (booking_.stands(now) && has_room()) {
         return Urgency::spare;
     }
-    return has_room_ && fetcher_.gap_entries() <= sprint_entries_max ? Urgency::pressing
-                                                                     : Urgency::background;
+    const RefillServer::Value value = server_.value();
+    if (value.in_short_refills > short_value_min) {
+        // A node whose own refill is long would fall behind live traffic again.
+        return has_room() && !fetcher_.is_long() ? Urgency::pressing : Urgency::background;
+    }
+    if (value.all < long_value_min) {
+        return Urgency::none;
+    }
+    if (now - last_symbol_ > symbol_gap_max) {
+        return Urgency::background;
+    }
+    if (value.all < airspace_.price()) {
+        return Urgency::none;
+    }
+    return has_room() ? Urgency::background : Urgency::spare;
 }
 
 void Refill::compose_wants(Instant now, BitWriter& out) {
@@ -91,33 +115,44 @@ void Refill::compose_wants(Instant now, BitWriter& out) {
     fetcher_.on_reported(now);
 }
 
-void Refill::hear_rider(Instant now, NodeId neighbour, BitReader& in, LogIndex base) {
+void Refill::hear_rider(Instant now, NodeId neighbour, BitReader& in, BlockNumber block) {
     if (!in.flag()) {
         return;
     }
     const bool can_host = in.flag();
-    take_wants(now, neighbour, in, base);
+    const bool is_shared = in.flag();
+    take_wants(now, neighbour, in, index_of(block, 0));
     if (can_host && in.ok()) {
         booking_.hear_server(now, neighbour);
     }
+    if (is_shared && in.ok() && fetcher_.block(block) != nullptr) {
+        fetcher_.note_company(now);
+    }
 }
 
-void Refill::write_rider(Instant now, BitWriter& out, LogIndex base, std::size_t room_bits) {
+void Refill::write_rider(Instant now, BitWriter& out, std::size_t room_bits, const RefillSymbol* symbol) {
+    const LogIndex base = symbol != nullptr ? index_of(symbol->block, 0) : 0;
     Wants wants = fetcher_.wants();
     const auto fits = [&] {
         BitWriter trial;
         write_wants(trial, wants, base);
-        return 2 + trial.bit_count() <= room_bits;
+        return rider_flag_bits + trial.bit_count() <= room_bits;
     };
     while (wants.blocks.size() > 1 && !fits()) {
         wants.drop_last_block();
     }
     const bool rides = fits();
     out.flag(rides);
-    if (rides) {
-        out.flag(has_room_ &&
-                 (wants.blocks.empty() || (base > 0 && wants.range.first > base + block_entries)));
-        write_wants(out, wants, base);
+    if (!rides) {
+        return;
+    }
+    // Only a node that has begun to serve can tell whether it has more than one client.
+    out.flag(symbol != nullptr && has_room() &&
+             (wants.blocks.empty() || wants.range.first > base + block_entries));
+    out.flag(symbol != nullptr && symbol->is_shared);
+    write_wants(out, wants, base);
+    // Some neighbours never hear our own slots. Over a long refill they would all run dry.
+    if (!fetcher_.is_long()) {
         fetcher_.on_reported(now);
     }
 }
@@ -125,11 +160,12 @@ void Refill::write_rider(Instant now, BitWriter& out, LogIndex base, std::size_t
 void Refill::hear_symbol(Instant now, NodeId neighbour, BitReader& in) {
     const BlockNumber block = in.number_up_to(block_of(refill_index_max), block_order);
     const auto layer = static_cast<Layer>(in.number_up_to(layer_max));
-    hear_rider(now, neighbour, in, index_of(block, 0));
+    hear_rider(now, neighbour, in, block);
     Combination symbol = read_symbol(in, refill_shape);
     if (!in.ok()) {
         return;
     }
+    last_symbol_ = now;
     if (fetcher_.hear_symbol(now, block, layer, std::move(symbol))) {
         server_.reconsider();
     } else {
@@ -139,12 +175,12 @@ void Refill::hear_symbol(Instant now, NodeId neighbour, BitReader& in) {
 
 void Refill::compose_symbol(Instant now, BitWriter& out) {
     const RefillSymbol symbol = server_.take_symbol();
+    last_symbol_ = now;
     const std::size_t end_bit = message_end_bit(out);
     write_kind(out, MessageKind::refill_symbol);
     out.number(symbol.block, block_order);
     out.number(symbol.layer);
-    write_rider(now, out, index_of(symbol.block, 0),
-                end_bit - out.bit_count() - symbol_bits(symbol.combination, refill_shape));
+    write_rider(now, out, end_bit - out.bit_count() - symbol_bits(symbol.combination, refill_shape), &symbol);
     write_symbol(out, symbol.combination, refill_shape);
 }
 

@@ -16,8 +16,15 @@ constexpr Duration first_report_delay_max = 100ms;
 constexpr Duration report_interval = 150ms;
 // Among others that refill, symbols flow anyway, and only a lull in them calls for a report.
 constexpr Backoff lull{.first = 400ms};
+// But a trickle from one neighbour must not keep the others ignorant.
+constexpr Duration short_report_gap_max = 500ms;
+constexpr Duration long_report_gap_max = 1500ms;
 constexpr Duration company_lifetime = 3s;
 constexpr Backoff retry{.first = 300ms, .quick_tries = 6, .longest = 20s};
+// While some neighbour has not said that it lacks the same, asking will work in the end.
+constexpr Backoff hopeful_retry{.first = retry.first, .quick_tries = retry.quick_tries, .longest = 2s};
+constexpr Duration hope_lifetime = 60s;
+constexpr std::size_t fellows_max = 32;
 // A neighbour that lacks the same has asked for both of us, and will pass on what it gets.
 constexpr Backoff deference{.first = 1s};
 constexpr Duration deference_max = 3s;
@@ -30,6 +37,8 @@ bool RefillFetcher::follow_log(Instant now) {
         return false;
     }
     gap_ = gap;
+    fellows_.clear();
+    is_long_ = gap_ && (is_long_ || gap_entries() > short_refill_entries_max);
     plan_blocks();
     if (!gap_) {
         report_due_.reset();
@@ -65,7 +74,11 @@ void RefillFetcher::plan_blocks() {
 
 bool RefillFetcher::hear_symbol(Instant now, BlockNumber block, Layer layer, Combination symbol) {
     const auto found = blocks_.find(block);
-    if (found == blocks_.end() || !found->second.add(log_, layer, std::move(symbol))) {
+    if (found == blocks_.end()) {
+        return false;
+    }
+    if (!found->second.add(log_, layer, std::move(symbol))) {
+        plan_blocks();  // reading an entry to take it out of the mix may have shown it to be damaged
         return false;
     }
     if (found->second.wanted().none()) {
@@ -79,19 +92,30 @@ bool RefillFetcher::hear_symbol(Instant now, BlockNumber block, Layer layer, Com
     if (!gap_) {
         report_due_.reset();
     } else if (has_company(now)) {
-        report_due_ = now + lull.after(0, random_);
+        report_due_ = std::min(now + lull.after(0, random_),
+                               reported_ + (is_long_ ? long_report_gap_max : short_report_gap_max));
     } else {
         report_due_ = earliest({report_due_, now + report_interval});
     }
     return true;
 }
 
-void RefillFetcher::hear_wants(Instant now, const Wants& theirs) {
+void RefillFetcher::hear_peer(Instant now, NodeId neighbour) {
+    if (report_due_ && !fellows_.contains(neighbour)) {
+        hopeful_until_ = now + hope_lifetime;
+        report_due_ = std::min(*report_due_, now + deference_max + hopeful_retry.longest);
+    }
+}
+
+void RefillFetcher::hear_wants(Instant now, NodeId neighbour, const Wants& theirs) {
     // A neighbour that lacks only later entries is no company: what it fetches is of no use to us yet.
     if (theirs.blocks.empty() || (!blocks_.empty() && theirs.first_block() > blocks_.rbegin()->first)) {
         return;
     }
-    company_until_ = now + company_lifetime;
+    note_company(now);
+    if (gap_ && theirs.range.first <= gap_->first && fellows_.size() < fellows_max) {
+        fellows_.insert(neighbour);
+    }
     if (!report_due_ || has_news_ || blocks_.empty()) {
         return;
     }
@@ -105,6 +129,10 @@ void RefillFetcher::hear_wants(Instant now, const Wants& theirs) {
     }
 }
 
+void RefillFetcher::note_company(Instant now) {
+    company_until_ = now + company_lifetime;
+}
+
 const RefillBlock* RefillFetcher::block(BlockNumber number) const {
     const auto found = blocks_.find(number);
     return found == blocks_.end() ? nullptr : &found->second;
@@ -115,7 +143,7 @@ std::int64_t RefillFetcher::gap_entries() const {
 }
 
 Wants RefillFetcher::wants() const {
-    Wants wants;
+    Wants wants{.is_long = is_long_};
     for (const auto& [number, block] : blocks_) {
         for (Column column = 0; column < block_entries; ++column) {
             if (block.wanted()[column]) {
@@ -138,12 +166,21 @@ void RefillFetcher::on_healed(Instant now) {
     }
 }
 
+void RefillFetcher::on_report_skipped(Instant now) {
+    if (report_due_) {
+        fruitless_reports_ -= std::min(fruitless_reports_, 1U);
+        report_due_ = now;
+    }
+}
+
 void RefillFetcher::on_reported(Instant now) {
+    reported_ = now;
     if (report_due_) {
         const bool was_due = *report_due_ <= now;
         fruitless_reports_ += was_due && !has_news_ ? 1 : 0;
-        const Instant next = now + (has_company(now) && fruitless_reports_ == 0 ? deference : retry)
-                                       .after(fruitless_reports_, random_);
+        const Backoff& again = now < hopeful_until_ ? hopeful_retry : retry;
+        const Backoff& wait = has_company(now) && fruitless_reports_ == 0 ? deference : again;
+        const Instant next = now + wait.after(fruitless_reports_, random_);
         report_due_ = has_news_ && !has_company(now) ? next : std::max(*report_due_, next);
         has_news_ = false;
     }

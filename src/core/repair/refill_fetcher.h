@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "core/repair/wants.h"
 
@@ -15,17 +16,22 @@ public:
     bool follow_log(Instant now);
     // True if it told us something new.
     bool hear_symbol(Instant now, BlockNumber block, Layer layer, Combination symbol);
-    void hear_wants(Instant now, const Wants& theirs);
+    void hear_wants(Instant now, NodeId neighbour, const Wants& theirs);
+    void hear_peer(Instant now, NodeId neighbour);
+    // A node within two hops wants what we do.
+    void note_company(Instant now);
 
     [[nodiscard]] const RefillBlock* block(BlockNumber number) const;
     [[nodiscard]] Wants wants() const;
     [[nodiscard]] std::int64_t gap_entries() const;
-    // Whether a neighbour is known to be refilling too.
+    [[nodiscard]] bool is_long() const { return is_long_; }
+    // Whether another node here is known to be refilling too.
     [[nodiscard]] bool has_company(Instant now) const { return company_until_ && now < *company_until_; }
     // When our wants need a frame of their own. They ride on our other repair frames, which puts it off.
     [[nodiscard]] std::optional<Instant> report_due() const { return report_due_; }
 
     void on_reported(Instant now);
+    void on_report_skipped(Instant now);
     void on_healed(Instant now);
 
 private:
@@ -39,7 +45,11 @@ private:
     unsigned fruitless_reports_ = 0;
     std::optional<Instant> company_until_;  // while neighbours are known to be refilling too
     std::optional<Instant> defer_until_;    // the longest that their reports may put ours off
-    bool has_news_ = false;                 // a symbol came since our last report
+    std::set<NodeId> fellows_;              // neighbours that lack the first entry that we do
+    Instant hopeful_until_;
+    Instant reported_;
+    bool is_long_ = false;   // until no gap is left
+    bool has_news_ = false;  // a symbol came since our last report
 };
 
 }  // namespace emberline

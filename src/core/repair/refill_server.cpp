@@ -1,5 +1,9 @@
 #include "core/repair/refill_server.h"
 
+#include <cmath>
+
+#include "core/base/require.h"
+
 namespace emberline {
 
 namespace {
@@ -9,13 +13,20 @@ using namespace std::chrono_literals;
 // Deep in a healed region, a neighbour's one report must last until the entries arrive here.
 constexpr Duration client_lifetime = 10s;
 constexpr std::size_t clients_max = 24;
-// The share of our frames that reach a neighbour.
-constexpr double sent_worth = 0.6;
 // Each frame that we overhear stands for the others that we do not, and that the neighbour may.
-constexpr double overheard_worth = 2.3;
+constexpr double overheard_worth = 1.7;
 constexpr double surplus_min = 0.3;
 // So many neighbours may answer one report at once. A block that lacks fewer symbols gets only some of them.
-constexpr double rival_servers = 6;
+constexpr double rival_servers = 4;
+// Earlier blocks go first, so that a window moves on.
+constexpr double later_block_share = 0.6;
+// A client counts for less with each block that it is ahead of the last, so that they come into step. But
+// one that is far ahead will not be caught up with, and must not wait for that.
+constexpr double leader_share = 0.8;
+constexpr double lead_blocks_max = 4;
+// A node with a short gap is about to deliver again.
+constexpr double short_refill_weight = 8;
+constexpr double luck_min = 0.3;
 // Most symbols mix what all clients lack. The rest suit one alone, whose log may end before the others' do.
 constexpr double shared_symbol_chance = 0.8;
 
@@ -38,7 +49,9 @@ void RefillServer::hear_wants(Instant now, NodeId neighbour, const Wants& wants)
 }
 
 void RefillServer::overhear(NodeId sender, BlockNumber block, Layer layer) {
-    discount(sender, block, layer, overheard_worth);
+    discount(block, layer, [&](NodeId client) {
+        return client != sender && airspace_.may_hear(client, sender) ? overheard_worth : 0;
+    });
 }
 
 void RefillServer::doubt(NodeId neighbour) {
@@ -51,11 +64,11 @@ void RefillServer::doubt(NodeId neighbour) {
     }
 }
 
-void RefillServer::discount(NodeId sender, BlockNumber block, Layer layer, double symbols) {
+void RefillServer::discount(BlockNumber block, Layer layer, const auto& symbols_for) {
     for (auto& [node, client] : clients_) {
         const std::size_t place = block - client.wants.first_block();
-        if (node != sender && place < client.deficits.size() && client.wants.blocks[place].layer == layer) {
-            client.deficits[place] -= symbols;
+        if (place < client.deficits.size() && client.wants.blocks[place].layer == layer) {
+            client.deficits[place] -= symbols_for(node);
             reconsider();
         }
     }
@@ -69,83 +82,116 @@ bool RefillServer::has_offer(Instant now) {
     return !offers_->empty();
 }
 
-std::vector<RefillServer::Offer> RefillServer::find_offers() const {
-    std::vector<Offer> offers;
-    for (const auto& [node, client] : clients_) {
-        for (std::size_t place = 0; place < client.deficits.size(); ++place) {
-            if (client.deficits[place] < surplus_min) {
-                continue;
-            }
-            const BlockNumber block = client.wants.first_block() + place;
-            Offer offer{block, client.wants.blocks[place].layer, columns_in(block, client.wants.range)};
-            const std::size_t we_lack = offer.columns.count() - symbols_held(offer);
-            offer.surplus = client.deficits[place] - static_cast<double>(we_lack);
-            if (offer.surplus >= surplus_min) {
-                offers.push_back(offer);
-            }
+// A client's weight is shared among the blocks that it lacks, so the last symbol of a window gets all of it.
+void RefillServer::add_taker(std::vector<Offer>& offers, NodeId node, const Client& client, double weight) {
+    const Wants& wants = client.wants;
+    std::vector<std::pair<std::size_t, Taker>> takers;
+    double total = 0;
+    for (std::size_t place = 0; place < client.deficits.size(); ++place) {
+        const BlockNumber block = wants.first_block() + place;
+        const EntrySet columns = columns_in(block, wants.range);
+        const double surplus = client.deficits[place] -
+                               static_cast<double>(symbols_lacked(block, wants.blocks[place].layer, columns));
+        if (surplus >= surplus_min) {
+            const double share = std::pow(later_block_share, place) * std::min(1., surplus / rival_servers);
+            takers.push_back({place, {node, columns, surplus, share, wants.is_long}});
+            total += share;
         }
     }
-    std::ranges::sort(offers, {}, [](const Offer& one) {
-        return std::tuple{one.block, one.layer, -one.surplus, one.columns.to_ulong()};
-    });
+    for (auto& [place, taker] : takers) {
+        const BlockNumber block = wants.first_block() + place;
+        const Layer layer = wants.blocks[place].layer;
+        auto offer = std::ranges::find_if(
+            offers, [&](const Offer& one) { return one.block == block && one.layer == layer; });
+        if (offer == offers.end()) {
+            offer = offers.insert(offer, {block, layer, luck_min + (1 - luck_min) * random_.fraction()});
+        }
+        taker.weight *= weight / total;
+        offer->takers.push_back(taker);
+    }
+}
+
+std::vector<RefillServer::Offer> RefillServer::find_offers() {
+    BlockNumber rear = block_of(refill_index_max);
+    for (const auto& [node, client] : clients_) {
+        rear = std::min(rear, client.wants.first_block());
+    }
+    std::vector<Offer> offers;
+    for (const auto& [node, client] : clients_) {
+        const double lead = std::min(lead_blocks_max, static_cast<double>(client.wants.first_block() - rear));
+        add_taker(offers, node, client,
+                  client.wants.is_long ? std::pow(leader_share, lead) : short_refill_weight);
+    }
     return offers;
 }
 
-const Combination* RefillServer::partial_row(const Offer& offer, Column column) const {
-    const RefillBlock* block = fetcher_.block(offer.block);
-    if (block == nullptr || block->layer() != offer.layer) {
+const Combination* RefillServer::partial_row(BlockNumber block, Layer layer, Column column) const {
+    const RefillBlock* ours = fetcher_.block(block);
+    if (ours == nullptr || ours->layer() != layer) {
         return nullptr;
     }
-    const auto row = block->rows().find(column);
-    return row == block->rows().end() ? nullptr : &row->second;
+    const auto row = ours->rows().find(column);
+    return row == ours->rows().end() ? nullptr : &row->second;
 }
 
-std::size_t RefillServer::symbols_held(const Offer& offer) const {
-    std::size_t held = 0;
+std::size_t RefillServer::symbols_lacked(BlockNumber block, Layer layer, EntrySet columns) const {
     for (Column column = 0; column < block_entries; ++column) {
-        if (offer.columns[column] &&
-            (log_.has_entry(index_of(offer.block, column)) || partial_row(offer, column) != nullptr)) {
-            ++held;
-        }
+        columns[column] = columns[column] && !log_.has_entry(index_of(block, column)) &&
+                          partial_row(block, layer, column) == nullptr;
     }
-    return held;
+    return columns.count();
 }
 
-RefillServer::Offer RefillServer::draw_offer(const std::vector<Offer>& offers) {
-    const auto same_symbols = [](const Offer& one, const Offer& other) {
-        return one.block == other.block && one.layer == other.layer;
-    };
-    // The first offer of each block and layer is to the client that lacks most.
-    Offer drawn = offers.front();
-    for (std::size_t i = 0; i < offers.size(); ++i) {
-        if ((i == 0 || !same_symbols(offers[i - 1], offers[i])) &&
-            random_.chance(offers[i].surplus / rival_servers)) {
-            drawn = offers[i];
-            break;
+const RefillServer::Offer& RefillServer::best_offer() const {
+    require(offers_ && !offers_->empty(), "a server is asked for its best offer only while it has one");
+    return *std::ranges::max_element(*offers_, {}, [&](const Offer& offer) {
+        double score = 0;
+        for (const Taker& taker : offer.takers) {
+            score += taker.weight * airspace_.chance_to_reach(taker.node);
         }
+        return score * offer.luck;
+    });
+}
+
+RefillServer::Value RefillServer::value() const {
+    Value value;
+    for (const Taker& taker : best_offer().takers) {
+        const double chance = airspace_.chance_to_reach(taker.node);
+        value.all += chance * std::min(1., taker.surplus);
+        value.in_short_refills += taker.is_long ? 0 : chance;
     }
+    return value;
+}
+
+EntrySet RefillServer::columns_to_mix(const Offer& offer) {
+    EntrySet columns = std::ranges::max(offer.takers, {}, &Taker::surplus).columns;
     if (random_.chance(shared_symbol_chance)) {
-        for (const Offer& other : offers) {
-            drawn.columns |= same_symbols(drawn, other) ? other.columns : EntrySet{};
+        for (const Taker& taker : offer.takers) {
+            columns |= taker.columns;
         }
     }
-    return drawn;
+    return columns;
 }
 
 RefillSymbol RefillServer::take_symbol() {
-    const Offer offer = draw_offer(offers_ ? *offers_ : find_offers());
+    const Offer& offer = best_offer();
     RefillSymbol symbol{offer.block, offer.layer};
+    const EntrySet columns = columns_to_mix(offer);
     for (Column column = 0; column < block_entries; ++column) {
-        if (!offer.columns[column]) {
+        if (!columns[column]) {
             continue;
         }
-        if (const Combination* row = partial_row(offer, column); row != nullptr) {
+        if (const Combination* row = partial_row(offer.block, offer.layer, column); row != nullptr) {
             mix_in(symbol.combination, *row, random_);
         } else if (const auto logged = logged_symbol(log_, index_of(offer.block, column), offer.layer)) {
             mix_in(symbol.combination, *logged, random_);
         }
     }
-    discount(no_node, offer.block, offer.layer, sent_worth);
+    symbol.is_shared =
+        std::ranges::count_if(clients_, [&](const auto& item) {
+            return symbol.block - item.second.wants.first_block() < item.second.deficits.size();
+        }) > 1;
+    discount(symbol.block, symbol.layer, [&](NodeId client) { return airspace_.chance_to_reach(client); });
     return symbol;
 }
 

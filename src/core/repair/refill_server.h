@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/repair/airspace.h"
 #include "core/repair/refill_fetcher.h"
 
 namespace emberline {
@@ -8,14 +9,15 @@ struct RefillSymbol {
     BlockNumber block = 0;
     Layer layer = 0;
     Combination combination;
+    bool is_shared = false;  // several neighbours want its block
 };
 
 // The side of refill that has entries, or symbols of them. It keeps an estimate of what each neighbour still
-// lacks, lowered by what it sends and overhears, and speaks while it has something that one of them has not.
+// lacks, lowered by what it sends and overhears, and offers what would help most in the present slot.
 class RefillServer {
 public:
-    RefillServer(LogFeed& log, const RefillFetcher& fetcher, Seed seed)
-        : log_(log), fetcher_(fetcher), random_(seed) {}
+    RefillServer(LogFeed& log, const RefillFetcher& fetcher, const Airspace& airspace, Seed seed)
+        : log_(log), fetcher_(fetcher), airspace_(airspace), random_(seed) {}
 
     void hear_wants(Instant now, NodeId neighbour, const Wants& wants);
     // Another node sent a symbol that was no news to us.
@@ -25,8 +27,16 @@ public:
     // What we can offer has changed.
     void reconsider() { offers_.reset(); }
 
+    // The neighbours that the next symbol is expected to help.
+    struct Value {
+        double all = 0;
+        double in_short_refills = 0;
+    };
+
     [[nodiscard]] bool has_offer(Instant now);
-    [[nodiscard]] RefillSymbol take_symbol();  // if it has an offer
+    // These two need an offer.
+    [[nodiscard]] Value value() const;
+    [[nodiscard]] RefillSymbol take_symbol();
 
 private:
     struct Client {
@@ -35,24 +45,36 @@ private:
         Instant heard;
     };
 
+    // A client that one block and layer would help.
+    struct Taker {
+        NodeId node{};
+        EntrySet columns;
+        double surplus = 0;  // the symbols that we have and it is thought to lack
+        double weight = 0;
+        bool is_long = false;
+    };
+
     struct Offer {
         BlockNumber block = 0;
         Layer layer = 0;
-        EntrySet columns;
-        double surplus = 0;  // the symbols that we have and the client is thought to lack
+        double luck = 0;  // so that servers that know the same do not all choose the same
+        std::vector<Taker> takers;
     };
 
-    [[nodiscard]] std::vector<Offer> find_offers() const;
-    [[nodiscard]] Offer draw_offer(const std::vector<Offer>& offers);
-    [[nodiscard]] std::size_t symbols_held(const Offer& offer) const;
-    [[nodiscard]] const Combination* partial_row(const Offer& offer, Column column) const;
-    void discount(NodeId sender, BlockNumber block, Layer layer, double symbols);
+    [[nodiscard]] std::vector<Offer> find_offers();
+    void add_taker(std::vector<Offer>& offers, NodeId node, const Client& client, double weight);
+    [[nodiscard]] const Offer& best_offer() const;
+    [[nodiscard]] EntrySet columns_to_mix(const Offer& offer);
+    [[nodiscard]] std::size_t symbols_lacked(BlockNumber block, Layer layer, EntrySet columns) const;
+    [[nodiscard]] const Combination* partial_row(BlockNumber block, Layer layer, Column column) const;
+    void discount(BlockNumber block, Layer layer, const auto& symbols_for);
 
     LogFeed& log_;
     const RefillFetcher& fetcher_;
+    const Airspace& airspace_;
     Random random_;
     std::map<NodeId, Client> clients_;
-    std::optional<std::vector<Offer>> offers_;  // by block; nothing when they need finding again
+    std::optional<std::vector<Offer>> offers_;  // nothing when they need finding again
 };
 
 }  // namespace emberline

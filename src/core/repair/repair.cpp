@@ -18,13 +18,13 @@ constexpr Duration report_grace = std::chrono::milliseconds{300};
 
 class Repair::Parts {
 public:
-    explicit Parts(const TransportContext& context)
+    Parts(const TransportContext& context, const Neighbours* neighbours)
         : order_(context.order),
           seeds_(Seed{~static_cast<std::uint64_t>(context.seed)}),  // apart from the transport's own stream
           gossip_(context.notices, seeds_.split()),
           anti_entropy_(context.config.id, gossip_, seeds_.split()),
           checkpoints_(context, seeds_.split()),
-          refill_(context.config.id, context.log, seeds_),
+          refill_(context.config.id, context.log, neighbours, seeds_),
           now_(context.now) {}
 
     [[nodiscard]] Standing standing() const {
@@ -41,6 +41,9 @@ public:
         sender_ = theirs;
         gossip_.hear_neighbour(now, neighbour);
         anti_entropy_.hear_standing(now, neighbour, theirs);
+        if (theirs.frontier_parcels >= ours_.frontier_parcels) {
+            refill_.hear_peer(now, neighbour);
+        }
         if (checkpoints_.hear_standing(now, neighbour, theirs)) {
             refill_.on_healed(now);
         }
@@ -80,11 +83,30 @@ public:
     Purpose compose(Instant now, BitWriter& out) {
         follow(now);
         refill_.follow_log(now);
+        requested_.reset();
         const std::size_t bytes_before = out.bytes().size();
         const Purpose purpose = compose_most_useful(now, out);
         require(out.bytes().size() - bytes_before <= repair_message_bytes_max,
                 "a repair message fits its bound");
         return purpose;
+    }
+
+    void compose_request(Instant now, BitWriter& out) {
+        if (is_due(now, checkpoints_.request_due())) {
+            checkpoints_.compose_request(now, out);
+            requested_ = MessageKind::checkpoint_request;
+        } else {
+            refill_.compose_wants(now, out);
+            requested_ = MessageKind::wants;
+        }
+    }
+
+    void on_send_skipped(Instant now) {
+        if (requested_ == MessageKind::checkpoint_request) {
+            checkpoints_.on_request_skipped(now);
+        } else if (requested_ == MessageKind::wants) {
+            refill_.on_report_skipped(now);
+        }
     }
 
 private:
@@ -116,7 +138,7 @@ private:
             case MessageKind::checkpoint_symbol:
                 checkpoints_.hear_symbol(now, in);
                 refill_.follow_log(now);
-                refill_.hear_rider(now, neighbour, in, 0);
+                refill_.hear_rider(now, neighbour, in);
                 return;
             case MessageKind::wants:
                 refill_.hear_wants(now, neighbour, in);
@@ -129,19 +151,23 @@ private:
     }
 
     Purpose compose_most_useful(Instant now, BitWriter& out) {
+        if (refill_.reports_in_this_slot()) {
+            compose_request(now, out);
+            return Purpose::request;
+        }
         const Urgency notices = gossip_.urgency(now);
         if (notices == Urgency::pressing) {
             gossip_.compose(now, out);
             return Purpose::notice;
         }
         if (is_due(now, checkpoints_.request_due())) {
-            checkpoints_.compose_request(now, out);
+            compose_request(now, out);
             return Purpose::request;
         }
         if (checkpoints_.owes_symbol(now)) {
             const std::size_t end_bit = message_end_bit(out);
             checkpoints_.compose_symbol(now, out);
-            refill_.write_rider(now, out, 0, end_bit - out.bit_count());
+            refill_.write_rider(now, out, end_bit - out.bit_count());
             return Purpose::refill;
         }
         if (is_due(now, anti_entropy_.due())) {
@@ -156,7 +182,7 @@ private:
             refill_.compose_symbol(now, out);
             return Purpose::refill;
         }
-        refill_.compose_wants(now, out);
+        compose_request(now, out);
         return Purpose::request;
     }
 
@@ -167,11 +193,13 @@ private:
     Checkpoints checkpoints_;
     Refill refill_;
     Instant now_;
+    std::optional<MessageKind> requested_;  // by the last message
     Standing ours_;
     Standing sender_;  // of the frame being heard
 };
 
-Repair::Repair(const TransportContext& context) : parts_(std::make_unique<Parts>(context)) {}
+Repair::Repair(const TransportContext& context, const Neighbours* neighbours)
+    : parts_(std::make_unique<Parts>(context, neighbours)) {}
 
 Repair::~Repair() = default;
 
@@ -211,8 +239,12 @@ bool Repair::awaits_checkpoint() const {
     return parts_->awaits_checkpoint();
 }
 
-void Repair::set_room(bool has_room) {
-    parts_->refill().set_room(has_room);
+void Repair::set_room(Room room) {
+    parts_->refill().set_room(room);
+}
+
+void Repair::count_frames(Instant now, unsigned frames) {
+    parts_->refill().count_frames(now, frames);
 }
 
 SlotUse Repair::use_of(Instant now, Stamp slot) {
@@ -221,6 +253,14 @@ SlotUse Repair::use_of(Instant now, Stamp slot) {
 
 bool Repair::speaks_in_booking(Instant now) const {
     return parts_->refill().speaks_in_booking(now);
+}
+
+void Repair::compose_request(Instant now, BitWriter& out) {
+    parts_->compose_request(now, out);
+}
+
+void Repair::on_send_skipped(Instant now) {
+    parts_->on_send_skipped(now);
 }
 
 Purpose Repair::compose(Instant now, BitWriter& out) {

@@ -6,11 +6,13 @@
 
 namespace emberline {
 
+class Neighbours;
+
 // All that live forwarding does not carry, for any transport: it spreads notices, fetches a checkpoint for
 // a node that has fallen behind, and refills gaps in the log. The transport decides when it may speak.
 class Repair {
 public:
-    explicit Repair(const TransportContext& context);
+    explicit Repair(const TransportContext& context, const Neighbours* neighbours = nullptr);
     ~Repair();
     Repair(const Repair&) = delete;
     Repair& operator=(const Repair&) = delete;
@@ -39,11 +41,18 @@ public:
     // While live traffic leaves room, refill goes first, and a node that refills alone may book most of the
     // slots around it. Only a transport with slots says so. It then asks what each slot is for, and wakes
     // for every slot while this node speaks in a booking.
-    void set_room(bool has_room);
+    void set_room(Room room);
+    // Counts the frames that a neighbour has sent since it was last heard: a long refill fills only spare
+    // air.
+    void count_frames(Instant now, unsigned frames);
     [[nodiscard]] SlotUse use_of(Instant now, Stamp slot);
     [[nodiscard]] bool speaks_in_booking(Instant now) const;
     // Adds the most useful message to `out`, which may grow by repair_message_bytes_max.
     Purpose compose(Instant now, BitWriter& out);
+    // Adds the short request that stray_due() announced.
+    void compose_request(Instant now, BitWriter& out);
+    // The last message found the carrier busy. If it was a request, it is due again.
+    void on_send_skipped(Instant now);
 
 private:
     class Parts;

@@ -12,6 +12,9 @@ struct Standing {
     bool operator==(const Standing&) const = default;
 };
 
+// What live traffic leaves to refill. There is none while the order falls behind.
+enum class Room : std::uint8_t { none, little, ample };
+
 // What a booking asks of a node in one slot.
 enum class SlotUse : std::uint8_t { as_usual, unbooked, quiet, repair };
 

@@ -25,6 +25,7 @@ void write_wants(BitWriter& out, const Wants& wants, LogIndex base) {
     if (wants.blocks.empty()) {
         return;
     }
+    out.flag(wants.is_long);
     out.signed_number(static_cast<std::int64_t>(wants.range.first - base), distance_order);
     out.bits(wants.range.last - wants.range.first, span_bits);
     for (BlockNumber block = wants.first_block(); const BlockWant& want : wants.blocks) {
@@ -43,6 +44,7 @@ Wants read_wants(BitReader& in, LogIndex base) {
     if (!in.flag()) {
         return wants;
     }
+    wants.is_long = in.flag();
     wants.range.first = base + static_cast<LogIndex>(in.signed_number(distance_order));
     wants.range.last = wants.range.first + in.bits(span_bits);
     if (wants.range.first > refill_index_max) {

@@ -8,6 +8,9 @@ namespace emberline {
 inline constexpr std::size_t wanted_blocks_max = 7;
 static_assert(wanted_blocks_max * block_entries <= refill_window);
 
+// A refill of more entries is long: it lasts too long to go before live traffic.
+inline constexpr std::int64_t short_refill_entries_max = 100;
+
 struct BlockWant {
     Layer layer = 0;
     std::size_t deficit = 0;
@@ -18,6 +21,7 @@ struct BlockWant {
 struct Wants {
     IndexRange range;
     std::vector<BlockWant> blocks;  // one for each block that `range` touches; none if it lacks nothing
+    bool is_long = false;           // so it takes only the air that live traffic leaves
     bool operator==(const Wants&) const = default;
 
     [[nodiscard]] BlockNumber first_block() const { return block_of(range.first); }

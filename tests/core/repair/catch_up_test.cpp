@@ -154,6 +154,31 @@ TEST(CatchUp, TwoDamagedLogsMendEachOther) {
     EXPECT_TRUE(mesh.run_until_all(120s, has_log(entries)));
 }
 
+TEST(CatchUp, DamageThatShowsOnlyWhileDecodingIsRefilledToo) {
+    RepairMesh mesh(2, 1);
+    const std::vector<Bytes> entries = log_of(12);
+    mesh.write_log(entries, everyone);
+    mesh.node(1).lose_entry(2);
+    mesh.node(1).lose_entry(9);
+    mesh.node(1).damaged = {5};
+    EXPECT_TRUE(mesh.run_until_all(30s, has_log(entries)));
+}
+
+TEST(CatchUp, ReportsStayFrequentWhileANeighbourMayHaveTheEntry) {
+    RepairMesh mesh(2, 1);
+    const std::vector<Bytes> entries = log_of(10);
+    mesh.set_hello_interval(5s);
+    mesh.write_log(entries, everyone);
+    mesh.node(1).lose_entry(4);
+    mesh.set_deaf(0, true);
+    mesh.run_for(120s);
+    mesh.take_count(Purpose::request);
+    mesh.run_for(30s);
+    EXPECT_GE(mesh.take_count(Purpose::request), 8);
+    mesh.set_deaf(0, false);
+    EXPECT_TRUE(mesh.run_until_all(15s, has_log(entries)));
+}
+
 TEST(CatchUp, AGapThatNobodyCanFillIsAskedForRarely) {
     RepairMesh mesh(3, 3);
     mesh.write_log(log_of(10), everyone);
@@ -177,6 +202,7 @@ TEST(CatchUp, ANodeTwoViewsBehindFetchesTheLargestCheckpoint) {
 TEST(CatchUp, AFrontierThatLagsButMovesAsksForNothing) {
     RepairMesh mesh(3, 3);
     mesh.set_hello_interval(200ms);
+    mesh.run_for(5s);
     for (std::size_t step = 0; step < 40; ++step) {
         mesh.write_log(log_of(step + 30, 1), [](std::size_t place) { return place != 4; });
         mesh.write_log(log_of(step + 1, 1), [](std::size_t place) { return place == 4; });

@@ -36,6 +36,7 @@ public:
     std::map<LogIndex, Bytes> entries;
     std::vector<LogPosition> tips_heard;
     Bulletin notices;
+    std::set<LogIndex> damaged;  // which shows only when they are read
     bool refuses_notices = false;
 
     [[nodiscard]] const Lineup& lineup() const override { return view; }
@@ -91,7 +92,13 @@ public:
         prefix_ = 0;
     }
     [[nodiscard]] bool has_entry(LogIndex index) const override { return entries.contains(index); }
-    [[nodiscard]] std::optional<Bytes> packed_entry(LogIndex index) override { return entries.at(index); }
+    [[nodiscard]] std::optional<Bytes> packed_entry(LogIndex index) override {
+        if (damaged.erase(index) > 0) {
+            lose_entry(index);
+            return std::nullopt;
+        }
+        return entries.at(index);
+    }
     void hear_entry(LogIndex index, ByteView packed) override {
         entries.try_emplace(index, packed.begin(), packed.end());
     }
