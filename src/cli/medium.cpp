@@ -17,13 +17,13 @@ struct Options {
 
 void show_progress(Output& output, const Scenario& scenario, const MediumOptions& options,
                    const MediumProgress& progress) {
-    if (!progress.running) {
-        return output.progress(0, fmt::format("waiting for shares: {} of {} have joined",
-                                              progress.runners_present, options.runners));
-    }
-    std::string words = fmt::format("t = {:.0f} s, {}, {} of {} nodes, {} frames", to_seconds(progress.now),
-                                    speed_in_words(progress.speed, options.speed), progress.nodes_present,
-                                    scenario.nodes.size(), progress.frames);
+    std::string words =
+        progress.running
+            ? fmt::format("t = {:.0f} s, {}, {} of {} nodes, {} frames", to_seconds(progress.now),
+                          speed_in_words(progress.speed, options.speed), progress.nodes_present,
+                          scenario.nodes.size(), progress.frames)
+            : fmt::format("waiting for shares: {} of {} have joined", progress.runners_present,
+                          options.runners);
     if (progress.datagrams_rejected > 0) {
         words += fmt::format(", {} datagrams not under this key", progress.datagrams_rejected);
     }

@@ -63,9 +63,9 @@ class Background:
         self.folder = folder
         self.processes = []
 
-    def __call__(self, *arguments):
+    def __call__(self, *arguments, stderr=None):
         self.processes.append(subprocess.Popen([self.program, *map(str, arguments), "--json"], cwd=self.folder,
-                                               text=True, stdout=subprocess.PIPE))
+                                               text=True, stdout=subprocess.PIPE, stderr=stderr))
         return self.processes[-1]
 
     def __enter__(self):

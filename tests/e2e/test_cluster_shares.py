@@ -1,5 +1,6 @@
 """A run in shares, as on several machines, while the machines and the medium fail."""
 
+import itertools
 import json
 import random
 import selectors
@@ -130,6 +131,27 @@ def test_a_share_of_another_run_is_refused(start, cli, tmp_path):
     refused = cli("cluster", "share", scenario, "--number", 1, "--of", 2, "--medium-key", "medium.key", "--medium",
                   json.loads(medium.stdout.readline())["listening"], "--data", "data", "--out", "share", code=2)
     assert "another number of shares" in refused.stderr
+
+
+def test_a_share_that_cannot_start_and_its_medium_say_why(start, tmp_path):
+    scenario = write_scenario(tmp_path / "scenario")
+    (tmp_path / "other.key").write_text("0" * 32)
+
+    def says(process, words):
+        return any(words in line for line in itertools.islice(process.stderr, 5))
+
+    def share(number, key):
+        return start("cluster", "share", scenario, "--number", number, "--of", 2, "--medium", address,
+                     "--medium-key", key, "--data", f"data-{number}", "--out", f"share-{number}",
+                     stderr=subprocess.PIPE)
+
+    medium = start("medium", scenario, "--key", "medium.key", "--listen", "127.0.0.1:0", "--shares", 2,
+                   stderr=subprocess.PIPE)
+    address = json.loads(medium.stdout.readline())["listening"]
+    welcome, stranger = share(1, "medium.key"), share(2, "other.key")
+    assert says(welcome, "waiting for the others to join")
+    assert says(stranger, f"waiting for a medium with this key at {address}")
+    assert says(medium, "datagrams not under this key")
 
 
 def relay_badly(front, medium, stop):

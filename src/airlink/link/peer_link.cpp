@@ -50,7 +50,7 @@ void PeerLink::on_message(MediumMessage message) {
     if (std::visit([](const auto& any) { return any.session; }, message) != state_.session) {
         return;
     }
-    last_heard_ = WallClock::now();
+    heard_until_ = WallClock::now() + peer_patience;
     if (auto* turn = std::get_if<Turn>(&message)) {
         on_turn(std::move(*turn));
     } else if (const auto* challenge = std::get_if<Challenge>(&message)) {

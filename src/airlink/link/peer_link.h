@@ -26,9 +26,9 @@ public:
     // For work that keeps the event loop waiting: call it between the steps, or count as paused.
     void show_life();
 
-    // How long the medium has not been heard, by the wall clock.
-    [[nodiscard]] WallDuration silence() const { return WallClock::now() - last_heard_; }
-    [[nodiscard]] bool connected() const { return turn_number_ > 0 && silence() < peer_patience; }
+    // The medium answers, though it may not have started time yet.
+    [[nodiscard]] bool hears_medium() const { return WallClock::now() < heard_until_; }
+    [[nodiscard]] bool connected() const { return turn_number_ > 0 && hears_medium(); }
 
 private:
     void await_datagram();
@@ -48,7 +48,7 @@ private:
     PeerMessage state_;
     std::uint64_t turn_number_ = 0;
     std::optional<TrueTime> last_turn_;
-    WallTime last_heard_ = WallClock::now();
+    WallTime heard_until_;
     WallTime last_spoke_;
 };
 

@@ -33,7 +33,6 @@ public:
 
     [[nodiscard]] bool is_up() const { return process_.has_value(); }
     [[nodiscard]] bool is_starting() const { return is_up() && !serving_; }
-    [[nodiscard]] bool is_paused() const { return paused_; }
     [[nodiscard]] pid_t pid() const { return process_ ? process_->pid() : 0; }
     [[nodiscard]] const NodeConfig& config() const { return bundle_.config; }
     [[nodiscard]] const NodeAddress& address() const { return address_; }

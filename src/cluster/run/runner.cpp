@@ -8,6 +8,7 @@
 #include "airlink/link/medium_key.h"
 #include "airlink/medium/medium_server.h"
 #include "core/base/require.h"
+#include "table/text.h"
 
 namespace emberline::cluster {
 
@@ -231,11 +232,18 @@ void Runner::on_exit(const Member& member, const Exit& exit) {
 }
 
 std::string Runner::speed_in_words() const {
+    if (!link_.hears_medium()) {
+        return fmt::format("waiting for a medium with this key at {}",
+                           printable(options_.fleet.medium.host_and_port));
+    }
     return link_.connected() ? airlink::speed_in_words(speed(), options_.speed_asked)
-                             : "waiting for the medium";
+                             : "waiting for the others to join";
 }
 
 void Runner::show_progress() const {
+    if (!link_.connected()) {
+        return observer_.progress(scenario_fraction(scenario_, now_), speed_in_words());
+    }
     const auto& members = fleet_.members();
     const auto up =
         std::ranges::count_if(members, [](const Member& member) { return member.process.is_up(); });
