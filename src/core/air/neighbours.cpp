@@ -257,6 +257,8 @@ void Neighbours::work_out_reach(NeighbourIndex listener) const {
     reach_.from_me[listener] = neighbour.is_listed() && !neighbour.absent ? reach_unconfirmed : 0;
     reach_.sure_from_me[listener] = 0;
     reach_.contested[listener] = neighbour.hello ? neighbour.hello->duty.slots : 0;
+    reach_.served[listener] = 0;
+    reach_.jammed[listener] = neighbour.is_forwarder() ? neighbour.hello->duty.slots : 0;
     if (!neighbour.hello || neighbour.absent) {
         return;
     }
@@ -264,6 +266,10 @@ void Neighbours::work_out_reach(NeighbourIndex listener) const {
     for (const Link& link : neighbour.hello->links) {
         reach_.contested[listener] |= owned & link.duty.slots;
         owned |= link.duty.slots;
+        if (link.duty.forwarder && link.from != self_) {
+            reach_.jammed[listener] |= reach_.served[listener] & link.duty.slots;
+            reach_.served[listener] = (reach_.served[listener] | link.duty.slots) & ~reach_.jammed[listener];
+        }
         reach_.missed_without_me[listener] *=
             link.duty.forwarder && link.from != self_ ? 1 - link.quality : 1;
         if (link.from == self_) {

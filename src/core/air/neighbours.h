@@ -47,6 +47,9 @@ struct Reach {
     PerNeighbour<float> missed_without_me{};  // and all its forwarders but me
     // The slots in which a neighbour sends, or hears several senders, if all use theirs.
     PerNeighbour<SlotSet> contested{};
+    // Those in which it hears one other forwarder, and those in which it hears more or forwards itself.
+    PerNeighbour<SlotSet> served{};
+    PerNeighbour<SlotSet> jammed{};
 };
 
 // Whom this node hears, how well, and whom they hear.

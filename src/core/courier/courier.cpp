@@ -32,6 +32,7 @@ constexpr Duration resend_time = 1450ms;
 constexpr Duration reopen_time = 900ms;
 constexpr Duration same_round = 450ms;
 
+constexpr int quiet_start = 1;
 constexpr unsigned serials = 1U << 16U;
 
 Slot slots_in(Duration span) {
@@ -75,7 +76,7 @@ bool Courier::is_in_use(Instant now, float rate_max) const {
     const auto hub = routes_.hub();
     // Takers give way by sensing each other, which weak links make unreliable, and a slow radio impossible.
     return suits_mesh_ && !neighbours_.spills() && hub && routes_.ways()[*hub].remoteness >= remoteness_min &&
-           tempo_.is_below(now, rate_max);
+           tempo_.is_below(now, rate_max) && !(quiet_start && tempo_.is_starting(now));
 }
 
 std::optional<Slot> Courier::round_start(Stamp after) const {

@@ -17,6 +17,7 @@ public:
     void forgive_if_idle(Instant now);
 
     [[nodiscard]] float price() const;
+    float credit() const { return credit_; }
     [[nodiscard]] bool is_in_debt() const { return credit_ < 0; }
 
 private:

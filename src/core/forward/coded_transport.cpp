@@ -128,8 +128,9 @@ private:
     void plan(Instant now) {
         const Slot first =
             std::max(last_slot_ + 1, link_.clock().slot_at(now + wake_lead_ - Duration{1}) + 1);
-        next_slot_ =
-            order_.can_stamp() || repair_.speaks_in_booking(now) ? first : first + slots_until_own(first);
+        next_slot_ = order_.can_stamp() || live_.wants_spare() || repair_.speaks_in_booking(now)
+                         ? first
+                         : first + slots_until_own(first);
         if (const auto request = repair_.stray_due()) {
             next_slot_ = std::clamp(link_.clock().slot_at(*request) + 2, first, next_slot_);
         }
@@ -216,6 +217,9 @@ private:
         }
         if (light_ && is_due(now, live_.next_stray_plea()) && random_.chance(stray_plea_chance)) {
             return stray_plea(now, slot);
+        }
+        if (const auto intent = live_.spare_intent(now, slot)) {
+            return live(now, slot, intent->batches);
         }
         return std::nullopt;
     }

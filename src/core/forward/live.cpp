@@ -9,6 +9,7 @@ using namespace std::chrono_literals;
 namespace {
 
 // A console stamps no further ahead of its slots than this.
+constexpr double spare_chance = 0.5;
 constexpr int unsent_max = 3;
 // For this long after a piece starts here, this node repeats it as a forwarder would.
 constexpr Duration originating_time = 400ms;
@@ -163,7 +164,7 @@ bool Live::hear(Instant now, Incoming& frame) {
             return true;
         }
     }
-    marks_.hear(marks);
+    marks_.hear(report, marks);
     if (report.frontier.parcels > order_.marks().frontier.parcels) {
         follow_order(now, frame.origin.slot);
         if (view_ != frame.origin.view) {
@@ -264,6 +265,7 @@ std::optional<Live::Intent> Live::intent(Instant now, Slot slot, bool forwarder)
         return Intent{own, true};
     }
     const Pricing::Bid bid{
+        .slot = slot,
         .symbol_value = offer.value,
         .newest_parcel = stock_.newest_stamp(),
         .forwarder = forwarder,
@@ -274,6 +276,14 @@ std::optional<Live::Intent> Live::intent(Instant now, Slot slot, bool forwarder)
     const bool urgent = offer.value >= urgent_value;
     if (pricing_.is_worth_sending(now, bid) || heavy || urgent || shortfall_.is_due(now)) {
         return Intent{heavy && offer.batches ? offer.batches : widened(now, offer.batches), urgent};
+    }
+    return std::nullopt;
+}
+
+std::optional<Live::Intent> Live::spare_intent(Instant now, Slot slot) {
+    if (wants_spare() && pricing_.is_worth_spare(slot, stock_.newest_stamp(), forwarder_) &&
+        random_.chance(spare_chance)) {
+        return Intent{widened(now, std::nullopt), false};
     }
     return std::nullopt;
 }

@@ -34,6 +34,10 @@ public:
         bool urgent = false;
     };
     [[nodiscard]] std::optional<Intent> intent(Instant now, Slot slot, bool forwarder);
+    std::optional<Intent> spare_intent(Instant now, Slot slot);
+    bool wants_spare() const {
+        return pricing_.spare_on() && !in_rounds_ && !gauge_.is_heavy() && order_.backlog() > 0;
+    }
     // Adds a report, marks, and a symbol of `batches`, if any, until `out` has `bytes_max` at most.
     Purpose write_news(Instant now, const Origin& origin, std::optional<BatchRange> batches,
                        std::size_t bytes_max, BitWriter& out);

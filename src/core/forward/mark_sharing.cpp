@@ -15,6 +15,14 @@ constexpr float repeat_priority = 0.3F;
 constexpr float stale_source_priority = 0.02F;
 constexpr float stale_held_priority = 0.3F;
 
+constexpr float heard_share = 0.35F;
+constexpr float sent_share = 0.6F;
+constexpr float w_clock = 0.3F;
+constexpr float w_held = 0.3F;
+constexpr float w_holding = 1;
+constexpr float w_frontier = 2;
+constexpr float lead_max = 24;
+
 float advance(Stamp sent, Stamp now, Stamp newest_parcel) {
     if (sent >= newest_parcel || now <= sent) {
         return 0;
@@ -24,7 +32,42 @@ float advance(Stamp sent, Stamp now, Stamp newest_parcel) {
 
 }  // namespace
 
-void MarkSharing::hear(const MarkList& list) {
+void MarkSharing::spread(const Report& report, const MarkList& list, float share) {
+    const auto raise = [&](double& around, Stamp stamp) {
+        const auto told = static_cast<double>(stamp);
+        around = std::max(around, told - lead_max);
+        around += share * std::max(0., told - around);
+    };
+    for (Lane lane = 0; lane < list.sources.size(); ++lane) {
+        if (list.sources[lane]) raise(clocks_around_[lane], list.sources[lane]->clock);
+    }
+    for (Seat seat = 0; seat < list.held.size(); ++seat) {
+        if (list.held[seat]) raise(held_around_[seat], *list.held[seat]);
+    }
+    raise(holding_around_, report.holding.through);
+    raise(frontier_around_, report.frontier.through);
+}
+
+float MarkSharing::lead(Stamp newest_parcel) const {
+    const Marks& marks = order_.marks();
+    const auto over = [&](double around, Stamp mine, Stamp useless) {
+        return around >= newest_parcel || mine <= useless
+                   ? 0.F
+                   : std::clamp(static_cast<float>(mine - around), 0.F, lead_max);
+    };
+    float value = w_holding * over(holding_around_, marks.holding.through, 0) +
+                  w_frontier * over(frontier_around_, marks.frontier.through, 0);
+    for (Lane lane = 0; lane < marks.sources.size(); ++lane) {
+        value += w_clock * over(clocks_around_[lane], marks.sources[lane].clock, marks.holding.through);
+    }
+    for (Seat seat = 0; seat < marks.held.size(); ++seat) {
+        value += w_held * over(held_around_[seat], marks.held[seat], marks.stable);
+    }
+    return value;
+}
+
+void MarkSharing::hear(const Report& report, const MarkList& list) {
+    spread(report, list, heard_share);
     const Marks& marks = order_.marks();
     for (Lane lane = 0; lane < list.sources.size(); ++lane) {
         const auto& mark = list.sources[lane];
@@ -111,6 +154,7 @@ MarkList MarkSharing::choose(const Origin& origin, const Report& report, std::op
         }
     }
     holding_parcels_ = marks.holding.parcels;
+    spread(report, list, sent_share);
     return list;
 }
 

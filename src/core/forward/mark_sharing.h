@@ -9,7 +9,8 @@ class MarkSharing {
 public:
     explicit MarkSharing(OrderFeed& order) : order_(order) {}
 
-    void hear(const MarkList& list);
+    void hear(const Report& report, const MarkList& list);
+    [[nodiscard]] float lead(Stamp newest_parcel) const;
     // What a frame sent now would tell the neighbours, on the scale of an Offer's value. Marks past the
     // newest parcel tell nothing.
     [[nodiscard]] float news_value(Stamp newest_parcel) const;
@@ -24,6 +25,11 @@ private:
         Slot slot = 0;
     };
 
+    void spread(const Report& report, const MarkList& list, float share);
+    std::array<double, consoles_max> clocks_around_{};
+    std::array<double, voters_max> held_around_{};
+    double holding_around_ = 0;
+    double frontier_around_ = 0;
     OrderFeed& order_;
     std::array<Sent, consoles_max> sources_{};
     std::array<Sent, voters_max> held_{};

@@ -13,6 +13,17 @@ constexpr float first_frame_price = 4;
 constexpr float last_chance_price = 1;
 
 // Other relays spend what the forwarders leave of the budget, on hurrying marks.
+constexpr float leaf_floor = -99;
+constexpr float lead_own = 0.3F;
+constexpr float harm = 2;
+constexpr float clear_fwd = 2;
+constexpr int fwd_clear = 0;
+constexpr float lead_spare = 0;
+constexpr float spare_fwd = 1;
+constexpr float spare_clear_min = 0;
+constexpr int drain_all = 1;
+constexpr float lead_leaf = 0.5F;
+constexpr float lead_fwd = 0.1F;
 constexpr float leaf_share = 0.14F;
 // Outside rounds the frontier moves all the time, and mostly follows from marks that count already.
 constexpr float stability_share = 0.3F;
@@ -61,15 +72,46 @@ bool Pricing::has_outcome() const {
     return order_.marks().frontier.parcels != frontier_when_spoke_;
 }
 
+float Pricing::clear_share(Slot slot) const {
+    const Reach& reach = neighbours_.reach();
+    const SlotSet bit = SlotSet{1} << slot % cycle_slots;
+    float all = 0, gain = 0;
+    for (NeighbourIndex i = 0; i < neighbours_.table().size(); ++i) {
+        const float w = reach.from_me[i] * (neighbours_.table()[i].is_forwarder() ? clear_fwd : 1);
+        all += w;
+        gain += (reach.served[i] & bit) != 0 ? -harm * w : (reach.jammed[i] & bit) != 0 ? 0 : w;
+    }
+    return all > 0 ? std::max(0.F, gain / all) : 1;
+}
+
+bool Pricing::spare_on() const {
+    return lead_spare > 0;
+}
+bool Pricing::is_worth_spare(Slot slot, Stamp newest, bool forwarder) const {
+    const float v = lead_spare * (forwarder ? spare_fwd : 1) * marks_.lead(newest);
+    return v >= budget_.price() && v * clear_share(slot) >= budget_.price() &&
+           clear_share(slot) > spare_clear_min;
+}
+
 float Pricing::marks_value(Instant now, const Bid& bid) {
     const auto stability = [&] { return frontier_news_.value(neighbours_, order_.marks().frontier.parcels); };
     if (bid.in_rounds) {
         return bid.forwarder || bid.announces ? stability() : 0;
     }
+    if (lead_leaf > 0 && !bid.forwarder && !bid.has_own_marks) {
+        return (budget_.credit() < leaf_floor ? 0 : lead_leaf) * (harm >= 0 ? clear_share(bid.slot) : 1) *
+               marks_.lead(bid.newest_parcel);
+    }
+    if (lead_fwd > 0) {
+        return (bid.has_own_marks ? lead_own : lead_fwd * (fwd_clear ? clear_share(bid.slot) : 1)) *
+                   marks_.lead(bid.newest_parcel) +
+               (is_draining(now, bid) ? 1 : stability_share) * stability();
+    }
     if (!bid.forwarder && !bid.has_own_marks) {
         return leaf_share * marks_.news_value(bid.newest_parcel);
     }
-    const float news = stability_share * stability() + marks_.news_value(bid.newest_parcel);
+    const float news = (drain_all && is_draining(now, bid) ? 1 : stability_share) * stability() +
+                       marks_.news_value(bid.newest_parcel);
     news_since_ =
         news > (has_outcome() ? 0 : news_min) ? news_since_.value_or(now) : std::optional<Instant>{};
     return news * (1 + std::chrono::duration<float>(now - news_since_.value_or(now)) / news_doubling);
@@ -78,7 +120,7 @@ float Pricing::marks_value(Instant now, const Bid& bid) {
 // When a load ends, the marks of its last parcels have nothing left to ride on.
 bool Pricing::is_draining(Instant now, const Bid& bid) const {
     const Duration lull = tempo_.lull_so_far(now);
-    return !bid.in_rounds && order_.backlog() > 0 && lull < draining_time &&
+    return !bid.in_rounds && (drain_all || order_.backlog() > 0) && lull < draining_time &&
            std::chrono::duration<float>(lull).count() * tempo_.steady_rate(now) > draining_pieces;
 }
 
@@ -105,7 +147,7 @@ bool Pricing::is_overdue(Instant now, const Bid& bid) const {
     return (bid.forwarder || bid.has_own_marks) &&
            ((!bid.in_rounds && bid.stuck && now - spoke_ > trickle_gap) ||
             pieces_since_spoke_ > silent_pieces_max ||
-            (now - spoke_ > draining_gap && is_draining(now, bid)));
+            (now - spoke_ > draining_gap && order_.backlog() > 0 && is_draining(now, bid)));
 }
 
 bool Pricing::is_worth_sending(Instant now, const Bid& bid) {

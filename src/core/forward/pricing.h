@@ -20,6 +20,7 @@ public:
     [[nodiscard]] Budget& budget() { return budget_; }
 
     struct Bid {
+        Slot slot = 0;
         float symbol_value = 0;
         Stamp newest_parcel = 0;
         bool forwarder = false;
@@ -29,6 +30,10 @@ public:
         bool stuck = false;
     };
     [[nodiscard]] bool is_worth_sending(Instant now, const Bid& bid);
+
+    float clear_share(Slot slot) const;
+    bool is_worth_spare(Slot slot, Stamp newest, bool forwarder) const;
+    bool spare_on() const;
 
 private:
     [[nodiscard]] bool has_outcome() const;

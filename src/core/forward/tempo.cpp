@@ -15,6 +15,8 @@ constexpr float quick_allowance = 1.8F;
 constexpr Duration lull = 8s;
 constexpr Duration lone_lull = 1s;
 constexpr Duration sample_min = 250ms;
+constexpr float brisk_rate = 3.6F;
+constexpr Duration brisk_run_up = 4s;
 constexpr Duration run_up = 2000ms;
 
 float fade(Duration age, Duration memory) {
@@ -54,7 +56,7 @@ bool Tempo::is_running(Instant now) const {
 }
 
 bool Tempo::is_starting(Instant now) const {
-    return steady_ > 0 && now - began_ <= run_up;
+    return steady_ > 0 && now - began_ <= (steady_rate(now) > brisk_rate ? brisk_run_up : run_up);
 }
 
 bool Tempo::is_below(Instant now, float rate) const {
