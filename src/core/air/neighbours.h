@@ -47,7 +47,7 @@ struct Reach {
     PerNeighbour<float> missed_without_me{};  // and all its forwarders but me
     // The slots in which a neighbour sends, or hears several senders, if all use theirs.
     PerNeighbour<SlotSet> contested{};
-    // Those in which it hears one other forwarder, and those in which it hears more or forwards itself.
+    // If only forwarders do, me aside: those in which it hears one, and those in which it can hear nobody.
     PerNeighbour<SlotSet> served{};
     PerNeighbour<SlotSet> jammed{};
 };

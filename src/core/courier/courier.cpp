@@ -8,10 +8,13 @@ using namespace std::chrono_literals;
 
 namespace {
 
-// In pieces a second. Errands run a little past the load at which relays rely on them, so that nodes whose
-// measures differ still work together.
-constexpr float trust_rate_max = 6.1F;
-constexpr float errand_rate_max = 6.3F;
+// In pieces a second. Rounds end above the first rate, and begin again only below the second, since each
+// change costs seconds.
+constexpr float leaving_rate = 6.1F;
+constexpr float entering_rate = 5;
+// Errands run a little past the loads at which relays rely on them, so that nodes whose measures differ
+// still work together.
+constexpr float errand_rate_margin = 0.25F;
 // In a mesh only a few hops wide, errands cost more than the floods that they save.
 constexpr float remoteness_min = 3.5F;
 // Errands cost about as many frames in any mesh. Shared among fewer nodes than this, they cannot keep the
@@ -32,7 +35,6 @@ constexpr Duration resend_time = 1450ms;
 constexpr Duration reopen_time = 900ms;
 constexpr Duration same_round = 450ms;
 
-constexpr int quiet_start = 1;
 constexpr unsigned serials = 1U << 16U;
 
 Slot slots_in(Duration span) {
@@ -72,11 +74,12 @@ void Courier::on_view_change() {
     routes_.refresh();
 }
 
-bool Courier::is_in_use(Instant now, float rate_max) const {
+bool Courier::suits_rounds(Instant now, bool in_use, float rate_margin) const {
     const auto hub = routes_.hub();
     // Takers give way by sensing each other, which weak links make unreliable, and a slow radio impossible.
     return suits_mesh_ && !neighbours_.spills() && hub && routes_.ways()[*hub].remoteness >= remoteness_min &&
-           tempo_.is_below(now, rate_max) && !(quiet_start && tempo_.is_starting(now));
+           !tempo_.is_starting(now) &&
+           tempo_.is_below(now, (in_use ? leaving_rate : entering_rate) + rate_margin);
 }
 
 std::optional<Slot> Courier::round_start(Stamp after) const {
@@ -112,9 +115,8 @@ Duration Courier::until_outcome(Slot slot) const {
                : (start.value_or(slot + slots_in(wait_.get())) + spread() - slot) * stamp_tick + outcome_time;
 }
 
-std::optional<Duration> Courier::patience(Instant now) const {
-    return is_in_use(now, trust_rate_max) && !tempo_.is_starting(now) ? std::optional{allowance()}
-                                                                      : std::nullopt;
+std::optional<Duration> Courier::patience() const {
+    return trusts_rounds_ ? std::optional{allowance()} : std::nullopt;
 }
 
 // Books a wake-up if it has not.
@@ -209,7 +211,9 @@ bool Courier::is_announcing(Slot slot) const {
 void Courier::tend(Instant now, Slot slot) {
     next_due_.reset();
     wait_.follow(order_.marks().frontier);
-    if ((lane_ || seat_) && is_in_use(now, errand_rate_max) && !has_failed(slot)) {
+    trusts_rounds_ = suits_rounds(now, trusts_rounds_, 0);
+    runs_errands_ = (lane_ || seat_) && suits_rounds(now, runs_errands_, errand_rate_margin);
+    if (runs_errands_ && !has_failed(slot)) {
         if (lane_) {
             send_clock(slot);
         }

@@ -27,7 +27,7 @@ public:
     void on_view_change();
 
     // The age by which a round should have made a parcel stable everywhere; nothing if rounds are not in use.
-    [[nodiscard]] std::optional<Duration> patience(Instant now) const;
+    [[nodiscard]] std::optional<Duration> patience() const;
     // How long this node can do without the waiting parcels. Later floods often mend a lack by then, for
     // free.
     [[nodiscard]] Duration until_outcome(Slot slot) const;
@@ -40,7 +40,7 @@ public:
     [[nodiscard]] Porter& porter() { return porter_; }
 
 private:
-    [[nodiscard]] bool is_in_use(Instant now, float rate_max) const;
+    [[nodiscard]] bool suits_rounds(Instant now, bool in_use, float rate_margin) const;
     [[nodiscard]] std::optional<Slot> round_start(Stamp after) const;
     [[nodiscard]] Duration allowance() const;
     [[nodiscard]] Slot spread() const;
@@ -66,6 +66,8 @@ private:
     Porter porter_;
     RoundWait wait_;
 
+    bool trusts_rounds_ = false;
+    bool runs_errands_ = false;
     std::optional<Lane> lane_;
     std::optional<Seat> seat_;
     std::optional<Slot> next_due_;

@@ -2,43 +2,53 @@
 
 #include <cmath>
 
+#include "core/wire/report.h"
+
 namespace emberline {
 
 using namespace std::chrono_literals;
 
 namespace {
 
-constexpr float frames_per_piece = 0.58F;  // the promise is 0.6
-constexpr float credit_max = 2;
-constexpr float dearest_debt = 3;
-constexpr float debt_max = 25;  // what a fault or a burst cost is paid back afterwards, up to this
+constexpr float frames_per_piece = 0.57F;  // the promise is 0.6
+constexpr float debt_max = 30;             // what a fault or a burst cost is paid back afterwards, up to this
+constexpr float debt_step = debt_max / ((1U << debt_bits) - 1);
+// Of the difference, for each report heard. At 10 commands a second a debt then spreads a hop a second.
+constexpr float evening_share = 0.04F;
+
 constexpr float price_min = 0.7F;
-constexpr float price_max = 4;  // a fresh piece, or an answer to a plea, is worth more than this
+constexpr float price_max = 40;
+constexpr float dearest_debt = 16;
 constexpr Duration idle_time = 8s;
 
 }  // namespace
 
-Budget::Budget(Instant now) : credit_(credit_max), earned_(now) {}
-
 void Budget::earn(Instant now, int pieces) {
     earned_ = now;
-    credit_ = std::min(credit_max, credit_ + frames_per_piece * static_cast<float>(pieces));
+    debt_ = std::max(0.F, debt_ - frames_per_piece * static_cast<float>(pieces));
 }
 
 void Budget::pay(unsigned frames, std::size_t sender_neighbours) {
-    credit_ =
-        std::max(-debt_max, credit_ - static_cast<float>(frames) / static_cast<float>(sender_neighbours + 1));
+    debt_ =
+        std::min(debt_max, debt_ + static_cast<float>(frames) / static_cast<float>(sender_neighbours + 1));
 }
 
 void Budget::forgive_if_idle(Instant now) {
     if (now - earned_ > idle_time) {
-        credit_ = credit_max;
+        debt_ = 0;
     }
 }
 
+int Budget::reported_debt(Random& random) const {
+    return static_cast<int>(double{debt_ / debt_step} + random.fraction());
+}
+
+void Budget::hear_debt(int reported) {
+    debt_ += evening_share * (static_cast<float>(reported) * debt_step - debt_);
+}
+
 float Budget::price() const {
-    return price_min * std::pow(price_max / price_min,
-                                std::min(1.F, (credit_max - credit_) / (credit_max + dearest_debt)));
+    return price_min * std::pow(price_max / price_min, std::min(1.F, debt_ / dearest_debt));
 }
 
 }  // namespace emberline

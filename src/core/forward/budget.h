@@ -1,27 +1,33 @@
 #pragma once
 
 #include "core/air/neighbours.h"
+#include "core/base/random.h"
 
 namespace emberline {
 
 // Holds the mesh to its cost. Each node earns a share of a frame for every piece, and pays an equal share
-// of every frame sent around it, so the shares add up to the mesh's true count. Its credit sets the price:
+// of every frame sent around it, so the shares add up to the mesh's true count. Its debt sets the price:
 // the value that a frame must have to be sent.
+//
+// Some spots must spend more than others, such as those around consoles. Neighbours therefore even out
+// their debts, so that the rest do not spend what those have used already.
 class Budget {
 public:
-    explicit Budget(Instant now);
+    explicit Budget(Instant now) : earned_(now) {}
 
     void earn(Instant now, int pieces);
     void pay(unsigned frames, std::size_t sender_neighbours);
-    // A quiet spell forgives the hellos sent during it, so that a lone command finds credit.
+    // A quiet spell forgives the hellos sent during it, so that a lone command finds no debt.
     void forgive_if_idle(Instant now);
 
+    // The debt as a report carries it: rounded at random, so that the mean is exact.
+    [[nodiscard]] int reported_debt(Random& random) const;
+    void hear_debt(int reported);
+
     [[nodiscard]] float price() const;
-    float credit() const { return credit_; }
-    [[nodiscard]] bool is_in_debt() const { return credit_ < 0; }
 
 private:
-    float credit_;
+    float debt_ = 0;  // in frames
     Instant earned_;
 };
 

@@ -128,9 +128,8 @@ private:
     void plan(Instant now) {
         const Slot first =
             std::max(last_slot_ + 1, link_.clock().slot_at(now + wake_lead_ - Duration{1}) + 1);
-        next_slot_ = order_.can_stamp() || live_.wants_spare() || repair_.speaks_in_booking(now)
-                         ? first
-                         : first + slots_until_own(first);
+        next_slot_ =
+            order_.can_stamp() || repair_.speaks_in_booking(now) ? first : first + slots_until_own(first);
         if (const auto request = repair_.stray_due()) {
             next_slot_ = std::clamp(link_.clock().slot_at(*request) + 2, first, next_slot_);
         }
@@ -218,21 +217,18 @@ private:
         if (light_ && is_due(now, live_.next_stray_plea()) && random_.chance(stray_plea_chance)) {
             return stray_plea(now, slot);
         }
-        if (const auto intent = live_.spare_intent(now, slot)) {
-            return live(now, slot, intent->batches);
-        }
         return std::nullopt;
     }
 
     void tend(Instant now, Slot slot) {
-        light_ = live_.is_light(now);
+        light_ = live_.is_light();
         if (slot > routes_refreshed_ + routes_gap_slots && std::exchange(routes_stale_, false)) {
             routes_refreshed_ = slot;
             Routes& routes = live_.courier().routes();
             presence_.owe_hellos(routes.refresh() ? 1 : 0);
             order_.set_siting(routes.siting());
         }
-        order_.set_marks_delay(live_.courier().patience(now).value_or(Duration{}));
+        order_.set_marks_delay(live_.courier().patience().value_or(Duration{}));
         presence_.set_refilling(log_.first_gap().has_value());
         presence_.tend(now, link_.neighbours(), live_.load(now));
         repair_.set_forwarder(presence_.duty().forwarder);

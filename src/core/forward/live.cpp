@@ -9,7 +9,6 @@ using namespace std::chrono_literals;
 namespace {
 
 // A console stamps no further ahead of its slots than this.
-constexpr double spare_chance = 0.5;
 constexpr int unsent_max = 3;
 // For this long after a piece starts here, this node repeats it as a forwarder would.
 constexpr Duration originating_time = 400ms;
@@ -173,6 +172,7 @@ bool Live::hear(Instant now, Incoming& frame) {
     }
     pricing_.hear_frontier(frame.heard.index, report.frontier.parcels);
 
+    pricing_.budget().hear_debt(report.debt);
     admission_.hear_backlog(frame.origin.slot, report.backlog);
     beliefs_.hear_report(now, frame.heard.index, report, span_of(terms), stock_, gauge_.is_heavy());
     beliefs_.compare_outlines(frame.heard.index, report, frame.origin.slot, stock_,
@@ -216,7 +216,7 @@ std::optional<BatchRange> Live::widened(Instant now, std::optional<BatchRange> n
 
 void Live::tend(Instant now, Slot slot) {
     const Marks& marks = order_.marks();
-    const auto patience = courier_.patience(now);
+    const auto patience = courier_.patience();
     const auto waiting = stock_.oldest_after(marks.frontier.through);
     // A node that is being starved measures a light load, but the counts tell it otherwise.
     const bool is_starved = order_.backlog() > stock_.parcels_after(marks.frontier.through) + in_flight_max;
@@ -280,20 +280,13 @@ std::optional<Live::Intent> Live::intent(Instant now, Slot slot, bool forwarder)
     return std::nullopt;
 }
 
-std::optional<Live::Intent> Live::spare_intent(Instant now, Slot slot) {
-    if (wants_spare() && pricing_.is_worth_spare(slot, stock_.newest_stamp(), forwarder_) &&
-        random_.chance(spare_chance)) {
-        return Intent{widened(now, std::nullopt), false};
-    }
-    return std::nullopt;
-}
-
 Report Live::report(Instant now, Slot slot) {
     const Marks& marks = order_.marks();
     Report report{.frontier = marks.frontier,
                   .holding = marks.holding,
                   .backlog = admission_.worst_backlog(slot),
-                  .plea = shortfall_.plead(now)};
+                  .plea = shortfall_.plead(now),
+                  .debt = pricing_.budget().reported_debt(random_)};
     const Stock::Shelves& shelves = stock_.shelves();
     const auto open_batches =
         static_cast<std::size_t>(shelves.end() - shelves.lower_bound(report.first_open()));

@@ -34,17 +34,13 @@ public:
         bool urgent = false;
     };
     [[nodiscard]] std::optional<Intent> intent(Instant now, Slot slot, bool forwarder);
-    std::optional<Intent> spare_intent(Instant now, Slot slot);
-    bool wants_spare() const {
-        return pricing_.spare_on() && !in_rounds_ && !gauge_.is_heavy() && order_.backlog() > 0;
-    }
     // Adds a report, marks, and a symbol of `batches`, if any, until `out` has `bytes_max` at most.
     Purpose write_news(Instant now, const Origin& origin, std::optional<BatchRange> batches,
                        std::size_t bytes_max, BitWriter& out);
 
     [[nodiscard]] Load load(Instant now) const { return gauge_.load(now); }
     [[nodiscard]] bool has_room(Instant now) const { return gauge_.has_room(now); }
-    [[nodiscard]] bool is_light(Instant now) const { return courier_.patience(now).has_value(); }
+    [[nodiscard]] bool is_light() const { return courier_.patience().has_value(); }
     [[nodiscard]] std::optional<Instant> next_plea() const { return shortfall_.next_plea(); }
     [[nodiscard]] std::optional<Instant> next_stray_plea() const { return shortfall_.next_stray_plea(); }
     // Whether it has moved towards its oldest open batch since the last call.

@@ -4,70 +4,16 @@ namespace emberline {
 
 namespace {
 
-constexpr float source_news = 0.6F;
-constexpr float held_news = 0.8F;
-constexpr float holding_news = 0.5F;
-constexpr float full_advance_slots = 20;
-
 // A mark that has not moved is still worth repeating, since a third of its hearers missed it.
 constexpr float repeat_priority = 0.3F;
 // One that is behind what the report proves matters only for telling who is alive.
 constexpr float stale_source_priority = 0.02F;
 constexpr float stale_held_priority = 0.3F;
 
-constexpr float heard_share = 0.35F;
-constexpr float sent_share = 0.6F;
-constexpr float w_clock = 0.3F;
-constexpr float w_held = 0.3F;
-constexpr float w_holding = 1;
-constexpr float w_frontier = 2;
-constexpr float lead_max = 24;
-
-float advance(Stamp sent, Stamp now, Stamp newest_parcel) {
-    if (sent >= newest_parcel || now <= sent) {
-        return 0;
-    }
-    return now >= newest_parcel ? 1 : std::min(1.F, static_cast<float>(now - sent) / full_advance_slots);
-}
-
 }  // namespace
 
-void MarkSharing::spread(const Report& report, const MarkList& list, float share) {
-    const auto raise = [&](double& around, Stamp stamp) {
-        const auto told = static_cast<double>(stamp);
-        around = std::max(around, told - lead_max);
-        around += share * std::max(0., told - around);
-    };
-    for (Lane lane = 0; lane < list.sources.size(); ++lane) {
-        if (list.sources[lane]) raise(clocks_around_[lane], list.sources[lane]->clock);
-    }
-    for (Seat seat = 0; seat < list.held.size(); ++seat) {
-        if (list.held[seat]) raise(held_around_[seat], *list.held[seat]);
-    }
-    raise(holding_around_, report.holding.through);
-    raise(frontier_around_, report.frontier.through);
-}
-
-float MarkSharing::lead(Stamp newest_parcel) const {
-    const Marks& marks = order_.marks();
-    const auto over = [&](double around, Stamp mine, Stamp useless) {
-        return around >= newest_parcel || mine <= useless
-                   ? 0.F
-                   : std::clamp(static_cast<float>(mine - around), 0.F, lead_max);
-    };
-    float value = w_holding * over(holding_around_, marks.holding.through, 0) +
-                  w_frontier * over(frontier_around_, marks.frontier.through, 0);
-    for (Lane lane = 0; lane < marks.sources.size(); ++lane) {
-        value += w_clock * over(clocks_around_[lane], marks.sources[lane].clock, marks.holding.through);
-    }
-    for (Seat seat = 0; seat < marks.held.size(); ++seat) {
-        value += w_held * over(held_around_[seat], marks.held[seat], marks.stable);
-    }
-    return value;
-}
-
 void MarkSharing::hear(const Report& report, const MarkList& list) {
-    spread(report, list, heard_share);
+    lead_.hear(report, list);
     const Marks& marks = order_.marks();
     for (Lane lane = 0; lane < list.sources.size(); ++lane) {
         const auto& mark = list.sources[lane];
@@ -83,20 +29,6 @@ void MarkSharing::hear(const Report& report, const MarkList& list) {
             order_.hear_held(seat, *list.held[seat]);
         }
     }
-}
-
-float MarkSharing::news_value(Stamp newest_parcel) const {
-    const Marks& marks = order_.marks();
-    float value = marks.holding.parcels > holding_parcels_ ? holding_news : 0;
-    for (Lane lane = 0; lane < marks.sources.size(); ++lane) {
-        value += source_news * advance(std::max(sources_[lane].stamp, marks.holding.through),
-                                       marks.sources[lane].clock, newest_parcel);
-    }
-    for (Seat seat = 0; seat < marks.held.size(); ++seat) {
-        value +=
-            held_news * advance(std::max(held_[seat].stamp, marks.stable), marks.held[seat], newest_parcel);
-    }
-    return value;
 }
 
 MarkList MarkSharing::choose(const Origin& origin, const Report& report, std::optional<Stamp> base,
@@ -153,14 +85,14 @@ MarkList MarkSharing::choose(const Origin& origin, const Report& report, std::op
             }
         }
     }
-    holding_parcels_ = marks.holding.parcels;
-    spread(report, list, sent_share);
+    lead_.expect_mine_heard(report, list);
     return list;
 }
 
 void MarkSharing::reset() {
     sources_ = {};
     held_ = {};
+    lead_ = {};
 }
 
 }  // namespace emberline

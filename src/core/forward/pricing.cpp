@@ -11,29 +11,23 @@ namespace {
 constexpr float repeat_price = 6;
 constexpr float first_frame_price = 4;
 constexpr float last_chance_price = 1;
+// Those give way to this multiple of the budget's price, so that what rounds save buys fewer misses.
+constexpr float round_markup = 2;
 
-// Other relays spend what the forwarders leave of the budget, on hurrying marks.
-constexpr float leaf_floor = -99;
-constexpr float lead_own = 0.3F;
-constexpr float harm = 2;
-constexpr float clear_fwd = 2;
-constexpr int fwd_clear = 0;
-constexpr float lead_spare = 0;
-constexpr float spare_fwd = 1;
-constexpr float spare_clear_min = 0;
-constexpr int drain_all = 1;
-constexpr float lead_leaf = 0.5F;
-constexpr float lead_fwd = 0.1F;
-constexpr float leaf_share = 0.14F;
+// Other relays spend what the forwarders leave of the budget, on hurrying marks. Few of their slots are
+// clear enough, so in those a small lead will do.
+constexpr float leaf_haste = 4;
+constexpr float source_haste = 2;  // nobody else can send a console's or a voter's own marks
+// A forwarder's frame brings more than a leaf's, and a forwarder passes on what it hears.
+constexpr float drowned_weight = 2;
+constexpr float forwarder_listener_weight = 2;
 // Outside rounds the frontier moves all the time, and mostly follows from marks that count already.
 constexpr float stability_share = 0.3F;
 // News waits a little for a piece to ride on, gaining value as it does.
 constexpr float news_min = 0.4F;
-constexpr Duration news_doubling = 12ms;
-// Just above the load at which rounds take over, the budget's highest price is not enough to keep to it.
-constexpr float thrifty_rate = 8;
-constexpr float thrift_per_rate = 1.2F;
-constexpr float thrift_max = 4;
+constexpr Duration news_doubling = 60ms;
+// Thrift must not hold back the first commands after a lull, or an order that is stuck.
+constexpr float hurried_price_max = 4;
 
 constexpr float draining_pieces = 2.5F;  // that should have come by now
 constexpr Duration draining_time = 2500ms;
@@ -44,6 +38,26 @@ constexpr Duration draining_gap = 150ms;
 constexpr Duration trickle_gap = 2s;
 // And once in this many pieces, so that their neighbours can tell that they live.
 constexpr int silent_pieces_max = 5;
+
+// What a frame in this slot would do for the neighbours, after what it would drown of the forwarders':
+// 1 if it reaches all and harms none, and 0 if it does more harm than good.
+float clearness(const Neighbours& neighbours, Slot slot) {
+    const Reach& reach = neighbours.reach();
+    const SlotSet this_slot = SlotSet{1} << slot % cycle_slots;
+    float all = 0;
+    float gain = 0;
+    for (NeighbourIndex index = 0; index < neighbours.table().size(); ++index) {
+        const float weight =
+            reach.from_me[index] * (neighbours.table()[index].is_forwarder() ? forwarder_listener_weight : 1);
+        all += weight;
+        if ((reach.served[index] & this_slot) != 0) {
+            gain -= drowned_weight * weight;
+        } else if ((reach.jammed[index] & this_slot) == 0) {
+            gain += weight;
+        }
+    }
+    return gain > 0 ? gain / all : 0;
+}
 
 }  // namespace
 
@@ -72,55 +86,26 @@ bool Pricing::has_outcome() const {
     return order_.marks().frontier.parcels != frontier_when_spoke_;
 }
 
-float Pricing::clear_share(Slot slot) const {
-    const Reach& reach = neighbours_.reach();
-    const SlotSet bit = SlotSet{1} << slot % cycle_slots;
-    float all = 0, gain = 0;
-    for (NeighbourIndex i = 0; i < neighbours_.table().size(); ++i) {
-        const float w = reach.from_me[i] * (neighbours_.table()[i].is_forwarder() ? clear_fwd : 1);
-        all += w;
-        gain += (reach.served[i] & bit) != 0 ? -harm * w : (reach.jammed[i] & bit) != 0 ? 0 : w;
-    }
-    return all > 0 ? std::max(0.F, gain / all) : 1;
-}
-
-bool Pricing::spare_on() const {
-    return lead_spare > 0;
-}
-bool Pricing::is_worth_spare(Slot slot, Stamp newest, bool forwarder) const {
-    const float v = lead_spare * (forwarder ? spare_fwd : 1) * marks_.lead(newest);
-    return v >= budget_.price() && v * clear_share(slot) >= budget_.price() &&
-           clear_share(slot) > spare_clear_min;
-}
-
 float Pricing::marks_value(Instant now, const Bid& bid) {
     const auto stability = [&] { return frontier_news_.value(neighbours_, order_.marks().frontier.parcels); };
     if (bid.in_rounds) {
         return bid.forwarder || bid.announces ? stability() : 0;
     }
-    if (lead_leaf > 0 && !bid.forwarder && !bid.has_own_marks) {
-        return (budget_.credit() < leaf_floor ? 0 : lead_leaf) * (harm >= 0 ? clear_share(bid.slot) : 1) *
-               marks_.lead(bid.newest_parcel);
-    }
-    if (lead_fwd > 0) {
-        return (bid.has_own_marks ? lead_own : lead_fwd * (fwd_clear ? clear_share(bid.slot) : 1)) *
-                   marks_.lead(bid.newest_parcel) +
-               (is_draining(now, bid) ? 1 : stability_share) * stability();
-    }
+    const float news = marks_.news_value(bid.newest_parcel);
     if (!bid.forwarder && !bid.has_own_marks) {
-        return leaf_share * marks_.news_value(bid.newest_parcel);
+        return leaf_haste * news * clearness(neighbours_, bid.slot);
     }
-    const float news = (drain_all && is_draining(now, bid) ? 1 : stability_share) * stability() +
-                       marks_.news_value(bid.newest_parcel);
+    const float worth = (bid.has_own_marks ? source_haste : 1) * news +
+                        (is_draining(now, bid) ? 1 : stability_share) * stability();
     news_since_ =
-        news > (has_outcome() ? 0 : news_min) ? news_since_.value_or(now) : std::optional<Instant>{};
-    return news * (1 + std::chrono::duration<float>(now - news_since_.value_or(now)) / news_doubling);
+        worth > (has_outcome() ? 0 : news_min) ? news_since_.value_or(now) : std::optional<Instant>{};
+    return worth * (1 + std::chrono::duration<float>(now - news_since_.value_or(now)) / news_doubling);
 }
 
 // When a load ends, the marks of its last parcels have nothing left to ride on.
 bool Pricing::is_draining(Instant now, const Bid& bid) const {
     const Duration lull = tempo_.lull_so_far(now);
-    return !bid.in_rounds && (drain_all || order_.backlog() > 0) && lull < draining_time &&
+    return !bid.in_rounds && lull < draining_time &&
            std::chrono::duration<float>(lull).count() * tempo_.steady_rate(now) > draining_pieces;
 }
 
@@ -129,10 +114,8 @@ float Pricing::price(Instant now, const Bid& bid) const {
         return draining_price;
     }
     if (!bid.in_rounds) {
-        const bool is_thrifty = budget_.is_in_debt() && tempo_.is_running(now) && !bid.stuck;
-        const float thrift =
-            std::clamp(1 + thrift_per_rate * (thrifty_rate - tempo_.steady_rate(now)), 1.F, thrift_max);
-        return budget_.price() * (is_thrifty ? thrift : 1);
+        return bid.stuck || !tempo_.is_running(now) ? std::min(hurried_price_max, budget_.price())
+                                                    : budget_.price();
     }
     // A neighbour that a forwarder passes over senses nothing, so it cannot ask. A piece will be mended by a
     // later flood, if one is coming, but nothing follows the outcome of a round.
@@ -140,7 +123,8 @@ float Pricing::price(Instant now, const Bid& bid) const {
     if (bid.forwarder && (has_outcome() || (has_piece && !tempo_.is_running(now)))) {
         return last_chance_price;
     }
-    return bid.forwarder && has_piece ? first_frame_price : repeat_price;
+    return std::min(round_markup * budget_.price(),
+                    bid.forwarder && has_piece ? first_frame_price : repeat_price);
 }
 
 bool Pricing::is_overdue(Instant now, const Bid& bid) const {

@@ -31,10 +31,6 @@ public:
     };
     [[nodiscard]] bool is_worth_sending(Instant now, const Bid& bid);
 
-    float clear_share(Slot slot) const;
-    bool is_worth_spare(Slot slot, Stamp newest, bool forwarder) const;
-    bool spare_on() const;
-
 private:
     [[nodiscard]] bool has_outcome() const;
     [[nodiscard]] float marks_value(Instant now, const Bid& bid);

@@ -15,9 +15,10 @@ constexpr float quick_allowance = 1.8F;
 constexpr Duration lull = 8s;
 constexpr Duration lone_lull = 1s;
 constexpr Duration sample_min = 250ms;
+constexpr Duration run_up = 2s;
+// A load that starts above this rate may well prove to be twice it, so it is watched for longer.
 constexpr float brisk_rate = 3.6F;
 constexpr Duration brisk_run_up = 4s;
-constexpr Duration run_up = 2000ms;
 
 float fade(Duration age, Duration memory) {
     return std::exp(-std::chrono::duration<float>(age) / memory);

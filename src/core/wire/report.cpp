@@ -47,6 +47,7 @@ void write_report(BitWriter& out, const Origin& origin, const Report& report) {
         next = batch + 1;
     }
     out.number(report.backlog / backlog_step, count_order);
+    out.bits(report.debt, debt_bits);
 }
 
 Report read_report(BitReader& in, const Origin& origin, std::uint64_t frontier_parcels) {
@@ -71,6 +72,7 @@ Report read_report(BitReader& in, const Origin& origin, std::uint64_t frontier_p
         next = batch + 1;
     }
     report.backlog = static_cast<int>(in.number_up_to(count_max, count_order)) * backlog_step;
+    report.debt = static_cast<int>(in.bits(debt_bits));
     return report;
 }
 

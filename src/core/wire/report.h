@@ -22,6 +22,7 @@ inline constexpr std::size_t survey_ranks_max = 12;
 inline constexpr unsigned outline_bits = 4;
 inline constexpr int plea_max = 3;
 inline constexpr int backlog_step = 4;
+inline constexpr unsigned debt_bits = 4;
 
 struct Report {
     Tally frontier;
@@ -30,6 +31,7 @@ struct Report {
     boost::container::static_vector<BatchRank, survey_ranks_max> ranks;
     int backlog = 0;  // the worst around, for admission; rounded down on air
     int plea = 0;     // how many times running it has asked, up to plea_max
+    int debt = 0;     // in the budget's own steps
     // The list starts here instead, since what a node with many open batches lacks may lie in any. With a
     // plea the list is longer, and shows them all in turn. Without, the batches passed over look solved.
     std::optional<Batch> survey;

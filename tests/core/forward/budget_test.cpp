@@ -41,6 +41,21 @@ TEST(Budget, ALongThriftBuysNoLongSpree) {
     EXPECT_EQ(price_after(saver, 5, 10), price_after(fresh, 5, 10));
 }
 
+TEST(Budget, ANodeThatSpendsLittlePaysForANeighbourThatMustSpendMuch) {
+    Random random{Seed{1}};
+    Budget busy{Instant{}};
+    Budget quiet{Instant{}};
+    const float cheapest = quiet.price();
+    busy.pay(100, neighbours);
+    for (int report = 0; report < 100; ++report) {
+        const int busy_debt = busy.reported_debt(random);
+        busy.hear_debt(quiet.reported_debt(random));
+        quiet.hear_debt(busy_debt);
+    }
+    EXPECT_GT(quiet.price(), 2 * cheapest);
+    EXPECT_NEAR(quiet.price() / busy.price(), 1, 0.2);
+}
+
 TEST(Budget, OnlyAQuietSpellForgivesTheHellos) {
     Budget budget{Instant{}};
     const float cheapest = budget.price();

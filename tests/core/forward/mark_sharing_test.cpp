@@ -60,7 +60,7 @@ TEST(MarkSharing, WhenRoomIsShortEveryMarkGetsItsTurn) {
         BitWriter out;
         write_marks(out, frame, sender.report, list);
         EXPECT_LE(out.bit_count(), room_bits);
-        hearer.sharing.hear(list);
+        hearer.sharing.hear(Report{}, list);
     }
     EXPECT_EQ(hearer.node.known.sources, sender.node.known.sources);
     EXPECT_EQ(hearer.node.known.held, sender.node.known.held);
