@@ -32,7 +32,7 @@ TEST(MarkSharing, ACountArrivesExactlyWithOrWithoutABase) {
         Sharer hearer;
         sender.node.known.sources[5] = {990, 43};
         sender.node.known.held[2] = 950;
-        hearer.sharing.hear(sender.sharing.choose(origin, sender.report, from, ample_bits));
+        hearer.sharing.hear(Report{}, sender.sharing.choose(origin, sender.report, from, ample_bits));
         EXPECT_EQ(hearer.node.known.sources, sender.node.known.sources);
         EXPECT_EQ(hearer.node.known.held, sender.node.known.held);
     }
@@ -44,7 +44,7 @@ TEST(MarkSharing, ANodeThatCannotCountToTheBaseSkipsTheMarkRatherThanGuess) {
     behind.node.counts.clear();
     sender.node.known.sources[5] = {990, 43};
     sender.node.known.held[2] = 950;
-    behind.sharing.hear(sender.sharing.choose(origin, sender.report, base, ample_bits));
+    behind.sharing.hear(Report{}, sender.sharing.choose(origin, sender.report, base, ample_bits));
     EXPECT_EQ(behind.node.known.sources[5], (Mark{base, 40}));
     EXPECT_EQ(behind.node.known.held[2], 950);
 }
@@ -69,15 +69,20 @@ TEST(MarkSharing, WhenRoomIsShortEveryMarkGetsItsTurn) {
 TEST(MarkSharing, AClockIsNewsOnlyUntilItHasBeenSentPastTheNewestParcel) {
     constexpr Stamp newest_parcel = 960;
     Sharer sender;
-    const auto send = [&] { std::ignore = sender.sharing.choose(origin, sender.report, base, ample_bits); };
-    send();
-    EXPECT_EQ(sender.sharing.news_value(newest_parcel), 0);
+    sender.report.holding = sender.report.frontier;
+    const auto send_until_all_have_heard = [&] {
+        for (int frame = 0; frame < 12; ++frame) {
+            std::ignore = sender.sharing.choose(origin, sender.report, base, ample_bits);
+        }
+    };
+    send_until_all_have_heard();
+    EXPECT_NEAR(sender.sharing.news_value(newest_parcel), 0, 0.001);
 
     sender.node.known.sources[5].clock = 970;
-    EXPECT_GT(sender.sharing.news_value(newest_parcel), 0);
-    send();
+    EXPECT_GT(sender.sharing.news_value(newest_parcel), 0.5);
+    send_until_all_have_heard();
     sender.node.known.sources[5].clock = 999;
-    EXPECT_EQ(sender.sharing.news_value(newest_parcel), 0);
+    EXPECT_NEAR(sender.sharing.news_value(newest_parcel), 0, 0.001);
 }
 
 }  // namespace
