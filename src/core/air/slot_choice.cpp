@@ -28,7 +28,7 @@ constexpr float neck_common = 8;
 // A node that few can hear cannot say what it lacks, and starves however much it receives.
 constexpr float unheard_price = 300;
 // At moderate load only forwarders send, and listeners should do well then too.
-constexpr float backbone_weight = 1;
+constexpr float backbone_weight = 0.4F;
 // Weak neighbours show that frames carry further than they can be read, so that each slot harms strangers.
 // The price must not follow the local hardship, or those who serve a starving listener would pay most.
 constexpr float spill_price = 1200;

@@ -93,7 +93,8 @@ float Pricing::marks_value(Instant now, const Bid& bid) {
     }
     const float news = marks_.news_value(bid.newest_parcel);
     if (!bid.forwarder && !bid.has_own_marks) {
-        return leaf_haste * news * clearness(neighbours_, bid.slot);
+        // Where frames spill, nobody can tell whom they would drown.
+        return neighbours_.spills() ? 0 : leaf_haste * news * clearness(neighbours_, bid.slot);
     }
     const float worth = (bid.has_own_marks ? source_haste : 1) * news +
                         (is_draining(now, bid) ? 1 : stability_share) * stability();
