@@ -52,3 +52,21 @@ And the last commands of a load took 3 s, because nothing earned credit for thei
 
 The first ledger forgot any debt beyond three frames, and `console-dies` cost 0.62 to 0.66. A debt of up to 25 is
 now remembered and paid back at the highest price.
+
+## Sharing the debt
+
+The ledger was local, and spending is not even. Spots with many forwarders or a console sat at the deepest debt, which
+forgets the excess, while the others spent their whole share. So 100 nodes cost 0.66 at 10 a second, and 600 nodes cost
+0.60 to 0.62 at seven. Means of three seeds, as p99 and cost:
+
+| option | 600 nodes, 10 a second | 100 nodes, 10 a second |
+| --- | --- | --- |
+| local debts, with the marks of [hurrying-marks.md](hurrying-marks.md) | 1.75 s, 0.573 | 1.29 s, 0.743 |
+| leaves fall silent at the highest price | 1.78 s, 0.560 | 1.31 s, 0.713 |
+| all marks grow dearer with a deep local debt | 1.92 s, 0.560 | 1.84 s, 0.637 |
+| only consoles' and voters' marks do | 2.03 s, 0.567 | 2.12 s, 0.677 |
+| **reports carry the debt, and neighbours even it out** | 1.77 s, 0.573 | 1.59 s, 0.610 |
+
+A local debt cannot tell a dear spot in a thrifty mesh from a mesh that overspends, so each rule that held the small mesh
+slowed the large one. A shared debt can, for four bits a frame. The price may then rise tenfold further, which replaced a
+separate thrift for loads under eight a second. The middle three options were not committed.
