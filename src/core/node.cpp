@@ -161,6 +161,12 @@ std::vector<CommandReport> Node::commands(std::size_t count_max) const {
     return parts_->console_ ? parts_->console_->book().newest(count_max) : std::vector<CommandReport>{};
 }
 
+void Node::trace(Footprint& footprint) const {
+    footprint.add(*this, *parts_);
+    parts_->transport_->trace(footprint);
+    parts_->order_.trace(footprint);
+}
+
 NodeStatus Node::status(Instant now) const {
     const Parts& parts = *parts_;
     NodeStatus status = describe_node(now, parts.config_.id, parts.ledger_, parts.order_.status(now),

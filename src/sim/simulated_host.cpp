@@ -26,6 +26,13 @@ Instant SimulatedHost::local_now() const {
     return context_.medium.clock(context_.station).reading_at(context_.medium.now());
 }
 
+void SimulatedHost::trace(Footprint& footprint) const {
+    footprint.add(*this);
+    if (node_) {
+        node_->trace(footprint);
+    }
+}
+
 void SimulatedHost::boot(bool install) {
     require(!node_, "only a node that is down boots");
     if (install) {

@@ -51,6 +51,7 @@ public:
     [[nodiscard]] NodeStatus status() const { return node_->status(local_now()); }
     [[nodiscard]] const OrderFeed& order() const { return *order_; }
     [[nodiscard]] const Bulletin& bulletin() const { return notices_->bulletin(); }
+    void trace(Footprint& footprint) const;
 
 private:
     // A command that its client still watches, also across the console's restarts.

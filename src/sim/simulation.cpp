@@ -13,6 +13,7 @@ Simulation::Simulation(const Scenario& scenario, SimulationOptions options, Simu
       observer_(observer),
       transport_(std::move(options.transport)),
       medium_(scenario, *this),
+      warmer_(scenario.nodes.size()),
       queued_(scenario.nodes.size()) {
     if (options.configs.empty()) {
         options.configs = provision_run(scenario);
@@ -32,6 +33,7 @@ Simulation::Simulation(const Scenario& scenario, SimulationOptions options, Simu
 template <typename Work>
 void Simulation::visit(Station station, Work work) {
     SimulatedHost& host = hosts_[station];
+    warmer_.warm(station, host);
     try {
         work(host);
     } catch (const BrokenInvariant& broken) {

@@ -42,6 +42,8 @@ public:
     [[nodiscard]] const Neighbours& neighbours() const { return neighbours_; }
     [[nodiscard]] TransportStatus status(Instant now) const;
 
+    void trace(Footprint& footprint) const { footprint.add(body_); neighbours_.trace(footprint); }
+
 private:
     [[nodiscard]] std::optional<Origin> recall(NodeId node, Instant now);
     void note_introduction(const Origin& origin);

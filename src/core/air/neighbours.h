@@ -3,6 +3,7 @@
 #include <optional>
 #include <utility>
 
+#include "core/base/footprint.h"
 #include "core/wire/envelope.h"
 #include "core/wire/hello.h"
 
@@ -95,6 +96,8 @@ public:
     // Forwarders first, and then the strongest, in case they do not all fit a hello.
     [[nodiscard]] std::vector<Link> links() const;
     [[nodiscard]] NodeId self() const { return self_; }
+
+    void trace(Footprint& footprint) const { footprint.add(ids_, table_); }
 
 private:
     void work_out_reach(NeighbourIndex listener) const;

@@ -46,6 +46,8 @@ public:
     // The oldest batch of which even the best-off neighbour that reports lacks a whole row.
     [[nodiscard]] std::optional<Batch> oldest_unshared(Instant now, const Stock& stock);
 
+    void trace(Footprint& footprint) const { footprint.add(ranks_); }
+
 private:
     struct Peer {
         std::optional<Instant> reported;

@@ -112,6 +112,7 @@ public:
         status.forwarder = presence_.duty().forwarder;
         return status;
     }
+    void trace(Footprint& footprint) const override { footprint.add(*this); link_.trace(footprint); repair_.trace(footprint); live_.trace(footprint); }
 
 private:
     // After a power cut to the whole field, time goes on from the last stamp that anyone saved.

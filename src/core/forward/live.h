@@ -47,6 +47,8 @@ public:
     [[nodiscard]] bool take_progress() { return std::exchange(progressed_, false); }
     [[nodiscard]] Courier& courier() { return courier_; }
 
+    void trace(Footprint& footprint) const { stock_.trace(footprint); beliefs_.trace(footprint); shortfall_.trace(footprint); }
+
 private:
     void follow_view();
     [[nodiscard]] bool is_deaf_console(Instant now) const;

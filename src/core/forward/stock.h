@@ -2,6 +2,7 @@
 
 #include <boost/container/flat_set.hpp>
 
+#include "core/base/footprint.h"
 #include "core/base/random.h"
 #include "core/order/marks.h"
 #include "core/wire/report.h"
@@ -53,6 +54,8 @@ public:
     [[nodiscard]] std::optional<Stamp> stamp_after(Stamp stamp, int older) const;
     // Past every parcel here, solved or not.
     [[nodiscard]] Stamp newest_stamp() const;
+
+    void trace(Footprint& footprint) const { footprint.add(decoder_.rows(), shelves_, parcels_); }
 
 private:
     void untie_from_before(Batch batch);

@@ -70,6 +70,8 @@ OrderStatus Order::status(Instant now) const {
     return status;
 }
 
+void Order::trace(Footprint& footprint) const { footprint.add(*engine_); engine_->timeline_.trace(footprint); }
+
 const Lineup& Order::lineup() const {
     return engine_->timeline_.lineup();
 }

@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "core/base/footprint.h"
 #include "core/base/config.h"
 #include "core/base/random.h"
 #include "core/disk/write_queue.h"
@@ -49,6 +50,7 @@ public:
     void sign_off();
     void sign_on();
     [[nodiscard]] OrderStatus status(Instant now) const;
+    void trace(Footprint& footprint) const;
 
     [[nodiscard]] const Lineup& lineup() const override;
     [[nodiscard]] const Marks& marks() const override;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/base/footprint.h"
 #include "core/order/records.h"
 
 namespace emberline::ordering {
@@ -30,6 +31,8 @@ public:
     [[nodiscard]] std::optional<Parcel> take_next(const View& view, Stamp through);
     void discard_through(Stamp stamp);
     void discard_after(std::size_t lane, Stamp stamp);
+
+    void trace(Footprint& footprint) const { footprint.add(piles_); for (const Pile& pile : piles_) { footprint.add(pile); } }
 
 private:
     struct Pooled {

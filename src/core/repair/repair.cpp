@@ -203,6 +203,8 @@ Repair::Repair(const TransportContext& context, const Neighbours* neighbours)
 
 Repair::~Repair() = default;
 
+void Repair::trace(Footprint& footprint) const { footprint.add(*parts_); }
+
 Standing Repair::standing() const {
     return parts_->standing();
 }

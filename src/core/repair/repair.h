@@ -54,6 +54,8 @@ public:
     // The last message found the carrier busy. If it was a request, it is due again.
     void on_send_skipped(Instant now);
 
+    void trace(Footprint& footprint) const;
+
 private:
     class Parts;
     std::unique_ptr<Parts> parts_;
