@@ -5,6 +5,8 @@
 #include <utility>
 
 #include "core/base/deadline.h"
+#include "core/base/preload.h"
+#include "core/disk/recovery.h"
 #include "core/log/recovery.h"
 #include "core/node_parts.h"
 
@@ -161,10 +163,10 @@ std::vector<CommandReport> Node::commands(std::size_t count_max) const {
     return parts_->console_ ? parts_->console_->book().newest(count_max) : std::vector<CommandReport>{};
 }
 
-void Node::trace(Footprint& footprint) const {
-    footprint.add(*this, *parts_);
-    parts_->transport_->trace(footprint);
-    parts_->order_.trace(footprint);
+void Node::warm_cache() const {
+    preload(*parts_);
+    parts_->transport_->warm_cache();
+    parts_->order_.warm_cache();
 }
 
 NodeStatus Node::status(Instant now) const {

@@ -5,7 +5,6 @@
 #include <memory>
 #include <string_view>
 
-#include "core/base/footprint.h"
 #include "core/base/config.h"
 #include "core/base/random.h"
 #include "core/log/log_feed.h"
@@ -73,7 +72,7 @@ public:
     [[nodiscard]] virtual RadioSettings radio_settings() const = 0;
     [[nodiscard]] virtual Stamp mesh_time(Instant now) const = 0;
     [[nodiscard]] virtual TransportStatus status(Instant now) const = 0;
-    virtual void trace(Footprint& /*footprint*/) const {}
+    virtual void warm_cache() const {}  // as Node::warm_cache()
 };
 
 using TransportFactory = std::function<std::unique_ptr<Transport>(const TransportContext&)>;

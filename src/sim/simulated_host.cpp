@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "core/base/preload.h"
 #include "core/base/require.h"
 
 namespace emberline {
@@ -26,10 +27,10 @@ Instant SimulatedHost::local_now() const {
     return context_.medium.clock(context_.station).reading_at(context_.medium.now());
 }
 
-void SimulatedHost::trace(Footprint& footprint) const {
-    footprint.add(*this);
+void SimulatedHost::warm_cache() const {
+    preload(*this);
     if (node_) {
-        node_->trace(footprint);
+        node_->warm_cache();
     }
 }
 

@@ -38,6 +38,8 @@ public:
         carry_out_effects();
     }
 
+    void warm_cache() const;
+
     [[nodiscard]] TrueTime timer_due() const { return paused_ ? forever : timer_due_; }
     [[nodiscard]] TrueTime sync_due() const { return paused_ && sync_outcome_ ? forever : sync_due_; }
 
@@ -51,7 +53,6 @@ public:
     [[nodiscard]] NodeStatus status() const { return node_->status(local_now()); }
     [[nodiscard]] const OrderFeed& order() const { return *order_; }
     [[nodiscard]] const Bulletin& bulletin() const { return notices_->bulletin(); }
-    void trace(Footprint& footprint) const;
 
 private:
     // A command that its client still watches, also across the console's restarts.

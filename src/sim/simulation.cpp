@@ -7,13 +7,18 @@
 #include "scenario/streams.h"
 
 namespace emberline {
+namespace {
+
+// So few nodes stay in the cache between their events, and warming it would only cost time.
+constexpr std::size_t cached_nodes_max = 100;
+
+}  // namespace
 
 Simulation::Simulation(const Scenario& scenario, SimulationOptions options, SimulationObserver& observer)
     : scenario_(scenario),
       observer_(observer),
       transport_(std::move(options.transport)),
       medium_(scenario, *this),
-      warmer_(scenario.nodes.size()),
       queued_(scenario.nodes.size()) {
     if (options.configs.empty()) {
         options.configs = provision_run(scenario);
@@ -33,7 +38,9 @@ Simulation::Simulation(const Scenario& scenario, SimulationOptions options, Simu
 template <typename Work>
 void Simulation::visit(Station station, Work work) {
     SimulatedHost& host = hosts_[station];
-    warmer_.warm(station, host);
+    if (scenario_.nodes.size() > cached_nodes_max) {
+        host.warm_cache();
+    }
     try {
         work(host);
     } catch (const BrokenInvariant& broken) {

@@ -6,7 +6,6 @@
 
 #include "radio/medium.h"
 #include "radio/script.h"
-#include "sim/cache_warmer.h"
 #include "sim/simulated_host.h"
 
 namespace emberline {
@@ -69,7 +68,6 @@ private:
     std::map<MeshId, Agreement> agreements_;
     std::deque<SimulatedHost> hosts_;
     std::map<std::pair<Station, std::size_t>, SimulatedFolder> copies_;
-    CacheWarmer warmer_;
     std::vector<Queued> queued_;
     std::priority_queue<Event, std::vector<Event>, std::greater<>> events_;
 };

@@ -42,7 +42,7 @@ public:
     [[nodiscard]] const Neighbours& neighbours() const { return neighbours_; }
     [[nodiscard]] TransportStatus status(Instant now) const;
 
-    void trace(Footprint& footprint) const { footprint.add(body_); neighbours_.trace(footprint); }
+    void warm_cache() const { neighbours_.warm_cache(); }
 
 private:
     [[nodiscard]] std::optional<Origin> recall(NodeId node, Instant now);

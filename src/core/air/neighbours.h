@@ -3,7 +3,7 @@
 #include <optional>
 #include <utility>
 
-#include "core/base/footprint.h"
+#include "core/base/preload.h"
 #include "core/wire/envelope.h"
 #include "core/wire/hello.h"
 
@@ -41,8 +41,8 @@ struct Neighbour {
 // The chances that frames reach each neighbour, as their hellos give them.
 struct Reach {
     PerNeighbour<float> from_me{};
-    PerNeighbour<float> sure_from_me{};        // confirmed, and with signal to spare
-    PerNeighbour<PerNeighbour<float>> from{};  // [sender][listener]
+    PerNeighbour<float> sure_from_me{};                     // confirmed, and with signal to spare
+    std::vector<PerNeighbour<float>> from{neighbours_max};  // [sender][listener]
     // That a neighbour misses all its forwarders whom I cannot hear.
     PerNeighbour<float> missed_elsewhere{};
     PerNeighbour<float> missed_without_me{};  // and all its forwarders but me
@@ -97,7 +97,7 @@ public:
     [[nodiscard]] std::vector<Link> links() const;
     [[nodiscard]] NodeId self() const { return self_; }
 
-    void trace(Footprint& footprint) const { footprint.add(ids_, table_); }
+    void warm_cache() const { preload(ids_, table_); }
 
 private:
     void work_out_reach(NeighbourIndex listener) const;

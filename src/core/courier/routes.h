@@ -49,7 +49,7 @@ private:
     const OrderFeed& order_;
     bool moves_;
     // By voter rather than by seat, so that they outlast a change of view.
-    PerNeighbour<WaysByVoter> heard_;
+    std::vector<WaysByVoter> heard_{neighbours_max};
     WaysByVoter announced_;
     std::optional<Seat> announced_hub_;
     Ways ways_;

@@ -46,7 +46,7 @@ public:
     // The oldest batch of which even the best-off neighbour that reports lacks a whole row.
     [[nodiscard]] std::optional<Batch> oldest_unshared(Instant now, const Stock& stock);
 
-    void trace(Footprint& footprint) const { footprint.add(ranks_); }
+    void warm_cache() const { preload(ranks_); }
 
 private:
     struct Peer {

@@ -112,7 +112,12 @@ public:
         status.forwarder = presence_.duty().forwarder;
         return status;
     }
-    void trace(Footprint& footprint) const override { footprint.add(*this); link_.trace(footprint); repair_.trace(footprint); live_.trace(footprint); }
+    void warm_cache() const override {
+        preload(*this);
+        link_.warm_cache();
+        repair_.warm_cache();
+        live_.warm_cache();
+    }
 
 private:
     // After a power cut to the whole field, time goes on from the last stamp that anyone saved.

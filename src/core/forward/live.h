@@ -47,7 +47,11 @@ public:
     [[nodiscard]] bool take_progress() { return std::exchange(progressed_, false); }
     [[nodiscard]] Courier& courier() { return courier_; }
 
-    void trace(Footprint& footprint) const { stock_.trace(footprint); beliefs_.trace(footprint); shortfall_.trace(footprint); }
+    void warm_cache() const {
+        stock_.warm_cache();
+        beliefs_.warm_cache();
+        shortfall_.warm_cache();
+    }
 
 private:
     void follow_view();

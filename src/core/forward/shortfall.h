@@ -40,7 +40,7 @@ public:
     // By how many rows the neighbours lead.
     [[nodiscard]] int lag(const Stock& stock) const;
 
-    void trace(Footprint& footprint) const { footprint.add(ranks_); }
+    void warm_cache() const { preload(ranks_); }
 
 private:
     // A level that others have reached, and since when this node has been short of it.

@@ -2,7 +2,7 @@
 
 #include <boost/container/flat_set.hpp>
 
-#include "core/base/footprint.h"
+#include "core/base/preload.h"
 #include "core/base/random.h"
 #include "core/order/marks.h"
 #include "core/wire/report.h"
@@ -55,7 +55,7 @@ public:
     // Past every parcel here, solved or not.
     [[nodiscard]] Stamp newest_stamp() const;
 
-    void trace(Footprint& footprint) const { footprint.add(decoder_.rows(), shelves_, parcels_); }
+    void warm_cache() const { preload(decoder_.rows(), shelves_, parcels_); }
 
 private:
     void untie_from_before(Batch batch);

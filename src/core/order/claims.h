@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "core/base/footprint.h"
+#include "core/base/preload.h"
 #include "core/order/marks.h"
 
 namespace emberline::ordering {
@@ -51,7 +51,7 @@ public:
     [[nodiscard]] std::uint64_t count_max() const { return claims_.empty() ? 0 : claims_.back().count; }
     void clear() { claims_.clear(); }
 
-    void trace(Footprint& footprint) const { footprint.add(claims_); }
+    void warm_cache() const { preload(claims_); }
 
 private:
     // Two seconds of the channel's peak rate.

@@ -70,7 +70,9 @@ OrderStatus Order::status(Instant now) const {
     return status;
 }
 
-void Order::trace(Footprint& footprint) const { footprint.add(*engine_); engine_->timeline_.trace(footprint); }
+void Order::warm_cache() const {
+    engine_->warm_cache();
+}
 
 const Lineup& Order::lineup() const {
     return engine_->timeline_.lineup();

@@ -3,7 +3,6 @@
 
 #include <memory>
 
-#include "core/base/footprint.h"
 #include "core/base/config.h"
 #include "core/base/random.h"
 #include "core/disk/write_queue.h"
@@ -50,7 +49,7 @@ public:
     void sign_off();
     void sign_on();
     [[nodiscard]] OrderStatus status(Instant now) const;
-    void trace(Footprint& footprint) const;
+    void warm_cache() const;
 
     [[nodiscard]] const Lineup& lineup() const override;
     [[nodiscard]] const Marks& marks() const override;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/base/footprint.h"
+#include "core/base/preload.h"
 #include "core/order/records.h"
 
 namespace emberline::ordering {
@@ -32,7 +32,12 @@ public:
     void discard_through(Stamp stamp);
     void discard_after(std::size_t lane, Stamp stamp);
 
-    void trace(Footprint& footprint) const { footprint.add(piles_); for (const Pile& pile : piles_) { footprint.add(pile); } }
+    void warm_cache() const {
+        preload(piles_);
+        for (const Pile& pile : piles_) {
+            preload(pile);
+        }
+    }
 
 private:
     struct Pooled {

@@ -76,7 +76,15 @@ public:
     [[nodiscard]] Checkpoint checkpoint() const { return {ledger_, log_.tip(), decision_}; }
     void adopt(const Checkpoint& checkpoint);
 
-    void trace(Footprint& footprint) const { footprint.add(marks_.sources, marks_.held, lineup_.lanes, lineup_.seats, view().sources, ledger_.frontier.lanes, lanes_); tallies_.trace(footprint); pool_.trace(footprint); for (const LaneProof& lane : lanes_) { lane.marks.trace(footprint); } }
+    void warm_cache() const {
+        preload(marks_.sources, marks_.held, lineup_.lanes, lineup_.seats, view().sources,
+                ledger_.frontier.lanes, lanes_);
+        tallies_.warm_cache();
+        pool_.warm_cache();
+        for (const LaneProof& lane : lanes_) {
+            lane.marks.warm_cache();
+        }
+    }
 
 private:
     struct LaneProof {

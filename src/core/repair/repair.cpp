@@ -1,6 +1,7 @@
 #include "core/repair/repair.h"
 
 #include "core/base/deadline.h"
+#include "core/base/preload.h"
 #include "core/base/require.h"
 #include "core/repair/anti_entropy.h"
 #include "core/repair/checkpoints.h"
@@ -203,7 +204,9 @@ Repair::Repair(const TransportContext& context, const Neighbours* neighbours)
 
 Repair::~Repair() = default;
 
-void Repair::trace(Footprint& footprint) const { footprint.add(*parts_); }
+void Repair::warm_cache() const {
+    preload(*parts_);
+}
 
 Standing Repair::standing() const {
     return parts_->standing();

@@ -54,7 +54,7 @@ public:
     // The last message found the carrier busy. If it was a request, it is due again.
     void on_send_skipped(Instant now);
 
-    void trace(Footprint& footprint) const;
+    void warm_cache() const;
 
 private:
     class Parts;
