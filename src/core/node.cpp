@@ -6,7 +6,6 @@
 
 #include "core/base/deadline.h"
 #include "core/base/preload.h"
-#include "core/disk/recovery.h"
 #include "core/log/recovery.h"
 #include "core/node_parts.h"
 

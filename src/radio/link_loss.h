@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "core/base/preload.h"
 #include "core/base/random.h"
 #include "radio/station.h"
 #include "scenario/scenario.h"
@@ -16,6 +17,7 @@ public:
 
     // Times on one link must not go back.
     [[nodiscard]] bool drops(Station from, Station to, TrueTime time);
+    void warm_cache(Station from, Station to) { preload(link(from, to)); }
 
 private:
     struct LinkState {

@@ -28,7 +28,6 @@ Instant SimulatedHost::local_now() const {
 }
 
 void SimulatedHost::warm_cache() const {
-    preload(*this);
     if (node_) {
         node_->warm_cache();
     }
@@ -46,8 +45,7 @@ void SimulatedHost::boot(bool install) {
         notices_ = &seams.notices;
         return context_.transport(seams);
     };
-    node_ = std::make_unique<Node>(context_.config, disk_.recover(), disk_, random_.split(), local_now(),
-                                   watched_transport);
+    node_.emplace(context_.config, disk_.recover(), disk_, random_.split(), local_now(), watched_transport);
     // A client asks again after a restart, since an outcome may have been saved but never told.
     for (auto next = watched_.begin(); next != watched_.end();) {
         if (const std::optional<CommandReport> report = node_->command((next++)->first)) {

@@ -43,7 +43,7 @@ public:
     [[nodiscard]] TrueTime timer_due() const { return paused_ ? forever : timer_due_; }
     [[nodiscard]] TrueTime sync_due() const { return paused_ && sync_outcome_ ? forever : sync_due_; }
 
-    [[nodiscard]] bool is_up() const { return node_ != nullptr; }
+    [[nodiscard]] bool is_up() const { return node_.has_value(); }
     [[nodiscard]] bool is_running() const { return is_up() && !paused_; }
     [[nodiscard]] std::uint32_t boots() const { return boots_; }
     [[nodiscard]] const NodeConfig& config() const { return context_.config; }
@@ -74,7 +74,7 @@ private:
     HostContext context_;
     SimulatedDisk disk_;
     Random random_;
-    std::unique_ptr<Node> node_;
+    std::optional<Node> node_;
     const OrderFeed* order_ = nullptr;
     const NoticeFeed* notices_ = nullptr;
     std::uint32_t boots_ = 0;

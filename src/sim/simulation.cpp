@@ -38,9 +38,6 @@ Simulation::Simulation(const Scenario& scenario, SimulationOptions options, Simu
 template <typename Work>
 void Simulation::visit(Station station, Work work) {
     SimulatedHost& host = hosts_[station];
-    if (scenario_.nodes.size() > cached_nodes_max) {
-        host.warm_cache();
-    }
     try {
         work(host);
     } catch (const BrokenInvariant& broken) {
@@ -58,6 +55,12 @@ void Simulation::visit(Station station, Work work) {
     };
     enqueue(Wake::sync, host.sync_due(), queued.sync);
     enqueue(Wake::timer, host.timer_due(), queued.timer);
+}
+
+void Simulation::warm_cache(const SimulatedHost& host) const {
+    if (scenario_.nodes.size() > cached_nodes_max) {
+        host.warm_cache();
+    }
 }
 
 void Simulation::run_until(TrueTime time) {
@@ -88,6 +91,7 @@ void Simulation::wake(const Event& event) {
         if (event.wake == Wake::sync && host.sync_due() <= now()) {
             host.finish_sync();
         } else if (event.wake == Wake::timer && host.timer_due() <= now()) {
+            warm_cache(host);
             host.fire_timer();
         }
     });
@@ -148,6 +152,7 @@ void Simulation::call(Station station, const std::function<void(Node&, Instant)>
 void Simulation::on_frame(Station station, Instant now, const Reception& reception) {
     if (hosts_[station].is_up()) {
         visit(station, [&](SimulatedHost& host) {
+            warm_cache(host);
             host.call([&](Node& node, Instant) { node.on_frame(now, reception); });
         });
     }

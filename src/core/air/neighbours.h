@@ -41,8 +41,9 @@ struct Neighbour {
 // The chances that frames reach each neighbour, as their hellos give them.
 struct Reach {
     PerNeighbour<float> from_me{};
-    PerNeighbour<float> sure_from_me{};                     // confirmed, and with signal to spare
-    std::vector<PerNeighbour<float>> from{neighbours_max};  // [sender][listener]
+    PerNeighbour<float> sure_from_me{};  // confirmed, and with signal to spare
+    // [sender][listener]. Large and sparsely read, so it lies apart from what every event reads.
+    std::vector<PerNeighbour<float>> from{neighbours_max};
     // That a neighbour misses all its forwarders whom I cannot hear.
     PerNeighbour<float> missed_elsewhere{};
     PerNeighbour<float> missed_without_me{};  // and all its forwarders but me
@@ -97,7 +98,7 @@ public:
     [[nodiscard]] std::vector<Link> links() const;
     [[nodiscard]] NodeId self() const { return self_; }
 
-    void warm_cache() const { preload(ids_, table_); }
+    void warm_cache() const { preload(ids_); }
 
 private:
     void work_out_reach(NeighbourIndex listener) const;

@@ -24,7 +24,7 @@ inline void preload_bytes(std::span<const std::byte> bytes) {
 template <class Part>
 void preload(const Part& part) {
     if constexpr (std::ranges::range<Part>) {
-        constexpr std::size_t bytes_max = 3072;
+        constexpr std::size_t bytes_max = 768;  // more costs more than the misses that it saves
         const auto all = std::as_bytes(std::span{std::to_address(part.begin()), part.size()});
         preload_bytes(all.last(std::min(all.size(), bytes_max)));
     } else {

@@ -66,10 +66,34 @@ Combination combine(const ScaledRows& rows) {
     return {{terms.begin(), terms.end()}, sum_scaled({symbols.data(), symbols.size()})};
 }
 
+std::size_t Decoder::count_solved(std::span<const Term> terms) const {
+    std::size_t count = 0;
+    auto column = terms.empty() ? solved_.end() : solved_.lower_bound(terms.front().column);
+    for (const Term& term : terms) {
+        while (column != solved_.end() && *column < term.column) {
+            ++column;
+        }
+        if (column != solved_.end() && *column == term.column) {
+            ++column;
+            ++count;
+        }
+    }
+    return count;
+}
+
+std::size_t Decoder::count_pivots(std::span<const Term> terms) const {
+    return count_solved(terms) + std::ranges::count_if(unsolved_, [&](Column pivot) {
+               return std::ranges::binary_search(terms, pivot, {}, &Term::column);
+           });
+}
+
 std::optional<Column> Decoder::add(std::span<const Term> terms, ByteView symbol,
                                    std::vector<Column>& solved) {
     require(symbol.size() <= symbol_bytes_, "a symbol fits its decoder");
-    // Most combinations bring nothing new, so the terms are reduced before any symbol is touched.
+    // Most combinations bring nothing new, so no row or symbol is touched before it has to be.
+    if (count_solved(terms) == terms.size()) {
+        return std::nullopt;
+    }
     ScratchTerms rest;
     ScratchSymbols used;
     auto row = rows_.begin();
@@ -101,9 +125,18 @@ std::optional<Column> Decoder::add(std::span<const Term> terms, ByteView symbol,
     added.symbol = sum_scaled({used.data(), used.size()});
 
     clear_column(added, solved);
-    (added.is_solved() ? solved : unsolved_).push_back(pivot);
+    if (added.is_solved()) {
+        note_solved(pivot, solved);
+    } else {
+        unsolved_.push_back(pivot);
+    }
     rows_.emplace(pivot, std::move(added));
     return pivot;
+}
+
+void Decoder::note_solved(Column pivot, std::vector<Column>& solved) {
+    solved_.insert(pivot);
+    solved.push_back(pivot);
 }
 
 void Decoder::clear_column(const Combination& row, std::vector<Column>& solved) {
@@ -115,7 +148,7 @@ void Decoder::clear_column(const Combination& row, std::vector<Column>& solved) 
             other.add(term->factor, row);
         }
         if (other.is_solved()) {
-            solved.push_back(other_pivot);
+            note_solved(other_pivot, solved);
         }
         return other.is_solved();
     });
@@ -127,6 +160,7 @@ void Decoder::forget(const std::function<bool(Column)>& is_unwanted) {
     });
     rows_.erase(kept_end, rows_.end());
     std::erase_if(unsolved_, [&](Column pivot) { return !rows_.contains(pivot); });
+    solved_.erase(std::remove_if(solved_.begin(), solved_.end(), std::cref(is_unwanted)), solved_.end());
 }
 
 const Bytes* Decoder::solution(Column column) const {

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <boost/container/flat_map.hpp>
+#include <boost/container/flat_set.hpp>
 #include <boost/container/small_vector.hpp>
 #include <functional>
 #include <optional>
 
+#include "core/base/preload.h"
 #include "core/coding/galois.h"
 
 namespace emberline {
@@ -58,13 +60,20 @@ public:
     [[nodiscard]] const Rows& rows() const { return rows_; }
     [[nodiscard]] const Bytes* solution(Column column) const;
     [[nodiscard]] std::size_t unsolved_rows() const { return unsolved_.size(); }
+    // How many of the terms name a row's pivot.
+    [[nodiscard]] std::size_t count_pivots(std::span<const Term> terms) const;
+
+    void warm_cache() const { preload(solved_, unsolved_); }
 
 private:
+    [[nodiscard]] std::size_t count_solved(std::span<const Term> terms) const;
+    void note_solved(Column pivot, std::vector<Column>& solved);
     void clear_column(const Combination& row, std::vector<Column>& solved);
 
     std::size_t symbol_bytes_;
     Rows rows_;
-    std::vector<Column> unsolved_;  // the pivots of rows with more than one term
+    std::vector<Column> unsolved_;               // the pivots of rows with more than one term
+    boost::container::flat_set<Column> solved_;  // the others', packed for the search that every frame makes
 };
 
 }  // namespace emberline

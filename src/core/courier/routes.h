@@ -48,7 +48,7 @@ private:
     const Neighbours& neighbours_;
     const OrderFeed& order_;
     bool moves_;
-    // By voter rather than by seat, so that they outlast a change of view.
+    // By voter rather than by seat, so that they outlast a change of view. On the heap, as it is seldom read.
     std::vector<WaysByVoter> heard_{neighbours_max};
     WaysByVoter announced_;
     std::optional<Seat> announced_hub_;

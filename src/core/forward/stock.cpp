@@ -205,15 +205,7 @@ int Stock::width_after(Batch batch) const {
 }
 
 int Stock::pivots_outside(Batch batch, std::span<const Term> terms) const {
-    int outside = rank(batch);
-    auto row = decoder_.rows().lower_bound(PieceName{batch}.column());
-    for (const Term& term : terms) {
-        while (row != decoder_.rows().end() && row->first < term.column) {
-            ++row;
-        }
-        outside -= row != decoder_.rows().end() && row->first == term.column ? 1 : 0;
-    }
-    return outside;
+    return rank(batch) - static_cast<int>(decoder_.count_pivots(terms));
 }
 
 std::size_t Stock::parcels_after(Stamp stamp) const {

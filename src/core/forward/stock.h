@@ -2,7 +2,6 @@
 
 #include <boost/container/flat_set.hpp>
 
-#include "core/base/preload.h"
 #include "core/base/random.h"
 #include "core/order/marks.h"
 #include "core/wire/report.h"
@@ -55,7 +54,10 @@ public:
     // Past every parcel here, solved or not.
     [[nodiscard]] Stamp newest_stamp() const;
 
-    void warm_cache() const { preload(decoder_.rows(), shelves_, parcels_); }
+    void warm_cache() const {
+        preload(shelves_, parcels_);
+        decoder_.warm_cache();
+    }
 
 private:
     void untie_from_before(Batch batch);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "core/base/preload.h"
 #include "core/order/marks.h"
 
 namespace emberline::ordering {
@@ -50,8 +49,6 @@ public:
 
     [[nodiscard]] std::uint64_t count_max() const { return claims_.empty() ? 0 : claims_.back().count; }
     void clear() { claims_.clear(); }
-
-    void warm_cache() const { preload(claims_); }
 
 private:
     // Two seconds of the channel's peak rate.

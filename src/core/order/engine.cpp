@@ -27,7 +27,7 @@ Engine::Engine(const OrderContext& context, const Recovered& recovered, Instant 
       deadline_(now),
       was_damaged_(recovered.damaged) {
     if (context.queue != nullptr) {
-        console_.emplace(common_, *context.queue, saved_.strikes, now);
+        console_ = std::make_unique<ConsoleRole>(common_, *context.queue, saved_.strikes, now);
     }
     if (saved_.decision) {
         // The voters that hold the parcels before its cut may not know of it.
@@ -74,8 +74,9 @@ void Engine::start_view(Instant now, Stamp void_after) {
     lag_watch_.restart(now);
     voter_.reset();
     if (const std::optional<Seat> seat = view.seat_of(common_.self.node)) {
-        voter_.emplace(common_, lag_watch_, *seat, memory_of(view.voters[*seat].boot),
-                       saved_.vote.view == view.number ? saved_.vote : Vote{.view = view.number});
+        voter_ = std::make_unique<Voter>(
+            common_, lag_watch_, *seat, memory_of(view.voters[*seat].boot),
+            saved_.vote.view == view.number ? saved_.vote : Vote{.view = view.number});
     }
     if (console_) {
         console_->start_view(now);

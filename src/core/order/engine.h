@@ -24,8 +24,9 @@ public:
     void adopt(Instant now, const Checkpoint& checkpoint);
 
     void warm_cache() const {
-        preload(timeline_, voter_watch_, diagnosis_, released_, deadline_);
+        preload(timeline_, voter_watch_, diagnosis_, voter_, deadline_);
         timeline_.warm_cache();
+        voter_watch_.warm_cache();
     }
 
 private:
@@ -48,8 +49,8 @@ private:
     Common common_;
     Volunteer volunteer_;
     Diagnosis diagnosis_;
-    std::optional<Voter> voter_;
-    std::optional<ConsoleRole> console_;
+    std::unique_ptr<Voter> voter_;
+    std::unique_ptr<ConsoleRole> console_;
     std::vector<Parcel> released_;
     Instant deadline_;
     Stamp mesh_time_ = 0;

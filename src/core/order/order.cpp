@@ -58,7 +58,7 @@ void Order::set_signed_off(bool signed_off) {
 }
 
 OrderStatus Order::status(Instant now) const {
-    const std::optional<ConsoleRole>& console = engine_->console_;
+    const std::unique_ptr<ConsoleRole>& console = engine_->console_;
     OrderStatus status =
         engine_->diagnosis_.status(now, console ? console->admission() : SourceState::not_a_console);
     if (console && console->has_live_rival()) {

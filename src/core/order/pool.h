@@ -1,6 +1,5 @@
 #pragma once
 
-#include "core/base/preload.h"
 #include "core/order/records.h"
 
 namespace emberline::ordering {
@@ -31,13 +30,6 @@ public:
     [[nodiscard]] std::optional<Parcel> take_next(const View& view, Stamp through);
     void discard_through(Stamp stamp);
     void discard_after(std::size_t lane, Stamp stamp);
-
-    void warm_cache() const {
-        preload(piles_);
-        for (const Pile& pile : piles_) {
-            preload(pile);
-        }
-    }
 
 private:
     struct Pooled {

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "core/base/preload.h"
 #include "core/order/claims.h"
 #include "core/order/lane_history.h"
 #include "core/order/pool.h"
@@ -79,11 +80,6 @@ public:
     void warm_cache() const {
         preload(marks_.sources, marks_.held, lineup_.lanes, lineup_.seats, view().sources,
                 ledger_.frontier.lanes, lanes_);
-        tallies_.warm_cache();
-        pool_.warm_cache();
-        for (const LaneProof& lane : lanes_) {
-            lane.marks.warm_cache();
-        }
     }
 
 private:

@@ -20,6 +20,8 @@ public:
     // Those, and the ones that may only be trailing.
     [[nodiscard]] SeatSet late(Timers& timers, const Marks& marks) const;
 
+    void warm_cache() const { preload(probes_); }
+
 private:
     struct Probe {
         Stamp stamp = 0;
