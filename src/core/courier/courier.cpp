@@ -35,10 +35,6 @@ constexpr Duration resend_time = 1450ms;
 constexpr Duration reopen_time = 900ms;
 constexpr Duration same_round = 450ms;
 
-constexpr int heralds = 4;
-constexpr int overhear = 0;
-constexpr int herald_all = 0;
-constexpr float herald_apart = 6;
 constexpr unsigned serials = 1U << 16U;
 
 Slot slots_in(Duration span) {
@@ -142,7 +138,7 @@ void Courier::send(const Errand& errand, Seat target, Slot slot) {
 void Courier::send_held(Slot slot) {
     const Stamp held = order_.marks().held[*seat_];
     if (held > held_sent_ && held <= order_.marks().stable &&
-        slot - std::max(voted_at_, held_sent_at_) > slots_in(held_gap)) {
+        slot - std::max(passed_at_, held_sent_at_) > slots_in(held_gap)) {
         held_sent_ = held;
         held_sent_at_ = slot;
         send(HeldErrand{*seat_, held}, *routes_.hub(), slot);
@@ -182,7 +178,6 @@ void Courier::open_vote(Slot slot) {
     const Slot start = *round;
     if (has_come(slot, start) && (marks.holding.through >= start - slots_in(same_round) ||
                                   has_come(slot, start + spread() + slots_in(reopen_time)))) {
-        was_outcome_ = false;
         vote_ = opened_ = marks.holding;
         opened_at_ = slot;
     }
@@ -205,20 +200,8 @@ void Courier::pass_vote(Slot slot) {
     if (const auto next = routes_.nearest_outside(holders); next && !is_stable) {
         send(VoteErrand{*vote_, holders, std::ranges::min(order_.marks().held)}, *next, slot);
     }
-    if (is_stable && !was_outcome_ && (holders >> *seat_ & 1U) != 0) {
-        std::vector<std::pair<float, Seat>> far;
-        for (Seat seat = 0; seat < routes_.ways().size(); ++seat) {
-            const float d = routes_.ways()[seat].distance;
-            if (d < distance_unknown && d >= herald_apart) far.emplace_back(-d, seat);
-        }
-        std::ranges::sort(far);
-        for (int i = 0; i < heralds && i < std::ssize(far); ++i) {
-            send(VoteErrand{*vote_, holders, std::ranges::min(order_.marks().held)}, far[i].second, slot);
-        }
-    }
     vote_.reset();
     passed_at_ = slot;
-    if (!was_outcome_) voted_at_ = slot;
 }
 
 bool Courier::is_announcing(Slot slot) const {
@@ -252,9 +235,6 @@ bool Courier::hear(const Origin& origin, BitReader& in) {
     }
     if (const auto arrived = porter_.hear(frame, origin.slot, seat_ == frame.id.target)) {
         std::visit([&](const auto& errand) { take(errand); }, *arrived);
-    } else if (const auto* v = frame.errand ? std::get_if<VoteErrand>(&*frame.errand) : nullptr;
-               overhear && v && !seat_ && std::popcount(v->holders) > 4 && frame.level < overhear) {
-        take(*v);
     }
     return true;
 }
@@ -264,10 +244,7 @@ void Courier::take(const ClockErrand& errand) {
 }
 
 void Courier::take(const VoteErrand& errand) {
-    if (seat_) {
-        vote_ = errand.tally;
-        was_outcome_ = std::popcount(errand.holders) * 2 > std::ssize(order_.lineup().seats);
-    }
+    vote_ = errand.tally;
     order_.hear_tally(errand.tally);
     for (Seat seat = 0; seat < order_.lineup().seats.size(); ++seat) {
         order_.hear_held(seat, (errand.holders >> seat & 1U) != 0 ? errand.tally.through : errand.all_hold);

@@ -75,8 +75,6 @@ private:
     Tally opened_;
     Slot opened_at_ = 0;
     Slot passed_at_ = 0;
-    Slot voted_at_ = 0;
-    bool was_outcome_ = false;
     Stamp held_sent_ = 0;
     Slot held_sent_at_ = 0;
     std::optional<Tally> vote_;  // it waits here until this voter holds through it
