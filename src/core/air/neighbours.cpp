@@ -294,6 +294,12 @@ const Reach& Neighbours::reach() const {
 
 std::vector<Link> Neighbours::links() const {
     std::vector<Link> links;
+    links.reserve(table_.size());
+    for (const Neighbour& neighbour : table_) {
+        if (neighbour.hello) {
+            preload(neighbour.hello->links);
+        }
+    }
     for (const Neighbour& neighbour : table_) {
         if (!neighbour.is_listed()) {
             continue;

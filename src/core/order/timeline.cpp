@@ -10,7 +10,9 @@ Stamp Timeline::proven(std::size_t lane) const {
 }
 
 std::uint64_t Timeline::count_through(std::size_t lane, Stamp stamp) const {
-    return ledger_.frontier.lanes[lane].count + pool_.count_through(lane, stamp);
+    // Frames mostly count from the frontier, where the pool need not be searched.
+    const std::uint64_t pooled = stamp > marks_.frontier.through ? pool_.count_through(lane, stamp) : 0;
+    return ledger_.frontier.lanes[lane].count + pooled;
 }
 
 std::optional<std::uint64_t> Timeline::count_at(Lane lane, Stamp stamp) const {

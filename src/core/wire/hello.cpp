@@ -15,6 +15,7 @@ constexpr int small_max = 7;
 // With its flag, and the longest count of slots, but without the slots themselves.
 constexpr std::size_t link_bits_min = 1 + node_bits + 1 + 8 + 2 * level_bits + 1 + small_bits;
 constexpr std::size_t ending_bits = 2;
+constexpr std::size_t usual_links_max = 16;
 
 void write_duty(BitWriter& out, Duty duty) {
     out.flag(duty.forwarder);
@@ -73,6 +74,7 @@ Hello read_hello(BitReader& in) {
                 .mobile = in.flag(),
                 .crowded = in.flag(),
                 .hunger = static_cast<int>(in.bits(small_bits))};
+    hello.links.reserve(usual_links_max);
     while (in.flag()) {
         if (hello.links.size() == neighbours_max) {
             in.fail();
