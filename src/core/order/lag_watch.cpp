@@ -1,5 +1,7 @@
 #include "core/order/lag_watch.h"
 
+#include <boost/container/static_vector.hpp>
+
 namespace emberline::ordering {
 
 using namespace std::chrono_literals;
@@ -7,6 +9,8 @@ using namespace std::chrono_literals;
 struct LagWatch::Patience {
     Duration least;
     Duration most;
+    int peak_percent = 200;                           // of the longest recent wait
+    Duration beyond_delay = std::chrono::seconds{1};  // at least, while the transport holds marks back
 };
 
 namespace {
@@ -33,6 +37,22 @@ constexpr Duration nearly(Duration patience) {
     return patience * 3 / 4;
 }
 
+Stamp clock_of(const Timeline& timeline, std::size_t lane) {
+    return std::max(timeline.marks().sources[lane].clock, timeline.proven(lane));
+}
+
+// The stamp that three quarters of the sources' clocks have reached.
+Stamp pack_clock(const Timeline& timeline) {
+    boost::container::static_vector<Stamp, consoles_max> clocks;
+    for (std::size_t lane = 0; lane < timeline.view().sources.size(); ++lane) {
+        if (timeline.view().has_source(lane)) {
+            clocks.push_back(clock_of(timeline, lane));
+        }
+    }
+    std::ranges::sort(clocks);
+    return clocks.empty() ? 0 : clocks[clocks.size() / 4];
+}
+
 }  // namespace
 
 void RecentPeak::add(Instant now, Duration wait) {
@@ -47,8 +67,12 @@ void RecentPeak::add(Instant now, Duration wait) {
     }
 }
 
+void LagWatch::forget_waits() {
+    next_mark_.waits = clock_.waits = behind_pack_.waits = parcels_.waits = {};
+}
+
 void LagWatch::restart(Instant now) {
-    next_mark_.waits = clock_.waits = parcels_.waits = {};
+    forget_waits();
     laggards_ = suspects_ = 0;
     grace_end_ = std::max(grace_end_, now + (busy_ ? busy_view_grace : quiet_view_grace));
 }
@@ -88,9 +112,9 @@ void LagWatch::track(Instant now, Gauge& gauge, std::size_t lane, Stamp reached,
 }
 
 LaneSet LagWatch::judge(Timers& timers, const Gauge& gauge, const Patience& patience) {
-    const Duration least = std::max(patience.least, delay_ + crossing_min);
-    const Duration limit =
-        std::clamp(2 * gauge.peak.get() + patience_margin, least, std::max(least, patience.most));
+    const Duration least = std::max(patience.least, delay_ + patience.beyond_delay);
+    const Duration limit = std::clamp(gauge.peak.get() * patience.peak_percent / 100 + patience_margin, least,
+                                      std::max(least, patience.most));
     LaneSet overdue = 0;
     for (std::size_t lane = 0; lane < gauge.waits.size(); ++lane) {
         if (const std::optional<Wait>& wait = gauge.waits[lane]) {
@@ -107,11 +131,16 @@ LaneSet LagWatch::update(Timers& timers, const Timeline& timeline) {
     static constexpr Patience quiet_mark_patience{3s, 10s};
     static constexpr Patience busy_clock_patience{2s, 20s};
     static constexpr Patience quiet_clock_patience{3s, 20s};
+    // The others' marks have come already, so part of any delay is over when this wait starts. Nor does it
+    // vary as much as the others, since what slows all marks alike is not in it.
+    static constexpr Patience pack_patience{
+        .least = 2400ms, .most = 20s, .peak_percent = 150, .beyond_delay = -600ms};
     // In overload, parcels trail the marks that count them by seconds.
     static constexpr Patience parcel_patience{4s, 20s};
 
     const Instant now = timers.now();
     const Stamp work = timeline.newest_work();
+    const Stamp pack = pack_clock(timeline);
     // Parcels also pile up behind the first one of a burst, while the mesh is still waking.
     if (const std::uint64_t ordered = timeline.marks().frontier.parcels;
         std::exchange(ordered_, ordered) != ordered) {
@@ -120,21 +149,24 @@ LaneSet LagWatch::update(Timers& timers, const Timeline& timeline) {
     for (std::size_t lane = 0; lane < timeline.view().sources.size(); ++lane) {
         if (timeline.view().has_source(lane)) {
             const Stamp proven = timeline.proven(lane);
-            const Stamp clock = std::max(timeline.marks().sources[lane].clock, proven);
+            const Stamp clock = clock_of(timeline, lane);
             track(now, next_mark_, lane, clock, std::min(clock + 1, work));
             track(now, clock_, lane, clock, work);
+            const std::optional<Wait>& awaited = clock_.waits[lane];
+            track(now, behind_pack_, lane, clock, awaited && awaited->until <= pack ? awaited->until : 0);
             track(now, parcels_, lane, proven, std::min(proven + 1, clock));
         }
     }
     laggards_ = suspects_ = 0;
     if (timeline.backlog() == 0) {
         // Marks stop travelling, and nothing needs them.
-        next_mark_.waits = clock_.waits = parcels_.waits = {};
+        forget_waits();
         return 0;
     }
 
     LaneSet overdue = judge(timers, next_mark_, busy_ ? busy_mark_patience : quiet_mark_patience);
     overdue |= judge(timers, clock_, busy_ ? busy_clock_patience : quiet_clock_patience);
+    overdue |= judge(timers, behind_pack_, pack_patience);
     overdue |= judge(timers, parcels_, parcel_patience);
     return overdue;
 }

@@ -51,6 +51,7 @@ private:
     };
     struct Patience;
 
+    void forget_waits();
     // Ends the lane's wait if it has `reached` its goal, and starts one for `goal` if that lies ahead.
     void track(Instant now, Gauge& gauge, std::size_t lane, Stamp reached, Stamp goal) const;
     [[nodiscard]] LaneSet judge(Timers& timers, const Gauge& gauge, const Patience& patience);
@@ -59,6 +60,8 @@ private:
     Gauge next_mark_;
     // A deaf source's marks may keep coming, and yet never pass the others' parcels.
     Gauge clock_;
+    // The part of that wait in which most other clocks have come.
+    Gauge behind_pack_;
     // And a source's marks may count parcels that nobody gets.
     Gauge parcels_;
     Duration delay_{};

@@ -13,6 +13,9 @@ using testing::Not;
 
 class OrderConsoles : public testing::Test {
 protected:
+    explicit OrderConsoles(Shape shape = {.nodes = 13, .consoles = 3, .founders = 9})
+        : mesh(shape, Seed{1}) {}
+
     static constexpr std::size_t relay = 3;
 
     void SetUp() override { ASSERT_TRUE(mesh.run_until_admitted()); }
@@ -34,8 +37,38 @@ protected:
         return longest;
     }
 
-    Mesh mesh{{.nodes = 13, .consoles = 3, .founders = 9}, Seed{1}};
+    Mesh mesh;
 };
+
+// The transport says that it may be holding marks back.
+class OrderConsolesInRounds : public OrderConsoles {
+protected:
+    static constexpr Duration delay = 3600ms;
+
+    OrderConsolesInRounds() : OrderConsoles({.nodes = 17, .consoles = 8, .founders = 9}) {
+        for (std::size_t node = 0; node < mesh.size(); ++node) {
+            mesh.order(node).set_marks_delay(delay);
+        }
+    }
+};
+
+TEST_F(OrderConsolesInRounds, OneThatTheOthersLeaveBehindIsDroppedSooner) {
+    stall_during(5s);
+    mesh.crash(1);
+    EXPECT_LE(stall_during(15s), delay + 1s);
+}
+
+TEST_F(OrderConsolesInRounds, NoneIsDroppedWhileMostAreLate) {
+    stall_during(5s);
+    const ViewNumber view = mesh.status(0).view;
+    for (const bool deaf : {true, false}) {
+        for (std::size_t console = 1; console < 8; ++console) {
+            mesh[console].deaf = deaf;
+        }
+        stall_during(delay);
+    }
+    EXPECT_EQ(mesh.status(0).view, view);
+}
 
 TEST_F(OrderConsoles, ASilentConsoleDelaysNobodyAndIsAsFastAsEver) {
     const ViewNumber view = mesh.status(0).view;
