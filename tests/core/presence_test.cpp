@@ -218,15 +218,16 @@ TEST(Berths, EachConsoleAndVoterHasItsOwnUnlessTheyWouldFillTheCycle) {
     for (int id = 1; id <= 21; ++id) {
         (id <= 12 ? lineup.lanes : lineup.seats).push_back(static_cast<NodeId>(id));
     }
+    const auto anyone = [](NodeId) { return true; };
     SlotSet taken = 0;
     for (int id = 1; id <= 22; ++id) {
-        const SlotSet own = berths_in(lineup, static_cast<NodeId>(id)).own;
+        const SlotSet own = berths_in(lineup, static_cast<NodeId>(id), anyone).own;
         EXPECT_EQ(std::popcount(own & ~taken), id <= 21 ? 1 : 0);
         taken |= own;
     }
-    EXPECT_EQ(berths_in(lineup, NodeId{1}).all, taken);
+    EXPECT_EQ(berths_in(lineup, NodeId{1}, anyone).all, taken);
     lineup.lanes.resize(consoles_max, NodeId{99});
-    EXPECT_EQ(berths_in(lineup, NodeId{1}), Berths{});
+    EXPECT_EQ(berths_in(lineup, NodeId{1}, anyone), Berths{});
 }
 
 TEST(Keepsake, ItSavesANewDutySeldomAndIgnoresADamagedRecord) {

@@ -15,6 +15,9 @@ constexpr float misses_saved_to_join = 0.22F;
 constexpr float misses_saved_to_stay = 0.16F;
 // A crowd has many listeners but few slots: this gives it about four forwarders.
 constexpr float crowd_weight = 4;
+// Beyond this many, a dense spot's forwarders collide. Its links then look poor, which would call for yet
+// more.
+constexpr std::ptrdiff_t dense_forwarders_max = 7;
 // The backbone must hang together on good links, and on poor ones where there are no others.
 constexpr float good_link = 0.33F;
 constexpr float poor_link = 0.1F;
@@ -168,6 +171,10 @@ bool should_forward(const Neighbours& neighbours, const Hello& own) {
     if (own.mobile) {
         return is_needed_on(poor_link) &&
                (own.duty.forwarder || miss_chance(neighbours, own) == 1 || is_only_bridge(neighbours));
+    }
+    if (neighbours.is_dense() &&
+        std::ranges::count_if(neighbours.table(), &Neighbour::is_forwarder) >= dense_forwarders_max) {
+        return is_needed_on(poor_link);
     }
     return misses_saved(neighbours, own) >
                (own.duty.forwarder ? misses_saved_to_stay : misses_saved_to_join) ||

@@ -24,10 +24,8 @@ Berths berths_in(const Lineup& lineup, NodeId self, const std::function<bool(Nod
 }
 
 Berths berths_around(const Lineup& lineup, const Neighbours& neighbours) {
-    if (neighbours.is_crowded()) {
-        return berths_in(lineup, neighbours.self());
-    }
-    if (!neighbours.is_dense() || neighbours.mobile_count() < post_consoles_min) {
+    const bool is_post = neighbours.is_dense() && neighbours.mobile_count() >= post_consoles_min;
+    if (!is_post && !neighbours.is_crowded()) {
         return {};
     }
     return berths_in(lineup, neighbours.self(), [&](NodeId node) {

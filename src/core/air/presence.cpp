@@ -34,9 +34,9 @@ constexpr int hunger_hellos = 3;    // where a hungry node is likely to be hard 
 constexpr int farewell_hellos = 4;  // so that nearly all of a crowd learn that a forwarder has retired
 
 constexpr float dense_turn_share = 0.4F;  // so that moves come one at a time
-constexpr int dense_forwarder_slots = 6;  // and half that in a crowd, where every console and voter needs one
-constexpr float twin_share = 0.85F;       // of its neighbours, that a rival for its role hears too
-constexpr float unrivalled_links = 11;    // in an even field, rivals grow with the square of this
+constexpr int dense_forwarder_slots = 6;
+constexpr float twin_share = 0.85F;     // of its neighbours, that a rival for its role hears too
+constexpr float unrivalled_links = 11;  // in an even field, rivals grow with the square of this
 constexpr float crowd_rivals = 512;
 constexpr int crowd_busy_carriers = 5;
 
@@ -177,7 +177,7 @@ SlotWishes Presence::slot_wishes(const Neighbours& neighbours) const {
     }
     wishes.count_min = load_.slots_needed;
     if (dense_) {
-        wishes.count_max = own_.duty.forwarder ? dense_forwarder_slots / (own_.crowded ? 2 : 1) : 1;
+        wishes.count_max = own_.duty.forwarder ? dense_forwarder_slots : 1;
     }
     if (is_settling()) {
         wishes.daring = load_.in_service ? 0 : first_daring * std::max(0.F, 1 - settled_ / daring_share);

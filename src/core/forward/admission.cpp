@@ -13,13 +13,22 @@ constexpr float total_max = 33;
 // The total falls to nothing between these. The first is a little over a full pipeline.
 constexpr int free_backlog = 70;
 constexpr int backlog_limit = 190;
+// A slow field holds fewer pieces for longer, and a node that lags by six seconds leaps. So delay counts as
+// backlog too, and reaches the limit by then. The weight is bounded, since a light load waits on purpose.
+constexpr Duration usual_delay = 2s;
+constexpr float backlog_per_delay_s = 45;
+constexpr float delay_weight_max = 4;
 // Where frames carry further than they can be read, the air holds far less, and so does the pipeline.
-constexpr float spill_total_max = 13;
+constexpr float spill_total_max = 12;
 constexpr float spill_backlog_weight = 2;
 constexpr int spill_slowness = 2;
 // Nor can it absorb the first second's rush, before the consoles have heard of each other's.
 constexpr float spill_first_pace = 1;
 constexpr float spill_growth = 1.2F;
+// Each console stamps about once a second there, so its rate takes longer to show, and one that seems a
+// little slower than this one may want as much.
+constexpr float spill_rate_memory_s = 3;
+constexpr float spill_peer_share = 0.5F;
 constexpr float pace_min = 0.3F;  // so that even a stalled order lets an urgent command out
 // A console that hears nothing cannot mend its lost frames, and the order would wait for them.
 constexpr Duration unanswered_time_max = 1500ms;
@@ -38,8 +47,12 @@ std::int64_t faded_by(Slot slot) {
 }  // namespace
 
 void Admission::note_progress(Slot slot, Progress progress) {
-    own_backlog_ = static_cast<int>(std::min<std::uint64_t>(progress.backlog, backlog_limit));
     spills_ = progress.spills;
+    const auto count = static_cast<float>(progress.backlog);
+    const std::chrono::duration<float> excess = progress.frontier_age - usual_delay;
+    const float delay = spills_ ? 0 : backlog_per_delay_s * excess.count();
+    own_backlog_ =
+        static_cast<int>(std::min<float>(std::clamp(delay, count, delay_weight_max * count), backlog_limit));
     const int slowness = spills_ ? spill_slowness : 1;
     if (progress.intake * static_cast<float>(slowness) >= awaited_intake_min &&
         progress.frontier_age <= slowness * awaited_age_max) {
@@ -56,7 +69,8 @@ int Admission::worst_backlog(Slot slot) const {
 }
 
 void Admission::note_marks(Instant now, std::span<const Mark> sources) {
-    const float kept = std::exp(-std::chrono::duration<float>(now - noted_).count() / rate_memory_s);
+    const float memory_s = spills_ ? spill_rate_memory_s : rate_memory_s;
+    const float kept = std::exp(-std::chrono::duration<float>(now - noted_).count() / memory_s);
     noted_ = now;
     for (std::size_t lane = streams_.size(); lane < sources.size(); ++lane) {
         streams_.push_back({sources[lane].count});
@@ -65,7 +79,7 @@ void Admission::note_marks(Instant now, std::span<const Mark> sources) {
     for (std::size_t lane = 0; lane < sources.size(); ++lane) {
         auto& [count, rate] = streams_[lane];
         const std::uint64_t added = sources[lane].count - std::min(count, sources[lane].count);
-        rate = std::min(total_max, rate * kept + static_cast<float>(added) / rate_memory_s);
+        rate = std::min(total_max, rate * kept + static_cast<float>(added) / memory_s);
         count = sources[lane].count;
     }
 }
@@ -80,8 +94,11 @@ float Admission::fair_share(float total, Lane own_lane) const {
     }
     std::ranges::sort(rates);
     auto sharers = static_cast<float>(rates.size() + 1);
+    const float peer_rate = spills_ && own_lane < streams_.size()
+                                ? spill_peer_share * std::max(pace_min, streams_[own_lane].rate)
+                                : total;
     for (const float rate : rates) {
-        if (rate * sharers >= total) {
+        if (rate * sharers >= total || rate >= peer_rate) {
             break;
         }
         total -= rate;

@@ -42,6 +42,10 @@ constexpr Duration plea_time = 500ms;
 // Equal ranks may hide different rows.
 constexpr float plea_tie_deficit = 0.8F;
 
+// They do so about this often in a batch that has stood unsolved for this long.
+constexpr float standstill_chance = 0.3F;
+constexpr Duration standstill_time = 300ms;
+
 // Mere doubt about a batch fades; only reports keep it in play.
 constexpr Duration doubt_time = 1500ms;
 constexpr float need_min = 0.25F;
@@ -56,15 +60,22 @@ float ratio(Duration span, Duration unit) {
 }
 
 // Under heavy load most of what a neighbour gets is never overheard, so a reported lack soon goes stale:
-// the smaller, the sooner.
-float chance_of_helping(const Stock::Shelf& shelf, float their_rank, Duration report_age) {
+// the smaller, the sooner. But one that has stood for a while is likely to stand as long again.
+float chance_of_helping(const Stock::Shelf& shelf, float their_rank, Duration report_age,
+                        Duration standstill) {
     const float lack = static_cast<float>(shelf.rank) - their_rank;
     const float floor = shelf.width > shelf.rank && report_age < doubt_time ? unsolved_chance : 0;
     if (lack <= 0) {
         return floor;
     }
-    const float staleness = ratio(report_age, row_time) / std::max(1.F, lack);
+    const float staleness = ratio(report_age, row_time) / (std::max(1.F, lack) + ratio(standstill, row_time));
     return std::max(floor, std::min(1.F, lack) * std::exp(-staleness * staleness));
+}
+
+// Floods that meet leave equal ranks with different rows. If nobody sent then, the batch would stay unsolved.
+float tie_chance(Instant now, const Stock::Shelf& shelf, float their_rank) {
+    const bool both_lack = shelf.rank < shelf.width && std::lround(their_rank) < shelf.width;
+    return both_lack && now - shelf.touched > standstill_time ? standstill_chance : 0;
 }
 
 // `late` is how long after this node's last new row the neighbour still lacked some.
@@ -81,6 +92,30 @@ void apply_slot(PerNeighbour<float>& chances, const Neighbours& neighbours, std:
 }
 
 }  // namespace
+
+void Beliefs::Peer::hear(Instant now, const Report& report, const Stock& stock) {
+    reported = now;
+    first_open = report.first_open();
+    frontier_parcels = report.frontier.parcels;
+    plea = report.plea;
+    const auto lower = std::ranges::find_if(
+        report.ranks, [&](const BatchRank& theirs) { return theirs.rank < stock.rank(theirs.batch); });
+    const BatchRank lack = lower == report.ranks.end() ? BatchRank{} : *lower;
+    if (lack.batch != short_of || lack.rank != short_rank) {
+        short_of = lack.batch;
+        short_rank = lack.rank;
+        short_since = now;
+    }
+}
+
+Duration Beliefs::Peer::standstill(Batch batch, const Stock::Shelf& shelf) const {
+    const Instant since = std::max(short_since, shelf.touched);
+    return batch == short_of && reported > since ? *reported - since : Duration{};
+}
+
+bool Beliefs::Peer::has_reported_lately(Instant now) const {
+    return reported && now - *reported < doubt_time;
+}
 
 void Beliefs::forget(NeighbourIndex neighbour) {
     peers_[neighbour] = {};
@@ -99,7 +134,7 @@ void Beliefs::retire(Batch floor) {
 
 void Beliefs::hear_report(Instant now, NeighbourIndex neighbour, const Report& report,
                           std::span<const Term> terms, const Stock& stock, bool heavy) {
-    peers_[neighbour] = {now, report.first_open(), report.frontier.parcels, report.plea};
+    peers_[neighbour].hear(now, report, stock);
     const bool is_whole = !report.is_full();
     for (auto batch = ranks_.lower_bound(report.first_listed());
          batch != ranks_.end() && (is_whole || batch->first < report.ranks.back().batch); ++batch) {
@@ -259,7 +294,8 @@ Offer Beliefs::best_mix(Instant now, std::span<const float> weights, const Stock
             const Peer& peer = peers_[index];
             const Instant evidence = std::max(shelf.touched, peer.reported.value_or(shelf.touched));
             if (peer.first_open <= batch && now - evidence < doubt_time) {
-                here[index] = std::clamp(static_cast<float>(shelf.rank) - ranks[index], 0.F, 1.F);
+                const float least = peer.has_reported_lately(now) ? tie_chance(now, shelf, ranks[index]) : 0;
+                here[index] = std::clamp(static_cast<float>(shelf.rank) - ranks[index], least, 1.F);
                 need += weights[index] * here[index];
             }
         }
@@ -288,7 +324,8 @@ Offer Beliefs::best_batch(Instant now, std::span<const float> weights, const Sto
         bool is_open = false;
         for (NeighbourIndex index = 0; index < weights.size() && shelf.rank > 0; ++index) {
             if (const Peer& peer = peers_[index]; peer.reported && peer.first_open <= batch) {
-                const float chance = chance_of_helping(shelf, ranks[index], now - *peer.reported);
+                const float chance = chance_of_helping(shelf, ranks[index], now - *peer.reported,
+                                                       peer.standstill(batch, shelf));
                 is_open = true;
                 need += weights[index] * chance;
                 score += weights[index] * chance * overdue_bonus(*peer.reported - shelf.touched);
@@ -312,21 +349,24 @@ bool Beliefs::has_straggler(Instant now) const {
     return straggler_heard_ && now - *straggler_heard_ < straggler_memory;
 }
 
-std::optional<Batch> Beliefs::oldest_unshared(Instant now, const Stock& stock) {
-    const auto is_recent = [&](const Peer& peer) {
-        return peer.reported && now - *peer.reported < doubt_time;
-    };
-    if (std::ranges::none_of(peers_, is_recent)) {
-        return std::nullopt;
+std::optional<Batch> Beliefs::oldest_unshared(Instant now, const Neighbours& neighbours, const Stock& stock) {
+    boost::container::static_vector<NeighbourIndex, neighbours_max> takers;
+    for (NeighbourIndex index = 0; index < neighbours.table().size(); ++index) {
+        if (peers_[index].has_reported_lately(now)) {
+            takers.push_back(index);
+        }
+    }
+    const auto leaves = std::ranges::partition(
+        takers, [&](NeighbourIndex index) { return neighbours.table()[index].is_forwarder(); });
+    if (leaves.size() < takers.size()) {
+        takers.erase(leaves.begin(), leaves.end());
     }
     for (const auto& [batch, shelf] : stock.shelves()) {
-        const PerNeighbour<float>& ranks = ranks_[batch];
-        bool shared = shelf.rank == 0;
-        for (NeighbourIndex index = 0; index < peers_.size() && !shared; ++index) {
-            shared = peers_[index].first_open > batch ||
-                     (is_recent(peers_[index]) && ranks[index] > static_cast<float>(shelf.rank) - 1);
-        }
-        if (!shared) {
+        const auto lacks_a_row = [&, batch = batch,
+                                  rank = static_cast<float>(shelf.rank)](NeighbourIndex index) {
+            return peers_[index].first_open <= batch && ranks_[batch][index] <= rank - 1;
+        };
+        if (!takers.empty() && std::ranges::all_of(takers, lacks_a_row)) {
             return batch;
         }
     }

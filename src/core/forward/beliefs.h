@@ -43,8 +43,10 @@ public:
     // A neighbour is still short of a batch that has been delivered here. It needs every slot, and
     // symbols of one batch at a time, as under heavy load.
     [[nodiscard]] bool has_straggler(Instant now) const;
-    // The oldest batch of which even the best-off neighbour that reports lacks a whole row.
-    [[nodiscard]] std::optional<Batch> oldest_unshared(Instant now, const Stock& stock);
+    // The oldest batch of which even the best-off neighbour that reports lacks a whole row. If any of them
+    // forwards, the others do not count, since they may never pass it on.
+    [[nodiscard]] std::optional<Batch> oldest_unshared(Instant now, const Neighbours& neighbours,
+                                                       const Stock& stock);
 
     void warm_cache() const { preload(ranks_); }
 
@@ -54,6 +56,15 @@ private:
         Batch first_open = 0;
         std::uint64_t frontier_parcels = 0;
         int plea = 0;
+        // Its oldest batch of a lower rank than mine, and since when it has reported that rank.
+        Batch short_of = 0;
+        int short_rank = 0;
+        Instant short_since;
+
+        void hear(Instant now, const Report& report, const Stock& stock);
+        [[nodiscard]] bool has_reported_lately(Instant now) const;
+        // For how long its reports have shown no progress in a batch, with nothing new there for me either.
+        [[nodiscard]] Duration standstill(Batch batch, const Stock::Shelf& shelf) const;
     };
 
     void suspect_hidden_row(NeighbourIndex neighbour, Batch batch, const Stock& stock);

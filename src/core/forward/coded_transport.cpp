@@ -149,6 +149,9 @@ private:
         if (const auto errand = live_.courier().next_slot()) {
             next_slot_ = std::clamp(*errand, first, next_slot_);
         }
+        if (const auto call = live_.next_call()) {
+            next_slot_ = std::clamp(*call, first, next_slot_);
+        }
         if (const auto plea = light_ ? live_.next_stray_plea() : std::nullopt) {
             next_slot_ = std::clamp(link_.clock().slot_at(*plea) + 2, first, next_slot_);
         }
@@ -219,6 +222,9 @@ private:
     std::optional<Send> use_others_slot(Instant now, Slot slot) {
         if (is_due(now, repair_.stray_due()) && repair_.poll(now) != Urgency::none) {
             return stray_request(now, slot);
+        }
+        if (const auto call = live_.take_call(now, slot)) {
+            return call_out(now, slot, *call);
         }
         if (light_ && is_due(now, live_.next_stray_plea()) && random_.chance(stray_plea_chance)) {
             return stray_plea(now, slot);
@@ -336,6 +342,15 @@ private:
         const Purpose purpose = live_.write_news(now, origin, std::nullopt, plea_bytes_max, out);
         Send send{link_.seal(origin, 1, out.bytes(), true), purpose};
         send.transmission.only_if_clear = true;
+        return send;
+    }
+
+    // Where a call is needed the carrier is seldom clear, so it does not wait for that.
+    Send call_out(Instant now, Slot slot, const Live::Call& call) {
+        Send send = call.is_hello  ? hello(now, slot, random_.below(stray_delay_steps))
+                    : call.batches ? live(now, slot, call.batches)
+                                   : stray_plea(now, slot);
+        send.transmission.only_if_clear = false;
         return send;
     }
 

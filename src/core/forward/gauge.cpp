@@ -21,11 +21,16 @@ constexpr float hunger_memory_slots = 30;
 constexpr float spill_rows_per_hunger = 2;  // rows come half as fast where frames spill
 constexpr float rows_per_hunger = 4;
 constexpr float roomy_rate_max = 8.5F;
-constexpr float console_slots = 6;  // more would starve its neighbours when a burst begins
-// Even where slots are rationed, a console that stamps often gets more than one.
-constexpr float console_slots_min = 1.6F;
-constexpr float own_steady_slots = 0.9F;
-constexpr float post_slots = 26;  // for all the consoles that stand together
+
+// In dense spots and where frames spill, no slot is clean for all, so air runs out long before the budget.
+constexpr float spill_busy_rate = 7;
+constexpr float scarce_air_price = 1.5F;
+constexpr float dense_value_min = 1;
+constexpr float starved_report_rate = 4;
+constexpr float starved_frames_per_piece = 2;
+
+constexpr float console_slots = 3;  // more would starve its neighbours when a burst begins
+constexpr float post_slots = 26;    // for all the consoles that stand together
 constexpr float slots_per_own_rate = 0.7F;
 
 }  // namespace
@@ -45,7 +50,9 @@ void Gauge::count(Instant now, int pieces, bool own) {
 }
 
 void Gauge::update(Instant now, bool has_straggler, int lag) {
-    heavy_ = is_loaded(now) || has_straggler;
+    // Heavy load's choice of batch counts on frequent reports and on knowing which slots collide. Where
+    // frames spill, neither holds.
+    heavy_ = !neighbours_.spills() && (is_loaded(now) || has_straggler);
     hunger_ +=
         ((heavy_ || neighbours_.spills() ? static_cast<float>(lag) : 0) - hunger_) / hunger_memory_slots;
 }
@@ -57,18 +64,30 @@ bool Gauge::is_loaded(Instant now) const {
            (order_.backlog() >= heavy_backlog && !shortfall_.is_stuck(now));
 }
 
-// Everything that a console stamps must cross its first hop, in slots that it chose on a map that its own
-// driving keeps making stale. So it owns spare ones, while the air has room for them.
+bool Gauge::fills_slot(float value) const {
+    return heavy_ && (!neighbours_.is_dense() || value >= dense_value_min);
+}
+
+// The forwarders of a pocket that has fallen behind have little to tell each other, and would drown out those
+// that can supply it. So each sends little more than it takes in.
+bool Gauge::should_listen(Instant now, Instant spoke) const {
+    const float rate = starved_report_rate + starved_frames_per_piece * tempo_.quick_rate(now);
+    return neighbours_.is_dense() && shortfall_.behind_for(now) > starving_time &&
+           std::chrono::duration<float>(now - spoke).count() * rate < 1;
+}
+
+float Gauge::price_min(Instant now) const {
+    const bool is_scarce =
+        neighbours_.is_dense() || (neighbours_.spills() && tempo_.steady_rate(now) > spill_busy_rate);
+    return is_scarce ? scarce_air_price : 0;
+}
+
+// A console needs slots for what it stamps. While the air has room it owns more, so that its clock is prompt.
 int Gauge::slots_needed(Instant now) const {
-    const float own = slots_per_own_rate * own_tempo_.quick_rate(now);
-    const auto consoles_here = 1 + neighbours_.mobile_count();
-    const float spare = console_ && !heavy_ && !neighbours_.is_dense()
-                            ? std::min(console_slots, post_slots / static_cast<float>(consoles_here))
-                            : 1;
-    const float rationed =
-        std::min(console_slots, console_slots_min + own_steady_slots * own_tempo_.steady_rate(now));
-    const float least = console_ && !heavy_ && !neighbours_.is_crowded() ? rationed : 1;
-    return static_cast<int>(std::max({least, own, spare}));
+    const bool has_spares = console_ && !heavy_ && !neighbours_.is_dense();
+    const auto consoles_here = static_cast<float>(1 + neighbours_.mobile_count());
+    const float least = has_spares ? std::min(console_slots, post_slots / consoles_here) : 0;
+    return static_cast<int>(std::max({1.F, least, slots_per_own_rate * own_tempo_.quick_rate(now)}));
 }
 
 bool Gauge::has_room(Instant now) const {

@@ -20,8 +20,14 @@ public:
 
     // Whether the load calls for every slot.
     [[nodiscard]] bool is_loaded(Instant now) const;
-    // Whether this node uses every slot: for the load, or for a neighbour that is falling behind.
+    // Whether this node works as under such a load: for that, or for a neighbour that is falling behind.
     [[nodiscard]] bool is_heavy() const { return heavy_; }
+    // Whether a symbol of this value goes out whatever the price.
+    [[nodiscard]] bool fills_slot(float value) const;
+    // Whether this node had better listen, having last spoken at `spoke`.
+    [[nodiscard]] bool should_listen(Instant now, Instant spoke) const;
+    // What a frame costs in the receptions that it destroys, however much budget is left.
+    [[nodiscard]] float price_min(Instant now) const;
     // Whether live traffic could do with a quarter of the slots for a while.
     [[nodiscard]] bool has_room(Instant now) const;
     [[nodiscard]] Load load(Instant now) const;

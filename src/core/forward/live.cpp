@@ -15,6 +15,11 @@ constexpr Duration originating_time = 400ms;
 // A fresh piece, or an answer to a plea, is worth more than this, and goes at any price.
 constexpr float urgent_value = 6;
 
+// A node that its neighbours have been ahead of for this long may not be heard by them. A few others nearby
+// will be as hungry.
+constexpr Duration unserved_time = 1500ms;
+constexpr std::ptrdiff_t rival_pleaders = 3;
+
 constexpr std::size_t in_flight_max = 4;  // parcels, at light load
 constexpr Duration deafness = 500ms;
 constexpr float never_silent_rate = 7;  // from this load on, the air is never quiet for that long
@@ -61,6 +66,7 @@ Live::Live(const TransportContext& context, Neighbours& neighbours, Seed seed)
       pricing_(context.now, order_, neighbours, marks_, gauge_.tempo()),
       admission_(context.now),
       courier_(context, neighbours, stock_, gauge_.tempo(), random_.split()),
+      calls_(random_.split()),
       view_(order_.lineup().number),
       originating_until_(context.now) {}
 
@@ -78,6 +84,7 @@ void Live::follow_view() {
     view_ = lineup.number;
     shortfall_.reset();
     marks_.reset();
+    calls_.reset();
 }
 
 void Live::count_pieces(Instant now, int pieces, bool own) {
@@ -112,12 +119,16 @@ void Live::note_noise(Instant now) {
     shortfall_.hear_noise(now);
 }
 
+// Past the last lane, if this node is no source.
+Lane Live::own_lane() const {
+    const auto& lanes = order_.lineup().lanes;
+    return std::ranges::find(lanes, neighbours_.self()) - lanes.begin();
+}
+
 void Live::admit(Instant now, Slot slot) {
     const bool waits_for_slots = std::ssize(unsent_) >= unsent_max;
     note_backlog(now, slot);
-    const auto& lanes = order_.lineup().lanes;
-    const Lane own_lane = std::ranges::find(lanes, neighbours_.self()) - lanes.begin();
-    if (!waits_for_slots && admission_.admit(now, slot, own_lane)) {
+    if (!waits_for_slots && admission_.admit(now, slot, own_lane())) {
         order_.stamp_one(now);
     }
 }
@@ -164,6 +175,7 @@ bool Live::hear(Instant now, Incoming& frame) {
         }
     }
     marks_.hear(report, marks);
+    hear_echoes(frame, report, marks);
     if (report.frontier.parcels > order_.marks().frontier.parcels) {
         follow_order(now, frame.origin.slot);
         if (view_ != frame.origin.view) {
@@ -185,6 +197,15 @@ bool Live::hear(Instant now, Incoming& frame) {
                               gauge_.is_heavy() ? std::optional{frame.origin.slot} : std::nullopt);
     }
     return true;
+}
+
+void Live::hear_echoes(const Incoming& frame, const Report& report, const MarkList& marks) {
+    if (neighbours_.table()[frame.heard.index].is_forwarder()) {
+        calls_.hear_forwarder(frame.origin.slot, report.holding, order_.marks().holding);
+    }
+    if (const std::size_t lane = console_ ? own_lane() : consoles_max; lane < marks.sources.size()) {
+        calls_.hear_echo(std::max(report.holding.through, marks.sources[lane].value_or(Mark{}).clock));
+    }
 }
 
 void Live::note_backlog(Instant now, Slot slot) {
@@ -235,13 +256,49 @@ void Live::tend(Instant now, Slot slot) {
     gauge_.update(now, !patience && beliefs_.has_straggler(now), shortfall_.lag(stock_));
 }
 
-// Nobody else can send what starts here, whatever the neighbours' ranks suggest.
-std::optional<BatchRange> Live::own_batches(Instant now) {
-    // A console mends its lost frames before it sends more, or with a long queue it never would.
-    const auto unshared = console_ ? beliefs_.oldest_unshared(now, stock_) : std::nullopt;
+// A console mends its lost frames before it sends more, or with a long queue it never would.
+std::optional<BatchRange> Live::lost_batch(Instant now) {
+    const auto unshared = console_ ? beliefs_.oldest_unshared(now, neighbours_, stock_) : std::nullopt;
     if (unshared && (unsent_.empty() || *unshared < unsent_.front())) {
         return BatchRange{*unshared, *unshared};
     }
+    return std::nullopt;
+}
+
+// What this node has failed to get across in its own slots, if anything.
+std::optional<Live::Call> Live::unheard(Instant now, Slot slot) {
+    if (is_light() || is_deaf_console(now)) {
+        return std::nullopt;
+    }
+    if (const auto batch = calls_.withheld(slot)) {
+        return Call{.batches = BatchRange{*batch, *batch}};
+    }
+    // Under heavy load, a console's newest pieces are nearly always on their way.
+    if (const auto lost = gauge_.is_loaded(now) ? std::nullopt : lost_batch(now)) {
+        return Call{.batches = lost};
+    }
+    if (console_ && own_lane() < order_.lineup().lanes.size() && calls_.is_unechoed(slot, stock_)) {
+        return Call{.is_hello = true};
+    }
+    return shortfall_.behind_for(now) > unserved_time ? std::optional{Call{}} : std::nullopt;
+}
+
+void Live::plan_call(Slot slot, const Call& call) {
+    const bool is_plea = !call.batches && !call.is_hello;
+    calls_.plan(slot, is_plea ? rival_pleaders : neighbours_.mobile_count());
+}
+
+std::optional<Live::Call> Live::take_call(Instant now, Slot slot) {
+    auto call = calls_.take_due(slot) ? unheard(now, slot) : std::nullopt;
+    if (call && call->batches) {
+        plan_call(slot, *call);
+        call->is_hello = calls_.take_hello_turn();
+    }
+    return call;
+}
+
+// Nobody else can send what starts here, whatever the neighbours' ranks suggest.
+std::optional<BatchRange> Live::own_batches(Instant now) {
     if (unsent_.empty()) {
         return std::nullopt;
     }
@@ -261,12 +318,20 @@ std::optional<Live::Intent> Live::intent(Instant now, Slot slot, bool forwarder)
                                  .frontier = order_.marks().frontier,
                                  .first_open = batch_of(order_.marks().holding.through + 1)};
     const Offer offer = beliefs_.best_offer(now, neighbours_, stock_, stance, random_);
-    if (const auto own = own_batches(now)) {
+    if (const auto call = unheard(now, slot)) {
+        plan_call(slot, *call);
+    }
+    const auto lost = lost_batch(now);
+    if (const auto own = lost ? lost : own_batches(now)) {
         return Intent{own, true};
+    }
+    if (gauge_.should_listen(now, pricing_.spoke())) {
+        return std::nullopt;
     }
     const Pricing::Bid bid{
         .slot = slot,
         .symbol_value = offer.value,
+        .price_min = gauge_.price_min(now),
         .newest_parcel = stock_.newest_stamp(),
         .forwarder = forwarder,
         .has_own_marks = console_ || std::ranges::count(order_.lineup().seats, neighbours_.self()) > 0,
@@ -274,7 +339,8 @@ std::optional<Live::Intent> Live::intent(Instant now, Slot slot, bool forwarder)
         .announces = courier_.is_announcing(slot),
         .stuck = shortfall_.is_stuck(now)};
     const bool urgent = offer.value >= urgent_value;
-    if (pricing_.is_worth_sending(now, bid) || heavy || urgent || shortfall_.is_due(now)) {
+    if (pricing_.is_worth_sending(now, bid) || gauge_.fills_slot(offer.value) || urgent ||
+        shortfall_.is_due(now)) {
         return Intent{heavy && offer.batches ? offer.batches : widened(now, offer.batches), urgent};
     }
     return std::nullopt;

@@ -6,6 +6,7 @@
 #include "core/courier/courier.h"
 #include "core/forward/admission.h"
 #include "core/forward/beliefs.h"
+#include "core/forward/calls.h"
 #include "core/forward/gauge.h"
 #include "core/forward/pricing.h"
 #include "core/forward/shortfall.h"
@@ -34,6 +35,13 @@ public:
         bool urgent = false;
     };
     [[nodiscard]] std::optional<Intent> intent(Instant now, Slot slot, bool forwarder);
+    // What a node that is not heard sends in another's slot: a hello, a symbol, or else just its report.
+    struct Call {
+        bool is_hello = false;
+        std::optional<BatchRange> batches;
+    };
+    [[nodiscard]] std::optional<Slot> next_call() const { return calls_.next_slot(); }
+    [[nodiscard]] std::optional<Call> take_call(Instant now, Slot slot);
     // Adds a report, marks, and a symbol of `batches`, if any, until `out` has `bytes_max` at most.
     Purpose write_news(Instant now, const Origin& origin, std::optional<BatchRange> batches,
                        std::size_t bytes_max, BitWriter& out);
@@ -57,6 +65,11 @@ private:
     void follow_view();
     [[nodiscard]] bool is_deaf_console(Instant now) const;
     void tend(Instant now, Slot slot);
+    [[nodiscard]] Lane own_lane() const;
+    void hear_echoes(const Incoming& frame, const Report& report, const MarkList& marks);
+    [[nodiscard]] std::optional<Call> unheard(Instant now, Slot slot);
+    void plan_call(Slot slot, const Call& call);
+    [[nodiscard]] std::optional<BatchRange> lost_batch(Instant now);
     [[nodiscard]] std::optional<BatchRange> own_batches(Instant now);
     [[nodiscard]] std::optional<BatchRange> widened(Instant now, std::optional<BatchRange> needed) const;
     void flood(Instant now, const Parcel& parcel);
@@ -77,6 +90,7 @@ private:
     Pricing pricing_;
     Admission admission_;
     Courier courier_;
+    Calls calls_;
 
     ViewNumber view_;
     Instant originating_until_;

@@ -115,8 +115,8 @@ float Pricing::price(Instant now, const Bid& bid) const {
         return draining_price;
     }
     if (!bid.in_rounds) {
-        return bid.stuck || !tempo_.is_running(now) ? std::min(hurried_price_max, budget_.price())
-                                                    : budget_.price();
+        const float price = std::max(bid.price_min, budget_.price());
+        return bid.stuck || !tempo_.is_running(now) ? std::min(hurried_price_max, price) : price;
     }
     // A neighbour that a forwarder passes over senses nothing, so it cannot ask. A piece will be mended by a
     // later flood, if one is coming, but nothing follows the outcome of a round.

@@ -17,11 +17,13 @@ public:
     void earn(Instant now, int pieces);
     void hear_frontier(NeighbourIndex sender, std::uint64_t parcels);
     void note_spoken(Instant now);
+    [[nodiscard]] Instant spoke() const { return spoke_; }
     [[nodiscard]] Budget& budget() { return budget_; }
 
     struct Bid {
         Slot slot = 0;
         float symbol_value = 0;
+        float price_min = 0;
         Stamp newest_parcel = 0;
         bool forwarder = false;
         bool has_own_marks = false;  // as a console or a voter

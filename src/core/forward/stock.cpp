@@ -108,40 +108,39 @@ bool Stock::add(Instant now, std::span<const Term> terms, ByteView symbol, std::
 void Stock::retire(Instant now, Stamp frontier, bool spills) {
     const Batch old_floor = floor_;
     const Batch first_open = batch_of(frontier + 1);
-    bool leaves_unsolved = false;
+    int leapt_pieces = 0;
     for (auto& [batch, shelf] : shelves_) {
         if (batch >= first_open) {
             break;
         }
-        leaves_unsolved = leaves_unsolved || shelf.rank < shelf.width;
+        leapt_pieces += std::max(0, shelf.width - shelf.rank);
         shelf.passed = shelf.passed.value_or(now);
         if (now - *shelf.passed > (spills ? spill_keep_time : keep_time) ||
             decoder_.rows().size() > rows_max / 2) {
             floor_ = batch + 1;
         }
     }
-    if (leaves_unsolved) {
-        untie_from_before(first_open);
-    }
     if (floor_ != old_floor) {
         shelves_.erase(shelves_.begin(), shelves_.lower_bound(floor_));
         parcels_.erase(parcels_.begin(), parcels_.lower_bound({floor_ * batch_stamps, 0}));
         decoder_.forget([&](Column column) { return PieceName::of(column).batch < floor_; });
     }
+    if (std::exchange(has_leapt_, leapt_pieces > 0) || has_leapt_) {
+        count_ranks(first_open, leapt_pieces);
+    }
 }
 
-// Nobody offers a batch that this node has leapt over. A row that waits for one would hide a lack for ever.
-void Stock::untie_from_before(Batch batch) {
-    const Column first = PieceName{batch}.column();
-    std::vector<Column> tied;
-    for (auto row = decoder_.rows().lower_bound(first); row != decoder_.rows().end(); ++row) {
-        if (row->second.terms.front().column < first) {
-            tied.push_back(row->first);
-            --shelves_[PieceName::of(row->first).batch].rank;
-        }
-    }
-    if (!tied.empty()) {
-        decoder_.forget([&](Column column) { return std::ranges::binary_search(tied, column); });
+// Nobody offers a batch that this node has leapt over. So rows that wait for one must not hide a lack, though
+// they are kept: further symbols will free them.
+void Stock::count_ranks(Batch first_open, int leapt_pieces) {
+    const Column first = PieceName{first_open}.column();
+    for (auto& [batch, shelf] : shelves_) {
+        const auto begin = decoder_.rows().lower_bound(PieceName{batch}.column());
+        const auto end = decoder_.rows().lower_bound(PieceName{batch + 1}.column());
+        const auto tied = std::count_if(begin, end, [&](const auto& row) {
+            return row.first >= first && row.second.terms.front().column < first;
+        });
+        shelf.rank = static_cast<int>(end - begin - std::min<std::ptrdiff_t>(tied, leapt_pieces));
     }
 }
 
@@ -155,9 +154,8 @@ void Stock::void_lanes(std::uint32_t lanes, Stamp cut) {
         std::remove_if(parcels_.begin(), parcels_.end(),
                        [&](const auto& parcel) { return changed(parcel.second) && parcel.first > cut; }),
         parcels_.end());
+    count_ranks(floor_, 0);
     for (auto& [batch, shelf] : shelves_) {
-        shelf.rank = static_cast<int>(decoder_.rows().lower_bound(PieceName{batch + 1}.column()) -
-                                      decoder_.rows().lower_bound(PieceName{batch}.column()));
         for (Lane lane = 0; lane < consoles_max && batch > batch_of(cut); ++lane) {
             shelf.width -= changed(lane) ? std::exchange(shelf.lane_widths[lane], 0) : 0;
         }

@@ -60,13 +60,14 @@ public:
     }
 
 private:
-    void untie_from_before(Batch batch);
+    void count_ranks(Batch first_open, int leapt_pieces);
     void note_row(Instant now, Column pivot, std::span<const Term> terms);
 
     Decoder decoder_{piece_symbol_bytes};
     Shelves shelves_;
     boost::container::flat_set<std::pair<Stamp, Lane>> parcels_;
-    Batch floor_ = 0;  // earlier batches are gone
+    Batch floor_ = 0;         // earlier batches are gone
+    bool has_leapt_ = false;  // over a batch that is still here, unsolved
 };
 
 }  // namespace emberline

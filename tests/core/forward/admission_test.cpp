@@ -80,6 +80,13 @@ TEST(Admission, ANodeThatIsFallingBehindSlowsEveryConsole) {
     EXPECT_GT(held.total(), 10);
 }
 
+TEST(Admission, ASlowFieldIsHeldBackByItsDelayButALightLoadIsNot) {
+    const Consoles slow{{greedy}, {.backlog = 50, .frontier_age = 5800ms, .intake = 8}};
+    const Consoles light{{greedy}, {.backlog = 15, .frontier_age = 5800ms, .intake = 8}};
+    EXPECT_LT(slow.total(), 8);
+    EXPECT_GT(light.total(), 30);
+}
+
 TEST(Admission, NobodyWaitsForANodeThatIsCrawlingOrFarBehind) {
     const Consoles crawling{{greedy}, {.backlog = 180, .frontier_age = 4s, .intake = 2}};
     const Consoles returned{{greedy}, {.backlog = 5000, .frontier_age = 60s, .intake = 30}};

@@ -105,6 +105,16 @@ TEST_F(BeliefsTest, UnderHeavyLoadAFreshLackOfAnOldBatchGoesFirstButSoonGoesStal
     EXPECT_GT(offers_in_a_hundred(newer), 85);
 }
 
+TEST_F(BeliefsTest, UnderHeavyLoadALackThatIsReportedAgainAndAgainStaysFresh) {
+    heavy = true;
+    const NeighbourIndex behind = add_neighbour();
+    report(behind, older, width - 1);
+    now += 1s;
+    report(behind, older, width - 1);
+    now += 300ms;
+    EXPECT_GT(offers_in_a_hundred(older), 85);
+}
+
 TEST_F(BeliefsTest, UnderHeavyLoadASymbolIsChosenForThoseWhoCanHearThatSlot) {
     heavy = true;
     report(add_neighbour(0b01), older, 5);
@@ -201,9 +211,27 @@ TEST_F(SurveyTest, ABatchThatItNeverHeardOfIsNotTakenForSolved) {
 TEST_F(BeliefsTest, ABatchIsUnsharedUntilSomeNeighbourHasAllOfIt) {
     const NeighbourIndex neighbour = add_neighbour();
     report(neighbour, older, width - 2);
-    EXPECT_EQ(beliefs.oldest_unshared(now, stock), older);
+    EXPECT_EQ(beliefs.oldest_unshared(now, neighbours, stock), older);
     report(neighbour, newer, width);
-    EXPECT_FALSE(beliefs.oldest_unshared(now, stock));
+    EXPECT_FALSE(beliefs.oldest_unshared(now, neighbours, stock));
+}
+
+TEST_F(BeliefsTest, ABatchIsUnsharedWhileOnlyANeighbourThatDoesNotForwardHasIt) {
+    report(add_neighbour(), newer, width);
+    report(hear_hello_from(neighbours, NodeId{9}, {.duty = {.forwarder = true}}), older, width - 1);
+    EXPECT_EQ(beliefs.oldest_unshared(now, neighbours, stock), older);
+}
+
+TEST_F(BeliefsTest, EqualRanksOfABatchThatStandsUnsolvedAreWorthASymbol) {
+    constexpr Batch unsolved = newer + 1;
+    std::vector<Parcel> ignored;
+    stock.add(now, parcel_of(unsolved, 0, 1), ignored);
+    const NeighbourIndex neighbour = add_neighbour(0);
+    report(neighbour, unsolved, 1);
+    EXPECT_FALSE(offer().batches);
+    now += 1s;
+    report(neighbour, unsolved, 1);
+    EXPECT_EQ(offer().batches.value_or(BatchRange{}).first, unsolved);
 }
 
 }  // namespace

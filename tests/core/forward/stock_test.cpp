@@ -87,9 +87,22 @@ TEST_F(StockTest, ARowThatWaitsForABatchThatWasLeaptOverNoLongerCounts) {
     stock_up(source, now, batch - 1, 0, 3);
     stock_up(source, now, batch, 0, 2);
     pass(source, sink, roomy, {batch - 1, batch});
-    sink.retire(now, batch * batch_stamps - 1);
-    fill(source, sink, 2);
+    for (int frame = 0; frame < 20 && sink.rank(batch) < 2; ++frame) {
+        pass(source, sink);
+        sink.retire(now, batch * batch_stamps - 1);
+    }
     EXPECT_EQ(completed.size(), 2);
+}
+
+TEST_F(StockTest, ANodeThatHasLeaptStillSolvesTheMixesThatAreMeantForThoseWhoHaveNot) {
+    stock_up(source, now, batch - 1, 0, 3);
+    stock_up(source, now, batch, 0, 2);
+    for (int frame = 0; frame < 10; ++frame) {
+        pass(source, sink, roomy, {batch - 1, batch});
+        sink.retire(now, batch * batch_stamps - 1);
+    }
+    EXPECT_EQ(completed.size(), 5);
+    EXPECT_EQ(sink.rank(batch), 2);
 }
 
 TEST_F(StockTest, ABatchStaysOnOfferUntilWellAfterTheFrontierHasPassedIt) {

@@ -1,0 +1,55 @@
+#include "core/forward/calls.h"
+
+namespace emberline {
+
+namespace {
+
+// Over two cycles, so a node with one good slot has had two tries and their answers.
+constexpr Slot unanswered_slots_max = 80;
+// Neighbours that heard the last frame need a few slots to say so.
+constexpr Slot gap_slots_min = 4;
+// The consoles at one post then take about an eighth of the slots between them.
+constexpr std::ptrdiff_t gap_slots_per_caller = 16;
+constexpr unsigned hello_turn = 3;
+
+}  // namespace
+
+bool Calls::is_unechoed(Slot slot, const Stock& stock) const {
+    return slot - stock.oldest_after(echo_).value_or(slot) > unanswered_slots_max;
+}
+
+void Calls::hear_forwarder(Slot slot, Tally theirs, Tally mine) {
+    const bool is_rise = theirs.parcels > forwarders_.holding.parcels;
+    const bool is_first = slot - forwarders_.heard > unanswered_slots_max;
+    if (theirs.through > forwarders_.holding.through) {
+        forwarders_.holding = theirs;
+    }
+    if (is_rise || is_first || forwarders_.holding.parcels >= mine.parcels) {
+        forwarders_.content = slot;
+    }
+    forwarders_.heard = slot;
+}
+
+std::optional<Batch> Calls::withheld(Slot slot) const {
+    const bool stands = forwarders_.heard - forwarders_.content > unanswered_slots_max;
+    const bool is_fresh = slot - forwarders_.heard <= unanswered_slots_max;
+    return stands && is_fresh ? std::optional{batch_of(forwarders_.holding.through + 1)} : std::nullopt;
+}
+
+void Calls::plan(Slot slot, std::ptrdiff_t rivals) {
+    if (!next_) {
+        next_ = slot + gap_slots_min + static_cast<Slot>(random_.below(gap_slots_per_caller * (1 + rivals)));
+    }
+}
+
+bool Calls::take_due(Slot slot) {
+    const bool is_due = next_ && *next_ <= slot;
+    next_ = is_due ? std::nullopt : next_;
+    return is_due;
+}
+
+bool Calls::take_hello_turn() {
+    return ++repeats_ % hello_turn == 0;
+}
+
+}  // namespace emberline
