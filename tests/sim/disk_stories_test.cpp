@@ -28,6 +28,17 @@ TEST(DiskStory, AfterABlackoutWithStaleDisksDeliveryResumesWithinThirtySeconds) 
     EXPECT_LE(play(scenario, 100s).resumes.at(0).took, 30);
 }
 
+TEST(DiskStory, AVoterThatTheOrderWaitsForIsRefilledAtFullSpeed) {
+    Scenario scenario = field(yard_of(3), 1);
+    add_load(scenario, {node(1)}, 10, 0s, 70s);
+    add_fault(scenario, FaultKind::crash, {node(2)}, 1s, 70s);
+    add_fault(scenario, FaultKind::crash, {node(3)}, 60s, 70s);
+    Mesh mesh{scenario};
+    warm_up(mesh);
+    mesh.run_for(71s);
+    EXPECT_TRUE(makes_progress(mesh, 90s));
+}
+
 TEST(DiskStory, AWipedRelayGetsTheSameCommandsAtTheSameIndexes) {
     Mesh mesh{field(line_of(5), 1)};
     warm_up(mesh);

@@ -15,6 +15,8 @@ constexpr std::chrono::duration<double> memory{0.7};
 constexpr double free_share = 0.5;
 constexpr double roomy_free_share = 0.7;
 constexpr double price_per_share = 8;
+// An order that is strained with the air this idle waits for something else, such as a voter's refill.
+constexpr double idle_share = 0.4;
 
 // Measured qualities count collisions in, which are reckoned here slot by slot.
 constexpr double usual_quality = 0.7;
@@ -48,7 +50,7 @@ void Airspace::enter(Instant now, Stamp slot) {
 }
 
 double Airspace::price() const {
-    if (room_ == Room::none) {
+    if (room_ == Room::none && busy_share_ > idle_share) {
         return std::numeric_limits<double>::infinity();
     }
     return price_per_share * (busy_share_ - (room_ == Room::ample ? roomy_free_share : free_share));
