@@ -45,6 +45,8 @@ constexpr float plea_tie_deficit = 0.8F;
 // They do so about this often in a batch that has stood unsolved for this long.
 constexpr float standstill_chance = 0.3F;
 constexpr Duration standstill_time = 300ms;
+// After this long, surveys tell. Guesses would then answer one another for as long as nobody has the rest.
+constexpr Duration guessing_time = 3s;
 
 // Mere doubt about a batch fades; only reports keep it in play.
 constexpr Duration doubt_time = 1500ms;
@@ -75,7 +77,8 @@ float chance_of_helping(const Stock::Shelf& shelf, float their_rank, Duration re
 // Floods that meet leave equal ranks with different rows. If nobody sent then, the batch would stay unsolved.
 float tie_chance(Instant now, const Stock::Shelf& shelf, float their_rank) {
     const bool both_lack = shelf.rank < shelf.width && std::lround(their_rank) < shelf.width;
-    return both_lack && now - shelf.touched > standstill_time ? standstill_chance : 0;
+    const Duration stood = now - shelf.touched;
+    return both_lack && stood > standstill_time && stood < guessing_time ? standstill_chance : 0;
 }
 
 // `late` is how long after this node's last new row the neighbour still lacked some.
@@ -156,7 +159,8 @@ void Beliefs::hear_report(Instant now, NeighbourIndex neighbour, const Report& r
         // Floods that cross leave equal ranks with different rows, but its recipe shows what it has not seen.
         const auto in_batch = std::ranges::equal_range(
             terms, batch, {}, [](Term term) { return PieceName::of(term.column).batch; });
-        if (std::ssize(in_batch) >= rank) {
+        if (mine > 0 && std::ssize(in_batch) >= rank &&
+            now - stock.shelves().at(batch).touched < guessing_time) {
             if (const int unseen = stock.pivots_outside(batch, in_batch); unseen > 0) {
                 believed = std::min(believed, mine - static_cast<float>(unseen));
             }

@@ -222,6 +222,24 @@ TEST_F(BeliefsTest, ABatchIsUnsharedWhileOnlyANeighbourThatDoesNotForwardHasIt) 
     EXPECT_EQ(beliefs.oldest_unshared(now, neighbours, stock), older);
 }
 
+TEST_F(BeliefsTest, NeighboursThatAllLackTheSameRowFallSilent) {
+    constexpr Batch unsolved = newer + 1;
+    const auto term = [](int place) {
+        return Term{split_parcel(parcel_of(unsolved, 0, place)).front().column, 1};
+    };
+    const std::array first_row{term(0), term(2)};
+    const std::array second_row{term(1), term(2)};
+    std::vector<Parcel> ignored;
+    stock.add(now, first_row, Bytes{1}, ignored);
+    stock.add(now, second_row, Bytes{2}, ignored);
+    const NeighbourIndex neighbour = add_neighbour(0);
+    now += 10s;
+    // Its recipe had room for only one of the rows.
+    const Tally holding{unsolved * batch_stamps - 1, 0};
+    beliefs.hear_report(now, neighbour, {holding, holding, {{unsolved, 2}}}, first_row, stock, heavy);
+    EXPECT_FALSE(offer().batches);
+}
+
 TEST_F(BeliefsTest, EqualRanksOfABatchThatStandsUnsolvedAreWorthASymbol) {
     constexpr Batch unsolved = newer + 1;
     std::vector<Parcel> ignored;
