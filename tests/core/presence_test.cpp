@@ -5,7 +5,9 @@
 
 #include <deque>
 
+#include "core/air/backbone.h"
 #include "core/air/keepsake.h"
+#include "core/forward/hearing.h"
 #include "core/repair/fake_node.h"
 #include "core/wire/frame_head.h"
 
@@ -71,7 +73,7 @@ private:
 
     void act(int index, Load load) {
         Member& member = members[index];
-        member.presence.tend(now, member.neighbours, load);
+        member.presence.tend(now, member.neighbours, Lineup{}, load);
         if (load.in_service) {
             member.neighbours.count_piece();
         }
@@ -228,6 +230,45 @@ TEST(Berths, EachConsoleAndVoterHasItsOwnUnlessTheyWouldFillTheCycle) {
     EXPECT_EQ(berths_in(lineup, NodeId{1}, anyone).all, taken);
     lineup.lanes.resize(consoles_max, NodeId{99});
     EXPECT_EQ(berths_in(lineup, NodeId{1}, anyone), Berths{});
+}
+
+TEST(Neighbours, ASupplierIsListedAsANeckForAWhile) {
+    Neighbours neighbours{NodeId{1}, false};
+    const Hello hello{.duty = {.slots = 1}, .links = {strong_link(NodeId{3}, {})}};
+    const NeighbourIndex supplier = hear_hello_from(neighbours, NodeId{2}, hello);
+    hear_hello_from(neighbours, NodeId{3}, {});
+    neighbours.note_supplier(supplier);
+    neighbours.review(Instant{});
+    EXPECT_EQ(neighbours.links().front().common, 0);
+    for (int review = 0; review < 100; ++review) {
+        neighbours.review(Instant{});
+    }
+    EXPECT_EQ(neighbours.links().front().common, 1);
+}
+
+TEST(Backbone, CollisionsInADenseSpotDoNotCallForEverMoreForwarders) {
+    constexpr int size = 25;
+    const auto joins = [](int forwarders) {
+        const auto hello_of = [&](int id) {
+            Hello hello{.duty = {.forwarder = id > size - forwarders}};
+            for (int other = 1; other <= size; ++other) {
+                if (other != id) {
+                    Link& link = hello.links.emplace_back(
+                        strong_link(static_cast<NodeId>(other), {.forwarder = other > size - forwarders}));
+                    link.quality = link.duty.forwarder ? 0.15F : link.quality;
+                }
+            }
+            return hello;
+        };
+        Neighbours neighbours{NodeId{1}, false};
+        for (int id = 2; id <= size; ++id) {
+            hear_hello_from(neighbours, static_cast<NodeId>(id), hello_of(id));
+        }
+        neighbours.review(Instant{});
+        return should_forward(neighbours, hello_of(1));
+    };
+    EXPECT_TRUE(joins(3));
+    EXPECT_FALSE(joins(8));
 }
 
 TEST(Keepsake, ItSavesANewDutySeldomAndIgnoresADamagedRecord) {

@@ -36,7 +36,8 @@ constexpr float neighbour_density_share = 0.7F;
 constexpr float spilling_weak_share = 0.05F;
 constexpr Duration crowd_memory = 120s;
 
-constexpr int common_unknown = 6;  // as in an even field
+constexpr int common_unknown = 6;     // as in an even field
+constexpr int supplier_reviews = 20;  // half a minute, or the slots would go back as soon as they had helped
 
 Link link_from(const Neighbour& neighbour) {
     return {.from = neighbour.id,
@@ -175,6 +176,10 @@ void Neighbours::hear_hello(NeighbourIndex index, Hello hello) {
     stale_reach_ |= std::uint32_t{1} << index;
 }
 
+void Neighbours::note_supplier(NeighbourIndex index) {
+    table_[index].reviews_as_supplier = supplier_reviews;
+}
+
 bool Neighbours::is_absent(Instant now, const Neighbour& neighbour) const {
     const float chance = std::min(neighbour.quality(), chance_alone(neighbour.signal_db));
     return now - neighbour.heard > busy_silence &&
@@ -208,6 +213,7 @@ bool Neighbours::review(Instant now) {
             neighbour.absent = forwarders_changed_ = true;
             stale_reach_ |= std::uint32_t{1} << index;
         }
+        neighbour.reviews_as_supplier = std::max(0, neighbour.reviews_as_supplier - 1);
         weak += neighbour.is_listed() ? 1 - chance_alone(neighbour.signal_db) : 0;
     }
     weak_share_ = weak / static_cast<float>(1 + count());
@@ -305,7 +311,9 @@ std::vector<Link> Neighbours::links() const {
             continue;
         }
         links.push_back(link_from(neighbour));
-        if (neighbour.hello) {
+        if (neighbour.hello && neighbour.reviews_as_supplier > 0 && neighbour.hello->duty.slots != 0) {
+            links.back().common = 0;
+        } else if (neighbour.hello) {
             links.back().common = static_cast<int>(std::ranges::count_if(
                 neighbour.hello->links, [&](const Link& theirs) { return find(theirs.from) != nullptr; }));
         } else if (const auto old = std::ranges::find(remembered_, neighbour.id, &Link::from);

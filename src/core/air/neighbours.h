@@ -26,6 +26,7 @@ struct Neighbour {
     // out, but nothing counts on it.
     bool absent = false;
     int false_absences = 0;
+    int reviews_as_supplier = 0;  // still to come
 
     unsigned counter = 0;
     float frames_sent = 0;
@@ -71,6 +72,8 @@ public:
     };
     Heard hear(Instant now, const Origin& origin, unsigned counter, float signal_db);
     void hear_hello(NeighbourIndex index, Hello hello);
+    // This node is starving and that neighbour is not. For a while, their link is listed as a neck.
+    void note_supplier(NeighbourIndex index);
     // Forwarders pass pieces on, so those that go by measure a silence too.
     void count_piece() { ++pieces_; }
     // How many frames the neighbours have sent, heard or not, since the last call.

@@ -122,9 +122,9 @@ void Presence::look_around(Instant now, Neighbours& neighbours) {
     }
 }
 
-void Presence::tend(Instant now, Neighbours& neighbours, Load load) {
+void Presence::tend(Instant now, Neighbours& neighbours, const Lineup& lineup, Load load) {
     unsettled_ = unsettled_ || load.heavy != load_.heavy || load.slots_needed != load_.slots_needed ||
-                 load.originates != load_.originates || load.berths != load_.berths;
+                 load.originates != load_.originates;
     const bool needs_more = load.slots_needed > load_.slots_needed;
     load_ = load;
     role_held_until_ = load.heavy ? now + heavy_role_hold : role_held_until_;
@@ -136,6 +136,8 @@ void Presence::tend(Instant now, Neighbours& neighbours, Load load) {
     next_turn_ = now + random_.between(turn_gap / 2, turn_gap * 3 / 2);
     follow_load(now, neighbours);
     look_around(now, neighbours);
+    const Berths berths = berths_around(lineup, neighbours);
+    unsettled_ = std::exchange(berths_, berths) != berths || unsettled_;
     // Neighbours choose by the duty that they last heard, so it changes again only once they have.
     const bool is_free = now >= held_until_ && (timer_.owed() < change_hellos || is_settling());
     if (unsettled_ && (is_free || is_short_of_slots)) {
@@ -186,7 +188,7 @@ SlotWishes Presence::slot_wishes(const Neighbours& neighbours) const {
     if (is_latecomer()) {
         wishes.count_max = std::min(wishes.count_max, latecomer_slots);
     }
-    wishes.barred = load_.berths.all & ~load_.berths.own;
+    wishes.barred = berths_.all & ~berths_.own;
     return wishes;
 }
 
@@ -204,12 +206,12 @@ void Presence::take_turn(Instant now, const Neighbours& neighbours) {
     }
     farewells_ = own_.crowded ? farewell_hellos : 0;
 
-    if (load_.berths.own != 0 && !own_.duty.forwarder && load_.slots_needed == 1) {
-        own_.duty.slots = load_.berths.own;
+    if (berths_.own != 0 && !own_.duty.forwarder && load_.slots_needed == 1) {
+        own_.duty.slots = berths_.own;
     } else if (dense_ && own_.duty == old && load_.slots_needed == 1 && !random_.chance(dense_turn_share)) {
         return;  // or all would move to the same free slot at once
     } else {
-        own_.duty.slots = load_.berths.own | choose_slots(neighbours, own_, slot_wishes(neighbours), random_);
+        own_.duty.slots = berths_.own | choose_slots(neighbours, own_, slot_wishes(neighbours), random_);
     }
 
     unsettled_ = own_.duty != old || is_settling() || doubts_ > 0 || (!load_.heavy && now < role_held_until_);

@@ -18,7 +18,6 @@ struct Load {
     int slots_needed = 1;     // to send this console's own commands
     bool starved = false;     // neighbours have long had what it lacks, so they may not hear it
     int hunger = 0;
-    Berths berths{};
 };
 
 // A node's duty, and its reasons to say hello. A new node tries duties freely until it has settled; after
@@ -28,7 +27,7 @@ public:
     Presence(Instant now, bool mobile, Seed seed, std::optional<Duty> kept = {});
 
     // Drops silent neighbours and, now and then, reconsiders the duty.
-    void tend(Instant now, Neighbours& neighbours, Load load);
+    void tend(Instant now, Neighbours& neighbours, const Lineup& lineup, Load load);
     // A new node that refills has joined a working mesh. It needs to listen more than to speak.
     void set_refilling(bool refilling) { refilling_ = refilling; }
     void owe_hellos(int count) { timer_.owe(count); }
@@ -72,6 +71,7 @@ private:
     Instant role_held_until_;
     Hello own_;
     Load load_;
+    Berths berths_;
     int farewells_ = 0;      // prompt hellos that a new guest still owes
     int busy_carriers_ = 0;  // since the last turn
     int doubts_ = 0;         // turns running in which its role has seemed wrong

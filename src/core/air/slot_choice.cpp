@@ -22,6 +22,8 @@ constexpr int post_consoles = 3;
 // The order waits for every console, so a link from one counts as a neck.
 constexpr int console_common_max = 3;
 constexpr float hunger_weight = 1;
+// A hungry listener's other neighbours are as hungry as itself, if some of its links are necks.
+constexpr float hungry_peer_worth = 0.4F;
 // Every link wants a clean slot or two; a neck's links want more.
 constexpr float link_weight = 1;
 constexpr float neck_common = 8;
@@ -48,7 +50,9 @@ bool has(SlotSet slots, int slot) {
 class Listener {
 public:
     // If the chooser is not among the links, it is the listener.
-    Listener(const std::vector<Link>& links, SlotSet deaf, NodeId chooser, float weight) : weight_(weight) {
+    Listener(const Hello& hello, SlotSet deaf, NodeId chooser, float weight) : weight_(weight) {
+        const std::vector<Link>& links = hello.links;
+        const bool is_supplied = hello.hunger > 0 && std::ranges::count(links, 0, &Link::common) > 0;
         std::array<float, cycle_slots> total{};
         std::array<float, cycle_slots> strongest{};
         Outcome mine;
@@ -59,6 +63,7 @@ public:
             link_weights_[index] =
                 link_weight * narrowness * narrowness * narrowness * chance_against(power, 0);
             link_hardship_ += 2 * link_weights_[index];
+            link_worths_[index] = is_supplied && link.common > 0 ? hungry_peer_worth : 1;
             if (link.from == chooser) {
                 mine = {index, power};
                 chooser_link_ = index;
@@ -116,13 +121,14 @@ private:
         float& clean = clean_by_link_[outcome.link];
         const float before = clean;
         clean += sign * outcome.chance;
-        clean_ += sign * outcome.chance;
+        clean_ += sign * outcome.chance * link_worths_[outcome.link];
         link_hardship_ += 2 * link_weights_[outcome.link] * (before - clean) / ((before + 1) * (clean + 1));
     }
 
     std::array<Outcome, cycle_slots> silent_{};
     std::array<Outcome, cycle_slots> sending_{};
     std::array<float, neighbours_max + 1> link_weights_{};
+    std::array<float, neighbours_max + 1> link_worths_{};  // of a clean slot
     std::array<float, neighbours_max + 2> clean_by_link_{};
     SlotSet open_ = 0;
     std::size_t chooser_link_ = neighbours_max + 1;
@@ -225,13 +231,12 @@ private:
         const float weight =
             (hello.mobile && consoles_ <= post_consoles ? mobile_weight : 1) +
             (neighbours_.spills() ? spill_hunger_weight : hunger_weight) * static_cast<float>(hello.hunger);
-        change(listeners_.emplace_back(hello.links, deaf, neighbours_.self(), weight), 0, chosen_);
+        change(listeners_.emplace_back(hello, deaf, neighbours_.self(), weight), 0, chosen_);
         usual_ += listeners_.back().hardship();
         if (own_.duty.forwarder) {
             std::erase_if(hello.links, [](const Link& link) { return !link.duty.forwarder; });
             deaf = hello.duty.forwarder ? deaf : 0;
-            change(listeners_.emplace_back(hello.links, deaf, neighbours_.self(), backbone_weight), 0,
-                   chosen_);
+            change(listeners_.emplace_back(hello, deaf, neighbours_.self(), backbone_weight), 0, chosen_);
         }
     }
 

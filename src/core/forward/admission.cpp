@@ -8,37 +8,52 @@ using namespace std::chrono_literals;
 
 namespace {
 
-// Pieces a second: about what the worst-placed node of an even field can take in.
-constexpr float total_max = 33;
+// How much a kind of air holds, and how soon it answers.
+struct Air {
+    float total_max;       // pieces a second: about what the worst-placed node of an even field can take in
+    float backlog_weight;  // the less the air holds, the less a full pipeline does
+    // A slow field holds fewer pieces for longer, and a node that lags by too long leaps. So delay beyond the
+    // usual counts as backlog too, and reaches the limit before then.
+    Duration usual_delay;
+    float backlog_per_delay_s;
+    float rate_memory_s;  // for each console to stamp a few times
+    int slowness;
+};
+constexpr Air clean_air{.total_max = 33,
+                        .backlog_weight = 1,
+                        .usual_delay = 2s,
+                        .backlog_per_delay_s = 45,
+                        .rate_memory_s = 1,
+                        .slowness = 1};
+// Where frames carry further than they can be read.
+constexpr Air spilling_air{.total_max = 12,
+                           .backlog_weight = 2,
+                           .usual_delay = 4s,
+                           .backlog_per_delay_s = 20,
+                           .rate_memory_s = 3,
+                           .slowness = 2};
+
 // The total falls to nothing between these. The first is a little over a full pipeline.
 constexpr int free_backlog = 70;
 constexpr int backlog_limit = 190;
-// A slow field holds fewer pieces for longer, and a node that lags by six seconds leaps. So delay counts as
-// backlog too, and reaches the limit by then. The weight is bounded, since a light load waits on purpose.
-constexpr Duration usual_delay = 2s;
-constexpr float backlog_per_delay_s = 45;
-constexpr float delay_weight_max = 4;
-// Where frames carry further than they can be read, the air holds far less, and so does the pipeline.
-constexpr float spill_total_max = 12;
-constexpr float spill_backlog_weight = 2;
-constexpr int spill_slowness = 2;
-// Nor can it absorb the first second's rush, before the consoles have heard of each other's.
-constexpr float spill_first_pace = 1;
+constexpr float delay_weight_max = 4;  // times the count, since a light load waits on purpose
+// Spilling air cannot absorb the first second's rush, before the consoles have heard of each other's.
+constexpr float spill_first_pace = 0.7F;
 constexpr float spill_growth = 1.2F;
-// Each console stamps about once a second there, so its rate takes longer to show, and one that seems a
-// little slower than this one may want as much.
-constexpr float spill_rate_memory_s = 3;
-constexpr float spill_peer_share = 0.5F;
-constexpr float pace_min = 0.3F;  // so that even a stalled order lets an urgent command out
+constexpr float spill_peer_share = 0.5F;  // a console that seems a little slower may want as much
+constexpr float pace_min = 0.3F;          // so that even a stalled order lets an urgent command out
 // A console that hears nothing cannot mend its lost frames, and the order would wait for them.
 constexpr Duration unanswered_time_max = 1500ms;
 constexpr int burst = 2;
-constexpr float rate_memory_s = 1;
 
 // All nodes take a step off at the same slots, so a backlog cannot be kept alive by its own echoes.
 constexpr int fade_slots = 20;
 constexpr float awaited_intake_min = 6;
 constexpr Duration awaited_age_max = 7s;  // by then its neighbours have dropped the batches that it lacks
+
+const Air& air_of(bool spills) {
+    return spills ? spilling_air : clean_air;
+}
 
 std::int64_t faded_by(Slot slot) {
     return slot / fade_slots * backlog_step;
@@ -49,13 +64,13 @@ std::int64_t faded_by(Slot slot) {
 void Admission::note_progress(Slot slot, Progress progress) {
     spills_ = progress.spills;
     const auto count = static_cast<float>(progress.backlog);
-    const std::chrono::duration<float> excess = progress.frontier_age - usual_delay;
-    const float delay = spills_ ? 0 : backlog_per_delay_s * excess.count();
+    const Air& air = air_of(spills_);
+    const float delay = air.backlog_per_delay_s *
+                        std::chrono::duration<float>(progress.frontier_age - air.usual_delay).count();
     own_backlog_ =
         static_cast<int>(std::min<float>(std::clamp(delay, count, delay_weight_max * count), backlog_limit));
-    const int slowness = spills_ ? spill_slowness : 1;
-    if (progress.intake * static_cast<float>(slowness) >= awaited_intake_min &&
-        progress.frontier_age <= slowness * awaited_age_max) {
+    if (progress.intake * static_cast<float>(air.slowness) >= awaited_intake_min &&
+        progress.frontier_age <= air.slowness * awaited_age_max) {
         hear_backlog(slot, own_backlog_);
     }
 }
@@ -69,7 +84,7 @@ int Admission::worst_backlog(Slot slot) const {
 }
 
 void Admission::note_marks(Instant now, std::span<const Mark> sources) {
-    const float memory_s = spills_ ? spill_rate_memory_s : rate_memory_s;
+    const float memory_s = air_of(spills_).rate_memory_s;
     const float kept = std::exp(-std::chrono::duration<float>(now - noted_).count() / memory_s);
     noted_ = now;
     for (std::size_t lane = streams_.size(); lane < sources.size(); ++lane) {
@@ -79,7 +94,7 @@ void Admission::note_marks(Instant now, std::span<const Mark> sources) {
     for (std::size_t lane = 0; lane < sources.size(); ++lane) {
         auto& [count, rate] = streams_[lane];
         const std::uint64_t added = sources[lane].count - std::min(count, sources[lane].count);
-        rate = std::min(total_max, rate * kept + static_cast<float>(added) / memory_s);
+        rate = std::min(clean_air.total_max, rate * kept + static_cast<float>(added) / memory_s);
         count = sources[lane].count;
     }
 }
@@ -113,10 +128,10 @@ bool Admission::admit(Instant now, Slot slot, Lane own_lane) {
     }
     const int worst = std::max(own_backlog_, worst_backlog(slot));
     const int backlog =
-        std::clamp(static_cast<int>(static_cast<float>(worst) * (spills_ ? spill_backlog_weight : 1)),
-                   free_backlog, backlog_limit);
+        std::clamp(static_cast<int>(static_cast<float>(worst) * air_of(spills_).backlog_weight), free_backlog,
+                   backlog_limit);
     const float room = static_cast<float>(backlog_limit - backlog) / (backlog_limit - free_backlog);
-    float pace = fair_share((spills_ ? spill_total_max : total_max) * room, own_lane);
+    float pace = fair_share(air_of(spills_).total_max * room, own_lane);
     if (spills_ && own_lane < streams_.size()) {
         pace = std::min(pace, spill_first_pace + spill_growth * streams_[own_lane].rate);
     }

@@ -365,10 +365,11 @@ std::optional<Batch> Beliefs::oldest_unshared(Instant now, const Neighbours& nei
     if (leaves.size() < takers.size()) {
         takers.erase(leaves.begin(), leaves.end());
     }
-    for (const auto& [batch, shelf] : stock.shelves()) {
-        const auto lacks_a_row = [&, batch = batch,
-                                  rank = static_cast<float>(shelf.rank)](NeighbourIndex index) {
-            return peers_[index].first_open <= batch && ranks_[batch][index] <= rank - 1;
+    for (const auto& shelf : stock.shelves()) {
+        const Batch batch = shelf.first;
+        const auto lacks_a_row = [&](NeighbourIndex index) {
+            return peers_[index].first_open <= batch &&
+                   ranks_[batch][index] <= static_cast<float>(shelf.second.rank - 1);
         };
         if (!takers.empty() && std::ranges::all_of(takers, lacks_a_row)) {
             return batch;

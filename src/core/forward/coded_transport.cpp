@@ -242,7 +242,7 @@ private:
         }
         order_.set_marks_delay(live_.courier().patience().value_or(Duration{}));
         presence_.set_refilling(log_.first_gap().has_value());
-        presence_.tend(now, link_.neighbours(), live_.load(now));
+        presence_.tend(now, link_.neighbours(), order_.lineup(), live_.load(now));
         repair_.set_forwarder(presence_.duty().forwarder);
         const Room room = live_.has_room(now) ? Room::ample : Room::little;
         repair_.set_room(is_strained(slot) ? Room::none : room);
@@ -347,9 +347,10 @@ private:
 
     // Where a call is needed the carrier is seldom clear, so it does not wait for that.
     Send call_out(Instant now, Slot slot, const Live::Call& call) {
-        Send send = call.is_hello  ? hello(now, slot, random_.below(stray_delay_steps))
-                    : call.batches ? live(now, slot, call.batches)
-                                   : stray_plea(now, slot);
+        if (call.is_hello) {
+            return hello(now, slot, random_.below(stray_delay_steps));
+        }
+        Send send = call.batches ? live(now, slot, call.batches) : stray_plea(now, slot);
         send.transmission.only_if_clear = false;
         return send;
     }

@@ -25,7 +25,6 @@ constexpr float roomy_rate_max = 8.5F;
 // In dense spots and where frames spill, no slot is clean for all, so air runs out long before the budget.
 constexpr float spill_busy_rate = 7;
 constexpr float scarce_air_price = 1.5F;
-constexpr float dense_value_min = 1;
 constexpr float starved_report_rate = 4;
 constexpr float starved_frames_per_piece = 2;
 
@@ -53,8 +52,8 @@ void Gauge::update(Instant now, bool has_straggler, int lag) {
     // Heavy load's choice of batch counts on frequent reports and on knowing which slots collide. Where
     // frames spill, neither holds.
     heavy_ = !neighbours_.spills() && (is_loaded(now) || has_straggler);
-    hunger_ +=
-        ((heavy_ || neighbours_.spills() ? static_cast<float>(lag) : 0) - hunger_) / hunger_memory_slots;
+    hunger_ += ((heavy_ || neighbours_.spills() || is_starved(now) ? static_cast<float>(lag) : 0) - hunger_) /
+               hunger_memory_slots;
 }
 
 bool Gauge::is_loaded(Instant now) const {
@@ -64,15 +63,15 @@ bool Gauge::is_loaded(Instant now) const {
            (order_.backlog() >= heavy_backlog && !shortfall_.is_stuck(now));
 }
 
-bool Gauge::fills_slot(float value) const {
-    return heavy_ && (!neighbours_.is_dense() || value >= dense_value_min);
+bool Gauge::is_starved(Instant now) const {
+    return shortfall_.behind_for(now) > starving_time;
 }
 
 // The forwarders of a pocket that has fallen behind have little to tell each other, and would drown out those
-// that can supply it. So each sends little more than it takes in.
+// that can supply it. So each sends little more than it takes in. Weak links need more frames than that.
 bool Gauge::should_listen(Instant now, Instant spoke) const {
     const float rate = starved_report_rate + starved_frames_per_piece * tempo_.quick_rate(now);
-    return neighbours_.is_dense() && shortfall_.behind_for(now) > starving_time &&
+    return is_starved(now) && !neighbours_.spills() &&
            std::chrono::duration<float>(now - spoke).count() * rate < 1;
 }
 
@@ -100,11 +99,10 @@ Load Gauge::load(Instant now) const {
             .sparse = tempo_.steady_rate(now) < sparse_rate,
             .originates = std::ranges::count(order_.lineup().seats, neighbours_.self()) > 0,
             .slots_needed = slots_needed(now),
-            .starved = shortfall_.behind_for(now) > starving_time,
-            .hunger = std::min(
-                hunger_max,
-                static_cast<int>(hunger_ / (neighbours_.spills() ? spill_rows_per_hunger : rows_per_hunger))),
-            .berths = berths_around(order_.lineup(), neighbours_)};
+            .starved = is_starved(now),
+            .hunger =
+                std::min(hunger_max, static_cast<int>(hunger_ / (neighbours_.spills() ? spill_rows_per_hunger
+                                                                                      : rows_per_hunger)))};
 }
 
 }  // namespace emberline

@@ -20,10 +20,8 @@ public:
 
     // Whether the load calls for every slot.
     [[nodiscard]] bool is_loaded(Instant now) const;
-    // Whether this node works as under such a load: for that, or for a neighbour that is falling behind.
+    // Whether this node uses every slot: for the load, or for a neighbour that is falling behind.
     [[nodiscard]] bool is_heavy() const { return heavy_; }
-    // Whether a symbol of this value goes out whatever the price.
-    [[nodiscard]] bool fills_slot(float value) const;
     // Whether this node had better listen, having last spoken at `spoke`.
     [[nodiscard]] bool should_listen(Instant now, Instant spoke) const;
     // What a frame costs in the receptions that it destroys, however much budget is left.
@@ -34,6 +32,7 @@ public:
     [[nodiscard]] const Tempo& tempo() const { return tempo_; }
 
 private:
+    [[nodiscard]] bool is_starved(Instant now) const;
     [[nodiscard]] int slots_needed(Instant now) const;
 
     const OrderFeed& order_;

@@ -175,7 +175,7 @@ bool Live::hear(Instant now, Incoming& frame) {
         }
     }
     marks_.hear(report, marks);
-    hear_echoes(frame, report, marks);
+    hear_standing(now, frame, report, marks);
     if (report.frontier.parcels > order_.marks().frontier.parcels) {
         follow_order(now, frame.origin.slot);
         if (view_ != frame.origin.view) {
@@ -199,9 +199,15 @@ bool Live::hear(Instant now, Incoming& frame) {
     return true;
 }
 
-void Live::hear_echoes(const Incoming& frame, const Report& report, const MarkList& marks) {
+// What a report shows of who hears this node, and of whom it needs to hear.
+void Live::hear_standing(Instant now, const Incoming& frame, const Report& report, const MarkList& marks) {
     if (neighbours_.table()[frame.heard.index].is_forwarder()) {
         calls_.hear_forwarder(frame.origin.slot, report.holding, order_.marks().holding);
+    }
+    // More than a batch ahead, so it is no part of the same pocket.
+    if (shortfall_.behind_for(now) > unserved_time &&
+        report.first_open() > batch_of(order_.marks().holding.through + 1) + 1) {
+        neighbours_.note_supplier(frame.heard.index);
     }
     if (const std::size_t lane = console_ ? own_lane() : consoles_max; lane < marks.sources.size()) {
         calls_.hear_echo(std::max(report.holding.through, marks.sources[lane].value_or(Mark{}).clock));
@@ -339,8 +345,7 @@ std::optional<Live::Intent> Live::intent(Instant now, Slot slot, bool forwarder)
         .announces = courier_.is_announcing(slot),
         .stuck = shortfall_.is_stuck(now)};
     const bool urgent = offer.value >= urgent_value;
-    if (pricing_.is_worth_sending(now, bid) || gauge_.fills_slot(offer.value) || urgent ||
-        shortfall_.is_due(now)) {
+    if (pricing_.is_worth_sending(now, bid) || heavy || urgent || shortfall_.is_due(now)) {
         return Intent{heavy && offer.batches ? offer.batches : widened(now, offer.batches), urgent};
     }
     return std::nullopt;

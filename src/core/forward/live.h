@@ -66,7 +66,7 @@ private:
     [[nodiscard]] bool is_deaf_console(Instant now) const;
     void tend(Instant now, Slot slot);
     [[nodiscard]] Lane own_lane() const;
-    void hear_echoes(const Incoming& frame, const Report& report, const MarkList& marks);
+    void hear_standing(Instant now, const Incoming& frame, const Report& report, const MarkList& marks);
     [[nodiscard]] std::optional<Call> unheard(Instant now, Slot slot);
     void plan_call(Slot slot, const Call& call);
     [[nodiscard]] std::optional<BatchRange> lost_batch(Instant now);

@@ -24,7 +24,7 @@ struct Link {
     float signal_db = 0;  // over the noise
     float quality = 0;    // the share of its frames that arrive
     bool mutual = false;  // it hears us too
-    int common = 0;       // neighbours that both ends have; few mean a neck
+    int common = 0;       // neighbours that both ends have; few mean a neck. 0 for a starving node's supplier
 };
 
 struct Hello {

@@ -112,5 +112,27 @@ TEST(SlotChoice, ABusyConsoleGetsTheSlotsThatItNeedsAtOnce) {
     EXPECT_GE(std::popcount(game.slots[0]), 7);
 }
 
+TEST(SlotChoice, ANodeYieldsMoreSlotsToAHungryListenersSupplierThanToAPeer) {
+    constexpr NodeId peer{1};
+    constexpr SlotSet peers = 0xFF;
+    // Half its slots collide at the hungry listener, but its other listener wants them.
+    const auto slots_yielded = [&](int supplier_common) {
+        Hello own{.duty = {.slots = peers}};
+        Link supplier = strong_link(NodeId{4}, {.slots = 0xFF0});
+        supplier.common = supplier_common;
+        Neighbours neighbours{peer, false};
+        hear_hello_from(neighbours, NodeId{2},
+                        {.hunger = hunger_max, .links = {strong_link(peer, own.duty), supplier}});
+        hear_hello_from(neighbours, NodeId{3}, {.links = {strong_link(peer, own.duty)}});
+        Random random{Seed{2}};
+        for (int turn = 0; turn < 10; ++turn) {
+            own.duty.slots =
+                choose_slots(neighbours, own, {.count_max = 8, .barred = ~SlotSet{0xFFF}}, random);
+        }
+        return std::popcount(peers & ~own.duty.slots);
+    };
+    EXPECT_GT(slots_yielded(0), slots_yielded(6));
+}
+
 }  // namespace
 }  // namespace emberline
