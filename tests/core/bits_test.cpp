@@ -33,6 +33,23 @@ TEST(Bits, FieldsOfEveryWidthComeBack) {
     }
 }
 
+TEST(Bits, ARecordMayBeFarLongerThanAFrame) {
+    constexpr std::uint64_t count = 3000;
+    BitWriter out;
+    for (std::uint64_t value = 0; value < count; ++value) {
+        out.number(value);
+        out.blob(Bytes(value % 3, 0xFF));
+    }
+    const Bytes record = std::move(out).take();
+
+    BitReader in{record};
+    for (std::uint64_t value = 0; value < count; ++value) {
+        ASSERT_EQ(in.number(), value);
+        ASSERT_TRUE(std::ranges::equal(in.blob(), Bytes(value % 3, 0xFF)));
+    }
+    EXPECT_EQ(in.bits_left(), 0U);
+}
+
 TEST(Bits, ReadingPastTheEndFails) {
     const Bytes zeros(20, 0);
     BitReader endless_number{zeros};

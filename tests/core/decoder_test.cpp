@@ -69,5 +69,20 @@ TEST(Decoder, ForgettingAColumnDropsTheRowsThatNameIt) {
     EXPECT_EQ(decoder.solution(1)->front(), 7);
 }
 
+TEST(Decoder, AForgottenColumnIsNewsAgain) {
+    Decoder decoder{symbol_bytes_min};
+    std::vector<Column> solved;
+    const std::array both{Term{1, 3}, Term{2, 5}};
+    decoder.add(std::array{Term{1, 1}, Term{2, 1}}, Bytes{7}, solved);
+    EXPECT_EQ(decoder.count_pivots(both), 1U);
+    decoder.add(std::array{Term{2, 1}}, Bytes{9}, solved);
+    EXPECT_EQ(decoder.count_pivots(both), 2U);
+    EXPECT_FALSE(decoder.add(both, Bytes{1}, solved));
+
+    decoder.forget([](Column column) { return column == 1; });
+    EXPECT_EQ(decoder.count_pivots(both), 1U);
+    EXPECT_EQ(decoder.add(both, Bytes{1}, solved), Column{1});
+}
+
 }  // namespace
 }  // namespace emberline
