@@ -45,11 +45,5 @@ of its own, so the result does not depend on the order in which processes answer
 ## Speed
 
 In a profile of 600 nodes at 10 commands a second, the medium and the simulator together took under a tenth of the time.
-The rest was spread thinly over the nodes' code, with no function above 6%, and was mostly waiting for memory: each
-event visits a node whose state has left the cache. Huge pages cut one run from 22.2 to 16.1 s, and another from 20.8
-to 18.2 s, both on a busy machine. Running a patch of the field ahead of the rest, to keep it in cache, was dropped on
-paper: a patch loses one hop of width with each slot, and the field is only 17 hops wide.
-
-On a quiet machine the whole of `steady-10`, 270 simulated seconds, took 48.7 s (46.6 to 52.8 in three runs). The
-stretch under load ran at only about three times real time. Link-time optimisation gave 47.7 s (40.3 to 56.0), which
-is no gain that three runs can show, so it is not used.
+The rest was mostly the nodes' code waiting for memory. Huge pages cut one run from 22.2 to 16.1 s, and another from 20.8
+to 18.2 s, both on a busy machine. [simulator-speed.md](simulator-speed.md) has the other options.
