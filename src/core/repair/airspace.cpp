@@ -14,6 +14,8 @@ constexpr std::chrono::duration<double> memory{0.7};
 // use half of them, and suffer from about two thirds on. Where live traffic has room, it can spare more.
 constexpr double free_share = 0.5;
 constexpr double roomy_free_share = 0.7;
+// Ten commands a second then leave newcomers next to nothing, however much of that load is held up.
+constexpr double newcomer_free_share = 0.2;
 constexpr double price_per_share = 8;
 // An order that is strained with the air this idle waits for something else, such as a voter's refill.
 constexpr double idle_share = 0.4;
@@ -34,7 +36,7 @@ void Airspace::count_frames(Instant now, unsigned frames) {
     frames_ = frames_ * std::exp(-std::max(now - std::exchange(counted_, now), Duration{}) / memory) + frames;
 }
 
-void Airspace::enter(Instant now, Stamp slot) {
+void Airspace::enter(Instant now, Stamp slot, bool booked) {
     if (neighbours_ == nullptr) {
         return;
     }
@@ -46,14 +48,15 @@ void Airspace::enter(Instant now, Stamp slot) {
             owned += neighbour.hello ? std::popcount(neighbour.hello->duty.slots) : usual_slots;
         }
     }
-    busy_share_ = std::min(1., frames_ / (owned * (memory / (cycle_slots * stamp_tick))));
+    busy_share_ = booked ? 0 : std::min(1., frames_ / (owned * (memory / (cycle_slots * stamp_tick))));
 }
 
-double Airspace::price() const {
+double Airspace::price(bool for_newcomers) const {
     if (room_ == Room::none && busy_share_ > idle_share) {
         return std::numeric_limits<double>::infinity();
     }
-    return price_per_share * (busy_share_ - (room_ == Room::ample ? roomy_free_share : free_share));
+    const double usual = room_ == Room::ample ? roomy_free_share : free_share;
+    return price_per_share * (busy_share_ - (for_newcomers ? newcomer_free_share : usual));
 }
 
 const Hello* Airspace::hello_of(NodeId node) const {

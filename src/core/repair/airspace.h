@@ -14,12 +14,12 @@ public:
     // Frames that a neighbour has sent, heard or not.
     void count_frames(Instant now, unsigned frames);
     void set_room(Room room) { room_ = room; }
-    // The questions below are about this slot.
-    void enter(Instant now, Stamp slot);
+    // The questions below are about this slot. If it is `booked` for us, its owners keep quiet.
+    void enter(Instant now, Stamp slot, bool booked);
 
     [[nodiscard]] Room room() const { return room_; }
-    // How many nodes a symbol of a long refill must be expected to help.
-    [[nodiscard]] double price() const;
+    // How many nodes a shared symbol must be expected to help.
+    [[nodiscard]] double price(bool for_newcomers) const;
     [[nodiscard]] double chance_to_reach(NodeId listener) const;
     [[nodiscard]] bool may_hear(NodeId listener, NodeId sender) const;
 

@@ -186,7 +186,7 @@ void AntiEntropy::compose(Instant now, BitWriter& out) {
 
     write_kind(out, MessageKind::inventory);
     out.bits(static_cast<std::uint64_t>(pressing == disputes_.end() ? no_node : pressing->neighbour),
-             node_id_bits);
+             node_bits);
     out.number(page.count - 1);
     out.number(page.number);
     out.bits(salt, salt_bits);
@@ -200,7 +200,7 @@ void AntiEntropy::compose(Instant now, BitWriter& out) {
 }
 
 void AntiEntropy::hear_inventory(Instant now, NodeId neighbour, BitReader& in) {
-    const bool names_us = static_cast<NodeId>(in.bits(node_id_bits)) == self_;
+    const bool names_us = static_cast<NodeId>(in.bits(node_bits)) == self_;
     Page page{.count = in.number_up_to(pages_max - 1) + 1};
     page.number = in.number_up_to(page.count - 1);
     const std::uint64_t salt = in.bits(salt_bits);

@@ -179,7 +179,7 @@ void Checkpoints::compose_request(Instant now, BitWriter& out) {
     write_kind(out, MessageKind::checkpoint_request);
     out.bits(static_cast<std::uint64_t>(leader_ && (tries_ <= named_tries || tries_ % 2 == 0) ? leader_->node
                                                                                               : no_node),
-             node_id_bits);
+             node_bits);
     out.number(tip.index, index_order);
     out.bits(tip.hash, hash_bits);
     out.bits(begun != nullptr ? begun->blob.id() : 0, blob_id_bits);
@@ -192,7 +192,7 @@ void Checkpoints::on_request_skipped(Instant now) {
 }
 
 void Checkpoints::hear_request(Instant now, NodeId neighbour, const Standing& theirs, BitReader& in) {
-    const auto named = static_cast<NodeId>(in.bits(node_id_bits));
+    const auto named = static_cast<NodeId>(in.bits(node_bits));
     const bool names_us = named == self_ || (named == no_node && progress_of(ours_) > progress_of(theirs) &&
                                              random_.chance(open_answer_chance));
     const LogPosition tip{in.number(index_order), in.bits(hash_bits)};

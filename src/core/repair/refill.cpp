@@ -7,14 +7,14 @@ namespace emberline {
 
 namespace {
 
+using namespace std::chrono_literals;
+
 constexpr unsigned block_order = 8;
 // A smaller gap is closed before a booking would pay, and does not justify slowing live traffic.
 constexpr int booking_entries_min = 24;
-// A symbol that is less likely than this to arrive can wait for a better slot.
-constexpr double short_value_min = 0.2;
-constexpr double long_value_min = 0.3;
-// However full the air, a long refill creeps on: it sends a symbol when it has heard none for this long.
-constexpr Duration symbol_gap_max = std::chrono::milliseconds{300};
+// However full the air, a shared refill creeps on: a node sends a symbol when it has heard none for this
+// long.
+constexpr Duration symbol_gap_max = 300ms;
 constexpr std::size_t rider_flag_bits = 3;
 
 }  // namespace
@@ -33,7 +33,7 @@ void Refill::take_wants(Instant now, NodeId neighbour, BitReader& in, LogIndex b
 }
 
 void Refill::hear_wants(Instant now, NodeId neighbour, BitReader& in) {
-    const NodeId host = in.flag() ? static_cast<NodeId>(in.bits(node_id_bits)) : no_node;
+    const NodeId host = in.flag() ? static_cast<NodeId>(in.bits(node_bits)) : no_node;
     take_wants(now, neighbour, in, 0);
     if (in.ok()) {
         booking_.hear(now, neighbour, host);
@@ -42,9 +42,8 @@ void Refill::hear_wants(Instant now, NodeId neighbour, BitReader& in) {
 
 bool Refill::wants_booking(Instant now) const {
     // Those who join near a long booking's end are the neighbours that it has held back.
-    const bool is_finishing =
-        booking_.is_client(now) && fetcher_.is_long() && fetcher_.gap_entries() <= short_refill_entries_max;
-    if (!booking_.has_host(now) || (fetcher_.has_company(now) && !is_finishing)) {
+    const bool is_finishing = booking_.is_client(now) && fetcher_.is_long() && fetcher_.has_short_gap();
+    if (!booking_.has_host(now) || !(fetcher_.is_alone(now) || is_finishing)) {
         return false;
     }
     return booking_.is_client(now) ? fetcher_.gap_entries() > 0
@@ -57,8 +56,8 @@ bool Refill::speaks_in_booking(Instant now) const {
 
 SlotUse Refill::use_of(Instant now, Stamp slot) {
     reports_in_this_slot_ = false;
-    if (server_.has_offer(now)) {
-        airspace_.enter(now, slot);
+    if (server_.has_offer(now) || booking_.is_host(now)) {
+        airspace_.enter(now, slot, booking_.is_host(now));
     }
     if (!booking_.stands(now) && wants_booking(now)) {
         booking_.renew(now, true);
@@ -88,20 +87,20 @@ Urgency Refill::urgency(Instant now) {
         return Urgency::spare;
     }
     const RefillServer::Value value = server_.value();
-    if (value.in_short_refills > short_value_min) {
-        // A node whose own refill is long would fall behind live traffic again.
-        return has_room() && !fetcher_.is_long() ? Urgency::pressing : Urgency::background;
-    }
-    if (value.all < long_value_min) {
+    if (!value.claim) {
         return Urgency::none;
     }
-    if (now - last_symbol_ > symbol_gap_max) {
+    // A node whose own refill is long would fall behind live traffic again.
+    if (value.claim == Claim::brief && has_room() && !fetcher_.is_long()) {
+        return Urgency::pressing;
+    }
+    if (value.claim >= Claim::lone || (value.claim == Claim::shared && now - last_symbol_ > symbol_gap_max)) {
         return Urgency::background;
     }
-    if (value.all < airspace_.price()) {
+    if (value.helped < airspace_.price(value.claim == Claim::newcomer)) {
         return Urgency::none;
     }
-    return has_room() ? Urgency::background : Urgency::spare;
+    return has_room() && value.claim == Claim::shared ? Urgency::background : Urgency::spare;
 }
 
 void Refill::compose_wants(Instant now, BitWriter& out) {
@@ -109,9 +108,9 @@ void Refill::compose_wants(Instant now, BitWriter& out) {
     const NodeId host = booking_.renew(now, wants_booking(now));
     out.flag(host != no_node);
     if (host != no_node) {
-        out.bits(static_cast<std::uint64_t>(host), node_id_bits);
+        out.bits(static_cast<std::uint64_t>(host), node_bits);
     }
-    write_wants(out, fetcher_.wants(), 0);
+    write_wants(out, fetcher_.wants(now), 0);
     fetcher_.on_reported(now);
 }
 
@@ -132,7 +131,7 @@ void Refill::hear_rider(Instant now, NodeId neighbour, BitReader& in, BlockNumbe
 
 void Refill::write_rider(Instant now, BitWriter& out, std::size_t room_bits, const RefillSymbol* symbol) {
     const LogIndex base = symbol != nullptr ? index_of(symbol->block, 0) : 0;
-    Wants wants = fetcher_.wants();
+    Wants wants = fetcher_.wants(now);
     const auto fits = [&] {
         BitWriter trial;
         write_wants(trial, wants, base);
@@ -166,11 +165,8 @@ void Refill::hear_symbol(Instant now, NodeId neighbour, BitReader& in) {
         return;
     }
     last_symbol_ = now;
-    if (fetcher_.hear_symbol(now, block, layer, std::move(symbol))) {
-        server_.reconsider();
-    } else {
-        server_.overhear(neighbour, block, layer);
-    }
+    fetcher_.hear_symbol(now, block, layer, std::move(symbol));
+    server_.overhear(neighbour, block, layer);
 }
 
 void Refill::compose_symbol(Instant now, BitWriter& out) {

@@ -8,9 +8,9 @@ namespace emberline {
 // Refills gaps in logs, ours and our neighbours': the messages between a fetcher and the servers around it.
 class Refill {
 public:
-    Refill(NodeId self, LogFeed& log, const Neighbours* neighbours, Random& seeds)
+    Refill(Instant now, NodeId self, LogFeed& log, const Neighbours* neighbours, Random& seeds)
         : airspace_(neighbours),
-          fetcher_(log, seeds.split()),
+          fetcher_(now, log, seeds.split()),
           server_(log, fetcher_, airspace_, seeds.split()),
           booking_(self) {}
 

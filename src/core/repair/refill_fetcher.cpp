@@ -18,8 +18,16 @@ constexpr Duration report_interval = 150ms;
 constexpr Backoff lull{.first = 400ms};
 // But a trickle from one neighbour must not keep the others ignorant.
 constexpr Duration short_report_gap_max = 500ms;
-constexpr Duration long_report_gap_max = 1500ms;
-constexpr Duration company_lifetime = 3s;
+constexpr Duration long_report_gap_max = 1400ms;
+constexpr Duration company_lifetime = 6s;
+// Nodes that boot together learn of each other's gaps this long afterwards.
+constexpr Duration waking_time = 3s;
+// Meanwhile they and their neighbours measure links and choose duties, which collisions would spoil for long.
+constexpr Duration settling_time = 30s;
+// A smaller gap would be closed by then, and is not worth the wait.
+constexpr int settling_gap_entries_min = 360;
+// A refill of more lasts too long to go before live traffic.
+constexpr int short_gap_entries_max = 100;
 constexpr Backoff retry{.first = 300ms, .quick_tries = 6, .longest = 20s};
 // While some neighbour has not said that it lacks the same, asking will work in the end.
 constexpr Backoff hopeful_retry{.first = retry.first, .quick_tries = retry.quick_tries, .longest = 2s};
@@ -38,13 +46,13 @@ bool RefillFetcher::follow_log(Instant now) {
     }
     gap_ = gap;
     fellows_.clear();
-    is_long_ = gap_ && (is_long_ || gap_entries() > short_refill_entries_max);
+    is_long_ = gap_ && (is_long_ || !has_short_gap());
     plan_blocks();
     if (!gap_) {
         report_due_.reset();
         fruitless_reports_ = 0;
         defer_until_.reset();
-    } else if (!report_due_ || !has_news_) {
+    } else if (!report_due_ || !news_since_) {
         report_due_ =
             earliest({report_due_,
                       now + (report_due_ ? report_interval : random_.between({}, first_report_delay_max))});
@@ -72,14 +80,14 @@ void RefillFetcher::plan_blocks() {
     }
 }
 
-bool RefillFetcher::hear_symbol(Instant now, BlockNumber block, Layer layer, Combination symbol) {
+void RefillFetcher::hear_symbol(Instant now, BlockNumber block, Layer layer, Combination symbol) {
     const auto found = blocks_.find(block);
     if (found == blocks_.end()) {
-        return false;
+        return;
     }
     if (!found->second.add(log_, layer, std::move(symbol))) {
         plan_blocks();  // reading an entry to take it out of the mix may have shown it to be damaged
-        return false;
+        return;
     }
     if (found->second.wanted().none()) {
         // If the log refused an entry, its gap has not changed, and the entry must be asked for again.
@@ -87,17 +95,16 @@ bool RefillFetcher::hear_symbol(Instant now, BlockNumber block, Layer layer, Com
         plan_blocks();
     }
     fruitless_reports_ = 0;
-    has_news_ = true;
+    news_since_ = news_since_.value_or(now);
     defer_until_.reset();
     if (!gap_) {
         report_due_.reset();
     } else if (has_company(now)) {
         report_due_ = std::min(now + lull.after(0, random_),
-                               reported_ + (is_long_ ? long_report_gap_max : short_report_gap_max));
+                               *news_since_ + (is_long_ ? long_report_gap_max : short_report_gap_max));
     } else {
         report_due_ = earliest({report_due_, now + report_interval});
     }
-    return true;
 }
 
 void RefillFetcher::hear_peer(Instant now, NodeId neighbour) {
@@ -116,7 +123,7 @@ void RefillFetcher::hear_wants(Instant now, NodeId neighbour, const Wants& their
     if (gap_ && theirs.range.first <= gap_->first && fellows_.size() < fellows_max) {
         fellows_.insert(neighbour);
     }
-    if (!report_due_ || has_news_ || blocks_.empty()) {
+    if (!report_due_ || news_since_ || blocks_.empty()) {
         return;
     }
     const auto& [number, ours] = *blocks_.begin();
@@ -142,8 +149,27 @@ std::int64_t RefillFetcher::gap_entries() const {
     return gap_ ? static_cast<std::int64_t>(gap_->last - gap_->first + 1) : 0;
 }
 
-Wants RefillFetcher::wants() const {
-    Wants wants{.is_long = is_long_};
+bool RefillFetcher::has_short_gap() const {
+    return gap_entries() <= short_gap_entries_max;
+}
+
+bool RefillFetcher::is_alone(Instant now) const {
+    return !has_company(now) && now - booted_ > waking_time;
+}
+
+Claim RefillFetcher::claim(Instant now) const {
+    if (!is_long_) {
+        return Claim::brief;
+    }
+    if (is_alone(now)) {
+        return Claim::lone;
+    }
+    return now - booted_ < settling_time && gap_entries() > settling_gap_entries_min ? Claim::newcomer
+                                                                                     : Claim::shared;
+}
+
+Wants RefillFetcher::wants(Instant now) const {
+    Wants wants{.claim = claim(now)};
     for (const auto& [number, block] : blocks_) {
         for (Column column = 0; column < block_entries; ++column) {
             if (block.wanted()[column]) {
@@ -174,15 +200,14 @@ void RefillFetcher::on_report_skipped(Instant now) {
 }
 
 void RefillFetcher::on_reported(Instant now) {
-    reported_ = now;
     if (report_due_) {
         const bool was_due = *report_due_ <= now;
-        fruitless_reports_ += was_due && !has_news_ ? 1 : 0;
+        fruitless_reports_ += was_due && !news_since_ ? 1 : 0;
         const Backoff& again = now < hopeful_until_ ? hopeful_retry : retry;
         const Backoff& wait = has_company(now) && fruitless_reports_ == 0 ? deference : again;
         const Instant next = now + wait.after(fruitless_reports_, random_);
-        report_due_ = has_news_ && !has_company(now) ? next : std::max(*report_due_, next);
-        has_news_ = false;
+        report_due_ = news_since_ && !has_company(now) ? next : std::max(*report_due_, next);
+        news_since_.reset();
     }
 }
 

@@ -13,8 +13,8 @@ using namespace std::chrono_literals;
 // Deep in a healed region, a neighbour's one report must last until the entries arrive here.
 constexpr Duration client_lifetime = 10s;
 constexpr std::size_t clients_max = 24;
-// Each frame that we overhear stands for the others that we do not, and that the neighbour may.
-constexpr double overheard_worth = 1.7;
+// A neighbour misses some frames that we overhear, and hears about as many that we do not.
+constexpr double overheard_worth = 1;
 constexpr double surplus_min = 0.3;
 // So many neighbours may answer one report at once. A block that lacks fewer symbols gets only some of them.
 constexpr double rival_servers = 4;
@@ -23,9 +23,11 @@ constexpr double later_block_share = 0.6;
 // A client counts for less with each block that it is ahead of the last, so that they come into step. But
 // one that is far ahead will not be caught up with, and must not wait for that.
 constexpr double leader_share = 0.8;
-constexpr double lead_blocks_max = 4;
+constexpr double lead_blocks_max = 12;
 // A node with a short gap is about to deliver again.
-constexpr double short_refill_weight = 8;
+constexpr double brief_weight = 8;
+// A symbol that is less likely than this to arrive can wait for a better slot.
+constexpr double reach_min = 0.2;
 constexpr double luck_min = 0.3;
 // Most symbols mix what all clients lack. The rest suit one alone, whose log may end before the others' do.
 constexpr double shared_symbol_chance = 0.8;
@@ -49,9 +51,13 @@ void RefillServer::hear_wants(Instant now, NodeId neighbour, const Wants& wants)
 }
 
 void RefillServer::overhear(NodeId sender, BlockNumber block, Layer layer) {
-    discount(block, layer, [&](NodeId client) {
-        return client != sender && airspace_.may_hear(client, sender) ? overheard_worth : 0;
-    });
+    for (auto& [node, client] : clients_) {
+        double* const deficit = client.deficit(block, layer);
+        if (deficit != nullptr && node != sender && airspace_.may_hear(node, sender)) {
+            *deficit -= overheard_worth;
+        }
+    }
+    reconsider();
 }
 
 void RefillServer::doubt(NodeId neighbour) {
@@ -64,14 +70,9 @@ void RefillServer::doubt(NodeId neighbour) {
     }
 }
 
-void RefillServer::discount(BlockNumber block, Layer layer, const auto& symbols_for) {
-    for (auto& [node, client] : clients_) {
-        const std::size_t place = block - client.wants.first_block();
-        if (place < client.deficits.size() && client.wants.blocks[place].layer == layer) {
-            client.deficits[place] -= symbols_for(node);
-            reconsider();
-        }
-    }
+double* RefillServer::Client::deficit(BlockNumber block, Layer layer) {
+    const std::size_t place = block - wants.first_block();
+    return place < deficits.size() && wants.blocks[place].layer == layer ? &deficits[place] : nullptr;
 }
 
 bool RefillServer::has_offer(Instant now) {
@@ -94,7 +95,7 @@ void RefillServer::add_taker(std::vector<Offer>& offers, NodeId node, const Clie
                                static_cast<double>(symbols_lacked(block, wants.blocks[place].layer, columns));
         if (surplus >= surplus_min) {
             const double share = std::pow(later_block_share, place) * std::min(1., surplus / rival_servers);
-            takers.push_back({place, {node, columns, surplus, share, wants.is_long}});
+            takers.push_back({place, {node, columns, surplus, share, wants.claim}});
             total += share;
         }
     }
@@ -120,7 +121,7 @@ std::vector<RefillServer::Offer> RefillServer::find_offers() {
     for (const auto& [node, client] : clients_) {
         const double lead = std::min(lead_blocks_max, static_cast<double>(client.wants.first_block() - rear));
         add_taker(offers, node, client,
-                  client.wants.is_long ? std::pow(leader_share, lead) : short_refill_weight);
+                  client.wants.claim == Claim::brief ? brief_weight : std::pow(leader_share, lead));
     }
     return offers;
 }
@@ -157,8 +158,10 @@ RefillServer::Value RefillServer::value() const {
     Value value;
     for (const Taker& taker : best_offer().takers) {
         const double chance = airspace_.chance_to_reach(taker.node);
-        value.all += chance * std::min(1., taker.surplus);
-        value.in_short_refills += taker.is_long ? 0 : chance;
+        value.helped += chance * std::min(1., taker.surplus);
+        if (chance > reach_min) {
+            value.claim = std::max(value.claim, std::optional{taker.claim});
+        }
     }
     return value;
 }
@@ -187,11 +190,16 @@ RefillSymbol RefillServer::take_symbol() {
             mix_in(symbol.combination, *logged, random_);
         }
     }
-    symbol.is_shared =
-        std::ranges::count_if(clients_, [&](const auto& item) {
-            return symbol.block - item.second.wants.first_block() < item.second.deficits.size();
-        }) > 1;
-    discount(symbol.block, symbol.layer, [&](NodeId client) { return airspace_.chance_to_reach(client); });
+    int clients = 0;
+    for (auto& [node, client] : clients_) {
+        double* const deficit = client.deficit(symbol.block, symbol.layer);
+        clients += deficit != nullptr || client.wants.claim != Claim::brief ? 1 : 0;
+        if (deficit != nullptr) {
+            *deficit -= airspace_.chance_to_reach(node);
+        }
+    }
+    symbol.is_shared = clients > 1;
+    reconsider();
     return symbol;
 }
 

@@ -9,7 +9,7 @@ struct RefillSymbol {
     BlockNumber block = 0;
     Layer layer = 0;
     Combination combination;
-    bool is_shared = false;  // several neighbours want its block
+    bool is_shared = false;  // several neighbours want its block, or have long refills
 };
 
 // The side of refill that has entries, or symbols of them. It keeps an estimate of what each neighbour still
@@ -20,17 +20,17 @@ public:
         : log_(log), fetcher_(fetcher), airspace_(airspace), random_(seed) {}
 
     void hear_wants(Instant now, NodeId neighbour, const Wants& wants);
-    // Another node sent a symbol that was no news to us.
+    // Another node sent a symbol.
     void overhear(NodeId sender, BlockNumber block, Layer layer);
     // A neighbour may still lack a little of each block that it last reported.
     void doubt(NodeId neighbour);
     // What we can offer has changed.
     void reconsider() { offers_.reset(); }
 
-    // The neighbours that the next symbol is expected to help.
+    // What the next symbol would do.
     struct Value {
-        double all = 0;
-        double in_short_refills = 0;
+        double helped = 0;           // the neighbours, by their chances
+        std::optional<Claim> claim;  // the strongest among those that it is likely enough to reach
     };
 
     [[nodiscard]] bool has_offer(Instant now);
@@ -43,6 +43,8 @@ private:
         Wants wants;
         std::vector<double> deficits;  // our estimates, by block
         Instant heard;
+
+        [[nodiscard]] double* deficit(BlockNumber block, Layer layer);  // if it has reported that
     };
 
     // A client that one block and layer would help.
@@ -51,7 +53,7 @@ private:
         EntrySet columns;
         double surplus = 0;  // the symbols that we have and it is thought to lack
         double weight = 0;
-        bool is_long = false;
+        Claim claim{};
     };
 
     struct Offer {
@@ -67,7 +69,6 @@ private:
     [[nodiscard]] EntrySet columns_to_mix(const Offer& offer);
     [[nodiscard]] std::size_t symbols_lacked(BlockNumber block, Layer layer, EntrySet columns) const;
     [[nodiscard]] const Combination* partial_row(BlockNumber block, Layer layer, Column column) const;
-    void discount(BlockNumber block, Layer layer, const auto& symbols_for);
 
     LogFeed& log_;
     const RefillFetcher& fetcher_;

@@ -25,7 +25,7 @@ public:
           gossip_(context.notices, seeds_.split()),
           anti_entropy_(context.config.id, gossip_, seeds_.split()),
           checkpoints_(context, seeds_.split()),
-          refill_(context.config.id, context.log, neighbours, seeds_),
+          refill_(context.now, context.config.id, context.log, neighbours, seeds_),
           now_(context.now) {}
 
     [[nodiscard]] Standing standing() const {

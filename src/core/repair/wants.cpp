@@ -4,6 +4,7 @@ namespace emberline {
 
 namespace {
 
+constexpr unsigned claim_bits = 2;
 constexpr unsigned distance_order = 5;
 constexpr unsigned span_bits = std::bit_width(wanted_blocks_max * block_entries - 1);
 constexpr unsigned deficit_bits = std::bit_width(block_entries - 1);
@@ -25,7 +26,7 @@ void write_wants(BitWriter& out, const Wants& wants, LogIndex base) {
     if (wants.blocks.empty()) {
         return;
     }
-    out.flag(wants.is_long);
+    out.bits(static_cast<std::uint64_t>(wants.claim), claim_bits);
     out.signed_number(static_cast<std::int64_t>(wants.range.first - base), distance_order);
     out.bits(wants.range.last - wants.range.first, span_bits);
     for (BlockNumber block = wants.first_block(); const BlockWant& want : wants.blocks) {
@@ -44,7 +45,7 @@ Wants read_wants(BitReader& in, LogIndex base) {
     if (!in.flag()) {
         return wants;
     }
-    wants.is_long = in.flag();
+    wants.claim = static_cast<Claim>(in.bits(claim_bits));
     wants.range.first = base + static_cast<LogIndex>(in.signed_number(distance_order));
     wants.range.last = wants.range.first + in.bits(span_bits);
     if (wants.range.first > refill_index_max) {

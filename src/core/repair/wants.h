@@ -8,8 +8,13 @@ namespace emberline {
 inline constexpr std::size_t wanted_blocks_max = 7;
 static_assert(wanted_blocks_max * block_entries <= refill_window);
 
-// A refill of more entries is long: it lasts too long to go before live traffic.
-inline constexpr std::int64_t short_refill_entries_max = 100;
+// How much of the air a node asks for, from the least.
+enum class Claim : std::uint8_t {
+    newcomer,  // it and others have just booted, and live traffic has yet to settle round them
+    shared,    // others refill nearby, so together they could fill the air
+    lone,      // it harms only its own spot
+    brief,     // its gap is short
+};
 
 struct BlockWant {
     Layer layer = 0;
@@ -21,7 +26,7 @@ struct BlockWant {
 struct Wants {
     IndexRange range;
     std::vector<BlockWant> blocks;  // one for each block that `range` touches; none if it lacks nothing
-    bool is_long = false;           // so it takes only the air that live traffic leaves
+    Claim claim = Claim::brief;
     bool operator==(const Wants&) const = default;
 
     [[nodiscard]] BlockNumber first_block() const { return block_of(range.first); }
