@@ -24,6 +24,9 @@ constexpr Duration patience = 2500ms;
 constexpr std::uint64_t unknown_parcels_max = 4;
 // Likewise one that has just heard nothing for a while, and lags by more than a usual step.
 constexpr std::uint64_t deaf_lag_parcels = 12;
+// Live traffic mends most short cuts within this. Where it has not, rows that trickle in are no reason to
+// wait.
+constexpr Duration short_cut_grace = 2s;
 // A node that has just booted has lost its rows, and its neighbours have dropped theirs: any lag is a cut.
 constexpr Duration waking_time = 4s;
 constexpr Duration request_delay_max = 150ms;
@@ -120,8 +123,8 @@ bool Checkpoints::would_adopt(Instant now, const Standing& theirs) const {
 }
 
 bool Checkpoints::hear_standing(Instant now, NodeId neighbour, const Standing& theirs) {
-    if (now - std::exchange(heard_, now) >= live_reach) {
-        cut_ended_ = now;
+    if (const Duration silence = now - std::exchange(heard_, now); silence >= patience) {
+        cut_ended_ = silence >= live_reach ? now : now + short_cut_grace;
     }
     if (!is_ahead(theirs)) {
         return false;
@@ -143,7 +146,7 @@ bool Checkpoints::hear_standing(Instant now, NodeId neighbour, const Standing& t
 }
 
 bool Checkpoints::shows_cut(Instant now, const Standing& theirs) const {
-    if (now - cut_ended_ < patience) {
+    if (now >= cut_ended_ && now - cut_ended_ < patience) {
         return theirs.frontier_parcels >
                ours_.frontier_parcels + (now - booted_ < waking_time ? 0 : deaf_lag_parcels);
     }

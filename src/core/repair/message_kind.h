@@ -16,7 +16,6 @@ enum class MessageKind : std::uint8_t {
 };
 
 inline constexpr unsigned message_kind_bits = 3;
-inline constexpr unsigned node_id_bits = 16;
 
 // How far a message that starts here may fill `out`.
 inline std::size_t message_end_bit(const BitWriter& out) {

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "core/base/deadline.h"
 #include "core/repair/coded_blob.h"
 #include "core/repair/repair_mesh.h"
 
@@ -209,6 +210,32 @@ TEST(CatchUp, AFrontierThatLagsButMovesAsksForNothing) {
         mesh.run_for(500ms);
     }
     EXPECT_EQ(mesh.take_count(Purpose::request), 0);
+}
+
+// How long a node takes to ask for a checkpoint, while it lags by `parcels` and live rows keep trickling in.
+Duration time_to_ask(Repair& repair, Instant start, std::uint64_t parcels) {
+    Instant now = start;
+    for (; !is_due(now, repair.stray_due()); now += 50ms) {
+        repair.hear_standing(now, NodeId{2}, {.frontier_parcels = parcels});
+        repair.on_live_progress(now);
+    }
+    return now - start;
+}
+
+TEST(CatchUp, ANodeThatBootsBehindDoesNotWaitForLiveTraffic) {
+    FakeNode node(NodeId{1});
+    Repair repair(node.context(Instant{}));
+    EXPECT_LT(time_to_ask(repair, Instant{500ms}, 4), 500ms);
+}
+
+TEST(CatchUp, LiveTrafficGetsTwoSecondsToMendAShortPause) {
+    FakeNode node(NodeId{1});
+    Repair repair(node.context(Instant{}));
+    node.advance_to(1);
+    repair.hear_standing(Instant{10s}, NodeId{2}, {});
+    const Duration waited = time_to_ask(repair, Instant{13s}, 50);
+    EXPECT_GE(waited, 2s);
+    EXPECT_LT(waited, 2500ms);
 }
 
 TEST(CatchUp, AServerComparesLogsBeforeItServes) {
