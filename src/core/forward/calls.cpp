@@ -8,8 +8,11 @@ namespace {
 constexpr Slot unanswered_slots_max = 80;
 // Neighbours that heard the last frame need a few slots to say so.
 constexpr Slot gap_slots_min = 4;
-// The consoles at one post then take about an eighth of the slots between them.
-constexpr std::ptrdiff_t gap_slots_per_caller = 16;
+// The callers of one spot then take about an eighth of the slots between them.
+constexpr std::size_t gap_slots_per_caller = 16;
+constexpr unsigned calls_per_doubling = 3;
+constexpr unsigned doublings_max = 5;  // from one caller to a full table of neighbours
+constexpr Slot pause_slots = 3 * cycle_slots;
 constexpr unsigned hello_turn = 3;
 
 }  // namespace
@@ -36,10 +39,14 @@ std::optional<Batch> Calls::withheld(Slot slot) const {
     return stands && is_fresh ? std::optional{batch_of(forwarders_.holding.through + 1)} : std::nullopt;
 }
 
-void Calls::plan(Slot slot, std::ptrdiff_t rivals) {
-    if (!next_) {
-        next_ = slot + gap_slots_min + static_cast<Slot>(random_.below(gap_slots_per_caller * (1 + rivals)));
+void Calls::plan(Slot slot, std::size_t rivals, std::size_t neighbours) {
+    if (next_) {
+        return;
     }
+    running_ = slot - planned_ > pause_slots ? 0 : running_ + 1;
+    const unsigned doublings = std::min(running_ / calls_per_doubling, doublings_max);
+    const std::size_t callers = std::min((1 + rivals) << doublings, 1 + neighbours);
+    next_ = planned_ = slot + gap_slots_min + static_cast<Slot>(random_.below(gap_slots_per_caller * callers));
 }
 
 bool Calls::take_due(Slot slot) {

@@ -24,7 +24,8 @@ public:
     void reset() { forwarders_ = {}; }
 
     // Plans a call after `slot`, unless one is planned. It comes later the more `rivals` may be calling too.
-    void plan(Slot slot, std::ptrdiff_t rivals);
+    // Calls can jam what they ask for, so while they go on, ever more of the `neighbours` count as rivals.
+    void plan(Slot slot, std::size_t rivals, std::size_t neighbours);
     [[nodiscard]] std::optional<Slot> next_slot() const { return next_; }
     // Whether a call was planned for `slot` or before. It no longer is.
     [[nodiscard]] bool take_due(Slot slot);
@@ -42,6 +43,8 @@ private:
     Stamp echo_ = 0;
     Forwarders forwarders_;
     std::optional<Slot> next_;
+    Slot planned_ = 0;  // the slot of the last call
+    unsigned running_ = 0;  // calls, since the last long pause
     unsigned repeats_ = 0;
 };
 

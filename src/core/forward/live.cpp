@@ -291,7 +291,7 @@ std::optional<Live::Call> Live::unheard(Instant now, Slot slot) {
 
 void Live::plan_call(Slot slot, const Call& call) {
     const bool is_plea = !call.batches && !call.is_hello;
-    calls_.plan(slot, is_plea ? rival_pleaders : neighbours_.mobile_count());
+    calls_.plan(slot, is_plea ? rival_pleaders : neighbours_.mobile_count(), neighbours_.count());
 }
 
 std::optional<Live::Call> Live::take_call(Instant now, Slot slot) {

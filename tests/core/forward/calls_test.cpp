@@ -43,21 +43,23 @@ TEST(Calls, ABatchIsWithheldWhileEveryForwarderStandsShortOfWhatThisNodeHolds) {
     EXPECT_FALSE(calls.withheld(slot)) << "one of them has it";
 }
 
-TEST(Calls, TheyTryEverySlotOfTheCycleAndAPostCallsAboutAsOftenAsALoneConsole) {
-    const auto slots_called = [](std::ptrdiff_t consoles_around) {
-        Calls calls{Seed{1}};
-        std::multiset<Slot> called;
-        for (Slot slot = 0; slot < 10'000; ++slot) {
-            if (calls.take_due(slot)) {
-                called.insert(slot % cycle_slots);
-            }
-            calls.plan(slot, consoles_around);
+TEST(Calls, TheyStartPromptlyTryEverySlotAndNeverFillASpot) {
+    constexpr std::size_t neighbours = 15;
+    constexpr Slot start = 1000;
+    constexpr Slot span = 100'000;
+    Calls calls{Seed{1}};
+    std::vector<Slot> called;
+    std::set<Slot> places;
+    for (Slot slot = start; slot < start + span; ++slot) {
+        if (calls.take_due(slot)) {
+            called.push_back(slot);
+            places.insert(slot % cycle_slots);
         }
-        return called;
-    };
-    const auto alone = slots_called(0);
-    EXPECT_EQ(std::set(alone.begin(), alone.end()).size(), cycle_slots);
-    EXPECT_LT(12 * slots_called(11).size(), 3 * alone.size() / 2);
+        calls.plan(slot, 0, neighbours);
+    }
+    EXPECT_LT(called.at(2) - start, 2 * cycle_slots);
+    EXPECT_EQ(places.size(), cycle_slots);
+    EXPECT_LT((1 + neighbours) * called.size(), span / 6);
 }
 
 }  // namespace
