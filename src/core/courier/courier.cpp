@@ -26,15 +26,17 @@ constexpr int round_parcels_max = 8;
 constexpr Duration round_gap_min = 500ms;
 // Errands that leave together get in each other's way, so a round with time to spare spreads them out.
 constexpr float spread_share = 0.13F;
+constexpr Duration spread_max = 200ms;
 
 constexpr Duration round_time = 2300ms;  // from its start until the whole mesh knows, with one repeat
 constexpr Duration outcome_time = 400ms;
 constexpr Duration lazy_wait_min = 1000ms;
 constexpr Duration held_gap = 8s;
-constexpr Duration resend_time = 1450ms;
+constexpr Duration resend_time = 1900ms;
 constexpr Duration reopen_time = 900ms;
 constexpr Duration same_round = 450ms;
 
+constexpr Slot receipt_slots = 2;  // a target acknowledges an errand before it starts one
 constexpr unsigned serials = 1U << 16U;
 
 Slot slots_in(Duration span) {
@@ -104,7 +106,8 @@ bool Courier::has_failed(Slot slot) const {
 }
 
 Slot Courier::spread() const {
-    return static_cast<Slot>(spread_share * static_cast<float>(slots_in(wait_.get())));
+    return std::min(static_cast<Slot>(spread_share * static_cast<float>(slots_in(wait_.get()))),
+                    slots_in(spread_max));
 }
 
 Duration Courier::until_outcome(Slot slot) const {
@@ -147,14 +150,18 @@ void Courier::send_held(Slot slot) {
 
 void Courier::send_clock(Slot slot) {
     const Stamp frontier = order_.marks().frontier.through;
-    // The last round's outcome is the same at every console, so counting from it keeps them in step.
-    const bool is_answered = clock_sent_ - frontier < slots_in(same_round) + spread();
-    const auto start = round_start(is_answered ? frontier : clock_sent_);
+    // The next round often starts before the last one's outcome is known. Counting them all from the
+    // frontier, and not from this console's own errands, keeps the consoles in step.
+    auto start = round_start(frontier);
+    while (start && *start - slots_in(same_round) <= clock_sent_) {
+        start = round_start(*start);
+    }
     const bool is_due =
         start && has_come(slot, std::max(*start + spread() * *lane_ / std::ssize(order_.lineup().lanes),
                                          clock_sent_ + slots_in(round_gap_min)));
-    const bool is_overdue = !is_answered && stock_.oldest_after(frontier).value_or(slot) <= clock_sent_ &&
-                            has_come(slot, clock_sent_ + spread() + slots_in(resend_time));
+    const bool is_overdue =
+        stock_.oldest_after(frontier).value_or(slot) <= clock_sent_ - slots_in(same_round) &&
+        has_come(slot, clock_sent_ + spread() + slots_in(resend_time));
     // A console that is named in a lane but is not its source has a clock that stands still.
     const Mark mark = order_.marks().sources[*lane_];
     if ((is_due || is_overdue) && mark.clock > clock_sent_) {
@@ -234,16 +241,21 @@ bool Courier::hear(const Origin& origin, BitReader& in) {
         return false;
     }
     if (const auto arrived = porter_.hear(frame, origin.slot, seat_ == frame.id.target)) {
-        std::visit([&](const auto& errand) { take(errand); }, *arrived);
+        std::visit([&](const auto& errand) { take(errand, origin.slot); }, *arrived);
     }
     return true;
 }
 
-void Courier::take(const ClockErrand& errand) {
+void Courier::take(const ClockErrand& errand, Slot slot) {
+    // News of a new hub reaches some consoles late. Only a fresh clock goes on, so none can circle.
+    const auto hub = routes_.hub();
+    if (hub && hub != seat_ && errand.mark.clock > order_.marks().sources[errand.lane].clock) {
+        send(errand, *hub, slot + receipt_slots);
+    }
     order_.hear_mark(errand.lane, errand.mark);
 }
 
-void Courier::take(const VoteErrand& errand) {
+void Courier::take(const VoteErrand& errand, Slot /*slot*/) {
     vote_ = errand.tally;
     order_.hear_tally(errand.tally);
     for (Seat seat = 0; seat < order_.lineup().seats.size(); ++seat) {
@@ -251,7 +263,7 @@ void Courier::take(const VoteErrand& errand) {
     }
 }
 
-void Courier::take(const HeldErrand& errand) {
+void Courier::take(const HeldErrand& errand, Slot /*slot*/) {
     order_.hear_held(errand.seat, errand.held);
 }
 

@@ -47,9 +47,9 @@ private:
     [[nodiscard]] SeatSet holders_of(Stamp stamp) const;
     [[nodiscard]] bool has_come(Slot slot, Slot due);
     void send_held(Slot slot);
-    void take(const ClockErrand& errand);
-    void take(const VoteErrand& errand);
-    void take(const HeldErrand& errand);
+    void take(const ClockErrand& errand, Slot slot);
+    void take(const VoteErrand& errand, Slot slot);
+    void take(const HeldErrand& errand, Slot slot);
     void send(const Errand& errand, Seat target, Slot slot);
     void send_clock(Slot slot);
     void open_vote(Slot slot);

@@ -18,6 +18,9 @@ constexpr float thrift_rate_min = 0.4F;
 constexpr Duration wait_min = 400ms;        // for the parcel to reach most consoles
 constexpr Duration busy_wait_min = 1050ms;  // rounds that follow closer jam the hub
 constexpr Duration wait_max = 4900ms;
+// Consoles learn of each frontier at different times, so a wait that followed each would put them out of
+// step.
+constexpr Duration wait_step = 770ms;
 
 constexpr float memory_s = 20;
 constexpr float lull_s = 12;
@@ -49,7 +52,8 @@ Duration RoundWait::get() const {
     const float doubt = std::max(0.F, 1 - seconds_ / sure_s);
     const std::chrono::duration<float> wait{
         parcels_per_wait * (seconds_ + doubt * doubt_s) / (parcels_ + doubt * doubt_parcels) - free_wait_s};
-    return std::clamp(std::chrono::duration_cast<Duration>(wait), busy_wait_min, wait_max);
+    const Duration exact = std::clamp(std::chrono::duration_cast<Duration>(wait), busy_wait_min, wait_max);
+    return busy_wait_min + (exact - busy_wait_min + wait_step / 2) / wait_step * wait_step;
 }
 
 }  // namespace emberline

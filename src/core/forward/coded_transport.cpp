@@ -24,6 +24,8 @@ constexpr int strained_backlog = 28;
 constexpr Duration strained_age = std::chrono::seconds{3};
 // Shorter frames are errands, and say nothing of a flood.
 constexpr Duration flood_noise_min{2450};
+// So a round's outcome is padded, that a node which loses its frames still senses them.
+constexpr std::size_t flood_bytes_min = 54;
 
 class CodedTransport final : public Transport {
 public:
@@ -375,6 +377,9 @@ private:
         BitWriter out = begin_frame(FrameKind::live, 0);
         const Purpose purpose =
             live_.write_news(now, origin, batches, body_bytes_max(origin, LabelForm::brief), out);
+        if (light_ && purpose == Purpose::marks) {
+            out.raw(Bytes(flood_bytes_min - std::min(flood_bytes_min, out.bytes().size())));
+        }
         return {link_.seal(origin, 0, out.bytes(), purpose != Purpose::data), purpose};
     }
 

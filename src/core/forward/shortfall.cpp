@@ -51,7 +51,11 @@ void Shortfall::hear_report(Instant now, const Report& theirs, const Stock& stoc
         hopeful_until_ = now + hope_time;
     }
     reported_ = now;
-    noises_ = 0;
+    // A neighbour that pleads may have missed the same flood, so it explains no noise.
+    if (theirs.plea == 0) {
+        explained_ = now;
+        noises_ = 0;
+    }
     holding_.see(now, theirs.holding.parcels, marks.holding.parcels);
 }
 
@@ -97,7 +101,7 @@ void Shortfall::reset() {
 }
 
 void Shortfall::hear_noise(Instant now) {
-    if (now - reported_ > hint_quiet && now >= deferred_until_) {
+    if (now - explained_ > hint_quiet && now >= deferred_until_) {
         noises_ = now - noisy_ > hint_memory ? 1 : noises_ + 1;
         noisy_ = now;
     }

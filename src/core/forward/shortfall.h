@@ -71,6 +71,7 @@ private:
     Instant moved_;
     Instant pleaded_;
     Instant reported_;
+    Instant explained_;
     Instant noisy_;
     int noises_ = 0;
     int false_hints_ = 0;
