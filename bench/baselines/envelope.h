@@ -2,8 +2,8 @@
 
 #include <optional>
 
-#include "core/base/config.h"
 #include "core/base/random.h"
+#include "core/port/config.h"
 #include "core/port/radio.h"
 #include "core/wire/cipher.h"
 

@@ -5,11 +5,11 @@
 #include <memory>
 #include <string_view>
 
-#include "core/base/config.h"
 #include "core/base/random.h"
 #include "core/log/log_feed.h"
 #include "core/order/bulletin.h"
 #include "core/order/order_feed.h"
+#include "core/port/config.h"
 #include "core/port/radio.h"
 
 namespace emberline {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/base/config.h"
+#include "core/port/config.h"
 #include "scenario/roster.h"
 
 namespace emberline {

@@ -4,7 +4,7 @@
 #include <string>
 #include <string_view>
 
-#include "core/base/config.h"
+#include "core/port/config.h"
 
 namespace emberline {
 

@@ -1,8 +1,8 @@
 // What the nodes of one mesh are told before they first boot.
 #pragma once
 
-#include "core/base/config.h"
 #include "core/base/random.h"
+#include "core/port/config.h"
 #include "scenario/roster.h"
 
 namespace emberline {

@@ -2,8 +2,8 @@
 
 #include "core/courier/porter.h"
 #include "core/courier/round_wait.h"
-#include "core/forward/stock.h"
-#include "core/forward/tempo.h"
+#include "core/stock/stock.h"
+#include "core/stock/tempo.h"
 #include "core/transport.h"
 
 namespace emberline {

@@ -2,7 +2,7 @@
 
 #include "core/air/neighbours.h"
 #include "core/base/random.h"
-#include "core/forward/stock.h"
+#include "core/stock/stock.h"
 
 namespace emberline {
 
@@ -43,7 +43,7 @@ private:
     Stamp echo_ = 0;
     Forwarders forwarders_;
     std::optional<Slot> next_;
-    Slot planned_ = 0;  // the slot of the last call
+    Slot planned_ = 0;      // the slot of the last call
     unsigned running_ = 0;  // calls, since the last long pause
     unsigned repeats_ = 0;
 };

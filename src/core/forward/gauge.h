@@ -2,7 +2,7 @@
 
 #include "core/air/presence.h"
 #include "core/forward/shortfall.h"
-#include "core/forward/tempo.h"
+#include "core/stock/tempo.h"
 #include "core/transport.h"
 
 namespace emberline {

@@ -3,7 +3,7 @@
 #include "core/forward/budget.h"
 #include "core/forward/frontier_news.h"
 #include "core/forward/mark_sharing.h"
-#include "core/forward/tempo.h"
+#include "core/stock/tempo.h"
 
 namespace emberline {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/base/deadline.h"
-#include "core/forward/stock.h"
+#include "core/stock/stock.h"
 
 namespace emberline {
 

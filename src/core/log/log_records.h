@@ -3,8 +3,8 @@
 
 #include <map>
 
-#include "core/base/config.h"
 #include "core/log/gaps.h"
+#include "core/port/config.h"
 #include "core/port/disk.h"
 
 namespace emberline {

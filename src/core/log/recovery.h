@@ -1,9 +1,9 @@
 // What a node makes of the records that it finds at boot.
 #pragma once
 
-#include "core/base/config.h"
 #include "core/disk/write_queue.h"
 #include "core/log/log_records.h"
+#include "core/port/config.h"
 
 namespace emberline {
 

@@ -3,8 +3,8 @@
 
 #include <memory>
 
-#include "core/base/config.h"
 #include "core/log/entry.h"
+#include "core/port/config.h"
 #include "core/port/disk.h"
 
 namespace emberline {

@@ -3,13 +3,13 @@
 
 #include <memory>
 
-#include "core/base/config.h"
 #include "core/base/random.h"
 #include "core/disk/write_queue.h"
 #include "core/order/bulletin.h"
 #include "core/order/order_feed.h"
 #include "core/order/order_host.h"
 #include "core/order/order_status.h"
+#include "core/port/config.h"
 
 namespace emberline {
 

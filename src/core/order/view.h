@@ -4,8 +4,8 @@
 #include <optional>
 
 #include "core/base/bits.h"
-#include "core/base/config.h"
 #include "core/order/marks.h"
+#include "core/port/config.h"
 
 namespace emberline::ordering {
 

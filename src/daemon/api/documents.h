@@ -3,8 +3,8 @@
 
 #include <nlohmann/json_fwd.hpp>
 
-#include "core/base/config.h"
 #include "core/console/command.h"
+#include "core/port/config.h"
 #include "core/status.h"
 
 namespace emberline {

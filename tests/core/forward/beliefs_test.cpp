@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "core/forward/hearing.h"
-#include "core/forward/stocked.h"
+#include "core/stock/stocked.h"
 
 namespace emberline {
 namespace {

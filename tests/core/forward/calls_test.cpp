@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "core/forward/stocked.h"
+#include "core/stock/stocked.h"
 #include "core/wire/hello.h"
 
 namespace emberline {

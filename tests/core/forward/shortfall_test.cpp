@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "core/forward/stocked.h"
+#include "core/stock/stocked.h"
 
 namespace emberline {
 namespace {
@@ -105,6 +105,17 @@ TEST_F(ShortfallStory, NoiseHintsAtAMissedFloodUntilItHasMisledTooOften) {
     }
     EXPECT_GT(pleas, 0);
     EXPECT_LT(pleas, 10);
+}
+
+TEST_F(ShortfallStory, OnlyANeighbourThatLacksNothingExplainsNoise) {
+    now += 1s;
+    for (int frame = 0; frame < 3; ++frame) {
+        shortfall.hear_noise(now += stamp_tick);
+    }
+    shortfall.hear_report(now, {.plea = 1}, stock, marks);
+    EXPECT_TRUE(shortfall.next_plea());
+    shortfall.hear_report(now, {}, stock, marks);
+    EXPECT_FALSE(shortfall.next_plea());
 }
 
 TEST_F(ShortfallStory, ANewViewForgetsWhatNeighboursHadInTheOld) {

@@ -1,4 +1,4 @@
-#include "core/forward/tempo.h"
+#include "core/stock/tempo.h"
 
 #include <gtest/gtest.h>
 

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "core/forward/stocked.h"
+#include "core/stock/stocked.h"
 
 namespace emberline {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/forward/stock.h"
+#include "core/stock/stock.h"
 
 namespace emberline {
 

@@ -1,4 +1,4 @@
-#include "core/forward/stock.h"
+#include "core/stock/stock.h"
 
 #include <utility>
 
