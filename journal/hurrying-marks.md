@@ -41,3 +41,4 @@ lead gave 1.44 s where that gave 1.52. It serves forwarders as well as the old v
 - More weight for the backbone in the slot game gained 0.05 s at 10 a second, and lost 0.15 s at 20.
 - Voters two hops apart in place of three: p50 1.36 against 1.37 s. They gather around their own mean place, which lay 500 to 2,400 m from the field's middle.
 - Spending 0.75 to 0.79 gave a p50 of 1.25 to 1.31 s, so money has little more to buy. The path from the farthest console through the voters to the farthest node is about 22 hops.
+- Moving the most remote founders first, for smaller gains or in three rounds, gave a p50 of 1.34 to 1.38 s against 1.37, on eight seeds. That is too little to draw the voters closer for.

@@ -90,3 +90,26 @@ With 300 nodes errands gave 0.77 against 2.0.
 The hub's remoteness cannot tell the two apart, as voters gather in the middle of any field: it was 3.75 to 5 with
 100 nodes, and 5 to 6.25 with 600. So provisioning tells every node the size of the mesh at its founding, and errands
 need 200. The price is that a mesh founded small and grown large keeps flooding its marks.
+
+## Keeping the consoles in step
+
+At three a second, the clocks on which the hub opened a vote were 0.9 s old on average, where travel explains 0.3. A trace of each
+errand showed why. A round's outcome reaches the consoles later than the next round starts, so each counted from its own last errand,
+and they drifted up to a second apart. About a tenth of all clocks were needless repeats. On one field in four, some consoles also kept sending to a former hub.
+
+| eight seeds of 90 s | mean p99 | worst | cost |
+| --- | --- | --- | --- |
+| every round counted from the frontier | 4.19 s | 4.93 s | 0.562 |
+| and a former hub passes clocks on | 3.84 s | 4.35 s | 0.556 |
+| **and the wait changes only in steps** | 3.67 s | 3.93 s | 0.559 |
+| and the hub waits for the whole round's parcels | 3.91 s | 4.31 s | 0.564 |
+
+The last nodes to learn an outcome had lost every frame of it, and had then ignored the noise: a bare outcome was as short as an errand, and a neighbour's plea
+counted as proof that nothing had been missed. Padding the one and discounting the other took a lone command's p90 from 3.7 to 2.8 s.
+Spreading a round's errands over 0.2 s at most, in place of 0.6, took p99 at one a second from 8.5 to 7.8 s.
+
+**Heralds** (`0cba8d0`) lost. Errands are five times as fast as a flood, so the last voter sent the outcome to up to four far voters, and all who overheard began
+the flood. On six seeds p50 fell from 2.64 to 2.39 s and p99 from 3.88 to 3.59, but cost rose from 0.560 to 0.587, and at one a second p99 did not move.
+A shorter wait buys about as much for the money (3.54 s at 0.603), and the promise leaves room for neither.
+
+With debts shared ([budget.md](budget.md)), doing without rounds was tried again. Five a second then gave 3.2 s at 0.617, and three a second 4.5 s at 0.670.
