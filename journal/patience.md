@@ -36,3 +36,17 @@ Found by playing the fault stories on other seeds, and by the fault search.
 - **A console with a long queue was dropped for ever,** in 5 of 10,000 small seeds. It stamped 80 parcels at each admission, and they did not arrive in time.
   Starting with four after repeated drops ends all five.
 - **A dead leader cost 6 s,** as two crossings, because failing consoles had tripled the measured crossing. It now costs 2 s.
+
+## Near the load at which rounds begin
+
+`console-dies` runs at about 6 commands a second, and stalled for up to 6.2 s. In those runs the voters allowed for a whole round, 4.6 s, although the other
+consoles' clocks had come within 2 s. Of some 11,000 waits over 1.5 s for a live console's clock, there and at 3 a second, 7 went on for more than 2 s after three quarters
+of the consoles had passed the same parcel. So that part of the wait got a limit of its own.
+
+| least limit, and in rounds | longest stall of seeds 401 to 408 | a voter froze for a live console, in 8 runs at 1 and 3 a second |
+| --- | --- | --- |
+| none | 5.7 s, after a separate change had steadied the switch to rounds | not counted |
+| 2 s, 2.6 s | 5.1 s | 1 run |
+| 2.4 s, 3 s (chosen) | 4.4 s | 1 run |
+
+The lower limit gained about 0.2 s in the median run, and is the likelier to drop a live console. The longest stalls come when the dead console's last mark arrives seconds late, and restarts the wait.

@@ -16,11 +16,16 @@ std::string list(const std::vector<NodeId>& nodes) {
 
 std::string describe_pause(const OrderStatus& status) {
     const std::string nodes = list(status.waiting_for);
+    const auto unheard = [&](std::string_view label) {
+        return status.waiting_for.empty()
+                   ? "All have answered. If this lasts, too many were wiped, or some still lack commands."
+                   : fmt::format("{}: {}.", label, nodes);
+    };
     switch (status.pause) {
         case Pause::none:
             break;
         case Pause::founding:
-            return fmt::format("The mesh is not founded yet. Founders not heard from: {}.", nodes);
+            return "The mesh is not founded yet. " + unheard("Founders not heard from");
         case Pause::catching_up:
             return "This node lacks commands that others have, and is fetching them.";
         case Pause::sources:
@@ -28,7 +33,7 @@ std::string describe_pause(const OrderStatus& status) {
         case Pause::voters:
             return fmt::format("Waiting for a majority of voters. Not confirmed by: {}.", nodes);
         case Pause::changing_view:
-            return fmt::format("The voters are deciding whom to go on with. Not heard from: {}.", nodes);
+            return "The voters are deciding whom to go on with. " + unheard("Not heard from");
     }
     return {};
 }

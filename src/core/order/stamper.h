@@ -24,7 +24,6 @@ public:
     void step(Instant now, Stamp mesh_time, std::vector<Parcel>& released);
 
     [[nodiscard]] bool has_room() const;
-    [[nodiscard]] bool has_unaccepted() const { return !unaccepted_.empty(); }
     void stamp_command(Instant now);
     void stamp_control(Bytes body);
 

@@ -44,6 +44,7 @@ TEST(OrderVoters, WipedFoundersCannotFoundASecondMesh) {
     }
     mesh.run_for(60s);
     EXPECT_EQ(mesh.status(0).pause, Pause::founding);
+    EXPECT_THAT(describe_pause(mesh.status(0)), testing::HasSubstr("too many were wiped"));
 }
 
 TEST(OrderVoters, RoundsLengthenUntilAVerySlowMeshCanFinishOne) {
