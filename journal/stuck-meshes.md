@@ -20,6 +20,7 @@ the same causes some twenty times as often, and their count was the measure of e
 | 1038115 | The only node between two parts of a `sinr` field kept one slot, and the console behind it was dropped again and again. | A starving node's suppliers get more slots. Such fields are still the slowest to recover. |
 | 3112768 at 0b57e46 | The order waited for a voter's refill. That counted as strain, which cut the refill to a trickle. | Strain counts only while the air is busy. |
 | 3107988 at 0b57e46 | Nobody had the rest of a batch. Each symbol of it looked as if its sender lacked a row, and drew several more: 50 to 100 frames a second, for good. | Guesses stop 3 s after the batch last gained a row. |
+| 3318921 at 0a13129 | A block that had been finished in a later layer went on air as lacking 16 symbols, by an underflow. Once servers chose the best offer instead of drawing one, it always beat the block before it. | It goes as lacking none. |
 
 ## Telling equal ranks apart
 

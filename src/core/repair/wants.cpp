@@ -33,9 +33,10 @@ void write_wants(BitWriter& out, const Wants& wants, LogIndex base) {
         const bool touched = want != untouched(block++, wants.range);
         out.flag(touched);
         if (touched) {
-            out.number(want.layer);
+            const Layer layer = want.deficit > 0 ? want.layer : 0;  // a finished block is in none
+            out.number(layer);
             // A later layer always lacks something, and a touched first layer never lacks everything.
-            out.bits(want.deficit - (want.layer > 0 ? 1 : 0), deficit_bits);
+            out.bits(want.deficit - (layer > 0 ? 1 : 0), deficit_bits);
         }
     }
 }

@@ -3,6 +3,7 @@
 #include "core/base/deadline.h"
 #include "core/repair/coded_blob.h"
 #include "core/repair/repair_mesh.h"
+#include "core/repair/wants.h"
 
 namespace emberline::testing {
 namespace {
@@ -101,6 +102,14 @@ TEST(CatchUp, ANodeThatHearsNobodyStopsAsking) {
     ASSERT_GT(mesh.take_count(Purpose::request), 0);
     mesh.run_for(100s);
     EXPECT_EQ(mesh.take_count(Purpose::request), 0);
+}
+
+TEST(CatchUp, ABlockThatWasFinishedInALaterLayerIsNotAskedForAgain) {
+    BitWriter out;
+    write_wants(out,
+                {.range = {15, 32}, .blocks = {{.layer = 1, .deficit = 1}, {.layer = 2}, {.deficit = 1}}}, 0);
+    BitReader in{out.bytes()};
+    EXPECT_EQ(read_wants(in, 0).blocks.at(1).deficit, 0);
 }
 
 TEST(CatchUp, EntriesOfEveryLengthArriveIntact) {
