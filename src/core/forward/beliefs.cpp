@@ -179,14 +179,16 @@ void Beliefs::hear_report(Instant now, NeighbourIndex neighbour, const Report& r
 }
 
 void Beliefs::compare_outlines(NeighbourIndex neighbour, const Report& report, Slot slot, const Stock& stock,
-                               Batch first_open) {
+                               Tally holding) {
     if (!report.is_pleading_survey()) {
         return;
     }
     for (const auto& [batch, rank, outline] : report.ranks) {
-        // Its further rows are void if this node holds the batch, and then no plea of mine evens them out.
+        // A higher rank hides a lack too where this node holds more, and so does not plead for the rest.
         const int mine = stock.rank(batch);
-        const bool is_tie = rank == mine || (rank > mine && mine > 0 && batch < first_open);
+        const bool holds_more =
+            batch <= batch_of(holding.through) && holding.parcels > report.holding.parcels;
+        const bool is_tie = rank == mine || (rank > mine && mine > 0 && holds_more);
         if (is_tie && stock.outline(batch, slot) != outline) {
             suspect_hidden_row(neighbour, batch, stock);
         }

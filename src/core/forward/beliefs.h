@@ -21,7 +21,7 @@ public:
                      const Stock& stock, bool heavy);
     // Finds the batches in which the equal ranks of that report, sent in `slot`, hide a row.
     void compare_outlines(NeighbourIndex neighbour, const Report& report, Slot slot, const Stock& stock,
-                          Batch first_open);
+                          Tally holding);
     // A neighbour sent a mix of these batches. Its report, already heard, says how much it had.
     // `busy_slot` is the frame's slot, if the load is such that all its owners used it.
     void expect_heard(const Neighbours& neighbours, NeighbourIndex sender, BatchRange batches,

@@ -187,8 +187,7 @@ bool Live::hear(Instant now, Incoming& frame) {
     pricing_.budget().hear_debt(report.debt);
     admission_.hear_backlog(frame.origin.slot, report.backlog);
     beliefs_.hear_report(now, frame.heard.index, report, span_of(terms), stock_, gauge_.is_heavy());
-    beliefs_.compare_outlines(frame.heard.index, report, frame.origin.slot, stock_,
-                              batch_of(order_.marks().holding.through + 1));
+    beliefs_.compare_outlines(frame.heard.index, report, frame.origin.slot, stock_, order_.marks().holding);
     shortfall_.hear_report(now, report, stock_, order_.marks());
     if (!terms.empty()) {
         const BatchRange batches{PieceName::of(terms.front().column).batch,

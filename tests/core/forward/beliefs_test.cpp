@@ -162,7 +162,8 @@ struct SurveyTest : BeliefsTest {
             survey.ranks.push_back({batch, shelf.rank, theirs.outline(batch, slot)});
         }
         beliefs.hear_report(now, neighbour, survey, {}, stock, heavy);
-        beliefs.compare_outlines(neighbour, survey, slot, stock, far + 1);
+        beliefs.compare_outlines(neighbour, survey, slot, stock,
+                                 {.through = far * batch_stamps + 1, .parcels = 1});
     }
 
     std::optional<std::pair<Batch, Batch>> offered() {
