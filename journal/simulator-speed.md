@@ -59,6 +59,10 @@ seconds, four alternating runs each. The second row is the first with only the k
 The last column charges the 30 quiet seconds at the end to the load. The aim had been to halve the time, and this is a
 sixth. A small swarm seed takes about 65 ms, 7% less than before; its nodes fit the cache, and a fifth of its time is the slot game.
 
+The host matters more than the code. A second such trial, of `f50ab5f` against `d270d75` with its protocol changes, fell on a
+crowded host: 63.7 s (31.1 to 79.2) against 49.3 s (38.3 to 68.4). The newer build ran at 2.4 to 5.1 times real time under load
+there, with a median of 3.1.
+
 ## What is left
 
 A node gets an event about every second slot, and its state leaves the cache in between. Handing it several
