@@ -17,7 +17,7 @@ constexpr std::size_t clients_max = 24;
 constexpr double overheard_worth = 1;
 constexpr double surplus_min = 0.3;
 // So many neighbours may answer one report at once. A block that lacks fewer symbols gets only some of them.
-constexpr double rival_servers = 4;
+constexpr double rival_servers = 3;
 // Earlier blocks go first, so that a window moves on.
 constexpr double later_block_share = 0.6;
 // A client counts for less with each block that it is ahead of the last, so that they come into step. But
@@ -27,7 +27,7 @@ constexpr double lead_blocks_max = 12;
 // A node with a short gap is about to deliver again.
 constexpr double brief_weight = 8;
 // A symbol that is less likely than this to arrive can wait for a better slot.
-constexpr double reach_min = 0.2;
+constexpr double reach_min = 0.1;
 constexpr double luck_min = 0.3;
 // Most symbols mix what all clients lack. The rest suit one alone, whose log may end before the others' do.
 constexpr double shared_symbol_chance = 0.8;
