@@ -65,6 +65,14 @@ TEST_F(TwoStations, AReplayIsCountedAndTeachesNothing) {
     EXPECT_EQ(hearer.link.status(Instant{}).frames_rejected, 10);
 }
 
+TEST_F(TwoStations, ANodeThatWasDeafOpensBriefFramesThoughItsClockHasLostASlot) {
+    ASSERT_TRUE(hearer.hear(speaker.send(1001, LabelForm::full)));
+    EXPECT_FALSE(hearer.hear(speaker.send(1005, LabelForm::brief), -stamp_tick));
+    const Slot later = 1005 + 110s / stamp_tick;
+    EXPECT_TRUE(hearer.hear(speaker.send(later, LabelForm::brief), -stamp_tick));
+    EXPECT_TRUE(hearer.hear(speaker.send(later + 1, LabelForm::brief), -stamp_tick));
+}
+
 TEST_F(TwoStations, ARebootedNeighbourIsNoticedAndThenKnownAgain) {
     ASSERT_TRUE(hearer.hear(speaker.send(1001, LabelForm::full)));
     Station rebooted{NodeId{1}, 1000, BootId{2}};

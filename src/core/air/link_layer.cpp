@@ -13,6 +13,10 @@ namespace {
 constexpr Duration early_start_max = 3500us;
 constexpr Duration deafness = 20s;
 constexpr Duration recall_time = 40s;  // by then the neighbours have said hello
+// Two clocks that differ by 80 ppm part by a slot in 110 s. Further off than a few, a hello must tell the
+// time.
+constexpr Duration slot_loss_time = 100s;
+constexpr Slot guessed_slots_max = 4;
 constexpr Duration heard_lately = 120s;
 
 }  // namespace
@@ -46,6 +50,12 @@ void LinkLayer::note_introduction(const Origin& origin) {
     introduced_.push_back(origin);
 }
 
+// Mesh time goes at the pace of the fastest clock, so one that follows nobody falls behind it.
+Slot LinkLayer::slots_lost_max(Instant now) const {
+    const Duration silence = now - status_.last_heard.value_or(now);
+    return silence > deafness ? std::min(guessed_slots_max, 1 + silence / slot_loss_time) : 0;
+}
+
 bool LinkLayer::open(const Reception& reception, Label& label) {
     const Slot slot = clock_.slot_at(reception.started + early_start_max);
     if (label.form == LabelForm::brief) {
@@ -53,10 +63,14 @@ bool LinkLayer::open(const Reception& reception, Label& label) {
         if (sender) {
             label.origin = {sender->node, sender->boot, slot, expand_view(label.origin.view, sender->view)};
         }
-        bool opened = sender && envelope_.open(reception.frame, label, body_);
-        if (!opened && sender) {
-            --label.origin.slot;  // a short frame may start late in its slot
-            opened = envelope_.open(reception.frame, label, body_);
+        const auto opens_in = [&](Slot guess) {
+            label.origin.slot = guess;
+            return envelope_.open(reception.frame, label, body_);
+        };
+        // A short frame may start late in its slot.
+        bool opened = sender && (opens_in(slot) || opens_in(slot - 1));
+        for (Slot lost = 1; sender && !opened && lost <= slots_lost_max(reception.started); ++lost) {
+            opened = opens_in(slot + lost);
         }
         if (!opened) {
             note(sender ? Discord::out_of_step : Discord::stranger);

@@ -47,6 +47,7 @@ public:
 private:
     [[nodiscard]] std::optional<Origin> recall(NodeId node, Instant now);
     void note_introduction(const Origin& origin);
+    [[nodiscard]] Slot slots_lost_max(Instant now) const;
     [[nodiscard]] bool open(const Reception& reception, Label& label);
     void note(Discord discord) { discord_ = std::max(discord_, discord); }
 
