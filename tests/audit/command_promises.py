@@ -8,9 +8,8 @@ from .log_promises import Findings, unless
 from .record import Event
 
 FINAL = ("accepted", "expired", "cancelled")
+WAIT_ROUNDING_S = 1  # An entry tells its wait in whole seconds, rounded up.
 RECEIPT_RANK = {"unknown": 0, "delivered": 1, "done": 2, "failed": 2}
-# Mesh time runs at its top speed at most, and may also make up this much that it had fallen behind.
-MADE_UP_S = 0.5
 
 
 def saved_answers(history: History, name: object) -> list[Event]:
@@ -96,9 +95,7 @@ def nothing_is_dropped_without_cause(history: History) -> Findings:
         if body["state"] == "expired" and history.rebooted(console, began, event["t"]):
             cause = command["expiry_s"] or (command["targets"] and not command["urgent"])
         elif body["state"] == "expired":
-            waited_s = event["t"] - history.clock_ran_until(console, began)
-            longest_wait_s = waited_s * history.settings.speed + MADE_UP_S
-            cause = command["expiry_s"] and command["expiry_s"] <= longest_wait_s
+            cause = command["expiry_s"] and command["expiry_s"] <= history.longest_mesh_time_s(began, event["t"])
         elif body["state"] == "in_doubt":
             cause = history.disk_changed(console, until=event["t"])
         elif (console, body["cancelled_by"]) in by_ticket:
@@ -172,3 +169,45 @@ def success_means_what_was_asked(history: History) -> Findings:
             "confirmed": accepted and receipts <= {"done"},
         }
         yield unless(reached[answer["wait"]], f"{name} waited for {answer['wait']}, and got 200 with {body}")
+
+
+def answers_describe_their_command(history: History) -> Findings:
+    """A ticket names one command, and what is said under it is what was sent and what is in the log."""
+    owners: dict[tuple[int, int], str] = {}
+    for event in history.statements:
+        body, name = event["body"], event["body"]["command"]
+        told = body | {"targets": [receipt["target"] for receipt in body["receipts"]]}
+        sent = history.commands.get(name, {})
+        same = all(told[key] == sent.get(key) for key in ("digest", "console", "targets", "urgent", "if_quiet_since"))
+        yield unless(same, f"a console said {body}, and the client sent {sent}")
+        if body["state"] != "saving":
+            owner = owners.setdefault((event["node"], body["ticket"]), name)
+            yield unless(owner == name, f"{owner} and {name} share ticket {body['ticket']}")
+        if body["state"] == "accepted" and name in history.index_of:
+            stamp = history.log[history.index_of[name]]["stamp"]
+            yield unless(body["stamp"] == stamp, f"{name} was accepted with stamp {body['stamp']}, and has {stamp}")
+
+
+def errors_mean_what_they_say(history: History) -> Findings:
+    for answer in history.all("answer"):
+        body, name = answer["body"], answer["command"]
+        if answer["status"] == 200 or "ticket" not in body:
+            continue
+        logged = history.log.get(history.index_of.get(name, 0), {})
+        truths = {
+            (409, "overridden"): logged.get("verdict") == "overridden",
+            (409, "failed"): any(receipt["state"] == "failed" for receipt in body["receipts"]),
+            (409, "in_doubt"): body["state"] == "in_doubt",
+            (410, "expired"): body["state"] == "expired",
+            (410, "cancelled"): body["state"] == "cancelled",
+            (504, "timed_out"): body["state"] not in ("expired", "cancelled"),
+        }
+        yield unless(truths.get((answer["status"], body["error"])), f"{name} got {answer['status']} with {body}")
+
+
+def nothing_is_sent_past_its_expiry(history: History) -> Findings:
+    """Only an entry with targets tells how long it waited."""
+    for entry in history.log.values():
+        if entry["targets"] and (expiry_s := history.commands.get(entry["command"], {}).get("expiry_s")):
+            in_time = entry["waited_s"] <= expiry_s + WAIT_ROUNDING_S
+            yield unless(in_time, f"{entry['command']} expires in {expiry_s} s, and waited {entry['waited_s']}")

@@ -1,16 +1,14 @@
 """A merged record, sorted into what the promises ask about."""
 
 from collections import defaultdict
-from itertools import pairwise
 from typing import Iterable
 
 from .plan import Settings
 from .record import Event
 
 CLOCK_SKEW_S = 0.5  # The most by which two machines' clocks are taken to differ.
-SILENCE_S = 1.5  # After this the medium goes on without a node.
-REJOIN_S = 2  # A node that speaks again has had a turn by then, if the medium lives.
-NO_MEDIUM = "The radio does not answer"
+# Mesh time runs at its top speed at most, and may also make up this much that it had fallen behind.
+MADE_UP_S = 0.5
 
 
 def grouped(events: Iterable[Event], key: str) -> dict[object, list[Event]]:
@@ -41,11 +39,12 @@ class History:
         self.readings = grouped(self.all("entry"), "reader")
         # All that a console said of a command, asked or not.
         self.statements = by_time(e for e in self.all("answer") + self.all("told") if "ticket" in e["body"])
+        self.handed_over = grouped(self.statements + self.all("entry"), "node")
         self.log: dict[int, Event] = {}  # Each index as it was first read.
         for event in self.all("entry"):
             self.log.setdefault(event["entry"]["index"], event["entry"])
         self.index_of = {entry["command"]: index for index, entry in self.log.items()}
-        self._by_node = {kind: grouped(self.all(kind), "node") for kind in ("boot", "disk", "status")}
+        self._by_node = {kind: grouped(self.all(kind), "node") for kind in ("boot", "disk")}
 
     def all(self, kind: str) -> list[Event]:
         return self._kinds.get(kind, [])
@@ -62,13 +61,8 @@ class History:
     def disk_changed(self, node: int, since: float = 0, until: float = float("inf")) -> bool:
         return any(since <= event["t"] <= until for event in self._by_node["disk"].get(node, []))
 
-    def clock_ran_until(self, node: int, moment: float) -> float:
-        """The moment itself, unless the node was frozen or without its medium then: its clock stood from before."""
-        well = [status["t"] for status in self._by_node["status"].get(node, []) if NO_MEDIUM not in status["summary"]]
-        for earlier, later in pairwise([*(time for time in well if time < moment), moment]):
-            if later - earlier > SILENCE_S and moment - later < REJOIN_S:
-                return float(earlier)
-        return moment
+    def longest_mesh_time_s(self, since: float, until: float) -> float:
+        return (until - since) * self.settings.speed + MADE_UP_S
 
     def final_logs(self) -> dict[int, list[Event]]:
         """What each node gave when it was read from the start, after everything had healed."""

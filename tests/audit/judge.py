@@ -6,12 +6,14 @@ from typing import Callable
 
 from . import command_promises as commands
 from . import log_promises as logs
+from . import node_promises as nodes
 from .history import History, by_time
 
 EXAMPLES = 3
 
 PROMISES: list[Callable[[History], logs.Findings]] = [
     logs.one_order,
+    logs.the_order_is_that_of_the_stamps,
     logs.only_what_was_sent,
     commands.accepted_is_never_lost,
     commands.accepted_has_its_place,
@@ -19,9 +21,13 @@ PROMISES: list[Callable[[History], logs.Findings]] = [
     logs.delivered_once,
     logs.prefix_is_kept,
     logs.everyone_catches_up,
+    nodes.a_cut_off_node_pauses,
+    nodes.a_full_disk_confirms_nothing,
+    nodes.a_view_has_one_set_of_voters,
     commands.dropped_is_never_delivered,
     commands.refused_is_never_delivered,
     commands.nothing_is_dropped_without_cause,
+    commands.nothing_is_sent_past_its_expiry,
     commands.saved_commands_are_settled,
     commands.final_states_stay,
     commands.retry_keys_hold,
@@ -30,7 +36,12 @@ PROMISES: list[Callable[[History], logs.Findings]] = [
     commands.receipts_are_true,
     commands.receipts_only_advance,
     commands.success_means_what_was_asked,
+    commands.errors_mean_what_they_say,
+    commands.answers_describe_their_command,
     logs.stale_entries_are_marked,
+    logs.ages_are_possible,
+    logs.bytes_stay_text,
+    nodes.bad_requests_are_refused,
     logs.foreign_cursors_are_refused,
     logs.nothing_dies_or_halts,
 ]

@@ -1,13 +1,17 @@
 """The promises about what readers get. Each gives a finding for every case that it examines: None if all is well."""
 
+from itertools import pairwise
 from typing import Iterator
 
-from .history import History, by_time, grouped, precedes
+from .history import CLOCK_SKEW_S, History, by_time, grouped, precedes
 from .record import Event
 
 Findings = Iterator[str | None]
 
-ENTRY_FIELDS = ("mesh", "command", "digest", "console", "targets", "if_quiet_since", "verdict", "stamp", "hash")
+ENTRY_FIELDS = (
+    "mesh", "command", "digest", "console", "targets", "if_quiet_since", "verdict", "stamp", "waited_s", "hash",
+)
+AGE_ROUNDING_S = 10  # "A few" seconds, at most.
 SURELY_STALE_S = 20  # An entry is stale after 10 s, and its age may be rounded up by a few.
 
 
@@ -20,6 +24,12 @@ def one_order(history: History) -> Findings:
         entry, first = event["entry"], history.log[event["entry"]["index"]]
         same = all(entry[field] == first[field] for field in ENTRY_FIELDS)
         yield None if same else f"node {event['node']} gave {entry}, and another {first}"
+
+
+def the_order_is_that_of_the_stamps(history: History) -> Findings:
+    for (_, earlier), (index, later) in pairwise(sorted(history.log.items())):
+        rising = (earlier["stamp"], earlier["console"]) < (later["stamp"], later["console"])
+        yield unless(rising, f"entry {index} has stamp {later['stamp']}, and follows {earlier['stamp']}")
 
 
 def only_what_was_sent(history: History) -> Findings:
@@ -93,6 +103,26 @@ def stale_entries_are_marked(history: History) -> Findings:
         entry = event["entry"]
         if entry["age_s"] is None or (entry["age_s"] > SURELY_STALE_S and not entry["targets"]):
             yield unless(entry["catch_up"], f"node {event['node']} gave {entry['index']} as live at {entry['age_s']}")
+
+
+def ages_are_possible(history: History) -> Findings:
+    """No entry is older than its submission, and no node knows the age of one that was read before its boot."""
+    first_read: dict[int, Event] = {}
+    for event in by_time(history.all("entry")):
+        entry, node = event["entry"], event["node"]
+        index, age_s = entry["index"], entry["age_s"]
+        first = first_read.setdefault(index, event)
+        if age_s is not None and entry["command"] in history.asks:
+            oldest_s = history.longest_mesh_time_s(history.first_ask(entry["command"])["began"], event["t"])
+            yield unless(0 <= age_s <= oldest_s + AGE_ROUNDING_S, f"node {node} gave {index} an age of {age_s}")
+            booted_since = history.rebooted(node, first["t"] + CLOCK_SKEW_S, event["began"])
+            yield unless(not booted_since, f"node {node} gave {index}, from before its boot, an age of {age_s}")
+
+
+def bytes_stay_text(history: History) -> Findings:
+    for event in history.all("entry"):
+        entry = event["entry"]
+        yield unless(entry["text_is_plain"], f"node {event['node']} gave control characters in {entry['index']}'s text")
 
 
 def foreign_cursors_are_refused(history: History) -> Findings:

@@ -85,7 +85,12 @@ class Node(Process):
     def limit_file_size(self, limit: int) -> None:
         with self._lock:
             if self._child and self._child.poll() is None:
+                # Recorded so that the disk is surely full for all the time between the two events.
+                if limit:
+                    self._recorder.write("disk_freed", node=self.id)
                 resource.prlimit(self._child.pid, resource.RLIMIT_FSIZE, (limit, resource.RLIM_INFINITY))
+                if not limit:
+                    self._recorder.write("disk_filled", node=self.id)
 
     def copy_disk(self, copy: Path) -> None:
         """Copies the folder of a frozen process, which is what a crash at that instant would leave."""

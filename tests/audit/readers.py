@@ -10,7 +10,7 @@ from .processes import Address
 from .record import Event
 
 STATUS_GAP_S = 1
-STATUS_FIELDS = ("delivered", "first_index", "halted", "cut_off", "disk_failing", "voters", "summary")
+STATUS_FIELDS = ("delivered", "first_index", "halted", "cut_off", "disk_failing", "view", "voters", "summary")
 REPORTS: list[list[str]] = [["done"], ["done"], ["done", "failed"], ["failed", "done"], []]
 COMMANDS_REMEMBERED = 4096
 ROAM_AFTER = 7  # Entries read at one node before a roaming reader moves on.
@@ -95,7 +95,8 @@ def read_status(part: Part, node: int) -> Event:
         status, body = api.request(address, "/v1/status")
         if status == 200:
             part.voters_ever.update(body["voters"])
-            part.recorder.write("status", node=node, began=began, **{key: body[key] for key in STATUS_FIELDS})
+            kept = {key: body[key] for key in STATUS_FIELDS}
+            part.recorder.write("status", node=node, began=began, heard=body["radio"]["frames_received"], **kept)
             return body
         part.sleep()
 

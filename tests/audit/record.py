@@ -6,13 +6,14 @@ import json
 import os
 import threading
 import time
+import unicodedata
 from pathlib import Path
 from typing import Any, Iterable
 
 Event = dict[str, Any]
 
 # The judge excuses or explains an outcome by these, so they must outlive a power cut of the checker's own machine.
-SYNCED_KINDS = {"part", "command", "ask", "report", "disk", "boot"}
+SYNCED_KINDS = {"part", "command", "ask", "report", "disk", "disk_freed", "boot"}
 
 
 class Recorder:
@@ -51,4 +52,5 @@ def condense(body: Event) -> Event:
     if "payload_base64" not in body:
         return body
     kept = {key: value for key, value in body.items() if key not in ("payload_base64", "text", "summary", "message")}
-    return kept | identify(base64.b64decode(body["payload_base64"]))
+    text_is_plain = not any(unicodedata.category(character) == "Cc" for character in body["text"])
+    return kept | identify(base64.b64decode(body["payload_base64"])) | {"text_is_plain": text_is_plain}

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from . import plan, readers
 from .faults import Saboteur
+from .mistakes import make_mistakes
 from .part import Part
 from .plan import Offer, Settings
 from .processes import Node, Process
@@ -105,6 +106,7 @@ class Run:
         for console in self._consoles:
             part.spawn(readers.watch_commands, part, console)
         part.spawn(readers.roam, part)
+        part.spawn(make_mistakes, part)
 
     def _start_medium(self) -> str:
         place, part = self._placement, self._part

@@ -8,7 +8,7 @@ import pytest
 from .history import History
 from .judge import PROMISES, judge
 from .plan import Settings
-from .record import read_records
+from .record import condense, read_records
 
 
 class Story:
@@ -17,22 +17,26 @@ class Story:
     def __init__(self):
         self.events = []
         self.add("part", settings=asdict(Settings(nodes=2, consoles=1, speed=1)), mesh="m")
-        self.submit("open", 1, wait="queued", state="queued")
+        self.submit("open", 1, expiry_s=30, wait="queued", state="queued")
         self.submit("ajar", 2, wait="queued", state="queued")
         self.submit("close", 3, urgent=True, index=2, receipt="delivered")
         self.answer("open", 1, index=1)
-        self.answer("ajar", 2, status=410, state="cancelled", cancelled_by=3)
-        self.submit("maybe", 4, condition=1, status=409, index=3, verdict="overridden")
-        self.submit("late", 5, expiry_s=1, status=410, state="expired")
+        self.answer("ajar", 2, status=410, error="cancelled", state="cancelled", cancelled_by=3)
+        self.submit("maybe", 4, condition=1, status=409, error="overridden", index=3, verdict="overridden")
+        self.submit("late", 5, expiry_s=1, status=410, error="expired", state="expired")
         self.submit("impostor", None, reuses="open", status=409)
         self.add("report", node=2, command="close", outcome="done")
         self.answer("close", 3, wait="confirmed", index=2, receipt="done", confirmed=True)
         self.add("foreign_cursor", node=1, status=409, error="other_mesh")
+        self.add("mistake", node=1, mistake="no bytes", status=400, error="invalid")
+        self.add("disk_filled", node=1)
+        self.add("disk_freed", node=1)
         for node in (1, 2):
             for index, name in enumerate(["open", "close", "maybe"], start=1):
                 self.deliver(node, index, name)
-            self.add("status", node=node, delivered=3, first_index=1, halted=False, summary="well")
+            self.status(node)
             self.add("final_log", node=node, reader=node)
+        self.status(1)
 
     def add(self, kind, **fields):
         now = len(self.events)
@@ -44,7 +48,10 @@ class Story:
         self.answer(name, ticket, **answer)
 
     def answer(self, name, ticket, wait="accepted", status=200, receipt="unknown", **fields):
+        sent = self.find("command", command=name)[0]
         body = {"ticket": ticket, "command": name, "digest": name, "state": "accepted", "index": None, "verdict": None,
+                "console": 1, "urgent": sent["urgent"], "if_quiet_since": sent["if_quiet_since"],
+                "stamp": fields.get("index"), "error": "timed_out",
                 "cancelled_by": None, "confirmed": False, "receipts": [{"target": 2, "state": receipt}], **fields}
         self.add("ask", command=name)
         self.add("answer", command=name, node=1, wait=wait, status=status, body=body if ticket else {"error": "no"})
@@ -53,8 +60,26 @@ class Story:
         self.add("entry", reader=node, node=node, entry={
             "mesh": "m", "index": index, "command": name, "digest": name, "console": 1, "targets": [2], "stamp": index,
             "if_quiet_since": 1 if name == "maybe" else None, "verdict": "overridden" if name == "maybe" else "applies",
-            "hash": name, "age_s": None, "catch_up": True,
+            "hash": name, "age_s": 1 if name == "close" else None, "catch_up": True, "waited_s": 0,
+            "text_is_plain": True,
         })
+
+    def status(self, node, delivered=3):
+        self.add("status", node=node, delivered=delivered, first_index=1, halted=False, summary="well", heard=9, view=1,
+                 voters=[1, 2])
+
+    def while_full(self, act):
+        self.add("disk_filled", node=1)
+        act()
+        self.add("disk_freed", node=1)
+
+    def while_deaf(self, act):
+        act()
+        self.status(1, delivered=4)
+
+    def submit_unanswered_and_deliver(self, name):
+        self.submit(name, None, status=0)
+        self.append_everywhere(name)
 
     def find(self, kind, **fields):
         return [event for event in self.events if event["kind"] == kind and fields.items() <= event.items()]
@@ -89,6 +114,7 @@ class Story:
 DOCTORINGS = [
     ("one order", lambda s: s.entries("close")[1]["entry"].update(command="open")),
     ("one order", lambda s: s.entries("maybe")[1]["entry"].update(verdict="applies")),
+    ("the order is that of the stamps", lambda s: s.edit_entries("close", stamp=1)),
     ("only what was sent", lambda s: s.edit_entries("open", digest="garbled")),
     ("only what was sent", lambda s: s.append_everywhere("invented")),
     ("accepted is never lost", lambda s: s.remove(s.entries("maybe"))),
@@ -102,6 +128,11 @@ DOCTORINGS = [
     ("prefix is kept", lambda s: s.find("status")[0].update(first_index=2)),
     ("everyone catches up", lambda s: s.remove(s.find("final_log", node=2))),
     ("everyone catches up", lambda s: s.add("stuck", stage="settling")),
+    ("a cut off node pauses", lambda s: s.while_deaf(lambda: s.submit("alone", 6))),
+    ("a cut off node pauses", lambda s: s.while_deaf(lambda: s.submit_unanswered_and_deliver("alone"))),
+    ("a full disk confirms nothing", lambda s: s.while_full(lambda: s.submit("unsaved", 6, state="queued"))),
+    ("a full disk confirms nothing", lambda s: s.while_full(lambda: s.submit_unanswered_and_deliver("unsaved"))),
+    ("a view has one set of voters", lambda s: s.find("status")[0].update(voters=[1])),
     ("dropped is never delivered", lambda s: s.append_everywhere("late")),
     ("dropped is never delivered", lambda s: s.append_everywhere("ajar")),
     ("refused is never delivered", lambda s: s.append_everywhere("impostor")),
@@ -109,6 +140,7 @@ DOCTORINGS = [
     ("nothing is dropped without cause", lambda s: s.find("command", command="late")[0].update(expiry_s=30)),
     ("nothing is dropped without cause", lambda s: s.edit_answer("ajar", cancelled_by=1)),
     ("nothing is dropped without cause", lambda s: s.edit_answer("late", state="in_doubt")),
+    ("nothing is sent past its expiry", lambda s: s.edit_entries("open", waited_s=32)),
     ("saved commands are settled", lambda s: s.submit("lost", 6, wait="queued", state="queued")),
     ("final states stay", lambda s: s.answer("open", 1, status=504, state="pending")),
     ("retry keys hold", lambda s: s.answer("open", 9, index=1)),
@@ -123,6 +155,15 @@ DOCTORINGS = [
     ("receipts only advance", lambda s: s.answer("close", 3, index=2, receipt="delivered")),
     ("success means what was asked", lambda s: s.find("answer", command="maybe")[0].update(status=200)),
     ("success means what was asked", lambda s: s.answer("open", 1, index=1, wait="delivered")),
+    ("errors mean what they say", lambda s: s.edit_answer("maybe", error="failed")),
+    ("errors mean what they say", lambda s: s.answer("open", 1, index=1, status=410, error="expired")),
+    ("answers describe their command", lambda s: s.edit_answer("close", urgent=False)),
+    ("answers describe their command", lambda s: s.edit_answer("late", ticket=1)),
+    ("answers describe their command", lambda s: s.edit_answer("close", stamp=7)),
+    ("ages are possible", lambda s: s.edit_entries("close", age_s=600)),
+    ("ages are possible", lambda s: s.add("boot", node=2) or s.deliver(2, 2, "close")),
+    ("bytes stay text", lambda s: s.edit_entries("open", text_is_plain=False)),
+    ("bad requests are refused", lambda s: s.find("mistake")[0].update(status=200, error=None)),
     ("stale entries are marked", lambda s: s.edit_entries("open", catch_up=False)),
     ("foreign cursors are refused", lambda s: s.find("foreign_cursor")[0].update(status=200, error=None)),
     ("nothing dies or halts", lambda s: s.find("status")[0].update(halted=True)),
@@ -150,24 +191,25 @@ def test_an_old_disk_excuses_forgetting_but_not_a_false_expiry():
     story.add("disk", node=1, change="rollback")
     story.add("boot", node=1)
     story.answer("close", None, wait=None, status=404)
-    story.add("status", node=1, delivered=0, first_index=1, halted=False, summary="refilling")
+    story.status(1, delivered=0)
     assert story.broken() == []
 
     story.answer("open", 1, wait=None, state="expired")
     assert story.broken() == ["dropped is never delivered"]
 
 
-@pytest.mark.parametrize("summary, broken", [
-    ("The radio does not answer", []),
-    ("Cut off", ["nothing is dropped without cause"]),
-])
-def test_only_a_stopped_clock_excuses_an_early_expiry(summary, broken):
+def test_a_stopped_clock_does_not_excuse_an_early_expiry():
     story = Story()
-    for words in ["well"] + [summary] * 40:
-        story.add("status", node=1, delivered=3, first_index=1, halted=False, summary=words)
-    story.add("ask", command="hasty")
-    story.submit("hasty", 6, expiry_s=30, status=410, state="expired")
-    assert story.broken() == broken
+    for _ in range(40):
+        story.status(1)
+        story.events[-1]["summary"] = "The radio does not answer"
+    story.submit("hasty", 6, expiry_s=30, status=410, error="expired", state="expired")
+    assert story.broken() == ["nothing is dropped without cause"]
+
+
+@pytest.mark.parametrize("text, plain", [("gate \\x1b7", True), ("gate \x1b7", False), ("gate \x9b7", False)])
+def test_the_record_notes_control_characters(text, plain):
+    assert condense({"payload_base64": "", "text": text})["text_is_plain"] == plain
 
 
 def test_records_merge_despite_a_torn_line(tmp_path):
