@@ -37,7 +37,9 @@ a role only when it knows nine tenths of its neighbours. On three seeds the stal
 | a higher bar for a surge | cost 0.67 before reports were mended, but stalls of 17 and 23 s on a later build; not tried on bursts |
 | one slot in four for refill under strain | the same catch-up times |
 
-## What is left
+## What was left
+
+[mass-refill.md](mass-refill.md) goes on from here.
 
 The slowest few nodes take 10 to 14 s. Those traced own one or two slots and get little for their requests, perhaps because these collide. They fall
 behind live traffic, and take a second checkpoint with a larger gap. Two or three view changes, to drop and readmit consoles, take up to a third of the air meanwhile.

@@ -12,8 +12,7 @@ using namespace std::chrono_literals;
 constexpr unsigned block_order = 8;
 // A smaller gap is closed before a booking would pay, and does not justify slowing live traffic.
 constexpr int booking_entries_min = 24;
-// However full the air, a shared refill creeps on: a node sends a symbol when it has heard none for this
-// long.
+// However full the air, a shared refill creeps on: a symbol goes when none has been heard for this long.
 constexpr Duration symbol_gap_max = 300ms;
 constexpr std::size_t rider_flag_bits = 3;
 

@@ -15,6 +15,7 @@ constexpr Duration client_lifetime = 10s;
 constexpr std::size_t clients_max = 24;
 // A neighbour misses some frames that we overhear, and hears about as many that we do not.
 constexpr double overheard_worth = 1;
+// An estimate below this is taken for nothing lacking.
 constexpr double surplus_min = 0.3;
 // So many neighbours may answer one report at once. A block that lacks fewer symbols gets only some of them.
 constexpr double rival_servers = 3;
@@ -28,6 +29,7 @@ constexpr double lead_blocks_max = 12;
 constexpr double brief_weight = 8;
 // A symbol that is less likely than this to arrive can wait for a better slot.
 constexpr double reach_min = 0.1;
+// Luck scales a score by this much at worst, so it reorders only offers that are close.
 constexpr double luck_min = 0.3;
 // Most symbols mix what all clients lack. The rest suit one alone, whose log may end before the others' do.
 constexpr double shared_symbol_chance = 0.8;
@@ -84,7 +86,7 @@ bool RefillServer::has_offer(Instant now) {
 }
 
 // A client's weight is shared among the blocks that it lacks, so the last symbol of a window gets all of it.
-void RefillServer::add_taker(std::vector<Offer>& offers, NodeId node, const Client& client, double weight) {
+void RefillServer::add_client(std::vector<Offer>& offers, NodeId node, const Client& client, double weight) {
     const Wants& wants = client.wants;
     std::vector<std::pair<std::size_t, Taker>> takers;
     double total = 0;
@@ -120,8 +122,8 @@ std::vector<RefillServer::Offer> RefillServer::find_offers() {
     std::vector<Offer> offers;
     for (const auto& [node, client] : clients_) {
         const double lead = std::min(lead_blocks_max, static_cast<double>(client.wants.first_block() - rear));
-        add_taker(offers, node, client,
-                  client.wants.claim == Claim::brief ? brief_weight : std::pow(leader_share, lead));
+        add_client(offers, node, client,
+                   client.wants.claim == Claim::brief ? brief_weight : std::pow(leader_share, lead));
     }
     return offers;
 }

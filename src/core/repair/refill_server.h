@@ -9,7 +9,7 @@ struct RefillSymbol {
     BlockNumber block = 0;
     Layer layer = 0;
     Combination combination;
-    bool is_shared = false;  // several neighbours want its block, or have long refills
+    bool is_shared = false;  // several neighbours want its block, or have long gaps
 };
 
 // The side of refill that has entries, or symbols of them. It keeps an estimate of what each neighbour still
@@ -64,7 +64,7 @@ private:
     };
 
     [[nodiscard]] std::vector<Offer> find_offers();
-    void add_taker(std::vector<Offer>& offers, NodeId node, const Client& client, double weight);
+    void add_client(std::vector<Offer>& offers, NodeId node, const Client& client, double weight);
     [[nodiscard]] const Offer& best_offer() const;
     [[nodiscard]] EntrySet columns_to_mix(const Offer& offer);
     [[nodiscard]] std::size_t symbols_lacked(BlockNumber block, Layer layer, EntrySet columns) const;
