@@ -40,7 +40,7 @@ That seed was lucky. Live traffic has two stable states, and a burst of refill i
 | no refill | 0 |
 | the price alone | 6 |
 | no bookings at all | 3 |
-| the price starts at 0.3 of the slots | 3 |
+| the price starts at 0.3 of the slots, with a tenth of the trickle | 3 |
 | both | 0 |
 
 Hence the claims. A newcomer books nothing until it has had time to hear of others, and pays from a fifth of the slots on for 30 s. That costs it 150 entries, or 6 s of idle air.
