@@ -172,7 +172,7 @@ bool should_forward(const Neighbours& neighbours, const Hello& own) {
         return is_needed_on(poor_link) &&
                (own.duty.forwarder || miss_chance(neighbours, own) == 1 || is_only_bridge(neighbours));
     }
-    if (neighbours.is_dense() &&
+    if (!own.duty.forwarder && neighbours.is_dense() &&
         std::ranges::count_if(neighbours.table(), &Neighbour::is_forwarder) >= dense_forwarders_max) {
         return is_needed_on(poor_link);
     }

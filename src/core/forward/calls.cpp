@@ -46,7 +46,8 @@ void Calls::plan(Slot slot, std::size_t rivals, std::size_t neighbours) {
     running_ = slot - planned_ > pause_slots ? 0 : running_ + 1;
     const unsigned doublings = std::min(running_ / calls_per_doubling, doublings_max);
     const std::size_t callers = std::min((1 + rivals) << doublings, 1 + neighbours);
-    next_ = planned_ = slot + gap_slots_min + static_cast<Slot>(random_.below(gap_slots_per_caller * callers));
+    next_ = planned_ =
+        slot + gap_slots_min + static_cast<Slot>(random_.below(gap_slots_per_caller * callers));
 }
 
 bool Calls::take_due(Slot slot) {
