@@ -1,0 +1,44 @@
+# Congestion: why delivery collapsed, and what keeps it moving
+
+## The problem
+
+Under `sinr` at 30 a second, goodput was 4.8 on the worst of three seeds. In `clusters` at 10 a second, p99 was 8, 24 and 38 s. A throwaway probe printed every node's ranks,
+slots and frames once a second. It showed that the slowest nodes mostly received plenty: 40 frames a second in a village, of which 1 to 6 were news.
+
+Runs are chaotic: a change that should not matter moves one seed of `clusters` between 4 s and a collapse. So each figure below is one run, a list is one of seeds, and the
+rules were chosen by the cause that the probe showed more than by single figures.
+
+## Causes
+
+| what the probe showed | rule | effect |
+| --- | --- | --- |
+| A lagging node had full rank in five batches and had solved none, since each mix of two tied one to the next. | A row's pivot lies in its newest batch. | p99 at 10 a second 2.08 to 1.86 s, at 20 a second 2.93 to 2.40 s |
+| Under `sinr`, a lack of one row went stale before a supplier's next slot came. | Nodes there keep mixing at any load. | With one batch a symbol from 7 a second, goodput was 1.2 and 1.4. |
+| Regions held different rows at equal rank, and nobody sent. | A tie in a batch that stands unsolved counts as 0.3 of a lack. | not measured alone |
+| At 30 a second a node lacked one row for 5 s. | A lack that is reported twice stays fresh. | p99 16.3, 4.2 s to 8.5, 5.5 s |
+| A console's piece had reached one guest, or a forwarder whose only slot was jammed. | Calls in random slots. | `drive-in` 35.9 s to 24.7 s, and to 4.0 s with the next row |
+| Twelve consoles at a post owned two slots each, and left a forwarder one. | One rule for spare slots. | `one-post` 7.0 to 3.1 s |
+| Four forwarders in a pocket sent 20 frames a second each, to each other. | A starving node sends at most 4 + 2 × its intake. | not measured alone |
+| Hunger gave a pocket's own members more slots: one had twelve. | Suppliers are listed as necks, and peers' slots count 0.4. | `sinr` goodput 7.9, 5.9 to 10.5, 10.3 |
+| A village had 16 forwarders instead of 6: collisions made links look poor. | None joins beside seven others, except to keep the backbone whole. | not measured alone |
+| In a crowd, 19 berths were barred for consoles and voters that were far away. | Only the berths of those present are barred. | `clusters` 3.8, 6.5, 8.3 s to 3.9, 4.8, 4.0 s |
+| A field that carried 8 a second was not held back until it was 20 s behind. | Delay counts as backlog. | Two seeds that had left commands undelivered delivered all. |
+| Under `sinr` the consoles' total swung between 3 and 24 a second, every 12 s. | Rates are averaged over 3 s, and a console counts those nearly as fast as itself as rivals. | The total stays near 11. |
+
+## Wrong guesses
+
+- **Trusting every late report for longer** under heavy load took goodput at 30 a second from 29.6 to 26.9. Only a lack that is seen to stand still deserves it.
+- **Mixing for a straggler** in dense spots, instead of one batch a symbol, collapsed two seeds of three.
+- **Not filling slots of low value in dense spots** (7b329bd) silenced the suppliers of a thin road, whose few listeners never add up to much. It went in b5742f9.
+- **Dropping the rows that wait for a batch which was leapt over** (9e39437) starved nodes that had leapt beside those that had not: every mix was useless to them.
+  Such rows are now kept, and left out of the rank.
+- **Calls at a fixed pace** (7b329bd) fed themselves in yards, where every node found a reason. They now grow rarer.
+- **Capping forwarders that have the role already** retired the central ones, and left a ring of poor links.
+- **Counting delay from the first second** cost 1 to 2 a second at 30 a second.
+- **A least price of 6** collapsed two seeds of three, and 1.5 did better than 3.
+- Freezing link measurements in busy dense spots, treating all links between forwarders there as necks, and slowing every node that has a large backlog each made some seed collapse.
+
+## What is left
+
+The worst nodes under `sinr` receive 12 to 14 frames a second, so 15 commands a second would need another schedule, not another admission. A node that leaps under that load
+refills slowly, and goodput counts the last node. In `clusters`, some seeds carry only 8 to 9 a second, and a console's piece can still take seconds to leave a village.
