@@ -17,7 +17,8 @@ rules were chosen by the cause that the probe showed more than by single figures
 | Regions held different rows at equal rank, and nobody sent. | A tie in a batch that stands unsolved counts as 0.3 of a lack. | not measured alone |
 | At 30 a second a node lacked one row for 5 s. | A lack that is reported twice stays fresh. | p99 16.3, 4.2 s to 8.5, 5.5 s |
 | A console's piece had reached one guest, or a forwarder whose only slot was jammed. | Calls in random slots. | `drive-in` 35.9 s to 24.7 s, and to 4.0 s with the next row |
-| Twelve consoles at a post owned two slots each, and left a forwarder one. | One rule for spare slots. | `one-post` 7.0 to 3.1 s |
+| Twelve consoles at a post owned two slots each, and left a forwarder one. | A console at a post has no spare slot. | `one-post` 7.0 to 3.1 s |
+| A console alone in a village had one slot, and its pieces took seconds to get out. | Consoles that stand together share nine spare slots, in dense spots too. | `clusters` 19.2, 5.6, 4.0, 44.8, 21.6 s to 3.1, 3.5, 4.2, 7.1, 4.7 s |
 | Four forwarders in a pocket sent 20 frames a second each, to each other. | A starving node sends at most 4 + 2 × its intake. | not measured alone |
 | Hunger gave a pocket's own members more slots: one had twelve. | Suppliers are listed as necks, and peers' slots count 0.4. | `sinr` goodput 7.9, 5.9 to 10.5, 10.3 |
 | A village had 16 forwarders instead of 6: collisions made links look poor. | None joins beside seven others, except to keep the backbone whole. | not measured alone |
@@ -41,4 +42,4 @@ rules were chosen by the cause that the probe showed more than by single figures
 ## What is left
 
 The worst nodes under `sinr` receive 12 to 14 frames a second, so 15 commands a second would need another schedule, not another admission. A node that leaps under that load
-refills slowly, and goodput counts the last node. In `clusters`, some seeds carry only 8 to 9 a second, and a console's piece can still take seconds to leave a village.
+refills slowly, and goodput counts the last node. In `clusters`, the far side of a village can still fall several seconds behind before its suppliers get more slots.

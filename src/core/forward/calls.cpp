@@ -39,13 +39,13 @@ std::optional<Batch> Calls::withheld(Slot slot) const {
     return stands && is_fresh ? std::optional{batch_of(forwarders_.holding.through + 1)} : std::nullopt;
 }
 
-void Calls::plan(Slot slot, std::size_t rivals, std::size_t neighbours) {
+void Calls::plan(Slot slot, std::size_t rivals, std::size_t rivals_max) {
     if (next_) {
         return;
     }
     running_ = slot - planned_ > pause_slots ? 0 : running_ + 1;
     const unsigned doublings = std::min(running_ / calls_per_doubling, doublings_max);
-    const std::size_t callers = std::min((1 + rivals) << doublings, 1 + neighbours);
+    const std::size_t callers = std::min((1 + rivals) << doublings, 1 + rivals_max);
     next_ = planned_ =
         slot + gap_slots_min + static_cast<Slot>(random_.below(gap_slots_per_caller * callers));
 }

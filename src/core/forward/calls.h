@@ -24,8 +24,8 @@ public:
     void reset() { forwarders_ = {}; }
 
     // Plans a call after `slot`, unless one is planned. It comes later the more `rivals` may be calling too.
-    // Calls can jam what they ask for, so while they go on, ever more of the `neighbours` count as rivals.
-    void plan(Slot slot, std::size_t rivals, std::size_t neighbours);
+    // Calls can jam what they ask for, so while they go on, ever more are assumed, up to `rivals_max`.
+    void plan(Slot slot, std::size_t rivals, std::size_t rivals_max);
     [[nodiscard]] std::optional<Slot> next_slot() const { return next_; }
     // Whether a call was planned for `slot` or before. It no longer is.
     [[nodiscard]] bool take_due(Slot slot);

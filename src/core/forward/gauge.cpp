@@ -29,7 +29,7 @@ constexpr float starved_report_rate = 4;
 constexpr float starved_frames_per_piece = 2;
 
 constexpr float console_slots = 3;  // more would starve its neighbours when a burst begins
-constexpr float post_slots = 26;    // for all the consoles that stand together
+constexpr float post_slots = 9;     // for all the consoles that stand together
 constexpr float slots_per_own_rate = 0.7F;
 
 }  // namespace
@@ -81,9 +81,10 @@ float Gauge::price_min(Instant now) const {
     return is_scarce ? scarce_air_price : 0;
 }
 
-// A console needs slots for what it stamps. While the air has room it owns more, so that its clock is prompt.
+// A console needs slots for what it stamps, and spare ones for its clock and for those that turn out jammed.
+// Heavy load leaves no room for spares, but in a dense spot a single slot would not get its pieces out.
 int Gauge::slots_needed(Instant now) const {
-    const bool has_spares = console_ && !heavy_ && !neighbours_.is_dense();
+    const bool has_spares = console_ && (!heavy_ || neighbours_.is_dense());
     const auto consoles_here = static_cast<float>(1 + neighbours_.mobile_count());
     const float least = has_spares ? std::min(console_slots, post_slots / consoles_here) : 0;
     return static_cast<int>(std::max({1.F, least, slots_per_own_rate * own_tempo_.quick_rate(now)}));

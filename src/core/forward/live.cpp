@@ -18,7 +18,8 @@ constexpr float urgent_value = 6;
 // A node that its neighbours have been ahead of for this long may not be heard by them. A few others nearby
 // will be as hungry.
 constexpr Duration unserved_time = 1500ms;
-constexpr std::ptrdiff_t rival_pleaders = 3;
+constexpr std::size_t rival_pleaders = 3;
+constexpr std::size_t consoles_per_rival = 4;  // few at a post go unheard at the same time
 
 constexpr std::size_t in_flight_max = 4;  // parcels, at light load
 constexpr Duration deafness = 500ms;
@@ -289,8 +290,13 @@ std::optional<Live::Call> Live::unheard(Instant now, Slot slot) {
 }
 
 void Live::plan_call(Slot slot, const Call& call) {
-    const bool is_plea = !call.batches && !call.is_hello;
-    calls_.plan(slot, is_plea ? rival_pleaders : neighbours_.mobile_count(), neighbours_.count());
+    const auto consoles = static_cast<std::size_t>(neighbours_.mobile_count());
+    if (!call.batches && !call.is_hello) {
+        calls_.plan(slot, rival_pleaders, neighbours_.count());
+    } else {
+        // The order waits for a console, so it gives way only to others of its kind.
+        calls_.plan(slot, consoles / consoles_per_rival, console_ ? 2 * consoles + 1 : neighbours_.count());
+    }
 }
 
 std::optional<Live::Call> Live::take_call(Instant now, Slot slot) {
