@@ -53,6 +53,15 @@ void Voter::step(Timers& timers) {
     }
 }
 
+// Where many voters are lost, a single one that freezes leaves no majority for a plan to become stable by.
+// The last losses cannot be counted, since they show only against a frontier that moves.
+bool Voter::is_blocked(Timers& timers) {
+    const Marks& marks = common_.timeline.marks();
+    const bool stands = std::exchange(frontier_parcels_, marks.frontier.parcels) == marks.frontier.parcels;
+    const bool waits = marks.holding.parcels > marks.frontier.parcels;
+    return blocked_.lasted(timers, !common_.board.promises().empty() && stands && waits, lag_.crossing());
+}
+
 bool Voter::should_freeze(Timers& timers, LaneSet overdue) {
     const View& view = common_.view();
     const Board& board = common_.board;
@@ -61,7 +70,8 @@ bool Voter::should_freeze(Timers& timers, LaneSet overdue) {
     if (view.sources.empty()) {
         wait = gather_time;
     }
-    return overdue != 0 || board.is_view_frozen() || change_due_.lasted(timers, is_change_due(board), wait) ||
+    return overdue != 0 || board.is_view_frozen() || is_blocked(timers) ||
+           change_due_.lasted(timers, is_change_due(board), wait) ||
            lane_contested_.lasted(timers, contested_lanes(board) != 0, contest_crossings * lag_.crossing());
 }
 

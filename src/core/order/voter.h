@@ -26,6 +26,7 @@ private:
         WriteId write;
     };
 
+    [[nodiscard]] bool is_blocked(Timers& timers);
     [[nodiscard]] bool should_freeze(Timers& timers, LaneSet overdue);
     void answer_call();
     void confirm();
@@ -47,6 +48,8 @@ private:
     Spell restarted_;
     Spell change_due_;
     Spell lane_contested_;
+    Spell blocked_;
+    std::uint64_t frontier_parcels_ = 0;  // at the last step
 };
 
 }  // namespace emberline::ordering
