@@ -10,8 +10,8 @@ using namespace std::chrono_literals;
 
 namespace {
 
-constexpr float frames_per_piece = 0.565F;  // the promise is 0.6
-constexpr float debt_max = 30;  // what a fault or a burst cost is paid back afterwards, up to this
+constexpr float frames_per_piece = 0.56F;  // the promise is 0.6
+constexpr float debt_max = 30;             // what a fault or a burst cost is paid back afterwards, up to this
 constexpr float debt_step = debt_max / ((1U << debt_bits) - 1);
 // Of the difference, for each report heard. At 10 commands a second a debt then spreads a hop a second.
 constexpr float evening_share = 0.04F;

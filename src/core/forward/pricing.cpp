@@ -17,7 +17,7 @@ constexpr float round_markup = 2;
 // Other relays spend what the forwarders leave of the budget, on hurrying marks. Few of their slots are
 // clear enough, so in those a small lead will do.
 constexpr float leaf_haste = 4;
-constexpr float source_haste = 2;  // nobody else can send a console's or a voter's own marks
+constexpr float source_haste = 5;  // nobody else can send a console's or a voter's own marks
 // A forwarder's frame brings more than a leaf's, and a forwarder passes on what it hears.
 constexpr float drowned_weight = 2;
 constexpr float forwarder_listener_weight = 2;
