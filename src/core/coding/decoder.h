@@ -21,6 +21,11 @@ struct Term {
     bool operator==(const Term&) const = default;
 };
 
+// Boost's small vectors do not convert to a span by themselves.
+std::span<const Term> span_of(const auto& terms) {
+    return {terms.data(), terms.size()};
+}
+
 // A linear combination of source symbols. Its terms rise by column, and no factor is zero.
 struct Combination {
     boost::container::small_vector<Term, 1> terms;

@@ -62,6 +62,9 @@ public:
     }
 
 private:
+    // A node that its neighbours have been ahead of for this long may not be heard by them.
+    static constexpr Duration unserved_time = std::chrono::milliseconds{1500};
+
     void follow_view();
     [[nodiscard]] bool is_deaf_console(Instant now) const;
     void tend(Instant now, Slot slot);

@@ -16,10 +16,6 @@ constexpr std::size_t rows_max = 4096;
 
 using RowList = boost::container::small_vector<const Combination*, 128>;
 
-std::span<const Term> span_of(const Combination& combination) {
-    return {combination.terms.data(), combination.terms.size()};
-}
-
 Combination mix_rows(const Origin& origin, const RowList& rows) {
     ScaledRows scaled;
     for (const Combination* const row : rows) {
@@ -30,7 +26,7 @@ Combination mix_rows(const Origin& origin, const RowList& rows) {
 
 bool fits(const Origin& origin, const Combination& mixed, std::size_t room_bits) {
     BitWriter recipe;
-    write_recipe(recipe, origin, span_of(mixed));
+    write_recipe(recipe, origin, span_of(mixed.terms));
     return recipe.bit_count() <= room_bits;
 }
 
