@@ -55,6 +55,7 @@ Applied to every gap, it took `blackout` from 17 s to 30 to 47 s, so it holds on
 | a node with one poor slot reported only on its own symbols, which nobody heard | a long refill reports in frames of its own too |
 | a host expected collisions in booked slots, and a quarter of its symbols were surplus | it does not: 32 to 48 a second became 41 to 49 |
 | after 100 s of deafness a clock was a slot behind, and no brief frame opened for up to 4 s | the next slots are tried too |
+| errands, short as they are, filled the busy share around a region's last nodes | they are not counted: 9.0 and 10.7 a second became 16.7 and 13.6 |
 | after a 5 s pause, one node in some thousands waited 6 s on rows that trickled in | live traffic gets 2 s. With none, the mean was no better and acceptance slower |
 
 ## What did not help
@@ -63,6 +64,7 @@ Applied to every gap, it took `blackout` from 17 s to 30 to 47 s, so it holds on
 | --- | --- |
 | weights by each client's own rate | a region took 22 to 24 s against 21 |
 | a higher value for those behind | 8.4 to 14.0 a second against 9.2 to 14.9 |
+| next to no price where there is room | regions no quicker, and 150 empty disks took 128 to 143 s against 129 to 136 |
 | a price for short gaps too | catch-up after a power cut took 10 to 12 s against 7 |
 | the last nodes with short gaps book in spite of company | 6.0 to 6.6 s against 6.1 |
 | counting an overheard symbol only up to its sender's rank | no change |

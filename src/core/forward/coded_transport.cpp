@@ -163,7 +163,8 @@ private:
         const NodeId sender = frame.origin.node;
         presence_.on_heard(now);
         live_.note_frame(frame.heard);
-        repair_.count_frames(now, frame.heard.frames);
+        // Errands are short, and several share a slot.
+        repair_.count_frames(now, frame.head.kind == FrameKind::errand ? 0 : frame.heard.frames);
         repair_.hear_standing(now, sender,
                               {frame.origin.view, frame.head.frontier_parcels, frame.head.notices});
         if (frame.head.kind == FrameKind::repair) {
