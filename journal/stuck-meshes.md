@@ -13,7 +13,7 @@ the same causes some twenty times as often, and their count was the measure of e
 | 1008965 | Three nodes had 15 rows of 17, each a different 15. An unexplained plea was only ever answered from its first batch. | Surveys carry a hash of each batch's rows. |
 | 1008965 | Each console accused the other, the leader was more patient than both, and no forced end dropped anybody. | Without a majority, the most accused go. |
 | 1130067, 3008886 | Each page of a long survey drew that useless answer. Mixed with the useful batch, far away, it made a recipe too long, and the useful rows were the ones left out. | The hash, and a mix spans eight batches at most. |
-| 1142084, 3005728, 3017346 | Requests for votes and checkpoints had slowed to one in 20 to 90 s during the fault. Each was a single try through 30% loss both ways. | Two or three seconds, for a minute after the neighbour was heard. |
+| 1142084, 3005728, 3017346 | Requests for votes and checkpoints had slowed to one in 20 to 90 s during the fault. Each was a single try through 30% loss both ways. | One to three seconds, for a minute after the neighbour was heard. |
 | 1201081 | The same, for refill. | Mended in refill. |
 | 3007987 | Two halves of a line had different votes and one digest. The digest is a sum, so every new round left them equal, and also put off the full comparison. | The wait for that starts with the view's first vote. |
 | 3000943 | Refill found a second damaged entry while it decoded, and never asked for it. | Mended in refill. |

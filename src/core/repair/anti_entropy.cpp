@@ -28,7 +28,7 @@ constexpr unsigned suspicion_tries = 9;
 constexpr Backoff retry{.first = 250ms, .quick_tries = 5, .longest = 60s};
 // While the order may be waiting, one try a minute through a lossy link would stop it for minutes. So tries
 // go on unprompted, from one hello of the neighbour to the next.
-constexpr Backoff urgent_retry{.first = retry.first, .quick_tries = retry.quick_tries, .longest = 2s};
+constexpr Backoff urgent_retry{.first = retry.first, .quick_tries = retry.quick_tries, .longest = 1s};
 constexpr Duration urgent_for = 60s;
 // A neighbour that is behind in the order is told so this often, unless it answers.
 constexpr unsigned tells_max = 3;

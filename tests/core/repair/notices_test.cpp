@@ -136,6 +136,18 @@ TEST(Notices, VotesSpreadWhenDigestsClashInAQuietMesh) {
     EXPECT_TRUE(mesh.run_until_all(300s, holds_count(2)));
 }
 
+TEST(Notices, TriesThatFailedOnAOneWayLinkDoNotHoldAVoteBack) {
+    for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+        RepairMesh mesh(2, 1, Seed{seed});
+        mesh.set_hello_interval(5s);
+        mesh.set_deaf(1, true);
+        mesh.node(0).notices.post(notice(Topic::promise, 1, 40));
+        mesh.run_for(300s);
+        mesh.set_deaf(1, false);
+        EXPECT_TRUE(mesh.run_until_all(40s, holds_count(1))) << seed;
+    }
+}
+
 TEST(Notices, MinutesOfFailedTriesDoNotHoldAVoteBack) {
     for (std::uint64_t seed = 1; seed <= 20; ++seed) {
         RepairMesh mesh(2, 1, Seed{seed});
@@ -144,7 +156,7 @@ TEST(Notices, MinutesOfFailedTriesDoNotHoldAVoteBack) {
         mesh.node(0).notices.post(notice(Topic::promise, 1, 40));
         mesh.run_for(300s);
         mesh.node(1).refuses_notices = false;
-        EXPECT_TRUE(mesh.run_until_all(40s, holds_count(1))) << seed;
+        EXPECT_TRUE(mesh.run_until_all(20s, holds_count(1))) << seed;
     }
 }
 
