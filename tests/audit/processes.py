@@ -13,6 +13,16 @@ from pathlib import Path
 from .record import Event, Recorder
 
 
+def sync_folder(folder: Path) -> None:
+    """Otherwise a power cut would damage the checker's own copy, and the node would be blamed for the loss."""
+    for path in [*folder.iterdir(), folder]:
+        descriptor = os.open(path, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
+
+
 class Process:
     """One program. It runs unless a fault holds its power off, and faults may overlap."""
 
@@ -101,6 +111,7 @@ class Node(Process):
             self._data.mkdir(parents=True, exist_ok=True)
             shutil.copytree(self._data, copy)
             self.send(signal.SIGCONT)
+        sync_folder(copy)
 
     def replace_disk(self, copy: Path | None) -> None:
         """With the power off, empties the folder or puts an old copy in its place."""
