@@ -133,6 +133,15 @@ std::vector<NodeId> every_fourth_relay() {
 
 TEST(CatchUpStory, AQuarterOfTheFieldRefillsEmptyDisksWithoutHoldingUpTheOrder) {
     Scenario scenario = incident_field();
+    add_load(scenario, nodes(1, 12), 10, 0s, 80s);
+    add_fault(scenario, FaultKind::wipe, every_fourth_relay(), 40s, 45s);
+    const RunReport report = play(scenario, 110s);
+    EXPECT_LE(report.stall, 2);
+    EXPECT_LE(report.accepted.p99, 3);
+}
+
+TEST(CatchUpStory, AQuarterOfTheFieldRefillsEmptyDisksWithLittleAirToSpare) {
+    Scenario scenario = incident_field();
     add_load(scenario, nodes(1, 12), 14, 0s, 90s);
     add_fault(scenario, FaultKind::wipe, every_fourth_relay(), 50s, 55s);
     const RunReport report = play(scenario, 145s);

@@ -144,7 +144,7 @@ TEST(Notices, TriesThatFailedOnAOneWayLinkDoNotHoldAVoteBack) {
         mesh.node(0).notices.post(notice(Topic::promise, 1, 40));
         mesh.run_for(300s);
         mesh.set_deaf(1, false);
-        EXPECT_TRUE(mesh.run_until_all(40s, holds_count(1))) << seed;
+        EXPECT_TRUE(mesh.run_until_all(20s, holds_count(1))) << seed;
     }
 }
 
