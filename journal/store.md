@@ -36,3 +36,10 @@ syncs, to catch only damage that coincides with a power cut.
 The first version rebuilt the file only when a write failed with `SQLITE_CORRUPT`. The damage test then found a single byte after
 which refilling reported success and an entry stayed unreadable; a key out of order does that, and SQLite does not notice it while
 writing. Now a read that finds nothing makes the next write check the file's structure first, at most once in ten minutes.
+
+## Syncing at the start
+
+An audit on real machines put an unsynced copy in place of two nodes' folders, and cut the power 2 s later. Both had served entries from the copy, and came back without them.
+The audit's copy was at fault, but reading the store then showed the same gap in ordinary use: a kill between a commit's write and its sync leaves a commit that SQLite recovers
+from the page cache. The node would deliver it, and a power cut before the next commit would take it back unnoticed. The store now syncs both files and the folder before it opens them.
+A write at each boot would have synced only the write-ahead log, and only after the first reads.

@@ -39,6 +39,18 @@ fs::path usable_folder(const fs::path& folder) {
     return folder;
 }
 
+// A killed process, or a copy of the folder, may have left writes that only the page cache has. They would be
+// read as saved, and a power cut could then take them back. This must come before SQLite opens the files,
+// since closing any descriptor drops the process's locks on them.
+void sync_leftovers(const fs::path& folder) {
+    for (const char* name : {database_name, journal_name}) {
+        if (fs::exists(folder / name)) {
+            File{folder / name, O_RDONLY}.sync();
+        }
+    }
+    sync_folder(folder);
+}
+
 std::optional<Seal> read_seal_copy(const fs::path& path) {
     std::ifstream in{path, std::ios::binary};
     return decode_seal(Bytes{std::istreambuf_iterator<char>{in}, {}});
@@ -58,6 +70,7 @@ Store::Store(const fs::path& folder, MeshId mesh, NodeId node)
         check_owner(*copy);
     }
     if (fs::exists(folder_ / database_name)) {
+        sync_leftovers(folder_);
         try {
             open();
             inspect(copy);

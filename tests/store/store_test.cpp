@@ -18,6 +18,7 @@
 namespace {
 std::atomic<bool> syncs_fail = false;
 std::atomic<int> syncs = 0;
+std::vector<std::filesystem::path>* synced_paths = nullptr;
 }  // namespace
 
 // Stands in for the C library's, so that SQLite's syncs can be counted and made to fail.
@@ -28,6 +29,13 @@ extern "C" int fdatasync(int descriptor) {  // NOLINT(readability-inconsistent-d
         return -1;
     }
     return static_cast<int>(syscall(SYS_fdatasync, descriptor));
+}
+
+extern "C" int fsync(int descriptor) {  // NOLINT(readability-inconsistent-declaration-parameter-name)
+    if (synced_paths != nullptr) {
+        synced_paths->push_back(std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor)));
+    }
+    return static_cast<int>(syscall(SYS_fsync, descriptor));
 }
 
 namespace emberline {
@@ -87,6 +95,22 @@ TEST_F(StoreTest, KeepsRecordsAndEntriesAcrossAKill) {
     EXPECT_EQ(store.recover().records, (Records{{"kept", {2}}, {"empty", {}}}));
     EXPECT_EQ(store.read_entry(5), entry_at(5));
     EXPECT_EQ(store.read_entry(4), std::nullopt);
+}
+
+TEST_F(StoreTest, SyncsWhatAKillLeftUnsyncedBeforeItAnswers) {
+    {
+        Store store = open();
+        store.write(batch_of_entries(1, 1));
+        store.write(batch_of_entries(2, 2));
+        keep_crash_image();
+    }
+    restore_crash_image();
+    std::vector<fs::path> synced;
+    synced_paths = &synced;
+    const Store store = open();
+    synced_paths = nullptr;
+    const fs::path real = fs::canonical(folder);
+    EXPECT_THAT(synced, testing::IsSupersetOf({real / "node.db", real / "node.db-wal", real}));
 }
 
 TEST_F(StoreTest, RefusesAFolderInUseOrOfAnotherOwner) {
