@@ -76,3 +76,8 @@ Sensing the carrier before a request did not change catch-up times either. It st
 A third of the symbols that a refilling node hears are for blocks that it has finished. Some 50 entries at each of 150 rebooted nodes take 5 to 7 s, and now and then 10: the last are nodes whose
 neighbours chose new slots while they were down, and which hear half as much as the rest. A region that holds consoles gets their queued commands first, at the channel's
 limit, and refills only afterwards.
+
+## More slots for short refills
+
+After a quarter of the field restarts, catch-up took 4.3 to 9.4 s on seven seeds. Giving refill every second busy slot, or every one, changed only three of them
+(3.2 to 8.8 s), and quicker hellos gave 4.1 to 6.6 s. Neither brought most seeds under 5 s, and neither was committed.

@@ -36,3 +36,11 @@ Neither was committed. Each was tried on 500 to 1,300 busy seeds of the slowest 
 
 - Dropping no source while rows of the oldest batch still arrive: 31 seeds over a minute, against 24 without.
 - Letting a survey's plea outlive the sender's next report: 14 and 16 over a minute, for 0.5 and 2 s, against 14.
+
+## What is left
+
+A search of 100,000 fresh seeds at 53381fe left one over the limit, 5095979. Its only bridge is a console whose `sinr` links deliver 15 to 20% of its frames, so the
+queue of a console behind it drained at 1.5 commands a second. It was still moving at 180 s.
+
+The slot price was suspected, since a mesh of 15 has no strangers to protect. Scaling it by the share of slots taken within two hops changed nothing on 1,694 `sinr`
+seeds (21 over 40 s either way; 5 over a minute, against 3), and was not committed. More slots for a console that bridges were not tried.
