@@ -36,17 +36,13 @@ void scale(auto& parts, Factor factor) {
     }
 }
 
-std::span<const Term> terms_of(const Combination& combination) {
-    return {combination.terms.data(), combination.terms.size()};
-}
-
 }  // namespace
 
 void Combination::add(Factor factor, const Combination& other) {
     if (factor == 0) {
         return;
     }
-    add_terms(terms, factor, terms_of(other));
+    add_terms(terms, factor, span_of(other.terms));
     symbol.resize(other.symbol.size());
     add_scaled(symbol, factor, other.symbol);
 }
@@ -60,7 +56,7 @@ Combination combine(const ScaledRows& rows) {
     ScratchTerms terms;
     ScratchSymbols symbols;
     for (const auto& [factor, row] : rows) {
-        add_terms(terms, factor, terms_of(*row));
+        add_terms(terms, factor, span_of(row->terms));
         symbols.push_back({factor, row->symbol});
     }
     return {{terms.begin(), terms.end()}, sum_scaled({symbols.data(), symbols.size()})};
@@ -108,7 +104,7 @@ std::optional<Column> Decoder::add(std::span<const Term> terms, ByteView symbol,
         }
         used.push_back({term.factor, row->second.symbol});
         if (!row->second.is_solved()) {
-            add_terms(rest, term.factor, terms_of(row->second));
+            add_terms(rest, term.factor, span_of(row->second.terms));
             add_terms(rest, 1, {&term, 1});  // cancels the row's pivot
         }
     }

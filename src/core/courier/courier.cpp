@@ -43,12 +43,6 @@ Slot slots_in(Duration span) {
     return span / stamp_tick;
 }
 
-template <class Index>
-std::optional<Index> place_in(const std::vector<NodeId>& nodes, NodeId node) {
-    const auto found = std::ranges::find(nodes, node);
-    return found == nodes.end() ? std::nullopt : std::optional{static_cast<Index>(found - nodes.begin())};
-}
-
 }  // namespace
 
 Courier::Courier(const TransportContext& context, const Neighbours& neighbours, const Stock& stock,
@@ -67,8 +61,8 @@ Courier::Courier(const TransportContext& context, const Neighbours& neighbours, 
 }
 
 void Courier::on_view_change() {
-    lane_ = place_in<Lane>(order_.lineup().lanes, self_);
-    seat_ = place_in<Seat>(order_.lineup().seats, self_);
+    lane_ = order_.lineup().lane_of(self_);
+    seat_ = order_.lineup().seat_of(self_);
     clock_sent_ = 0;
     opened_ = {};
     vote_.reset();

@@ -121,8 +121,8 @@ bool Routes::refresh() {
         // Distances to a lost voter count up slowly, in the hellos that are due anyway.
         is_news = is_news || announced - now > news_frames + news_share * now;
     }
-    if (const auto own = std::ranges::find(seats, neighbours_.self()); own != seats.end()) {
-        ways_[own - seats.begin()].remoteness = own_remoteness(way_to(announced_, *own).remoteness);
+    if (const auto own = order_.lineup().seat_of(neighbours_.self())) {
+        ways_[*own].remoteness = own_remoteness(way_to(announced_, seats[*own]).remoteness);
     }
     return is_news || (hub() && hub() != announced_hub_);
 }

@@ -36,7 +36,7 @@ void Calls::hear_forwarder(Slot slot, Tally theirs, Tally mine) {
 std::optional<Batch> Calls::withheld(Slot slot) const {
     const bool stands = forwarders_.heard - forwarders_.content > unanswered_slots_max;
     const bool is_fresh = slot - forwarders_.heard <= unanswered_slots_max;
-    return stands && is_fresh ? std::optional{batch_of(forwarders_.holding.through + 1)} : std::nullopt;
+    return stands && is_fresh ? std::optional{first_batch_past(forwarders_.holding)} : std::nullopt;
 }
 
 void Calls::plan(Slot slot, std::size_t rivals, std::size_t rivals_max) {

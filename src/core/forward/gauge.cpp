@@ -98,7 +98,7 @@ Load Gauge::load(Instant now) const {
     return {.in_service = pieces_ >= in_service_pieces,
             .heavy = is_loaded(now),
             .sparse = tempo_.steady_rate(now) < sparse_rate,
-            .originates = std::ranges::count(order_.lineup().seats, neighbours_.self()) > 0,
+            .originates = order_.lineup().seat_of(neighbours_.self()).has_value(),
             .slots_needed = slots_needed(now),
             .starved = is_starved(now),
             .hunger =

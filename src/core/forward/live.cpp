@@ -72,8 +72,8 @@ void Live::flood(Instant now, const Parcel& parcel) {
 
 // Past the last lane, if this node is no source.
 Lane Live::own_lane() const {
-    const auto& lanes = order_.lineup().lanes;
-    return std::ranges::find(lanes, neighbours_.self()) - lanes.begin();
+    const Lineup& lineup = order_.lineup();
+    return lineup.lane_of(neighbours_.self()).value_or(lineup.lanes.size());
 }
 
 void Live::admit(Instant now, Slot slot) {

@@ -108,7 +108,7 @@ std::optional<Live::Intent> Live::intent(Instant now, Slot slot, bool forwarder)
                                  .heavy = heavy,
                                  .slot = slot,
                                  .frontier = order_.marks().frontier,
-                                 .first_open = batch_of(order_.marks().holding.through + 1)};
+                                 .first_open = first_batch_past(order_.marks().holding)};
     const Offer offer = beliefs_.best_offer(now, neighbours_, stock_, stance, random_);
     if (const auto call = unheard(now, slot)) {
         plan_call(slot, *call);
@@ -126,7 +126,7 @@ std::optional<Live::Intent> Live::intent(Instant now, Slot slot, bool forwarder)
         .price_min = gauge_.price_min(now),
         .newest_parcel = stock_.newest_stamp(),
         .forwarder = forwarder,
-        .has_own_marks = console_ || std::ranges::count(order_.lineup().seats, neighbours_.self()) > 0,
+        .has_own_marks = console_ || order_.lineup().seat_of(neighbours_.self()).has_value(),
         .in_rounds = in_rounds_,
         .announces = courier_.is_announcing(slot),
         .stuck = shortfall_.is_stuck(now)};

@@ -33,7 +33,7 @@ bool Live::hear(Instant now, Incoming& frame) {
         count_pieces(now, 1, false);
         shortfall_.note_progress();
         const bool is_oldest =
-            PieceName::of(terms.front().column).batch <= batch_of(order_.marks().holding.through + 1);
+            PieceName::of(terms.front().column).batch <= first_batch_past(order_.marks().holding);
         // Under heavy load a leap to a checkpoint costs far more than waiting to be served.
         progressed_ = is_oldest || gauge_.is_heavy() || neighbours_.spills();
     }
@@ -79,7 +79,7 @@ void Live::hear_standing(Instant now, const Incoming& frame, const Report& repor
     }
     // More than a batch ahead, so it is no part of the same pocket.
     if (shortfall_.behind_for(now) > unserved_time &&
-        report.first_open() > batch_of(order_.marks().holding.through + 1) + 1) {
+        report.first_open() > first_batch_past(order_.marks().holding) + 1) {
         neighbours_.note_supplier(frame.heard.index);
     }
     if (const std::size_t lane = console_ ? own_lane() : consoles_max; lane < marks.sources.size()) {

@@ -43,7 +43,7 @@ void Shortfall::Lag::see(Instant now, std::uint64_t theirs, std::uint64_t mine) 
 
 void Shortfall::hear_report(Instant now, const Report& theirs, const Stock& stock, const Marks& marks) {
     for (const auto& [batch, rank, outline] : theirs.ranks) {
-        if (batch >= batch_of(marks.holding.through + 1)) {
+        if (batch >= first_batch_past(marks.holding)) {
             ranks_[batch].see(now, rank, stock.rank(batch));
         }
     }
@@ -62,7 +62,7 @@ void Shortfall::hear_report(Instant now, const Report& theirs, const Stock& stoc
 void Shortfall::update(Instant now, const Stock& stock, const Marks& marks, std::uint64_t backlog,
                        bool forwarder) {
     constexpr std::size_t batches_max = 64;  // reached only by a node that is stuck far behind
-    ranks_.erase(ranks_.begin(), ranks_.lower_bound(batch_of(marks.holding.through + 1)));
+    ranks_.erase(ranks_.begin(), ranks_.lower_bound(first_batch_past(marks.holding)));
     while (ranks_.size() > batches_max) {
         ranks_.erase(ranks_.begin());
     }

@@ -4,8 +4,6 @@
 
 namespace emberline::ordering {
 
-namespace {}
-
 void Ledger::count(const Parcel& parcel) {
     Frontier::LaneEnd& end = frontier.lanes[parcel.lane];
     ++end.count;

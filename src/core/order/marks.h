@@ -1,6 +1,9 @@
 // The small, fast-changing numbers that ride on other traffic. All merge by maximum.
 #pragma once
 
+#include <algorithm>
+#include <optional>
+
 #include "core/base/types.h"
 
 namespace emberline {
@@ -20,6 +23,12 @@ struct Tally {
     bool operator==(const Tally&) const = default;
 };
 
+template <class Index>
+std::optional<Index> place_in(const std::vector<NodeId>& nodes, NodeId node) {
+    const auto found = std::ranges::find(nodes, node);
+    return found == nodes.end() ? std::nullopt : std::optional{static_cast<Index>(found - nodes.begin())};
+}
+
 // The part of the newest decided view that a transport needs.
 struct Lineup {
     ViewNumber number = 0;
@@ -27,6 +36,9 @@ struct Lineup {
     std::vector<NodeId> lanes;        // each lane's console, or no_node; the last is in use
     std::vector<NodeId> seats;        // the voters
     std::uint32_t lanes_changed = 0;  // a bit for each lane that lost or gained a source at `start`
+
+    [[nodiscard]] std::optional<Lane> lane_of(NodeId node) const { return place_in<Lane>(lanes, node); }
+    [[nodiscard]] std::optional<Seat> seat_of(NodeId node) const { return place_in<Seat>(seats, node); }
 };
 
 // What a node knows, and may publish, in its newest decided view.

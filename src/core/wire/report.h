@@ -10,6 +10,11 @@
 
 namespace emberline {
 
+// The first batch that a tally does not cover whole.
+[[nodiscard]] inline Batch first_batch_past(Tally tally) {
+    return batch_of(tally.through + 1);
+}
+
 struct BatchRank {
     Batch batch = 0;
     int rank = 0;
@@ -36,7 +41,7 @@ struct Report {
     // plea the list is longer, and shows them all in turn. Without, the batches passed over look solved.
     std::optional<Batch> survey;
 
-    [[nodiscard]] Batch first_open() const { return batch_of(holding.through + 1); }
+    [[nodiscard]] Batch first_open() const { return first_batch_past(holding); }
     [[nodiscard]] Batch first_listed() const { return survey.value_or(first_open()); }
     [[nodiscard]] bool is_pleading_survey() const { return survey && plea > 0; }
     [[nodiscard]] bool is_full() const {
