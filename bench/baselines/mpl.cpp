@@ -3,12 +3,12 @@
 #include <utility>
 #include <variant>
 
-#include "baselines/envelope.h"
-#include "baselines/mark_riders.h"
-#include "baselines/message_set.h"
+#include "baselines/frame_cipher.h"
+#include "baselines/packet_set.h"
 #include "baselines/stamp_codec.h"
+#include "baselines/watermark_riders.h"
 #include "core/base/deadline.h"
-#include "core/repair/repair.h"
+#include "core/transport/sync/repair.h"
 
 namespace emberline::baseline {
 
@@ -29,17 +29,17 @@ constexpr Duration neighbour_lifetime = 60s;
 
 constexpr unsigned kind_bits = 2;
 constexpr unsigned time_order = 16;
-constexpr unsigned frontier_order = 10;
+constexpr unsigned commit_point_order = 10;
 constexpr unsigned digest_bits = 8;
 
 struct Summary {};
-struct RepairMessage {
+struct RepairPacket {
     Bytes bytes;
     Purpose purpose{};
 };
 // A frame's kind on air is its index here.
-using Cargo = std::variant<MessageId, Summary, RepairMessage>;
-enum class Kind : std::uint8_t { message, summary, repair };
+using Cargo = std::variant<PacketId, Summary, RepairPacket>;
+enum class Kind : std::uint8_t { packet, summary, repair };
 
 class Mpl final : public Transport {
 public:
@@ -47,8 +47,8 @@ public:
         : settings_(settings),
           order_(context.order),
           random_(Random(context.seed).split()),
-          envelope_(context.config, random_.split()),
-          messages_(context.order, settings.data, random_.split()),
+          frame_cipher_(context.config, random_.split()),
+          packets_(context.order, settings.data, random_.split()),
           riders_(context.order),
           repair_(context),
           control_(settings.control),
@@ -60,13 +60,13 @@ public:
     }
 
     void on_frame(Instant now, const Reception& reception) override {
-        const std::optional<NodeId> sender = envelope_.open(reception.frame, body_);
+        const std::optional<NodeId> sender = frame_cipher_.open(reception.frame, body_);
         if (sender && hear(now, *sender, reception.started)) {
             ++status_.frames_received;
             status_.last_heard = neighbours_[*sender] = now;
         } else {
-            ++(Envelope::is_other_format(reception.frame) ? status_.frames_other_format
-                                                          : status_.frames_rejected);
+            ++(FrameCipher::is_other_format(reception.frame) ? status_.frames_other_format
+                                                             : status_.frames_rejected);
         }
         on_change(now);
     }
@@ -74,10 +74,10 @@ public:
     void on_noise(Instant /*now*/, Noise /*noise*/) override {}
 
     void on_send_skipped(Instant now) override {
-        if (const auto* id = std::get_if<MessageId>(&last_cargo_)) {
-            messages_.requeue(*id);
-        } else if (auto* message = std::get_if<RepairMessage>(&last_cargo_)) {
-            repair_retry_ = std::move(*message);
+        if (const auto* id = std::get_if<PacketId>(&last_cargo_)) {
+            packets_.requeue(*id);
+        } else if (auto* packet = std::get_if<RepairPacket>(&last_cargo_)) {
+            repair_retry_ = std::move(*packet);
         } else {
             summary_queued_ = true;
         }
@@ -86,13 +86,13 @@ public:
     }
 
     void on_change(Instant now) override {
-        keep_time_with(now, order_.marks().holding.through);
+        keep_time_with(now, order_.watermarks().holding.through);
         order_.settle(now, mesh_time(now));
         if (is_due(now, admission_time())) {
             order_.stamp_one(now);
             stamped_at_ = now;
         }
-        if (messages_.refresh(now)) {
+        if (packets_.refresh(now)) {
             control_.reset(now, random_);
         }
         plan_repair(now);
@@ -100,7 +100,7 @@ public:
     }
 
     std::optional<Send> on_timer(Instant now) override {
-        messages_.advance(now);
+        packets_.advance(now);
         summary_queued_ |= control_.advance(now, random_);
         on_change(now);
         if (!is_due(now, sense_at_)) {
@@ -118,7 +118,7 @@ public:
     }
 
     [[nodiscard]] std::optional<Instant> next_deadline() const override {
-        return earliest({sense_at_ ? sense_at_ : repair_at_, messages_.deadline(), control_.deadline(),
+        return earliest({sense_at_ ? sense_at_ : repair_at_, packets_.deadline(), control_.deadline(),
                          repair_.next_deadline(), admission_time()});
     }
 
@@ -162,7 +162,7 @@ private:
 
     void contend(Instant now) {
         if (!sense_at_ &&
-            (messages_.has_queued() || summary_queued_ || repair_retry_ || is_due(now, repair_at_))) {
+            (packets_.has_queued() || summary_queued_ || repair_retry_ || is_due(now, repair_at_))) {
             sense_at_ = std::max(now, radio_free_at_) + random_.between({}, backoff_max);
         }
     }
@@ -174,87 +174,87 @@ private:
         if (is_due(now, repair_at_)) {
             repair_at_.reset();
             repaired_at_ = now;
-            BitWriter message;
-            const Purpose purpose = repair_.compose(now, message);
-            return RepairMessage{std::move(message).take(), purpose};
+            BitWriter packet;
+            const Purpose purpose = repair_.compose(now, packet);
+            return RepairPacket{std::move(packet).take(), purpose};
         }
         if (std::exchange(summary_queued_, false) && !control_.is_suppressed()) {
             return Summary{};
         }
-        return messages_.take_queued();
+        return packets_.take_queued();
     }
 
     Send compose(Instant at) {
         const Stamp time = mesh_time(at);
-        const Standing standing = repair_.standing();
+        const PeerSummary summary = repair_.summary();
         BitWriter out;
         out.bits(last_cargo_.index(), kind_bits);
         out.number(static_cast<std::uint64_t>(time), time_order);
-        out.number(standing.view);
-        out.number(standing.frontier_parcels, frontier_order);
-        out.bits(standing.notices, digest_bits);
+        out.number(summary.view);
+        out.number(summary.committed_messages, commit_point_order);
+        out.bits(summary.notices, digest_bits);
 
-        Purpose purpose = Purpose::marks;
-        if (const auto* id = std::get_if<MessageId>(&last_cargo_)) {
-            messages_.write_message(out, *id, time);
+        Purpose purpose = Purpose::watermarks;
+        if (const auto* id = std::get_if<PacketId>(&last_cargo_)) {
+            packets_.write_packet(out, *id, time);
             purpose = Purpose::data;
-        } else if (const auto* message = std::get_if<RepairMessage>(&last_cargo_)) {
-            out.raw(message->bytes);
-            purpose = message->purpose;
+        } else if (const auto* packet = std::get_if<RepairPacket>(&last_cargo_)) {
+            out.raw(packet->bytes);
+            purpose = packet->purpose;
         } else {
-            messages_.write_summary(out, time);
+            packets_.write_summary(out, time);
         }
-        if (!std::holds_alternative<RepairMessage>(last_cargo_)) {
-            riders_.write(out, time, Envelope::body_bytes_max * 8 - out.bit_count());
+        if (!std::holds_alternative<RepairPacket>(last_cargo_)) {
+            riders_.write(out, time, FrameCipher::body_bytes_max * 8 - out.bit_count());
         }
-        return {{at, envelope_.seal(out.bytes()), true}, purpose};
+        return {{at, frame_cipher_.seal(out.bytes()), true}, purpose};
     }
 
     bool hear(Instant now, NodeId sender, Instant started) {
         BitReader in(body_);
         const auto kind = static_cast<Kind>(in.bits(kind_bits));
         const auto time = static_cast<Stamp>(in.number_up_to(stamp_max, time_order));
-        const Standing theirs{
+        const PeerSummary theirs{
             static_cast<ViewNumber>(in.number_up_to(std::numeric_limits<ViewNumber>::max())),
-            in.number(frontier_order), static_cast<std::uint8_t>(in.bits(digest_bits))};
+            in.number(commit_point_order), static_cast<std::uint8_t>(in.bits(digest_bits))};
         if (!in.ok() || kind > Kind::repair) {
             return false;
         }
         keep_time_with(started, time);
-        repair_.hear_standing(now, sender, theirs);
+        repair_.hear_summary(now, sender, theirs);
         if (kind == Kind::repair) {
-            BitReader message(in.rest());
-            return repair_.hear(now, sender, message);
+            BitReader packet(in.rest());
+            return repair_.hear(now, sender, packet);
         }
-        if (theirs.view != order_.lineup().number) {
+        if (theirs.view != order_.membership().number) {
             return true;
         }
-        if (kind == Kind::message) {
-            hear_message(now, in, time);
+        if (kind == Kind::packet) {
+            hear_packet(now, in, time);
         } else {
             hear_summary(now, in, time, theirs);
         }
         return in.ok();
     }
 
-    void hear_message(Instant now, BitReader& in, Stamp time) {
-        if (messages_.hear_message(now, in, time)) {
+    void hear_packet(Instant now, BitReader& in, Stamp time) {
+        if (packets_.hear_packet(now, in, time)) {
             control_.reset(now, random_);
             repair_.on_live_progress(now);
         }
-        riders_.hear(in, time, messages_.newest());
+        riders_.hear(in, time, packets_.newest());
     }
 
-    void hear_summary(Instant now, BitReader& in, Stamp time, const Standing& theirs) {
-        const bool messages_differ = messages_.hear_summary(now, in, time);
-        const bool marks_differ = riders_.hear(in, time, messages_.newest());
+    void hear_summary(Instant now, BitReader& in, Stamp time, const PeerSummary& theirs) {
+        const bool packets_differ = packets_.hear_summary(now, in, time);
+        const bool watermarks_differ = riders_.hear(in, time, packets_.newest());
         const bool settled =
-            order_.backlog() == 0 && theirs.frontier_parcels == order_.marks().frontier.parcels;
-        if (!messages_differ && (settled || !marks_differ)) {
+            order_.backlog() == 0 && theirs.committed_messages == order_.watermarks().commit_point.messages;
+        if (!packets_differ && (settled || !watermarks_differ)) {
             control_.hear_agreement();
         }
-        // Marks have no message of their own, so summaries stay frequent while anyone waits for them.
-        if (messages_differ || !settled) {
+        // Watermarks have no packet of their own, so summaries stay frequent while anyone waits for them.
+        if (packets_differ || !settled) {
             control_.reset(now, random_);
         }
     }
@@ -262,9 +262,9 @@ private:
     MplSettings settings_;
     OrderFeed& order_;
     Random random_;
-    Envelope envelope_;
-    MessageSet messages_;
-    MarkRiders riders_;
+    FrameCipher frame_cipher_;
+    PacketSet packets_;
+    WatermarkRiders riders_;
     Repair repair_;
     Trickle control_;
 
@@ -276,7 +276,7 @@ private:
     std::optional<Instant> repair_at_;
     Urgency urgency_ = Urgency::none;
     bool summary_queued_ = false;
-    std::optional<RepairMessage> repair_retry_;
+    std::optional<RepairPacket> repair_retry_;
     Cargo last_cargo_;
 
     Bytes body_;

@@ -6,7 +6,7 @@
 
 #include "cli/frame/command.h"
 #include "core/base/require.h"
-#include "core/log/ledger.h"
+#include "core/log/log.h"
 #include "core/log/recovery.h"
 #include "core/node.h"
 #include "store/store.h"
@@ -35,8 +35,8 @@ double milliseconds_since(Clock::time_point start) {
     return std::chrono::duration<double, std::milli>(Clock::now() - start).count();
 }
 
-void save(Ledger& ledger, WriteQueue& writes, Store& store) {
-    for (ledger.step(); const std::optional<WriteBatch> batch = writes.take_batch(); ledger.step()) {
+void save(Log& log, WriteQueue& writes, Store& store) {
+    for (log.step(); const std::optional<WriteBatch> batch = writes.take_batch(); log.step()) {
         store.write(*batch);
         writes.on_durable(batch->id);
     }
@@ -47,19 +47,19 @@ ExitCode fill(const Options& options, Output& output) {
     Store store{options.folder, config.mesh, config.id};
     Recovered recovered = store.recover();
     WriteQueue writes;
-    Ledger ledger{recover_log(config, recovered, store, writes), store, writes};
+    Log log{recover_log(config, recovered, store, writes), store, writes};
     Random random{Seed{1}};
-    for (LogIndex index = ledger.tip().index + 1; index <= options.entries; ++index) {
-        Parcel parcel{.stamp = static_cast<Stamp>(index) * stamps_per_entry, .body = Bytes(payload_bytes)};
-        std::ranges::generate(parcel.body, [&] { return static_cast<std::uint8_t>(random.next()); });
-        ledger.append(NodeId{1}, parcel);
+    for (LogIndex index = log.tip().index + 1; index <= options.entries; ++index) {
+        Message message{.stamp = static_cast<Stamp>(index) * stamps_per_entry, .body = Bytes(payload_bytes)};
+        std::ranges::generate(message.body, [&] { return static_cast<std::uint8_t>(random.next()); });
+        log.append(NodeId{1}, message);
         if (index % entries_per_write == 0) {
-            save(ledger, writes, store);
+            save(log, writes, store);
             output.progress(static_cast<double>(index) / static_cast<double>(options.entries), "writing");
         }
     }
-    save(ledger, writes, store);
-    output.result({{"entries", ledger.delivered()}}, fmt::format("{} entries.", ledger.delivered()));
+    save(log, writes, store);
+    output.result({{"entries", log.delivered()}}, fmt::format("{} entries.", log.delivered()));
     return ExitCode::ok;
 }
 

@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "core/transport.h"
+#include "core/transport/transport.h"
 
 namespace emberline {
 

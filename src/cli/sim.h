@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cli/frame/command.h"
-#include "core/transport.h"
+#include "core/transport/transport.h"
 
 namespace emberline {
 

@@ -8,7 +8,7 @@
 #include "core/log/entry.h"
 #include "core/port/disk.h"
 #include "core/status.h"
-#include "core/transport.h"
+#include "core/transport/transport.h"
 
 namespace emberline {
 

@@ -15,7 +15,7 @@ public:
     Parts(NodeConfig config, Recovered recovered, const LogReader& reader, Random random, Instant now,
           const TransportFactory& transport);
 
-    [[nodiscard]] const Bulletin& bulletin() const override { return bulletin_; }
+    [[nodiscard]] const GossipStore& gossip_store() const override { return gossip_store_; }
     void hear_notice(Instant now, const Notice& notice) override;
 
 private:
@@ -26,7 +26,7 @@ private:
     // Ends every event of the transport's. One that brings no news gets no further than these comparisons.
     void follow_up(Instant now) {
         latest_ = now;
-        if (order_.step(now) || ledger_.needs_step()) {
+        if (order_.step(now) || log_.needs_step()) {
             spread_changes(now);
         }
         if (now >= next_look_) {
@@ -51,8 +51,8 @@ private:
     NodeConfig config_;
     BootId boot_;
     WriteQueue writes_;
-    Ledger ledger_;
-    Bulletin bulletin_;
+    Log log_;
+    GossipStore gossip_store_;
     ReceiptBoard receipt_board_;
     ReceiptWriter receipt_writer_;
     // Every event touches these, so they lie together: a simulator meets each node with a cold cache.

@@ -75,11 +75,11 @@ std::optional<PauseReport> find_pause(Instant now, const NodeStatus& status, con
     return std::nullopt;
 }
 
-std::vector<std::string> find_alarms(const NodeStatus& status, const Ledger& ledger, const OrderStatus& order,
+std::vector<std::string> find_alarms(const NodeStatus& status, const Log& log, const OrderStatus& order,
                                      const Troubles& troubles) {
     std::vector<std::string> alarms;
-    if (ledger.state().fork) {
-        alarms.push_back(describe_fork(*ledger.state().fork));
+    if (log.state().fork) {
+        alarms.push_back(describe_fork(*log.state().fork));
     }
     if (troubles.disk) {
         alarms.push_back(describe_disk(*troubles.disk));
@@ -92,13 +92,13 @@ std::vector<std::string> find_alarms(const NodeStatus& status, const Ledger& led
             "Records on this console's disk were damaged, so it may have forgotten commands "
             "that it had queued. Look for them in the log before sending them again.");
     }
-    if (const std::uint64_t damaged = ledger.shelf().entries_damaged(); damaged > 0) {
+    if (const std::uint64_t damaged = log.entry_store().entries_damaged(); damaged > 0) {
         alarms.push_back(
             fmt::format("The disk has lost {} of the log's entries since this node started. They "
                         "are refilled from its neighbours.",
                         damaged));
     }
-    if (ledger.filler().has_rejected_copy()) {
+    if (log.filler().has_rejected_copy()) {
         alarms.emplace_back(
             "The copy of the log on this disk does not match the mesh's. It was set aside, "
             "and the log is refilled from the neighbours.");
@@ -122,16 +122,16 @@ std::string summarise(const NodeStatus& status) {
 
 }  // namespace
 
-NodeStatus describe_node(Instant now, NodeId self, const Ledger& ledger, const OrderStatus& order,
+NodeStatus describe_node(Instant now, NodeId self, const Log& log, const OrderStatus& order,
                          const TransportStatus& transport, const Troubles& troubles) {
     const bool is_whole_mesh = order.voters == std::vector{self};
     NodeStatus status{
-        .first_index = ledger.first_index(),
-        .delivered = ledger.delivered(),
+        .first_index = log.first_index(),
+        .delivered = log.delivered(),
         .view = order.view,
         .voter = order.voter,
         .source = order.admission == SourceState::admitted || order.admission == SourceState::signing_off,
-        .halted = ledger.is_halted(),
+        .halted = log.is_halted(),
         .transport = transport,
         .cut_off = order.cut_off || (transport.neighbours == 0 && !is_whole_mesh),
         .disk_failing = troubles.disk.has_value(),
@@ -139,12 +139,12 @@ NodeStatus describe_node(Instant now, NodeId self, const Ledger& ledger, const O
         .voters_missing = order.voters_lost,
         .voters_to_spare = order.voters_to_spare,
         .sources = order.sources,
-        .tip = ledger.tip(),
-        .entries_missing = ledger.state().gaps.entries(),
-        .entries_refilled = ledger.filler().entries_refilled(),
+        .tip = log.tip(),
+        .entries_missing = log.state().gaps.entries(),
+        .entries_refilled = log.filler().entries_refilled(),
     };
-    status.pause = find_pause(now, status, ledger.state(), order, troubles);
-    status.alarms = find_alarms(status, ledger, order, troubles);
+    status.pause = find_pause(now, status, log.state(), order, troubles);
+    status.alarms = find_alarms(status, log, order, troubles);
     status.summary = summarise(status);
     return status;
 }

@@ -1,7 +1,7 @@
 // Puts what a node's parts know into a NodeStatus.
 #pragma once
 
-#include "core/log/ledger.h"
+#include "core/log/log.h"
 #include "core/order/order_status.h"
 #include "core/status.h"
 
@@ -23,8 +23,7 @@ struct Troubles {
 };
 
 // Everything but the figures of a console's queue.
-[[nodiscard]] NodeStatus describe_node(Instant now, NodeId self, const Ledger& ledger,
-                                       const OrderStatus& order, const TransportStatus& transport,
-                                       const Troubles& troubles);
+[[nodiscard]] NodeStatus describe_node(Instant now, NodeId self, const Log& log, const OrderStatus& order,
+                                       const TransportStatus& transport, const Troubles& troubles);
 
 }  // namespace emberline

@@ -4,7 +4,7 @@
 
 #include <memory>
 
-#include "core/transport.h"
+#include "core/transport/transport.h"
 #include "radio/node_clock.h"
 #include "radio/station.h"
 

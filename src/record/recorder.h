@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <memory>
 
-#include "core/transport.h"
+#include "core/transport/transport.h"
 #include "record/report.h"
 #include "scenario/scenario.h"
 

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
+#include "airlink/link/datagram_cipher.h"
 #include "airlink/link/endpoint.h"
-#include "airlink/link/envelope.h"
 #include "airlink/link/messages.h"
 #include "core/base/require.h"
 
@@ -12,13 +12,13 @@ constexpr MeshKey key{1, 2, 3};
 constexpr std::uint64_t widest = std::numeric_limits<std::uint64_t>::max();
 constexpr Instant farthest = Instant::min();
 
-TEST(Envelope, OpensOnlyWhatTheOtherEndSealedUnderTheKey) {
-    Envelope medium{key, LinkEnd::medium};
+TEST(DatagramCipher, OpensOnlyWhatTheOtherEndSealedUnderTheKey) {
+    DatagramCipher medium{key, LinkEnd::medium};
     const Bytes message{7, 8, 9};
-    const Bytes datagram = Envelope{key, LinkEnd::peer}.seal(message);
+    const Bytes datagram = DatagramCipher{key, LinkEnd::peer}.seal(message);
     EXPECT_TRUE(std::ranges::equal(medium.open(datagram).value(), message));
 
-    EXPECT_FALSE(medium.open(Envelope{MeshKey{4}, LinkEnd::peer}.seal(message)));
+    EXPECT_FALSE(medium.open(DatagramCipher{MeshKey{4}, LinkEnd::peer}.seal(message)));
     EXPECT_FALSE(medium.open(medium.seal(message)));
     for (std::size_t place = 0; place < datagram.size(); ++place) {
         Bytes altered = datagram;
@@ -37,7 +37,7 @@ TEST(Messages, TheLargestFitOneDatagramAndComeBackWhole) {
         const Bytes bytes =
             encode(PeerMessage{first_runner_peer, widest, widest, Join{widest, forever}, widest, answer});
         EXPECT_EQ(encode(decode_peer_message(bytes).value()), bytes);
-        EXPECT_LE(Envelope(key, LinkEnd::peer).seal(bytes).size(), datagram_bytes_max);
+        EXPECT_LE(DatagramCipher(key, LinkEnd::peer).seal(bytes).size(), datagram_bytes_max);
     }
     for (const RadioEvent& event :
          std::initializer_list<RadioEvent>{Noise{farthest, farthest}, HeardFrame{farthest, -1, Bytes(1)},
@@ -45,7 +45,7 @@ TEST(Messages, TheLargestFitOneDatagramAndComeBackWhole) {
         const Bytes bytes = encode(Turn{widest, widest, farthest, forever,
                                         std::vector(turn_event_bytes_max / event_bytes(event), event)});
         EXPECT_EQ(encode(decode_medium_message(bytes).value()), bytes);
-        EXPECT_LE(Envelope(key, LinkEnd::medium).seal(bytes).size(), datagram_bytes_max);
+        EXPECT_LE(DatagramCipher(key, LinkEnd::medium).seal(bytes).size(), datagram_bytes_max);
     }
 }
 

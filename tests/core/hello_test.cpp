@@ -2,29 +2,29 @@
 
 #include <gtest/gtest.h>
 
-#include "core/repair/fake_node.h"
+#include "core/transport/sync/fake_node.h"
 #include "core/wire/frame_head.h"
 
 namespace emberline {
 namespace {
 
-Duty random_duty(Random& random) {
-    Duty duty{.forwarder = random.chance(0.5)};
+Schedule random_schedule(Random& random) {
+    Schedule schedule{.forwarder = random.chance(0.5)};
     for (auto left = random.below(cycle_slots / 2 + 1); left > 0; --left) {
-        duty.slots |= SlotSet{1} << random.below(cycle_slots);
+        schedule.slots |= SlotSet{1} << random.below(cycle_slots);
     }
-    return duty;
+    return schedule;
 }
 
 Hello random_hello(Random& random) {
-    Hello hello{.duty = random_duty(random),
+    Hello hello{.schedule = random_schedule(random),
                 .mobile = random.chance(0.5),
                 .crowded = random.chance(0.5),
                 .hunger = static_cast<int>(random.below(hunger_max + 1))};
     hello.links.resize(random.below(neighbours_max + 1));
     for (Link& link : hello.links) {
         link = {.from = static_cast<NodeId>(1 + random.below(65535)),
-                .duty = random_duty(random),
+                .schedule = random_schedule(random),
                 .signal_db = 30 * static_cast<float>(random.fraction()),
                 .quality = static_cast<float>(random.fraction()),
                 .mutual = random.chance(0.5),
@@ -34,8 +34,8 @@ Hello random_hello(Random& random) {
 }
 
 void expect_alike(const Link& read, const Link& written) {
-    EXPECT_EQ(std::tie(read.from, read.duty, read.mutual, read.common),
-              std::tie(written.from, written.duty, written.mutual, written.common));
+    EXPECT_EQ(std::tie(read.from, read.schedule, read.mutual, read.common),
+              std::tie(written.from, written.schedule, written.mutual, written.common));
     EXPECT_NEAR(read.signal_db, written.signal_db, 1.01);
     EXPECT_NEAR(read.quality, written.quality, 0.034);
 }
@@ -52,8 +52,8 @@ TEST(Hello, ItKeepsToItsRoomAndSaysWhenLinksWereLeftOut) {
         BitReader in{out.bytes()};
         const Hello read = read_hello(in);
         ASSERT_TRUE(in.ok());
-        EXPECT_EQ(std::tie(read.duty, read.mobile, read.crowded, read.hunger),
-                  std::tie(hello.duty, hello.mobile, hello.crowded, hello.hunger));
+        EXPECT_EQ(std::tie(read.schedule, read.mobile, read.crowded, read.hunger),
+                  std::tie(hello.schedule, hello.mobile, hello.crowded, hello.hunger));
         EXPECT_EQ(read.cut_short, read.links.size() < hello.links.size());
         for (std::size_t index = 0; index < read.links.size(); ++index) {
             expect_alike(read.links[index], hello.links.at(index));

@@ -7,7 +7,7 @@
 #include "core/base/require.h"
 #include "core/node.h"
 #include "core/support/memory_disk.h"
-#include "core/wire/envelope.h"
+#include "core/wire/frame_cipher.h"
 
 namespace emberline {
 namespace {
@@ -52,7 +52,8 @@ public:
             now_ = std::max(now_ + 1us, std::min(deadline(due), next_command));
             if (now_ >= next_command) {
                 next_command += command_gap;
-                hosts_.front().node.submit(now_, {.payload = Bytes(1 + random_.below(2 * piece_bytes), 7)});
+                hosts_.front().node.submit(now_,
+                                           {.payload = Bytes(1 + random_.below(2 * fragment_bytes), 7)});
                 finish_event(hosts_.front());
             }
             due.node.on_timer(now_);
@@ -103,13 +104,13 @@ private:
         }
         spared_ = input_.bits(4);
         Bytes body;
-        if (input_.bits(3) == 0 || !envelope_.open(frame, label, body)) {
+        if (input_.bits(3) == 0 || !frame_cipher_.open(frame, label, body)) {
             overwrite(frame, frame_bytes_max);
             return frame;
         }
         lied_ = true;
         overwrite(body, body_bytes_max(label.origin, label.form));
-        return envelope_.seal(label.origin, label.form, body);
+        return frame_cipher_.seal(label.origin, label.form, body);
     }
 
     void overwrite(Bytes& bytes, std::size_t bytes_max) {
@@ -124,7 +125,7 @@ private:
 
     BitReader input_;
     std::uint64_t spared_;  // frames to leave alone before the next is spoilt
-    Envelope envelope_{key};
+    FrameCipher frame_cipher_{key};
     Random random_{Seed{1}};
     Instant now_;
     std::deque<Host> hosts_;

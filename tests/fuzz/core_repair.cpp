@@ -1,7 +1,7 @@
-// Whatever messages repair hears, it keeps its bounds, and all that it says is well formed.
+// Whatever packets repair hears, it keeps its bounds, and all that it says is well formed.
 #include "core/base/require.h"
-#include "core/repair/fake_node.h"
-#include "core/repair/repair.h"
+#include "core/transport/sync/fake_node.h"
+#include "core/transport/sync/repair.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
     using namespace emberline;
@@ -21,12 +21,12 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     while (input.bits_left() > 0) {
         now += stamp_tick * static_cast<Duration::rep>(input.bits(8));
         const auto neighbour = static_cast<NodeId>(input.bits(7));
-        Standing standing = repair.standing();
+        PeerSummary summary = repair.summary();
         if (input.flag()) {
-            standing = {static_cast<ViewNumber>(input.bits(32)), input.bits(64),
-                        static_cast<std::uint8_t>(input.bits(8))};
+            summary = {static_cast<ViewNumber>(input.bits(32)), input.bits(64),
+                       static_cast<std::uint8_t>(input.bits(8))};
         }
-        repair.hear_standing(now, neighbour, standing);
+        repair.hear_summary(now, neighbour, summary);
         BitReader in(input.raw(input.bits(8)));
         repair.hear(now, neighbour, in);
 
@@ -34,7 +34,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
             BitWriter said;
             repair.compose(now, said);
             BitReader heard(said.bytes());
-            listener.hear_standing(now, node.config.id, repair.standing());
+            listener.hear_summary(now, node.config.id, repair.summary());
             require(listener.hear(now, node.config.id, heard), "repair understands what it says");
         }
         require(repair.next_deadline().value_or(Instant::max()) > now, "a deadline lies ahead");

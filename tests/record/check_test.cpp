@@ -26,7 +26,7 @@ RunReport record_sound_run(const RecordOptions& options) {
     }
     const std::array receivers{NodeId{1}, NodeId{3}};
     for (const TrueTime at : {-500ms, 30'400ms, 30'600ms}) {
-        run.recorder.transmitted({at, NodeId{2}, 100, Purpose::marks, receivers, 2, 1});
+        run.recorder.transmitted({at, NodeId{2}, 100, Purpose::watermarks, receivers, 2, 1});
     }
     return run.recorder.finish();
 }

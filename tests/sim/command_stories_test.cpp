@@ -186,7 +186,7 @@ TEST_F(CommandStory, ReceiptsShowWhichTargetGotItAndWhatItDid) {
     EXPECT_TRUE(report(siren, Outcome::failed));
     ASSERT_TRUE(shows(failed, done));
     const auto agrees = [&](NodeId node) {
-        return mesh.host(node).bulletin().digest() == mesh.host(post).bulletin().digest();
+        return mesh.host(node).gossip_store().digest() == mesh.host(post).gossip_store().digest();
     };
     EXPECT_TRUE(mesh.run_until([&] { return std::ranges::all_of(mesh.nodes(), agrees); }, patience));
 }

@@ -44,11 +44,12 @@ TEST(ConsoleStory, OneThatDrivesOutOfRangeAndBackLosesNoCommand) {
 }
 
 TEST(ConsoleStory, OneThatDiesWithAVoterStallsTheRestForTenSecondsAtMost) {
-    for (std::size_t seat = 0; seat < 2; ++seat) {
+    for (std::size_t voter_index = 0; voter_index < 2; ++voter_index) {
         Scenario scenario = busy_field(10);
         Mesh rehearsal{scenario};
         rehearsal.run_for(70s);
-        add_fault(scenario, FaultKind::crash, {node(1), rehearsal.status(node(1)).voters.at(seat)}, 10s);
+        add_fault(scenario, FaultKind::crash, {node(1), rehearsal.status(node(1)).voters.at(voter_index)},
+                  10s);
         EXPECT_LE(play(scenario, 45s).stall, 10);
     }
 }

@@ -45,16 +45,18 @@ TEST(LayoutStory, SixHundredNodesArePoweredInOneYard) {
     EXPECT_TRUE(makes_progress(mesh));
 }
 
-TEST(LayoutStory, OnlyALargeMeshSendsErrandsAndEitherOutlivesALostConsoleAndVoter) {
+TEST(LayoutStory, OnlyALargeMeshSendsUnicastsAndEitherOutlivesALostConsoleAndVoter) {
     for (const std::size_t size : {100, 324}) {
         Scenario scenario = field(grid_of(size), 4);
         add_load(scenario, nodes(2, 4), 1, 0s, 40s);
         Mesh mesh{scenario};
-        int errands = 0;
-        mesh.on_air = [&](const AirRecord& record) { errands += record.purpose == Purpose::errand ? 1 : 0; };
+        int unicasts = 0;
+        mesh.on_air = [&](const AirRecord& record) {
+            unicasts += record.purpose == Purpose::unicast ? 1 : 0;
+        };
         warm_up(mesh);
         mesh.run_for(20s);
-        EXPECT_EQ(errands > 0, size > 200);
+        EXPECT_EQ(unicasts > 0, size > 200);
         mesh.crash(node(1));
         mesh.crash(mesh.status(node(2)).voters.front());
         mesh.run_for(20s);

@@ -3,7 +3,7 @@
 
 #include <variant>
 
-#include "core/transport.h"
+#include "core/transport/transport.h"
 #include "scenario/scenario.h"
 
 namespace emberline::airlink {

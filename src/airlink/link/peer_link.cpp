@@ -6,7 +6,7 @@ namespace emberline::airlink {
 
 PeerLink::PeerLink(boost::asio::io_context& loop, const boost::asio::ip::udp::endpoint& medium,
                    const MeshKey& key, PeerId peer)
-    : socket_(loop, medium.protocol()), keepalive_(loop), medium_(medium), envelope_(key, LinkEnd::peer) {
+    : socket_(loop, medium.protocol()), keepalive_(loop), medium_(medium), cipher_(key, LinkEnd::peer) {
     socket_.non_blocking(true);
     state_.peer = peer;
 }
@@ -37,7 +37,7 @@ void PeerLink::await_datagram() {
         if (error == boost::asio::error::operation_aborted) {
             return;
         }
-        if (const auto opened = envelope_.open(ByteView{received_}.first(length))) {
+        if (const auto opened = cipher_.open(ByteView{received_}.first(length))) {
             if (auto message = decode_medium_message(*opened)) {
                 on_message(std::move(*message));
             }
@@ -98,7 +98,7 @@ void PeerLink::speak() {
     ++state_.count;
     // A datagram that cannot leave is one more lost datagram.
     boost::system::error_code ignored;
-    socket_.send_to(boost::asio::buffer(envelope_.seal(encode(state_))), medium_, 0, ignored);
+    socket_.send_to(boost::asio::buffer(cipher_.seal(encode(state_))), medium_, 0, ignored);
     state_.wants_pulse = false;
     last_spoke_ = WallClock::now();
 }

@@ -5,7 +5,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <functional>
 
-#include "airlink/link/envelope.h"
+#include "airlink/link/datagram_cipher.h"
 #include "airlink/link/messages.h"
 #include "airlink/link/timing.h"
 
@@ -41,7 +41,7 @@ private:
     boost::asio::ip::udp::socket socket_;
     boost::asio::steady_timer keepalive_;
     boost::asio::ip::udp::endpoint medium_;
-    Envelope envelope_;
+    DatagramCipher cipher_;
     TurnHandler on_turn_;
     std::array<std::uint8_t, datagram_bytes_max> received_{};
 

@@ -6,8 +6,8 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/lexical_cast.hpp>
 
+#include "airlink/link/datagram_cipher.h"
 #include "airlink/link/endpoint.h"
-#include "airlink/link/envelope.h"
 #include "airlink/link/medium_key.h"
 #include "airlink/medium/outbox.h"
 #include "airlink/medium/pace.h"
@@ -88,7 +88,7 @@ private:
             if (error) {
                 return true;
             }
-            const std::optional<ByteView> opened = envelope_.open(ByteView{received_}.first(length));
+            const std::optional<ByteView> opened = cipher_.open(ByteView{received_}.first(length));
             if (auto message = opened ? decode_peer_message(*opened) : std::nullopt) {
                 switchboard_.on_message(from, std::move(*message));
             } else {
@@ -173,7 +173,7 @@ private:
     boost::asio::io_context loop_;
     udp::socket socket_{loop_};
     MeshKey key_;
-    Envelope envelope_{key_, LinkEnd::medium};
+    DatagramCipher cipher_{key_, LinkEnd::medium};
     Outbox outbox_{socket_, key_};
     std::array<std::uint8_t, datagram_bytes_max> received_{};
     Switchboard switchboard_;

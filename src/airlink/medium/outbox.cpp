@@ -24,7 +24,7 @@ int usable_cores() {
 }  // namespace
 
 Outbox::Outbox(boost::asio::ip::udp::socket& socket, const MeshKey& key)
-    : socket_(socket), envelope_(key, LinkEnd::medium) {
+    : socket_(socket), cipher_(key, LinkEnd::medium) {
     // Half of the cores are left to the nodes.
     if (const int senders = std::min(usable_cores() / 2 - 1, senders_max); senders > 0) {
         senders_.emplace(senders);
@@ -32,7 +32,7 @@ Outbox::Outbox(boost::asio::ip::udp::socket& socket, const MeshKey& key)
 }
 
 void Outbox::add(const boost::asio::ip::udp::endpoint& to, ByteView message) {
-    batch_.emplace_back(to, envelope_.seal(message));
+    batch_.emplace_back(to, cipher_.seal(message));
     if (senders_ && batch_.size() >= batch_datagrams && batches_waiting_ < batches_waiting_max) {
         ++batches_waiting_;
         boost::asio::post(*senders_, [this, batch = std::exchange(batch_, {})] {

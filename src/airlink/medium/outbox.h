@@ -6,7 +6,7 @@
 #include <boost/asio/ip/udp.hpp>
 #include <boost/asio/thread_pool.hpp>
 
-#include "airlink/link/envelope.h"
+#include "airlink/link/datagram_cipher.h"
 
 namespace emberline::airlink {
 
@@ -24,7 +24,7 @@ private:
     void send(const Batch& batch);
 
     boost::asio::ip::udp::socket& socket_;
-    Envelope envelope_;
+    DatagramCipher cipher_;
     Batch batch_;
     std::atomic<int> batches_waiting_ = 0;
     std::optional<boost::asio::thread_pool> senders_;  // last, so that its threads end first

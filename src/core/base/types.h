@@ -32,8 +32,8 @@ inline constexpr Duration stamp_tick{8850};
 using LogIndex = std::uint64_t;  // the first entry is 1
 using LogHash = std::uint64_t;   // covers an entry and all before it
 using ViewNumber = std::uint32_t;
-using Lane = std::uint8_t;  // a source's place in its views; it keeps it for life
-using Seat = std::uint8_t;  // a voter's place in one view
+using SourceIndex = std::uint8_t;  // a source's place in its views; it keeps it for life
+using VoterIndex = std::uint8_t;   // a voter's place in one view
 
 inline constexpr std::size_t consoles_max = 32;
 inline constexpr std::size_t voters_max = 9;

@@ -5,7 +5,7 @@
 #include <limits>
 
 #include "core/base/bits.h"
-#include "core/log/envelope.h"
+#include "core/log/command_body.h"
 
 namespace emberline {
 
@@ -149,7 +149,7 @@ std::optional<std::string> submission_fault(const Submission& submission) {
     if (submission.expiry && (*submission.expiry <= Duration::zero() || *submission.expiry > expiry_max)) {
         return "an expiry is above zero and a year at most";
     }
-    return envelope_fault(entry_of(submission));
+    return command_body_fault(entry_of(submission));
 }
 
 }  // namespace emberline

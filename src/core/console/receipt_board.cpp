@@ -1,6 +1,6 @@
 #include "core/console/receipt_board.h"
 
-#include "core/log/envelope.h"
+#include "core/log/command_body.h"
 
 namespace emberline {
 
@@ -31,14 +31,14 @@ Notice receipt_notice(NodeId target, std::uint64_t version, const ReceiptSheet& 
 
 std::optional<ReceiptSheet> ReceiptBoard::offer(const Notice& notice) {
     std::optional<ReceiptSheet> sheet = read_notice(notice);
-    const auto old = bulletin_.notices().find(notice.key);
-    if (!sheet || (old != bulletin_.notices().end() && old->second >= notice)) {
+    const auto old = gossip_store_.notices().find(notice.key);
+    if (!sheet || (old != gossip_store_.notices().end() && old->second >= notice)) {
         return std::nullopt;
     }
-    if (old != bulletin_.notices().end()) {
+    if (old != gossip_store_.notices().end()) {
         by_version_.erase({old->second.version, notice.key.author});
     }
-    bulletin_.post(notice);
+    gossip_store_.post(notice);
     by_version_.emplace(notice.version, notice.key.author);
     trim();
     return sheet;
@@ -56,14 +56,14 @@ void ReceiptBoard::trim() {
         if (!outdated && by_version_.size() <= receipt_notices_max) {
             return;
         }
-        bulletin_.retire(key_of(target));
+        gossip_store_.retire(key_of(target));
         by_version_.erase(by_version_.begin());
     }
 }
 
 std::optional<ReceiptSheet> ReceiptBoard::sheet_of(NodeId target) const {
-    const auto notice = bulletin_.notices().find(key_of(target));
-    return notice == bulletin_.notices().end() ? std::nullopt : read_notice(notice->second);
+    const auto notice = gossip_store_.notices().find(key_of(target));
+    return notice == gossip_store_.notices().end() ? std::nullopt : read_notice(notice->second);
 }
 
 }  // namespace emberline

@@ -3,7 +3,7 @@
 #include <set>
 
 #include "core/console/receipt_sheet.h"
-#include "core/order/bulletin.h"
+#include "core/order/gossip_store.h"
 
 namespace emberline {
 
@@ -16,11 +16,11 @@ inline constexpr std::size_t receipt_notices_max = 256;
 
 [[nodiscard]] Notice receipt_notice(NodeId target, std::uint64_t version, const ReceiptSheet& sheet);
 
-// Every node's share of the bulletin: each target's newest receipts. What it keeps depends only on the
-// notices offered and the log's tip, not on their order or on any clock, so bulletins converge.
+// Every node's share of the gossip store: each target's newest receipts. What it keeps depends only on the
+// notices offered and the log's tip, not on their order or on any clock, so gossip stores converge.
 class ReceiptBoard {
 public:
-    explicit ReceiptBoard(Bulletin& bulletin) : bulletin_(bulletin) {}
+    explicit ReceiptBoard(GossipStore& gossip_store) : gossip_store_(gossip_store) {}
 
     // Its sheet, unless it is malformed or no news. It is posted unless it is too old to keep.
     std::optional<ReceiptSheet> offer(const Notice& notice);
@@ -30,7 +30,7 @@ public:
 private:
     void trim();
 
-    Bulletin& bulletin_;
+    GossipStore& gossip_store_;
     std::set<std::pair<std::uint64_t, NodeId>> by_version_;
     LogIndex tip_ = 0;
 };

@@ -1,6 +1,6 @@
 #include "core/console/receipt_sheet.h"
 
-#include "core/log/envelope.h"
+#include "core/log/command_body.h"
 
 namespace emberline {
 

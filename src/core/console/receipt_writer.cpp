@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "core/log/envelope.h"
+#include "core/log/command_body.h"
 
 namespace emberline {
 
@@ -16,8 +16,8 @@ constexpr std::size_t outcomes_kept_max = 256;
 constexpr std::uint64_t version_max = log_index_max * receipt_versions_per_index;
 }  // namespace
 
-ReceiptWriter::ReceiptWriter(NodeId self, const Ledger& ledger, const Records& records, WriteQueue& writes)
-    : self_(self), ledger_(ledger), writes_(writes) {
+ReceiptWriter::ReceiptWriter(NodeId self, const Log& log, const Records& records, WriteQueue& writes)
+    : self_(self), log_(log), writes_(writes) {
     if (const auto record = records.find(receipts_key); record != records.end()) {
         recover(record->second);
     }
@@ -55,8 +55,8 @@ void ReceiptWriter::save() {
 }
 
 void ReceiptWriter::on_log_changed(Instant now) {
-    const LogIndex named = ledger_.last_named(self_);
-    if (named > known_.through && named <= ledger_.delivered()) {
+    const LogIndex named = log_.last_named(self_);
+    if (named > known_.through && named <= log_.delivered()) {
         known_.through = named;
         has_news_ = true;
         save();
@@ -92,7 +92,7 @@ void ReceiptWriter::hear_own(Instant now, const Notice& notice) {
 
 void ReceiptWriter::schedule(Instant soonest) {
     // A node that is refilling would post for every old entry that names it. One notice at the end does.
-    if (ledger_.state().judged == ledger_.tip()) {
+    if (log_.state().judged == log_.tip()) {
         const Instant allowed = posted_ ? std::max(soonest, *posted_ + notice_interval) : soonest;
         due_ = std::min(due_.value_or(allowed), allowed);
     }
@@ -107,13 +107,12 @@ std::optional<Notice> ReceiptWriter::take_notice(Instant now) {
     const std::size_t left_out =
         outcomes.size() - std::min(outcomes.size(), std::max(unposted_, sheet_outcomes_max));
     outcomes.erase(outcomes.begin(), outcomes.begin() + static_cast<std::ptrdiff_t>(left_out));
-    known_.first = ledger_.first_index();
+    known_.first = log_.first_index();
     ReceiptSheet sheet = known_;
     sheet.outcomes.resize(std::min(outcomes.size(), sheet_outcomes_max));
     unposted_ = outcomes.size() - sheet.outcomes.size();
 
-    version_ =
-        std::max(version_ + 1, std::max(ledger_.tip().index, sheet.through) * receipt_versions_per_index);
+    version_ = std::max(version_ + 1, std::max(log_.tip().index, sheet.through) * receipt_versions_per_index);
     last_ = receipt_notice(self_, version_, sheet);
     may_repeat_ = has_news_;
     has_news_ = unposted_ > 0;

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/console/receipt_board.h"
-#include "core/log/ledger.h"
+#include "core/log/log.h"
 
 namespace emberline {
 
@@ -10,7 +10,7 @@ inline constexpr const char* receipts_key = "receipts";
 // A target's side of receipts. Every notice floods the mesh, so it gathers its news into as few as it can.
 class ReceiptWriter {
 public:
-    ReceiptWriter(NodeId self, const Ledger& ledger, const Records& records, WriteQueue& writes);
+    ReceiptWriter(NodeId self, const Log& log, const Records& records, WriteQueue& writes);
 
     // Looks for newly delivered entries that name this node.
     void on_log_changed(Instant now);
@@ -30,7 +30,7 @@ private:
     void schedule(Instant soonest);
 
     NodeId self_;
-    const Ledger& ledger_;
+    const Log& log_;
     WriteQueue& writes_;
     ReceiptSheet known_;        // its outcomes are oldest first, and may be more than one notice carries
     std::size_t unposted_ = 0;  // the newest outcomes, which no notice has carried yet

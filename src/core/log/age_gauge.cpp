@@ -9,10 +9,10 @@ using std::chrono::seconds;
 
 // Far above what drift and syncing move mesh time by between two observations.
 constexpr seconds leap_min{1};
-// Nodes' last saved stamps differ by a crossing or two. A frontier this far past ours was made since.
+// Nodes' last saved stamps differ by a crossing or two. A commit point this far past ours was made since.
 constexpr Stamp steady_stamps = seconds{10} / stamp_tick;
-// A frontier this close to mesh time is moving with it.
-constexpr Stamp live_frontier_stamps = seconds{5} / stamp_tick;
+// A commit point this close to mesh time is moving with it.
+constexpr Stamp live_commit_point_stamps = seconds{5} / stamp_tick;
 // Added to every age: it covers the differences between nodes' mesh times, and a view's news travelling.
 constexpr Stamp margin_stamps = seconds{1} / stamp_tick;
 // Twice the worst p99 at peak load. An older entry was held up by a fault.
@@ -45,10 +45,10 @@ void AgeGauge::on_named() {
     known_after_ = known_after_.value_or(observed_time_);
 }
 
-void AgeGauge::on_ordered(Stamp frontier, Stamp view_start) {
+void AgeGauge::on_ordered(Stamp commit_point, Stamp view_start) {
     // Every voter restarts in a power cut, so all that was stamped before one is behind a view's start.
     const Stamp floor = std::max(steady_since_ + steady_stamps, view_start);
-    if (!known_after_ && frontier > floor && observed_time_ - frontier < live_frontier_stamps) {
+    if (!known_after_ && commit_point > floor && observed_time_ - commit_point < live_commit_point_stamps) {
         known_after_ = floor;
     }
 }

@@ -19,8 +19,8 @@ public:
     void on_view(Stamp first_stamp);
     // A view names this boot, so the mesh has run since the boot began.
     void on_named();
-    // The order has reached `frontier`, in a view that began at `view_start`.
-    void on_ordered(Stamp frontier, Stamp view_start);
+    // The order has reached `commit_point`, in a view that began at `view_start`.
+    void on_ordered(Stamp commit_point, Stamp view_start);
     [[nodiscard]] bool has_evidence() const { return known_after_.has_value(); }
 
     [[nodiscard]] Freshness freshness(Instant now, Stamp mesh_time, const Entry& entry) const;

@@ -1,11 +1,11 @@
 #include "core/log/conditions.h"
 
-#include "core/log/envelope.h"
+#include "core/log/command_body.h"
 
 namespace emberline {
 
-Conditions::Conditions(Shelf& shelf, WriteQueue& writes, std::map<NodeId, LogIndex> last_named)
-    : shelf_(shelf), writes_(writes), last_named_(std::move(last_named)) {}
+Conditions::Conditions(EntryStore& entry_store, WriteQueue& writes, std::map<NodeId, LogIndex> last_named)
+    : entry_store_(entry_store), writes_(writes), last_named_(std::move(last_named)) {}
 
 std::optional<Verdict> Conditions::judge_next(const Entry& entry) {
     LogIndex latest = 0;
@@ -26,8 +26,9 @@ std::optional<Verdict> Conditions::judge_next(const Entry& entry) {
 
 std::optional<Verdict> Conditions::judge_again(const Entry& entry) {
     const LogIndex since = entry.if_quiet_since.value();
-    for (LogIndex index = entry.index - 1; index > std::max(since, shelf_.state().base.index); --index) {
-        const std::optional<StoredEntry> earlier = shelf_.read(index);
+    for (LogIndex index = entry.index - 1; index > std::max(since, entry_store_.state().base.index);
+         --index) {
+        const std::optional<StoredEntry> earlier = entry_store_.read(index);
         if (!earlier) {
             return std::nullopt;
         }
@@ -44,7 +45,7 @@ LogIndex Conditions::last_named(NodeId target) const {
 }
 
 Verdict Conditions::verdict_if_none_named(LogIndex since) const {
-    return since < shelf_.state().base.index ? Verdict::unknown : Verdict::applies;
+    return since < entry_store_.state().base.index ? Verdict::unknown : Verdict::applies;
 }
 
 }  // namespace emberline

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/log/shelf.h"
+#include "core/log/entry_store.h"
 
 namespace emberline {
 
@@ -8,7 +8,7 @@ namespace emberline {
 // entries between N and the command, whatever their own verdicts, so every node that has them agrees.
 class Conditions {
 public:
-    Conditions(Shelf& shelf, WriteQueue& writes, std::map<NodeId, LogIndex> last_named);
+    Conditions(EntryStore& entry_store, WriteQueue& writes, std::map<NodeId, LogIndex> last_named);
 
     // Takes each entry with targets, in order. Nothing if it has no condition.
     [[nodiscard]] std::optional<Verdict> judge_next(const Entry& entry);
@@ -19,7 +19,7 @@ public:
 private:
     [[nodiscard]] Verdict verdict_if_none_named(LogIndex since) const;
 
-    Shelf& shelf_;
+    EntryStore& entry_store_;
     WriteQueue& writes_;
     std::map<NodeId, LogIndex> last_named_;  // bounded by the number of node ids
 };

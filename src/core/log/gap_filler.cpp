@@ -2,13 +2,13 @@
 
 namespace emberline {
 
-GapFiller::GapFiller(Shelf& shelf, WriteQueue& writes, std::optional<LogPosition> copy,
+GapFiller::GapFiller(EntryStore& entry_store, WriteQueue& writes, std::optional<LogPosition> copy,
                      EntryListener on_stored)
-    : shelf_(shelf), writes_(writes), copy_(copy), on_stored_(std::move(on_stored)) {}
+    : entry_store_(entry_store), writes_(writes), copy_(copy), on_stored_(std::move(on_stored)) {}
 
 std::optional<IndexRange> GapFiller::wanted() const {
-    const LogState& state = shelf_.state();
-    if (state.gaps.empty() || state.fork || !shelf_.has_room()) {
+    const LogState& state = entry_store_.state();
+    if (state.gaps.empty() || state.fork || !entry_store_.has_room()) {
         return std::nullopt;
     }
     return gap_past_copy().value_or(state.gaps.ranges().front());
@@ -16,7 +16,8 @@ std::optional<IndexRange> GapFiller::wanted() const {
 
 // A copy that ends inside a gap is proved by the entry after it, so that comes first.
 std::optional<IndexRange> GapFiller::gap_past_copy() const {
-    const std::optional<IndexRange> gap = copy_ ? shelf_.state().gaps.around(copy_->index) : std::nullopt;
+    const std::optional<IndexRange> gap =
+        copy_ ? entry_store_.state().gaps.around(copy_->index) : std::nullopt;
     if (!gap || gap->last == copy_->index) {
         return std::nullopt;
     }
@@ -26,7 +27,7 @@ std::optional<IndexRange> GapFiller::gap_past_copy() const {
 void GapFiller::hear(LogIndex index, ByteView packed) {
     const std::optional<IndexRange> gap = wanted();
     if (!gap || index < gap->first || index - gap->first >= refill_window ||
-        !shelf_.state().gaps.around(index)) {
+        !entry_store_.state().gaps.around(index)) {
         return;
     }
     if (std::optional<StoredEntry> entry = unpack(packed)) {
@@ -56,19 +57,19 @@ void GapFiller::try_copy() {
     if (!copy_ || gap_past_copy()) {
         return;
     }
-    const std::vector<IndexRange>& gaps = shelf_.state().gaps.ranges();
+    const std::vector<IndexRange>& gaps = entry_store_.state().gaps.ranges();
     const LogIndex end = gaps.empty() ? 0 : std::min(copy_->index, gaps.back().last);
     // Each part is tried once: a gap that opens in it later is damage, which the copy shares.
     if (end > copy_tried_through_ && end >= gaps.front().first) {
         copy_tried_through_ = end;
-        const std::optional<StoredEntry> entry = shelf_.peek(end);
-        const std::optional<bool> matches = entry ? shelf_.continues({end, entry->hash}) : std::nullopt;
+        const std::optional<StoredEntry> entry = entry_store_.peek(end);
+        const std::optional<bool> matches = entry ? entry_store_.continues({end, entry->hash}) : std::nullopt;
         if (matches == true) {
-            shelf_.change().gaps.remove_through(end);
+            entry_store_.change().gaps.remove_through(end);
         }
         copy_rejected_ = matches == false;
     }
-    if (copy_rejected_ || shelf_.state().tip.index >= copy_->index) {
+    if (copy_rejected_ || entry_store_.state().tip.index >= copy_->index) {
         drop_copy();
     }
 }
@@ -85,19 +86,19 @@ bool GapFiller::take_next() {
     }
     const LogIndex index = gap->first;
     const bool proves_copy = gap_past_copy().has_value();
-    const std::optional<LogHash> previous = proves_copy ? copy_->hash : shelf_.hash_at(index - 1);
+    const std::optional<LogHash> previous = proves_copy ? copy_->hash : entry_store_.hash_at(index - 1);
     if (!previous) {
         return false;  // the gap has just grown backwards
     }
     StoredEntry entry = std::move(waiting_.extract(index).mapped());
     const std::optional<LogHash> hash = complete_hash(*previous, entry);
-    if (!hash || (index == gap->last && !shelf_.continues({index, *hash}).value_or(true))) {
+    if (!hash || (index == gap->last && !entry_store_.continues({index, *hash}).value_or(true))) {
         on_mismatch(index);
         return false;
     }
     entry.hash = *hash;
-    shelf_.put(index, entry);
-    shelf_.change().gaps.remove_through(index);
+    entry_store_.put(index, entry);
+    entry_store_.change().gaps.remove_through(index);
     ++entries_refilled_;
     last_mismatch_ = 0;
     if (proves_copy) {
@@ -116,7 +117,7 @@ void GapFiller::on_mismatch(LogIndex index) {
         last_mismatch_ = 0;
         drop_copy();
     } else {
-        shelf_.halt({.index = index});
+        entry_store_.halt({.index = index});
     }
 }
 

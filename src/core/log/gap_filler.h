@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "core/log/shelf.h"
+#include "core/log/entry_store.h"
 
 namespace emberline {
 
@@ -11,7 +11,8 @@ using EntryListener = std::function<void(LogIndex, const StoredEntry&)>;
 // Closes a log's gaps, earliest first: from entries heard, and from a copy that lies unverified on the disk.
 class GapFiller {
 public:
-    GapFiller(Shelf& shelf, WriteQueue& writes, std::optional<LogPosition> copy, EntryListener on_stored);
+    GapFiller(EntryStore& entry_store, WriteQueue& writes, std::optional<LogPosition> copy,
+              EntryListener on_stored);
 
     [[nodiscard]] std::optional<IndexRange> wanted() const;
     void hear(LogIndex index, ByteView packed);
@@ -30,7 +31,7 @@ private:
     [[nodiscard]] bool take_next();
     void on_mismatch(LogIndex index);
 
-    Shelf& shelf_;
+    EntryStore& entry_store_;
     WriteQueue& writes_;
     std::optional<LogPosition> copy_;
     EntryListener on_stored_;

@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "core/base/bits.h"
-#include "core/log/envelope.h"
+#include "core/log/command_body.h"
 
 namespace emberline {
 

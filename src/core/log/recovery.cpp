@@ -6,7 +6,7 @@
 #include "core/base/formats.h"
 #include "core/base/names.h"
 #include "core/base/require.h"
-#include "core/log/envelope.h"
+#include "core/log/command_body.h"
 
 namespace emberline {
 

@@ -26,7 +26,7 @@ void write_head(BitWriter& out, const StoredEntry& entry) {
     const unsigned length = stamp_width(entry.stamp);
     require(length <= packed_stamp_bits_max, "a stamp fits an entry");
     out.bits(static_cast<std::uint64_t>(entry.console), node_bits);
-    out.flag(entry.kind == ParcelKind::addressed);
+    out.flag(entry.kind == MessageKind::addressed);
     out.bits(length, stamp_width_bits);
     out.bits(static_cast<std::uint64_t>(entry.stamp), length);
 }
@@ -34,7 +34,7 @@ void write_head(BitWriter& out, const StoredEntry& entry) {
 StoredEntry read_head(BitReader& in) {
     StoredEntry entry;
     entry.console = static_cast<NodeId>(in.bits(node_bits));
-    entry.kind = in.flag() ? ParcelKind::addressed : ParcelKind::plain;
+    entry.kind = in.flag() ? MessageKind::addressed : MessageKind::plain;
     const auto width = static_cast<unsigned>(in.bits(stamp_width_bits));
     entry.stamp = static_cast<Stamp>(width <= packed_stamp_bits_max ? in.bits(width) : in.fail());
     if (stamp_width(entry.stamp) != width) {

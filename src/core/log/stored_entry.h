@@ -2,14 +2,14 @@
 #pragma once
 
 #include "core/log/entry.h"
-#include "core/order/parcel.h"
+#include "core/order/message.h"
 
 namespace emberline {
 
 struct StoredEntry {
     NodeId console{};
     Stamp stamp = 0;
-    ParcelKind kind = ParcelKind::plain;  // never control
+    MessageKind kind = MessageKind::plain;  // never control
     Bytes body;
     LogHash hash = 0;
     std::optional<Verdict> verdict;  // of its condition, once judged

@@ -3,8 +3,8 @@
 #include <fmt/core.h>
 
 #include "core/base/require.h"
-#include "core/log/envelope.h"
-#include "core/log/ledger.h"
+#include "core/log/command_body.h"
+#include "core/log/log.h"
 #include "core/log/recovery.h"
 
 namespace emberline {
@@ -12,7 +12,7 @@ namespace emberline {
 namespace {
 
 StoredEntry stored_form(const Entry& entry) {
-    if (const std::optional<std::string> fault = envelope_fault(entry)) {
+    if (const std::optional<std::string> fault = command_body_fault(entry)) {
         throw InputError(fmt::format("entry {} is no command: {}", entry.index, *fault));
     }
     if (entry.stamp < 0 || entry.stamp >= Stamp{1} << packed_stamp_bits_max) {
@@ -32,25 +32,25 @@ SavedLog::SavedLog(const NodeConfig& config, const Recovered& recovered, const L
     if (!records || recovered.damaged) {
         throw InputError("this data folder's records are damaged: start its node once, and let it catch up");
     }
-    ledger_ = std::make_unique<Ledger>(std::move(*records), reader, *unsaved_);
+    log_ = std::make_unique<Log>(std::move(*records), reader, *unsaved_);
 }
 
 SavedLog::~SavedLog() = default;
 
 LogIndex SavedLog::first_index() const {
-    return ledger_->first_index();
+    return log_->first_index();
 }
 
 LogIndex SavedLog::delivered() const {
-    return ledger_->delivered();
+    return log_->delivered();
 }
 
 LogIndex SavedLog::newest() const {
-    return ledger_->tip().index;
+    return log_->tip().index;
 }
 
 Entry SavedLog::entry(LogIndex index) {
-    std::optional<Entry> entry = ledger_->entry(index);
+    std::optional<Entry> entry = log_->entry(index);
     if (!entry) {
         throw InputError(fmt::format("entry {} is missing or damaged here: use another node's log", index));
     }
@@ -80,7 +80,7 @@ LogImport::LogImport(const NodeConfig& config, const Recovered& recovered, const
     if (source != config.mesh && config.inheritance.entries == 0) {
         throw InputError("this copy is of another mesh's log");
     }
-    if (own_.first_index() > 1 || own_.ledger_->is_halted()) {
+    if (own_.first_index() > 1 || own_.log_->is_halted()) {
         throw InputError("this node started late or has halted: empty its data folder, then import");
     }
 }
@@ -95,11 +95,11 @@ void LogImport::add(const Entry& entry, WriteBatch& batch) {
     }
     StoredEntry stored = stored_form(entry);
     stored.hash = chain_.inheritance().hash;
-    Shelf& shelf = own_.ledger_->shelf();
-    if (shelf.hash_at(entry.index).value_or(stored.hash) != stored.hash) {
+    EntryStore& entry_store = own_.log_->entry_store();
+    if (entry_store.hash_at(entry.index).value_or(stored.hash) != stored.hash) {
         throw InputError(fmt::format("at entry {}, this copy differs from this mesh's log", entry.index));
     }
-    if (!shelf.holds(entry.index)) {
+    if (!entry_store.holds(entry.index)) {
         batch.entries[entry.index] = encode_stored(stored);
     }
 }

@@ -9,7 +9,7 @@
 
 namespace emberline {
 
-class Ledger;
+class Log;
 class WriteQueue;
 
 // The delivered log in a data folder.
@@ -29,7 +29,7 @@ public:
 private:
     friend class LogImport;
     std::unique_ptr<WriteQueue> unsaved_;
-    std::unique_ptr<Ledger> ledger_;
+    std::unique_ptr<Log> log_;
 };
 
 // Checks a copy of mesh `source`'s log, entry by entry from index 1, and hashes it as mesh `heir` would.

@@ -6,25 +6,27 @@ namespace emberline::ordering {
 
 namespace {
 
-// A lost voter keeps its seat until there is a volunteer: fewer seats would tolerate fewer stale disks.
-std::vector<Seating> next_seating(const Board& board) {
-    const View& view = board.view();
-    const auto spare = board.ranked_volunteers();
-    const SeatSet silent = silent_seats(board);
+// A lost voter keeps its voter index until there is a volunteer: fewer voter indexes would tolerate fewer
+// stale disks.
+std::vector<Seating> next_seating(const ViewChangeState& view_change) {
+    const View& view = view_change.view();
+    const auto spare = view_change.ranked_volunteers();
+    const VoterSet silent = silent_voter_indexes(view_change);
     auto next_spare = spare.begin();
     std::vector<Seating> seated;
-    for (Seat seat = 0; seat < voters_max; ++seat) {
-        const auto promise = board.promises().find(seat);
-        if (promise != board.promises().end() && promise->second.memory != Memory::named) {
-            seated.push_back({seat, {view.voters[seat].node, promise->second.boot}});
-        } else if ((seat >= view.voters.size() || (silent & bit(seat)) != 0) && next_spare != spare.end()) {
-            seated.push_back({seat, {next_spare->first, next_spare->second.boot}});
+    for (VoterIndex voter_index = 0; voter_index < voters_max; ++voter_index) {
+        const auto promise = view_change.promises().find(voter_index);
+        if (promise != view_change.promises().end() && promise->second.memory != Memory::named) {
+            seated.push_back({voter_index, {view.voters[voter_index].node, promise->second.boot}});
+        } else if ((voter_index >= view.voters.size() || (silent & bit(voter_index)) != 0) &&
+                   next_spare != spare.end()) {
+            seated.push_back({voter_index, {next_spare->first, next_spare->second.boot}});
             ++next_spare;
         }
     }
     if (seated.empty()) {
-        for (const auto& [member, move] : chosen_moves(board)) {
-            seated.push_back({move.seat, member});
+        for (const auto& [member, move] : chosen_moves(view_change)) {
+            seated.push_back({move.voter_index, member});
         }
     }
     return seated;
@@ -32,53 +34,56 @@ std::vector<Seating> next_seating(const Board& board) {
 
 }  // namespace
 
-SeatSet silent_seats(const Board& board) {
-    SeatSet silent = board.call().seats;
-    for (Seat seat = 0; silent != 0 && seat < board.view().seat_count(); ++seat) {
-        if (board.promises().contains(seat) || board.offers().contains(board.view().voters[seat].node)) {
-            silent &= ~bit(seat);
+VoterSet silent_voter_indexes(const ViewChangeState& view_change) {
+    VoterSet silent = view_change.call().voter_indexes;
+    for (VoterIndex voter_index = 0; silent != 0 && voter_index < view_change.view().voter_index_count();
+         ++voter_index) {
+        if (view_change.promises().contains(voter_index) ||
+            view_change.offers().contains(view_change.view().voters[voter_index].node)) {
+            silent &= ~bit(voter_index);
         }
     }
     return silent;
 }
 
-bool wants_volunteers(const Board& board) {
-    const std::size_t open = static_cast<std::size_t>(std::popcount(silent_seats(board))) + voters_max -
-                             board.view().voters.size();
-    return open > 0 && open > board.ranked_volunteers().size();
+bool wants_volunteers(const ViewChangeState& view_change) {
+    const std::size_t open = static_cast<std::size_t>(std::popcount(silent_voter_indexes(view_change))) +
+                             voters_max - view_change.view().voters.size();
+    return open > 0 && open > view_change.ranked_volunteers().size();
 }
 
-LaneSet contested_lanes(const Board& board) {
-    LaneSet contested = 0;
-    for (const auto& [console, request] : board.requests()) {
-        const std::optional<Lane> lane = board.view().lane_of(console);
-        if (lane && board.view().sources[*lane].member.boot != request.boot) {
-            contested |= bit(*lane);
+SourceSet contested_source_indexes(const ViewChangeState& view_change) {
+    SourceSet contested = 0;
+    for (const auto& [console, request] : view_change.requests()) {
+        const std::optional<SourceIndex> source_index = view_change.view().source_index_of(console);
+        if (source_index && view_change.view().sources[*source_index].member.boot != request.boot) {
+            contested |= bit(*source_index);
         }
     }
     return contested;
 }
 
-Change next_change(const Board& board, LaneSet dropped) {
-    const View& view = board.view();
-    const LaneSet swapped = dropped & contested_lanes(board);
-    const std::size_t lanes_free =
+Change next_change(const ViewChangeState& view_change, SourceSet dropped) {
+    const View& view = view_change.view();
+    const SourceSet swapped = dropped & contested_source_indexes(view_change);
+    const std::size_t source_indexes_free =
         consoles_max - view.source_count() + static_cast<std::size_t>(std::popcount(dropped));
-    Change change{.dropped = dropped, .seated = next_seating(board)};
-    for (const auto& [console, request] : board.requests()) {
-        const std::optional<Lane> lane = view.lane_of(console);
-        if ((!lane || (swapped & bit(*lane)) != 0) && change.joined.size() < lanes_free) {
+    Change change{.dropped = dropped, .seated = next_seating(view_change)};
+    for (const auto& [console, request] : view_change.requests()) {
+        const std::optional<SourceIndex> source_index = view.source_index_of(console);
+        if ((!source_index || (swapped & bit(*source_index)) != 0) &&
+            change.joined.size() < source_indexes_free) {
             change.joined.push_back({console, request.boot});
         }
     }
     return change;
 }
 
-bool is_change_due(const Board& board) {
-    if (!board.promises().empty()) {
+bool is_change_due(const ViewChangeState& view_change) {
+    if (!view_change.promises().empty()) {
         return true;
     }
-    const Change change = next_change(board, 0);
+    const Change change = next_change(view_change, 0);
     return !change.joined.empty() || !change.seated.empty();
 }
 

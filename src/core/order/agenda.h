@@ -1,20 +1,20 @@
 // What the next view should change, as the notices show it.
 #pragma once
 
-#include "core/order/board.h"
+#include "core/order/view_change_state.h"
 
 namespace emberline::ordering {
 
 // The called voters that have given no sign of life.
-[[nodiscard]] SeatSet silent_seats(const Board& board);
-// The silent and empty seats for which nobody has volunteered yet.
-[[nodiscard]] bool wants_volunteers(const Board& board);
-// The lanes whose console has asked for a lane in another boot, and has not been outbid.
-[[nodiscard]] LaneSet contested_lanes(const Board& board);
+[[nodiscard]] VoterSet silent_voter_indexes(const ViewChangeState& view_change);
+// The silent and empty voter indexes for which nobody has volunteered yet.
+[[nodiscard]] bool wants_volunteers(const ViewChangeState& view_change);
+// The source indexes whose console has asked for a source index in another boot, and has not been outbid.
+[[nodiscard]] SourceSet contested_source_indexes(const ViewChangeState& view_change);
 
-// Drops `dropped`, admits the consoles that ask and then have no lane, and renews the voters.
-[[nodiscard]] Change next_change(const Board& board, LaneSet dropped);
+// Drops `dropped`, admits the consoles that ask and then have no source index, and renews the voters.
+[[nodiscard]] Change next_change(const ViewChangeState& view_change, SourceSet dropped);
 // There is something that a plan could do. A frozen voter is reason enough, since a new view thaws it.
-[[nodiscard]] bool is_change_due(const Board& board);
+[[nodiscard]] bool is_change_due(const ViewChangeState& view_change);
 
 }  // namespace emberline::ordering

@@ -14,8 +14,8 @@ struct Ballot {
     auto operator<=>(const Ballot&) const = default;
 };
 
-[[nodiscard]] inline Seat leader_seat(const View& view, std::uint64_t round) {
-    return static_cast<Seat>((round - 1) % view.voters.size());
+[[nodiscard]] inline VoterIndex leader_voter_index(const View& view, std::uint64_t round) {
+    return static_cast<VoterIndex>((round - 1) % view.voters.size());
 }
 
 // How much of its past a voter can be trusted to remember.
@@ -41,7 +41,7 @@ struct Promise {
     BootId boot{};
     Tally held;
     std::optional<Proposal> accepted;
-    LaneSet laggards = 0;  // as this voter sees them
+    SourceSet laggards = 0;  // as this voter sees them
 };
 
 // What a voter saves before it speaks.

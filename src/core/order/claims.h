@@ -2,22 +2,22 @@
 
 #include <algorithm>
 
-#include "core/order/marks.h"
+#include "core/order/watermarks.h"
 
 namespace emberline::ordering {
 
-// Statements of the form "there are exactly `count` parcels up to `clock`" that this node cannot match yet.
+// Statements of the form "there are exactly `count` messages up to `clock`" that this node cannot match yet.
 // Counts outrun data, so if only the newest were kept, a busy node might never match one.
 class Claims {
 public:
     // False if it says nothing new.
-    bool add(Mark claim) {
+    bool add(Watermark claim) {
         auto at = claims_.end();
         while (at != claims_.begin() && std::prev(at)->count > claim.count) {
             --at;
         }
         if (at != claims_.begin() && std::prev(at)->count == claim.count) {
-            Mark& same = *std::prev(at);
+            Watermark& same = *std::prev(at);
             const bool later = claim.clock > same.clock;
             same.clock = std::max(same.clock, claim.clock);
             return later;
@@ -54,7 +54,7 @@ private:
     // Two seconds of the channel's peak rate.
     static constexpr std::size_t claims_max = 64;
 
-    std::vector<Mark> claims_;  // by count
+    std::vector<Watermark> claims_;  // by count
 };
 
 }  // namespace emberline::ordering

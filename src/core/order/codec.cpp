@@ -51,28 +51,29 @@ void read(BitReader& in, BootId& boot) {
 }
 
 void write(BitWriter& out, const Tally& tally) {
-    write_all(out, tally.through, tally.parcels);
+    write_all(out, tally.through, tally.messages);
 }
 
 void read(BitReader& in, Tally& tally) {
-    read_all(in, tally.through, tally.parcels);
+    read_all(in, tally.through, tally.messages);
 }
 
-void write(BitWriter& out, const Parcel& parcel) {
-    out.number(parcel.lane);
-    write(out, parcel.stamp);
-    out.number(parcel.place);
-    out.number(static_cast<std::uint64_t>(parcel.kind));
-    out.blob(parcel.body);
+void write(BitWriter& out, const Message& message) {
+    out.number(message.source_index);
+    write(out, message.stamp);
+    out.number(message.place);
+    out.number(static_cast<std::uint64_t>(message.kind));
+    out.blob(message.body);
 }
 
-void read(BitReader& in, Parcel& parcel) {
-    parcel.lane = static_cast<Lane>(in.number_up_to(consoles_max - 1));
-    read(in, parcel.stamp);
-    parcel.place = static_cast<std::uint16_t>(in.number_up_to(std::numeric_limits<std::uint16_t>::max()));
-    parcel.kind = static_cast<ParcelKind>(in.number_up_to(static_cast<std::uint64_t>(ParcelKind::control)));
+void read(BitReader& in, Message& message) {
+    message.source_index = static_cast<SourceIndex>(in.number_up_to(consoles_max - 1));
+    read(in, message.stamp);
+    message.place = static_cast<std::uint16_t>(in.number_up_to(std::numeric_limits<std::uint16_t>::max()));
+    message.kind =
+        static_cast<MessageKind>(in.number_up_to(static_cast<std::uint64_t>(MessageKind::control)));
     const ByteView body = in.blob();
-    parcel.body.assign(body.begin(), body.end());
+    message.body.assign(body.begin(), body.end());
 }
 
 void write(BitWriter& out, const Member& member) {
@@ -99,12 +100,12 @@ void read(BitReader& in, Source& source) {
 
 void write(BitWriter& out, const View& view) {
     out.bits(view.name, name_bits);
-    write_all(out, view.number, view.start, view.sources, view.lanes_changed, view.voters);
+    write_all(out, view.number, view.start, view.sources, view.source_indexes_changed, view.voters);
 }
 
 void read(BitReader& in, View& view) {
     view.name = static_cast<std::uint32_t>(in.bits(name_bits));
-    read_all(in, view.number, view.start, view.sources, view.lanes_changed);
+    read_all(in, view.number, view.start, view.sources, view.source_indexes_changed);
     read(in, view.voters, voters_max);
     if (view.voters.empty()) {
         in.fail();
@@ -112,12 +113,12 @@ void read(BitReader& in, View& view) {
 }
 
 void write(BitWriter& out, const Seating& seating) {
-    out.number(seating.seat);
+    out.number(seating.voter_index);
     write(out, seating.member);
 }
 
 void read(BitReader& in, Seating& seating) {
-    seating.seat = static_cast<Seat>(in.number_up_to(voters_max - 1));
+    seating.voter_index = static_cast<VoterIndex>(in.number_up_to(voters_max - 1));
     read(in, seating.member);
 }
 

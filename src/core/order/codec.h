@@ -1,12 +1,12 @@
 // The bytes of ordering's records, on disk and in notices. Each type has a write() and a read().
 #pragma once
 
-#include "core/order/parcel.h"
+#include "core/order/message.h"
 #include "core/order/view.h"
 
 namespace emberline::ordering {
 
-// A control parcel is a plan, or else a pulse.
+// A control message is a plan, or else a pulse.
 struct Plan {
     ViewNumber view = 0;
     Change change;
@@ -18,7 +18,7 @@ void write(BitWriter& out, ViewNumber number);
 void write(BitWriter& out, NodeId node);
 void write(BitWriter& out, BootId boot);
 void write(BitWriter& out, const Tally& tally);
-void write(BitWriter& out, const Parcel& parcel);
+void write(BitWriter& out, const Message& message);
 void write(BitWriter& out, const Member& member);
 void write(BitWriter& out, const Source& source);
 void write(BitWriter& out, const View& view);
@@ -33,7 +33,7 @@ void read(BitReader& in, ViewNumber& number);
 void read(BitReader& in, NodeId& node);
 void read(BitReader& in, BootId& boot);
 void read(BitReader& in, Tally& tally);
-void read(BitReader& in, Parcel& parcel);
+void read(BitReader& in, Message& message);
 void read(BitReader& in, Member& member);
 void read(BitReader& in, Source& source);
 void read(BitReader& in, View& view);

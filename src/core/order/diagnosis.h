@@ -21,7 +21,7 @@ private:
     const Common& common_;
     Instant waiting_since_;
     Instant last_news_;
-    std::uint64_t parcels_ = 0;
+    std::uint64_t messages_ = 0;
     bool was_waiting_ = true;
 };
 

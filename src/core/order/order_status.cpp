@@ -42,7 +42,7 @@ std::string describe(Alarm alarm) {
     switch (alarm) {
         case Alarm::second_copy:
             return "Another copy of this console is live. This one waits until that one is switched off.";
-        case Alarm::no_free_lane:
+        case Alarm::no_free_source_index:
             return fmt::format("{} consoles are admitted already. This one waits until one signs off.",
                                consoles_max);
         case Alarm::records_damaged:

@@ -11,7 +11,7 @@ namespace emberline {
 enum class Pause : std::uint8_t {
     none,
     founding,       // too few founders have answered
-    catching_up,    // this node lacks parcels that others have
+    catching_up,    // this node lacks messages that others have
     sources,        // some consoles' clocks lag
     voters,         // too few voters have confirmed
     changing_view,  // the voters are deciding whom to go on with
@@ -20,10 +20,10 @@ enum class Pause : std::uint8_t {
 enum class SourceState : std::uint8_t { not_a_console, asking, admitted, signing_off, signed_off };
 
 enum class Alarm : std::uint8_t {
-    second_copy,      // another live boot of this console is its source
-    no_free_lane,     // consoles_max consoles are admitted already
-    records_damaged,  // ordering's records were lost, so this node starts as if wiped
-    views_conflict,   // two different views were decided: more voters had stale disks than is allowed for
+    second_copy,           // another live boot of this console is its source
+    no_free_source_index,  // consoles_max consoles are admitted already
+    records_damaged,       // ordering's records were lost, so this node starts as if wiped
+    views_conflict,  // two different views were decided: more voters had stale disks than is allowed for
 };
 
 struct OrderStatus {

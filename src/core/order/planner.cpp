@@ -13,7 +13,7 @@ using namespace std::chrono_literals;
 constexpr Duration gather_time = 1s;
 // So should volunteers, who are in no hurry unless a voter is lost.
 constexpr Duration move_gather_time = 3s;
-// Time for one source's parcel or call to reach the next in line.
+// Time for one source's message or call to reach the next in line.
 constexpr Duration turn_time = 3s;
 // A lost voter shows at the second pulse that it misses. A pulse costs about two frames a node.
 constexpr Duration pulse_gap = 50s;
@@ -33,28 +33,30 @@ void Planner::start_view() {
 
 Duration Planner::turn() const {
     Duration wait{};
-    for (std::size_t lane = 0; lane < lane_; ++lane) {
-        wait += common_.view().has_source(lane) ? turn_time : Duration{};
+    for (std::size_t source_index = 0; source_index < source_index_; ++source_index) {
+        wait += common_.view().has_source(source_index) ? turn_time : Duration{};
     }
     return wait;
 }
 
 void Planner::step(Timers& timers, bool signing_off) {
     const Timeline& timeline = common_.timeline;
-    const Board& board = common_.board;
-    if (std::exchange(call_seen_, board.call().number) != board.call().number) {
+    const ViewChangeState& view_change = common_.view_change;
+    if (std::exchange(call_seen_, view_change.call().number) != view_change.call().number) {
         call_standing_.reset();
     }
-    const bool answered = silent_seats(board) == 0 || call_standing_.lasted(timers, true, answer_time);
+    const bool answered =
+        silent_voter_indexes(view_change) == 0 || call_standing_.lasted(timers, true, answer_time);
     const bool may_plan =
-        !planned_ && !timeline.first_plan() && timeline.has_reached_view() && !board.is_view_frozen();
-    const bool moves_only = board.requests().empty() && board.promises().empty() && silent_seats(board) == 0;
-    const bool due = change_due_.lasted(timers, is_change_due(board),
+        !planned_ && !timeline.first_plan() && timeline.has_reached_view() && !view_change.is_view_frozen();
+    const bool moves_only = view_change.requests().empty() && view_change.promises().empty() &&
+                            silent_voter_indexes(view_change) == 0;
+    const bool due = change_due_.lasted(timers, is_change_due(view_change),
                                         (moves_only ? move_gather_time : gather_time) + turn());
     plan_due_ = may_plan && answered && (due || signing_off);
 
-    const std::uint64_t parcels = timeline.marks().frontier.parcels;
-    const bool idle = std::exchange(parcels_seen_, parcels) == parcels && timeline.backlog() == 0;
+    const std::uint64_t messages = timeline.watermarks().commit_point.messages;
+    const bool idle = std::exchange(messages_seen_, messages) == messages && timeline.backlog() == 0;
     if (!idle) {
         idle_.reset();
     }
@@ -63,30 +65,32 @@ void Planner::step(Timers& timers, bool signing_off) {
 }
 
 void Planner::call_lost_voters(Timers& timers) {
-    Board& board = common_.board;
+    ViewChangeState& view_change = common_.view_change;
 
-    SeatSet unfrozen = ~SeatSet{0};
-    for (const auto& [seat, promise] : board.promises()) {
-        unfrozen &= ~bit(seat);
+    VoterSet unfrozen = ~VoterSet{0};
+    for (const auto& [voter_index, promise] : view_change.promises()) {
+        unfrozen &= ~bit(voter_index);
     }
-    const Marks& marks = common_.timeline.marks();
-    const SeatSet uncalled = common_.voter_watch.lost(timers, marks) & unfrozen & ~silent_seats(board);
+    const Watermarks& watermarks = common_.timeline.watermarks();
+    const VoterSet uncalled =
+        common_.voter_watch.lost(timers, watermarks) & unfrozen & ~silent_voter_indexes(view_change);
     Duration gap{};
-    if ((uncalled & ~board.call().seats) == 0) {
-        gap = silent_seats(board) == 0 ? call_gap : call_gap_amid_losses;
+    if ((uncalled & ~view_change.call().voter_indexes) == 0) {
+        gap = silent_voter_indexes(view_change) == 0 ? call_gap : call_gap_amid_losses;
     }
     if (voters_lost_.lasted(timers, uncalled != 0, turn() + gap)) {
         voters_lost_.reset();
         // Voters burn together, and asking the doubtful ones too costs only their answers.
-        const SeatSet seats = common_.voter_watch.late(timers, marks) & unfrozen;
-        board.post(Call{board.call().number + 1, seats});
+        const VoterSet voter_indexes = common_.voter_watch.late(timers, watermarks) & unfrozen;
+        view_change.post(Call{view_change.call().number + 1, voter_indexes});
     }
 }
 
 Bytes Planner::take_control(bool signing_off) {
     std::optional<Plan> plan;
     if (plan_due_) {
-        plan = Plan{common_.view().number, next_change(common_.board, signing_off ? bit(lane_) : 0)};
+        plan = Plan{common_.view().number,
+                    next_change(common_.view_change, signing_off ? bit(source_index_) : 0)};
         planned_ = true;
     }
     plan_due_ = pulse_due_ = false;

@@ -6,15 +6,15 @@
 namespace emberline::ordering {
 
 // A source's care for the view: it plans due changes, calls lost voters, and keeps a pulse in an idle mesh
-// so that losses show. Sources take turns by lane, so normally only the first of them acts.
+// so that losses show. Sources take turns by source index, so normally only the first of them acts.
 class Planner {
 public:
-    Planner(const Common& common, Lane lane) : common_(common), lane_(lane) {}
+    Planner(const Common& common, SourceIndex source_index) : common_(common), source_index_(source_index) {}
 
     void start_view();
     void step(Timers& timers, bool signing_off);
     [[nodiscard]] bool has_control() const { return plan_due_ || pulse_due_; }
-    // The body of the control parcel to stamp now.
+    // The body of the control message to stamp now.
     [[nodiscard]] Bytes take_control(bool signing_off);
 
 private:
@@ -22,16 +22,16 @@ private:
     void call_lost_voters(Timers& timers);
 
     const Common& common_;
-    Lane lane_;
+    SourceIndex source_index_;
     bool planned_ = false;  // in this view
     bool plan_due_ = false;
     bool pulse_due_ = false;
-    std::uint64_t parcels_seen_ = 0;
+    std::uint64_t messages_seen_ = 0;
     std::uint64_t call_seen_ = 0;
-    Spell change_due_;
-    Spell idle_;
-    Spell voters_lost_;
-    Spell call_standing_;
+    ConditionTimer change_due_;
+    ConditionTimer idle_;
+    ConditionTimer voters_lost_;
+    ConditionTimer call_standing_;
 };
 
 }  // namespace emberline::ordering

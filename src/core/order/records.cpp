@@ -11,15 +11,15 @@ static_assert(boots_kept <= consoles_max, "lists are read with that bound");
 
 namespace {
 
-constexpr std::string_view parcel_prefix = "order/parcel/";
+constexpr std::string_view message_prefix = "order/parcel/";
 constexpr const char* views_key = "order/views";
-constexpr const char* frontier_key = "order/frontier";
+constexpr const char* commit_point_key = "order/frontier";
 constexpr const char* boots_key = "order/boots";
 constexpr const char* vote_key = "order/vote";
 constexpr const char* strikes_key = "order/strikes";
 
-std::string parcel_key(const Parcel& parcel) {
-    return fmt::format("{}{}/{}", parcel_prefix, parcel.lane, parcel.stamp);
+std::string message_key(const Message& message) {
+    return fmt::format("{}{}/{}", message_prefix, message.source_index, message.stamp);
 }
 
 [[noreturn]] void refuse(const std::string& key) {
@@ -40,19 +40,19 @@ void load(const Records& records, const std::string& key, T& value) {
 }  // namespace
 
 Saved read_records(const Records& records, const NodeConfig& config) {
-    Checkpoint views{.ledger = {.view = founding_view(config)}};
+    Checkpoint views{.committed_state = {.view = founding_view(config)}};
     load(records, views_key, views);
-    Saved saved{.ledger = std::move(views.ledger), .decision = std::move(views.decision)};
-    load(records, frontier_key, saved.ledger.frontier);
-    if (!saved.ledger.is_consistent()) {
-        refuse(frontier_key);
+    Saved saved{.committed_state = std::move(views.committed_state), .decision = std::move(views.decision)};
+    load(records, commit_point_key, saved.committed_state.commit_point);
+    if (!saved.committed_state.is_consistent()) {
+        refuse(commit_point_key);
     }
     load(records, boots_key, saved.boots);
     load(records, vote_key, saved.vote);
     load(records, strikes_key, saved.strikes);
     for (const auto& [key, value] : records) {
-        if (key.starts_with(parcel_prefix)) {
-            load(records, key, saved.parcels.emplace_back());
+        if (key.starts_with(message_prefix)) {
+            load(records, key, saved.messages.emplace_back());
         }
     }
     return saved;
@@ -62,21 +62,22 @@ Records boot_records(const std::vector<BootId>& boots) {
     return {{boots_key, encode(boots)}};
 }
 
-void RecordKeeper::save_views(const Ledger& ledger, const std::optional<Decision>& decision) {
-    writes_.put(views_key, encode(Checkpoint{.ledger = ledger, .decision = decision}));
-    save_frontier(ledger.frontier);
+void RecordKeeper::save_views(const CommittedState& committed_state,
+                              const std::optional<Decision>& decision) {
+    writes_.put(views_key, encode(Checkpoint{.committed_state = committed_state, .decision = decision}));
+    save_commit_point(committed_state.commit_point);
 }
 
-void RecordKeeper::save_frontier(const Frontier& frontier) {
-    writes_.put(frontier_key, encode(frontier));
+void RecordKeeper::save_commit_point(const CommitPoint& commit_point) {
+    writes_.put(commit_point_key, encode(commit_point));
 }
 
-WriteId RecordKeeper::save_parcel(const Parcel& parcel) {
-    return writes_.put(parcel_key(parcel), encode(parcel));
+WriteId RecordKeeper::save_message(const Message& message) {
+    return writes_.put(message_key(message), encode(message));
 }
 
-void RecordKeeper::erase_parcel(const Parcel& parcel) {
-    writes_.erase(parcel_key(parcel));
+void RecordKeeper::erase_message(const Message& message) {
+    writes_.erase(message_key(message));
 }
 
 void RecordKeeper::save_boots(const std::vector<BootId>& boots) {

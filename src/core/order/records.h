@@ -4,7 +4,7 @@
 
 #include "core/disk/write_queue.h"
 #include "core/order/ballot.h"
-#include "core/order/ledger.h"
+#include "core/order/committed_state.h"
 
 namespace emberline::ordering {
 
@@ -12,9 +12,9 @@ namespace emberline::ordering {
 inline constexpr std::size_t boots_kept = 32;
 
 struct Saved {
-    Ledger ledger;
-    std::optional<Decision> decision;  // it ended the ledger's view, at a cut not yet reached
-    std::vector<Parcel> parcels;
+    CommittedState committed_state;
+    std::optional<Decision> decision;  // it ended the committed state's view, at a cut not yet reached
+    std::vector<Message> messages;
     std::vector<BootId> boots;  // that used this disk, oldest first
     Vote vote;
     std::uint64_t strikes = 0;
@@ -27,10 +27,10 @@ class RecordKeeper {
 public:
     explicit RecordKeeper(WriteQueue& writes) : writes_(writes) {}
 
-    void save_views(const Ledger& ledger, const std::optional<Decision>& decision);
-    void save_frontier(const Frontier& frontier);
-    WriteId save_parcel(const Parcel& parcel);
-    void erase_parcel(const Parcel& parcel);
+    void save_views(const CommittedState& committed_state, const std::optional<Decision>& decision);
+    void save_commit_point(const CommitPoint& commit_point);
+    WriteId save_message(const Message& message);
+    void erase_message(const Message& message);
     void save_boots(const std::vector<BootId>& boots);
     WriteId save_vote(const Vote& vote);
     void save_strikes(std::uint64_t strikes);

@@ -9,8 +9,8 @@ namespace emberline::ordering {
 // propose when it leads.
 class Rounds {
 public:
-    Rounds(const Common& common, const LagWatch& lag, Seat seat, Memory memory)
-        : common_(common), lag_(lag), seat_(seat), memory_(memory) {}
+    Rounds(const Common& common, const LagWatch& lag, VoterIndex voter_index, Memory memory)
+        : common_(common), lag_(lag), voter_index_(voter_index), memory_(memory) {}
 
     // At least `promised`.
     [[nodiscard]] Ballot choose_ballot(Timers& timers, Ballot promised);
@@ -21,19 +21,19 @@ public:
 private:
     [[nodiscard]] Ballot first_ballot(Timers& timers) const;
     [[nodiscard]] Ballot ballot_after(std::uint64_t round) const;
-    [[nodiscard]] bool is_in_round(Seat seat, std::uint64_t round) const;
+    [[nodiscard]] bool is_in_round(VoterIndex voter_index, std::uint64_t round) const;
     [[nodiscard]] bool has_failed(Timers& timers, Ballot ballot);
-    [[nodiscard]] LaneSet lanes_to_drop() const;
+    [[nodiscard]] SourceSet source_indexes_to_drop() const;
     [[nodiscard]] std::optional<Decision> choose_decision(Ballot ballot) const;
 
     const Common& common_;
     const LagWatch& lag_;
-    Seat seat_;
+    VoterIndex voter_index_;
     Memory memory_;
     Ballot timed_;
-    Spell majority_in_round_;
-    Spell quorum_;
-    Spell doubt_;
+    ConditionTimer majority_in_round_;
+    ConditionTimer quorum_;
+    ConditionTimer doubt_;
     bool saw_majority_ = false;
     int rounds_failed_ = 0;
     Ballot proposed_;

@@ -5,78 +5,81 @@
 
 namespace emberline::ordering {
 
-Stamp Timeline::proven(std::size_t lane) const {
-    return std::max(lanes_[lane].proven, marks_.holding.through);
+Stamp Timeline::proven(std::size_t source_index) const {
+    return std::max(source_indexes_[source_index].proven, watermarks_.holding.through);
 }
 
-std::uint64_t Timeline::count_through(std::size_t lane, Stamp stamp) const {
-    // Frames mostly count from the frontier, where the pool need not be searched.
-    const std::uint64_t pooled = stamp > marks_.frontier.through ? pool_.count_through(lane, stamp) : 0;
-    return ledger_.frontier.lanes[lane].count + pooled;
+std::uint64_t Timeline::count_through(std::size_t source_index, Stamp stamp) const {
+    // Frames mostly count from the commit point, where the pool need not be searched.
+    const std::uint64_t pooled =
+        stamp > watermarks_.commit_point.through ? pool_.count_through(source_index, stamp) : 0;
+    return committed_state_.commit_point.source_indexes[source_index].count + pooled;
 }
 
-std::optional<std::uint64_t> Timeline::count_at(Lane lane, Stamp stamp) const {
-    if (stamp > marks_.holding.through) {
+std::optional<std::uint64_t> Timeline::count_at(SourceIndex source_index, Stamp stamp) const {
+    if (stamp > watermarks_.holding.through) {
         return std::nullopt;
     }
-    if (!view().has_source(lane) ||
-        (view().sources[lane].admitted == view().number && stamp <= lineup_.start)) {
+    if (!view().has_source(source_index) ||
+        (view().sources[source_index].admitted == view().number && stamp <= membership_.start)) {
         return 0;
     }
-    if (stamp >= marks_.frontier.through) {
-        return count_through(lane, stamp);
+    if (stamp >= watermarks_.commit_point.through) {
+        return count_through(source_index, stamp);
     }
-    const std::optional<std::uint64_t> later = lanes_[lane].history.count_after(stamp);
-    return later ? std::optional{ledger_.frontier.lanes[lane].count - *later} : std::nullopt;
+    const std::optional<std::uint64_t> later = source_indexes_[source_index].history.count_after(stamp);
+    return later ? std::optional{committed_state_.commit_point.source_indexes[source_index].count - *later}
+                 : std::nullopt;
 }
 
-bool Timeline::is_void(const Parcel& parcel) const {
-    // A transport may still decode a dropped source's parcel, from the batch that the cut falls in.
-    const View& its_view = parcel.stamp > lineup_.start ? view() : ledger_.view;
-    return !its_view.has_source(parcel.lane) || parcel.stamp <= its_view.sources[parcel.lane].head_start_end;
+bool Timeline::is_void(const Message& message) const {
+    // A transport may still decode a dropped source's message, from the generation that the cut falls in.
+    const View& its_view = message.stamp > membership_.start ? view() : committed_state_.view;
+    return !its_view.has_source(message.source_index) ||
+           message.stamp <= its_view.sources[message.source_index].head_start_end;
 }
 
-void Timeline::add_parcel(Parcel parcel, bool saved) {
-    if (parcel.stamp <= marks_.holding.through || parcel.stamp > stamp_max || is_void(parcel) ||
-        parcel.body.empty() || parcel.body.size() > command_bytes_max) {
+void Timeline::add_message(Message message, bool saved) {
+    if (message.stamp <= watermarks_.holding.through || message.stamp > stamp_max || is_void(message) ||
+        message.body.empty() || message.body.size() > command_bytes_max) {
         return;
     }
-    if (const Parcel* added = pool_.add(std::move(parcel), saved)) {
+    if (const Message* added = pool_.add(std::move(message), saved)) {
         newest_clock_ = std::max(newest_clock_, added->stamp);
         newest_work_ = std::max(newest_work_, added->stamp);
         look_for_plan(*added);
-        lanes_with_news_ |= bit(added->lane);
+        source_indexes_with_news_ |= bit(added->source_index);
         news_ |= holding_news;
     }
 }
 
-void Timeline::add_mark(Lane lane, Mark mark) {
-    if (mark.clock <= marks_.holding.through || mark.clock > stamp_max || !view().has_source(lane) ||
-        !lanes_[lane].marks.add(mark)) {
+void Timeline::add_watermark(SourceIndex source_index, Watermark watermark) {
+    if (watermark.clock <= watermarks_.holding.through || watermark.clock > stamp_max ||
+        !view().has_source(source_index) || !source_indexes_[source_index].watermarks.add(watermark)) {
         return;
     }
-    lanes_with_news_ |= bit(lane);
+    source_indexes_with_news_ |= bit(source_index);
     news_ |= holding_news;
-    if (Mark& newest = marks_.sources[lane]; mark.clock > newest.clock) {
-        if (mark.count > newest.count) {
-            newest_work_ = std::max(newest_work_, mark.clock);
+    if (Watermark& newest = watermarks_.sources[source_index]; watermark.clock > newest.clock) {
+        if (watermark.count > newest.count) {
+            newest_work_ = std::max(newest_work_, watermark.clock);
         }
-        newest_clock_ = std::max(newest_clock_, mark.clock);
-        newest = mark;
+        newest_clock_ = std::max(newest_clock_, watermark.clock);
+        newest = watermark;
     }
 }
 
-void Timeline::look_for_plan(const Parcel& parcel) {
-    if (parcel.kind != ParcelKind::control || parcel.stamp <= lineup_.start) {
+void Timeline::look_for_plan(const Message& message) {
+    if (message.kind != MessageKind::control || message.stamp <= membership_.start) {
         return;
     }
-    const NodeId console = lineup_.lanes[parcel.lane];
-    if (plan_ && std::pair{plan_->stamp, plan_->console} < std::pair{parcel.stamp, console}) {
+    const NodeId console = membership_.source_indexes[message.source_index];
+    if (plan_ && std::pair{plan_->stamp, plan_->console} < std::pair{message.stamp, console}) {
         return;
     }
-    std::optional<Plan> plan = decode<std::optional<Plan>>(parcel.body).value_or(std::nullopt);
+    std::optional<Plan> plan = decode<std::optional<Plan>>(message.body).value_or(std::nullopt);
     if (plan && plan->view == view().number && fits(view(), plan->change)) {
-        plan_ = FirstPlan{parcel.stamp, console, std::move(plan->change)};
+        plan_ = FirstPlan{message.stamp, console, std::move(plan->change)};
     }
 }
 
@@ -89,100 +92,104 @@ void Timeline::advance() {
         if ((news & held_news) != 0) {
             raise_stable();
         }
-        const Stamp through = std::min(marks_.holding.through, marks_.stable);
-        order_through(next_ ? std::min(through, lineup_.start) : through);
-        if (next_ && marks_.frontier == next_->start) {
+        const Stamp through = std::min(watermarks_.holding.through, watermarks_.stable);
+        order_through(next_ ? std::min(through, membership_.start) : through);
+        if (next_ && watermarks_.commit_point == next_->start) {
             reach_view();
         }
     }
     count_backlog();
 }
 
-Stamp Timeline::proven_by_marks() {
-    Stamp least = lineup_.lanes.empty() ? lineup_.start : stamp_max;
-    for (std::size_t lane = 0; lane < lineup_.lanes.size(); ++lane) {
-        if (lineup_.lanes[lane] == no_node) {
+Stamp Timeline::proven_by_watermarks() {
+    Stamp least = membership_.source_indexes.empty() ? membership_.start : stamp_max;
+    for (std::size_t source_index = 0; source_index < membership_.source_indexes.size(); ++source_index) {
+        if (membership_.source_indexes[source_index] == no_node) {
             continue;
         }
-        LaneProof& proof = lanes_[lane];
-        if ((lanes_with_news_ & bit(lane)) != 0) {
-            proof.proven =
-                proof.marks.match(proven(lane), [&](Stamp stamp) { return count_through(lane, stamp); });
+        SourceProof& proof = source_indexes_[source_index];
+        if ((source_indexes_with_news_ & bit(source_index)) != 0) {
+            proof.proven = proof.watermarks.match(
+                proven(source_index), [&](Stamp stamp) { return count_through(source_index, stamp); });
         }
         least = std::min(least, proof.proven);
     }
-    lanes_with_news_ = 0;
+    source_indexes_with_news_ = 0;
     return least;
 }
 
 void Timeline::raise_holding() {
     const auto total_through = [&](Stamp stamp) {
-        return marks_.frontier.parcels + pool_.count_through(stamp);
+        return watermarks_.commit_point.messages + pool_.count_through(stamp);
     };
-    // Before a cut is reached, a lane may hold parcels of two sources, which only a tally counts rightly.
-    Stamp through = next_ ? marks_.holding.through : std::max(marks_.holding.through, proven_by_marks());
+    // Before a cut is reached, a source index may hold messages of two sources, which only a tally counts
+    // rightly.
+    Stamp through =
+        next_ ? watermarks_.holding.through : std::max(watermarks_.holding.through, proven_by_watermarks());
     through = tallies_.match(through, total_through);
     if (plan_) {
         through = std::min(through, plan_->stamp);
     }
-    if (next_ && through >= lineup_.start) {
-        through = lineup_.start;
+    if (next_ && through >= membership_.start) {
+        through = membership_.start;
     }
-    if (through <= marks_.holding.through) {
+    if (through <= watermarks_.holding.through) {
         return;
     }
-    marks_.holding = {through, total_through(through)};
+    watermarks_.holding = {through, total_through(through)};
     newest_clock_ = std::max(newest_clock_, through);
-    for (std::size_t lane = 0; lane < lineup_.lanes.size(); ++lane) {
-        if (marks_.sources[lane].clock < through && lineup_.lanes[lane] != no_node) {
-            marks_.sources[lane] = {through, count_through(lane, through)};
+    for (std::size_t source_index = 0; source_index < membership_.source_indexes.size(); ++source_index) {
+        if (watermarks_.sources[source_index].clock < through &&
+            membership_.source_indexes[source_index] != no_node) {
+            watermarks_.sources[source_index] = {through, count_through(source_index, through)};
         }
     }
 }
 
 void Timeline::raise_stable() {
     const std::size_t majority = view().majority();
-    for (const Stamp held : marks_.held) {
-        if (held > marks_.stable &&
+    for (const Stamp held : watermarks_.held) {
+        if (held > watermarks_.stable &&
             std::cmp_greater_equal(
-                std::ranges::count_if(marks_.held, [&](Stamp other) { return other >= held; }), majority)) {
-            marks_.stable = held;
+                std::ranges::count_if(watermarks_.held, [&](Stamp other) { return other >= held; }),
+                majority)) {
+            watermarks_.stable = held;
         }
     }
 }
 
 void Timeline::order_through(Stamp stamp) {
-    if (stamp <= marks_.frontier.through) {
+    if (stamp <= watermarks_.commit_point.through) {
         return;
     }
-    // No parcel waits if the two tallies agree, and that is the usual case.
-    const bool any_held = marks_.holding.parcels != marks_.frontier.parcels;
-    while (const std::optional<Parcel> parcel =
-               any_held ? pool_.take_next(ledger_.view, stamp) : std::nullopt) {
-        ledger_.count(*parcel);
-        if (parcel->kind != ParcelKind::control) {
-            log_.append(ledger_.view.sources[parcel->lane].member.node, *parcel);
+    // No message waits if the two tallies agree, and that is the usual case.
+    const bool any_held = watermarks_.holding.messages != watermarks_.commit_point.messages;
+    while (const std::optional<Message> message =
+               any_held ? pool_.take_next(committed_state_.view, stamp) : std::nullopt) {
+        committed_state_.count(*message);
+        if (message->kind != MessageKind::control) {
+            log_.append(committed_state_.view.sources[message->source_index].member.node, *message);
         }
-        if (parcel->lane < lanes_.size()) {
-            lanes_[parcel->lane].history.add(parcel->stamp);
+        if (message->source_index < source_indexes_.size()) {
+            source_indexes_[message->source_index].history.add(message->stamp);
         }
-        last_ordered_ = parcel->stamp;
+        last_ordered_ = message->stamp;
     }
-    ledger_.frontier.tally.through = stamp;
-    if (ledger_.frontier.tally.parcels != marks_.frontier.parcels) {
-        records_.save_frontier(ledger_.frontier);
+    committed_state_.commit_point.tally.through = stamp;
+    if (committed_state_.commit_point.tally.messages != watermarks_.commit_point.messages) {
+        records_.save_commit_point(committed_state_.commit_point);
     }
-    marks_.frontier = ledger_.frontier.tally;
+    watermarks_.commit_point = committed_state_.commit_point.tally;
 }
 
 void Timeline::count_backlog() {
     const View& newest = view();
-    std::uint64_t known = newest.start.parcels;
-    for (std::size_t lane = 0; lane < newest.sources.size(); ++lane) {
-        known += marks_.sources[lane].count - newest.sources[lane].count;
+    std::uint64_t known = newest.start.messages;
+    for (std::size_t source_index = 0; source_index < newest.sources.size(); ++source_index) {
+        known += watermarks_.sources[source_index].count - newest.sources[source_index].count;
     }
-    known = std::max({known, tallies_.count_max(), marks_.frontier.parcels + pool_.size()});
-    backlog_ = known - marks_.frontier.parcels;
+    known = std::max({known, tallies_.count_max(), watermarks_.commit_point.messages + pool_.size()});
+    backlog_ = known - watermarks_.commit_point.messages;
 }
 
 }  // namespace emberline::ordering

@@ -30,7 +30,7 @@ private:
 };
 
 // Times how long a condition has been true without a break.
-class Spell {
+class ConditionTimer {
 public:
     [[nodiscard]] bool lasted(Timers& timers, bool condition, Duration length) {
         if (!condition) {

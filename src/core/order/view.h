@@ -4,13 +4,13 @@
 #include <optional>
 
 #include "core/base/bits.h"
-#include "core/order/marks.h"
+#include "core/order/watermarks.h"
 #include "core/port/config.h"
 
 namespace emberline::ordering {
 
-using LaneSet = std::uint32_t;
-using SeatSet = std::uint32_t;
+using SourceSet = std::uint32_t;
+using VoterSet = std::uint32_t;
 constexpr std::uint32_t bit(std::size_t place) {
     return std::uint32_t{1} << place;
 }
@@ -19,7 +19,7 @@ constexpr std::uint32_t bit(std::size_t place) {
 inline constexpr Stamp stamp_max = Stamp{1} << 56;
 
 // A new source stamps nothing this soon (2.3 s) after its view's start. So a join delays nobody while the
-// newcomer's first mark travels, and no batch holds parcels from two sources of one lane.
+// newcomer's first watermark travels, and no generation holds messages from two sources of one source index.
 inline constexpr Stamp head_start = 256;
 
 struct Member {
@@ -29,11 +29,11 @@ struct Member {
 };
 
 struct Source {
-    Member member;  // no_node in a free lane
+    Member member;  // no_node in a free source index
     ViewNumber admitted = 0;
-    std::uint64_t count = 0;  // its parcels at the view's start
-    // It stamps nothing up to here, so a parcel there is its predecessor's, and void. 0 once a cut has passed
-    // it.
+    std::uint64_t count = 0;  // its messages at the view's start
+    // It stamps nothing up to here, so a message there is its predecessor's, and void. 0 once a cut has
+    // passed it.
     Stamp head_start_end = 0;
 
     [[nodiscard]] bool is(const Source& other) const {
@@ -45,31 +45,32 @@ struct View {
     ViewNumber number = 0;
     std::uint32_t name = 0;       // a hash of every decision so far
     Tally start;                  // the previous view's cut
-    std::vector<Source> sources;  // by lane
-    std::vector<Member> voters;   // by seat
-    LaneSet lanes_changed = 0;
+    std::vector<Source> sources;  // by source index
+    std::vector<Member> voters;   // by voter index
+    SourceSet source_indexes_changed = 0;
 
-    [[nodiscard]] bool has_source(std::size_t lane) const {
-        return lane < sources.size() && sources[lane].member.node != no_node;
+    [[nodiscard]] bool has_source(std::size_t source_index) const {
+        return source_index < sources.size() && sources[source_index].member.node != no_node;
     }
-    [[nodiscard]] bool keeps_source(const View& earlier, std::size_t lane) const {
-        return has_source(lane) && earlier.has_source(lane) && sources[lane].is(earlier.sources[lane]);
+    [[nodiscard]] bool keeps_source(const View& earlier, std::size_t source_index) const {
+        return has_source(source_index) && earlier.has_source(source_index) &&
+               sources[source_index].is(earlier.sources[source_index]);
     }
     [[nodiscard]] std::size_t source_count() const;
-    [[nodiscard]] std::optional<Lane> lane_of(NodeId console) const;
-    [[nodiscard]] std::optional<Seat> seat_of(NodeId node) const;
-    [[nodiscard]] Seat seat_count() const { return static_cast<Seat>(voters.size()); }
+    [[nodiscard]] std::optional<SourceIndex> source_index_of(NodeId console) const;
+    [[nodiscard]] std::optional<VoterIndex> voter_index_of(NodeId node) const;
+    [[nodiscard]] VoterIndex voter_index_count() const { return static_cast<VoterIndex>(voters.size()); }
     [[nodiscard]] std::size_t majority() const { return voters.size() / 2 + 1; }
 };
 
 struct Seating {
-    Seat seat = 0;  // one past the last adds a seat
+    VoterIndex voter_index = 0;  // one past the last adds a voter index
     Member member;
 };
 
 struct Change {
-    LaneSet dropped = 0;
-    std::vector<Member> joined;  // each takes the lowest free lane
+    SourceSet dropped = 0;
+    std::vector<Member> joined;  // each takes the lowest free source index
     std::vector<Seating> seated;
 };
 
@@ -77,7 +78,7 @@ struct Change {
 struct Decision {
     std::uint32_t parent = 0;           // that view's name
     Stamp length = 0;                   // from its start to its cut
-    std::vector<std::uint64_t> counts;  // by lane: the parcels in between
+    std::vector<std::uint64_t> counts;  // by source index: the messages in between
     Change change;
 };
 

@@ -6,9 +6,9 @@
 
 namespace emberline::ordering {
 
-// Offers this node for an open seat or, while no commands flow, for the seat of a remote founder. The chance
-// of speaking keeps doubling until enough offers have been heard, so a mesh of any size sends only a
-// few, and well-placed nodes start sooner.
+// Offers this node for an open voter index or, while no commands flow, for the voter index of a remote
+// founder. The chance of speaking keeps doubling until enough offers have been heard, so a mesh of any size
+// sends only a few, and well-placed nodes start sooner.
 class Volunteer {
 public:
     Volunteer(const Common& common, const NodeConfig& config, Seed seed)
@@ -31,7 +31,7 @@ private:
     const NodeConfig& config_;
     Random random_;
     std::optional<Turn> turn_;
-    SeatSet movable_ = 0;
+    VoterSet movable_ = 0;
     int move_rounds_ = 0;  // seen in this boot
     Instant moves_from_;
 };

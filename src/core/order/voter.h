@@ -5,12 +5,12 @@
 
 namespace emberline::ordering {
 
-// A node's seat in one view. It confirms what it holds until it freezes, and then answers ballots.
+// A node's voter index in one view. It confirms what it holds until it freezes, and then answers ballots.
 // Whatever it says is on its disk first.
 class Voter {
 public:
     // `vote` is what this node saved in this view before it restarted, if anything.
-    Voter(const Common& common, LagWatch& lag, Seat seat, Memory memory, Vote vote);
+    Voter(const Common& common, LagWatch& lag, VoterIndex voter_index, Memory memory, Vote vote);
 
     void step(Timers& timers);
     [[nodiscard]] bool has_finished_write() const {
@@ -27,7 +27,7 @@ private:
     };
 
     [[nodiscard]] bool is_blocked(Timers& timers);
-    [[nodiscard]] bool should_freeze(Timers& timers, LaneSet overdue);
+    [[nodiscard]] bool should_freeze(Timers& timers, SourceSet overdue);
     void answer_call();
     void confirm();
     void promise(Timers& timers);
@@ -37,7 +37,7 @@ private:
 
     const Common& common_;
     LagWatch& lag_;
-    Seat seat_;
+    VoterIndex voter_index_;
     Memory memory_;
     Vote vote_;
     Rounds rounds_;
@@ -45,11 +45,11 @@ private:
     std::optional<Unsaid> unsaid_;  // one at a time, so `vote_` is just what the write holds
     Ballot promise_said_;
     Ballot acceptance_said_;
-    Spell restarted_;
-    Spell change_due_;
-    Spell lane_contested_;
-    Spell blocked_;
-    std::uint64_t frontier_parcels_ = 0;  // at the last step
+    ConditionTimer restarted_;
+    ConditionTimer change_due_;
+    ConditionTimer source_index_contested_;
+    ConditionTimer blocked_;
+    std::uint64_t committed_messages_ = 0;  // at the last step
 };
 
 }  // namespace emberline::ordering

@@ -4,7 +4,7 @@
 #include <bitset>
 #include <string>
 
-#include "core/transport.h"
+#include "core/transport/transport.h"
 
 namespace emberline {
 

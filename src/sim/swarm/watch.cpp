@@ -24,9 +24,9 @@ std::string ids_of(const std::vector<NodeId>& nodes) {
 Watch::Watch(Mesh& mesh, const TrialOptions& options, VoterBudget& budget, TrialResult& result)
     : mesh_(mesh), options_(options), budget_(budget), result_(result) {
     for (const Founder& founder : mesh.host(mesh.nodes().front()).config().founders) {
-        newest_.seats.push_back(founder.node);
+        newest_.voter_indexes.push_back(founder.node);
     }
-    budget_.add_view(0, newest_.seats);
+    budget_.add_view(0, newest_.voter_indexes);
 }
 
 void Watch::reach(Branch branch, bool reached) {
@@ -51,7 +51,7 @@ void Watch::describe(const Plot& plot) const {
         "{} of {} nodes, {} of them consoles; loss {} to {}; {} commands; founders{}; heals at {:.3f}",
         plot.layout, scenario.nodes.size(),
         std::ranges::count(scenario.nodes, Role::console, &ScenarioNode::role), scenario.radio.loss_min,
-        scenario.radio.loss_max, scenario.commands.size(), ids_of(newest_.seats),
+        scenario.radio.loss_max, scenario.commands.size(), ids_of(newest_.voter_indexes),
         to_seconds(scenario.duration)));
     for (const Fault& fault : scenario.faults) {
         options_.trace(
@@ -71,7 +71,7 @@ void Watch::see_frame(const AirRecord& record) {
     result_.fingerprint = XXH3_64bits_withSeed(record.frame.data(), record.frame.size(), salt);
     const SimulatedHost& sender = mesh_.simulation().host(record.sender);
     if (sender.is_up()) {
-        see_lineup(sender.config().id, sender.order().lineup());
+        see_membership(sender.config().id, sender.order().membership());
     }
     if (mesh_.now() >= next_round_) {
         next_round_ = mesh_.now() + round_interval;
@@ -79,19 +79,20 @@ void Watch::see_frame(const AirRecord& record) {
     }
 }
 
-void Watch::see_lineup(NodeId node, const Lineup& lineup) {
-    if (!budget_.add_view(lineup.number, lineup.seats) || lineup.number < newest_.number) {
+void Watch::see_membership(NodeId node, const Membership& membership) {
+    if (!budget_.add_view(membership.number, membership.voter_indexes) ||
+        membership.number < newest_.number) {
         return;
     }
-    say(node, fmt::format("view {} from stamp {}; lanes{}; voters{}", lineup.number, lineup.start,
-                          ids_of(lineup.lanes), ids_of(lineup.seats)));
+    say(node, fmt::format("view {} from stamp {}; lanes{}; voters{}", membership.number, membership.start,
+                          ids_of(membership.source_indexes), ids_of(membership.voter_indexes)));
     const auto has_lost = [](const std::vector<NodeId>& before, const std::vector<NodeId>& after) {
         return std::ranges::any_of(
             before, [&](NodeId one) { return one != no_node && std::ranges::count(after, one) == 0; });
     };
-    reach(Branch::voter_replaced, has_lost(newest_.seats, lineup.seats));
-    reach(Branch::source_dropped, has_lost(newest_.lanes, lineup.lanes));
-    newest_ = lineup;
+    reach(Branch::voter_replaced, has_lost(newest_.voter_indexes, membership.voter_indexes));
+    reach(Branch::source_dropped, has_lost(newest_.source_indexes, membership.source_indexes));
+    newest_ = membership;
 }
 
 void Watch::see_action(const Action& action) {
@@ -113,11 +114,11 @@ void Watch::see_node(NodeId node) {
     if (!host.is_up()) {
         return;
     }
-    see_lineup(node, host.order().lineup());
+    see_membership(node, host.order().membership());
     const NodeStatus status = host.status();
     reach(Branch::log_refilled, status.entries_refilled > 0);
     reach(Branch::disk_failing, status.disk_failing);
-    for (const auto& [key, notice] : host.bulletin().notices()) {
+    for (const auto& [key, notice] : host.gossip_store().notices()) {
         // Founding always ends by force, so it does not count.
         reach(Branch::forced_view_change, key.topic == Topic::acceptance && status.view > 0);
         if (key.topic == Topic::proposal) {
@@ -142,13 +143,14 @@ void Watch::see_end() {
         see_node(node);
         const NodeStatus status = mesh_.status(node);
         const OrderFeed& order = mesh_.host(node).order();
-        say(node, fmt::format(
-                      "ends in view {} with {} delivered, {} queued, {} pending, {} neighbours, holding {}, "
-                      "stable {}, backlog {}, notices {:04x}: {} {}",
-                      status.view, status.delivered, status.queued, status.pending,
-                      status.transport.neighbours, order.marks().holding.through, order.marks().stable,
-                      order.backlog(), static_cast<std::uint16_t>(mesh_.host(node).bulletin().digest()),
-                      status.summary, fmt::join(status.alarms, " ")));
+        say(node,
+            fmt::format(
+                "ends in view {} with {} delivered, {} queued, {} pending, {} neighbours, holding {}, "
+                "stable {}, backlog {}, notices {:04x}: {} {}",
+                status.view, status.delivered, status.queued, status.pending, status.transport.neighbours,
+                order.watermarks().holding.through, order.watermarks().stable, order.backlog(),
+                static_cast<std::uint16_t>(mesh_.host(node).gossip_store().digest()), status.summary,
+                fmt::join(status.alarms, " ")));
     }
     for (const auto& [label, command] : mesh_.submitted()) {
         reach(Branch::command_restamped, command.restamped);

@@ -23,14 +23,14 @@ public:
 
 private:
     void see_node(NodeId node);
-    void see_lineup(NodeId node, const Lineup& lineup);
+    void see_membership(NodeId node, const Membership& membership);
 
     Mesh& mesh_;
     const TrialOptions& options_;
     VoterBudget& budget_;
     TrialResult& result_;
     TrueTime next_round_ = TrueTime::min();  // of looking at every node
-    Lineup newest_;
+    Membership newest_;
     std::map<NoticeKey, std::uint64_t> first_proposals_;  // the round of each view's first
     std::map<NodeId, std::string> last_said_;
 };

@@ -23,7 +23,7 @@ struct Target {
 
     void boot() {
         log.boot();
-        writer = std::make_unique<ReceiptWriter>(gate, *log.ledger, log.disk.records, *log.writes);
+        writer = std::make_unique<ReceiptWriter>(gate, *log.log, log.disk.records, *log.writes);
         writer->on_log_changed(now);
     }
 
@@ -45,8 +45,8 @@ struct Target {
 };
 
 ReceiptState receipt_in(const Notice& notice, LogIndex index) {
-    Bulletin bulletin;
-    return receipt_for(ReceiptBoard{bulletin}.offer(notice).value(), index);
+    GossipStore gossip_store;
+    return receipt_for(ReceiptBoard{gossip_store}.offer(notice).value(), index);
 }
 
 TEST(Receipts, OnlyATargetPostsAndAQuickOutcomeSharesItsOneTinyNotice) {
@@ -84,8 +84,8 @@ TEST(Receipts, ABurstOfOutcomesIsSpreadOverNoticesAndSurvivesARestart) {
 
 TEST(Receipts, ALateStarterVouchesForNothingBeforeItsFirstIndex) {
     Target target;
-    target.log.ledger->jump_to({.index = 50, .hash = 1});
-    target.log.ledger->start_at_present();
+    target.log.log->jump_to({.index = 50, .hash = 1});
+    target.log.log->start_at_present();
     target.deliver(sent_to({gate}));
     const Notice notice = target.notices().at(0);
     EXPECT_EQ(receipt_in(notice, 50), unknown);
@@ -121,7 +121,7 @@ TEST(Receipts, AConsoleNeverTakesOneBack) {
               (std::vector<Receipt>{{gate, failed}, {NodeId{8}, unknown}}));
 }
 
-RC_GTEST_PROP(ReceiptsProperty, BulletinsAgreeWhateverOrderTheyHearIn, (std::uint64_t seed)) {
+RC_GTEST_PROP(ReceiptsProperty, GossipStoresAgreeWhateverOrderTheyHearIn, (std::uint64_t seed)) {
     Random random{Seed{seed}};
     const LogIndex tip = receipt_lifetime_entries + random.below(2 * receipt_lifetime_entries);
     std::vector<Notice> notices;
@@ -129,8 +129,8 @@ RC_GTEST_PROP(ReceiptsProperty, BulletinsAgreeWhateverOrderTheyHearIn, (std::uin
         const std::uint64_t version = random.below(tip * receipt_versions_per_index);
         notices.push_back(receipt_notice(static_cast<NodeId>(1 + random.below(600)), version, {}));
     }
-    Bulletin early;
-    Bulletin late;
+    GossipStore early;
+    GossipStore late;
     ReceiptBoard early_board{early};
     ReceiptBoard late_board{late};
     early_board.retire_outdated(tip);

@@ -34,7 +34,7 @@ TEST(AgeGauge, KnowsNoAgeForWhatMayHaveBeenStampedBeforeAPowerCut) {
     EXPECT_FALSE(live.catch_up);
 }
 
-TEST(AgeGauge, ALateBootersOldFrontierIsNoEvidence) {
+TEST(AgeGauge, ALateBootersOldCommitPointIsNoEvidence) {
     AgeGauge gauge{Instant{}, saved};
     gauge.observe(Instant{5min}, time_at(5min));
     gauge.on_ordered(time_at(20s), 0);

@@ -40,26 +40,26 @@ TEST(LogImport, IsDeliveredOnlyOnceTheMeshsNextEntryChainsOntoIt) {
     mesh.grow_to(3000);
     import_log(node, export_log(mesh));
     mesh.grow_to(3010);
-    node.ledger->jump_to(mesh.ledger->tip());
+    node.log->jump_to(mesh.log->tip());
     node.sync();
-    EXPECT_EQ(node.ledger->delivered(), 0U);
-    EXPECT_FALSE(node.ledger->has_entry(1));
+    EXPECT_EQ(node.log->delivered(), 0U);
+    EXPECT_FALSE(node.log->has_entry(1));
 
     EXPECT_EQ(node.refill(mesh), 10U);
     EXPECT_EQ(node.delivered(), mesh.delivered());
-    EXPECT_TRUE(node.ledger->is_whole());
+    EXPECT_TRUE(node.log->is_whole());
 }
 
 TEST(LogImport, ServesANodeThatWasRefillingAndFellBehindWhileStopped) {
     LogRig mesh;
     LogRig node;
     mesh.grow_to(500);
-    node.ledger->jump_to(mesh.ledger->tip());
+    node.log->jump_to(mesh.log->tip());
     node.grow_to(600);
     mesh.grow_to(900);
     import_log(node, export_log(mesh));
-    EXPECT_EQ(node.ledger->delivered(), 600U);
-    node.ledger->jump_to(mesh.ledger->tip());
+    EXPECT_EQ(node.log->delivered(), 600U);
+    node.log->jump_to(mesh.log->tip());
     EXPECT_EQ(node.refill(mesh), 0U);
     EXPECT_EQ(node.delivered(), mesh.delivered());
 }
@@ -73,9 +73,9 @@ TEST(LogImport, ACopyOfAForkIsSetAsideWithoutADelivery) {
         fork.grow_to(5);
         fork.grow_to(copied, "forked");
         import_log(node, export_log(fork));
-        node.ledger->jump_to(mesh.ledger->tip());
+        node.log->jump_to(mesh.log->tip());
         node.refill(mesh);
-        EXPECT_TRUE(node.ledger->filler().has_rejected_copy());
+        EXPECT_TRUE(node.log->filler().has_rejected_copy());
         EXPECT_EQ(node.delivered(), mesh.delivered());
     }
 }
@@ -108,15 +108,15 @@ TEST(Successor, CarriesTheOldLogOnUnderItsOwnHashes) {
     LogRig other{config};
     old.grow_to(45);
     import_log(chosen, export_log(old));
-    EXPECT_TRUE(chosen.ledger->is_whole());
-    EXPECT_FALSE(other.ledger->is_whole());
+    EXPECT_TRUE(chosen.log->is_whole());
+    EXPECT_FALSE(other.log->is_whole());
 
     chosen.grow_to(41, "new");
     other.grow_to(41, "new");
     EXPECT_EQ(other.refill(chosen), 40U);
     EXPECT_EQ(other.delivered(), chosen.delivered());
-    EXPECT_EQ(other.ledger->entry(40).value().payload, old.ledger->entry(40).value().payload);
-    EXPECT_NE(other.ledger->entry(40).value().hash, old.ledger->entry(40).value().hash);
+    EXPECT_EQ(other.log->entry(40).value().payload, old.log->entry(40).value().payload);
+    EXPECT_NE(other.log->entry(40).value().hash, old.log->entry(40).value().hash);
 }
 
 }  // namespace

@@ -1,14 +1,14 @@
 // Interleavings of a forced end that are too narrow for storms to find often, played step by step.
 #include <gtest/gtest.h>
 
-#include "core/order/board.h"
 #include "core/order/mesh.h"
+#include "core/order/view_change_state.h"
 
 namespace emberline::order_test {
 namespace {
 
 bool has_notice(Mesh& mesh, std::size_t node, Topic topic) {
-    return std::ranges::any_of(mesh[node].host->bulletin().notices(),
+    return std::ranges::any_of(mesh[node].host->gossip_store().notices(),
                                [&](const auto& notice) { return notice.first.topic == topic; });
 }
 
@@ -88,18 +88,18 @@ TEST_F(OrderBallots, AForcedEndKeepsAPlanThatMayBeStableElsewhere) {
 TEST(OrderViews, AVoterThatAcceptsInSeveralBootsCountsOnce) {
     using namespace ordering;
     const View view = founding_view({.founders = {{NodeId{1}}, {NodeId{2}}, {NodeId{3}}}});
-    Bulletin bulletin;
-    Board board{bulletin, view};
+    GossipStore gossip_store;
+    ViewChangeState view_change{gossip_store, view};
     const Ballot ballot{.round = 1};
-    board.post(Proposal{ballot, {.parent = view.name}});
+    view_change.post(Proposal{ballot, {.parent = view.name}});
     for (const Memory memory : {Memory::named, Memory::restarted, Memory::blank}) {
-        board.post(NodeId{1}, Acceptance{ballot, memory});
+        view_change.post(NodeId{1}, Acceptance{ballot, memory});
     }
-    EXPECT_FALSE(board.decision());
+    EXPECT_FALSE(view_change.decision());
 
-    board.post(NodeId{2}, Acceptance{ballot});
-    board.post(NodeId{3}, Acceptance{ballot});
-    EXPECT_TRUE(board.decision());
+    view_change.post(NodeId{2}, Acceptance{ballot});
+    view_change.post(NodeId{3}, Acceptance{ballot});
+    EXPECT_TRUE(view_change.decision());
 }
 
 TEST(OrderViews, ADecisionFitsOnlyTheViewThatItNames) {

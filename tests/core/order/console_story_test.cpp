@@ -40,14 +40,14 @@ protected:
     Mesh mesh;
 };
 
-// The transport says that it may be holding marks back.
+// The transport says that it may be holding watermarks back.
 class OrderConsolesInRounds : public OrderConsoles {
 protected:
     static constexpr Duration delay = 3600ms;
 
     OrderConsolesInRounds() : OrderConsoles({.nodes = 17, .consoles = 8, .founders = 9}) {
         for (std::size_t node = 0; node < mesh.size(); ++node) {
-            mesh.order(node).set_marks_delay(delay);
+            mesh.order(node).set_watermarks_delay(delay);
         }
     }
 };
@@ -119,9 +119,9 @@ TEST_F(OrderConsoles, AForcedEndDropsASourceEvenIfItsAccusersDisagree) {
             mesh.submit(console);
         }
     };
-    // Slow parcels make the leader more patient than the rest.
+    // Slow messages make the leader more patient than the rest.
     mesh.run_for(3s);
-    mesh[leader].uptake = {.parcels = 0, .checkpoint = 0};
+    mesh[leader].uptake = {.messages = 0, .checkpoint = 0};
     all_submit();
     mesh.run_for(3600ms);
     mesh[leader].uptake = {};
@@ -129,16 +129,16 @@ TEST_F(OrderConsoles, AForcedEndDropsASourceEvenIfItsAccusersDisagree) {
 
     const ViewNumber view = mesh.status(0).view;
     for (std::size_t node = 0; node < mesh.size(); ++node) {
-        mesh[node].uptake.lost_lane = node % consoles;
+        mesh[node].uptake.lost_source_index = node % consoles;
     }
-    mesh[leader].uptake.parcels = 0;
+    mesh[leader].uptake.messages = 0;
     all_submit();
     ASSERT_TRUE(mesh.run_until(15s, [&] { return mesh.status(0).view > view; }));
     EXPECT_LT(mesh.status(0).sources.size(), consoles);
 }
 
 TEST_F(OrderConsoles, ARestartedConsoleStampsNothingAgainBeforeItHasReachedTheCut) {
-    mesh[1].uptake = {.parcels = 0, .checkpoint = 0};
+    mesh[1].uptake = {.messages = 0, .checkpoint = 0};
     mesh.submit(0);
     mesh.run_for(2s);
     const Serial command = mesh.submit(1);
@@ -160,9 +160,9 @@ TEST_F(OrderConsoles, ADeafConsoleWhoseClockCreepsOnIsDropped) {
     EXPECT_THAT(mesh.status(relay).sources, Not(Contains(Mesh::id(1))));
 }
 
-TEST_F(OrderConsoles, ASourceWhoseParcelsNeverArriveIsDropped) {
+TEST_F(OrderConsoles, ASourceWhoseMessagesNeverArriveIsDropped) {
     for (std::size_t node = 0; node < mesh.size(); ++node) {
-        mesh[node].uptake.lost_lane = 1;
+        mesh[node].uptake.lost_source_index = 1;
     }
     mesh.submit(1);
     EXPECT_LE(stall_during(12s), 8s);
@@ -170,7 +170,7 @@ TEST_F(OrderConsoles, ASourceWhoseParcelsNeverArriveIsDropped) {
 
 TEST_F(OrderConsoles, OneThatIsDroppedAgainAndAgainStartsWithAFewOfItsCommands) {
     for (std::size_t node = 0; node < mesh.size(); ++node) {
-        mesh[node].uptake.lost_lane = 1;
+        mesh[node].uptake.lost_source_index = 1;
     }
     Serial last{};
     for (int command = 0; command < 50; ++command) {
@@ -221,15 +221,15 @@ TEST_F(OrderConsoles, AReturningConsoleCommandsBeforeItHasTheLog) {
     EXPECT_FALSE(mesh[1].host->is_whole());
 }
 
-TEST_F(OrderConsoles, ADroppedSourcesLateParcelIsNotTakenForItsSuccessors) {
+TEST_F(OrderConsoles, ADroppedSourcesLateMessageIsNotTakenForItsSuccessors) {
     mesh.run_for(3s);
-    mesh[relay].uptake.marks = 0;  // so that it holds no further than the cut
+    mesh[relay].uptake.watermarks = 0;  // so that it holds no further than the cut
     const ViewNumber view = mesh.status(relay).view;
     mesh.crash(1);
     mesh.boot(1);
     ASSERT_TRUE(mesh.run_until(15s, [&] { return mesh.status(relay).view > view; }));
-    mesh.order(relay).hear_parcel(
-        {.lane = 1, .stamp = mesh.order(relay).lineup().start + 100, .body = {0, 0}});
+    mesh.order(relay).hear_message(
+        {.source_index = 1, .stamp = mesh.order(relay).membership().start + 100, .body = {0, 0}});
     mesh.work(relay);
     EXPECT_EQ(mesh.order(relay).backlog(), 0U);
 }
@@ -311,18 +311,18 @@ TEST_F(OrderConsoles, RecordsAndNoticesDoNotPileUp) {
     mesh.run_for(10s);
     for (const std::size_t node : {std::size_t{0}, relay, relay + 1}) {
         EXPECT_LE(mesh[node].disk.records.size(), 6U);
-        EXPECT_EQ(mesh[node].host->bulletin().notices().size(), 1U);
+        EXPECT_EQ(mesh[node].host->gossip_store().notices().size(), 1U);
         EXPECT_EQ(mesh.order(node).backlog(), 0U);
     }
 }
 
-TEST_F(OrderConsoles, CountsAreKnownOnBothSidesOfTheFrontier) {
+TEST_F(OrderConsoles, CountsAreKnownOnBothSidesOfTheCommitPoint) {
     stall_during(5s);
-    const Marks before = mesh.order(relay).marks();
+    const Watermarks before = mesh.order(relay).watermarks();
     stall_during(5s);
-    const Marks& after = mesh.order(relay).marks();
-    EXPECT_EQ(mesh.order(relay).count_at(0, before.frontier.through), before.frontier.parcels);
-    EXPECT_EQ(mesh.order(relay).count_at(0, after.holding.through), after.holding.parcels);
+    const Watermarks& after = mesh.order(relay).watermarks();
+    EXPECT_EQ(mesh.order(relay).count_at(0, before.commit_point.through), before.commit_point.messages);
+    EXPECT_EQ(mesh.order(relay).count_at(0, after.holding.through), after.holding.messages);
     EXPECT_EQ(mesh.order(relay).count_at(0, after.holding.through + 1), std::nullopt);
 }
 

@@ -5,11 +5,11 @@
 namespace emberline::order_test {
 
 namespace {
-// Like a real transport, a host forgets parcels soon after it has delivered them.
-constexpr Stamp carried_past_frontier = 200;
+// Like a real transport, a host forgets messages soon after it has delivered them.
+constexpr Stamp carried_past_commit_point = 200;
 
-Serial serial_of(const Parcel& parcel) {
-    return static_cast<Serial>(BitReader{parcel.body}.bits(16));
+Serial serial_of(const Message& message) {
+    return static_cast<Serial>(BitReader{message.body}.bits(16));
 }
 }  // namespace
 
@@ -21,12 +21,12 @@ Host::Host(NodeConfig config, Disk& disk, Witness& witness, Random& random, Inst
       boot_(BootId{random.next()}),
       state_(disk.state),
       gaps_(static_cast<std::size_t>(std::ranges::count(state_.log, std::optional<Serial>{}))),
-      order_({config_, boot_, random.split(), writes_, bulletin_, *this,
+      order_({config_, boot_, random.split(), writes_, gossip_store_, *this,
               config_.role == Role::console ? static_cast<OrderQueue*>(this) : nullptr},
              {.records = disk.records}, now),
-      view_(order_.lineup().number),
+      view_(order_.membership().number),
       packet_{.sender = config_.id} {
-    witness_.entered(order_.lineup());
+    witness_.entered(order_.membership());
 }
 
 Serial Host::submit() {
@@ -35,9 +35,9 @@ Serial Host::submit() {
     return state_.queue.back().serial;
 }
 
-void Host::append(NodeId /*console*/, const Parcel& parcel) {
-    state_.log.emplace_back(serial_of(parcel));
-    witness_.appended(state_.log.size(), serial_of(parcel), parcel.stamp, order_.lineup());
+void Host::append(NodeId /*console*/, const Message& message) {
+    state_.log.emplace_back(serial_of(message));
+    witness_.appended(state_.log.size(), serial_of(message), message.stamp, order_.membership());
 }
 
 void Host::jump_to(LogPosition position) {
@@ -110,57 +110,59 @@ void Host::on_dropped(Instant /*now*/) {
     witness_.count("live sources dropped");
 }
 
-void Host::carry(std::shared_ptr<const Parcel> parcel) {
+void Host::carry(std::shared_ptr<const Message> message) {
     const auto same = [&](const auto& other) {
-        return other->lane == parcel->lane && other->stamp == parcel->stamp;
+        return other->source_index == message->source_index && other->stamp == message->stamp;
     };
-    if (std::ranges::none_of(packet_.parcels, same)) {
-        packet_.parcels.push_back(std::move(parcel));
+    if (std::ranges::none_of(packet_.messages, same)) {
+        packet_.messages.push_back(std::move(message));
     }
 }
 
 void Host::follow_order() {
-    const Lineup& lineup = order_.lineup();
-    if (lineup.number != view_) {
-        witness_.entered(lineup);
-        const std::uint32_t changed = lineup.number == view_ + 1 ? lineup.lanes_changed : 0;
-        // After a leap of several views, only the order knows which parcels are still good.
-        std::erase_if(packet_.parcels, [&](const auto& parcel) {
-            return lineup.number != view_ + 1 ||
-                   (parcel->stamp > lineup.start && (changed >> parcel->lane & 1U) != 0);
+    const Membership& membership = order_.membership();
+    if (membership.number != view_) {
+        witness_.entered(membership);
+        const std::uint32_t changed = membership.number == view_ + 1 ? membership.source_indexes_changed : 0;
+        // After a leap of several views, only the order knows which messages are still good.
+        std::erase_if(packet_.messages, [&](const auto& message) {
+            return membership.number != view_ + 1 ||
+                   (message->stamp > membership.start && (changed >> message->source_index & 1U) != 0);
         });
-        view_ = lineup.number;
+        view_ = membership.number;
     }
-    for (Parcel& parcel : order_.take_released()) {
-        carry(std::make_shared<const Parcel>(std::move(parcel)));
+    for (Message& message : order_.take_released()) {
+        carry(std::make_shared<const Message>(std::move(message)));
     }
-    const Marks& marks = order_.marks();
-    expect(marks.frontier.through <= std::min(marks.holding.through, marks.stable), "the frontier ran ahead");
-    std::erase_if(packet_.parcels, [&](const auto& parcel) {
-        return parcel->stamp + carried_past_frontier < marks.frontier.through;
+    const Watermarks& watermarks = order_.watermarks();
+    expect(watermarks.commit_point.through <= std::min(watermarks.holding.through, watermarks.stable),
+           "the frontier ran ahead");
+    std::erase_if(packet_.messages, [&](const auto& message) {
+        return message->stamp + carried_past_commit_point < watermarks.commit_point.through;
     });
 }
 
 void Host::hear_live(const Packet& packet, const Uptake& uptake) {
-    for (const auto& parcel : packet.parcels) {
-        if (parcel->stamp > order_.marks().frontier.through && parcel->lane != uptake.lost_lane &&
-            random_.chance(uptake.parcels)) {
-            order_.hear_parcel(*parcel);
-            carry(parcel);
+    for (const auto& message : packet.messages) {
+        if (message->stamp > order_.watermarks().commit_point.through &&
+            message->source_index != uptake.lost_source_index && random_.chance(uptake.messages)) {
+            order_.hear_message(*message);
+            carry(message);
         }
     }
-    for (std::size_t lane = 0; lane < packet.marks.sources.size(); ++lane) {
-        if (random_.chance(uptake.marks)) {
-            order_.hear_mark(static_cast<Lane>(lane), packet.marks.sources[lane]);
+    for (std::size_t source_index = 0; source_index < packet.watermarks.sources.size(); ++source_index) {
+        if (random_.chance(uptake.watermarks)) {
+            order_.hear_watermark(static_cast<SourceIndex>(source_index),
+                                  packet.watermarks.sources[source_index]);
         }
     }
-    for (std::size_t seat = 0; seat < packet.marks.held.size(); ++seat) {
-        if (seat != uptake.lost_seat && random_.chance(uptake.marks)) {
-            order_.hear_held(static_cast<Seat>(seat), packet.marks.held[seat]);
+    for (std::size_t voter_index = 0; voter_index < packet.watermarks.held.size(); ++voter_index) {
+        if (voter_index != uptake.lost_voter_index && random_.chance(uptake.watermarks)) {
+            order_.hear_held(static_cast<VoterIndex>(voter_index), packet.watermarks.held[voter_index]);
         }
     }
-    if (random_.chance(uptake.marks / 2)) {
-        order_.hear_tally(packet.marks.holding);
+    if (random_.chance(uptake.watermarks / 2)) {
+        order_.hear_tally(packet.watermarks.holding);
     }
 }
 
@@ -178,7 +180,7 @@ void Host::hear(Instant now, const Packet& packet, const Uptake& uptake) {
     if (packet.view == view_) {
         hear_live(packet, uptake);
     }
-    if (packet.digest != bulletin_.digest()) {
+    if (packet.digest != gossip_store_.digest()) {
         for (const Notice& notice : *packet.notices) {
             if (random_.chance(uptake.notices)) {
                 order_.hear_notice(now, notice);
@@ -187,8 +189,8 @@ void Host::hear(Instant now, const Packet& packet, const Uptake& uptake) {
     }
     order_.settle(now, 0);
     follow_order();
-    const bool behind =
-        packet.view > view_ || packet.marks.frontier.parcels > order_.marks().frontier.parcels;
+    const bool behind = packet.view > view_ ||
+                        packet.watermarks.commit_point.messages > order_.watermarks().commit_point.messages;
     if (random_.chance(behind ? uptake.checkpoint : uptake.checkpoint / 20)) {
         order_.adopt(now, *packet.checkpoint);
         follow_order();
@@ -219,9 +221,9 @@ void Host::finish_write(Instant now) {
             continue;
         }
         if (key.starts_with("order/parcel/")) {
-            if (const Parcel parcel = ordering::decode<Parcel>(*value).value();
-                parcel.kind == ParcelKind::plain) {
-                witness_.saved_command(config_.id, serial_of(parcel));
+            if (const Message message = ordering::decode<Message>(*value).value();
+                message.kind == MessageKind::plain) {
+                witness_.saved_command(config_.id, serial_of(message));
             }
         }
         disk_.records[key] = std::move(*value);
@@ -241,25 +243,25 @@ void Host::finish_write(Instant now) {
 }
 
 Packet Host::packet() {
-    if (!packet_.notices || packet_.digest != bulletin_.digest()) {
+    if (!packet_.notices || packet_.digest != gossip_store_.digest()) {
         auto notices = std::make_shared<std::vector<Notice>>();
-        for (const auto& [key, notice] : bulletin_.notices()) {
+        for (const auto& [key, notice] : gossip_store_.notices()) {
             witness_.posted(notice);
             notices->push_back(notice);
         }
         packet_.notices = std::move(notices);
-        packet_.digest = bulletin_.digest();
+        packet_.digest = gossip_store_.digest();
     }
     if (!packet_.checkpoint || packet_.view != view_ ||
-        packet_.marks.frontier.parcels != order_.marks().frontier.parcels ||
-        packet_.marks.frontier.through < order_.lineup().start) {
+        packet_.watermarks.commit_point.messages != order_.watermarks().commit_point.messages ||
+        packet_.watermarks.commit_point.through < order_.membership().start) {
         packet_.checkpoint = std::make_shared<const Bytes>(order_.checkpoint());
     }
     if (!packet_.log || *packet_.log != state_.log) {
         packet_.log = std::make_shared<const std::vector<std::optional<Serial>>>(state_.log);
     }
     packet_.view = view_;
-    packet_.marks = order_.marks();
+    packet_.watermarks = order_.watermarks();
     return packet_;
 }
 

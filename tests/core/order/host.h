@@ -28,8 +28,8 @@ struct Disk {
 struct Packet {
     NodeId sender{};
     ViewNumber view = 0;
-    Marks marks;
-    std::vector<std::shared_ptr<const Parcel>> parcels;
+    Watermarks watermarks;
+    std::vector<std::shared_ptr<const Message>> messages;
     std::shared_ptr<const std::vector<Notice>> notices;
     std::uint64_t digest = 0;
     std::shared_ptr<const Bytes> checkpoint;
@@ -38,13 +38,13 @@ struct Packet {
 
 // The chance that each part of a packet is taken in.
 struct Uptake {
-    double marks = 1;
-    double parcels = 1;
+    double watermarks = 1;
+    double messages = 1;
     double notices = 1;
     double checkpoint = 0.2;
     double entries = 1;
-    std::optional<Lane> lost_lane;  // none of its parcels arrive
-    std::optional<Seat> lost_seat;  // none of its marks do
+    std::optional<SourceIndex> lost_source_index;  // none of its messages arrive
+    std::optional<VoterIndex> lost_voter_index;    // none of its watermarks do
 };
 
 // One boot of one node: a real Order, with the least log, queue and transport that it needs.
@@ -60,7 +60,7 @@ public:
     [[nodiscard]] Packet packet();
 
     [[nodiscard]] Order& order() { return order_; }
-    [[nodiscard]] const Bulletin& bulletin() const { return bulletin_; }
+    [[nodiscard]] const GossipStore& gossip_store() const { return gossip_store_; }
     [[nodiscard]] const HostState& state() const { return state_; }
     [[nodiscard]] bool is_whole() const override { return gaps_ == 0; }
 
@@ -70,7 +70,7 @@ private:
         HostState state;
     };
 
-    void append(NodeId console, const Parcel& parcel) override;
+    void append(NodeId console, const Message& message) override;
     void jump_to(LogPosition position) override;
     [[nodiscard]] LogPosition tip() const override { return {state_.log.size(), 0}; }
     void on_admitted(Instant now, std::optional<CommandId> last) override;
@@ -82,7 +82,7 @@ private:
     void accept_first(std::size_t count);
     void hear_live(const Packet& packet, const Uptake& uptake);
     void refill(const Packet& packet, double chance);
-    void carry(std::shared_ptr<const Parcel> parcel);
+    void carry(std::shared_ptr<const Message> message);
     void follow_order();
     void touch() { writes_.put("host", {}); }
 
@@ -97,7 +97,7 @@ private:
     std::size_t stamped_ = 0;
     WriteQueue writes_;
     std::optional<Write> write_;
-    Bulletin bulletin_;
+    GossipStore gossip_store_;
     Order order_;
     ViewNumber view_;
     Packet packet_;

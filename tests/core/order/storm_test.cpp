@@ -13,10 +13,10 @@ namespace {
 Shape draw_shape(Random random) {
     constexpr std::array<std::size_t, 12> sizes{1, 2, 3, 3, 3, 3, 4, 5, 5, 7, 10, 12};
     const std::size_t nodes = sizes[random.below(sizes.size())];
-    const std::size_t seats = std::min(nodes, voters_max);
+    const std::size_t voter_indexes = std::min(nodes, voters_max);
     return {.nodes = nodes,
             .consoles = 1 + random.below(std::min<std::size_t>(nodes, 4)),
-            .founders = random.chance(0.85) ? seats : 1 + random.below(seats)};
+            .founders = random.chance(0.85) ? voter_indexes : 1 + random.below(voter_indexes)};
 }
 
 class Storm {
@@ -189,11 +189,11 @@ private:
     void turn_coats() {
         std::vector<Disk> before(shape_.nodes);
         split(2);
-        const std::vector<NodeId> seats = mesh_.witness().newest_view().seats;
-        const std::uint64_t offset = random_.below(seats.size());
-        for (std::size_t seat = 0; seat < seats.size(); ++seat) {
-            mesh_[static_cast<std::size_t>(seats[seat]) - 1].side =
-                (seat + offset) % seats.size() <= seats.size() / 2 ? 1 : 0;
+        const std::vector<NodeId> voter_indexes = mesh_.witness().newest_view().voter_indexes;
+        const std::uint64_t offset = random_.below(voter_indexes.size());
+        for (std::size_t voter_index = 0; voter_index < voter_indexes.size(); ++voter_index) {
+            mesh_[static_cast<std::size_t>(voter_indexes[voter_index]) - 1].side =
+                (voter_index + offset) % voter_indexes.size() <= voter_indexes.size() / 2 ? 1 : 0;
         }
         for (std::size_t node = 0; node < shape_.nodes; ++node) {
             before[node] = mesh_[node].disk;
@@ -243,14 +243,14 @@ private:
                                [&] { return std::ranges::all_of(wanted, is_done) && mesh_.is_caught_up(); }),
                "the order stalled for good");
         expect(wanted.empty() || witness.has_logged_all_accepted(), "an accepted command was lost");
-        expect(mesh_.run_until(60s, [&] { return bulletins_agree(); }), "the bulletins never agreed");
+        expect(mesh_.run_until(60s, [&] { return gossip_stores_agree(); }), "the bulletins never agreed");
     }
 
-    bool bulletins_agree() {
+    bool gossip_stores_agree() {
         std::set<std::uint64_t> digests;
         for (std::size_t node = 0; node < shape_.nodes; ++node) {
             if (mesh_[node].host && !mesh_[node].deaf) {
-                digests.insert(mesh_[node].host->bulletin().digest());
+                digests.insert(mesh_[node].host->gossip_store().digest());
             }
         }
         return digests.size() <= 1;

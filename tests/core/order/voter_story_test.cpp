@@ -17,8 +17,8 @@ void send_for(Mesh& mesh, Duration time) {
     }
 }
 
-std::size_t voter(Mesh& mesh, std::size_t seat) {
-    return static_cast<std::size_t>(mesh.witness().newest_view().seats[seat]) - 1;
+std::size_t voter(Mesh& mesh, std::size_t voter_index) {
+    return static_cast<std::size_t>(mesh.witness().newest_view().voter_indexes[voter_index]) - 1;
 }
 
 TEST(OrderVoters, FoundingWaitsForSevenOfNineAndNamesTheMissing) {
@@ -57,9 +57,9 @@ TEST(OrderVoters, ACutOffVoterDoesNotRunAheadInRounds) {
     Mesh mesh{{}, Seed{1}};
     mesh[3].side = 1;
     mesh.run_for(5s);
-    const std::uint64_t digest = mesh[3].host->bulletin().digest();
+    const std::uint64_t digest = mesh[3].host->gossip_store().digest();
     mesh.run_for(120s);
-    EXPECT_EQ(mesh[3].host->bulletin().digest(), digest);
+    EXPECT_EQ(mesh[3].host->gossip_store().digest(), digest);
 }
 
 TEST(OrderVoters, ASmallMeshUsesEveryNode) {
@@ -100,7 +100,7 @@ TEST(OrderVoters, OfHundredsOnlyAFewVolunteerAndTheWellSitedOneWins) {
     std::size_t notices = 0;
     for (int second = 0; second < 35; ++second) {
         send_for(mesh, 1s);
-        notices = std::max(notices, mesh[0].host->bulletin().notices().size());
+        notices = std::max(notices, mesh[0].host->gossip_store().notices().size());
     }
     EXPECT_LE(notices, 10U);
     EXPECT_EQ(voter(mesh, 2) % 4, 0U);
@@ -121,11 +121,11 @@ TEST(OrderVoters, ARemoteFounderGivesWayOnceCommandsStopButNotToANeighbourOfAVot
     EXPECT_THAT(mesh.status(0).voters, Not(Contains(Mesh::id(1))));
 }
 
-TEST(OrderVoters, ALiveVoterWhoseMarksAreLateAnswersTheCallAndStays) {
+TEST(OrderVoters, ALiveVoterWhoseWatermarksAreLateAnswersTheCallAndStays) {
     Mesh mesh{{.nodes = 14, .consoles = 2, .founders = 9}, Seed{1}};
     ASSERT_TRUE(mesh.run_until_admitted());
     const std::vector<NodeId> voters = mesh.status(0).voters;
-    mesh[0].uptake.lost_seat = 3;
+    mesh[0].uptake.lost_voter_index = 3;
     send_for(mesh, 90s);
     EXPECT_THAT(mesh.status(0).voters_lost, ElementsAre(voters[3]));
     EXPECT_EQ(mesh.status(0).voters, voters);
@@ -134,11 +134,11 @@ TEST(OrderVoters, ALiveVoterWhoseMarksAreLateAnswersTheCallAndStays) {
 TEST(OrderVoters, AVoterThatAnswersButTrailsBesideADeadOneCausesNoStreamOfCalls) {
     Mesh mesh{{.nodes = 5, .consoles = 1, .founders = 5}, Seed{1}};
     ASSERT_TRUE(mesh.run_until_admitted());
-    mesh[0].uptake.lost_seat = 3;
+    mesh[0].uptake.lost_voter_index = 3;
     mesh.crash(4);
     send_for(mesh, 60s);
     const Notice& call =
-        mesh[0].host->bulletin().notices().at({Topic::volunteer, no_node, mesh.status(0).view});
+        mesh[0].host->gossip_store().notices().at({Topic::volunteer, no_node, mesh.status(0).view});
     EXPECT_LE(call.version, 12U);
 }
 
@@ -203,7 +203,7 @@ TEST(OrderVoters, ACheckpointNeverCostsAVoterTheCommandsThatItVouchedFor) {
 
     mesh.crash(1);
     mesh.boot(1);
-    mesh.tell(0, 1, {.marks = 0, .parcels = 0, .checkpoint = 1, .entries = 0});
+    mesh.tell(0, 1, {.watermarks = 0, .messages = 0, .checkpoint = 1, .entries = 0});
     EXPECT_THAT(mesh[1].host->state().log, ElementsAre(command));
 }
 

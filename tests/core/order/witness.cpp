@@ -20,7 +20,7 @@ void Witness::saved_log(NodeId node, LogIndex whole_through) {
 }
 
 void Witness::expect_majority_copies(Serial command) const {
-    expect(commands_[command].copies.size() > views_.begin()->second.seats.size() / 2,
+    expect(commands_[command].copies.size() > views_.begin()->second.voter_indexes.size() / 2,
            "a command was final before a majority had saved it");
 }
 
@@ -29,7 +29,7 @@ void Witness::accepted(Serial command) {
     commands_[command].accepted = true;
 }
 
-void Witness::appended(LogIndex index, Serial command, Stamp stamp, const Lineup& lineup) {
+void Witness::appended(LogIndex index, Serial command, Stamp stamp, const Membership& membership) {
     if (index <= log_.size()) {
         expect(log_[index - 1] == command, "two logs differ");
         return;
@@ -41,10 +41,10 @@ void Witness::appended(LogIndex index, Serial command, Stamp stamp, const Lineup
            "a console's commands changed places");
     expect(stamps_.empty() || stamps_.back() <= stamp, "the log is not in stamp order");
     const auto earlier =
-        static_cast<LogIndex>(std::ranges::upper_bound(stamps_, lineup.start) - stamps_.begin());
-    const auto keepers =
-        std::ranges::count_if(lineup.seats, [&](NodeId node) { return whole_through_[node] >= earlier; });
-    expect(stamp <= lineup.start || std::cmp_greater(keepers, lineup.seats.size() / 2),
+        static_cast<LogIndex>(std::ranges::upper_bound(stamps_, membership.start) - stamps_.begin());
+    const auto keepers = std::ranges::count_if(membership.voter_indexes,
+                                               [&](NodeId node) { return whole_through_[node] >= earlier; });
+    expect(stamp <= membership.start || std::cmp_greater(keepers, membership.voter_indexes.size() / 2),
            "a view went on although most of its voters lack older commands");
     last_logged_[console] = command;
     commands_[command].logged = true;
@@ -57,15 +57,17 @@ void Witness::jumped(LogPosition position) const {
     expect(position.index <= log_.size(), "a checkpoint is ahead of every log");
 }
 
-void Witness::entered(const Lineup& lineup) {
-    const auto [known, is_new] = views_.try_emplace(lineup.number, lineup);
-    const Lineup& first = known->second;
-    expect(first.start == lineup.start && first.lanes == lineup.lanes && first.seats == lineup.seats,
+void Witness::entered(const Membership& membership) {
+    const auto [known, is_new] = views_.try_emplace(membership.number, membership);
+    const Membership& first = known->second;
+    expect(first.start == membership.start && first.source_indexes == membership.source_indexes &&
+               first.voter_indexes == membership.voter_indexes,
            "two views have one number");
-    if (is_new && lineup.number > 0) {
-        const Lineup& before = std::prev(known)->second;
+    if (is_new && membership.number > 0) {
+        const Membership& before = std::prev(known)->second;
         count("views");
-        if (!std::equal(before.seats.begin(), before.seats.end(), lineup.seats.begin())) {
+        if (!std::equal(before.voter_indexes.begin(), before.voter_indexes.end(),
+                        membership.voter_indexes.begin())) {
             count("voters replaced");
         }
     }

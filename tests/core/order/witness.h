@@ -27,9 +27,9 @@ public:
     void saved_log(NodeId node, LogIndex whole_through);
     void accepted(Serial command);
     void doubted(Serial command) { commands_[command].in_doubt = true; }
-    void appended(LogIndex index, Serial command, Stamp stamp, const Lineup& lineup);
+    void appended(LogIndex index, Serial command, Stamp stamp, const Membership& membership);
     void jumped(LogPosition position) const;
-    void entered(const Lineup& lineup);
+    void entered(const Membership& membership);
     void posted(const Notice& notice);
     // Two live copies of a console have no one order of submission.
     void allow_twin(NodeId node) { twinned_.insert(node); }
@@ -43,7 +43,7 @@ public:
         return commands_[command].in_doubt && twinned_.contains(commands_[command].console);
     }
     [[nodiscard]] bool has_logged_all_accepted() const;
-    [[nodiscard]] const Lineup& newest_view() const { return views_.rbegin()->second; }
+    [[nodiscard]] const Membership& newest_view() const { return views_.rbegin()->second; }
     [[nodiscard]] const std::map<std::string, std::uint64_t>& events() const { return events_; }
 
 private:
@@ -62,7 +62,7 @@ private:
     std::vector<Stamp> stamps_;
     std::map<NodeId, Serial> last_logged_;
     std::map<NodeId, LogIndex> whole_through_;
-    std::map<ViewNumber, Lineup> views_;
+    std::map<ViewNumber, Membership> views_;
     std::map<std::uint64_t, Bytes> decisions_;
     std::map<std::string, std::uint64_t> events_;
     std::set<NodeId> twinned_;

@@ -60,8 +60,8 @@ public:
     std::uint64_t boots = 0;
     CommandId source;
     MemoryDisk disk;
-    Bulletin bulletin;
-    ReceiptBoard board{bulletin};
+    GossipStore gossip_store;
+    ReceiptBoard board{gossip_store};
     std::unique_ptr<WriteQueue> writes;
     std::unique_ptr<Console> console;
 };

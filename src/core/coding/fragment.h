@@ -1,0 +1,42 @@
+// Messages as the source symbols of the code.
+#pragma once
+
+#include "core/coding/decoder.h"
+#include "core/order/message.h"
+
+namespace emberline {
+
+using Generation = std::int64_t;
+
+inline constexpr std::size_t fragment_head_bytes = 2;
+inline constexpr std::size_t fragment_symbol_bytes = fragment_head_bytes + fragment_bytes;
+inline constexpr std::uint64_t places_max = generation_stamps * fragment_count(command_bytes_max);
+
+// A fragment's name. As a column, older generations sort first.
+struct FragmentName {
+    Generation generation = 0;
+    SourceIndex source_index = 0;
+    std::uint16_t place = 0;
+
+    static constexpr unsigned source_index_shift = 16;
+
+    [[nodiscard]] constexpr Column column() const {
+        return static_cast<Column>(generation) << generation_shift |
+               Column{source_index} << source_index_shift | place;
+    }
+    static constexpr FragmentName of(Column column) {
+        return {static_cast<Generation>(column >> generation_shift),
+                static_cast<SourceIndex>(column >> source_index_shift), static_cast<std::uint16_t>(column)};
+    }
+};
+
+struct Fragment {
+    Column column = 0;
+    Bytes symbol;  // short if the body is: the zeros that would follow need no air
+};
+
+[[nodiscard]] std::vector<Fragment> split_message(const Message& message);
+// The message that this solved column is part of, once all its fragments are solved.
+[[nodiscard]] std::optional<Message> join_message(const Decoder& decoder, Column column);
+
+}  // namespace emberline

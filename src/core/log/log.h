@@ -1,0 +1,76 @@
+#pragma once
+
+#include <deque>
+
+#include "core/log/conditions.h"
+#include "core/log/gap_filler.h"
+
+namespace emberline {
+
+// A node's log: ordering appends at its tip, repair fills its gaps, and applications get its saved prefix.
+//
+//     base       delivered    judged                         tip
+//      |------------|-----------|- - - gap - - -|-------------|
+//                     unsaved
+class Log final : public OrderLog, public LogFeed {
+public:
+    // `on_entry` sees each entry as it is stored, and again as it joins the prefix, with its verdict.
+    Log(LogRecords records, const LogReader& reader, WriteQueue& writes, EntryListener on_entry = {});
+
+    void append(NodeId console, const Message& message) override;
+    void jump_to(LogPosition position) override;
+    [[nodiscard]] LogPosition tip() const override { return state().tip; }
+    [[nodiscard]] bool is_whole() const override;
+
+    [[nodiscard]] std::optional<IndexRange> first_gap() const override { return filler_.wanted(); }
+    [[nodiscard]] bool has_entry(LogIndex index) const override;
+    [[nodiscard]] std::optional<Bytes> packed_entry(LogIndex index) override;
+    void hear_entry(LogIndex index, ByteView packed) override { filler_.hear(index, packed); }
+    void hear_tip(NodeId neighbour, LogPosition theirs) override;
+
+    // Gives up whatever is missing. The order is spent once the node has heard the mesh.
+    void start_at_present();
+
+    // Call step() after a durable write, and before a batch leaves if needs_step().
+    [[nodiscard]] bool needs_step() const { return entry_store_.has_changed(); }
+    void step();
+    // The entries delivered since the last call.
+    [[nodiscard]] std::optional<IndexRange> take_delivered();
+    [[nodiscard]] std::optional<Entry> entry(LogIndex index);
+
+    [[nodiscard]] const LogState& state() const { return entry_store_.state(); }
+    [[nodiscard]] LogIndex first_index() const { return state().base.index + 1; }
+    [[nodiscard]] LogIndex delivered() const { return delivered_; }
+    [[nodiscard]] bool is_halted() const { return state().fork.has_value(); }
+    // Entries from this index on were all ordered here, in this boot.
+    [[nodiscard]] LogIndex first_live() const { return first_live_; }
+    [[nodiscard]] LogIndex last_named(NodeId target) const { return conditions_.last_named(target); }
+    [[nodiscard]] EntryStore& entry_store() { return entry_store_; }
+    [[nodiscard]] const EntryStore& entry_store() const { return entry_store_; }
+    [[nodiscard]] const GapFiller& filler() const { return filler_; }
+
+private:
+    struct Unsaved {
+        WriteId write = 0;
+        LogIndex judged = 0;
+    };
+
+    void skip_gaps();
+    void spend_late_start_order();
+    [[nodiscard]] bool judge_next();
+    void announce(LogIndex index, const StoredEntry& entry) const;
+
+    WriteQueue& writes_;
+    EntryListener on_entry_;
+    EntryStore entry_store_;
+    GapFiller filler_;
+    Conditions conditions_;
+    bool late_start_ordered_;
+    bool has_heard_mesh_ = false;  // in this boot
+    LogIndex delivered_;
+    LogIndex reported_;
+    LogIndex first_live_;
+    std::deque<Unsaved> unsaved_;  // one for each batch not yet durable
+};
+
+}  // namespace emberline

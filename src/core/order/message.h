@@ -1,0 +1,37 @@
+#pragma once
+
+#include "core/base/types.h"
+
+namespace emberline {
+
+enum class MessageKind : std::uint8_t {
+    plain,      // the body is a command's payload
+    addressed,  // the body is targets, a condition and a payload
+    control,    // ordering's own, such as a plan; it never reaches the log
+};
+
+// Stamps fall into generations, and bodies into fragments, so that a fragment has a short name that every
+// node agrees on: its generation, its source index and its place.
+inline constexpr Stamp generation_stamps = 128;
+inline constexpr std::size_t fragment_bytes = 200;
+
+constexpr std::int64_t generation_of(Stamp stamp) {
+    return stamp / generation_stamps;
+}
+
+constexpr std::size_t fragment_count(std::size_t body_bytes) {
+    return (body_bytes + fragment_bytes - 1) / fragment_bytes;
+}
+
+// Something stamped. Stamps rise within a source, and a source index's next source starts in a generation
+// after the cut that dropped the last one, so in a given view the source index and stamp name one message.
+struct Message {
+    SourceIndex source_index = 0;
+    Stamp stamp = 0;
+    std::uint16_t place = 0;  // the fragments that its source stamped earlier in this generation
+    MessageKind kind = MessageKind::plain;
+    Bytes body;  // 1 to command_bytes_max
+    bool operator==(const Message&) const = default;
+};
+
+}  // namespace emberline

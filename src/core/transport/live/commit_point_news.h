@@ -1,0 +1,24 @@
+#pragma once
+
+#include "core/transport/mac/neighbours.h"
+
+namespace emberline {
+
+// Which neighbours are likely not to know that the commit point has reached where it stands here.
+class CommitPointNews {
+public:
+    // `commit_point` is this node's own message count, with the frame taken in.
+    void hear(const Neighbours& neighbours, NeighbourIndex sender, std::uint64_t theirs,
+              std::uint64_t commit_point);
+    void expect_mine_heard(const Neighbours& neighbours, std::uint64_t commit_point);
+    // On the scale of an Offer's value.
+    [[nodiscard]] float value(const Neighbours& neighbours, std::uint64_t commit_point);
+
+private:
+    void follow(std::uint64_t commit_point);
+
+    std::uint64_t commit_point_ = 0;
+    PerNeighbour<float> unaware_{};
+};
+
+}  // namespace emberline

@@ -1,0 +1,71 @@
+#include "core/transport/live/watermark_lead.h"
+
+namespace emberline {
+
+namespace {
+
+// The share of the neighbours that a frame reaches: one of theirs, and one of this node's.
+constexpr float overheard_share = 0.35F;
+constexpr float own_share = 0.6F;
+
+// Of each slot of lead. A holding stands for all the clocks, and a commit point for all the votes too.
+constexpr float watermark_value = 0.03F;
+constexpr float holding_value = 0.1F;
+constexpr float commit_point_value = 0.2F;
+// A few hops' worth. One frame makes up a longer lead just as well, as after a lull.
+constexpr float lead_max = 24;
+
+}  // namespace
+
+void WatermarkLead::Around::raise(Stamp told, float share) {
+    if (told > newest_) {
+        lag_ = std::min(lead_max, lag_ + static_cast<float>(told - newest_));
+        newest_ = told;
+    }
+    lag_ -= share * std::max(0.F, lag_ - static_cast<float>(newest_ - told));
+}
+
+float WatermarkLead::Around::lead_of(Stamp mine, Stamp newest_message) const {
+    const bool is_past_all = static_cast<float>(newest_ - newest_message) >= lag_;
+    return is_past_all ? 0 : std::clamp(static_cast<float>(mine - newest_) + lag_, 0.F, lead_max);
+}
+
+void WatermarkLead::raise(const Report& report, const WatermarkList& list, float share) {
+    for (SourceIndex source_index = 0; source_index < list.sources.size(); ++source_index) {
+        if (const auto& watermark = list.sources[source_index]) {
+            clocks_[source_index].raise(watermark->clock, share);
+        }
+    }
+    for (VoterIndex voter_index = 0; voter_index < list.held.size(); ++voter_index) {
+        if (const auto& held = list.held[voter_index]) {
+            held_[voter_index].raise(*held, share);
+        }
+    }
+    holding_.raise(report.holding.through, share);
+    commit_point_.raise(report.commit_point.through, share);
+}
+
+void WatermarkLead::hear(const Report& report, const WatermarkList& list) {
+    raise(report, list, overheard_share);
+}
+
+void WatermarkLead::expect_mine_heard(const Report& report, const WatermarkList& list) {
+    raise(report, list, own_share);
+}
+
+float WatermarkLead::value(const Watermarks& watermarks, Stamp newest_message) const {
+    float lead = 0;
+    for (SourceIndex source_index = 0; source_index < watermarks.sources.size(); ++source_index) {
+        const Stamp clock = watermarks.sources[source_index].clock;
+        lead += clock > watermarks.holding.through ? clocks_[source_index].lead_of(clock, newest_message) : 0;
+    }
+    for (VoterIndex voter_index = 0; voter_index < watermarks.held.size(); ++voter_index) {
+        const Stamp held = watermarks.held[voter_index];
+        lead += held > watermarks.stable ? held_[voter_index].lead_of(held, newest_message) : 0;
+    }
+    return watermark_value * lead +
+           holding_value * holding_.lead_of(watermarks.holding.through, newest_message) +
+           commit_point_value * commit_point_.lead_of(watermarks.commit_point.through, newest_message);
+}
+
+}  // namespace emberline

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "core/wire/watermark_list.h"
+
+namespace emberline {
+
+// How far this node's watermarks are ahead of those that its neighbours are likely to have. A frame carries
+// watermarks fastest if it leaves just after they have leapt, and before others have passed the leap on.
+class WatermarkLead {
+public:
+    void hear(const Report& report, const WatermarkList& list);
+    void expect_mine_heard(const Report& report, const WatermarkList& list);
+    // On the scale of an Offer's value. Watermarks past the newest message tell nothing.
+    [[nodiscard]] float value(const Watermarks& watermarks, Stamp newest_message) const;
+
+private:
+    // Where one watermark stands among the neighbours, on average.
+    class Around {
+    public:
+        void raise(Stamp told, float share);
+        [[nodiscard]] float lead_of(Stamp mine, Stamp newest_message) const;
+
+    private:
+        Stamp newest_ = 0;
+        float lag_ = 0;  // behind that, in slots
+    };
+
+    void raise(const Report& report, const WatermarkList& list, float share);
+
+    std::array<Around, consoles_max> clocks_{};
+    std::array<Around, voters_max> held_{};
+    Around holding_;
+    Around commit_point_;
+};
+
+}  // namespace emberline

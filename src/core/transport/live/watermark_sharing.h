@@ -1,0 +1,34 @@
+#pragma once
+
+#include "core/transport/live/watermark_lead.h"
+
+namespace emberline {
+
+// Passes watermarks between ordering and frames: which are news, and which go first when room is short.
+class WatermarkSharing {
+public:
+    explicit WatermarkSharing(OrderFeed& order) : order_(order) {}
+
+    void hear(const Report& report, const WatermarkList& list);
+    // What a frame sent now would tell the neighbours, on the scale of an Offer's value.
+    [[nodiscard]] float news_value(Stamp newest_message) const {
+        return lead_.value(order_.watermarks(), newest_message);
+    }
+    // `base` must not be past the commit point. Without one, counts are whole.
+    [[nodiscard]] WatermarkList choose(const Origin& origin, const Report& report, std::optional<Stamp> base,
+                                       std::size_t room_bits);
+    void reset();
+
+private:
+    struct Sent {
+        Stamp stamp = 0;
+        Slot slot = 0;
+    };
+
+    OrderFeed& order_;
+    std::array<Sent, consoles_max> sources_{};
+    std::array<Sent, voters_max> held_{};
+    WatermarkLead lead_;
+};
+
+}  // namespace emberline

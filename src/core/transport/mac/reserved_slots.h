@@ -1,0 +1,24 @@
+#pragma once
+
+#include <functional>
+
+#include "core/order/watermarks.h"
+#include "core/transport/mac/neighbours.h"
+
+namespace emberline {
+
+// In a crowd, or at a post where consoles stand together, nobody's lists are good enough to negotiate by, and
+// one jammed console stops the order. But all know the membership, so there each console and voter has a slot
+// by its place in it.
+struct ReservedSlots {
+    SlotSet all = 0;  // of those who are here; none, if they would leave too little for the forwarders
+    SlotSet own = 0;
+    bool operator==(const ReservedSlots&) const = default;
+};
+
+[[nodiscard]] ReservedSlots reserved_slots_in(const Membership& membership, NodeId self,
+                                              const std::function<bool(NodeId)>& is_here);
+// None, anywhere else.
+[[nodiscard]] ReservedSlots reserved_slots_around(const Membership& membership, const Neighbours& neighbours);
+
+}  // namespace emberline

@@ -1,0 +1,83 @@
+// The seam between ordering and the air. Neither side knows how the other works.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string_view>
+
+#include "core/base/random.h"
+#include "core/log/log_feed.h"
+#include "core/order/gossip_store.h"
+#include "core/order/order_feed.h"
+#include "core/port/config.h"
+#include "core/port/radio.h"
+
+namespace emberline {
+
+class NoticeFeed {
+public:
+    virtual ~NoticeFeed() = default;
+    [[nodiscard]] virtual const GossipStore& gossip_store() const = 0;
+    // Hands a notice, from a node in any view, to its topic's owner, who posts it unless it is outdated.
+    virtual void hear_notice(Instant now, const Notice& notice) = 0;
+};
+
+// The references outlive the transport.
+struct TransportContext {
+    const NodeConfig& config;
+    BootId boot;
+    Seed seed;
+    Instant now;
+    OrderFeed& order;
+    LogFeed& log;
+    NoticeFeed& notices;
+    // A transport may leave one small record for its next boot. It is a hint: it may be lost, or old.
+    ByteView kept{};  // valid only while the transport is being made
+    std::function<void(Bytes)> keep = [](const Bytes&) {};
+};
+
+// Why a frame was sent: for accounts of airtime only.
+enum class Purpose : std::uint8_t { data, watermarks, hello, notice, refill, request, unicast };
+inline constexpr std::array<std::string_view, 7> purpose_names{"data",   "marks",   "hello", "notice",
+                                                               "refill", "request", "errand"};
+
+struct Send {
+    Transmission transmission;
+    Purpose purpose = Purpose::data;
+};
+
+struct TransportStatus {
+    std::size_t neighbours = 0;         // heard lately
+    std::optional<Instant> last_heard;  // any good frame
+    std::uint64_t frames_received = 0;
+    std::uint64_t frames_rejected = 0;      // malformed, replayed, or not under our key
+    std::uint64_t frames_other_format = 0;  // marked with another wire version
+    bool forwarder = false;
+};
+
+class Transport {
+public:
+    virtual ~Transport() = default;
+
+    virtual void on_frame(Instant now, const Reception& reception) = 0;
+    virtual void on_noise(Instant now, Noise noise) = 0;
+    // The last send was only_if_clear, and the carrier was busy.
+    virtual void on_send_skipped(Instant now) = 0;
+    // Something changed above the transport: a submit, a finished write, one of ordering's timers.
+    virtual void on_change(Instant now) = 0;
+    // May come late. Only this call sends.
+    [[nodiscard]] virtual std::optional<Send> on_timer(Instant now) = 0;
+
+    [[nodiscard]] virtual std::optional<Instant> next_deadline() const = 0;
+    [[nodiscard]] virtual RadioSettings radio_settings() const = 0;
+    [[nodiscard]] virtual Stamp mesh_time(Instant now) const = 0;
+    [[nodiscard]] virtual TransportStatus status(Instant now) const = 0;
+    virtual void warm_cache() const {}  // as Node::warm_cache()
+};
+
+using TransportFactory = std::function<std::unique_ptr<Transport>(const TransportContext&)>;
+
+// The transport that the shipped node uses.
+[[nodiscard]] std::unique_ptr<Transport> make_transport(const TransportContext& context);
+
+}  // namespace emberline

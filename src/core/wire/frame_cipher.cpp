@@ -1,0 +1,90 @@
+#include "core/wire/frame_cipher.h"
+
+#include <boost/container/static_vector.hpp>
+#include <boost/endian/conversion.hpp>
+
+#include "core/base/bits.h"
+#include "core/base/formats.h"
+#include "core/base/require.h"
+#include "core/port/radio.h"
+
+namespace emberline {
+
+namespace {
+
+constexpr unsigned version_bits = 3;
+constexpr unsigned view_low_bits = 4;
+constexpr unsigned slot_bits = 40;  // three centuries
+constexpr std::size_t label_bytes_max = 24;
+
+Bytes write_label(const Origin& origin, LabelForm form) {
+    BitWriter out;
+    out.bits(wire_format_version, version_bits);
+    out.flag(form == LabelForm::full);
+    out.bits(origin.view, view_low_bits);
+    out.bits(static_cast<std::uint64_t>(origin.node), node_bits);
+    if (form == LabelForm::full) {
+        out.bits(static_cast<std::uint64_t>(origin.boot), boot_bits);
+        out.bits(static_cast<std::uint64_t>(origin.slot), slot_bits);
+        out.number(origin.view >> view_low_bits);
+    }
+    return std::move(out).take();
+}
+
+Nonce nonce_of(const Origin& origin) {
+    Nonce nonce{};
+    boost::endian::store_little_u64(nonce.data(), static_cast<std::uint64_t>(origin.boot));
+    boost::endian::store_little_u40(&nonce[boot_bits / 8], static_cast<std::uint64_t>(origin.slot));
+    return nonce;
+}
+
+auto context_of(ByteView label, ViewNumber view) {
+    boost::container::static_vector<std::uint8_t, label_bytes_max + sizeof view> context(sizeof view);
+    boost::endian::store_little_u32(context.data(), view);
+    context.insert(context.end(), label.begin(), label.end());
+    return context;
+}
+
+}  // namespace
+
+std::optional<Label> read_label(ByteView frame) {
+    BitReader in{frame};
+    Label label;
+    label.version = in.bits(version_bits);
+    label.form = in.flag() ? LabelForm::full : LabelForm::brief;
+    label.origin.view = in.bits(view_low_bits);
+    label.origin.node = static_cast<NodeId>(in.bits(node_bits));
+    if (label.form == LabelForm::full) {
+        label.origin.boot = BootId{in.bits(boot_bits)};
+        label.origin.slot = static_cast<Slot>(in.bits(slot_bits));
+        label.origin.view |= in.number_up_to(~ViewNumber{0} >> view_low_bits) << view_low_bits;
+    }
+    label.bytes = frame.size() - in.bits_left() / 8;
+    return in.ok() && label.origin.node != no_node ? std::optional{label} : std::nullopt;
+}
+
+ViewNumber expand_view(ViewNumber low_bits, ViewNumber near) {
+    constexpr ViewNumber span = 1U << view_low_bits;
+    const ViewNumber lowest = near - std::min(near, span / 2);
+    return lowest + (low_bits - lowest) % span;
+}
+
+std::size_t body_bytes_max(const Origin& origin, LabelForm form) {
+    return frame_bytes_max - tag_bytes - write_label(origin, form).size();
+}
+
+Bytes FrameCipher::seal(const Origin& origin, LabelForm form, ByteView body) {
+    Bytes frame = write_label(origin, form);
+    const auto context = context_of(frame, origin.view);
+    cipher_.seal(nonce_of(origin), {context.data(), context.size()}, body, frame);
+    require(frame.size() <= frame_bytes_max, "a frame fits the radio");
+    return frame;
+}
+
+bool FrameCipher::open(ByteView frame, const Label& label, Bytes& body) {
+    const auto context = context_of(frame.first(label.bytes), label.origin.view);
+    return cipher_.open(nonce_of(label.origin), {context.data(), context.size()}, frame.subspan(label.bytes),
+                        body);
+}
+
+}  // namespace emberline

@@ -1,0 +1,50 @@
+// A frame's clear label, and its encryption. docs/wire.md has the layout.
+#pragma once
+
+#include <optional>
+
+#include "core/wire/cipher.h"
+
+namespace emberline {
+
+using Slot = Stamp;  // mesh time, in ticks
+
+// Who sent a frame, and when. The boot and slot are its nonce: a boot sends once in a slot at most, and no
+// disk is involved. All four are authenticated in full, even when the label leaves them out, so a frame
+// whose numbers were guessed wrongly, such as a replay, does not open.
+struct Origin {
+    NodeId node{};
+    BootId boot{};
+    Slot slot = 0;
+    ViewNumber view = 0;
+};
+
+// A short label holds only the node and the view's low bits.
+enum class LabelForm : std::uint8_t { brief, full };
+
+struct Label {
+    unsigned version = 0;
+    LabelForm form = LabelForm::brief;
+    Origin origin;
+    std::size_t bytes = 0;
+};
+
+[[nodiscard]] std::optional<Label> read_label(ByteView frame);
+// The view number nearest to `near` that a brief label can mean.
+[[nodiscard]] ViewNumber expand_view(ViewNumber low_bits, ViewNumber near);
+// What is left of a frame for its body.
+[[nodiscard]] std::size_t body_bytes_max(const Origin& origin, LabelForm form);
+
+class FrameCipher {
+public:
+    explicit FrameCipher(const MeshKey& key) : cipher_(key) {}
+
+    [[nodiscard]] Bytes seal(const Origin& origin, LabelForm form, ByteView body);
+    // The label's origin must be complete by now.
+    [[nodiscard]] bool open(ByteView frame, const Label& label, Bytes& body);
+
+private:
+    Cipher cipher_;
+};
+
+}  // namespace emberline

@@ -1,0 +1,119 @@
+#include "core/transport/collect/anypath_forwarder.h"
+
+#include <gtest/gtest.h>
+
+#include "core/transport/collect/routed.h"
+#include "core/wire/frame_head.h"
+
+namespace emberline {
+namespace {
+
+constexpr NodeId next_hop{2};
+constexpr NodeId rival{3};
+constexpr UnicastId id{.serial = 7, .target = 0};
+constexpr Unicast load = HeldUnicast{1, 500};
+constexpr Slot long_after = 10'000;
+
+class AnypathForwarderStory : public ::testing::Test {
+public:
+    AnypathForwarderStory() {
+        here.meet(next_hop, {{4}});
+        here.routes.refresh();
+    }
+
+    static UnicastFrame handed_to(NextHops next_hops, Level level = 100) {
+        return {id, level, next_hops, load};
+    }
+
+    AnypathForwarder::Turn start_and_send() {
+        anypath_forwarder.start(id, load, 10);
+        return anypath_forwarder.take_turn(10).value();
+    }
+
+    int frames_from(Slot slot) {
+        int frames = 0;
+        for (; slot < long_after; ++slot) {
+            frames += anypath_forwarder.take_turn(slot) ? 1 : 0;
+        }
+        return frames;
+    }
+
+    Routed here;
+    AnypathForwarder anypath_forwarder{here.routes, Routed::self, Seed{1}};
+};
+
+TEST_F(AnypathForwarderStory, TheFirstNextHopCarriesAUnicastOnInTheNextSlot) {
+    EXPECT_FALSE(anypath_forwarder.hear(handed_to({Routed::self}), 10, false));
+    const AnypathForwarder::Turn turn = anypath_forwarder.take_turn(11).value();
+    EXPECT_EQ(turn.frame.next_hops, NextHops{next_hop});
+    EXPECT_EQ(std::get<HeldUnicast>(turn.frame.unicast.value()).held, 500);
+    EXPECT_FALSE(turn.senses);
+}
+
+TEST_F(AnypathForwarderStory, TheLevelFallsEvenOnADetourSoNoUnicastCircles) {
+    std::ignore = anypath_forwarder.hear(handed_to({Routed::self}, 1), 5, false);
+    EXPECT_FALSE(anypath_forwarder.next_slot());
+
+    AnypathForwarder other{here.routes, Routed::self, Seed{2}};
+    std::ignore = other.hear(handed_to({Routed::self}, 3), 10, false);
+    EXPECT_LT(other.take_turn(11).value().frame.level, 3);
+}
+
+TEST_F(AnypathForwarderStory, ASecondNextHopGivesWayToABusyCarrier) {
+    std::ignore = anypath_forwarder.hear(handed_to({rival, Routed::self}), 10, false);
+    EXPECT_TRUE(anypath_forwarder.take_turn(11).value().senses);
+    anypath_forwarder.on_send_skipped();
+    EXPECT_EQ(frames_from(12), 0);
+}
+
+TEST_F(AnypathForwarderStory, ABystanderAndANextHopThatMissedItsSlotStaySilent) {
+    std::ignore = anypath_forwarder.hear(handed_to({rival}), 10, false);
+    EXPECT_FALSE(anypath_forwarder.take_turn(11));
+    std::ignore = anypath_forwarder.hear(handed_to({Routed::self}), 20, false);
+    EXPECT_EQ(frames_from(22), 0);
+}
+
+TEST_F(AnypathForwarderStory, AnUnansweredUnicastIsRepeatedAndInTheEndGivenUp) {
+    start_and_send();
+    EXPECT_FALSE(anypath_forwarder.take_turn(11));  // it listens for the next hop
+    EXPECT_GT(frames_from(12), 1);
+    EXPECT_FALSE(anypath_forwarder.next_slot());
+}
+
+TEST_F(AnypathForwarderStory, TheNextHopsFrameIsTheAcknowledgement) {
+    const Level level = start_and_send().frame.level;
+    std::ignore = anypath_forwarder.hear(handed_to({rival}, level - 1), 11, false);
+    EXPECT_EQ(frames_from(12), 0);
+}
+
+TEST_F(AnypathForwarderStory, NoiseAcknowledgesOnlyIfItHasTheUnicastsShape) {
+    const Duration late = start_and_send().delay_steps * delay_step;
+    const Duration length = air_time(40);
+    anypath_forwarder.note_air_time(length);
+    anypath_forwarder.hear_noise(11, late, air_time(frame_bytes_max));
+    anypath_forwarder.hear_noise(11, late + stamp_tick / unicast_parts, length);
+    anypath_forwarder.hear_noise(12, late, length);
+    EXPECT_TRUE(anypath_forwarder.next_slot());
+
+    anypath_forwarder.hear_noise(11, late, length);
+    EXPECT_FALSE(anypath_forwarder.next_slot());
+}
+
+TEST_F(AnypathForwarderStory, ASenderThatFindsTheCarrierBusyTriesAgain) {
+    start_and_send();
+    anypath_forwarder.on_send_skipped();
+    EXPECT_TRUE(anypath_forwarder.take_turn(11));
+}
+
+TEST_F(AnypathForwarderStory, TheTargetTakesAUnicastOnceButAcknowledgesEveryCopy) {
+    for (const Slot slot : {10, 20}) {
+        EXPECT_EQ(anypath_forwarder.hear(handed_to({Routed::self}), slot, true).has_value(), slot == 10);
+        const UnicastFrame answer = anypath_forwarder.take_turn(slot + 1).value().frame;
+        EXPECT_EQ(std::tuple(answer.id, answer.level), std::tuple(id, 0));
+        EXPECT_FALSE(answer.unicast);
+    }
+    EXPECT_EQ(frames_from(22), 0);
+}
+
+}  // namespace
+}  // namespace emberline

@@ -1,0 +1,54 @@
+#include "core/transport/collect/collection_wait.h"
+
+#include <gtest/gtest.h>
+
+namespace emberline {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct Follower {
+    // The commit point takes in one message after each gap.
+    Duration follow(Duration gap, int messages) {
+        for (; messages > 0; --messages) {
+            commit_point = {commit_point.through + gap / stamp_tick, commit_point.messages + 1};
+            wait.follow(commit_point);
+        }
+        return wait.get();
+    }
+
+    CollectionWait wait;
+    Tally commit_point;
+};
+
+TEST(CollectionWait, AtOneCommandASecondSeveralShareACollectionAndAtHigherRatesTheyWaitLess) {
+    const Duration slow = Follower{}.follow(1s, 60);
+    EXPECT_GT(slow, 2s);
+    EXPECT_LT(Follower{}.follow(250ms, 240), slow / 2);
+}
+
+TEST(CollectionWait, ALoneCommandDoesNotWaitForCompanyThatIsNotComing) {
+    const Duration least = CollectionWait{}.get();
+    EXPECT_EQ(Follower{}.follow(10s, 20), least);
+
+    Follower after_lull;
+    after_lull.follow(1s, 60);
+    EXPECT_EQ(after_lull.follow(5min, 1), least);
+}
+
+TEST(CollectionWait, AConsoleThatJoinedLateComesToWaitAsLongAsTheOthers) {
+    Follower old;
+    old.follow(200ms, 500);
+    Follower late{.commit_point = old.commit_point};
+    EXPECT_LT(abs(old.follow(1s, 120) - late.follow(1s, 120)), 100ms);
+}
+
+TEST(CollectionWait, ACommitPointThatMovesWithoutMessagesChangesNothing) {
+    Follower follower;
+    const Duration before = follower.follow(1s, 60);
+    follower.wait.follow({follower.commit_point.through + 5000, follower.commit_point.messages});
+    EXPECT_EQ(follower.wait.get(), before);
+}
+
+}  // namespace
+}  // namespace emberline

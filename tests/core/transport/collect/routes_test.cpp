@@ -1,0 +1,83 @@
+#include <gtest/gtest.h>
+
+#include "core/transport/collect/routed.h"
+
+namespace emberline {
+namespace {
+
+constexpr NodeId near{2};
+constexpr NodeId spare{3};
+constexpr NodeId far{4};
+
+TEST(Routes, ANodeThatHasHeardNothingKnowsNoWay) {
+    Routed here;
+    EXPECT_FALSE(here.routes.refresh());
+    EXPECT_FALSE(here.routes.hub());
+    EXPECT_EQ(here.routes.next_hops(0, 0), NextHops{});
+    EXPECT_FALSE(here.routes.siting().hops_to_voters.at(0));
+}
+
+TEST(Routes, ASecondNextHopShortensTheWayAndOneThatLiesBehindIsNotAsked) {
+    Routed here;
+    here.meet(near, {{4}});
+    here.routes.refresh();
+    const float alone = here.routes.ways()[0].distance;
+    EXPECT_GT(alone, 5);
+
+    here.meet(far, {{9}}, {near, spare});
+    here.meet(spare, {{4.5F}}, {near});
+    here.routes.refresh();
+    EXPECT_EQ(here.routes.next_hops(0, 0), (NextHops{near, spare}));
+    EXPECT_LT(here.routes.ways()[0].distance, alone);
+}
+
+TEST(Routes, NextHopsThatCannotHearEachOtherAreNamedOnlyOneAtATime) {
+    Routed here;
+    const NeighbourIndex best = here.meet(near, {{4}});
+    here.meet(spare, {{4.5F}});
+    EXPECT_EQ(here.routes.next_hops(0, 0), NextHops{near});
+    EXPECT_EQ(here.routes.next_hops(0, 1U << best), NextHops{spare});
+}
+
+TEST(Routes, NoUnicastIsHandedToAPassingConsoleOrOverAOneWayLink) {
+    Routed here;
+    here.meet(near, {{2}}, {}, true);
+    here.routes.hear(hear_hello_from(here.neighbours, spare, {}), {{3}});
+    here.meet(far, {{9}});
+    EXPECT_EQ(here.routes.next_hops(0, 0), NextHops{far});
+}
+
+TEST(Routes, TheHubIsTheLeastRemoteVoterAndAVoteGoesOnToTheNearest) {
+    Routed here;
+    here.meet(near, {{2, 9}, {12, 5}, {6, 7}});
+    here.routes.refresh();
+    EXPECT_EQ(here.routes.hub(), 1);
+    EXPECT_EQ(here.routes.nearest_outside(0b000), 0);
+    EXPECT_EQ(here.routes.nearest_outside(0b001), 2);
+    EXPECT_FALSE(here.routes.nearest_outside(0b111));
+}
+
+TEST(Routes, AWayFollowsItsVoterToAnotherVoterIndexAndANewVoterInheritsNone) {
+    Routed here;
+    here.meet(near, {{2}, {}, {}});
+    here.node.view.voter_indexes = {NodeId{200}, NodeId{100}, NodeId{101}};
+    EXPECT_EQ(here.routes.next_hops(0, 0), NextHops{});
+    EXPECT_EQ(here.routes.next_hops(1, 0), NextHops{near});
+}
+
+TEST(Routes, OnlyAMuchShorterWayIsWorthAHello) {
+    Routed here;
+    const auto is_news = [&](float distance) {
+        here.meet(near, {{distance, 5}});
+        const bool news = here.routes.refresh();
+        std::ignore = here.routes.announce();
+        return news;
+    };
+    EXPECT_TRUE(is_news(20));
+    EXPECT_FALSE(is_news(19.75F));
+    EXPECT_FALSE(is_news(40));
+    EXPECT_TRUE(is_news(4));
+}
+
+}  // namespace
+}  // namespace emberline

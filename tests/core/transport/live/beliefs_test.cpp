@@ -1,0 +1,258 @@
+#include "core/transport/live/beliefs.h"
+
+#include <gtest/gtest.h>
+
+#include "core/transport/live/filled_buffer.h"
+#include "core/transport/live/hearing.h"
+
+namespace emberline {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr NodeId self{1};
+constexpr Generation older = 10;
+constexpr Generation newer = 11;
+constexpr int width = 20;
+constexpr Schedule own_schedule{.forwarder = true, .slots = 0b11};
+
+// This node has two whole generations, and owns slots 0 and 1.
+struct BeliefsTest : testing::Test {
+    BeliefsTest() {
+        fill_up(buffer, now, older, 0, width);
+        fill_up(buffer, now, newer, 0, width);
+    }
+
+    // It also hears three other forwarders, which own `other_slots`, unless that is empty.
+    NeighbourIndex add_neighbour(SlotSet other_slots = 0b100) {
+        Hello hello{.links = {strong_link(self, own_schedule)}};
+        for (int other = 0; other < 3 && other_slots != 0; ++other) {
+            hello.links.push_back(strong_link(static_cast<NodeId>(100 + other), {true, other_slots}));
+        }
+        return hear_hello_from(neighbours, static_cast<NodeId>(2 + neighbours.count()), hello);
+    }
+
+    void report(NeighbourIndex neighbour, Generation first_open, int rank) {
+        const Tally holding{first_open * generation_stamps - 1, 0};
+        beliefs.hear_report(now, neighbour, {holding, holding, {{first_open, rank}}}, {}, buffer, heavy);
+    }
+
+    Offer offer(Slot slot = 0) {
+        return beliefs.best_offer(now, neighbours, buffer,
+                                  {.volunteers = true, .heavy = heavy, .slot = slot, .first_open = newer + 1},
+                                  random);
+    }
+
+    int offers_in_a_hundred(Generation generation, Slot slot = 0) {
+        int count = 0;
+        for (int turn = 0; turn < 100; ++turn) {
+            const auto generations = offer(slot).generations;
+            count +=
+                generations && generations->first == generation && generations->last == generation ? 1 : 0;
+        }
+        return count;
+    }
+
+    Instant now{};
+    bool heavy = false;
+    Random random{Seed{4}};
+    Neighbours neighbours{self, false};
+    CodingBuffer buffer;
+    Beliefs beliefs;
+};
+
+TEST_F(BeliefsTest, UnderLightLoadOneSymbolCoversEveryLack) {
+    report(add_neighbour(), older, width - 1);
+    const auto generations = offer().generations;
+    ASSERT_TRUE(generations);
+    EXPECT_EQ(generations.value_or(GenerationRange{}).first, older);
+    EXPECT_EQ(generations.value_or(GenerationRange{}).last, newer);
+}
+
+TEST_F(BeliefsTest, SendingUsesUpALackUntilAReportRenewsIt) {
+    const NeighbourIndex neighbour = add_neighbour();
+    report(neighbour, newer, width - 1);
+    const float first = offer().value;
+    EXPECT_GT(first, 0.5F);
+    beliefs.expect_mine_heard(neighbours, {newer, newer}, buffer, std::nullopt);
+    EXPECT_LT(offer().value, first / 2);
+    report(neighbour, newer, width - 1);
+    EXPECT_EQ(offer().value, first);
+    report(neighbour, newer, width);
+    EXPECT_FALSE(offer().generations);
+}
+
+TEST_F(BeliefsTest, ANeighbourWithNoOtherForwarderIsWorthSeveralThatHaveSome) {
+    const NeighbourIndex well_served = add_neighbour();
+    const NeighbourIndex dependent = add_neighbour(0);
+    report(well_served, newer, 1);
+    report(dependent, newer, width);
+    const float usual = offer().value;
+    report(well_served, newer, width);
+    report(dependent, newer, 1);
+    EXPECT_GT(offer().value, 4 * usual);
+}
+
+TEST_F(BeliefsTest, UnderHeavyLoadAFreshLackOfAnOldGenerationGoesFirstButSoonGoesStale) {
+    heavy = true;
+    const NeighbourIndex behind = add_neighbour();
+    const NeighbourIndex ahead = add_neighbour();
+    report(behind, older, width - 1);
+    report(ahead, newer, width);
+    EXPECT_GT(offers_in_a_hundred(older), 85);
+
+    now += 300ms;
+    report(ahead, newer, 5);
+    EXPECT_GT(offers_in_a_hundred(newer), 85);
+}
+
+TEST_F(BeliefsTest, UnderHeavyLoadALackThatIsReportedAgainAndAgainStaysFresh) {
+    heavy = true;
+    const NeighbourIndex behind = add_neighbour();
+    report(behind, older, width - 1);
+    now += 1s;
+    report(behind, older, width - 1);
+    now += 300ms;
+    EXPECT_GT(offers_in_a_hundred(older), 85);
+}
+
+TEST_F(BeliefsTest, UnderHeavyLoadASymbolIsChosenForThoseWhoCanHearThatSlot) {
+    heavy = true;
+    report(add_neighbour(0b01), older, 5);
+    report(add_neighbour(), newer, 5);
+    beliefs.hear_report(
+        now, 0, {.holding = {older * generation_stamps - 1, 0}, .ranks = {{older, 5}, {newer, width}}}, {},
+        buffer, heavy);
+    EXPECT_GT(offers_in_a_hundred(newer, 0), 85);
+    EXPECT_GT(offers_in_a_hundred(older, 1), 85);
+}
+
+TEST_F(BeliefsTest, AGenerationThatAnUnheardNeighbourMayStillLackIsNeverQuiteStarved) {
+    heavy = true;
+    report(add_neighbour(), older, width);
+    now += 4s;
+    report(add_neighbour(), newer, 5);
+    int offers = 0;
+    for (int round = 0; round < 10; ++round) {
+        offers += offers_in_a_hundred(older);
+    }
+    EXPECT_GT(offers, 2);
+    EXPECT_LT(offers, 100);
+}
+
+TEST_F(BeliefsTest, AStragglerIsOneThatStillLacksWhatWasDeliveredAWhileAgo) {
+    const NeighbourIndex neighbour = add_neighbour();
+    buffer.retire(now, newer * generation_stamps);
+    report(neighbour, older, width);
+    EXPECT_FALSE(beliefs.has_straggler(now));
+    now += 1s;
+    report(neighbour, newer, 1);
+    EXPECT_FALSE(beliefs.has_straggler(now));
+    report(neighbour, older, width);
+    EXPECT_TRUE(beliefs.has_straggler(now));
+    EXPECT_FALSE(beliefs.has_straggler(now + 2s));
+}
+
+// A neighbour that has long been cut off, and whose holding is stuck at the older generation.
+struct FullReportTest : BeliefsTest {
+    static constexpr Generation far = 50;
+
+    void hear_full_report(Slot slot = 0) {
+        Report full_report{.holding = stuck_at, .nack = nack_max, .full_report = older};
+        for (const auto& [generation, kept] : theirs.kept_generations()) {
+            full_report.ranks.push_back({generation, kept.rank, theirs.outline(generation, slot)});
+        }
+        beliefs.hear_report(now, neighbour, full_report, {}, buffer, heavy);
+        beliefs.compare_outlines(neighbour, full_report, slot, buffer,
+                                 {.through = far * generation_stamps + 1, .messages = 1});
+    }
+
+    std::optional<std::pair<Generation, Generation>> offered() {
+        const auto generations = offer().generations;
+        return generations ? std::optional{std::pair{generations->first, generations->last}} : std::nullopt;
+    }
+
+    NeighbourIndex neighbour = add_neighbour();
+    Tally stuck_at{older * generation_stamps - 1, 0};
+    CodingBuffer theirs = buffer;
+};
+
+TEST_F(FullReportTest, EqualRowsDrawNoAnswer) {
+    hear_full_report();
+    EXPECT_FALSE(offered());
+}
+
+TEST_F(FullReportTest, EqualRanksWithDifferentRowsAreFoundInAnyGeneration) {
+    fill_up(buffer, now, far, 0, 1);
+    fill_up(theirs, now, far, 1, 1);
+    hear_full_report();
+    EXPECT_EQ(offered(), std::pair(far, far));
+}
+
+TEST_F(FullReportTest, VoidRowsDoNotHideALack) {
+    fill_up(buffer, now, far, 0, 1);
+    fill_up(theirs, now, far, 1, 4);
+    hear_full_report();
+    EXPECT_EQ(offered(), std::pair(far, far));
+}
+
+TEST_F(FullReportTest, LacksFarApartAreServedOneAfterTheOther) {
+    fill_up(buffer, now, newer, 1, 1);
+    fill_up(buffer, now, far, 0, 1);
+    hear_full_report();
+    EXPECT_EQ(offered(), std::pair(newer, newer));
+}
+
+TEST_F(FullReportTest, AGenerationThatItNeverHeardOfIsNotTakenForSolved) {
+    fill_up(buffer, now, far, 0, 1);
+    hear_full_report();
+    beliefs.hear_report(now, neighbour, {.holding = stuck_at, .full_report = far + 1}, {}, buffer, heavy);
+    EXPECT_EQ(offered(), std::pair(far, far));
+}
+
+TEST_F(BeliefsTest, AGenerationIsUnsharedUntilSomeNeighbourHasAllOfIt) {
+    const NeighbourIndex neighbour = add_neighbour();
+    report(neighbour, older, width - 2);
+    EXPECT_EQ(beliefs.oldest_unshared(now, neighbours, buffer), older);
+    report(neighbour, newer, width);
+    EXPECT_FALSE(beliefs.oldest_unshared(now, neighbours, buffer));
+}
+
+TEST_F(BeliefsTest, AGenerationIsUnsharedWhileOnlyANeighbourThatDoesNotForwardHasIt) {
+    report(add_neighbour(), newer, width);
+    report(hear_hello_from(neighbours, NodeId{9}, {.schedule = {.forwarder = true}}), older, width - 1);
+    EXPECT_EQ(beliefs.oldest_unshared(now, neighbours, buffer), older);
+}
+
+TEST_F(BeliefsTest, NeighboursThatAllLackTheSameRowFallSilent) {
+    constexpr Generation unsolved = newer + 1;
+    const auto term = [](int place) {
+        return Term{split_message(message_of(unsolved, 0, place)).front().column, 1};
+    };
+    const std::array first_row{term(0), term(2)};
+    const std::array second_row{term(1), term(2)};
+    std::vector<Message> ignored;
+    buffer.add(now, first_row, Bytes{1}, ignored);
+    buffer.add(now, second_row, Bytes{2}, ignored);
+    const NeighbourIndex neighbour = add_neighbour(0);
+    now += 10s;
+    // Its coding vector had room for only one of the rows.
+    const Tally holding{unsolved * generation_stamps - 1, 0};
+    beliefs.hear_report(now, neighbour, {holding, holding, {{unsolved, 2}}}, first_row, buffer, heavy);
+    EXPECT_FALSE(offer().generations);
+}
+
+TEST_F(BeliefsTest, EqualRanksOfAGenerationThatStandsUnsolvedAreWorthASymbol) {
+    constexpr Generation unsolved = newer + 1;
+    std::vector<Message> ignored;
+    buffer.add(now, message_of(unsolved, 0, 1), ignored);
+    const NeighbourIndex neighbour = add_neighbour(0);
+    report(neighbour, unsolved, 1);
+    EXPECT_FALSE(offer().generations);
+    now += 1s;
+    report(neighbour, unsolved, 1);
+    EXPECT_EQ(offer().generations.value_or(GenerationRange{}).first, unsolved);
+}
+
+}  // namespace
+}  // namespace emberline

@@ -1,0 +1,136 @@
+#include <gtest/gtest.h>
+
+#include "core/transport/live/filled_buffer.h"
+
+namespace emberline {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Generation generation = 50;
+constexpr std::size_t roomy = 230;
+
+struct CodingBufferTest : testing::Test {
+    // Sends one mix, as a frame would carry it. True if it was news.
+    bool pass(const CodingBuffer& from, CodingBuffer& to, std::size_t room_bits = roomy,
+              GenerationRange generations = {generation, generation}) {
+        ++origin.slot;
+        const Combination mixed = from.mix(origin, generations, room_bits, random);
+        if (mixed.terms.empty()) {
+            return false;
+        }
+        BitWriter out;
+        write_coding_vector(out, origin, {mixed.terms.data(), mixed.terms.size()});
+        EXPECT_LE(out.bit_count(), room_bits);
+        BitReader in{out.bytes()};
+        const CodingVectorTerms terms = read_coding_vector(in, origin);
+        return to.add(now, {terms.data(), terms.size()}, mixed.symbol, completed);
+    }
+
+    void fill(const CodingBuffer& from, CodingBuffer& to, int rank, std::size_t room_bits = roomy) {
+        for (int tries = 0; tries < 2000 && to.rank(generation) < rank; ++tries) {
+            pass(from, to, room_bits);
+        }
+        ASSERT_EQ(to.rank(generation), rank);
+    }
+
+    Instant now{};
+    Origin origin{NodeId{1}, BootId{5}, generation* generation_stamps, 1};
+    Random random{Seed{3}};
+    CodingBuffer source;
+    CodingBuffer relay;
+    CodingBuffer sink;
+    std::vector<Message> completed;
+};
+
+TEST_F(CodingBufferTest, ALongMessageArrivesWholeAndOnce) {
+    const Message message = message_of(generation, 3, 0, command_bytes_max);
+    const int fragments = source.add(now, message, completed);
+    EXPECT_EQ(source.add(now, message, completed), 0);
+    completed.clear();
+    fill(source, sink, fragments);
+    EXPECT_FALSE(pass(source, sink));
+    EXPECT_EQ(completed, std::vector{message});
+}
+
+TEST_F(CodingBufferTest, ARelayFarShortOfAPeakGenerationStillPassesOnAllItHas) {
+    for (SourceIndex source_index = 0; source_index < 12; ++source_index) {
+        fill_up(source, now, generation, source_index, 1 + 10 / (source_index + 1));
+    }
+    fill(source, relay, 12);
+    EXPECT_EQ(relay.width_after(generation - 1), source.rank(generation));
+    EXPECT_TRUE(completed.empty());
+    for (int frame = 0; frame < 16; ++frame) {
+        pass(relay, sink);
+    }
+    EXPECT_EQ(sink.rank(generation), 12);
+}
+
+TEST_F(CodingBufferTest, AGenerationTooWideForOneCodingVectorArrivesInParts) {
+    for (SourceIndex source_index = 0; source_index < consoles_max; ++source_index) {
+        fill_up(source, now, generation, source_index, 2);
+    }
+    fill(source, sink, 2 * consoles_max, 90);
+    EXPECT_EQ(completed.size(), 2 * consoles_max);
+}
+
+TEST_F(CodingBufferTest, AGenerationOfFullRankIsSolvedWhateverTheNextOneLacks) {
+    fill_up(source, now, generation, 0, 3);
+    fill_up(source, now, generation + 1, 0, 5);
+    pass(source, sink, roomy, {generation, generation + 1});
+    fill(source, sink, 3);
+    EXPECT_EQ(completed.size(), 3);
+    EXPECT_EQ(sink.rank(generation + 1), 1);
+}
+
+TEST_F(CodingBufferTest, ARowThatWaitsForAGenerationThatWasLeaptOverNoLongerCounts) {
+    fill_up(source, now, generation - 1, 0, 3);
+    fill_up(source, now, generation, 0, 2);
+    pass(source, sink, roomy, {generation - 1, generation});
+    for (int frame = 0; frame < 20 && sink.rank(generation) < 2; ++frame) {
+        pass(source, sink);
+        sink.retire(now, generation * generation_stamps - 1);
+    }
+    EXPECT_EQ(completed.size(), 2);
+}
+
+TEST_F(CodingBufferTest, ANodeThatHasLeaptStillSolvesTheMixesThatAreMeantForThoseWhoHaveNot) {
+    fill_up(source, now, generation - 1, 0, 3);
+    fill_up(source, now, generation, 0, 2);
+    for (int frame = 0; frame < 10; ++frame) {
+        pass(source, sink, roomy, {generation - 1, generation});
+        sink.retire(now, generation * generation_stamps - 1);
+    }
+    EXPECT_EQ(completed.size(), 5);
+    EXPECT_EQ(sink.rank(generation), 2);
+}
+
+TEST_F(CodingBufferTest, AGenerationStaysOnOfferUntilWellAfterTheCommitPointHasPassedIt) {
+    fill_up(source, now, generation, 0, 3);
+    const Stamp end = (generation + 1) * generation_stamps - 1;
+    source.retire(now, end - 1);
+    source.retire(now + 1h, end);
+    source.retire(now + 1h + 2s, end);
+    EXPECT_EQ(source.rank(generation), 3);
+
+    source.retire(now + 1h + 20s, end);
+    fill_up(source, now, generation, 0, 3);
+    EXPECT_EQ(source.rank(generation), 0);
+}
+
+TEST_F(CodingBufferTest, ASourceIndexesNextSourceCanReuseTheNamesOfVoidMessages) {
+    fill_up(source, now, generation, 0, 2);
+    fill_up(source, now, generation, 1, 3);
+    source.void_source_indexes(1U << 1U, generation * generation_stamps - 1);
+    EXPECT_EQ(source.rank(generation), 2);
+    EXPECT_EQ(source.width_after(generation - 1), 2);
+
+    const Message successor = message_of(generation, 1, 0, 9);
+    source.add(now, successor, completed);
+    completed.clear();
+    fill(source, sink, 3);
+    EXPECT_EQ(std::ranges::count(completed, successor), 1);
+}
+
+}  // namespace
+}  // namespace emberline

@@ -1,0 +1,262 @@
+#include <gtest/gtest.h>
+
+#include "core/base/deadline.h"
+#include "core/transport/sync/coded_blob.h"
+#include "core/transport/sync/repair_mesh.h"
+#include "core/transport/sync/wants.h"
+
+namespace emberline::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t usual_entry_bytes = fragment_bytes + packed_entry_overhead;
+
+std::vector<Bytes> log_of(std::size_t count, std::size_t entry_bytes = usual_entry_bytes) {
+    std::vector<Bytes> entries;
+    while (entries.size() < count) {
+        entries.push_back(random_bytes(entries.size(), entry_bytes));
+    }
+    return entries;
+}
+
+auto has_log(const std::vector<Bytes>& entries) {
+    return [&entries](const FakeNode& node) {
+        return node.is_whole_through(entries.size()) &&
+               std::ranges::equal(node.entries, entries, {}, [](const auto& item) { return item.second; });
+    };
+}
+
+bool everyone(std::size_t /*place*/) {
+    return true;
+}
+
+TEST(CatchUp, ALoneNodeAdoptsACheckpointAndRefillsPastItsWindow) {
+    RepairMesh mesh(5, 5);
+    const std::vector<Bytes> entries = log_of(600);
+    mesh.write_log(entries, [](std::size_t place) { return place != 12; });
+    EXPECT_TRUE(mesh.run_until_all(60s, has_log(entries)));
+    EXPECT_EQ(mesh.node(12).adoptions, 1);
+    EXPECT_EQ(mesh.node(11).adoptions, 0);
+}
+
+TEST(CatchUp, ARegionInAQuietMeshIsServedFromItsEdgeWithFewRequests) {
+    RepairMesh mesh(20, 10);
+    const std::vector<Bytes> entries = log_of(50);
+    mesh.write_log(entries, [](std::size_t place) { return place % 20 < 5; });
+    EXPECT_TRUE(mesh.run_until_all(30s, has_log(entries)));
+    EXPECT_LT(mesh.take_count(Purpose::request), 30);
+}
+
+TEST(CatchUp, WorksAcrossASingleLink) {
+    RepairMesh mesh(2, 1);
+    const std::vector<Bytes> entries = log_of(100);
+    mesh.write_log(entries, [](std::size_t place) { return place == 0; });
+    EXPECT_TRUE(mesh.run_until_all(120s, has_log(entries)));
+}
+
+TEST(CatchUp, RequestsThatFailedDuringACutDoNotDelayTheCatchUp) {
+    RepairMesh mesh(3, 3);
+    const auto outside = [](std::size_t place) { return place != 4; };
+    mesh.set_hello_interval(200ms);
+    mesh.write_log(log_of(5), everyone);
+    mesh.run_for(1s);
+    mesh.write_log(log_of(6), everyone);
+    mesh.write_log(log_of(7), outside);
+    mesh.run_for(300ms);
+    for (std::size_t place = 0; place < mesh.size(); ++place) {
+        mesh.set_deaf(place, true);
+    }
+    mesh.run_for(100s);
+    ASSERT_GT(mesh.take_count(Purpose::request), 10);
+
+    const std::vector<Bytes> entries = log_of(40);
+    mesh.write_log(entries, outside);
+    for (std::size_t place = 0; place < mesh.size(); ++place) {
+        mesh.set_deaf(place, false);
+    }
+    EXPECT_TRUE(mesh.run_until_all(3s, has_log(entries)));
+}
+
+TEST(CatchUp, ANodeThatLongWentUnheardGetsItsCheckpointSoonAfterwards) {
+    for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+        RepairMesh mesh(2, 1, Seed{seed});
+        mesh.set_hello_interval(2s);
+        mesh.set_deaf(0, true);
+        mesh.write_log(log_of(5), [](std::size_t place) { return place == 0; });
+        mesh.run_for(200s);
+        mesh.set_deaf(0, false);
+        mesh.run_for(20s);
+        EXPECT_EQ(mesh.node(1).adoptions, 1) << seed;
+    }
+}
+
+TEST(CatchUp, ANodeThatHearsNobodyStopsAsking) {
+    RepairMesh mesh(2, 1);
+    mesh.set_hello_interval(2s);
+    mesh.set_deaf(0, true);
+    mesh.write_log(log_of(5), [](std::size_t place) { return place == 0; });
+    mesh.run_for(20s);
+    mesh.set_deaf(1, true);
+    mesh.run_for(70s);
+    ASSERT_GT(mesh.take_count(Purpose::request), 0);
+    mesh.run_for(100s);
+    EXPECT_EQ(mesh.take_count(Purpose::request), 0);
+}
+
+TEST(CatchUp, ABlockThatWasFinishedInALaterLayerIsNotAskedForAgain) {
+    BitWriter out;
+    write_wants(out,
+                {.range = {15, 32}, .blocks = {{.layer = 1, .deficit = 1}, {.layer = 2}, {.deficit = 1}}}, 0);
+    BitReader in{out.bytes()};
+    EXPECT_EQ(read_wants(in, 0).blocks.at(1).deficit, 0);
+}
+
+TEST(CatchUp, EntriesOfEveryLengthArriveIntact) {
+    RepairMesh mesh(8, 3);
+    std::vector<Bytes> entries;
+    for (const std::size_t bytes : {1, 2, 209, 210, 211, 420, 421, 1033, 1034}) {
+        entries.push_back(random_bytes(bytes, bytes));
+        entries.emplace_back(bytes, 0);
+        entries.push_back(random_bytes(bytes, 30));
+    }
+    mesh.write_log(entries, [](std::size_t place) { return place == 0; });
+    EXPECT_TRUE(mesh.run_until_all(120s, has_log(entries)));
+}
+
+TEST(CatchUp, OneFrameServesNeighboursThatLackDifferentEntries) {
+    const std::vector<Bytes> entries = log_of(15);
+    RepairMesh logs(9, 1);
+    logs.write_log(entries, everyone);
+    Instant now;
+    std::deque<Repair> repairs;
+    for (std::size_t place = 0; place < logs.size(); ++place) {
+        logs.node(place).lose_entry(place);
+        EXPECT_EQ(repairs.emplace_back(logs.node(place).context(now)).poll(now), Urgency::none);
+    }
+    const auto hear = [&](std::size_t listener, std::size_t sender, const BitWriter& packet) {
+        BitReader in(packet.bytes());
+        repairs[listener].hear_summary(now, logs.node(sender).config.id, repairs[sender].summary());
+        EXPECT_TRUE(repairs[listener].hear(now, logs.node(sender).config.id, in));
+    };
+
+    now += 1s;
+    for (std::size_t place = 1; place < logs.size(); ++place) {
+        BitWriter wants;
+        EXPECT_EQ(repairs[place].compose(now, wants), Purpose::request);
+        hear(0, place, wants);
+    }
+    BitWriter symbol;
+    EXPECT_EQ(repairs[0].compose(now, symbol), Purpose::refill);
+    for (std::size_t place = 1; place < logs.size(); ++place) {
+        hear(place, 0, symbol);
+    }
+    EXPECT_TRUE(logs.all(has_log(entries)));
+}
+
+TEST(CatchUp, TwoDamagedLogsMendEachOther) {
+    RepairMesh mesh(2, 1);
+    const std::vector<Bytes> entries = log_of(40);
+    mesh.write_log(entries, everyone);
+    for (LogIndex index = 1; index <= entries.size(); ++index) {
+        mesh.node(index % 2).lose_entry(index);
+    }
+    EXPECT_TRUE(mesh.run_until_all(120s, has_log(entries)));
+}
+
+TEST(CatchUp, DamageThatShowsOnlyWhileDecodingIsRefilledToo) {
+    RepairMesh mesh(2, 1);
+    const std::vector<Bytes> entries = log_of(12);
+    mesh.write_log(entries, everyone);
+    mesh.node(1).lose_entry(2);
+    mesh.node(1).lose_entry(9);
+    mesh.node(1).damaged = {5};
+    EXPECT_TRUE(mesh.run_until_all(30s, has_log(entries)));
+}
+
+TEST(CatchUp, ReportsStayFrequentWhileANeighbourMayHaveTheEntry) {
+    RepairMesh mesh(2, 1);
+    const std::vector<Bytes> entries = log_of(10);
+    mesh.set_hello_interval(5s);
+    mesh.write_log(entries, everyone);
+    mesh.node(1).lose_entry(4);
+    mesh.set_deaf(0, true);
+    mesh.run_for(120s);
+    mesh.take_count(Purpose::request);
+    mesh.run_for(30s);
+    EXPECT_GE(mesh.take_count(Purpose::request), 8);
+    mesh.set_deaf(0, false);
+    EXPECT_TRUE(mesh.run_until_all(15s, has_log(entries)));
+}
+
+TEST(CatchUp, AGapThatNobodyCanFillIsAskedForRarely) {
+    RepairMesh mesh(3, 3);
+    mesh.write_log(log_of(10), everyone);
+    for (std::size_t place = 0; place < mesh.size(); ++place) {
+        mesh.node(place).lose_entry(4);
+    }
+    mesh.run_for(120s);
+    mesh.take_count(Purpose::request);
+    mesh.run_for(60s);
+    EXPECT_LE(mesh.take_count(Purpose::request), 3 * mesh.size());
+    EXPECT_EQ(mesh.take_count(Purpose::refill), 0);
+}
+
+TEST(CatchUp, ANodeTwoViewsBehindFetchesTheLargestCheckpoint) {
+    RepairMesh mesh(2, 1);
+    mesh.node(0).view.number = 2;
+    mesh.node(0).checkpoint_bytes = blob_bytes_max - 1;
+    EXPECT_TRUE(mesh.run_until_all(120s, [](const FakeNode& node) { return node.view.number == 2; }));
+}
+
+TEST(CatchUp, ACommitPointThatLagsButMovesAsksForNothing) {
+    RepairMesh mesh(3, 3);
+    mesh.set_hello_interval(200ms);
+    mesh.run_for(5s);
+    for (std::size_t step = 0; step < 40; ++step) {
+        mesh.write_log(log_of(step + 30, 1), [](std::size_t place) { return place != 4; });
+        mesh.write_log(log_of(step + 1, 1), [](std::size_t place) { return place == 4; });
+        mesh.run_for(500ms);
+    }
+    EXPECT_EQ(mesh.take_count(Purpose::request), 0);
+}
+
+// How long a node takes to ask for a checkpoint, while it lags by `messages` and live rows keep trickling in.
+Duration time_to_ask(Repair& repair, Instant start, std::uint64_t messages) {
+    Instant now = start;
+    for (; !is_due(now, repair.stray_due()); now += 50ms) {
+        repair.hear_summary(now, NodeId{2}, {.committed_messages = messages});
+        repair.on_live_progress(now);
+    }
+    return now - start;
+}
+
+TEST(CatchUp, ANodeThatBootsBehindDoesNotWaitForLiveTraffic) {
+    FakeNode node(NodeId{1});
+    Repair repair(node.context(Instant{}));
+    EXPECT_LT(time_to_ask(repair, Instant{500ms}, 4), 500ms);
+}
+
+TEST(CatchUp, LiveTrafficGetsTwoSecondsToMendAShortPause) {
+    FakeNode node(NodeId{1});
+    Repair repair(node.context(Instant{}));
+    node.advance_to(1);
+    repair.hear_summary(Instant{10s}, NodeId{2}, {});
+    const Duration waited = time_to_ask(repair, Instant{13s}, 50);
+    EXPECT_GE(waited, 2s);
+    EXPECT_LT(waited, 2500ms);
+}
+
+TEST(CatchUp, AServerComparesLogsBeforeItServes) {
+    RepairMesh mesh(2, 1);
+    const std::vector<Bytes> entries = log_of(20);
+    mesh.write_log(log_of(5), everyone);
+    mesh.write_log(entries, [](std::size_t place) { return place == 0; });
+    const LogPosition tip = mesh.node(1).tip();
+    ASSERT_TRUE(mesh.run_until_all(120s, has_log(entries)));
+    ASSERT_FALSE(mesh.node(0).tips_heard.empty());
+    EXPECT_EQ(mesh.node(0).tips_heard.front(), tip);
+}
+
+}  // namespace
+}  // namespace emberline::testing
