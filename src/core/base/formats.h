@@ -3,7 +3,7 @@
 
 namespace emberline {
 
-inline constexpr unsigned wire_format_version = 1;
+inline constexpr unsigned wire_format_version = 2;
 inline constexpr unsigned disk_format_version = 1;
 
 }  // namespace emberline
