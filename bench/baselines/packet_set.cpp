@@ -17,7 +17,7 @@ constexpr std::size_t summary_bits_max = 1024;
 constexpr unsigned source_index_bits = 5;
 constexpr unsigned kind_bits = 2;
 constexpr unsigned stamp_step_order = 3;
-constexpr std::size_t fragments_max = fragment_count(command_bytes_max);
+constexpr std::size_t fragments_max = fragment_count_max;
 
 void write_source_index_and_fragment(BitWriter& out, PacketId id) {
     out.bits(id.source_index, source_index_bits);
@@ -49,7 +49,8 @@ bool PacketSet::refresh(Instant now) {
     }
     const std::vector<Message> released = order_.take_released();
     for (const Message& message : released) {
-        const auto fragments = static_cast<std::uint8_t>(fragment_count(message.body.size()));
+        const auto fragments =
+            static_cast<std::uint8_t>((message.body.size() + fragment_bytes - 1) / fragment_bytes);
         for (std::uint8_t fragment = 0; fragment < fragments; ++fragment) {
             const ByteView rest = ByteView(message.body).subspan(fragment * fragment_bytes);
             const ByteView bytes = rest.first(std::min(rest.size(), fragment_bytes));

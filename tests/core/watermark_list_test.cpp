@@ -34,10 +34,10 @@ WatermarkList random_list(Random& random, const Origin& origin, const Report& re
 std::size_t foretold_bits(const WatermarkList& list, const Origin& origin, const Report& report) {
     std::size_t bits = empty_list_bits(list, report);
     for (const auto& watermark : list.sources) {
-        bits += watermark ? watermark_bits(list, origin, *watermark) : 0;
+        bits += watermark ? watermark_bits(list, origin, report, *watermark) : 0;
     }
     for (const auto& held : list.held) {
-        bits += held ? held_bits(report, *held) : 0;
+        bits += held ? held_bits(origin, report, *held) : 0;
     }
     return bits;
 }

@@ -9,8 +9,12 @@ namespace {
 constexpr unsigned stamp_bits = 7;
 constexpr unsigned kind_bits = 2;
 constexpr unsigned position_bits = 3;
+// The fragment ends with its last byte that is not zero. The head says how many zeros follow, or, with the
+// highest value, that a length comes first.
+constexpr unsigned zeros_bits = 3;
+constexpr unsigned has_length = (1U << zeros_bits) - 1;
 constexpr unsigned length_bits = 8;
-static_assert(generation_stamps == 1 << stamp_bits && fragment_count(command_bytes_max) < 1 << position_bits);
+static_assert(generation_stamps == 1 << stamp_bits && fragment_count_max < 1 << position_bits);
 
 struct FragmentContent {
     Stamp offset = 0;  // in its generation
@@ -29,7 +33,10 @@ std::optional<FragmentContent> read_fragment(const Bytes* symbol) {
                             .kind = static_cast<MessageKind>(in.bits(kind_bits)),
                             .position = static_cast<std::uint16_t>(in.bits(position_bits)),
                             .last = in.flag()};
-    content.bytes = in.raw(in.flag() ? fragment_bytes : in.bits(length_bits));
+    const auto zeros = in.bits(zeros_bits);
+    content.bytes =
+        in.raw(zeros == has_length ? in.bits(length_bits)
+                                   : trimmed_size(ByteView{*symbol}.subspan(fragment_head_bytes)) + zeros);
     const bool sound = in.ok() && content.kind <= MessageKind::control && !content.bytes.empty();
     return sound ? std::optional{content} : std::nullopt;
 }
@@ -41,16 +48,19 @@ std::vector<Fragment> split_message(const Message& message) {
     const Column first =
         FragmentName{generation_of(message.stamp), message.source_index, message.place}.column();
     for (ByteView rest = message.body; !rest.empty();) {
-        const ByteView bytes = rest.first(std::min(rest.size(), fragment_bytes));
+        const std::size_t left = fragment_count(message.body.size()) - fragments.size();
+        const ByteView bytes =
+            rest.first(long_fragment_bytes() > fragment_bytes ? (rest.size() + left - 1) / left
+                                                              : std::min(rest.size(), fragment_bytes));
         rest = rest.subspan(bytes.size());
         BitWriter out;
         out.bits(message.stamp % generation_stamps, stamp_bits);
         out.bits(static_cast<std::uint64_t>(message.kind), kind_bits);
         out.bits(fragments.size(), position_bits);
         out.flag(rest.empty());
-        // A short fragment has room for its length; a full one needs none.
-        out.flag(bytes.size() == fragment_bytes);
-        out.bits(bytes.size(), bytes.size() == fragment_bytes ? 0 : length_bits);
+        const auto zeros = std::min<std::size_t>(has_length, bytes.size() - trimmed_size(bytes));
+        out.bits(zeros, zeros_bits);
+        out.bits(bytes.size(), zeros == has_length ? length_bits : 0);
         out.raw(bytes);
         fragments.push_back({first + fragments.size(), std::move(out).take()});
     }

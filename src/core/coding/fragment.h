@@ -10,7 +10,8 @@ using Generation = std::int64_t;
 
 inline constexpr std::size_t fragment_head_bytes = 2;
 inline constexpr std::size_t fragment_symbol_bytes = fragment_head_bytes + fragment_bytes;
-inline constexpr std::uint64_t places_max = generation_stamps * fragment_count(command_bytes_max);
+inline constexpr std::size_t long_symbol_bytes = fragment_head_bytes + long_fragment_bytes_max;
+inline constexpr std::uint64_t places_max = generation_stamps * fragment_count_max;
 
 // A fragment's name. As a column, older generations sort first.
 struct FragmentName {
@@ -29,6 +30,13 @@ struct FragmentName {
                 static_cast<SourceIndex>(column >> source_index_shift), static_cast<std::uint16_t>(column)};
     }
 };
+
+inline std::size_t trimmed_size(ByteView bytes) {
+    std::size_t size = bytes.size();
+    for (; size > 0 && bytes[size - 1] == 0; --size) {
+    }
+    return size;
+}
 
 struct Fragment {
     Column column = 0;

@@ -13,8 +13,16 @@ using CodingVectorTerms = boost::container::small_vector<Term, 64>;
 // Never zero.
 [[nodiscard]] Factor implied_factor(const Origin& origin, Column column);
 
-void write_coding_vector(BitWriter& out, const Origin& origin, std::span<const Term> terms);
-[[nodiscard]] CodingVectorTerms read_coding_vector(BitReader& in, const Origin& origin);
+// What the view and the frame's report have told its hearer already.
+struct CodingVectorHints {
+    SourceIndex source_indexes = 0;
+    boost::container::small_vector<std::pair<Generation, int>, 12> ranks;
+};
+
+void write_coding_vector(BitWriter& out, const Origin& origin, std::span<const Term> terms,
+                         const CodingVectorHints& hints = {});
+[[nodiscard]] CodingVectorTerms read_coding_vector(BitReader& in, const Origin& origin,
+                                                   const CodingVectorHints& hints = {});
 
 // A generation, relative to the frame's own.
 void write_generation(BitWriter& out, const Origin& origin, Generation generation);

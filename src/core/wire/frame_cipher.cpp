@@ -13,12 +13,19 @@ namespace emberline {
 namespace {
 
 constexpr unsigned version_bits = 3;
+constexpr unsigned tiny_version = 7;
+constexpr unsigned node_hash_bits = 5;
 constexpr unsigned view_low_bits = 4;
 constexpr unsigned slot_bits = 40;  // three centuries
 constexpr std::size_t label_bytes_max = 24;
 
 Bytes write_label(const Origin& origin, LabelForm form) {
     BitWriter out;
+    if (form == LabelForm::tiny) {
+        out.bits(tiny_version, version_bits);
+        out.bits(node_hash(origin.node), node_hash_bits);
+        return std::move(out).take();
+    }
     out.bits(wire_format_version, version_bits);
     out.flag(form == LabelForm::full);
     out.bits(origin.view, view_low_bits);
@@ -51,6 +58,10 @@ std::optional<Label> read_label(ByteView frame) {
     BitReader in{frame};
     Label label;
     label.version = in.bits(version_bits);
+    if (label.version == tiny_version) {
+        return Label{
+            wire_format_version, LabelForm::tiny, {}, 1, static_cast<unsigned>(in.bits(node_hash_bits))};
+    }
     label.form = in.flag() ? LabelForm::full : LabelForm::brief;
     label.origin.view = in.bits(view_low_bits);
     label.origin.node = static_cast<NodeId>(in.bits(node_bits));

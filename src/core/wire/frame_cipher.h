@@ -20,13 +20,19 @@ struct Origin {
 };
 
 // A short label holds only the node and the view's low bits.
-enum class LabelForm : std::uint8_t { brief, full };
+// A tiny one, for data frames, is one byte: a version that none has, and a hash of the node.
+enum class LabelForm : std::uint8_t { brief, full, tiny };
+
+[[nodiscard]] inline unsigned node_hash(NodeId node) {
+    return (static_cast<std::uint32_t>(node) * 0x9E3779B1U) >> 27U;
+}
 
 struct Label {
     unsigned version = 0;
     LabelForm form = LabelForm::brief;
     Origin origin;
     std::size_t bytes = 0;
+    unsigned node_hash = 0;
 };
 
 [[nodiscard]] std::optional<Label> read_label(ByteView frame);

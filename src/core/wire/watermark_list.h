@@ -18,8 +18,8 @@ struct WatermarkList {
 // A list costs its empty size plus that of each watermark.
 [[nodiscard]] std::size_t empty_list_bits(const WatermarkList& list, const Report& report);
 [[nodiscard]] std::size_t watermark_bits(const WatermarkList& list, const Origin& origin,
-                                         Watermark watermark);
-[[nodiscard]] std::size_t held_bits(const Report& report, Stamp held);
+                                         const Report& report, Watermark watermark);
+[[nodiscard]] std::size_t held_bits(const Origin& origin, const Report& report, Stamp held);
 
 void write_watermarks(BitWriter& out, const Origin& origin, const Report& report, const WatermarkList& list);
 [[nodiscard]] WatermarkList read_watermarks(BitReader& in, const Origin& origin, const Report& report,

@@ -1,5 +1,7 @@
 #include "core/transport/live/load_classifier.h"
 
+#include "core/base/trial.h"
+
 namespace emberline {
 
 using namespace std::chrono_literals;
@@ -87,9 +89,13 @@ float LoadClassifier::price_min(Instant now) const {
 // Heavy load leaves no room for spares, but in a dense spot a single slot would not get its fragments out.
 int LoadClassifier::slots_needed(Instant now) const {
     const bool has_spares = console_ && (!heavy_ || neighbours_.is_dense());
+    if (KNOB(POOL, 1) > 0 && console_ && neighbours_.mobile_count() >= 8) {
+        return 1;
+    }
     const auto consoles_here = static_cast<float>(1 + neighbours_.mobile_count());
-    const float least = has_spares ? std::min(console_slots, post_slots / consoles_here) : 0;
-    return static_cast<int>(std::max({1.F, least, slots_per_own_rate * own_rate_estimator_.quick_rate(now)}));
+    const float least = has_spares ? std::min(console_slots, KNOB(POST_SLOTS, 12) / consoles_here) : 0;
+    return static_cast<int>(std::max(
+        {1.F, least, KNOB(OWN_EXTRA, 0) + slots_per_own_rate * own_rate_estimator_.quick_rate(now)}));
 }
 
 bool LoadClassifier::has_room(Instant now) const {

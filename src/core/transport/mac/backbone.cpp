@@ -3,6 +3,7 @@
 #include <boost/container/flat_map.hpp>
 #include <boost/container/flat_set.hpp>
 
+#include "core/base/trial.h"
 #include "core/transport/mac/signal.h"
 
 namespace emberline {
@@ -45,7 +46,7 @@ float miss_chance(const Neighbours& neighbours, const Hello& listener) {
 
 // A crowd's lists are too partial to judge by, so each of its members judges only its own cover.
 bool is_judged(const Neighbour& neighbour, const Hello& own) {
-    return neighbour.hello && !(own.crowded && neighbour.hello->crowded);
+    return neighbour.hello && !neighbour.is_follower() && !(own.crowded && neighbour.hello->crowded);
 }
 
 float misses_saved(const Neighbours& neighbours, const Hello& own) {
@@ -96,6 +97,9 @@ public:
         auto common = groups_of(own_);
         bool has_neighbours = false;
         for (const Link& link : own_.links) {
+            if (neighbours_.find(link.from) == nullptr) {
+                continue;
+            }
             const Neighbour& neighbour = *neighbours_.find(link.from);
             // Even a crowd's lists have room for its forwarders.
             if (strength(link) < strength_min_ || !(is_judged(neighbour, own_) || neighbour.is_forwarder())) {
@@ -145,7 +149,7 @@ bool is_only_bridge(const Neighbours& neighbours) {
     Groups groups;
     std::vector<NodeId> known;
     for (const Neighbour& neighbour : neighbours.table()) {
-        if (!neighbour.hello || neighbour.absent) {
+        if (!neighbour.hello || neighbour.absent || neighbour.is_follower()) {
             continue;
         }
         known.push_back(neighbour.id);
@@ -170,8 +174,8 @@ bool should_forward(const Neighbours& neighbours, const Hello& own) {
     };
     // A console may drive off, so it takes the role only where no relay could.
     if (own.mobile) {
-        return is_needed_on(poor_link) &&
-               (own.schedule.forwarder || miss_chance(neighbours, own) == 1 || is_only_bridge(neighbours));
+        return is_needed_on(poor_link) && ((own.schedule.forwarder && KNOB(CONSOLE_QUITS, 1) == 0) ||
+                                           miss_chance(neighbours, own) == 1 || is_only_bridge(neighbours));
     }
     if (!own.schedule.forwarder && neighbours.is_dense() &&
         std::ranges::count_if(neighbours.table(), &Neighbour::is_forwarder) >= dense_forwarders_max) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/transport/mac/neighbours.h"
 #include "core/transport/transport.h"
 #include "core/wire/hello.h"
 
@@ -13,11 +14,13 @@ public:
 
     [[nodiscard]] const std::optional<Hello>& last() const { return last_; }
     // Saves it if its schedule is new, but not often.
-    void offer(Instant now, const Hello& hello);
+    void offer(Instant now, const Hello& hello, const Neighbours& neighbours);
+    [[nodiscard]] const std::vector<Origin>& boots() const { return boots_; }
 
 private:
     std::function<void(Bytes)> keep_;
     std::optional<Hello> last_;
+    std::vector<Origin> boots_;
     Instant next_save_;
 };
 

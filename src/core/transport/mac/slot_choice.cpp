@@ -1,7 +1,9 @@
 #include "core/transport/mac/slot_choice.h"
 
 #include <cmath>
+#include <utility>
 
+#include "core/base/trial.h"
 #include "core/transport/mac/signal.h"
 
 namespace emberline {
@@ -50,8 +52,10 @@ bool has(SlotSet slots, int slot) {
 class Listener {
 public:
     // If the chooser is not among the links, it is the listener.
-    Listener(const Hello& hello, SlotSet deaf, NodeId chooser, float weight) : weight_(weight) {
+    Listener(const Hello& hello, SlotSet deaf, NodeId chooser, float weight, bool steep = false)
+        : weight_(weight), steep_(steep) {
         const std::vector<Link>& links = hello.links;
+        pocket_ = steep && hello.pocket ? static_cast<float>(*hello.pocket) : 1000;
         const bool is_supplied = hello.hunger > 0 && std::ranges::count(links, 0, &Link::common) > 0;
         std::array<float, cycle_slots> total{};
         std::array<float, cycle_slots> strongest{};
@@ -63,6 +67,7 @@ public:
             link_weights_[index] =
                 link_weight * narrowness * narrowness * narrowness * chance_against(power, 0);
             link_hardship_ += 2 * link_weights_[index];
+            suppliers_ |= link.supplier ? std::uint64_t{1} << index : 0;
             link_worths_[index] = is_supplied && link.common > 0 ? hungry_peer_worth : 1;
             if (link.from == chooser) {
                 mine = {index, power};
@@ -96,6 +101,17 @@ public:
     }
 
     [[nodiscard]] float hardship() const {
+        if (steep_) {
+            // The mesh goes at the pace of its worst listener, so little else may count.
+            const auto want = [](float clean) {
+                const float ratio = (KNOB(WANT, 20) + 4) / (std::max(clean, KNOB(KNEE, 8)) + 4);
+                const float cube = ratio * ratio * ratio;
+                const float power = KNOB(STEEP, 12) > 9 ? cube * cube * cube * cube : cube * cube;
+                return KNOB(SW, 3) * power * (1 + 0.5F * std::max(0.F, KNOB(KNEE, 8) - clean));
+            };
+            return weight_ * (want(clean_) + (pocket_ < 500 ? KNOB(PW, 1) * want(pocket_) : 0) +
+                              KNOB(LW, 1) * link_hardship_);
+        }
         const float shortfall = clean_slots_wanted / (clean_ + 1);
         return weight_ * (shortfall_weight * shortfall * shortfall * shortfall + link_hardship_);
     }
@@ -122,6 +138,7 @@ private:
         const float before = clean;
         clean += sign * outcome.chance;
         clean_ += sign * outcome.chance * link_worths_[outcome.link];
+        pocket_ += (suppliers_ >> outcome.link & 1U) != 0 ? sign * outcome.chance : 0;
         link_hardship_ += 2 * link_weights_[outcome.link] * (before - clean) / ((before + 1) * (clean + 1));
     }
 
@@ -133,8 +150,11 @@ private:
     SlotSet open_ = 0;
     std::size_t chooser_link_ = neighbours_max + 1;
     float clean_ = 0;
+    float pocket_ = 0;
+    std::uint64_t suppliers_ = 0;
     float link_hardship_ = 0;
     float weight_;
+    bool steep_;
 };
 
 // The mean wait for one of these slots, in half cycles.
@@ -152,15 +172,16 @@ float mean_wait(SlotSet slots) {
 
 class SlotGame {
 public:
-    SlotGame(const Neighbours& neighbours, const Hello& own, float haste)
+    SlotGame(const Neighbours& neighbours, const Hello& own, float haste, SlotSet fixed)
         : neighbours_(neighbours),
           own_(own),
           consoles_(neighbours.mobile_count() + (own.mobile ? 1 : 0)),
+          fixed_(fixed),
           chosen_(own.schedule.slots) {
         listeners_.reserve(2 * (neighbours.count() + 1));
         add(own, 0);
         for (const Neighbour& neighbour : neighbours.table()) {
-            if (neighbour.hello) {
+            if (neighbour.hello && !neighbour.is_follower()) {
                 add(refreshed(neighbour), neighbour.hello->schedule.slots);
             }
         }
@@ -170,10 +191,12 @@ public:
             useful_ |= listener.open();
         }
         wait_price_ = haste;
-        slot_price_ = weak_link_price * (own.mobile ? mobile_price_share : 1) * neighbours.weak_share();
+        slot_price_ = weak_link_price * (own.mobile ? mobile_price_share : 1) * neighbours.weak_share() +
+                      KNOB(SLOT_PRICE, 0.3F);
     }
 
     [[nodiscard]] float hardship(SlotSet chosen) {
+        chosen |= fixed_;
         float sum = wait_price_ * mean_wait(chosen & useful_) +
                     slot_price_ * static_cast<float>(std::popcount(chosen));
         for (Listener& listener : listeners_) {
@@ -189,6 +212,7 @@ public:
     }
     // Slots that reach somebody. One that is already jammed for all harms nobody further, so without this
     // test every node of a tight cluster would pile into it.
+    [[nodiscard]] bool has_weak_links() const { return neighbours_.has_weak_links(); }
     [[nodiscard]] SlotSet useful() const { return useful_; }
     [[nodiscard]] float usual_hardship() const { return usual_; }
 
@@ -206,6 +230,8 @@ private:
             } else if (const Neighbour* const known = neighbours_.find(link.from);
                        known != nullptr && known->hello) {
                 link.schedule = known->hello->schedule;
+            } else {
+                link.schedule = neighbours_.newest_schedule(link.from, link.schedule);
             }
         }
         return hello;
@@ -225,24 +251,31 @@ private:
     void add(Hello hello, SlotSet deaf) {
         for (Link& link : hello.links) {
             if (consoles_ > 0 && !hello.mobile && is_console(link.from)) {
-                link.common = std::min(link.common, console_common_max);
+                link.common = std::min(link.common, neighbours_.has_weak_links() || consoles_ >= 8
+                                                        ? console_common_max
+                                                        : static_cast<int>(KNOB(CCOMMON, 1)));
             }
         }
         const float weight = (hello.mobile && consoles_ <= post_consoles ? mobile_weight : 1) +
                              (neighbours_.has_weak_links() ? weak_link_hunger_weight : hunger_weight) *
                                  static_cast<float>(hello.hunger);
-        change(listeners_.emplace_back(hello, deaf, neighbours_.self(), weight), 0, chosen_);
-        usual_ += listeners_.back().hardship();
+        change(listeners_.emplace_back(hello, deaf, neighbours_.self(), weight,
+                                       KNOB(STEEP, 12) > 0 && !neighbours_.has_weak_links()),
+               0, chosen_);
+        usual_ += std::min(KNOB(USUAL, 1e9F), listeners_.back().hardship());
         if (own_.schedule.forwarder) {
             std::erase_if(hello.links, [](const Link& link) { return !link.schedule.forwarder; });
             deaf = hello.schedule.forwarder ? deaf : 0;
-            change(listeners_.emplace_back(hello, deaf, neighbours_.self(), backbone_weight), 0, chosen_);
+            change(listeners_.emplace_back(hello, deaf, neighbours_.self(),
+                                           neighbours_.has_weak_links() ? backbone_weight : KNOB(BW, 0.1F)),
+                   0, chosen_);
         }
     }
 
     const Neighbours& neighbours_;
     const Hello& own_;
     std::ptrdiff_t consoles_;  // the chooser and its neighbours
+    SlotSet fixed_;
     SlotSet chosen_;
     SlotSet useful_ = 0;
     std::vector<Listener> listeners_;
@@ -294,7 +327,28 @@ struct Bounds {
 std::pair<SlotSet, float> search(SlotGame& game, SlotSet best, Bounds bounds, float daring, Random& random) {
     const float before = game.hardship(best);
     float lowest = before;
-    for (int attempt = 0; attempt < tries; ++attempt) {
+    // One change a turn, so that few are made on stale news.
+    if (KNOB(ONE_MOVE, 1) > 0 && !game.has_weak_links()) {
+        const SlotSet start = best;
+        float found = before;
+        for (int attempt = 0; attempt < static_cast<int>(KNOB(TRIES, tries)); ++attempt) {
+            const SlotSet taken =
+                attempt % 4 == 0 || start == bounds.allowed ? 0 : one_of(bounds.allowed & ~start, random);
+            const SlotSet dropped = attempt % 4 == 1 ? 0 : one_of(start, random);
+            const SlotSet tried = (start | taken) & ~dropped;
+            if (std::popcount(tried) < bounds.count_min || std::popcount(tried) > bounds.count_max) {
+                continue;
+            }
+            const float slack = daring * game.usual_hardship() * static_cast<float>(random.fraction());
+            if (const float hardship = game.hardship(tried); hardship - slack < lowest) {
+                best = tried;
+                lowest = hardship - slack;
+                found = hardship;
+            }
+        }
+        return {best, before - found};
+    }
+    for (int attempt = 0; attempt < static_cast<int>(KNOB(TRIES, tries)); ++attempt) {
         const SlotSet taken =
             attempt % 4 == 0 || best == bounds.allowed ? 0 : one_of(bounds.allowed & ~best, random);
         const SlotSet dropped = attempt % 4 == 1 ? 0 : one_of(best, random);
@@ -313,8 +367,120 @@ std::pair<SlotSet, float> search(SlotGame& game, SlotSet best, Bounds bounds, fl
 
 }  // namespace
 
+void find_pocket(const Neighbours& neighbours, Hello& own, std::vector<NodeId>& members, bool searches) {
+    const bool had_one = std::exchange(own.pocket, std::nullopt).has_value();
+    if (KNOB(POCKET, 1) == 0 || (!searches && !had_one) || own.mobile || own.crowded ||
+        neighbours.has_weak_links()) {
+        return;
+    }
+    struct Member {
+        NodeId id{};
+        std::size_t sender = 0;
+        std::vector<std::pair<std::size_t, SlotSet>> clean;  // by sender
+    };
+    boost::container::flat_map<NodeId, std::size_t> senders;
+    const auto sender_of = [&](NodeId node) {
+        return senders.try_emplace(node, senders.size()).first->second;
+    };
+    std::vector<Member> all;
+    const auto add = [&](NodeId id, const Hello& hello) {
+        const auto slots_of = [&](const Link& link) {
+            return link.from == neighbours.self()
+                       ? own.schedule.slots
+                       : neighbours.newest_schedule(link.from, link.schedule).slots;
+        };
+        SlotSet owned = 0;
+        SlotSet lost = hello.schedule.slots;
+        for (const Link& link : hello.links) {
+            lost |= owned & slots_of(link);
+            owned |= slots_of(link);
+        }
+        Member& member = all.emplace_back(id, sender_of(id));
+        for (const Link& link : hello.links) {
+            if (const SlotSet clean = slots_of(link) & ~lost; clean != 0) {
+                member.clean.emplace_back(sender_of(link.from), clean);
+            }
+        }
+    };
+    add(neighbours.self(), own);
+    for (const Neighbour& neighbour : neighbours.table()) {
+        if (neighbour.hello && !neighbour.is_follower() && !neighbour.absent && !neighbour.hello->crowded &&
+            (searches || std::ranges::count(members, neighbour.id) > 0)) {
+            add(neighbour.id, *neighbour.hello);
+        }
+    }
+    // A frame that two members hear is the likelier to reach one of them.
+    constexpr float second = 0.3F;
+    const auto worth = [](SlotSet once, SlotSet twice) {
+        return static_cast<float>(std::popcount(once)) + second * static_cast<float>(std::popcount(twice));
+    };
+    std::vector<SlotSet> once;
+    std::vector<SlotSet> twice;
+    std::vector<char> inside;
+    const auto restart = [&] {
+        once.assign(senders.size(), 0);
+        twice.assign(senders.size(), 0);
+        inside.assign(senders.size(), 0);
+    };
+    const auto change = [&](const Member& member) {
+        float sum = -worth(once[member.sender], twice[member.sender]);
+        for (const auto& [sender, clean] : member.clean) {
+            sum +=
+                inside[sender] != 0 ? 0 : worth(clean & ~once[sender], clean & once[sender] & ~twice[sender]);
+        }
+        return sum;
+    };
+    const auto join = [&](const Member& member) {
+        const float sum = change(member);
+        inside[member.sender] = 1;
+        for (const auto& [sender, clean] : member.clean) {
+            twice[sender] |= once[sender] & clean;
+            once[sender] |= clean;
+        }
+        return sum;
+    };
+    restart();
+    float least = join(all.front());
+    for (const Member& member : all) {
+        least += std::ranges::count(members, member.id) > 0 ? join(member) : 0;
+    }
+    least = members.empty() ? 1000 : least;
+    const float last = least;
+    restart();
+    float inflow = join(all.front());
+    std::vector<NodeId> grown;
+    while (searches && grown.size() + 1 < all.size()) {
+        const Member* next = nullptr;
+        float best = 0;
+        for (const Member& member : all) {
+            if (const float sum = inside[member.sender] != 0 ? 1e9F : change(member);
+                next == nullptr || sum < best) {
+                next = &member;
+                best = sum;
+            }
+        }
+        inflow += join(*next);
+        grown.push_back(next->id);
+        if (inflow < std::min(least, last - KNOB(POCKET_STAY, 1))) {
+            least = inflow;
+            members = grown;
+        }
+    }
+    if (least > KNOB(POCKET_MAX, 24)) {
+        return;
+    }
+    for (Link& link : own.links) {
+        link.supplier = std::ranges::count(members, link.from) == 0;
+        for (const auto& [sender, clean] : all.front().clean) {
+            const auto known = senders.find(link.from);
+            least -= link.supplier && known != senders.end() && known->second == sender ? worth(clean, 0) : 0;
+        }
+    }
+    own.pocket = std::clamp(static_cast<int>(std::lround(least)), 0, cycle_slots - 1);
+}
+
 SlotSet choose_slots(const Neighbours& neighbours, const Hello& own, SlotWishes wishes, Random& random) {
-    SlotGame game{neighbours, own, wishes.haste};
+    SlotGame game{neighbours, own, wishes.haste, wishes.fixed};
     const SlotSet old = own.schedule.slots;
     SlotSet allowed = ~wishes.barred;
     // A busy console takes slots whatever the harm, but never a neighbour's only one.

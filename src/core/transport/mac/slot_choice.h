@@ -9,6 +9,7 @@ struct SlotWishes {
     int count_min = 1;
     int count_max = cycle_slots;  // unless count_min is more
     SlotSet barred = 0;
+    SlotSet fixed = 0;  // its own whatever it chooses
     float haste = 0;    // how much short waits between its own slots matter to this node
     float inertia = 0;  // the gain, in units of the usual hardship here, that a change must bring
     float daring = 0;   // how much worse a step of the search may make things, in the same units
@@ -19,5 +20,9 @@ struct SlotWishes {
 // senders two hops apart, leaves far fewer slots unused.
 [[nodiscard]] SlotSet choose_slots(const Neighbours& neighbours, const Hello& own, SlotWishes wishes,
                                    Random& random);
+
+// Finds the group of neighbours, this node among them, that gets the fewest clean slots from outside, and
+// watermarks its suppliers in `own`. `members` is the last such group, which stands until a worse is found.
+void find_pocket(const Neighbours& neighbours, Hello& own, std::vector<NodeId>& members, bool searches);
 
 }  // namespace emberline

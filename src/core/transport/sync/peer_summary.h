@@ -9,6 +9,7 @@ struct PeerSummary {
     ViewNumber view = 0;
     std::uint64_t committed_messages = 0;
     std::uint8_t notices = 0;  // a digest of its gossip store
+    bool has_notices = true;
     bool operator==(const PeerSummary&) const = default;
 };
 

@@ -40,7 +40,7 @@ public:
 
     Member booted(int index, const std::optional<Hello>& kept) {
         Member member{{id_of(index), false},
-                      {now, false, random_.split(), kept ? std::optional{kept->schedule} : std::nullopt}};
+                      {now, false, random_.split(), kept}};
         member.neighbours.remember(kept.value_or(Hello{}).links);
         return member;
     }
@@ -278,8 +278,8 @@ TEST(SavedSchedule, ItSavesANewScheduleSeldomAndIgnoresADamagedRecord) {
     context.keep = [&](Bytes bytes) { record = std::move(bytes); };
     SavedSchedule first{context};
     EXPECT_FALSE(first.last());
-    first.offer(Instant{}, {.schedule = {true, 5}, .links = {{NodeId{2}}}});
-    first.offer(Instant{1s}, {.schedule = {false, 8}});
+    first.offer(Instant{}, {.schedule = {true, 5}, .links = {{NodeId{2}}}}, Neighbours{NodeId{1}, false});
+    first.offer(Instant{1s}, {.schedule = {false, 8}}, Neighbours{NodeId{1}, false});
 
     context.kept = record;
     EXPECT_EQ(SavedSchedule{context}.last().value().schedule, (Schedule{true, 5}));
