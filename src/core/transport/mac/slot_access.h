@@ -1,0 +1,33 @@
+#pragma once
+
+#include "core/transport/mac/presence.h"
+#include "core/transport/sender.h"
+
+namespace emberline {
+
+class Live;
+
+// The TDMA rules that say whose each slot is: owners' schedules, and the reservations that override them.
+class SlotAccess {
+public:
+    SlotAccess(const TransportContext& context, const Neighbours& neighbours, const Presence& presence,
+               Live& live, Seed seed);
+
+    // The first slot from `first` on that may be this node's own.
+    [[nodiscard]] Slot next_own(Slot first) const;
+    [[nodiscard]] Access access(Instant now, Slot slot);
+
+private:
+    [[nodiscard]] bool pools() const;
+    [[nodiscard]] bool is_pooled(Slot slot) const;
+    [[nodiscard]] bool is_a_claimants(Slot slot) const;
+
+    const OrderFeed& order_;
+    const Neighbours& neighbours_;
+    const Presence& presence_;
+    Live& live_;
+    bool console_;
+    Random random_;
+};
+
+}  // namespace emberline
