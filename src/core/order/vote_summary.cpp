@@ -1,0 +1,20 @@
+#include "core/order/vote_summary.h"
+
+namespace emberline {
+
+VoteSummary pack_votes(const Watermarks& known, Tally tally) {
+    VoteSummary votes{.tally = tally, .all_hold = known.held.empty() ? 0 : std::ranges::min(known.held)};
+    for (std::size_t voter = 0; voter < known.held.size(); ++voter) {
+        votes.holders |= known.held[voter] >= tally.through ? 1U << voter : 0;
+    }
+    return votes;
+}
+
+void unpack_votes(const VoteSummary& votes, OrderFeed& order) {
+    order.hear_tally(votes.tally);
+    for (VoterIndex voter = 0; voter < order.watermarks().held.size(); ++voter) {
+        order.hear_held(voter, std::max(votes.all_hold, votes.is_held_by(voter) ? votes.tally.through : 0));
+    }
+}
+
+}  // namespace emberline
