@@ -8,7 +8,17 @@
 namespace emberline {
 
 // In falling order of urgency.
-enum class Topic : std::uint8_t { view, acceptance, proposal, promise, request, volunteer, receipt };
+enum class Topic : std::uint8_t {
+    view,
+    acceptance,
+    proposal,
+    promise,
+    request,
+    volunteer,
+    receipt,
+    pulse,
+    twin
+};
 
 struct NoticeKey {
     Topic topic{};

@@ -26,6 +26,13 @@ enum class Alarm : std::uint8_t {
     views_conflict,  // two different views were decided: more voters had stale disks than is allowed for
 };
 
+// What the newest view makes of this very boot.
+struct OrderRoles {
+    bool voter = false;
+    bool source = false;
+    bool applicant = false;  // a console that wants to be a source
+};
+
 struct OrderStatus {
     ViewNumber view = 0;
     std::vector<NodeId> sources;

@@ -93,7 +93,7 @@ Bytes Planner::take_control(bool signing_off) {
                     next_change(common_.view_change, signing_off ? bit(source_index_) : 0)};
         planned_ = true;
     }
-    plan_due_ = pulse_due_ = false;
+    plan_due_ = pulse_due_ = pulse_asked_ = false;
     idle_.reset();
     return encode(plan);
 }

@@ -13,7 +13,8 @@ public:
 
     void start_view();
     void step(Timers& timers, bool signing_off);
-    [[nodiscard]] bool has_control() const { return plan_due_ || pulse_due_; }
+    void pulse() { pulse_asked_ = true; }
+    [[nodiscard]] bool has_control() const { return plan_due_ || pulse_due_ || pulse_asked_; }
     // The body of the control message to stamp now.
     [[nodiscard]] Bytes take_control(bool signing_off);
 
@@ -26,6 +27,7 @@ private:
     bool planned_ = false;  // in this view
     bool plan_due_ = false;
     bool pulse_due_ = false;
+    bool pulse_asked_ = false;
     std::uint64_t messages_seen_ = 0;
     std::uint64_t call_seen_ = 0;
     ConditionTimer change_due_;

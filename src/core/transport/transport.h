@@ -22,6 +22,26 @@ public:
     virtual void hear_notice(Instant now, const Notice& notice) = 0;
 };
 
+// What the node above the transport tells its neighbours. It rides on every hello, and the transport does not
+// read it. This one has nothing to tell.
+class HelloFeed {
+public:
+    virtual ~HelloFeed() = default;
+    [[nodiscard]] virtual Bytes rider(Instant /*now*/, Stamp /*mesh_time*/) {
+        return {};
+    }  // 30 bytes at most
+    // Only from a hello that is not from the past, once mesh time has followed it.
+    virtual void hear_rider(Instant /*now*/, Stamp /*mesh_time*/, NodeId /*sender*/, BootId /*boot*/,
+                            ByteView /*rider*/) {}
+    // When it wants a hello said. on_change() comes by then.
+    [[nodiscard]] virtual std::optional<Instant> hello_due() const { return std::nullopt; }
+
+    [[nodiscard]] static HelloFeed& none() {
+        static HelloFeed feed;
+        return feed;
+    }
+};
+
 // The references outlive the transport.
 struct TransportContext {
     const NodeConfig& config;
@@ -34,6 +54,8 @@ struct TransportContext {
     // A transport may leave one small record for its next boot. It is a hint: it may be lost, or old.
     ByteView kept{};  // valid only while the transport is being made
     std::function<void(Bytes)> keep = [](const Bytes&) {};
+    HelloFeed& hellos = HelloFeed::none();
+    Stamp newest_stamp = 0;  // of all that this node has saved; mesh time must start past it
 };
 
 // Why a frame was sent: for accounts of airtime only.
