@@ -48,6 +48,19 @@ TEST(CatchUp, ARegionInAQuietMeshIsServedFromItsEdgeWithFewRequests) {
     EXPECT_LT(mesh.take_count(Purpose::request), 30);
 }
 
+TEST(CatchUp, ACheckpointIsTakenHoweverFarAheadItIs) {
+    for (unsigned exponent = 4; exponent < 32; ++exponent) {
+        for (const bool in_views : {true, false}) {
+            RepairMesh mesh(2, 1);
+            const std::uint32_t lead = 3U << (exponent - 1);
+            mesh.node(0).view.number = in_views ? lead : 0;
+            mesh.node(0).advance_to(in_views ? 0 : lead);
+            mesh.run_for(60s);
+            EXPECT_GT(mesh.node(1).adoptions, 0) << lead << (in_views ? " views" : " messages");
+        }
+    }
+}
+
 TEST(CatchUp, WorksAcrossASingleLink) {
     RepairMesh mesh(2, 1);
     const std::vector<Bytes> entries = log_of(100);
