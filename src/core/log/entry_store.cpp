@@ -2,8 +2,8 @@
 
 namespace emberline {
 
-EntryStore::EntryStore(LogState state, const LogReader& reader, WriteQueue& writes)
-    : state_(std::move(state)), reader_(reader), writes_(writes) {}
+EntryStore::EntryStore(LogState state, const LogReader& reader, WriteQueue& writes, std::size_t unsaved_max)
+    : state_(std::move(state)), reader_(reader), writes_(writes), unsaved_max_(unsaved_max) {}
 
 LogState& EntryStore::change() {
     changed_ = true;

@@ -6,13 +6,10 @@
 
 namespace emberline {
 
-// A failing disk leaves entries in memory. Past this many the log takes a gap instead, and refills it later.
-inline constexpr std::size_t unsaved_entries_max = 8192;
-
 // The entries that a node has, saved or on their way to disk, and the state that says which those are.
 class EntryStore {
 public:
-    EntryStore(LogState state, const LogReader& reader, WriteQueue& writes);
+    EntryStore(LogState state, const LogReader& reader, WriteQueue& writes, std::size_t unsaved_max);
 
     [[nodiscard]] const LogState& state() const { return state_; }
     [[nodiscard]] LogState& change();
@@ -20,7 +17,7 @@ public:
     WriteId save();
 
     [[nodiscard]] bool holds(LogIndex index) const;
-    [[nodiscard]] bool has_room() const { return writes_.unsaved_entries() < unsaved_entries_max; }
+    [[nodiscard]] bool has_room() const { return writes_.unsaved_entries() < unsaved_max_; }
     void put(LogIndex index, const StoredEntry& entry);
     // Whatever the disk has there, verified or not.
     [[nodiscard]] std::optional<StoredEntry> peek(LogIndex index) const;
@@ -39,6 +36,7 @@ private:
     LogState state_;
     const LogReader& reader_;
     WriteQueue& writes_;
+    std::size_t unsaved_max_;
     bool changed_ = false;
     std::uint64_t entries_damaged_ = 0;
 };

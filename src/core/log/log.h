@@ -4,6 +4,7 @@
 
 #include "core/log/conditions.h"
 #include "core/log/gap_filler.h"
+#include "core/port/caps.h"
 
 namespace emberline {
 
@@ -15,7 +16,8 @@ namespace emberline {
 class Log final : public OrderLog, public LogFeed {
 public:
     // `on_entry` sees each entry as it is stored, and again as it joins the prefix, with its verdict.
-    Log(LogRecords records, const LogReader& reader, WriteQueue& writes, EntryListener on_entry = {});
+    Log(LogRecords records, const LogReader& reader, WriteQueue& writes, EntryListener on_entry = {},
+        const Caps& caps = {});
 
     void append(NodeId console, const Message& message) override;
     void jump_to(LogPosition position) override;

@@ -11,7 +11,7 @@ namespace emberline::ordering {
 class Claims {
 public:
     // False if it says nothing new.
-    bool add(Watermark claim) {
+    bool add(Watermark claim, std::size_t claims_max) {
         auto at = claims_.end();
         while (at != claims_.begin() && std::prev(at)->count > claim.count) {
             --at;
@@ -51,9 +51,6 @@ public:
     void clear() { claims_.clear(); }
 
 private:
-    // Two seconds of the channel's peak rate.
-    static constexpr std::size_t claims_max = 64;
-
     std::vector<Watermark> claims_;  // by count
 };
 

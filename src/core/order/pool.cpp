@@ -4,9 +4,6 @@ namespace emberline::ordering {
 
 namespace {
 
-// Four times what a source may have unaccepted. A node with more has fallen behind and needs a checkpoint.
-constexpr std::size_t pile_messages_max = 1024;
-
 template <class Pile>
 auto first_after(Pile& pile, Stamp stamp) {
     return std::ranges::upper_bound(pile, stamp, {}, [](const auto& pooled) { return pooled.message.stamp; });
@@ -24,7 +21,7 @@ const Message* Pool::add(Message message, bool saved) {
     const auto place = static_cast<std::size_t>(at - pile.begin());
     pile.insert(at, {std::move(message), saved});
     ++size_;
-    if (pile.size() > pile_messages_max) {
+    if (pile.size() > pile_max_) {
         discard(pile, std::prev(pile.end()), pile.end());
     }
     return place < pile.size() ? &pile[place].message : nullptr;

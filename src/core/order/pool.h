@@ -7,7 +7,7 @@ namespace emberline::ordering {
 // The messages past the commit point.
 class Pool {
 public:
-    explicit Pool(RecordKeeper& records) : records_(records) {}
+    Pool(RecordKeeper& records, std::size_t pile_max) : records_(records), pile_max_(pile_max) {}
 
     // The pooled message, or null if it was a repeat or its source index is full of earlier ones.
     const Message* add(Message message, bool saved);
@@ -41,6 +41,7 @@ private:
     void discard(Pile& pile, Pile::iterator first, Pile::iterator last);
 
     RecordKeeper& records_;
+    std::size_t pile_max_;
     std::vector<Pile> piles_;
     std::size_t size_ = 0;
 };

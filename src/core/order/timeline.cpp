@@ -55,7 +55,8 @@ void Timeline::add_message(Message message, bool saved) {
 
 void Timeline::add_watermark(SourceIndex source_index, Watermark watermark) {
     if (watermark.clock <= watermarks_.holding.through || watermark.clock > stamp_max ||
-        !view().has_source(source_index) || !source_indexes_[source_index].watermarks.add(watermark)) {
+        !view().has_source(source_index) ||
+        !source_indexes_[source_index].watermarks.add(watermark, claims_max_)) {
         return;
     }
     source_indexes_with_news_ |= bit(source_index);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/base/types.h"
+#include "core/port/caps.h"
 #include "core/port/radio.h"
 
 namespace emberline {
@@ -29,6 +30,7 @@ struct NodeConfig {
     Inheritance inheritance;
     RadioTiming radio;
     std::size_t nodes_at_founding = 0;  // the same in every bundle, however the mesh grows
+    Caps caps;
 };
 
 }  // namespace emberline

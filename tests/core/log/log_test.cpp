@@ -141,13 +141,13 @@ TEST(Log, RefillsARunOfDamageAndDeliversOnMeanwhile) {
 TEST(Log, TakesAGapRatherThanFillMemoryWhileItsDiskFails) {
     LogRig mesh;
     LogRig node;
-    mesh.grow_to(unsaved_entries_max + 100);
+    mesh.grow_to(Caps{}.unsaved_entries + 100);
     for (const Entry& entry : mesh.delivered()) {
         node.append(entry);
     }
     node.log->step();
     node.writes->on_failed(node.writes->take_batch().value().id);
-    EXPECT_EQ(node.writes->unsaved_entries(), unsaved_entries_max);
+    EXPECT_EQ(node.writes->unsaved_entries(), Caps{}.unsaved_entries);
     EXPECT_EQ(node.log->delivered(), 0U);
     EXPECT_EQ(node.log->first_gap(), std::nullopt);
 

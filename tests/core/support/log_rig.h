@@ -40,7 +40,7 @@ public:
     void grow_to(LogIndex last, const std::string& word = "command") {
         while (log->tip().index < last) {
             append({.payload = bytes_of(word + std::to_string(log->tip().index + 1))});
-            if (writes->unsaved_entries() == unsaved_entries_max / 2) {
+            if (writes->unsaved_entries() == Caps{}.unsaved_entries / 2) {
                 sync();
             }
         }

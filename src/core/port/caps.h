@@ -1,0 +1,24 @@
+// The caps on what a node keeps while the order or its disk stands still. docs/limits.md lists them all.
+#pragma once
+
+#include "core/base/types.h"
+
+namespace emberline {
+
+// Every mesh runs with these values. The fault search shrinks them, so that its short runs reach them.
+struct Caps {
+    // A source stamps no more while this many of its fragments are unaccepted: eight seconds of the peak
+    // rate.
+    std::size_t unaccepted_fragments = 256;
+    // Nor does it stamp a command this long (18 s) after the oldest message that it knows to be waiting.
+    Stamp waiting_span = 2048;
+    // A node with more of one source's messages has fallen behind, and needs a checkpoint.
+    std::size_t pooled_messages = 4 * unaccepted_fragments;
+    // Watermarks and tallies that a node cannot match yet: two seconds of the peak rate.
+    std::size_t open_claims = 64;
+    // A failing disk leaves entries in memory. Past this many the log takes a gap, and refills it later.
+    // It exceeds all that can become stable at once, or no node would keep the last of those.
+    std::size_t unsaved_entries = 2 * consoles_max * unaccepted_fragments;
+};
+
+}  // namespace emberline

@@ -1,0 +1,121 @@
+// Outages and absences that outlast every buffer and counter.
+#include "scenario/provisioning.h"
+#include "sim/stories.h"
+#include "sim/swarm/draw.h"
+
+namespace emberline {
+namespace {
+
+// Its text is unlike any other's, and it expires as commands do by default.
+void submit_routine(Mesh& mesh, NodeId console, std::size_t bytes = 200) {
+    std::string text = "siren " + std::to_string(mesh.submitted().size());
+    text.resize(bytes, '.');
+    mesh.submit(console, Submission{.payload = Bytes(text.begin(), text.end())});
+}
+
+bool accepts_an_urgent_command(Mesh& mesh, Duration limit) {
+    const Mesh::Label urgent = mesh.submit(node(1), {.payload = {1}, .expiry = std::nullopt, .urgent = true});
+    return mesh.run_until([&] { return mesh.submitted().at(urgent).accepted_at.has_value(); }, limit);
+}
+
+// Five, and relays where the voters include that many.
+std::vector<NodeId> crash_most_voters(Mesh& mesh) {
+    std::vector<NodeId> voters = mesh.status(node(1)).voters;
+    std::ranges::sort(voters, std::greater{});
+    voters.resize(5);
+    std::ranges::for_each(voters, [&](NodeId voter) { mesh.crash(voter); });
+    return voters;
+}
+
+TEST(LongStory, TheOrderResumesWithinAMinuteOfAnHourWithoutVotersWhile32ConsolesSent) {
+    std::vector<Point> places = grid_of(49);
+    Random random{Seed{1}};
+    shuffle(random, places);
+    Mesh mesh{field(places, consoles_max)};
+    warm_up(mesh);
+    const std::vector<NodeId> away = crash_most_voters(mesh);
+    for (std::size_t turn = 0; mesh.now() < 1h; ++turn, mesh.run_for(250ms)) {
+        if (const NodeId console = node(1 + turn % consoles_max); mesh.host(console).is_up()) {
+            submit_routine(mesh, console);
+        }
+    }
+    std::ranges::for_each(away, [&](NodeId voter) { mesh.boot(voter); });
+    EXPECT_TRUE(accepts_an_urgent_command(mesh, 60s));
+    EXPECT_TRUE(makes_progress(mesh, 60s));
+}
+
+TEST(LongStory, TheOrderResumesAfterEachOf32ConsolesHasStampedAllItMayOnAnIslandOfItsOwn) {
+    std::vector<Point> places = grid_of(2 * consoles_max);
+    for (std::size_t pair = 0; pair < consoles_max; ++pair) {
+        places[pair] = grid_of(2 * consoles_max)[2 * pair];
+        places[consoles_max + pair] = grid_of(2 * consoles_max)[2 * pair + 1];
+    }
+    Mesh mesh{field(places, consoles_max)};
+    warm_up(mesh);
+    for (std::size_t console = 1; console <= consoles_max; ++console) {
+        mesh.cut(FaultKind::partition, {node(console), node(consoles_max + console)});
+        for (std::size_t left = Caps{}.unaccepted_fragments + 1; left > 0; --left) {
+            submit_routine(mesh, node(console));
+        }
+    }
+    mesh.run_for(40s);
+    mesh.heal();
+    EXPECT_TRUE(accepts_an_urgent_command(mesh, 60s));
+    EXPECT_TRUE(makes_progress(mesh, 100s));
+}
+
+TEST(LongStory, ACommandThatCouldOnlyWaitStaysUnstampedAndExpires) {
+    Mesh mesh{field(yard_of(12), 1)};
+    warm_up(mesh);
+    const std::vector<NodeId> away = crash_most_voters(mesh);
+    const Mesh::Label early = mesh.submit(node(1), "open gate 7");
+    mesh.run_for(20s);
+    const Mesh::Label late = mesh.submit(node(1), Submission{.payload = {1}});
+    mesh.run_for(40s);
+    EXPECT_EQ(mesh.submitted().at(early).progress.state, CommandState::pending);
+    EXPECT_EQ(mesh.submitted().at(late).progress.state, CommandState::expired);
+
+    std::ranges::for_each(away, [&](NodeId voter) { mesh.boot(voter); });
+    EXPECT_TRUE(makes_progress(mesh, 60s));
+}
+
+TEST(LongStory, ASourcesWindowCountsFragments) {
+    constexpr std::size_t window = 12;
+    const Scenario scenario = field(yard_of(12), 1);
+    std::vector<NodeConfig> configs = provision_run(scenario);
+    configs.front().caps.unaccepted_fragments = window;
+    Mesh mesh{scenario, {{.configs = configs}}};
+    warm_up(mesh);
+    crash_most_voters(mesh);
+    for (std::size_t left = window; left > 0; --left) {
+        submit_routine(mesh, node(1), 2 * fragment_bytes);
+    }
+    mesh.run_for(15s);
+    EXPECT_EQ(mesh.status(node(1)).pending, window / 2);
+}
+
+TEST(LongStory, ARelayThatIsOffFromView130ToView270CatchesUp) {
+    Mesh mesh{field(grid_of(14), 2)};
+    warm_up(mesh);
+    const auto age_until = [&](ViewNumber view) {
+        while (mesh.status(node(1)).view < view) {
+            mesh.call(node(2), [](Node& console, Instant now) { console.sign_off(now); });
+            ASSERT_TRUE(mesh.run_until([&] { return !mesh.status(node(2)).source; }, 60s));
+            mesh.call(node(2), [](Node& console, Instant now) { console.sign_on(now); });
+            ASSERT_TRUE(mesh.run_until([&] { return mesh.status(node(2)).source; }, 60s));
+        }
+    };
+    mesh.submit(node(1), "monday");
+    age_until(130);
+    const std::vector<NodeId> relays = nodes(3, 14);
+    const NodeId relay = *std::ranges::find_if(relays, [&](NodeId one) { return !mesh.status(one).voter; });
+    mesh.crash(relay);
+    age_until(270);
+    mesh.boot(relay);
+    mesh.submit(node(1), "close the gate");
+    mesh.run_for(30s);
+    EXPECT_THAT(mesh.delivered(relay), ElementsAre("monday", "close the gate"));
+}
+
+}  // namespace
+}  // namespace emberline
