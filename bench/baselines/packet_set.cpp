@@ -17,7 +17,7 @@ constexpr std::size_t summary_bits_max = 1024;
 constexpr unsigned source_index_bits = 5;
 constexpr unsigned kind_bits = 2;
 constexpr unsigned stamp_step_order = 3;
-constexpr std::size_t fragments_max = fragment_count(command_bytes_max);
+constexpr std::size_t fragments_max = fragment_count(message_bytes_max);
 
 void write_source_index_and_fragment(BitWriter& out, PacketId id) {
     out.bits(id.source_index, source_index_bits);
@@ -121,7 +121,7 @@ bool PacketSet::hear_packet(Instant now, BitReader& in, Stamp frame_time) {
     const auto place = static_cast<std::uint16_t>(in.number_up_to(std::numeric_limits<std::uint16_t>::max()));
     const auto kind = static_cast<MessageKind>(in.bits(kind_bits));
     const ByteView bytes = in.raw(fragment_bytes - in.number_up_to(fragment_bytes - 1));
-    if (!in.ok() || id.fragment >= fragments || kind > MessageKind::control) {
+    if (!in.ok() || id.fragment >= fragments) {
         in.fail();
         return false;
     }
@@ -142,7 +142,7 @@ void PacketSet::hand_over_if_whole(PacketId id) {
     for (id.fragment = 0; packets_.contains(id); ++id.fragment) {
         const Packet& packet = packets_.at(id);
         message.body.insert(message.body.end(), packet.bytes.begin(), packet.bytes.end());
-        if (id.fragment + 1 == packet.fragments && message.body.size() <= command_bytes_max) {
+        if (id.fragment + 1 == packet.fragments && message.body.size() <= message_bytes_max) {
             message.place = packet.place;
             message.kind = packet.kind;
             order_.hear_message(std::move(message));

@@ -30,7 +30,7 @@ std::optional<Seal> decode_seal(ByteView stored) {
     }
     BitReader in{*value};
     Seal seal{.format = static_cast<std::uint32_t>(in.bits(format_bits))};
-    if (seal.format == disk_format_version) {
+    if (reads_disk_format(seal.format)) {
         seal.mesh = MeshId{in.bits(mesh_bits)};
         seal.node = static_cast<NodeId>(in.bits(node_bits));
         seal.commits = in.bits(number_width);

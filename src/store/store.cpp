@@ -104,7 +104,7 @@ void Store::open() {
 }
 
 void Store::check_owner(const Seal& seal) const {
-    if (seal.format != disk_format_version) {
+    if (!reads_disk_format(seal.format)) {
         throw InputError(fmt::format("{} is in disk format {}, and this version of emberline uses format {}",
                                      folder_.string(), seal.format, disk_format_version));
     }
@@ -124,6 +124,7 @@ void Store::inspect(const std::optional<Seal>& copy) {
     if (saved) {
         check_owner(*saved);
         seal_ = *saved;
+        seal_.format = disk_format_version;
     }
     needs_rebuild_ = !writer_->is_well_formed(Database::Extent::records);
     const Recovered found = writer_->read_records();

@@ -16,13 +16,13 @@ Message random_message(Random& random, std::size_t length) {
     return {.source_index = static_cast<SourceIndex>(random.below(consoles_max)),
             .stamp = static_cast<Stamp>(random.below(std::uint64_t{1} << 40U)),
             .place = static_cast<std::uint16_t>(random.below(places_max - fragment_count(length))),
-            .kind = static_cast<MessageKind>(random.below(3)),
+            .kind = static_cast<MessageKind>(random.below(4)),
             .body = testing::random_bytes(random.next(), length)};
 }
 
 TEST(Fragment, AMessageOfAnyLengthComesBackFromAnyOfItsFragments) {
     Random random{Seed{1}};
-    for (std::size_t length = 1; length <= command_bytes_max; ++length) {
+    for (std::size_t length = 1; length <= message_bytes_max; ++length) {
         const Message message = random_message(random, length);
         const std::vector<Fragment> fragments = split_message(message);
         ASSERT_EQ(fragments.size(), fragment_count(length));
@@ -47,7 +47,7 @@ TEST(Fragment, ZerosAtTheEndOfABodyAreNotTakenForPadding) {
 
 TEST(Fragment, AMessageWaitsForWhicheverFragmentIsMissing) {
     Random random{Seed{2}};
-    const Message message = random_message(random, command_bytes_max);
+    const Message message = random_message(random, message_bytes_max);
     const std::vector<Fragment> fragments = split_message(message);
     for (const Fragment& late : fragments) {
         Decoder decoder{fragment_symbol_bytes};

@@ -11,7 +11,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     testing::FakeNode node(NodeId{1});
     testing::FakeNode listening_node(NodeId{2});
     for (LogIndex index = 1; index <= entries; index += 3) {
-        node.entries[index] = testing::random_bytes(index, index * command_bytes_max / entries);
+        node.entries[index] = testing::random_bytes(index, index * message_bytes_max / entries);
     }
     node.advance_to(entries);
     listening_node.advance_to(entries);

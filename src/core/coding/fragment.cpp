@@ -10,7 +10,8 @@ constexpr unsigned stamp_bits = 7;
 constexpr unsigned kind_bits = 2;
 constexpr unsigned position_bits = 3;
 constexpr unsigned length_bits = 8;
-static_assert(generation_stamps == 1 << stamp_bits && fragment_count(command_bytes_max) < 1 << position_bits);
+static_assert(static_cast<unsigned>(message_kind_max) + 1 == 1U << kind_bits);
+static_assert(generation_stamps == 1 << stamp_bits && fragment_count(message_bytes_max) < 1 << position_bits);
 
 struct FragmentContent {
     Stamp offset = 0;  // in its generation
@@ -30,7 +31,7 @@ std::optional<FragmentContent> read_fragment(const Bytes* symbol) {
                             .position = static_cast<std::uint16_t>(in.bits(position_bits)),
                             .last = in.flag()};
     content.bytes = in.raw(in.flag() ? fragment_bytes : in.bits(length_bits));
-    const bool sound = in.ok() && content.kind <= MessageKind::control && !content.bytes.empty();
+    const bool sound = in.ok() && !content.bytes.empty();
     return sound ? std::optional{content} : std::nullopt;
 }
 
@@ -69,7 +70,7 @@ std::optional<Message> join_message(const Decoder& decoder, Column column) {
                     .kind = solved->kind};
     for (Column next = column - solved->position;; ++next) {
         const auto fragment = read_fragment(decoder.solution(next));
-        if (!fragment || message.body.size() + fragment->bytes.size() > command_bytes_max) {
+        if (!fragment || message.body.size() + fragment->bytes.size() > message_bytes_max) {
             return std::nullopt;
         }
         message.body.insert(message.body.end(), fragment->bytes.begin(), fragment->bytes.end());

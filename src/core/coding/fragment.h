@@ -10,7 +10,7 @@ using Generation = std::int64_t;
 
 inline constexpr std::size_t fragment_head_bytes = 2;
 inline constexpr std::size_t fragment_symbol_bytes = fragment_head_bytes + fragment_bytes;
-inline constexpr std::uint64_t places_max = generation_stamps * fragment_count(command_bytes_max);
+inline constexpr std::uint64_t places_max = generation_stamps * fragment_count(message_bytes_max);
 
 // A fragment's name. As a column, older generations sort first.
 struct FragmentName {

@@ -16,11 +16,43 @@ constexpr unsigned waited_bits = 8;
 constexpr unsigned index_order = 11;
 static_assert(targets_max == 1U << target_count_bits);
 
-BitWriter write_address(const Entry& entry) {
-    BitWriter out;
-    if (entry.targets.empty()) {
-        return out;
-    }
+// The fields of an extended body. The head's other four bits are kept for a zone, a named condition and the
+// kind of proof.
+enum Field : std::uint8_t { tag_field = 1, address_field = 2, expiry_field = 4 };
+constexpr unsigned field_bits = 7;
+constexpr unsigned known_fields = tag_field | address_field | expiry_field;
+
+// An expiry is a binary floating-point number: exact to 127 s, and at most 1.6% short beyond.
+constexpr unsigned expiry_digit_bits = 7;
+constexpr unsigned expiry_shift_bits = 5;
+
+unsigned fields_of(const Entry& entry) {
+    return (entry.retry_tag ? tag_field : 0U) | (entry.targets.empty() ? 0U : address_field) |
+           (entry.expires_after_s ? expiry_field : 0U);
+}
+
+void write_tag(BitWriter& out, RetryTag tag) {
+    const bool is_long = tag >> retry_tag_bits_min != 0;
+    out.flag(is_long);
+    out.bits(tag, is_long ? retry_tag_bits_max : retry_tag_bits_min);
+}
+
+RetryTag read_tag(BitReader& in) {
+    return in.bits(in.flag() ? retry_tag_bits_max : retry_tag_bits_min);
+}
+
+void write_expiry(BitWriter& out, std::uint32_t seconds) {
+    const auto shift = static_cast<unsigned>(std::bit_width(seconds >> expiry_digit_bits));
+    out.bits(shift, expiry_shift_bits);
+    out.bits(seconds >> shift, expiry_digit_bits);
+}
+
+std::uint32_t read_expiry(BitReader& in) {
+    const std::uint64_t shift = in.bits(expiry_shift_bits);
+    return static_cast<std::uint32_t>(in.bits(expiry_digit_bits) << shift);
+}
+
+void write_address(BitWriter& out, const Entry& entry) {
     out.bits(entry.targets.size() - 1, target_count_bits);
     for (const NodeId target : entry.targets) {
         out.bits(static_cast<std::uint64_t>(target), target_bits);
@@ -30,7 +62,6 @@ BitWriter write_address(const Entry& entry) {
     if (entry.if_quiet_since) {
         out.number(*entry.if_quiet_since, index_order);
     }
-    return out;
 }
 
 void read_address(BitReader& in, Entry& entry) {
@@ -42,6 +73,26 @@ void read_address(BitReader& in, Entry& entry) {
     if (in.flag()) {
         entry.if_quiet_since = in.number_up_to(log_index_max, index_order);
     }
+}
+
+// A tag alone is the usual case, and the one nearest to filling a frame, so its head is a single bit.
+MessageKind write_head(BitWriter& out, unsigned fields) {
+    if (fields == 0 || fields == address_field) {
+        return fields == 0 ? MessageKind::plain : MessageKind::addressed;
+    }
+    out.flag(fields != tag_field);
+    if (fields != tag_field) {
+        out.bits(fields, field_bits);
+    }
+    return MessageKind::extended;
+}
+
+std::uint64_t read_head(BitReader& in, MessageKind kind) {
+    if (kind != MessageKind::extended) {
+        return kind == MessageKind::addressed ? address_field : 0U;
+    }
+    const std::uint64_t fields = in.flag() ? in.bits(field_bits) : std::uint64_t{tag_field};
+    return fields != 0 && fields <= known_fields ? fields : in.fail();
 }
 
 }  // namespace
@@ -64,37 +115,62 @@ std::optional<std::string> command_body_fault(const Entry& entry) {
     if (entry.if_quiet_since > log_index_max) {
         return "the condition's index is past any log";
     }
-    const std::size_t address_bytes = write_address(entry).bytes().size();
-    if (entry.payload.size() + address_bytes > command_bytes_max) {
-        const std::string share =
-            targets.empty() ? "" : fmt::format(", of which targets and condition take {}", address_bytes);
-        return fmt::format("a command is {} bytes at most, and this is {}{}", command_bytes_max,
-                           entry.payload.size() + address_bytes, share);
+    if (entry.payload.size() > command_bytes_max) {
+        return fmt::format("a command is {} bytes at most, and this is {}", command_bytes_max,
+                           entry.payload.size());
+    }
+    if (entry.retry_tag.value_or(0) >> retry_tag_bits_max != 0) {
+        return "the retry tag is too long";
     }
     return std::nullopt;
 }
 
 Draft seal(const Entry& entry) {
-    BitWriter out = write_address(entry);
+    BitWriter out;
+    const MessageKind kind = write_head(out, fields_of(entry));
+    if (entry.retry_tag) {
+        write_tag(out, *entry.retry_tag);
+    }
+    if (!entry.targets.empty()) {
+        write_address(out, entry);
+    }
+    if (entry.expires_after_s) {
+        write_expiry(out, *entry.expires_after_s);
+    }
     out.raw(entry.payload);
-    return {entry.targets.empty() ? MessageKind::plain : MessageKind::addressed, std::move(out).take()};
+    return {kind, std::move(out).take()};
 }
 
 Entry open_entry(LogIndex index, const StoredEntry& stored) {
-    Entry entry{.index = index, .console = stored.console, .stamp = stored.stamp, .hash = stored.hash};
+    const Entry empty{.index = index,
+                      .console = stored.console,
+                      .stamp = stored.stamp,
+                      .hash = stored.hash,
+                      .verdict = stored.verdict.value_or(Verdict::applies)};
+    Entry entry = empty;
     BitReader in{stored.body};
-    if (stored.kind == MessageKind::addressed) {
+    const std::uint64_t fields = read_head(in, stored.kind);
+    if ((fields & tag_field) != 0) {
+        entry.retry_tag = read_tag(in);
+    }
+    if ((fields & address_field) != 0) {
         read_address(in, entry);
     }
+    if ((fields & expiry_field) != 0) {
+        entry.expires_after_s = read_expiry(in);
+    }
     const ByteView payload = in.rest();
-    entry.payload.assign(payload.begin(), payload.end());
-    entry.verdict = stored.verdict.value_or(Verdict::applies);
     if (!in.ok()) {
         // No console seals such a body. Were one ordered, every node would hand over the same empty entry.
-        entry.targets.clear();
-        entry.if_quiet_since.reset();
+        return empty;
     }
+    entry.payload.assign(payload.begin(), payload.end());
     return entry;
+}
+
+bool may_have_targets(const StoredEntry& stored) {
+    BitReader in{stored.body};
+    return (read_head(in, stored.kind) & address_field) != 0;
 }
 
 bool share_a_target(const std::vector<NodeId>& some, const std::vector<NodeId>& others) {

@@ -1,4 +1,4 @@
-// How targets and a condition travel in a command's body. A command with no targets is its payload alone.
+// What travels with a command's payload. docs/disk.md has the layouts and the byte budget.
 #pragma once
 
 #include <string>
@@ -11,11 +11,18 @@ namespace emberline {
 // Far past any real log, and small enough that arithmetic on an index never overflows.
 inline constexpr LogIndex log_index_max = LogIndex{1} << 53U;
 
+// A tag takes the fewer bits if its value allows.
+inline constexpr unsigned retry_tag_bits_min = 30;
+inline constexpr unsigned retry_tag_bits_max = 46;
+
 // Why this cannot be a command, in words; nothing if it can.
 [[nodiscard]] std::optional<std::string> command_body_fault(const Entry& entry);
-// The body for an entry's payload, targets, condition and wait, which must have no command_body_fault().
+// The shortest body that holds the entry, which must have no command_body_fault(). An entry has just one, so
+// an exported log can be hashed again.
 [[nodiscard]] Draft seal(const Entry& entry);
 [[nodiscard]] Entry open_entry(LogIndex index, const StoredEntry& stored);
+// Far cheaper than open_entry().
+[[nodiscard]] bool may_have_targets(const StoredEntry& stored);
 [[nodiscard]] bool share_a_target(const std::vector<NodeId>& some, const std::vector<NodeId>& others);
 
 }  // namespace emberline

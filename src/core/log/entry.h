@@ -19,6 +19,9 @@ inline constexpr std::array<std::string_view, 3> verdict_names{"applies", "overr
 inline constexpr std::size_t targets_max = 8;  // each target's receipt floods the mesh
 inline constexpr std::uint8_t waited_unknown = 255;
 
+// A hash that names a command across its console's disks, so that the log can prove a retry.
+using RetryTag = std::uint64_t;
+
 struct Entry {
     LogIndex index = 0;
     NodeId console{};
@@ -29,6 +32,9 @@ struct Entry {
     std::optional<LogIndex> if_quiet_since;
     // Seconds at its console before it was stamped, or waited_unknown. Only commands with targets carry it.
     std::uint8_t waited_s = 0;
+    std::optional<RetryTag> retry_tag;
+    // What was left, when it was stamped, of an expiry that its sender chose. Rounded down.
+    std::optional<std::uint32_t> expires_after_s;
     Verdict verdict = Verdict::applies;  // the hash covers every field but this one
     bool operator==(const Entry&) const = default;
 };

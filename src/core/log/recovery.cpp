@@ -58,7 +58,7 @@ void check_identity(const NodeConfig& config, const Records& records) {
         return;
     }
     BitReader in{identity->second};
-    if (const std::uint64_t version = in.bits(version_bits); version != disk_format_version) {
+    if (const auto version = static_cast<unsigned>(in.bits(version_bits)); !reads_disk_format(version)) {
         throw InputError(fmt::format("this data folder has disk format {}, and this program reads format {}",
                                      version, disk_format_version));
     }
@@ -76,8 +76,10 @@ void check_identity(const NodeConfig& config, const Records& records) {
 LogRecords recover_log(const NodeConfig& config, Recovered& recovered, const LogReader& reader,
                        WriteQueue& writes) {
     check_identity(config, recovered.records);
-    if (!recovered.records.contains(identity_key)) {
-        writes.put(identity_key, identity_record(config).second);
+    Bytes identity = identity_record(config).second;
+    if (const auto saved = recovered.records.find(identity_key);
+        saved == recovered.records.end() || saved->second != identity) {
+        writes.put(identity_key, std::move(identity));
     }
     std::optional<LogRecords> intact = decode_log_records(config, recovered.records);
     if (intact && !recovered.damaged) {

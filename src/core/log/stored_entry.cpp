@@ -12,7 +12,10 @@ namespace {
 
 constexpr unsigned stamp_width_bits = 6;
 constexpr unsigned verdict_bits = 2;  // 0 for none, then the verdicts in order
-static_assert(node_bits + 1 + stamp_width_bits + packed_stamp_bits_max == packed_entry_overhead * 8);
+constexpr unsigned kind_bits = 2;
+static_assert(node_bits + kind_bits + stamp_width_bits + packed_stamp_bits_max == packed_entry_overhead * 8);
+// On disk the kind has one bit, so a stamp's width that cannot occur announces the third.
+constexpr unsigned extended_mark = (1U << stamp_width_bits) - 1;
 
 unsigned stamp_width(Stamp stamp) {
     return static_cast<unsigned>(std::bit_width(static_cast<std::uint64_t>(stamp)));
@@ -22,30 +25,22 @@ unsigned check_width(Stamp stamp) {
     return packed_stamp_bits_max - stamp_width(stamp);
 }
 
-void write_head(BitWriter& out, const StoredEntry& entry) {
-    const unsigned length = stamp_width(entry.stamp);
-    require(length <= packed_stamp_bits_max, "a stamp fits an entry");
-    out.bits(static_cast<std::uint64_t>(entry.console), node_bits);
-    out.flag(entry.kind == MessageKind::addressed);
-    out.bits(length, stamp_width_bits);
-    out.bits(static_cast<std::uint64_t>(entry.stamp), length);
+void write_stamp(BitWriter& out, Stamp stamp) {
+    const unsigned width = stamp_width(stamp);
+    require(width <= packed_stamp_bits_max, "a stamp fits an entry");
+    out.bits(width, stamp_width_bits);
+    out.bits(static_cast<std::uint64_t>(stamp), width);
 }
 
-StoredEntry read_head(BitReader& in) {
-    StoredEntry entry;
-    entry.console = static_cast<NodeId>(in.bits(node_bits));
-    entry.kind = in.flag() ? MessageKind::addressed : MessageKind::plain;
-    const auto width = static_cast<unsigned>(in.bits(stamp_width_bits));
-    entry.stamp = static_cast<Stamp>(width <= packed_stamp_bits_max ? in.bits(width) : in.fail());
-    if (stamp_width(entry.stamp) != width) {
-        in.fail();
-    }
-    return entry;
+Stamp read_stamp(BitReader& in, std::uint64_t width) {
+    const auto stamp = static_cast<Stamp>(
+        width <= packed_stamp_bits_max ? in.bits(static_cast<unsigned>(width)) : in.fail());
+    return stamp_width(stamp) == width ? stamp : static_cast<Stamp>(in.fail());
 }
 
 std::optional<StoredEntry> with_body(StoredEntry entry, BitReader& in) {
     const ByteView body = in.rest();
-    if (!in.ok() || body.empty() || body.size() > command_bytes_max) {
+    if (!in.ok() || entry.kind == MessageKind::control || body.empty() || body.size() > message_bytes_max) {
         return std::nullopt;
     }
     entry.body.assign(body.begin(), body.end());
@@ -67,7 +62,12 @@ LogHash chain(LogHash previous, const StoredEntry& entry) {
 
 Bytes encode_stored(const StoredEntry& entry) {
     BitWriter out;
-    write_head(out, entry);
+    out.bits(static_cast<std::uint64_t>(entry.console), node_bits);
+    out.flag(entry.kind == MessageKind::addressed);
+    if (entry.kind == MessageKind::extended) {
+        out.bits(extended_mark, stamp_width_bits);
+    }
+    write_stamp(out, entry.stamp);
     out.bits(entry.verdict ? static_cast<std::uint64_t>(*entry.verdict) + 1 : 0, verdict_bits);
     out.bits(entry.hash, hash_bits);
     out.raw(entry.body);
@@ -76,7 +76,14 @@ Bytes encode_stored(const StoredEntry& entry) {
 
 std::optional<StoredEntry> decode_stored(ByteView bytes) {
     BitReader in{bytes};
-    StoredEntry entry = read_head(in);
+    StoredEntry entry{.console = static_cast<NodeId>(in.bits(node_bits)),
+                      .kind = in.flag() ? MessageKind::addressed : MessageKind::plain};
+    std::uint64_t width = in.bits(stamp_width_bits);
+    if (width == extended_mark) {
+        entry.kind = MessageKind::extended;
+        width = in.bits(stamp_width_bits);
+    }
+    entry.stamp = read_stamp(in, width);
     if (const std::uint64_t verdict = in.bits(verdict_bits); verdict > 0) {
         entry.verdict = static_cast<Verdict>(verdict - 1);
     }
@@ -86,7 +93,9 @@ std::optional<StoredEntry> decode_stored(ByteView bytes) {
 
 Bytes pack(const StoredEntry& entry) {
     BitWriter out;
-    write_head(out, entry);
+    out.bits(static_cast<std::uint64_t>(entry.console), node_bits);
+    out.bits(static_cast<std::uint64_t>(entry.kind), kind_bits);
+    write_stamp(out, entry.stamp);
     out.bits(entry.hash, check_width(entry.stamp));
     out.raw(entry.body);
     return std::move(out).take();
@@ -94,7 +103,9 @@ Bytes pack(const StoredEntry& entry) {
 
 std::optional<StoredEntry> unpack(ByteView packed) {
     BitReader in{packed};
-    StoredEntry entry = read_head(in);
+    StoredEntry entry{.console = static_cast<NodeId>(in.bits(node_bits)),
+                      .kind = static_cast<MessageKind>(in.bits(kind_bits))};
+    entry.stamp = read_stamp(in, in.bits(stamp_width_bits));
     entry.hash = in.bits(check_width(entry.stamp));
     return with_body(std::move(entry), in);
 }

@@ -24,9 +24,9 @@ struct StoredEntry {
 [[nodiscard]] Bytes encode_stored(const StoredEntry& entry);
 [[nodiscard]] std::optional<StoredEntry> decode_stored(ByteView bytes);
 
-inline constexpr unsigned packed_stamp_bits_max = 57;
+inline constexpr unsigned packed_stamp_bits_max = 56;
 
-// On air, the hash is cut to the bits that the stamp leaves free: 32 or more in a mesh's first three days.
+// On air, the hash is cut to the bits that the stamp leaves free: 31 or more in a mesh's first three days.
 [[nodiscard]] Bytes pack(const StoredEntry& entry);
 [[nodiscard]] std::optional<StoredEntry> unpack(ByteView packed);
 // An unpacked entry's whole hash, if it follows `previous`.

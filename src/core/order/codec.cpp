@@ -70,8 +70,7 @@ void read(BitReader& in, Message& message) {
     message.source_index = static_cast<SourceIndex>(in.number_up_to(consoles_max - 1));
     read(in, message.stamp);
     message.place = static_cast<std::uint16_t>(in.number_up_to(std::numeric_limits<std::uint16_t>::max()));
-    message.kind =
-        static_cast<MessageKind>(in.number_up_to(static_cast<std::uint64_t>(MessageKind::control)));
+    message.kind = static_cast<MessageKind>(in.number_up_to(static_cast<std::uint64_t>(message_kind_max)));
     const ByteView body = in.blob();
     message.body.assign(body.begin(), body.end());
 }

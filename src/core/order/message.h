@@ -8,7 +8,9 @@ enum class MessageKind : std::uint8_t {
     plain,      // the body is a command's payload
     addressed,  // the body is targets, a condition and a payload
     control,    // ordering's own, such as a plan; it never reaches the log
+    extended,   // the body is a head that names its fields, those fields and a payload
 };
+inline constexpr MessageKind message_kind_max = MessageKind::extended;
 
 // Stamps fall into generations, and bodies into fragments, so that a fragment has a short name that every
 // node agrees on: its generation, its source index and its place.
@@ -30,7 +32,7 @@ struct Message {
     Stamp stamp = 0;
     std::uint16_t place = 0;  // the fragments that its source stamped earlier in this generation
     MessageKind kind = MessageKind::plain;
-    Bytes body;  // 1 to command_bytes_max
+    Bytes body;  // 1 to message_bytes_max
     bool operator==(const Message&) const = default;
 };
 

@@ -41,7 +41,7 @@ bool Timeline::is_void(const Message& message) const {
 
 void Timeline::add_message(Message message, bool saved) {
     if (message.stamp <= watermarks_.holding.through || message.stamp > stamp_max || is_void(message) ||
-        message.body.empty() || message.body.size() > command_bytes_max) {
+        message.body.empty() || message.body.size() > message_bytes_max) {
         return;
     }
     if (const Message* added = pool_.add(std::move(message), saved)) {

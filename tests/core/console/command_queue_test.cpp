@@ -36,13 +36,13 @@ TEST(CommandQueue, RefusesWhatCannotBeSentAndSaysWhy) {
     const std::string longest(command_bytes_max, 'x');
     EXPECT_EQ(console.offer(lasting(longest)).refusal, std::nullopt);
     EXPECT_THAT(console.offer(lasting(longest + "x")).reason, HasSubstr("1024 bytes at most"));
-    EXPECT_THAT(console.offer(lasting(longest, {gate})).reason, HasSubstr("targets and condition take 4"));
+    EXPECT_EQ(console.offer(lasting(longest, {gate})).refusal, std::nullopt);
     EXPECT_THAT(console.offer(lasting("")).reason, HasSubstr("at least one byte"));
     EXPECT_THAT(console.offer(lasting("x", {no_node})).reason, HasSubstr("1 to 65535"));
     EXPECT_THAT(console.offer({.payload = {1}, .if_quiet_since = 3}).reason, HasSubstr("needs a target"));
     EXPECT_THAT(console.offer({.payload = {1}, .expiry = 0s}).reason, HasSubstr("above zero"));
     EXPECT_THAT(console.offer({.payload = {1}, .retry_key = longest}).reason, HasSubstr("retry key"));
-    EXPECT_EQ(console.queue().queued(), 1U);
+    EXPECT_EQ(console.queue().queued(), 2U);
 }
 
 TEST(CommandQueue, ARetryAfterARestartIsTheSameCommand) {

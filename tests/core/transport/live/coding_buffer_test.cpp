@@ -44,7 +44,7 @@ struct CodingBufferTest : testing::Test {
 };
 
 TEST_F(CodingBufferTest, ALongMessageArrivesWholeAndOnce) {
-    const Message message = message_of(generation, 3, 0, command_bytes_max);
+    const Message message = message_of(generation, 3, 0, message_bytes_max);
     const int fragments = source.add(now, message, completed);
     EXPECT_EQ(source.add(now, message, completed), 0);
     completed.clear();
