@@ -37,7 +37,7 @@ std::optional<FragmentContent> read_fragment(const Bytes* symbol) {
     content.bytes =
         in.raw(zeros == has_length ? in.bits(length_bits)
                                    : trimmed_size(ByteView{*symbol}.subspan(fragment_head_bytes)) + zeros);
-    const bool sound = in.ok() && content.kind <= MessageKind::control && !content.bytes.empty();
+    const bool sound = in.ok() && !content.bytes.empty();
     return sound ? std::optional{content} : std::nullopt;
 }
 
@@ -79,7 +79,7 @@ std::optional<Message> join_message(const Decoder& decoder, Column column) {
                     .kind = solved->kind};
     for (Column next = column - solved->position;; ++next) {
         const auto fragment = read_fragment(decoder.solution(next));
-        if (!fragment || message.body.size() + fragment->bytes.size() > command_bytes_max) {
+        if (!fragment || message.body.size() + fragment->bytes.size() > message_bytes_max) {
             return std::nullopt;
         }
         message.body.insert(message.body.end(), fragment->bytes.begin(), fragment->bytes.end());

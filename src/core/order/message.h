@@ -9,7 +9,9 @@ enum class MessageKind : std::uint8_t {
     plain,      // the body is a command's payload
     addressed,  // the body is targets, a condition and a payload
     control,    // ordering's own, such as a plan; it never reaches the log
+    extended,   // the body is a head that names its fields, those fields and a payload
 };
+inline constexpr MessageKind message_kind_max = MessageKind::extended;
 
 // Stamps fall into generations, and bodies into fragments, so that a fragment has a short name that every
 // node agrees on: its generation, its source index and its place.
@@ -26,7 +28,7 @@ inline constexpr std::size_t long_fragment_bytes_max = 240;
 inline std::size_t long_fragment_bytes() {
     return static_cast<std::size_t>(KNOB(PIECE, 225));
 }
-inline constexpr std::size_t fragment_count_max = (command_bytes_max + fragment_bytes - 1) / fragment_bytes;
+inline constexpr std::size_t fragment_count_max = (message_bytes_max + fragment_bytes - 1) / fragment_bytes;
 
 inline std::size_t fragment_count(std::size_t body_bytes) {
     const std::size_t most = std::min<std::size_t>(long_fragment_bytes(), 220);
@@ -40,7 +42,7 @@ struct Message {
     Stamp stamp = 0;
     std::uint16_t place = 0;  // the fragments that its source stamped earlier in this generation
     MessageKind kind = MessageKind::plain;
-    Bytes body;  // 1 to command_bytes_max
+    Bytes body;  // 1 to message_bytes_max
     bool operator==(const Message&) const = default;
 };
 

@@ -41,7 +41,7 @@ bool Timeline::is_void(const Message& message) const {
 
 void Timeline::add_message(Message message, bool saved) {
     if (message.stamp <= watermarks_.holding.through || message.stamp > stamp_max || is_void(message) ||
-        message.body.empty() || message.body.size() > command_bytes_max) {
+        message.body.empty() || message.body.size() > message_bytes_max) {
         return;
     }
     if (const Message* added = pool_.add(std::move(message), saved)) {
@@ -55,7 +55,8 @@ void Timeline::add_message(Message message, bool saved) {
 
 void Timeline::add_watermark(SourceIndex source_index, Watermark watermark) {
     if (watermark.clock <= watermarks_.holding.through || watermark.clock > stamp_max ||
-        !view().has_source(source_index) || !source_indexes_[source_index].watermarks.add(watermark)) {
+        !view().has_source(source_index) ||
+        !source_indexes_[source_index].watermarks.add(watermark, claims_max_)) {
         return;
     }
     source_indexes_with_news_ |= bit(source_index);

@@ -19,13 +19,14 @@ public:
     // A hello at a random time in its slot, which makes it less likely to meet the owner's frame head on.
     [[nodiscard]] Send stray(const Turn& turn);
     // Reads up to the live news. False if it is malformed.
-    [[nodiscard]] bool hear(Incoming& frame, bool same_view);
+    [[nodiscard]] bool hear(Instant now, Incoming& frame, bool same_view);
     void on_discord(Instant now, Discord discord);
 
 private:
     [[nodiscard]] Send write(const Turn& turn, unsigned delay_steps);
 
     LogFeed& log_;
+    HelloFeed& riders_;
     FrameWriter& frames_;
     Neighbours& neighbours_;
     Presence& presence_;
