@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/transport/collect/routes.h"
 #include "core/transport/frame_writer.h"
 #include "core/transport/mac/saved_schedule.h"
 #include "core/transport/sender.h"

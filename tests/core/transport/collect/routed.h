@@ -13,14 +13,14 @@ struct Routed {
     Routed() { node.view.voter_indexes = {NodeId{100}, NodeId{101}, NodeId{102}}; }
 
     // A neighbour that hears this node and `others` says hello.
-    NeighbourIndex meet(NodeId id, const Ways& ways, const std::vector<NodeId>& others = {},
+    NeighbourIndex meet(NodeId id, const std::vector<Way>& ways, const std::vector<NodeId>& others = {},
                         bool mobile = false) {
         Hello hello{.mobile = mobile, .links = {strong_link(self, {})}};
         for (const NodeId other : others) {
             hello.links.push_back(strong_link(other, {}));
         }
         const NeighbourIndex index = hear_hello_from(neighbours, id, hello);
-        routes.hear(index, ways);
+        routes.hear(index, {{ways.begin(), ways.end()}});
         return index;
     }
 

@@ -13,7 +13,7 @@ TEST(Routes, ANodeThatHasHeardNothingKnowsNoWay) {
     Routed here;
     EXPECT_FALSE(here.routes.refresh());
     EXPECT_FALSE(here.routes.hub());
-    EXPECT_EQ(here.routes.next_hops(0, 0), NextHops{});
+    EXPECT_EQ(here.routes.to_voter(0).next_hops, NextHops{});
     EXPECT_FALSE(here.routes.siting().hops_to_voters.at(0));
 }
 
@@ -21,30 +21,30 @@ TEST(Routes, ASecondNextHopShortensTheWayAndOneThatLiesBehindIsNotAsked) {
     Routed here;
     here.meet(near, {{4}});
     here.routes.refresh();
-    const float alone = here.routes.ways()[0].distance;
+    const float alone = here.routes.way_to(0).distance;
     EXPECT_GT(alone, 5);
 
     here.meet(far, {{9}}, {near, spare});
     here.meet(spare, {{4.5F}}, {near});
     here.routes.refresh();
-    EXPECT_EQ(here.routes.next_hops(0, 0), (NextHops{near, spare}));
-    EXPECT_LT(here.routes.ways()[0].distance, alone);
+    EXPECT_EQ(here.routes.to_voter(0).next_hops, (NextHops{near, spare}));
+    EXPECT_LT(here.routes.way_to(0).distance, alone);
 }
 
 TEST(Routes, NextHopsThatCannotHearEachOtherAreNamedOnlyOneAtATime) {
     Routed here;
     const NeighbourIndex best = here.meet(near, {{4}});
     here.meet(spare, {{4.5F}});
-    EXPECT_EQ(here.routes.next_hops(0, 0), NextHops{near});
-    EXPECT_EQ(here.routes.next_hops(0, 1U << best), NextHops{spare});
+    EXPECT_EQ(here.routes.to_voter(0).next_hops, NextHops{near});
+    EXPECT_EQ(here.routes.to_voter(0, 1U << best).next_hops, NextHops{spare});
 }
 
 TEST(Routes, NoUnicastIsHandedToAPassingConsoleOrOverAOneWayLink) {
     Routed here;
     here.meet(near, {{2}}, {}, true);
-    here.routes.hear(hear_hello_from(here.neighbours, spare, {}), {{3}});
+    here.routes.hear(hear_hello_from(here.neighbours, spare, {}), {.voters = {{3}}});
     here.meet(far, {{9}});
-    EXPECT_EQ(here.routes.next_hops(0, 0), NextHops{far});
+    EXPECT_EQ(here.routes.to_voter(0).next_hops, NextHops{far});
 }
 
 TEST(Routes, TheHubIsTheLeastRemoteVoterAndAVoteGoesOnToTheNearest) {
@@ -61,8 +61,8 @@ TEST(Routes, AWayFollowsItsVoterToAnotherVoterIndexAndANewVoterInheritsNone) {
     Routed here;
     here.meet(near, {{2}, {}, {}});
     here.node.view.voter_indexes = {NodeId{200}, NodeId{100}, NodeId{101}};
-    EXPECT_EQ(here.routes.next_hops(0, 0), NextHops{});
-    EXPECT_EQ(here.routes.next_hops(1, 0), NextHops{near});
+    EXPECT_EQ(here.routes.to_voter(0).next_hops, NextHops{});
+    EXPECT_EQ(here.routes.to_voter(1).next_hops, NextHops{near});
 }
 
 TEST(Routes, OnlyAMuchShorterWayIsWorthAHello) {

@@ -80,13 +80,14 @@ TEST(Unicast, ItsAcknowledgementHasItsLengthAndOtherShapesDoNot) {
 
 TEST(Ways, DistancesComeBackRoundedAndTheFarthestAsUnknown) {
     BitWriter out;
-    write_ways(out, {{0, 7.3F}, {1000, 12}, {}});
+    write_ways(out, {{{0, 7.4F}, {1000, 12}, {}}, {3, 1000}});
     BitReader in{out.bytes()};
-    const Ways read = read_ways(in);
+    const auto [read, consoles] = read_ways(in);
+    EXPECT_EQ(std::vector(consoles.begin(), consoles.end()), (std::vector{3.F, distance_unknown}));
     ASSERT_EQ(read.size(), 3U);
     EXPECT_EQ(read[0].distance, 0);
-    EXPECT_NEAR(read[0].remoteness, 7.3F, 0.2F);
-    EXPECT_EQ(read[0].remoteness, rounded_distance(7.3F));
+    EXPECT_NEAR(read[0].remoteness, 7.4F, 0.2F);
+    EXPECT_EQ(read[0].remoteness, rounded_distance(7.4F));
     EXPECT_EQ(read[1].distance, distance_unknown);
     EXPECT_EQ(read[2].remoteness, distance_unknown);
 }
@@ -96,7 +97,7 @@ TEST(Ways, MoreWaysThanVoterIndexesAreMalformed) {
     out.number(voters_max + 1);
     out.raw(Bytes(100));
     BitReader in{out.bytes()};
-    EXPECT_TRUE(read_ways(in).empty());
+    EXPECT_TRUE(read_ways(in).voters.empty());
     EXPECT_FALSE(in.ok());
 }
 
