@@ -2,6 +2,7 @@
 #pragma once
 
 #include "core/console/console.h"
+#include "core/console/receipt_request.h"
 #include "core/console/receipt_writer.h"
 #include "core/log/age_gauge.h"
 #include "core/node.h"
@@ -17,6 +18,7 @@ public:
 
     [[nodiscard]] const GossipStore& gossip_store() const override { return gossip_store_; }
     void hear_notice(Instant now, const Notice& notice) override;
+    void hear_unicast(const Notice& notice) override;
 
 private:
     friend class Node;
@@ -44,6 +46,7 @@ private:
 
     void on_entry(LogIndex index, const StoredEntry& entry);
     void offer_receipts(const Notice& notice);
+    void tend_receipts(Instant now);
     void on_durable(Instant now, WriteId write);
     void on_write_failed(Instant now, WriteId write, std::string cause);
     [[nodiscard]] std::optional<SubmitResult> obstacle_to_commands() const;
@@ -55,6 +58,7 @@ private:
     GossipStore gossip_store_;
     ReceiptBoard receipt_board_;
     ReceiptWriter receipt_writer_;
+    ReceiptRequests receipt_requests_;
     // Every event touches these, so they lie together: a simulator meets each node with a cold cache.
     std::unique_ptr<Console> console_;  // null at a relay
     Order order_;

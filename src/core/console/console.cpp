@@ -38,6 +38,9 @@ void Console::on_own_entry(LogIndex index, const StoredEntry& entry) {
             if (const std::optional<ReceiptSheet> sheet = receipts_.sheet_of(receipt.target)) {
                 raise(receipt, receipt_for(*sheet, index));
             }
+            for (const auto& [target, sheet] : recent_) {
+                raise(receipt, target == receipt.target ? receipt_for(sheet, index) : ReceiptState::unknown);
+            }
         }
         if (progress.state == CommandState::in_doubt) {
             book_.set_state(*command, CommandState::accepted);
@@ -47,7 +50,21 @@ void Console::on_own_entry(LogIndex index, const StoredEntry& entry) {
     }
 }
 
+ReceiptRequest Console::open_receipts() {
+    ReceiptRequest open;
+    for (const auto& [sequence, command] : book_.by_sequence()) {
+        const CommandUpdate& progress = command.progress;
+        for (const Receipt& receipt : progress.receipts) {
+            if (progress.index && receipt.state < ReceiptState::done) {
+                open.push_back({receipt.target, *progress.index, receipt.state == ReceiptState::delivered});
+            }
+        }
+    }
+    return open;
+}
+
 void Console::on_receipts(NodeId target, const ReceiptSheet& sheet) {
+    recent_.push_back({target, sheet});
     for (auto& [sequence, command] : book_.by_sequence()) {
         const std::optional<LogIndex> index = command.progress.index;
         for (Receipt& receipt : command.progress.receipts) {

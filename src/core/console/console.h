@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/circular_buffer.hpp>
+
 #include "core/console/command_queue.h"
 #include "core/console/receipt_board.h"
 #include "core/log/stored_entry.h"
@@ -19,9 +21,15 @@ public:
     // An entry under this console's id.
     void on_own_entry(LogIndex index, const StoredEntry& entry);
     void on_receipts(NodeId target, const ReceiptSheet& sheet);
+    // Those that may still change, oldest first.
+    [[nodiscard]] ReceiptRequest open_receipts();
 
 private:
+    static constexpr std::size_t recent_sheets_max = 256;
+
     const ReceiptBoard& receipts_;
+    // A target may deliver an entry, and answer, before this console has it.
+    boost::circular_buffer<std::pair<NodeId, ReceiptSheet>> recent_{recent_sheets_max};
     CommandBook book_;
     CommandQueue queue_;
 };

@@ -10,7 +10,30 @@ NoticeKey key_of(NodeId target) {
     return {.topic = Topic::receipt, .author = target};
 }
 
-std::optional<ReceiptSheet> read_notice(const Notice& notice) {
+NoticeKey request_key_of(NodeId console) {
+    return {.topic = Topic::receipt, .author = console, .detail = 1};
+}
+
+constexpr unsigned age_order = 8;
+
+std::optional<ReceiptRequest> read_request(const Notice& notice) {
+    const LogIndex ceiling = notice.version / receipt_versions_per_index;
+    BitReader in{notice.body};
+    ReceiptRequest request(in.number_up_to(request_receipts_max));
+    for (OpenReceipt& open : request) {
+        open = {static_cast<NodeId>(in.bits(node_bits)), ceiling - in.number_up_to(ceiling, age_order),
+                in.flag()};
+    }
+    if (!in.ok() || !in.rest().empty() || ceiling > log_index_max ||
+        notice.key != request_key_of(notice.key.author)) {
+        return std::nullopt;
+    }
+    return request;
+}
+
+}  // namespace
+
+std::optional<ReceiptSheet> read_receipt_notice(const Notice& notice) {
     const LogIndex ceiling = notice.version / receipt_versions_per_index;
     BitReader in{notice.body};
     ReceiptSheet sheet = read_sheet(in, ceiling, sheet_outcomes_max);
@@ -21,8 +44,6 @@ std::optional<ReceiptSheet> read_notice(const Notice& notice) {
     return sheet;
 }
 
-}  // namespace
-
 Notice receipt_notice(NodeId target, std::uint64_t version, const ReceiptSheet& sheet) {
     BitWriter out;
     write_sheet(out, sheet, version / receipt_versions_per_index);
@@ -30,18 +51,45 @@ Notice receipt_notice(NodeId target, std::uint64_t version, const ReceiptSheet& 
 }
 
 std::optional<ReceiptSheet> ReceiptBoard::offer(const Notice& notice) {
-    std::optional<ReceiptSheet> sheet = read_notice(notice);
-    const auto old = gossip_store_.notices().find(notice.key);
-    if (!sheet || (old != gossip_store_.notices().end() && old->second >= notice)) {
-        return std::nullopt;
+    const std::optional<ReceiptSheet> sheet = read_receipt_notice(notice);
+    return sheet && keep(notice) ? sheet : std::nullopt;
+}
+
+std::optional<ReceiptRequest> ReceiptBoard::offer_request(const Notice& notice) {
+    const std::optional<ReceiptRequest> request = read_request(notice);
+    return request && keep(notice) ? request : std::nullopt;
+}
+
+void ReceiptBoard::post_request(NodeId console, const ReceiptRequest& request) {
+    Notice notice{request_key_of(console), tip_ * receipt_versions_per_index};
+    if (const auto old = gossip_store_.notices().find(notice.key); old != gossip_store_.notices().end()) {
+        notice.version = std::max(notice.version, old->second.version + 1);
     }
-    if (old != gossip_store_.notices().end()) {
-        by_version_.erase({old->second.version, notice.key.author});
+    for (const OpenReceipt& open : request) {
+        notice.version = std::max(notice.version, open.index * receipt_versions_per_index);
+    }
+    BitWriter out;
+    out.number(request.size());
+    for (const OpenReceipt& open : request) {
+        out.bits(static_cast<std::uint64_t>(open.target), node_bits);
+        out.number(notice.version / receipt_versions_per_index - open.index, age_order);
+        out.flag(open.delivered);
+    }
+    notice.body = std::move(out).take();
+    keep(notice);
+}
+
+bool ReceiptBoard::keep(const Notice& notice) {
+    if (const auto old = gossip_store_.notices().find(notice.key); old != gossip_store_.notices().end()) {
+        if (old->second >= notice) {
+            return false;
+        }
+        by_version_.erase({old->second.version, notice.key});
     }
     gossip_store_.post(notice);
-    by_version_.emplace(notice.version, notice.key.author);
+    by_version_.emplace(notice.version, notice.key);
     trim();
-    return sheet;
+    return true;
 }
 
 void ReceiptBoard::retire_outdated(LogIndex tip) {
@@ -51,19 +99,19 @@ void ReceiptBoard::retire_outdated(LogIndex tip) {
 
 void ReceiptBoard::trim() {
     while (!by_version_.empty()) {
-        const auto [version, target] = *by_version_.begin();
+        const auto [version, key] = *by_version_.begin();
         const bool outdated = version / receipt_versions_per_index + receipt_lifetime_entries < tip_;
         if (!outdated && by_version_.size() <= receipt_notices_max) {
             return;
         }
-        gossip_store_.retire(key_of(target));
+        gossip_store_.retire(key);
         by_version_.erase(by_version_.begin());
     }
 }
 
 std::optional<ReceiptSheet> ReceiptBoard::sheet_of(NodeId target) const {
     const auto notice = gossip_store_.notices().find(key_of(target));
-    return notice == gossip_store_.notices().end() ? std::nullopt : read_notice(notice->second);
+    return notice == gossip_store_.notices().end() ? std::nullopt : read_receipt_notice(notice->second);
 }
 
 }  // namespace emberline

@@ -14,24 +14,43 @@ inline constexpr LogIndex receipt_lifetime_entries = 4096;
 // A node that boots fetches them all, in some twenty frames.
 inline constexpr std::size_t receipt_notices_max = 256;
 
-[[nodiscard]] Notice receipt_notice(NodeId target, std::uint64_t version, const ReceiptSheet& sheet);
+inline constexpr std::size_t request_receipts_max = 48;  // they fit one frame
 
-// Every node's share of the gossip store: each target's newest receipts. What it keeps depends only on the
-// notices offered and the log's tip, not on their order or on any clock, so gossip stores converge.
+// A receipt that a console still waits for.
+struct OpenReceipt {
+    NodeId target{};
+    LogIndex index = 0;
+    bool delivered = false;  // only the outcome is lacking
+    bool operator==(const OpenReceipt&) const = default;
+};
+using ReceiptRequest = std::vector<OpenReceipt>;
+
+[[nodiscard]] Notice receipt_notice(NodeId target, std::uint64_t version, const ReceiptSheet& sheet);
+// Nothing if it is malformed.
+[[nodiscard]] std::optional<ReceiptSheet> read_receipt_notice(const Notice& notice);
+
+// Every node's share of the gossip store: the newest receipts that each target flooded, and each console's
+// request. What it keeps depends only on the notices offered and the log's tip, not on their order or on any
+// clock, so gossip stores converge.
 class ReceiptBoard {
 public:
     explicit ReceiptBoard(GossipStore& gossip_store) : gossip_store_(gossip_store) {}
 
     // Its sheet, unless it is malformed or no news. It is posted unless it is too old to keep.
     std::optional<ReceiptSheet> offer(const Notice& notice);
+    // Likewise for a console's request.
+    std::optional<ReceiptRequest> offer_request(const Notice& notice);
+    void post_request(NodeId console, const ReceiptRequest& request);
     void retire_outdated(LogIndex tip);
     [[nodiscard]] std::optional<ReceiptSheet> sheet_of(NodeId target) const;
 
 private:
+    // False if it is no news.
+    bool keep(const Notice& notice);
     void trim();
 
     GossipStore& gossip_store_;
-    std::set<std::pair<std::uint64_t, NodeId>> by_version_;
+    std::set<std::pair<std::uint64_t, NoticeKey>> by_version_;
     LogIndex tip_ = 0;
 };
 

@@ -10,13 +10,17 @@ namespace {
 // "Delivered" waits this long, so that a quick application's "done" shares its notice.
 constexpr std::chrono::milliseconds outcome_wait{500};
 // A crossing or more, so that a notice reaches the console before the next one replaces it.
-constexpr std::chrono::seconds notice_interval{2};
+constexpr std::chrono::seconds flood_interval{2};
+// A busy target's receipts share their unicasts.
+constexpr std::chrono::milliseconds unicast_interval{500};
+// The entries that are searched for consoles to answer. Others ask, if this node was away for longer.
+constexpr LogIndex scan_entries_max = 256;
 // Past this many the oldest is never posted, and its command stays "delivered".
 constexpr std::size_t outcomes_kept_max = 256;
 constexpr std::uint64_t version_max = log_index_max * receipt_versions_per_index;
 }  // namespace
 
-ReceiptWriter::ReceiptWriter(NodeId self, const Log& log, const Records& records, WriteQueue& writes)
+ReceiptWriter::ReceiptWriter(NodeId self, Log& log, const Records& records, WriteQueue& writes)
     : self_(self), log_(log), writes_(writes) {
     if (const auto record = records.find(receipts_key); record != records.end()) {
         recover(record->second);
@@ -36,7 +40,7 @@ void ReceiptWriter::recover(ByteView record) {
     }
     known_ = std::move(known);
     unposted_ = unposted;
-    has_news_ = has_news;
+    has_news_ = must_flood_ = has_news;  // whom it was for is not saved
     version_ = version;
     if (!body.empty()) {
         last_ = Notice{{Topic::receipt, self_}, version, {body.begin(), body.end()}};
@@ -54,13 +58,26 @@ void ReceiptWriter::save() {
     writes_.put(receipts_key, std::move(out).take());
 }
 
+void ReceiptWriter::note_sender(LogIndex index) {
+    if (const std::optional<Entry> entry = log_.entry(index);
+        entry && std::ranges::count(entry->targets, self_) > 0) {
+        consoles_.insert(entry->console);
+    }
+}
+
 void ReceiptWriter::on_log_changed(Instant now) {
     const LogIndex named = log_.last_named(self_);
     if (named > known_.through && named <= log_.delivered()) {
+        for (LogIndex index =
+                 std::max({scanned_, known_.through, named - std::min(named, scan_entries_max)}) + 1;
+             index <= named; ++index) {
+            note_sender(index);
+        }
         known_.through = named;
         has_news_ = true;
         save();
     }
+    scanned_ = named <= log_.delivered() ? log_.delivered() : scanned_;
     if (has_news_ && !due_) {
         schedule(now + outcome_wait);
     }
@@ -75,6 +92,7 @@ void ReceiptWriter::report(Instant now, EntryOutcome outcome) {
         outcomes.erase(outcomes.begin());
     }
     outcomes.push_back(outcome);
+    note_sender(outcome.index);
     unposted_ = std::min(unposted_ + 1, outcomes.size());
     known_.through = std::max(known_.through, outcome.index);
     has_news_ = true;
@@ -86,6 +104,28 @@ void ReceiptWriter::hear_own(Instant now, const Notice& notice) {
     version_ = std::max(version_, notice.version);
     // Only once for each piece of news, or two copies of one node would outbid each other for ever.
     if (last_ && notice > *last_ && std::exchange(may_repeat_, false)) {
+        must_flood_ = true;
+        schedule(now);
+    }
+}
+
+void ReceiptWriter::hear_request(Instant now, const ReceiptRequest& request, const ReceiptSheet& flooded) {
+    known_.first = log_.first_index();
+    std::vector<EntryOutcome>& outcomes = known_.outcomes;
+    for (const OpenReceipt& open : request) {
+        const ReceiptState told = std::max(receipt_for(flooded, open.index),
+                                           open.delivered ? ReceiptState::delivered : ReceiptState::unknown);
+        if (open.target != self_ || receipt_for(known_, open.index) <= told) {
+            continue;
+        }
+        const auto posted_end = outcomes.end() - static_cast<std::ptrdiff_t>(unposted_);
+        if (const auto asked =
+                std::ranges::find(outcomes.begin(), posted_end, open.index, &EntryOutcome::index);
+            asked != posted_end) {
+            std::rotate(asked, asked + 1, posted_end);
+            ++unposted_;
+        }
+        has_news_ = must_flood_ = true;
         schedule(now);
     }
 }
@@ -93,36 +133,46 @@ void ReceiptWriter::hear_own(Instant now, const Notice& notice) {
 void ReceiptWriter::schedule(Instant soonest) {
     // A node that is refilling would post for every old entry that names it. One notice at the end does.
     if (log_.state().judged == log_.tip()) {
-        const Instant allowed = posted_ ? std::max(soonest, *posted_ + notice_interval) : soonest;
+        const Instant allowed = std::max(soonest, quiet_until_.value_or(soonest));
         due_ = std::min(due_.value_or(allowed), allowed);
     }
 }
 
-std::optional<Notice> ReceiptWriter::take_notice(Instant now) {
+Notice ReceiptWriter::notice_of(std::size_t first_outcome) {
+    ReceiptSheet sheet{log_.first_index(), known_.through};
+    const auto outcomes = std::span{known_.outcomes}.subspan(first_outcome);
+    std::ranges::copy(outcomes.first(std::min(outcomes.size(), sheet_outcomes_max)),
+                      std::back_inserter(sheet.outcomes));
+    version_ = std::max(version_ + 1, std::max(log_.tip().index, sheet.through) * receipt_versions_per_index);
+    return receipt_notice(self_, version_, sheet);
+}
+
+std::optional<Notice> ReceiptWriter::take_notice(Instant now, const Unicaster& unicast) {
     if (!due_ || *due_ > now) {
         return std::nullopt;
     }
-    // Room that new outcomes leave goes to recent ones, for a console that missed their notice.
-    std::vector<EntryOutcome>& outcomes = known_.outcomes;
-    const std::size_t left_out =
-        outcomes.size() - std::min(outcomes.size(), std::max(unposted_, sheet_outcomes_max));
-    outcomes.erase(outcomes.begin(), outcomes.begin() + static_cast<std::ptrdiff_t>(left_out));
-    known_.first = log_.first_index();
-    ReceiptSheet sheet = known_;
-    sheet.outcomes.resize(std::min(outcomes.size(), sheet_outcomes_max));
-    unposted_ = outcomes.size() - sheet.outcomes.size();
-
-    version_ = std::max(version_ + 1, std::max(log_.tip().index, sheet.through) * receipt_versions_per_index);
-    last_ = receipt_notice(self_, version_, sheet);
-    may_repeat_ = has_news_;
+    const std::size_t count = known_.outcomes.size();
+    const auto is_sent = [&, notice = notice_of(count - unposted_)](NodeId console) {
+        return unicast(console, notice);
+    };
+    const bool floods = must_flood_ || !unicast || !std::ranges::all_of(consoles_, is_sent);
+    if (floods) {
+        // Room that new outcomes leave goes to recent ones, for a console that missed their notice.
+        last_ = notice_of(count - std::min(count, std::max(unposted_, sheet_outcomes_max)));
+    }
+    unposted_ -= std::min(unposted_, sheet_outcomes_max);
+    may_repeat_ = floods && has_news_;
     has_news_ = unposted_ > 0;
-    posted_ = now;
+    quiet_until_ = now + (floods ? flood_interval : unicast_interval);
     due_.reset();
     save();
     if (has_news_) {
         schedule(now);
+    } else {
+        must_flood_ = false;
+        consoles_.clear();
     }
-    return last_;
+    return floods ? last_ : std::nullopt;
 }
 
 }  // namespace emberline

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "core/console/receipt_board.h"
 #include "core/log/log.h"
 
@@ -7,10 +9,11 @@ namespace emberline {
 
 inline constexpr const char* receipts_key = "receipts";
 
-// A target's side of receipts. Every notice floods the mesh, so it gathers its news into as few as it can.
+// A target's side of receipts. News goes by unicast to the consoles that it concerns. It is flooded only
+// where no route is known, or when a console asks for it.
 class ReceiptWriter {
 public:
-    ReceiptWriter(NodeId self, const Log& log, const Records& records, WriteQueue& writes);
+    ReceiptWriter(NodeId self, Log& log, const Records& records, WriteQueue& writes);
 
     // Looks for newly delivered entries that name this node.
     void on_log_changed(Instant now);
@@ -18,27 +21,37 @@ public:
     // The mesh remembers a notice that this node's disk may have forgotten.
     void hear_own(Instant now, const Notice& notice);
 
+    // `flooded` is the sheet of this node that the mesh holds already.
+    void hear_request(Instant now, const ReceiptRequest& request, const ReceiptSheet& flooded);
+
     [[nodiscard]] std::optional<Instant> next_deadline() const { return due_; }
-    // The next notice, if one is due.
-    [[nodiscard]] std::optional<Notice> take_notice(Instant now);
-    // The last notice, which a power cut may have stopped from spreading.
+    // False if it has no way to that console.
+    using Unicaster = std::function<bool(NodeId console, const Notice&)>;
+    // Sends the news that is due, and returns the notice to flood, if there is one.
+    [[nodiscard]] std::optional<Notice> take_notice(Instant now, const Unicaster& unicast = {});
+    // The last flooded notice, which a power cut may have stopped from spreading.
     [[nodiscard]] const std::optional<Notice>& last_notice() const { return last_; }
 
 private:
     void recover(ByteView record);
     void save();
     void schedule(Instant soonest);
+    void note_sender(LogIndex index);
+    [[nodiscard]] Notice notice_of(std::size_t first_outcome);
 
     NodeId self_;
-    const Log& log_;
+    Log& log_;
     WriteQueue& writes_;
     ReceiptSheet known_;        // its outcomes are oldest first, and may be more than one notice carries
     std::size_t unposted_ = 0;  // the newest outcomes, which no notice has carried yet
     bool has_news_ = false;
+    bool must_flood_ = false;
     bool may_repeat_ = false;
+    std::set<NodeId> consoles_;  // that the news is for
+    LogIndex scanned_ = 0;
     std::uint64_t version_ = 0;
     std::optional<Notice> last_;
-    std::optional<Instant> posted_;
+    std::optional<Instant> quiet_until_;
     std::optional<Instant> due_;
 };
 

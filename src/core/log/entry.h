@@ -16,7 +16,7 @@ enum class Verdict : std::uint8_t {
 };
 inline constexpr std::array<std::string_view, 3> verdict_names{"applies", "overridden", "unknown"};
 
-inline constexpr std::size_t targets_max = 8;  // each target's receipt floods the mesh
+inline constexpr std::size_t targets_max = 8;  // each sends a receipt
 inline constexpr std::uint8_t waited_unknown = 255;
 
 // A hash that names a command across its console's disks, so that the log can prove a retry.

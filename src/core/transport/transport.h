@@ -20,6 +20,8 @@ public:
     [[nodiscard]] virtual const GossipStore& gossip_store() const = 0;
     // Hands a notice, from a node in any view, to its topic's owner, who posts it unless it is outdated.
     virtual void hear_notice(Instant now, const Notice& notice) = 0;
+    // One that was sent to this node alone. It is not posted.
+    virtual void hear_unicast(const Notice& /*notice*/) {}
 };
 
 // What the node above the transport tells its neighbours. It rides on every hello, and the transport does not
@@ -87,6 +89,11 @@ public:
     virtual void on_send_skipped(Instant now) = 0;
     // Something changed above the transport: a submit, a finished write, one of ordering's timers.
     virtual void on_change(Instant now) = 0;
+    // Takes a notice to one console, or floods it if the way proves blocked. A crash on the way may lose it.
+    // False if no way is known. on_change() must follow.
+    [[nodiscard]] virtual bool unicast(Instant /*now*/, NodeId /*console*/, const Notice& /*notice*/) {
+        return false;
+    }
     // May come late. Only this call sends.
     [[nodiscard]] virtual std::optional<Send> on_timer(Instant now) = 0;
 

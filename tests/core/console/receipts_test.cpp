@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
+#include "core/console/receipt_request.h"
 #include "core/console/receipt_writer.h"
 #include "core/support/console_rig.h"
 #include "core/support/log_rig.h"
@@ -119,6 +120,127 @@ TEST(Receipts, AConsoleNeverTakesOneBack) {
     console.boot();
     EXPECT_EQ(console.progress(ticket).receipts,
               (std::vector<Receipt>{{gate, failed}, {NodeId{8}, unknown}}));
+}
+
+Entry from_console(NodeId console) {
+    Entry entry = sent_to({gate});
+    entry.console = console;
+    return entry;
+}
+
+// What the target sends by unicast, by console. It must flood nothing.
+std::multimap<NodeId, Notice> unicasts_of(Target& target) {
+    std::multimap<NodeId, Notice> sent;
+    while (const std::optional<Instant> due = target.writer->next_deadline()) {
+        EXPECT_FALSE(target.writer->take_notice(target.now = *due, [&](NodeId console, const Notice& notice) {
+            sent.emplace(console, notice);
+            return true;
+        }));
+    }
+    return sent;
+}
+
+TEST(Receipts, EachConsoleThatNamedTheTargetGetsAUnicastAndNothingIsFlooded) {
+    Target target;
+    target.log.append(from_console(NodeId{1}));
+    target.log.append({.console = NodeId{3}, .payload = bytes_of("for everyone")});
+    target.deliver(from_console(NodeId{2}));
+    const auto first = unicasts_of(target);
+    ASSERT_EQ(first.size(), 2U);
+    EXPECT_EQ(receipt_in(first.find(NodeId{1})->second, 1), delivered);
+    EXPECT_EQ(receipt_in(first.find(NodeId{2})->second, 3), delivered);
+
+    target.writer->report(target.now, {1, Outcome::done});
+    const auto second = unicasts_of(target);
+    ASSERT_EQ(second.count(NodeId{1}), second.size());
+    EXPECT_EQ(receipt_in(second.find(NodeId{1})->second, 1), done);
+}
+
+TEST(Receipts, WithNoRouteTheyAreFlooded) {
+    Target target;
+    target.deliver(sent_to({gate}));
+    const auto notice =
+        target.writer->take_notice(target.now + 1s, [](NodeId, const Notice&) { return false; });
+    EXPECT_EQ(receipt_in(notice.value(), 1), delivered);
+}
+
+TEST(Receipts, ARequestBringsAnOldOutcomeBackByFloodUnlessTheConsoleOrTheMeshHasIt) {
+    Target target;
+    for (LogIndex index = 1; index <= 40; ++index) {
+        target.deliver(sent_to({gate}));
+        target.writer->report(target.now, {index, Outcome::done});
+    }
+    target.deliver(sent_to({gate}));
+    unicasts_of(target);
+    target.log.sync();
+    target.boot();
+
+    target.writer->hear_request(target.now, {{NodeId{8}, 2}, {gate, 41, true}, {gate, 42}}, {});
+    target.writer->hear_request(target.now, {{gate, 2}}, {.through = 2, .outcomes = {{2, Outcome::done}}});
+    EXPECT_FALSE(target.writer->next_deadline());
+    target.writer->hear_request(target.now, {{gate, 2, true}}, {});
+    const auto notice = target.writer->take_notice(target.now, [](NodeId, const Notice&) { return true; });
+    EXPECT_EQ(receipt_in(notice.value(), 2), done);
+}
+
+TEST(Receipts, OneThatOutrunsTheConsolesOwnLogIsKept) {
+    ConsoleRig console;
+    console.admit();
+    const Ticket ticket = console.submit(lasting("close", {gate, NodeId{8}}));
+    const Draft draft = console.stamp().value();
+    console.console->on_receipts(gate, {.through = 5, .outcomes = {{5, Outcome::done}}});
+    console.console->on_own_entry(5, {.stamp = console.source.stamp, .kind = draft.kind, .body = draft.body});
+    EXPECT_EQ(console.progress(ticket).receipts, (std::vector<Receipt>{{gate, done}, {NodeId{8}, unknown}}));
+    EXPECT_EQ(console.console->open_receipts(), (ReceiptRequest{{NodeId{8}, 5}}));
+}
+
+// The seconds at which a console with these receipts open asks, within an hour.
+std::vector<std::int64_t> asking_times(const ReceiptRequest& open, std::set<LogIndex>& asked_for) {
+    ReceiptRequests requests;
+    std::vector<std::int64_t> times;
+    for (requests.watch({}); requests.next_deadline() && *requests.next_deadline() < Instant{1h};) {
+        const Instant now = *requests.next_deadline();
+        const ReceiptRequest request = requests.look(now, open);
+        EXPECT_LE(request.size(), request_receipts_max);
+        for (const OpenReceipt& receipt : request) {
+            asked_for.insert(receipt.index);
+        }
+        if (!request.empty()) {
+            times.push_back(now.time_since_epoch() / 1s);
+        }
+    }
+    return times;
+}
+
+TEST(ReceiptRequests, AConsoleAsksLateThenEverMoreRarelyButNeverStops) {
+    std::set<LogIndex> asked_for;
+    EXPECT_TRUE(asking_times({}, asked_for).empty());
+    EXPECT_EQ(asking_times({{gate, 1}}, asked_for),
+              (std::vector<std::int64_t>{25, 85, 205, 445, 925, 1885, 2845}));
+    EXPECT_EQ(asking_times({{gate, 1, true}}, asked_for).at(0), 305);
+}
+
+TEST(ReceiptRequests, MoreThanOneRequestHoldsTakeTurns) {
+    ReceiptRequest open;
+    for (LogIndex index = 1; index <= 3 * request_receipts_max; ++index) {
+        open.push_back({gate, index});
+    }
+    std::set<LogIndex> asked_for;
+    asking_times(open, asked_for);
+    EXPECT_EQ(asked_for.size(), open.size());
+}
+
+TEST(ReceiptRequests, ANewOneReplacesTheLastAtEveryNodeThoughTheLogHasNotGrown) {
+    GossipStore at_console;
+    GossipStore at_relay;
+    ReceiptBoard console{at_console};
+    ReceiptBoard relay{at_relay};
+    for (LogIndex index = 2 * receipt_versions_per_index; index > 0; --index) {
+        const ReceiptRequest request{{gate, index, true}, {NodeId{65535}, 1}};
+        console.post_request(NodeId{1}, request);
+        EXPECT_EQ(relay.offer_request(at_console.notices().begin()->second), request);
+    }
+    EXPECT_EQ(at_relay.notices().size(), 1U);
 }
 
 RC_GTEST_PROP(ReceiptsProperty, GossipStoresAgreeWhateverOrderTheyHearIn, (std::uint64_t seed)) {

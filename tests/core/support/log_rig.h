@@ -34,7 +34,8 @@ public:
     void append(const Entry& command) const {
         Draft draft = seal(command);
         const auto stamp = static_cast<Stamp>(10 * (log->tip().index + 1));
-        log->append(NodeId{1}, {.stamp = stamp, .kind = draft.kind, .body = std::move(draft.body)});
+        log->append(std::max(command.console, NodeId{1}),
+                    {.stamp = stamp, .kind = draft.kind, .body = std::move(draft.body)});
     }
 
     void grow_to(LogIndex last, const std::string& word = "command") {

@@ -1,0 +1,58 @@
+#include "core/console/receipt_request.h"
+
+#include <utility>
+
+namespace emberline {
+
+using namespace std::chrono_literals;
+
+namespace {
+
+constexpr Duration look_gap = 5s;
+// Longer than a target takes to restart and catch up, after which it answers unasked.
+constexpr Duration delivery_patience = 20s;
+// An application may take its time, and some never report.
+constexpr Duration outcome_patience = 5min;
+// A target that is gone for good costs its console one flood in this long.
+constexpr Duration gap_min = 1min;
+constexpr Duration gap_max = 16min;
+
+}  // namespace
+
+void ReceiptRequests::watch(Instant now) {
+    next_look_ = next_look_.value_or(now + look_gap);
+}
+
+ReceiptRequest ReceiptRequests::look(Instant now, const ReceiptRequest& open) {
+    next_look_ = open.empty() ? std::nullopt : std::optional{now + look_gap};
+    const std::map<LogIndex, Instant> before = std::exchange(open_since_, {});
+    ReceiptRequest overdue;
+    for (const OpenReceipt& receipt : open) {
+        const auto seen = before.find(receipt.index);
+        const Instant since = seen == before.end() ? now : seen->second;
+        open_since_.emplace(receipt.index, since);
+        if (now - since >= (receipt.delivered ? outcome_patience : delivery_patience)) {
+            overdue.push_back(receipt);
+        }
+    }
+    if (overdue.empty()) {
+        gap_ = {};
+        return {};
+    }
+    if (asked_ && now < *asked_ + gap_) {
+        return {};
+    }
+    asked_ = now;
+    gap_ = std::clamp(2 * gap_, gap_min, gap_max);
+    if (overdue.size() > request_receipts_max) {
+        // The newest are the likeliest to have been lost. The rest take turns.
+        constexpr std::size_t turns = request_receipts_max / 2;
+        const auto newest = overdue.end() - (request_receipts_max - turns);
+        turn_ = (turn_ + turns) % static_cast<std::size_t>(newest - overdue.begin());
+        std::rotate(overdue.begin(), overdue.begin() + static_cast<std::ptrdiff_t>(turn_), newest);
+        overdue.erase(overdue.begin() + turns, newest);
+    }
+    return overdue;
+}
+
+}  // namespace emberline
