@@ -54,7 +54,7 @@ public:
         }
     }
 
-    void write_started() override { write_.start(now_, WallClock::now()); }
+    void write_started() override { write_.start(now_, WallClock::now(), sync_time_); }
 
     void write_finished(Task report) override {
         write_.finish(WallClock::now());
@@ -69,6 +69,7 @@ public:
 private:
     void on_turn(const Turn& turn) {
         set_clock(turn);
+        sync_time_ = turn.sync_time;
         in_turn_ = true;
         awaiting_disk_ = false;
         answer_ = {};
@@ -192,6 +193,7 @@ private:
     std::deque<Task> tasks_;  // bounded by the API's connections
 
     WritePacer write_;
+    Duration sync_time_{};
     Task write_report_;
     bool awaiting_disk_ = false;
     bool disk_watched_ = false;  // the last answer asked for a turn in which to look at the write

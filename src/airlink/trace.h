@@ -72,10 +72,14 @@ struct Accepted {
     TrueTime at{};
     std::optional<Stamp> stamp;
 };
+struct Confirmed {
+    std::size_t command = 0;
+    TrueTime at{};
+};
 
 // A Delivery's boot is left for the merge to count, since a replaced machine cannot know it.
 using Row = std::variant<Opened, Transmitted, Lost, Found, Ended, Booted, Played, Submitted, Refused, Stamped,
-                         Accepted, Delivery, Began>;
+                         Accepted, Delivery, Began, Confirmed>;
 using RowHandler = std::function<void(const Row&)>;
 
 }  // namespace trace

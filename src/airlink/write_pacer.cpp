@@ -11,7 +11,8 @@ constexpr Duration look_period = std::chrono::milliseconds{4};
 
 }  // namespace
 
-void WritePacer::start(Instant now, WallTime wall) {
+void WritePacer::start(Instant now, WallTime wall, Duration time_min) {
+    time_min_ = time_min;
     started_ = now;
     started_on_wall_ = wall;
     due_.reset();
@@ -19,7 +20,8 @@ void WritePacer::start(Instant now, WallTime wall) {
 }
 
 void WritePacer::finish(WallTime wall) {
-    due_ = started_ + std::min(std::chrono::ceil<Duration>(wall - started_on_wall_), write_time_max);
+    due_ = started_ + std::max(std::min(std::chrono::ceil<Duration>(wall - started_on_wall_), write_time_max),
+                               time_min_);
     holding_ = false;
 }
 

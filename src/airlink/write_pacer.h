@@ -13,7 +13,8 @@ inline constexpr Duration write_time_max = std::chrono::milliseconds{20};
 
 class WritePacer {
 public:
-    void start(Instant now, WallTime wall);
+    // It takes at least `time_min`.
+    void start(Instant now, WallTime wall, Duration time_min = {});
     void finish(WallTime wall);
     // Lets time run on although the write has not finished.
     void stop_holding() { holding_ = false; }
@@ -25,6 +26,7 @@ public:
 
 private:
     Instant started_;
+    Duration time_min_{};
     WallTime started_on_wall_;
     std::optional<Instant> due_;
     bool holding_ = false;

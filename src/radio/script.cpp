@@ -59,6 +59,7 @@ public:
             count(scenario_.faults[cue.item], cue.edge == Edge::fault_starts ? 1 : -1);
         }
         follow_power();
+        follow_sync_time();
         if (cue.edge == Edge::copy && boots_ > 0) {
             copies_.insert(cue.item);
             emit(ActionKind::copy_disk, cue.item);
@@ -74,6 +75,11 @@ private:
         power_cuts_ += fault.cuts_power() ? change : 0;
         pauses_ += fault.kind == FaultKind::pause ? change : 0;
         fillings_ += fault.kind == FaultKind::disk_full ? change : 0;
+        if (fault.kind == FaultKind::slow_disk && change > 0) {
+            sync_times_.insert(fault.sync_time);
+        } else if (fault.kind == FaultKind::slow_disk) {
+            sync_times_.erase(sync_times_.find(fault.sync_time));
+        }
     }
 
     void follow_power() {
@@ -96,6 +102,13 @@ private:
         if (up_ && paused_ != (pauses_ > 0)) {
             paused_ = !paused_;
             emit(paused_ ? ActionKind::pause : ActionKind::resume);
+        }
+    }
+
+    void follow_sync_time() {
+        const Duration slowest = sync_times_.empty() ? Duration{} : *sync_times_.rbegin();
+        if (std::exchange(sync_time_, slowest) != slowest) {
+            emit(ActionKind::pace_disk).sync_time = slowest;
         }
     }
 
@@ -122,6 +135,8 @@ private:
     int power_cuts_ = 1;  // the wait for its first boot counts as one
     int pauses_ = 0;
     int fillings_ = 0;
+    std::multiset<Duration> sync_times_;  // of the slow_disk faults under way
+    Duration sync_time_{};
     bool up_ = false;
     bool paused_ = false;
     bool full_ = false;

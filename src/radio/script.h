@@ -17,11 +17,12 @@ enum class ActionKind : std::uint8_t {
     wipe_disk,     // only while down
     copy_disk,     // up or down: keep a copy of the data folder, under the name `item`
     restore_disk,  // only while down: replace the data folder by the copy named `item`, needed no more
+    pace_disk,     // up or down: syncs take at least `sync_time` from now on
     submit,        // only while up and not paused; `item` is a place in Scenario::commands
 };
-inline constexpr std::array<std::string_view, 10> action_kind_names{
-    "boot",      "power_off", "pause",     "resume",       "fill_disk",
-    "free_disk", "wipe_disk", "copy_disk", "restore_disk", "submit"};
+inline constexpr std::array<std::string_view, 11> action_kind_names{
+    "boot",      "power_off", "pause",        "resume",    "fill_disk", "free_disk",
+    "wipe_disk", "copy_disk", "restore_disk", "pace_disk", "submit"};
 
 struct Action {
     TrueTime at{};
@@ -30,6 +31,7 @@ struct Action {
     std::size_t item = 0;
     bool install = false;    // boot: first write the founder's entry, if this node is a founder
     bool disk_full = false;  // boot: its writes fail from the start
+    Duration sync_time{};
     bool operator==(const Action&) const = default;
 };
 

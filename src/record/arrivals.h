@@ -31,18 +31,25 @@ private:
         TrueTime first_connected = forever;
         TrueTime last{};  // at a node that stayed connected
         NodeId last_node = no_node;
+        std::optional<TrueTime> last_but_one;
+        std::optional<TrueTime> last_bystander;
         std::size_t lasting_nodes = 0;  // deliveries by nodes that stayed connected to the run's end
     };
 
     [[nodiscard]] bool stayed_to_end(std::size_t node, const CommandRow& row) const;
     [[nodiscard]] bool is_owed(std::size_t command) const;
     [[nodiscard]] bool is_missing_somewhere(std::size_t command) const;
-    [[nodiscard]] NodeId node_that_lacks(std::size_t command, const OrderCheck& order) const;
+    [[nodiscard]] std::vector<std::size_t> nodes_that_lack(std::size_t command,
+                                                           const OrderCheck& order) const;
+    [[nodiscard]] std::optional<double> confirm_time(const CommandRow& row) const;
+    void add_narrower_waits(std::size_t command, std::span<const std::size_t> lacking,
+                            CommandTiming& timing) const;
     [[nodiscard]] CommandTiming timing_of(std::size_t command, const OrderCheck& order) const;
 
     const Record& record_;
     const Connectivity& connectivity_;
     std::vector<Arrival> arrivals_;
+    std::vector<bool> is_bystander_;
     std::vector<TrueTime> last_spells_;  // when each node became connected for good, sorted
     TrueTime last_delivery_{};
 };

@@ -54,6 +54,7 @@ std::vector<CommandRow> read_command_rows(const fs::path& path, const Scenario& 
     const CsvColumn accepted = table.column("accepted_s");
     const auto stamped = table.find_column("stamped_s");
     const auto refused = table.find_column("refused");
+    const auto confirmed = table.find_column("confirmed_s");
     std::map<CommandNumber, CommandRow> by_id;
     while (table.next()) {
         const CommandRow row{static_cast<CommandNumber>(table.integer(id, 1, count_max)),
@@ -62,7 +63,8 @@ std::vector<CommandRow> read_command_rows(const fs::path& path, const Scenario& 
                              time_in(table, submitted),
                              optional_time_in(table, accepted),
                              optional_time_in(table, stamped),
-                             refused && table.integer(*refused, 0, 1) == 1};
+                             refused && table.integer(*refused, 0, 1) == 1,
+                             optional_time_in(table, confirmed)};
         if (!by_id.emplace(row.id, row).second) {
             table.fail(id, "is listed twice");
         }

@@ -32,7 +32,7 @@ Sides sides_at(const Scenario& scenario, std::span<const TrueTime> first_boots, 
         sides.push_back(boot <= time ? no_side + 1 : no_side);
     }
     for (const Fault& fault : scenario.faults) {
-        if (!fault.is_active(time) || fault.kind == FaultKind::disk_full) {
+        if (!fault.is_active(time) || fault.leaves_connected()) {
             continue;
         }
         if (fault.kind == FaultKind::partition) {

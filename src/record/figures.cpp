@@ -1,6 +1,7 @@
 #include "record/figures.h"
 
 #include <algorithm>
+#include <boost/range/join.hpp>
 #include <map>
 
 namespace emberline {
@@ -96,7 +97,7 @@ LoadSpan load_span(const Scenario& scenario) {
 }
 
 void add_time_figures(const Scenario& scenario, RunReport& report) {
-    for (const WaitingStep& step : waiting_steps) {
+    for (const WaitingStep& step : boost::join(waiting_steps, narrower_waits)) {
         report.*step.spread = spread_of(sorted_waits(report.timings, step.wait));
     }
     report.goodput = goodput_of(report.timings, load_span(scenario));

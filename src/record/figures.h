@@ -17,6 +17,14 @@ inline constexpr std::array<WaitingStep, 4> waiting_steps{{
     {"everywhere", &CommandTiming::everywhere, &RunReport::everywhere},
 }};
 
+inline constexpr std::array<WaitingStep, 5> narrower_waits{{
+    {"  when calm", &CommandTiming::calm, &RunReport::calm},
+    {"  if urgent", &CommandTiming::urgent, &RunReport::urgent},
+    {"  but one node", &CommandTiming::others, &RunReport::others},
+    {"  at bystanders", &CommandTiming::bystanders, &RunReport::bystanders},
+    {"confirmed", &CommandTiming::confirmed, &RunReport::confirmed},
+}};
+
 // Of the commands for which this step is known, shortest first.
 [[nodiscard]] std::vector<double> sorted_waits(std::span<const CommandTiming> timings,
                                                std::optional<double> CommandTiming::*step);

@@ -4,6 +4,7 @@
 
 #include "core/base/names.h"
 #include "core/base/require.h"
+#include "scenario/tables.h"
 #include "table/files.h"
 #include "table/text.h"
 
@@ -28,14 +29,17 @@ void put_time(CsvWriter& table, std::optional<TrueTime> time) {
 }
 
 void write_commands(const fs::path& folder, std::span<const CommandRow> commands) {
-    CsvWriter table{folder / commands_file,
-                    {"command", "console", "digest", "submitted_s", "accepted_s", "stamped_s", "refused"}};
+    CsvWriter table{
+        folder / commands_file,
+        {"command", "console", "digest", "submitted_s", "accepted_s", "stamped_s", "refused", "confirmed_s"}};
     for (const CommandRow& row : commands) {
         table.integer(row.id).integer(underlying(row.console)).text(hex_name(row.digest));
         put_time(table, row.submitted);
         put_time(table, row.accepted);
         put_time(table, row.stamped);
-        table.integer(row.refused ? 1 : 0).end_row();
+        table.integer(row.refused ? 1 : 0);
+        put_time(table, row.confirmed);
+        table.end_row();
     }
     table.finish();
 }
@@ -55,13 +59,15 @@ void write_airtime(const fs::path& folder, const Rows<AirRow>& air) {
 void write_latency(const fs::path& folder, std::span<const CommandTiming> timings) {
     CsvWriter table{folder / latency_file,
                     {"command", "console", "submitted_s", "to_stamped_s", "to_accepted_s",
-                     "to_first_delivery_s", "to_everywhere_s", "last_node"}};
+                     "to_first_delivery_s", "to_everywhere_s", "last_node", "to_confirmed_s"}};
     for (const CommandTiming& timing : timings) {
         table.integer(timing.id).integer(underlying(timing.console)).number(timing.submitted, time_decimals);
         for (const auto wait : {timing.stamped, timing.accepted, timing.first_delivery, timing.everywhere}) {
             put_seconds(table, wait);
         }
-        table.text(timing.last_node == no_node ? "" : fmt::to_string(underlying(timing.last_node))).end_row();
+        table.text(timing.last_node == no_node ? "" : fmt::to_string(underlying(timing.last_node)));
+        put_seconds(table, timing.confirmed);
+        table.end_row();
     }
     table.finish();
 }
@@ -94,13 +100,8 @@ CsvWriter open_frames(const fs::path& folder) {
 }
 
 void write_frame(CsvWriter& table, const AirRow& frame, NodeId sender, std::span<const NodeId> received_by) {
-    std::string receivers;
-    for (const NodeId receiver : received_by) {
-        receivers += receivers.empty() ? "" : " ";
-        receivers += std::to_string(underlying(receiver));
-    }
     put_time(table, frame.at);
-    table.integer(underlying(sender)).integer(frame.tally.bytes).text(receivers);
+    table.integer(underlying(sender)).integer(frame.tally.bytes).text(spaced_ids(received_by));
     table.text(name_of(frame.purpose, purpose_names)).end_row();
 }
 

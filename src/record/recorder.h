@@ -60,6 +60,8 @@ public:
     void stamped(std::size_t command, TrueTime at, Stamp stamp);
     // Its client heard "accepted".
     void accepted(std::size_t command, TrueTime at, std::optional<Stamp> stamp);
+    // Its client heard that every target was done.
+    void confirmed(std::size_t command, TrueTime at);
     void delivered(const Delivery& delivery);
     void transmitted(const FrameRecord& frame);
 

@@ -32,6 +32,14 @@ struct CommandTiming {
     // Nothing if faults leave it undefined: its console, or every node, was cut off before it arrived.
     std::optional<double> everywhere;
     NodeId last_node = no_node;
+    // Nothing if it has no targets, or if its console or one of them was cut off first.
+    std::optional<double> confirmed;
+
+    // The everywhere time again, for the commands and nodes that each figure is about.
+    std::optional<double> calm;        // if it was submitted far from any fault's start and end
+    std::optional<double> urgent;      // if it is urgent
+    std::optional<double> others;      // without its slowest node
+    std::optional<double> bystanders;  // among the nodes that no fault touches, if its console is one
 };
 
 struct CommandCounts {
@@ -40,6 +48,7 @@ struct CommandCounts {
     std::size_t accepted = 0;
     std::size_t everywhere = 0;
     std::size_t late = 0;  // infinitely
+    std::size_t unconfirmed = 0;
 };
 
 struct ConsoleFigures {
@@ -98,6 +107,11 @@ struct RunReport {
     CommandCounts counts;
 
     Spread everywhere;
+    Spread calm;
+    Spread urgent;
+    Spread others;
+    Spread bystanders;
+    Spread confirmed;
     double goodput = 0;
     std::optional<double> cost;  // nothing if no command got everywhere
     std::optional<double> air_cost;

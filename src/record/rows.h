@@ -20,6 +20,7 @@ struct CommandRow {
     std::optional<TrueTime> accepted;
     std::optional<TrueTime> stamped;  // first
     bool refused = false;
+    std::optional<TrueTime> confirmed;
 };
 
 struct DeliveryRow {
@@ -71,6 +72,11 @@ struct Record {
     std::span<const CommandRow> commands;  // sorted by id
     Rows<DeliveryRow> deliveries;
     Rows<AirRow> air;
+
+    // As the scenario offered it; null if it did not.
+    [[nodiscard]] const OfferedCommand* offer_of(const CommandRow& row) const {
+        return row.id <= scenario.commands.size() ? &scenario.commands[row.id - 1] : nullptr;
+    }
 };
 
 }  // namespace emberline

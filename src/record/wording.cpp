@@ -1,6 +1,7 @@
 #include "record/wording.h"
 
 #include <algorithm>
+#include <boost/range/join.hpp>
 
 #include "record/figures.h"
 
@@ -28,7 +29,7 @@ std::string last_nodes_text(const RunReport& report) {
 
 TextTable waiting_table(const RunReport& report) {
     TextTable table{{"from submit to", "p50", "p90", "p99", "max"}};
-    for (const WaitingStep& step : waiting_steps) {
+    for (const WaitingStep& step : boost::join(waiting_steps, narrower_waits)) {
         if (const Spread& spread = report.*step.spread; spread.count > 0) {
             table.push_back({std::string{step.name}, seconds_text(spread.p50), seconds_text(spread.p90),
                              seconds_text(spread.p99), seconds_text(spread.max)});
@@ -62,6 +63,11 @@ std::vector<std::pair<std::string, std::string>> figure_lines(const RunReport& r
                                  counts.accepted, counts.everywhere)}};
     if (!report.complete) {
         lines.emplace_back("late", report.first_late);
+    }
+    if (counts.unconfirmed > 0) {
+        lines.emplace_back("unconfirmed",
+                           fmt::format("{} of {} commands whose console and targets stayed connected",
+                                       counts.unconfirmed, report.confirmed.count));
     }
     if (report.everywhere.count > 0) {
         lines.emplace_back("everywhere time",

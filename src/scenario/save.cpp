@@ -5,6 +5,7 @@
 
 #include "core/base/names.h"
 #include "scenario/scenario.h"
+#include "scenario/tables.h"
 #include "table/csv_writer.h"
 #include "table/files.h"
 
@@ -14,6 +15,10 @@ namespace {
 namespace fs = std::filesystem;
 
 using fmt::underlying;
+
+double to_milliseconds(Duration time) {
+    return std::chrono::duration<double, std::milli>{time}.count();
+}
 
 void save_field(const Scenario& scenario, const fs::path& folder) {
     CsvWriter nodes{folder / "nodes.csv", {"id", "role", "x_m", "y_m"}};
@@ -31,10 +36,11 @@ void save_field(const Scenario& scenario, const fs::path& folder) {
 }
 
 void save_commands(const Scenario& scenario, const fs::path& folder) {
-    CsvWriter table{folder / "commands.csv", {"t_s", "console", "bytes"}};
+    CsvWriter table{folder / "commands.csv", {"t_s", "console", "bytes", "targets", "urgent"}};
     for (const OfferedCommand& command : scenario.commands) {
         table.number(to_seconds(command.at), time_decimals).integer(underlying(command.console));
-        table.integer(command.bytes).end_row();
+        table.integer(command.bytes).text(spaced_ids(command.targets));
+        table.integer(command.urgent ? 1 : 0).end_row();
     }
     table.finish();
 }
@@ -58,7 +64,7 @@ toml::table radio_table(const RadioSpec& radio) {
         table.insert("loss", toml::array{radio.loss_min, radio.loss_max});
     }
     if (radio.burst) {
-        table.insert("burst_ms", std::chrono::duration<double, std::milli>{*radio.burst}.count());
+        table.insert("burst_ms", to_milliseconds(*radio.burst));
     }
     return table;
 }
@@ -75,6 +81,9 @@ toml::table fault_table(const Fault& fault) {
     }
     if (fault.kind == FaultKind::rollback) {
         table.insert("age_s", to_seconds(fault.age));
+    }
+    if (fault.kind == FaultKind::slow_disk) {
+        table.insert("sync_ms", to_milliseconds(fault.sync_time));
     }
     return table;
 }

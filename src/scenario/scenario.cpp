@@ -30,4 +30,13 @@ Bytes command_payload(const Scenario& scenario, std::size_t command) {
     return payload;
 }
 
+Submission submission_of(const Scenario& scenario, std::size_t command) {
+    const OfferedCommand& offered = scenario.commands.at(command);
+    return {.payload = command_payload(scenario, command),
+            .retry_key = std::to_string(command),
+            .expiry = std::nullopt,
+            .urgent = offered.urgent,
+            .targets = offered.targets};
+}
+
 }  // namespace emberline

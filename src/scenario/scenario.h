@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "core/base/types.h"
+#include "core/console/command.h"
 #include "core/port/radio.h"
 
 namespace emberline {
@@ -71,11 +72,23 @@ struct OfferedCommand {
     TrueTime at{};
     NodeId console{};
     std::size_t bytes = 0;
+    std::vector<NodeId> targets;  // rising; each reports "done" as soon as it gets the command
+    bool urgent = false;
 };
 
-enum class FaultKind : std::uint8_t { crash, wipe, rollback, pause, partition, jam, mute, disk_full };
-inline constexpr std::array<std::string_view, 8> fault_kind_names{
-    "crash", "wipe", "rollback", "pause", "partition", "jam", "mute", "disk_full"};
+enum class FaultKind : std::uint8_t {
+    crash,
+    wipe,
+    rollback,
+    pause,
+    partition,
+    jam,
+    mute,
+    disk_full,
+    slow_disk
+};
+inline constexpr std::array<std::string_view, 9> fault_kind_names{
+    "crash", "wipe", "rollback", "pause", "partition", "jam", "mute", "disk_full", "slow_disk"};
 
 struct Fault {
     TrueTime at{};
@@ -83,10 +96,14 @@ struct Fault {
     FaultKind kind = FaultKind::crash;
     std::vector<NodeId> nodes;  // sorted, without repeats
     Duration age{};             // of the data folder that a rollback restores
+    Duration sync_time{};       // of a slow disk
 
     [[nodiscard]] bool is_active(TrueTime time) const { return at <= time && time < until; }
     [[nodiscard]] bool cuts_power() const {
         return kind == FaultKind::crash || kind == FaultKind::wipe || kind == FaultKind::rollback;
+    }
+    [[nodiscard]] bool leaves_connected() const {
+        return kind == FaultKind::disk_full || kind == FaultKind::slow_disk;
     }
 };
 
@@ -114,5 +131,7 @@ void save_scenario(const Scenario& scenario, const std::filesystem::path& folder
 
 // The payload of scenario.commands[command]: random bytes, the same on every machine.
 [[nodiscard]] Bytes command_payload(const Scenario& scenario, std::size_t command);
+// What its client submits: as `emberline send` does, but never to expire. The retry key is `command`.
+[[nodiscard]] Submission submission_of(const Scenario& scenario, std::size_t command);
 
 }  // namespace emberline

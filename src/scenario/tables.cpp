@@ -4,8 +4,11 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
+#include <sstream>
 
 #include "core/base/require.h"
+#include "table/text.h"
 
 namespace emberline {
 namespace {
@@ -19,6 +22,22 @@ TrueTime time_in(const CsvReader& table, CsvColumn column) {
     return from_seconds(table.number(column, 0, scenario_seconds_max));
 }
 
+std::vector<NodeId> targets_in(const CsvReader& table, CsvColumn column, const Scenario& scenario) {
+    std::set<NodeId> targets;
+    std::istringstream words{std::string{table.text(column)}};
+    for (std::string word; words >> word;) {
+        const auto id = parse_number<std::uint16_t>(word);
+        if (!id || !scenario.find(NodeId{*id})) {
+            table.fail(column, "must be ids of the scenario's nodes, with spaces between");
+        }
+        targets.insert(NodeId{*id});
+    }
+    if (targets.size() > targets_max) {
+        table.fail(column, fmt::format("names more than {} nodes", targets_max));
+    }
+    return {targets.begin(), targets.end()};
+}
+
 }  // namespace
 
 NodeId known_node(const CsvReader& table, CsvColumn column, const Scenario& scenario) {
@@ -27,6 +46,15 @@ NodeId known_node(const CsvReader& table, CsvColumn column, const Scenario& scen
         table.fail(column, "is not one of the scenario's nodes");
     }
     return id;
+}
+
+std::string spaced_ids(std::span<const NodeId> nodes) {
+    std::string text;
+    for (const NodeId node : nodes) {
+        text += text.empty() ? "" : " ";
+        text += std::to_string(fmt::underlying(node));
+    }
+    return text;
 }
 
 void read_nodes(const std::filesystem::path& path, bool needs_positions, Scenario& scenario) {
@@ -83,13 +111,19 @@ void read_commands(const std::filesystem::path& path, Scenario& scenario) {
     const CsvColumn time = table.column("t_s");
     const CsvColumn console = table.column("console");
     const CsvColumn bytes = table.column("bytes");
+    const auto targets = table.find_column("targets");
+    const auto urgent = table.find_column("urgent");
     while (table.next()) {
         const NodeId id = known_node(table, console, scenario);
         if (scenario.nodes[scenario.index_of(id)].role != Role::console) {
             table.fail(console, "is a relay, and only consoles take commands");
         }
         scenario.commands.push_back(
-            {time_in(table, time), id, static_cast<std::size_t>(table.integer(bytes, 1, command_bytes_max))});
+            {.at = time_in(table, time),
+             .console = id,
+             .bytes = static_cast<std::size_t>(table.integer(bytes, 1, command_bytes_max)),
+             .targets = targets ? targets_in(table, *targets, scenario) : std::vector<NodeId>{},
+             .urgent = urgent && !table.text(*urgent).empty() && table.integer(*urgent, 0, 1) == 1});
     }
     std::ranges::stable_sort(scenario.commands, {}, &OfferedCommand::at);
 }

@@ -12,6 +12,8 @@ inline constexpr std::size_t scenario_nodes_max = 10'000;
 
 // The id in a cell, which must be that of one of the scenario's nodes.
 [[nodiscard]] NodeId known_node(const CsvReader& table, CsvColumn column, const Scenario& scenario);
+// Several nodes as one cell.
+[[nodiscard]] std::string spaced_ids(std::span<const NodeId> nodes);
 
 // Nodes come first: the other tables name them. With a list of links, they need no positions.
 void read_nodes(const std::filesystem::path& path, bool needs_positions, Scenario& scenario);

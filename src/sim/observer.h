@@ -14,6 +14,8 @@ public:
     virtual void on_submitted(std::size_t /*label*/, const SubmitResult& /*result*/) {}
     // Its state or stamp changed.
     virtual void on_progress(std::size_t /*label*/, TrueTime /*at*/, const CommandUpdate& /*update*/) {}
+    // Every target is done.
+    virtual void on_confirmed(std::size_t /*label*/, TrueTime /*at*/) {}
     virtual void on_delivered(Station /*station*/, const Delivery& /*delivery*/, const Entry& /*entry*/) {}
     virtual void on_transmitted(const AirRecord& /*record*/) {}
 };

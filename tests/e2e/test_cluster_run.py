@@ -47,6 +47,21 @@ def test_every_kind_of_fault_strikes_for_real_and_the_order_survives(emberline, 
     assert not list(record.glob("work-*"))
 
 
+@pytest.mark.parametrize("player", [["sim"], ["cluster", "run", "--speed", 20]], ids=["sim", "cluster"])
+def test_targets_confirm_and_a_slow_disk_delays_its_own_deliveries(cli, tmp_path, player):
+    scenario = write_scenario(tmp_path / "scenario", [{"at_s": 20, "kind": "slow_disk", "sync_ms": 3000, "nodes": [7]}])
+    (scenario / "commands.csv").write_text("t_s,console,bytes,targets,urgent\n1,1,60,5 7,0\n2,2,60,,1\n25,1,60,7,0\n")
+    report = cli(*player, scenario, "--out", "record", "--json")
+    assert [report[figure]["count"] for figure in ("confirm_s", "urgent_s", "calm_s")] == [2, 1, 2]
+    assert report["commands"]["unconfirmed"] == 0
+    assert cli("check", "record", "--json")["confirm_s"] == report["confirm_s"]
+
+    first, untargeted, slowed = rows_of(tmp_path / "record/commands.csv")
+    times = [time for time, _, _ in deliveries_of(tmp_path / "record", 7)]
+    assert times[0] < float(first["confirmed_s"]) and untargeted["confirmed_s"] == ""
+    assert 25 + 3 < times[2] < float(slowed["confirmed_s"])
+
+
 @pytest.mark.parametrize("ending, code", [(signal.SIGINT, 130), (signal.SIGKILL, -signal.SIGKILL)])
 def test_an_interrupted_or_killed_run_leaves_nothing_behind(emberline, tmp_path, ending, code):
     scenario = write_scenario(tmp_path / "scenario", [{"at_s": 0, "kind": "pause", "nodes": [3]}], duration_s=3600)

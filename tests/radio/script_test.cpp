@@ -53,6 +53,20 @@ TEST(Script, APauseAndAFullDiskOutlastARestart) {
                             "20 pause", "30 resume", "31 free_disk"));
 }
 
+TEST(Script, TheSlowestOfOverlappingSlowDisksApplies) {
+    Scenario scenario = stations_at({0});
+    scenario.faults = {{10s, 40s, FaultKind::slow_disk, {NodeId{1}}, {}, 100ms},
+                       {20s, 30s, FaultKind::slow_disk, {NodeId{1}}, {}, 2s}};
+    std::vector<std::pair<TrueTime, Duration>> paces;
+    for (const Action& action : script_of(scenario)) {
+        if (action.kind == ActionKind::pace_disk) {
+            paces.emplace_back(action.at, action.sync_time);
+        }
+    }
+    using testing::Pair;
+    EXPECT_THAT(paces, ElementsAre(Pair(10s, 100ms), Pair(20s, 2s), Pair(30s, 100ms), Pair(40s, 0s)));
+}
+
 TEST(Script, ARollbackRestoresACopyOrAnEmptyFolder) {
     EXPECT_THAT(
         story_of({fault(FaultKind::rollback, 10s, 20s, 7s), fault(FaultKind::rollback, 30s, forever, 60s)}),

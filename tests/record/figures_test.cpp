@@ -1,3 +1,5 @@
+#include "record/figures.h"
+
 #include "record/told_run.h"
 
 namespace emberline {
@@ -164,6 +166,43 @@ TEST(Resume, RunsFromTheLastBootToTheNextCommandEverywhere) {
     EXPECT_THAT(report.resumes, ElementsAre(FieldsAre(20, about(7))));
     EXPECT_THAT(*report.timings[0].everywhere, about(0.2));
     EXPECT_TRUE(report.passed());
+}
+
+TEST(Figures, NarrowerWaitsLeaveOutTheSlowestNodeTheFaultsNodesAndTheirTimes) {
+    Scenario scenario = told_line(4, {10s, 48s, 90s});
+    scenario.faults = {fault_on(FaultKind::slow_disk, {3, 4}, 50s)};
+    scenario.commands[2].urgent = true;
+    ToldRun run{scenario};
+    run.spread(0, {4, 1, 3, 2});
+    run.spread(1, {1, 2, 3});
+    run.deliver(4, 1, 57s);
+    run.spread(2, {1, 2, 3});
+    const RunReport report = run.recorder.finish();
+    const auto waits = [&](std::optional<double> CommandTiming::*wait) {
+        return sorted_waits(report.timings, wait);
+    };
+    EXPECT_THAT(waits(&CommandTiming::everywhere), testing::ElementsAre(0.4, 9, never));
+    EXPECT_THAT(waits(&CommandTiming::calm), testing::ElementsAre(0.4, never));
+    EXPECT_THAT(waits(&CommandTiming::urgent), testing::ElementsAre(never));
+    EXPECT_THAT(waits(&CommandTiming::others), testing::ElementsAre(0.3, 0.3, 0.3));
+    EXPECT_THAT(waits(&CommandTiming::bystanders), testing::ElementsAre(0.2, 0.2, 0.2));
+    EXPECT_EQ(report.others.p99, 0.3);
+}
+
+TEST(Figures, ACommandIsUnconfirmedOnlyIfItsConsoleAndTargetsStayedConnected) {
+    Scenario scenario = told_line(3, {10s, 20s, 30s, 40s});
+    scenario.faults = {fault_on(FaultKind::crash, {3}, 31s)};
+    scenario.commands[0].targets = {NodeId{2}, NodeId{3}};
+    scenario.commands[1].targets = {NodeId{2}};
+    scenario.commands[2].targets = {NodeId{3}};
+    ToldRun run{scenario};
+    for (std::size_t command = 0; command < scenario.commands.size(); ++command) {
+        run.spread(command, {1, 2});
+    }
+    run.recorder.confirmed(0, 12s);
+    const RunReport report = run.recorder.finish();
+    EXPECT_THAT(sorted_waits(report.timings, &CommandTiming::confirmed), testing::ElementsAre(2, never));
+    EXPECT_EQ(report.counts.unconfirmed, 1);
 }
 
 }  // namespace

@@ -29,6 +29,11 @@ for_s = 2.5
 kind = "rollback"
 age_s = 4
 nodes = [9, 2, 9]
+[[fault]]
+at_s = 40
+kind = "slow_disk"
+sync_ms = 250.5
+nodes = [2]
 )";
 
 class Loading : public testing::Test {
@@ -36,7 +41,7 @@ protected:
     Loading() {
         folder.write("nodes.csv", "id,role,x_m,y_m\n9,relay,0.1,-5\n2,console,100,0\n");
         folder.write("moves.csv", "t_s,id,x_m,y_m\n20,2,1,2\n10,2,3,4\n");
-        folder.write("commands.csv", "t_s,console,bytes\n2.000001,2,1024\n1,2,1\n");
+        folder.write("commands.csv", "t_s,console,bytes,targets,urgent\n2.000001,2,1024,9 2,1\n1,2,1,,\n");
     }
     Scenario load(std::string_view toml) const { return load_scenario(folder.write("scenario.toml", toml)); }
     void expect_refusal(std::string_view toml, const std::string& words) const {
@@ -64,12 +69,15 @@ void expect_everything(const Scenario& scenario) {
     EXPECT_EQ(scenario.nodes[1].place, (Point{0.1, -5}));
     EXPECT_THAT(scenario.nodes[0].moves,
                 ElementsAre(testing::FieldsAre(10s, Point{3, 4}), testing::FieldsAre(20s, Point{1, 2})));
-    EXPECT_THAT(scenario.commands, ElementsAre(testing::FieldsAre(1s, NodeId{2}, 1),
-                                               testing::FieldsAre(2'000'001us, NodeId{2}, 1024)));
-    EXPECT_THAT(scenario.faults,
-                ElementsAre(testing::FieldsAre(10s, 12'500ms, FaultKind::rollback,
-                                               ElementsAre(NodeId{2}, NodeId{9}), 4s),
-                            testing::FieldsAre(30s, forever, FaultKind::jam, ElementsAre(NodeId{9}), 0s)));
+    EXPECT_THAT(scenario.commands, ElementsAre(testing::FieldsAre(1s, NodeId{2}, 1, ElementsAre(), false),
+                                               testing::FieldsAre(2'000'001us, NodeId{2}, 1024,
+                                                                  ElementsAre(NodeId{2}, NodeId{9}), true)));
+    EXPECT_THAT(
+        scenario.faults,
+        ElementsAre(
+            testing::FieldsAre(10s, 12'500ms, FaultKind::rollback, ElementsAre(NodeId{2}, NodeId{9}), 4s, 0s),
+            testing::FieldsAre(30s, forever, FaultKind::jam, ElementsAre(NodeId{9}), 0s, 0s),
+            testing::FieldsAre(40s, forever, FaultKind::slow_disk, ElementsAre(NodeId{2}), 0s, 250'500us)));
 }
 
 TEST_F(Loading, ReadsEveryKeyAndSortsEveryTable) {
@@ -79,6 +87,14 @@ TEST_F(Loading, ReadsEveryKeyAndSortsEveryTable) {
 TEST_F(Loading, ASavedScenarioLoadsTheSame) {
     save_scenario(load(everything), folder / "copy");
     expect_everything(load_scenario(folder / "copy"));
+}
+
+TEST_F(Loading, RefusesAnUnknownTargetAndASlowDiskWithoutItsTime) {
+    expect_refusal("[[fault]]\nat_s = 1\nkind = 'slow_disk'\nnodes = [2]", "sync_ms");
+    expect_refusal("[[fault]]\nat_s = 1\nkind = 'jam'\nnodes = [2]\nsync_ms = 5",
+                   "only for kind = \"slow_disk\"");
+    expect_table_refusal("commands.csv", "t_s,console,bytes,targets\n1,2,1,9 8\n",
+                         "must be ids of the scenario's nodes");
 }
 
 TEST_F(Loading, WhatIsLeftOutIsStandard) {

@@ -53,6 +53,7 @@ struct Turn {
     // Only so that a restarted medium and the peer's clock can carry on. It never reaches the protocol.
     TrueTime true_time{};
     std::vector<RadioEvent> events;
+    Duration sync_time{};  // the least that a write takes, while the scenario slows this node's disk
     std::optional<AirTotals> totals;  // these two for a runner
     std::optional<RunShape> shape;
 };

@@ -9,9 +9,10 @@ namespace {
 // Room for one more event of any kind.
 constexpr std::size_t kept_bytes_max = turn_event_bytes_max - 2 * frame_bytes_max;
 
-bool concerns_the_air(const Action& action) {
+bool concerns_the_medium(const Action& action) {
     return action.kind == ActionKind::boot || action.kind == ActionKind::power_off ||
-           action.kind == ActionKind::pause || action.kind == ActionKind::resume;
+           action.kind == ActionKind::pause || action.kind == ActionKind::resume ||
+           action.kind == ActionKind::pace_disk;
 }
 
 bool flag_at(const std::vector<bool>& flags, Station station) {
@@ -30,7 +31,7 @@ Lockstep::Lockstep(const Scenario& scenario, std::size_t runners, bool record_re
     for (const ScenarioNode& node : scenario.nodes) {
         ids_.push_back(node.id);
     }
-    std::erase_if(script_, std::not_fn(concerns_the_air));
+    std::erase_if(script_, std::not_fn(concerns_the_medium));
 }
 
 bool Lockstep::is_barred(Party party) const {
@@ -187,7 +188,8 @@ void Lockstep::begin_turn(Party party) {
         const TrueTime time = medium_.time_at(party);
         turn = {.clock = medium_.clock(party).reading_at(time),
                 .true_time = time,
-                .events = std::exchange(state.events, {})};
+                .events = std::exchange(state.events, {}),
+                .sync_time = state.sync_time};
         state.event_bytes = 0;
         state.limit = time + radio_turnaround;
     }
@@ -234,6 +236,10 @@ void Lockstep::withdraw(Party party) {
 void Lockstep::play_script() {
     for (; next_action_ < script_.size() && script_[next_action_].at <= now(); ++next_action_) {
         const Action& action = script_[next_action_];
+        if (action.kind == ActionKind::pace_disk) {
+            parties_[action.station].sync_time = action.sync_time;
+            continue;
+        }
         if (action.kind == ActionKind::boot || action.kind == ActionKind::power_off) {
             set_bar(action.station, &PartyState::down, action.kind == ActionKind::power_off);
         }

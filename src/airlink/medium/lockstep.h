@@ -61,8 +61,9 @@ public:
 private:
     struct PartyState {
         bool present = false;
-        bool down = false;  // these two by the scenario
+        bool down = false;  // these three by the scenario
         bool paused = false;
+        Duration sync_time{};
         bool ordered_off = false;
         std::optional<TrueTime> limit;  // while it owes an answer, time may not pass this
         TrueTime wake = forever;

@@ -90,6 +90,7 @@ void Fleet::play(const Action& action) {
             member.process.restore_disk(action.item);
             member.client.set_cursor(member.copied_cursors[action.item]);
             break;
+        case ActionKind::pace_disk:  // the medium's to play
         case ActionKind::submit:
             break;
     }

@@ -2,9 +2,11 @@
 
 #include <fmt/core.h>
 
+#include <boost/algorithm/string/replace.hpp>
 #include <nlohmann/json.hpp>
 
 #include "daemon/api/documents.h"
+#include "scenario/tables.h"
 #include "table/text.h"
 
 namespace emberline::cluster {
@@ -13,6 +15,17 @@ namespace {
 
 // Well below the requests that a node holds at once, so that a burst is never refused for our sake.
 constexpr std::size_t posts_open_max = 32;
+
+ApiRequest post_of(const Submission& submission) {
+    std::string target = fmt::format("/v1/commands?wait=queued&expiry_s=never&retry_key={}&urgent={}",
+                                     submission.retry_key, submission.urgent);
+    if (!submission.targets.empty()) {
+        target += "&targets=" + boost::replace_all_copy(spaced_ids(submission.targets), " ", ",");
+    }
+    return {.method = "POST",
+            .target = std::move(target),
+            .body = {submission.payload.begin(), submission.payload.end()}};
+}
 
 }  // namespace
 
@@ -72,12 +85,20 @@ void NodeClient::on_entry(std::string_view line) {
                      .console = entry.console,
                      .stamp = entry.stamp,
                      .digest = digest_of(entry.payload)});
+    if (std::ranges::count(entry.targets, node_) > 0) {
+        start_call(loop_, address_.value(),
+                   {.method = "POST", .target = fmt::format("/v1/log/{}/done", entry.index)},
+                   [](const ApiReply&) {});
+    }
 }
 
 // A command's retry key is its place in the scenario. Unlike a ticket, that holds across a wiped disk.
 void NodeClient::on_command(std::string_view line) {
     const auto document = nlohmann::json::parse(line);
     const auto command = parse_number<std::size_t>(document.at("retry_key").get<std::string>());
+    if (command && document.at("confirmed") == true && unconfirmed_.erase(*command) > 0) {
+        on_row_(trace::Confirmed{.command = *command});
+    }
     const auto found = command ? unaccepted_.find(*command) : unaccepted_.end();
     if (found == unaccepted_.end() || document.at("stamp").is_null()) {
         return;
@@ -92,29 +113,32 @@ void NodeClient::on_command(std::string_view line) {
     }
 }
 
-void NodeClient::submit(std::size_t command, const Bytes& payload) {
-    watch(command);
-    waiting_.emplace_back(command, std::string{payload.begin(), payload.end()});
+void NodeClient::watch(std::size_t command, bool has_targets) {
+    unaccepted_.emplace(command, std::nullopt);
+    if (has_targets) {
+        unconfirmed_.insert(command);
+    }
+}
+
+void NodeClient::submit(std::size_t command, const Submission& submission) {
+    watch(command, !submission.targets.empty());
+    waiting_.emplace_back(command, post_of(submission));
     post_waiting();
 }
 
 void NodeClient::post_waiting() {
     for (; address_ && !waiting_.empty() && posts_open_ < posts_open_max; waiting_.pop_front()) {
-        auto& [command, payload] = waiting_.front();
+        auto& [command, request] = waiting_.front();
         ++posts_open_;
-        start_call(loop_, *address_,
-                   {.method = "POST",
-                    .target = fmt::format("/v1/commands?wait=queued&expiry_s=never&retry_key={}", command),
-                    .body = std::move(payload)},
-                   [this, posted = command](const ApiReply& reply) {
-                       --posts_open_;
-                       // An answer with a ticket is no refusal: the console has the command in hand.
-                       if (reply.status != 0 && reply.failure.empty() &&
-                           !nlohmann::json::parse(reply.body, nullptr, false).contains("ticket")) {
-                           on_row_(trace::Refused{posted});
-                       }
-                       post_waiting();
-                   });
+        start_call(loop_, *address_, std::move(request), [this, posted = command](const ApiReply& reply) {
+            --posts_open_;
+            // An answer with a ticket is no refusal: the console has the command in hand.
+            if (reply.status != 0 && reply.failure.empty() &&
+                !nlohmann::json::parse(reply.body, nullptr, false).contains("ticket")) {
+                on_row_(trace::Refused{posted});
+            }
+            post_waiting();
+        });
     }
 }
 

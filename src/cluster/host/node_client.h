@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "airlink/trace.h"
 #include "daemon/client/api_client.h"
@@ -21,10 +22,11 @@ public:
     void repair();
 
     // Waits for connect() if the node is still starting.
-    void submit(std::size_t command, const Bytes& payload);
-    // Listens for the fate of a command that an earlier client submitted, or stops listening.
-    void watch(std::size_t command) { unaccepted_.emplace(command, std::nullopt); }
-    void forget(std::size_t command) { unaccepted_.erase(command); }
+    void submit(std::size_t command, const Submission& submission);
+    // Listens for the fate of a command that an earlier client submitted, but for what that one heard.
+    void watch(std::size_t command, bool has_targets);
+    void note_accepted(std::size_t command) { unaccepted_.erase(command); }
+    void note_confirmed(std::size_t command) { unconfirmed_.erase(command); }
 
     // The last index handed over. The application keeps it on the node's disk, so it shares that disk's fate.
     [[nodiscard]] LogIndex cursor() const { return cursor_; }
@@ -45,9 +47,10 @@ private:
     bool log_open_ = false;
     bool commands_open_ = false;
     LogIndex cursor_ = 0;
-    // Both are bounded by the scenario's load.
-    std::deque<std::pair<std::size_t, std::string>> waiting_;
+    // All three are bounded by the scenario's load.
+    std::deque<std::pair<std::size_t, ApiRequest>> waiting_;
     std::map<std::size_t, std::optional<Stamp>> unaccepted_;
+    std::set<std::size_t> unconfirmed_;
     std::size_t posts_open_ = 0;
 };
 

@@ -56,11 +56,14 @@ void Runner::resume_from(const trace::Row& row) {
     if (const auto* delivery = std::get_if<Delivery>(&row)) {
         client_in_trace(delivery->node).set_cursor(delivery->index);
     } else if (const auto* submitted = std::get_if<trace::Submitted>(&row)) {
-        client_in_trace(scenario_.commands.at(submitted->command).console).watch(submitted->command);
+        const OfferedCommand& offer = scenario_.commands.at(submitted->command);
+        client_in_trace(offer.console).watch(submitted->command, !offer.targets.empty());
         ++submitted_;
     } else if (const auto* accepted = std::get_if<trace::Accepted>(&row)) {
-        client_in_trace(scenario_.commands.at(accepted->command).console).forget(accepted->command);
+        client_in_trace(scenario_.commands.at(accepted->command).console).note_accepted(accepted->command);
         ++accepted_;
+    } else if (const auto* confirmed = std::get_if<trace::Confirmed>(&row)) {
+        client_in_trace(scenario_.commands.at(confirmed->command).console).note_confirmed(confirmed->command);
     } else if (const auto* played = std::get_if<trace::Played>(&row)) {
         for (; played_ < std::min(played->actions, script_.size()); ++played_) {
             fleet_.recall(script_[played_]);
@@ -175,7 +178,7 @@ void Runner::play_script() {
         save_trace();
     }
     for (const Action& action : submits) {
-        fleet_.at(action.station).client.submit(action.item, command_payload(scenario_, action.item));
+        fleet_.at(action.station).client.submit(action.item, submission_of(scenario_, action.item));
         ++submitted_;
     }
 }

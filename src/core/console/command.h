@@ -1,6 +1,7 @@
 // A command, as its sender sees it.
 #pragma once
 
+#include <algorithm>
 #include <string>
 
 #include "core/log/entry.h"
@@ -66,6 +67,12 @@ struct CommandUpdate {
     std::vector<Receipt> receipts;       // one for each target
     bool operator==(const CommandUpdate&) const = default;
 };
+
+inline bool is_confirmed(const CommandUpdate& progress) {
+    return !progress.receipts.empty() && std::ranges::all_of(progress.receipts, [](const Receipt& receipt) {
+        return receipt.state == ReceiptState::done;
+    });
+}
 
 struct CommandReport {
     Submission submission;

@@ -24,7 +24,6 @@ inline constexpr std::array<std::string_view, 7> reach_names{
 // `delivered` is the end of this console's saved log.
 [[nodiscard]] GoalReach reach_of(const CommandReport& report, Goal goal, LogIndex delivered);
 // Never true without a receipt.
-[[nodiscard]] bool is_confirmed(const CommandUpdate& progress);
 // For an operator.
 [[nodiscard]] std::string describe(const CommandUpdate& progress);
 
