@@ -5,6 +5,7 @@ their targets. The programs get this environment. Exits with 1 if Emberline fail
 examples:
   bench/run.py
   bench/run.py steady-3 faults --seeds 1,2 --baselines none --brief
+  bench/run.py incidents --seeds 101 --baselines mpl --brief
 """
 
 import argparse
@@ -16,6 +17,7 @@ import sys
 from pathlib import Path
 from typing import Any
 
+from harness.incidents import distributions_of
 from harness.results import Result, results_of
 from harness.runs import REPOSITORY, Contender, play_all
 from harness.suites import SUITES, choose
@@ -67,7 +69,7 @@ def document_of(results: list[Result]) -> list[dict[str, Any]]:
     return [{
         "scenario": result.row.name, "contender": result.contender.name, "verdict": result.verdict(),
         "targets": [vars(target) for target in result.row.targets],
-        "runs": [{"seed": run.seed, "error": run.error, "report": run.report,
+        "runs": [{"seed": run.seed, "about": run.about, "error": run.error, "report": run.report,
                   "figures": {name: value if math.isfinite(value) else None for name, value in figures.items()}}
                  for run, figures in zip(result.runs, result.figures)],
     } for result in results]
@@ -100,7 +102,9 @@ def main() -> int:
     for suffix, text in zip(("txt", "md", "json"), formats_of(results, breakdown=True).values()):
         (args.out / f"results.{suffix}").write_text(text + "\n")
     print(formats_of(results, breakdown=not args.brief)[args.format])
-    return int(any(result.verdict() not in ("met", "goal") for result in results if not result.contender.is_baseline))
+    ours = [result for result in results if not result.contender.is_baseline]
+    return int(any(result.verdict() not in ("met", "goal") for result in ours)
+               or any(distribution.misses() for distribution in distributions_of(ours)))
 
 
 if __name__ == "__main__":

@@ -39,6 +39,9 @@ def figures_of(run: Run, report: dict[str, Any], usual: Run | None) -> dict[str,
         "stall": report["stall_s"], "frame_rate": report["frames_per_node_s"],
         "hops": run.about["hops"], "wall": run.wall_s,
     }
+    for name in ("calm", "urgent", "others", "bystanders", "confirm"):
+        if report.get(f"{name}_s", {}).get("count"):  # a build for comparison may not report it
+            figures[name] = report[f"{name}_s"]["p99"]
     if report["heals"]:
         heal = max(report["heals"], key=lambda each: number(each["catch_up_s"]))
         figures["catch_up"] = heal["catch_up_s"]

@@ -46,6 +46,10 @@ TIMES_MORE_GOODPUT_GOAL = 5
 LIGHT_LOAD_ROW = "steady-3"
 FULL_LOAD_ROW = "steady-30"
 
+# Over all the incidents of a run. The counts are shares of them.
+INCIDENT_TARGETS = {"unfinished": 0, "unconfirmed": 0, "median p99": 5.5, "nine in ten": 14, "median confirm": 8,
+                    "over cost": 0.1}
+
 SUITES = {
     "air": [
         row("steady-1", p99(3, 1.5), COST),
@@ -93,6 +97,29 @@ SUITES = {
         *(row(f"degree-{mean}") for mean in (8, 12, 20)),
         *(row(f"consoles-{count}", COST) for count in (1, 4, 12, 32)),
     ],
+    "hard": [
+        row("hilltop", p99(4), Target("others", 2.5), COST),
+        row("half-deaf", Target("others", 2.5), COST),
+        *(row(name, p99(3)) for name in ("carried", "two-hop-yard")),
+        row("post-20", p99(5), COST),
+        *(row(name, p99(6)) for name in ("camps", "asleep-peak")),
+        row("console-loop", p99(6), COST),
+        *(row(name, CATCH_UP, COST) for name in ("churn", "quarter-restarts")),
+        *(row(name, CATCH_UP) for name in ("rolling", "newcomer")),
+        row("cut-at-peak", Target("catch_up", 8), Target("bystanders", 11), COST),
+        row("cut-long", Target("catch_up", 45), Target("bystanders", 5)),
+        row("power-cuts", Target("resume", 15)),
+        row("size220-10", p99(2.2), COST),
+        row("size220-peak", p99(7)),
+        row("size20-100", p99(3), Target("cost", 0.2)),
+        row("size1024-peak", p99(55)),
+        row("targeted-3", Target("confirm", 6), COST),
+        row("targeted-10", Target("confirm", 4), COST),
+        row("urgent-1", Target("urgent", None)),
+        *(row(name) for name in ("on-off", "fades-3", "nodes150-1", "post-peak", "weak-spur", "crowded-strip", "duds",
+                                 "fire-quiet", "blast", "slow-card")),
+    ],
+    "incidents": [row(f"incident-{number:02}") for number in range(1, 41)],
 }
 ROWS = {entry.name: entry for suite in SUITES.values() for entry in suite}
 

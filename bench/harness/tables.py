@@ -5,8 +5,10 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from statistics import fmean
 
+from harness.incidents import distributions_of
 from harness.results import MORE_IS_BETTER, Result, number
-from harness.suites import FULL_LOAD_ROW, LIGHT_LOAD_ROW, TIMES_BETTER_REQUIRED, TIMES_MORE_GOODPUT_GOAL, Target
+from harness.suites import (FULL_LOAD_ROW, INCIDENT_TARGETS, LIGHT_LOAD_ROW, TIMES_BETTER_REQUIRED,
+                            TIMES_MORE_GOODPUT_GOAL, Target)
 
 MAIN_FIGURES = ("p50", "p99", "goodput", "cost", "air_cost")
 DECIMALS = {"goodput": 1, "refill_rate": 1, "cost": 3, "air_cost": 3, "frame_rate": 3}
@@ -125,6 +127,21 @@ def baseline_table(results: list[Result]) -> Table:
                  ["contender", "baseline", "figure", "times better", ""], lines)
 
 
+def incidents_table(results: list[Result]) -> Table:
+    distributions = distributions_of(results)
+    lines = []
+    for name in ["incidents", *distributions[0].counts, *distributions[0].figures] if distributions else []:
+        bound = INCIDENT_TARGETS.get(name)
+        line = [name, "" if bound is None else f"{bound:.0%}" if name in distributions[0].counts else f"{bound:g}"]
+        for each in distributions:
+            mark = "!" if name in each.misses() and not each.contender.is_baseline else ""
+            line.append(mark + (shown(each.figures[name]) if name in each.figures
+                                else str(each.counts.get(name, each.incidents))))
+        lines.append(line)
+    return Table("The incidents together. Times are in seconds, p99 is of the calm commands, and ! marks a miss",
+                 ["", "at most", *(each.contender.name for each in distributions)], lines)
+
+
 def problems_table(results: list[Result]) -> Table:
     return Table("Failed runs: the first of each row", ["scenario", "contender", "runs", "why"],
                  [[result.row.name, result.contender.name, str(len(problems)), problems[0]]
@@ -135,4 +152,4 @@ def tables_of(results: list[Result], breakdown: bool) -> list[Table]:
     tables = [figures_table(results), baseline_table(results), problems_table(results)]
     if breakdown and (reported := [result for result in results if result.reports()]):
         tables += [airtime_table(reported), waiting_table(reported)]
-    return [table for table in tables if table.lines]
+    return [table for table in [*tables, incidents_table(results)] if table.lines]

@@ -5,19 +5,14 @@ from dataclasses import replace
 from functools import cached_property, partial
 from random import Random
 
-from maker import fields
-from maker.fields import CONSOLES, NODES, Field, connected
-from maker.recipe import COMMAND_BYTES, DISC, Recipe, Step, fault
-
-Recipes = dict[str, Callable[[], Recipe]]
+from maker import fields, incidents
+from maker.fields import CENTRE, CONSOLES, EAST_EDGE, NODES, Field, connected
+from maker.hard_cases import HardCases
+from maker.recipe import DISC, PEAK, SINR, Command, Recipe, Recipes, Step, fault
 
 TEN_A_SECOND: list[Step] = [(120, 10)]
-PEAK: list[Step] = [(30, 3), (10, 30), (50, 3)]
 MID_PEAK_S = 35
 BURSTY = 'model = "disc"\nloss = [0.1, 0.4]\nburst_ms = 200'
-SINR = 'model = "sinr"\nloss = [0.1, 0.4]'
-CENTRE = (0, 0)
-EAST_EDGE = (3500, 0)
 POST = (-2500, 0)
 
 
@@ -50,7 +45,8 @@ class Catalogue:
 
     def groups(self) -> dict[str, Recipes]:
         return {"standard": self.standard(), "faults": self.faults(), "odd": self.odd(), "scaling": self.scaling(),
-                "missed": self.missed(), "examples": self.examples()}
+                "missed": self.missed(), "hard": HardCases(self.seed).recipes(),
+                "incidents": incidents.recipes(self.seed), "examples": self.examples()}
 
     def standard(self) -> Recipes:
         return {
@@ -86,7 +82,7 @@ class Catalogue:
             **{name: partial(self.on_own_field, name, draw) for name, draw in shapes.items()},
             "one-post": lambda: Recipe(self.one_post, TEN_A_SECOND, moves=[]),
             "console-bursts": lambda: Recipe(self.planned, [(120, 3)], bursts=[
-                (time, 5, COMMAND_BYTES) for time in range(10, 120, 20) for _ in range(20)]),
+                Command(time, 5) for time in range(10, 120, 20) for _ in range(20)]),
             "mixed-sizes": lambda: Recipe(self.planned, TEN_A_SECOND,
                                           sizes=(1, 8, 16, 32, 64, 100, 200, 200, 400, 1024)),
             "short-sizes": lambda: Recipe(self.planned, TEN_A_SECOND, sizes=range(8, 33)),
@@ -163,7 +159,7 @@ class Catalogue:
         rng = self.rng("missed")
         field = fields.with_consoles_at(rng, connected(lambda: fields.planned_drop(rng, 1500)), (-4500, 0))
         times = [10 + number / 5 for number in range(commands)]
-        return Recipe(field, [], bursts=[(time, 1, COMMAND_BYTES) for time in times], moves=[], tail_s=60,
+        return Recipe(field, [], bursts=[Command(time, 1) for time in times], moves=[], tail_s=60,
                       faults=fault(9, "jam", field.nearest_relay_ids((5500, 0), nodes), for_s=round(times[-1]) - 5))
 
     def drive_in(self) -> Recipe:

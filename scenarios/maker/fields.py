@@ -2,12 +2,14 @@
 
 import itertools
 import math
-from collections.abc import Callable
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, replace
 from random import Random
 
 Point = tuple[float, float]
 Waypoint = tuple[float, int, Point]  # time, node id, place
+Links = dict[tuple[int, int], float]  # the loss from one id to another
 
 NODES = 600
 CONSOLES = 12
@@ -18,6 +20,9 @@ PLANNED_RANGE_M = 540
 SCATTER_RANGE_M = 520
 DROP_ERROR_M = 60
 POST_RADIUS_M = 50
+STANDARD_LOSS = 0.3
+CENTRE = (0, 0)
+EAST_EDGE = (3500, 0)
 
 
 @dataclass(frozen=True)
@@ -30,6 +35,14 @@ class Field:
     def relays(self) -> range:
         return range(self.consoles, len(self.places))
 
+    @property
+    def ids(self) -> range:
+        return range(1, len(self.places) + 1)
+
+    @property
+    def relay_ids(self) -> range:
+        return self.ids[self.consoles:]
+
     def relays_near(self, place: Point) -> list[int]:
         return [i for i in self.relays if math.dist(place, self.places[i]) <= self.range_m]
 
@@ -37,23 +50,50 @@ class Field:
         """Nearest first."""
         return [i + 1 for i in sorted(self.relays, key=lambda i: math.dist(place, self.places[i]))[:count]]
 
-    def hops_from(self, start: int) -> dict[int, int]:
-        """Over relays only, nearest first."""
-        hops, queue = {start: 0}, [start]
-        for relay in queue:
-            new = [i for i in self.relays_near(self.places[relay]) if i not in hops]
-            hops.update(dict.fromkeys(new, hops[relay] + 1))
-            queue.extend(new)
-        return hops
+    def relays_linked_to(self, relay: int) -> list[int]:
+        return self.relays_near(self.places[relay])
 
     def is_connected(self) -> bool:
         consoles_covered = all(len(self.relays_near(place)) >= 2 for place in self.places[:self.consoles])
-        return consoles_covered and len(self.hops_from(self.consoles)) == len(self.relays)
+        return consoles_covered and len(hops_from(self.consoles, self.relays_linked_to)) == len(self.relays)
 
-    def hops_wide(self) -> int:
-        """Measured from the relay farthest from the first, which can fall a hop short of the diameter."""
-        farthest = list(self.hops_from(self.consoles))[-1]
-        return max(self.hops_from(farthest).values())
+    def with_stranded(self, gone_ids: Iterable[int]) -> list[int]:
+        """These nodes, and all that their loss cuts off from the largest piece of relays."""
+        gone, pieces = set(gone_ids), []
+        rest = {i for i in self.relays if i + 1 not in gone}
+        while rest:
+            pieces.append(hops_from(min(rest), lambda relay: rest.intersection(self.relays_linked_to(relay))))
+            rest.difference_update(pieces[-1])
+        main = set(max(pieces, key=len))
+        kept = main | {i for i in range(self.consoles) if len(main.intersection(self.relays_linked_to(i))) >= 2}
+        return sorted(gone | {i + 1 for i in range(len(self.places)) if i not in kept})
+
+    def links(self, reach: Mapping[int, float] | None = None) -> Links:
+        """The standard radio's, but the ids in `reach` send and hear that many times as far."""
+        metres = {node: self.range_m * (reach or {}).get(node, 1) for node in self.ids}
+        return {(one, other): STANDARD_LOSS for one, other in itertools.permutations(self.ids, 2)
+                if math.dist(self.places[one - 1], self.places[other - 1]) <= max(metres[one], metres[other])}
+
+
+def hops_from(start: int, neighbours: Callable[[int], Iterable[int]]) -> dict[int, int]:
+    """Nearest first."""
+    hops, queue = {start: 0}, [start]
+    for node in queue:
+        new = [other for other in neighbours(node) if other not in hops]
+        hops.update(dict.fromkeys(new, hops[node] + 1))
+        queue.extend(new)
+    return hops
+
+
+def hops_wide(field: Field, links: Links | None) -> int:
+    """Measured from the node farthest from the first relay, which can fall a hop short of the diameter."""
+    heard_by = defaultdict(list)
+    for (one, other), loss in (links or {}).items():
+        if loss < 1:
+            heard_by[one - 1].append(other - 1)
+    neighbours: Callable[[int], list[int]] = heard_by.__getitem__ if links else field.relays_linked_to
+    farthest = list(hops_from(field.consoles, neighbours))[-1]
+    return max(hops_from(farthest, neighbours).values())
 
 
 def connected(draw: Callable[[], Field]) -> Field:
@@ -76,10 +116,10 @@ def planned_drop(rng: Random, count: int = NODES, barred: Callable[[Point], bool
     return dropped(rng, aims, PLANNED_RANGE_M)
 
 
-def scatter(rng: Random) -> Field:
+def scatter(rng: Random, count: int = NODES) -> Field:
     """A square, dropped at random: about 22 hops, with holes and thin necks."""
-    half = math.sqrt(AREA_PER_NODE_M2 * NODES) / 2
-    return Field([(rng.uniform(-half, half), rng.uniform(-half, half)) for _ in range(NODES)], SCATTER_RANGE_M)
+    half = math.sqrt(AREA_PER_NODE_M2 * count) / 2
+    return Field([(rng.uniform(-half, half), rng.uniform(-half, half)) for _ in range(count)], SCATTER_RANGE_M)
 
 
 def flight_lines(rng: Random) -> Field:
@@ -123,8 +163,11 @@ def with_consoles(field: Field, count: int) -> Field:
 
 
 def with_consoles_at(rng: Random, field: Field, post: Point) -> Field:
-    parked = [place_within(rng, post, POST_RADIUS_M) for _ in range(field.consoles)]
-    return replace(field, places=parked + field.places[field.consoles:])
+    return with_console_places(field, [place_within(rng, post, POST_RADIUS_M) for _ in range(field.consoles)])
+
+
+def with_console_places(field: Field, places: list[Point]) -> Field:
+    return replace(field, places=places + field.places[field.consoles:])
 
 
 def with_neighbours(field: Field, mean: int) -> Field:
