@@ -37,6 +37,9 @@ public:
     // For a host whose clock stood still and then jumped: that command was really submitted this late. Call
     // it before any other event with the new time.
     void postdate(Ticket ticket, Instant submitted);
+    // Clients still wait for these, so no later submission pushes them out of the history. Replaces the last
+    // list.
+    void keep_commands(std::vector<Ticket> tickets);
     // Refuses further commands, sends those queued, then leaves the view, so that nobody waits for this
     // console when it is switched off. sign_on() or a restart undoes it.
     void sign_off(Instant now);

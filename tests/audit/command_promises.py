@@ -8,8 +8,9 @@ from .log_promises import Findings, unless
 from .record import Event
 
 FINAL = ("accepted", "expired", "cancelled")
+DROPPED = ("expired", "cancelled", "in_doubt", "unsent")
 WAIT_ROUNDING_S = 1  # An entry tells its wait in whole seconds, rounded up.
-RECEIPT_RANK = {"unknown": 0, "delivered": 1, "done": 2, "failed": 2}
+RECEIPT_RANK = {"unknown": 0, "delivered": 1, "done": 2, "failed": 2, "cancelled": 2}
 
 
 def saved_answers(history: History, name: object) -> list[Event]:
@@ -55,7 +56,9 @@ def accepted_has_its_place(history: History) -> Findings:
 
 
 def dropped_is_never_delivered(history: History) -> Findings:
-    dropped = {event["body"]["command"]: event["body"]["state"] for event in history.said("expired", "cancelled")}
+    """No two copies of a console run here, so "unsent" is final too."""
+    said = history.said("expired", "cancelled", "unsent")
+    dropped = {event["body"]["command"]: event["body"]["state"] for event in said}
     for name, state in dropped.items():
         yield unless(name not in history.index_of, f"{name} was {state}, and is at index {history.index_of.get(name)}")
 
@@ -89,26 +92,37 @@ def final_states_stay(history: History) -> Findings:
 
 def nothing_is_dropped_without_cause(history: History) -> Findings:
     by_ticket = {(event["node"], event["body"]["ticket"]): event["body"]["command"] for event in history.statements}
-    for event in history.said("expired", "cancelled", "in_doubt"):
+
+    def overtaken(event: Event, targets: list[int]) -> bool:
         body, console = event["body"], event["node"]
         command, began = history.commands[body["command"]], history.first_ask(body["command"])["began"]
-        if body["state"] == "expired" and history.rebooted(console, began, event["t"]):
-            cause = command["expiry_s"] or (command["targets"] and not command["urgent"])
-        elif body["state"] == "expired":
-            cause = command["expiry_s"] and command["expiry_s"] <= history.longest_mesh_time_s(began, event["t"])
-        elif body["state"] == "in_doubt":
-            cause = history.disk_changed(console, until=event["t"])
-        elif (console, body["cancelled_by"]) in by_ticket:
-            rival = history.commands[by_ticket[console, body["cancelled_by"]]]
-            cause = rival["urgent"] and not command["urgent"] and set(rival["targets"]) & set(command["targets"])
-        else:  # A crash hid the urgent command's ticket from every client.
-            cause = command["targets"] and not command["urgent"] and history.rebooted(console, began, float("inf"))
+        if command["urgent"] or not targets or body["cancelled_by"] is None:
+            return False
+        if (console, body["cancelled_by"]) not in by_ticket:  # A crash hid the urgent command's ticket from all.
+            return history.rebooted(console, began, float("inf"))
+        rival = history.commands[by_ticket[console, body["cancelled_by"]]]
+        return bool(rival["urgent"] and set(rival["targets"]) & set(targets))
+
+    for event in history.said(*DROPPED):
+        body, console = event["body"], event["node"]
+        command, began = history.commands[body["command"]], history.first_ask(body["command"])["began"]
+        expired = command["expiry_s"] and command["expiry_s"] <= history.longest_mesh_time_s(began, event["t"])
+        cancelled = overtaken(event, command["targets"])
+        perishable = command["expiry_s"] or (command["targets"] and not command["urgent"])
+        inherited = perishable and history.rebooted(console, began, event["t"])
+        retried = (expired or cancelled) and len(history.asks[body["command"]]) > 1
+        unproven = inherited or retried or history.disk_changed(console, until=event["t"])
+        cause = {"expired": expired, "cancelled": cancelled}.get(body["state"], unproven)
         yield unless(cause, f"{body['command']} is {body['state']} for no stated reason")
+    for event in history.statements:
+        if withdrawn := [each["target"] for each in event["body"]["receipts"] if each["state"] == "cancelled"]:
+            cause = overtaken(event, withdrawn) or history.disk_changed(event["node"], until=event["t"])
+            yield unless(cause, f"{event['body']['command']} is cancelled for {withdrawn} for no stated reason")
 
 
 def saved_commands_are_settled(history: History) -> Findings:
     """A queued command outlives kills and full disks: it is delivered, or its console says why not."""
-    dropped = {event["body"]["command"] for event in history.said("expired", "cancelled", "in_doubt")}
+    dropped = {event["body"]["command"] for event in history.said(*DROPPED)}
     for name, command in history.commands.items():
         saved = saved_answers(history, name)
         if saved and not history.disk_changed(command["console"], saved[0]["began"]):
@@ -120,7 +134,8 @@ def urgent_is_not_followed_by_older(history: History) -> Findings:
     for commands in grouped(aimed, "console").values():
         for urgent, older in itertools.product([command for command in commands if command["urgent"]], commands):
             name, old_name = urgent["command"], older["command"]
-            if set(urgent["targets"]) & set(older["targets"]) and (saved := saved_answers(history, old_name)):
+            reached = history.log[history.index_of[old_name]]["targets"]
+            if set(urgent["targets"]) & set(reached) and (saved := saved_answers(history, old_name)):
                 if precedes(saved[0], history.first_ask(name)):
                     in_order = history.index_of[old_name] < history.index_of[name]
                     yield unless(in_order, f"{old_name} follows the later, urgent {name} to the same target")
@@ -139,6 +154,10 @@ def receipts_are_true(history: History) -> Findings:
             if receipt["state"] != "unknown":
                 first_heard.setdefault((body["command"], receipt["target"], receipt["state"]), event)
     for (name, target, state), event in first_heard.items():
+        if state == "cancelled":
+            named = history.log.get(history.index_of.get(name, 0), {}).get("targets", [])
+            yield unless(target not in named, f"{name} is cancelled for node {target}, and the log names that node")
+            continue
         reported = state == "delivered" or (target, name, state) in reports
         yield unless(reported, f"{name} is {state} at node {target}, whose application did not report that first")
         after = next((status for status in statuses.get(target, []) if precedes(event, status)), None)
@@ -165,7 +184,7 @@ def success_means_what_was_asked(history: History) -> Findings:
         reached = {
             "queued": body["state"] != "saving",
             "accepted": accepted,
-            "delivered": accepted and body["index"] and "unknown" not in receipts,
+            "delivered": accepted and body["index"] and not receipts & {"unknown", "cancelled"},
             "confirmed": accepted and receipts <= {"done"},
         }
         yield unless(reached[answer["wait"]], f"{name} waited for {answer['wait']}, and got 200 with {body}")
@@ -198,6 +217,8 @@ def errors_mean_what_they_say(history: History) -> Findings:
             (409, "overridden"): logged.get("verdict") == "overridden",
             (409, "failed"): any(receipt["state"] == "failed" for receipt in body["receipts"]),
             (409, "in_doubt"): body["state"] == "in_doubt",
+            (409, "unsent"): body["state"] == "unsent",
+            (409, "overtaken"): any(receipt["state"] == "cancelled" for receipt in body["receipts"]),
             (410, "expired"): body["state"] == "expired",
             (410, "cancelled"): body["state"] == "cancelled",
             (504, "timed_out"): body["state"] not in ("expired", "cancelled"),

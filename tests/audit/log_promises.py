@@ -32,10 +32,22 @@ def the_order_is_that_of_the_stamps(history: History) -> Findings:
         yield unless(rising, f"entry {index} has stamp {later['stamp']}, and follows {earlier['stamp']}")
 
 
+def possible_targets(history: History, sent: Event) -> list[list[int]]:
+    """All of them, or some that are left once urgent commands of its console have taken theirs."""
+    if sent["urgent"] or sent["if_quiet_since"] is not None:
+        return [sent["targets"]]
+    rivals = [other for other in history.commands.values() if other["urgent"] and other["console"] == sent["console"]]
+    possible = [sent["targets"]]
+    for taken in {tuple(rival["targets"]) for rival in rivals}:
+        possible += [left for some in possible if (left := [one for one in some if one not in taken]) not in possible]
+    return [targets for targets in possible if targets or not sent["targets"]]
+
+
 def only_what_was_sent(history: History) -> Findings:
     for index, entry in history.log.items():
         sent = history.commands.get(entry["command"])
-        same = sent and all(entry[field] == sent[field] for field in ("digest", "console", "targets", "if_quiet_since"))
+        same = sent and all(entry[field] == sent[field] for field in ("digest", "console", "if_quiet_since"))
+        same = same and entry["targets"] in possible_targets(history, history.commands[entry["command"]])
         yield unless(same, f"entry {index} is {entry}, and the client sent {sent}")
 
 

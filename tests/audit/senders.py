@@ -9,7 +9,7 @@ from .plan import Offer
 from .processes import Address
 from .record import Event, identify
 
-SETTLED = ("accepted", "expired", "cancelled", "in_doubt")
+SETTLED = ("accepted", "expired", "cancelled", "in_doubt", "unsent")
 WAIT_S = 3  # Short, so that waits run out and retries are common.
 REUSE_ONE_IN = 10
 
@@ -23,6 +23,7 @@ class Sender:
         condition = None if offer.quiet_for is None else max(newest_index - offer.quiet_for, 0)
         self._options: Event = {
             "retry_key": key or offer.name,
+            "first_try": str(key is None).lower(),
             "expiry_s": offer.expiry_s or "never",
             "urgent": str(offer.urgent).lower(),
             **({"targets": ",".join(map(str, offer.targets))} if offer.targets else {}),
@@ -73,6 +74,7 @@ class Sender:
         status, body = api.request(
             address, "/v1/commands", self._offer.payload, wait=wait, timeout_s=WAIT_S, **self._options
         )
+        self._options["first_try"] = "false"
         self._note_answer(began, wait, status, body)
         if body.get("state") != "saving":
             self._ticket = body.get("ticket", self._ticket)

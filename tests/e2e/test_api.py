@@ -157,3 +157,33 @@ def test_metrics_are_in_prometheus_format(lone_console):
     assert samples["emberline_delivered_index"] == 1
     assert samples["emberline_disk_writes_total"] > 0
     assert all(f"# TYPE {name.partition('{')[0]}" in " ".join(lines) for name in samples)
+
+
+def test_a_condition_past_the_log_is_refused_unless_the_console_is_merely_behind(mesh):
+    first, second = mesh.consoles
+    for console in mesh.consoles:
+        assert console.submit(b"open", targets=3, if_quiet_since=1, timeout_s=0.1).refusal == (400, "past_log")
+    with ThreadPoolExecutor(1) as pool:
+        early = pool.submit(eventually, lambda: second.submit(b"open", targets=3, if_quiet_since=1).json.get("index"))
+        first.send(b"close", targets=3)
+        assert early.result() == 2
+
+
+def test_an_urgent_command_overtakes_another_only_for_its_own_targets(stranded_console):
+    console = stranded_console
+    routine = console.send(b"open", targets="2,3,4", wait="queued")
+    urgent = console.send(b"close", targets=3, urgent="true", wait="queued")
+    assert urgent["overtook"] == [routine["ticket"]] and str(routine["ticket"]) in urgent["summary"]
+    for relay in console.mesh.relays:
+        relay.start()
+    assert [entry["targets"] for entry in console.log(2)] == [[3], [2, 4]]
+    answer = console.call("GET", f"/v1/commands/{routine['ticket']}", wait="delivered", timeout_s=180)
+    assert answer.refusal == (409, "overtaken") and "node 3: cancelled" in answer.json["summary"]
+    assert [receipt["state"] for receipt in answer.json["receipts"]] == ["delivered", "cancelled", "delivered"]
+
+
+def test_the_longest_payload_travels_with_its_tag_targets_and_expiry(mesh):
+    payload = b"x" * 1024
+    mesh.consoles[0].send(payload, retry_key="k", targets="1,2,3,4,5,6,7", if_quiet_since=0, expiry_s=3600)
+    [entry] = mesh.relays[-1].log(1)
+    assert entry["text"] == payload.decode() and entry["retry_tag"] and entry["expires_after_s"] > 3000

@@ -52,9 +52,12 @@ void fuzz_console(std::uint64_t version, const Bytes& bytes) {
     ConsoleRig console;
     const std::optional<CommandRecord> command = decode_command(bytes);
     console.disk.records[command ? command_key(command->progress.ticket) : last_id_key] = bytes;
+    console.disk.records[hole_key] = bytes;
+    console.disk.records[std::string{retry_index_key_prefix} + "1"] = bytes;
     console.boot();
     console.submit(urgent("close", {gate}));
-    console.admit(decode_command_id(bytes));
+    BitReader in{bytes};
+    console.admit(read_command_id(in, console_stamp_order));
     while (console.stamp()) {
     }
     if (const auto sheet = console.board.offer({{Topic::receipt, gate}, version, bytes})) {

@@ -21,13 +21,18 @@ inline constexpr std::size_t queue_urgent_room = 256;  // further places, for ur
 // Settled commands whose outcome and retry key a console remembers.
 inline constexpr std::size_t history_commands_max = 4096;
 
+// The commands that an urgent one names as overtaken. The rest name it all the same.
+inline constexpr std::size_t overtaken_named_max = 64;
+
 struct Submission {
     Bytes payload;
-    std::string retry_key;                            // empty for none; never goes on air
+    std::string retry_key;                            // empty for none; only its tag goes on air
     std::optional<Duration> expiry = expiry_default;  // nothing: it never expires
     bool urgent = false;
     std::vector<NodeId> targets;
     std::optional<LogIndex> if_quiet_since;  // applies only if no later entry named one of its targets
+    bool expiry_travels = false;             // readers are told when it has passed
+    bool first_try = false;                  // the client has never submitted this retry key before
 };
 
 enum class CommandState : std::uint8_t {
@@ -37,18 +42,25 @@ enum class CommandState : std::uint8_t {
     accepted,   // on a majority of voters, and in the order for good
     expired,    // no node will ever deliver it
     cancelled,  // likewise: an urgent command for its target overtook it
-    in_doubt,   // this console's disk is too old to tell
+    in_doubt,   // this console will not send it, and cannot tell whether the log has it
+    unsent,     // it will not send it, and the log lacks it; only another copy of this console might
 };
-inline constexpr std::array<std::string_view, 7> command_state_names{
-    "saving", "queued", "pending", "accepted", "expired", "cancelled", "in_doubt"};
+inline constexpr std::array<std::string_view, 8> command_state_names{
+    "saving", "queued", "pending", "accepted", "expired", "cancelled", "in_doubt", "unsent"};
 
 constexpr bool is_settled(CommandState state) {
     return state >= CommandState::accepted;
 }
 
-enum class ReceiptState : std::uint8_t { unknown, delivered, done, failed };
-inline constexpr std::array<std::string_view, 4> receipt_state_names{"unknown", "delivered", "done",
-                                                                     "failed"};
+enum class ReceiptState : std::uint8_t {
+    unknown,
+    delivered,
+    done,
+    failed,
+    cancelled,  // an urgent command for this target overtook it, so it goes to the others only
+};
+inline constexpr std::array<std::string_view, 5> receipt_state_names{"unknown", "delivered", "done", "failed",
+                                                                     "cancelled"};
 
 struct Receipt {
     NodeId target{};
@@ -63,11 +75,13 @@ struct CommandUpdate {
     std::optional<Stamp> stamp;          // with the console's id, this names its entry in the log
     std::optional<LogIndex> index;       // once this console's log has it
     std::optional<Verdict> verdict;      // of its condition, if it has one, once this console has judged it
-    std::optional<Ticket> cancelled_by;  // the urgent command that overtook it
+    std::optional<Ticket> cancelled_by;  // the urgent command that overtook it, at any target
     std::vector<Receipt> receipts;       // one for each target
+    std::vector<Ticket> overtook;        // if it is urgent
     bool operator==(const CommandUpdate&) const = default;
 };
 
+// Never true without a receipt.
 inline bool is_confirmed(const CommandUpdate& progress) {
     return !progress.receipts.empty() && std::ranges::all_of(progress.receipts, [](const Receipt& receipt) {
         return receipt.state == ReceiptState::done;
@@ -77,6 +91,7 @@ inline bool is_confirmed(const CommandUpdate& progress) {
 struct CommandReport {
     Submission submission;
     CommandUpdate progress;
+    bool held = false;  // it is queued until this console has searched the log for it
 };
 
 enum class Refusal : std::uint8_t {
@@ -87,9 +102,11 @@ enum class Refusal : std::uint8_t {
     key_reused,
     halted,
     signed_off,
+    past_log,  // its condition names an index that this console has not reached
 };
-inline constexpr std::array<std::string_view, 7> refusal_names{
-    "not_a_console", "invalid", "queue_full", "disk_failing", "key_reused", "halted", "signed_off"};
+inline constexpr std::array<std::string_view, 8> refusal_names{"not_a_console", "invalid",    "queue_full",
+                                                               "disk_failing",  "key_reused", "halted",
+                                                               "signed_off",    "past_log"};
 
 struct SubmitResult {
     std::optional<Refusal> refusal;

@@ -8,6 +8,24 @@ namespace {
 // Twelve digits: two boots' tickets overlap about once in a hundred million.
 constexpr Ticket first_ticket_min = 100'000'000'000;
 constexpr Ticket first_ticket_spread = 800'000'000'000;
+
+template <typename Key>
+std::vector<BookedCommand*> all_with(const std::multimap<Key, BookedCommand*>& index, Key key) {
+    std::vector<BookedCommand*> commands;
+    for (auto [found, end] = index.equal_range(key); found != end; ++found) {
+        commands.push_back(found->second);
+    }
+    return commands;
+}
+
+template <typename Key>
+void take_out(std::multimap<Key, BookedCommand*>& index, Key key, const BookedCommand& command) {
+    auto found = index.lower_bound(key);
+    while (found->second != &command) {
+        ++found;
+    }
+    index.erase(found);
+}
 }  // namespace
 
 CommandUpdate told_progress(const BookedCommand& command) {
@@ -16,7 +34,7 @@ CommandUpdate told_progress(const BookedCommand& command) {
     if (command.told < CommandState::pending) {
         progress.stamp.reset();
     }
-    if (command.told != CommandState::cancelled) {
+    if (is_settled(command.progress.state) && !is_settled(command.told)) {
         progress.cancelled_by.reset();
     }
     return progress;
@@ -45,14 +63,14 @@ CommandBook::CommandBook(const Records& records, WriteQueue& writes, Seed seed)
 }
 
 BookedCommand& CommandBook::add(Instant now, Submission submission) {
-    while (settled_.size() > history_commands_max && is_settled(settled_.front()->told)) {
+    while (settled_.size() > history_commands_max + kept_.size() && is_settled(settled_.front()->told)) {
         forget_oldest();
     }
     while (by_ticket_.contains(next_ticket_)) {
         ++next_ticket_;
     }
     BookedCommand command;
-    command.sequence = commands_.empty() ? 0 : commands_.rbegin()->first + 1;
+    command.sequence = next_sequence();
     command.progress.ticket = next_ticket_++;
     for (const NodeId target : submission.targets) {
         command.progress.receipts.push_back({.target = target});
@@ -66,6 +84,8 @@ BookedCommand& CommandBook::insert(BookedCommand command) {
     const std::uint64_t sequence = command.sequence;
     BookedCommand& kept = commands_.emplace(sequence, std::move(command)).first->second;
     by_ticket_[kept.progress.ticket] = &kept;
+    kept.tag = retry_tag_of(kept.submission, kept.progress.ticket);
+    by_tag_.emplace(kept.tag, &kept);
     if (!kept.submission.retry_key.empty()) {
         by_retry_key_[kept.submission.retry_key] = &kept;
     }
@@ -78,7 +98,12 @@ BookedCommand& CommandBook::insert(BookedCommand command) {
 void CommandBook::forget_oldest() {
     BookedCommand& command = *settled_.front();
     settled_.pop_front();
+    if (std::ranges::count(kept_, command.progress.ticket) > 0) {
+        settled_.push_back(&command);
+        return;
+    }
     set_id(command, std::nullopt);
+    take_out(by_tag_, command.tag, command);
     writes_.erase(command_key(command.progress.ticket));
     by_retry_key_.erase(command.submission.retry_key);
     by_ticket_.erase(command.progress.ticket);
@@ -87,11 +112,7 @@ void CommandBook::forget_oldest() {
 
 void CommandBook::set_id(BookedCommand& command, std::optional<CommandId> id) {
     if (command.id) {
-        auto stamped = by_stamp_.lower_bound(command.id->stamp);
-        while (stamped->second != &command) {
-            ++stamped;
-        }
-        by_stamp_.erase(stamped);
+        take_out(by_stamp_, command.id->stamp, command);
     }
     command.id = id;
     command.progress.stamp = id ? std::optional{id->stamp} : std::nullopt;
@@ -144,19 +165,15 @@ const BookedCommand* CommandBook::find_retry(const std::string& retry_key) const
 }
 
 std::vector<BookedCommand*> CommandBook::find_stamped(Stamp stamp) const {
-    std::vector<BookedCommand*> commands;
-    for (auto [stamped, end] = by_stamp_.equal_range(stamp); stamped != end; ++stamped) {
-        commands.push_back(stamped->second);
-    }
-    return commands;
+    return all_with(by_stamp_, stamp);
 }
 
-std::vector<CommandReport> CommandBook::newest(std::size_t count_max) const {
-    std::vector<CommandReport> reports;
-    for (auto newer = commands_.rbegin(); newer != commands_.rend() && reports.size() < count_max; ++newer) {
-        reports.push_back({newer->second.submission, told_progress(newer->second)});
-    }
-    return reports;
+std::vector<BookedCommand*> CommandBook::find_tagged(RetryTag tag) const {
+    return all_with(by_tag_, tag);
+}
+
+std::uint64_t CommandBook::next_sequence() const {
+    return commands_.empty() ? 0 : commands_.rbegin()->first + 1;
 }
 
 }  // namespace emberline

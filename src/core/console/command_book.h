@@ -12,6 +12,8 @@ namespace emberline {
 struct BookedCommand : CommandRecord {
     CommandState told = CommandState::saving;  // what its sender may know: it trails the disk
     std::optional<Instant> submitted;          // nothing if that was in an earlier boot
+    RetryTag tag = 0;
+    std::uint64_t taken_in = 0;  // the admission of this boot during which it was submitted, from 1
 };
 
 // A console's commands, open and lately settled: it finds them, saves them and tells their senders.
@@ -21,6 +23,8 @@ public:
     CommandBook(const Records& records, WriteQueue& writes, Seed seed);
 
     BookedCommand& add(Instant now, Submission submission);
+    // Somebody waits for these, so they are not forgotten. Each call replaces the last.
+    void keep(std::vector<Ticket> tickets) { kept_ = std::move(tickets); }
     void set_id(BookedCommand& command, std::optional<CommandId> id);
     void set_state(BookedCommand& command, CommandState state);
     // Saves a change to its index, verdict or receipts.
@@ -29,8 +33,10 @@ public:
     [[nodiscard]] BookedCommand* find(Ticket ticket) const;
     [[nodiscard]] const BookedCommand* find_retry(const std::string& retry_key) const;
     [[nodiscard]] std::vector<BookedCommand*> find_stamped(Stamp stamp) const;
+    [[nodiscard]] std::vector<BookedCommand*> find_tagged(RetryTag tag) const;
     [[nodiscard]] std::map<std::uint64_t, BookedCommand>& by_sequence() { return commands_; }
-    [[nodiscard]] std::vector<CommandReport> newest(std::size_t count_max) const;
+    [[nodiscard]] const std::map<std::uint64_t, BookedCommand>& by_sequence() const { return commands_; }
+    [[nodiscard]] std::uint64_t next_sequence() const;
     [[nodiscard]] bool has_lost_records() const { return lost_records_; }
 
     void on_durable();
@@ -54,7 +60,9 @@ private:
     std::map<std::string, BookedCommand*> by_retry_key_;
     // A command in doubt may share its stamp with a later one.
     std::multimap<Stamp, BookedCommand*> by_stamp_;
+    std::multimap<RetryTag, BookedCommand*> by_tag_;
     std::deque<BookedCommand*> settled_;  // oldest first
+    std::vector<Ticket> kept_;
     std::deque<Untold> untold_;
     std::vector<CommandUpdate> updates_;
     bool lost_records_ = false;

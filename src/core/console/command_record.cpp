@@ -1,8 +1,7 @@
 #include "core/console/command_record.h"
 
 #include <fmt/core.h>
-
-#include <limits>
+#include <xxhash.h>
 
 #include "core/base/bits.h"
 #include "core/log/command_body.h"
@@ -12,6 +11,8 @@ namespace emberline {
 namespace {
 
 constexpr unsigned receipt_bits = 2;
+// From here on a byte costs capacity, and few senders repeat so long a payload thousands of times.
+constexpr std::size_t short_tag_payload_bytes_min = 180;
 
 // Both map "nothing" to 0.
 template <typename Value>
@@ -23,18 +24,6 @@ template <typename Value>
 std::optional<Value> read_optional(BitReader& in, Value bound) {
     const std::uint64_t value = in.number_up_to(static_cast<std::uint64_t>(bound) + 1);
     return value > 0 ? std::optional{static_cast<Value>(value - 1)} : std::nullopt;
-}
-
-void write_id(BitWriter& out, const CommandId& id) {
-    out.bits(static_cast<std::uint64_t>(id.boot), boot_bits);
-    out.number(id.admitted);
-    out.number(static_cast<std::uint64_t>(id.stamp));
-}
-
-CommandId read_id(BitReader& in) {
-    return {.boot = static_cast<BootId>(in.bits(boot_bits)),
-            .admitted = static_cast<ViewNumber>(in.number_up_to(std::numeric_limits<ViewNumber>::max())),
-            .stamp = static_cast<Stamp>(in.number())};
 }
 
 void write_submission(BitWriter& out, const Submission& submission) {
@@ -78,7 +67,7 @@ void write_progress(BitWriter& out, const CommandUpdate& progress) {
 }
 
 CommandUpdate read_progress(BitReader& in, const std::vector<NodeId>& targets) {
-    constexpr auto state_max = static_cast<std::uint64_t>(CommandState::in_doubt);
+    constexpr auto state_max = command_state_names.size() - 1;
     CommandUpdate progress{.ticket = in.number_up_to(ticket_max),
                            .state = static_cast<CommandState>(in.number_up_to(state_max)),
                            .index = read_optional(in, log_index_max),
@@ -88,6 +77,35 @@ CommandUpdate read_progress(BitReader& in, const std::vector<NodeId>& targets) {
         progress.receipts.push_back({target, static_cast<ReceiptState>(in.bits(receipt_bits))});
     }
     return progress;
+}
+
+// What disk format 2 puts after the fields of format 1, whose receipts have too few bits.
+Bytes encode_additions(const CommandRecord& record) {
+    BitWriter out;
+    out.flag(record.from_format_1);
+    out.flag(record.submission.expiry_travels);
+    for (const Receipt& receipt : record.progress.receipts) {
+        out.number(static_cast<std::uint64_t>(receipt.state));
+    }
+    out.number(record.progress.overtook.size());
+    for (const Ticket ticket : record.progress.overtook) {
+        out.number(ticket);
+    }
+    return std::move(out).take();
+}
+
+bool decode_additions(ByteView bytes, CommandRecord& record) {
+    BitReader in{bytes};
+    record.from_format_1 = in.flag();
+    record.submission.expiry_travels = in.flag();
+    for (Receipt& receipt : record.progress.receipts) {
+        receipt.state = static_cast<ReceiptState>(in.number_up_to(receipt_state_names.size() - 1));
+    }
+    record.progress.overtook.resize(in.number_up_to(overtaken_named_max));
+    for (Ticket& ticket : record.progress.overtook) {
+        ticket = in.number_up_to(ticket_max);
+    }
+    return in.ok();
 }
 
 }  // namespace
@@ -103,8 +121,9 @@ Bytes encode_command(const CommandRecord& record) {
     write_progress(out, record.progress);
     out.flag(record.id.has_value());
     if (record.id) {
-        write_id(out, *record.id);
+        write_command_id(out, *record.id, console_stamp_order);
     }
+    out.raw(encode_additions(record));
     return std::move(out).take();
 }
 
@@ -113,8 +132,13 @@ std::optional<CommandRecord> decode_command(ByteView bytes) {
     CommandRecord record{.sequence = in.number_up_to(ticket_max), .submission = read_submission(in)};
     record.progress = read_progress(in, record.submission.targets);
     if (in.flag()) {
-        record.id = read_id(in);
+        record.id = read_command_id(in, console_stamp_order);
         record.progress.stamp = record.id->stamp;
+    }
+    const ByteView additions = in.rest();
+    record.from_format_1 = additions.empty();
+    if (!record.from_format_1 && !decode_additions(additions, record)) {
+        return std::nullopt;
     }
     const CommandState state = record.progress.state;
     if (!in.ok() || submission_fault(record.submission) || state == CommandState::saving ||
@@ -124,22 +148,34 @@ std::optional<CommandRecord> decode_command(ByteView bytes) {
     return record;
 }
 
-Bytes encode_command_id(const CommandId& id) {
-    BitWriter out;
-    write_id(out, id);
-    return std::move(out).take();
-}
-
-std::optional<CommandId> decode_command_id(ByteView bytes) {
-    BitReader in{bytes};
-    const CommandId id = read_id(in);
-    return in.ok() ? std::optional{id} : std::nullopt;
-}
-
 Entry entry_of(const Submission& submission) {
     return {.payload = submission.payload,
             .targets = submission.targets,
             .if_quiet_since = submission.if_quiet_since};
+}
+
+std::vector<NodeId> remaining_targets(const CommandRecord& record) {
+    std::vector<NodeId> targets;
+    for (const Receipt& receipt : record.progress.receipts) {
+        if (receipt.state != ReceiptState::cancelled) {
+            targets.push_back(receipt.target);
+        }
+    }
+    return targets;
+}
+
+// Tags are in saved logs, so this must never change.
+RetryTag retry_tag_of(const Submission& submission, Ticket ticket) {
+    BitWriter name;
+    name.blob(Bytes(submission.retry_key.begin(), submission.retry_key.end()));
+    name.number(submission.retry_key.empty() ? ticket : 0);
+    write_optional(name, submission.if_quiet_since);
+    for (const NodeId target : submission.targets) {
+        name.bits(static_cast<std::uint64_t>(target), node_bits);
+    }
+    const bool is_short = submission.payload.size() >= short_tag_payload_bytes_min;
+    return lowest_bits(XXH3_64bits(name.bytes().data(), name.bytes().size()),
+                       is_short ? retry_tag_bits_min : retry_tag_bits_max);
 }
 
 std::optional<std::string> submission_fault(const Submission& submission) {

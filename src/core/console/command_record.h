@@ -7,7 +7,7 @@
 namespace emberline {
 
 inline constexpr std::string_view command_key_prefix = "console/command/";
-inline constexpr const char* last_id_key = "console/last-id";
+inline constexpr unsigned console_stamp_order = 0;  // of a CommandId in these records
 inline constexpr Ticket ticket_max = (Ticket{1} << 53U) - 1;
 
 struct CommandRecord {
@@ -15,16 +15,19 @@ struct CommandRecord {
     Submission submission;
     CommandUpdate progress;       // its stamp is the id's
     std::optional<CommandId> id;  // once stamped, unless a cut has proved that stamp void
+    bool from_format_1 = false;   // so the log may have it without its tag
 };
 
 [[nodiscard]] std::string command_key(Ticket ticket);
 [[nodiscard]] Bytes encode_command(const CommandRecord& record);
 [[nodiscard]] std::optional<CommandRecord> decode_command(ByteView bytes);
-[[nodiscard]] Bytes encode_command_id(const CommandId& id);
-[[nodiscard]] std::optional<CommandId> decode_command_id(ByteView bytes);
 
 // The entry that a submission would become, less what ordering gives it.
 [[nodiscard]] Entry entry_of(const Submission& submission);
+// Those for which no urgent command has overtaken it.
+[[nodiscard]] std::vector<NodeId> remaining_targets(const CommandRecord& record);
+// Names the command in the log: by its retry key, or by its ticket if it has none.
+[[nodiscard]] RetryTag retry_tag_of(const Submission& submission, Ticket ticket);
 // Why this cannot be submitted, in words; nothing if it can.
 [[nodiscard]] std::optional<std::string> submission_fault(const Submission& submission);
 

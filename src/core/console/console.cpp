@@ -1,5 +1,7 @@
 #include "core/console/console.h"
 
+#include <fmt/core.h>
+
 #include "core/log/command_body.h"
 
 namespace emberline {
@@ -15,38 +17,167 @@ bool raise(Receipt& receipt, ReceiptState heard) {
     return true;
 }
 
-bool is_entry_of(const Submission& submission, const Entry& entry) {
-    return submission.payload == entry.payload && submission.targets == entry.targets &&
-           submission.if_quiet_since == entry.if_quiet_since;
+bool is_same_command(const Submission& first, const Submission& retry) {
+    return entry_of(first) == entry_of(retry) && first.urgent == retry.urgent;
+}
+
+bool is_entry_of(const BookedCommand& command, const Entry& entry) {
+    return command.submission.payload == entry.payload && remaining_targets(command) == entry.targets &&
+           command.submission.if_quiet_since == entry.if_quiet_since &&
+           entry.retry_tag.value_or(command.tag) == command.tag;
+}
+
+// Another try of the command may have been overtaken for other targets than this one was.
+void take_targets_from(const Entry& entry, CommandUpdate& progress) {
+    for (Receipt& receipt : progress.receipts) {
+        const bool is_named = std::ranges::count(entry.targets, receipt.target) > 0;
+        receipt.state = is_named ? ReceiptState::unknown : ReceiptState::cancelled;
+    }
+    if (entry.targets.size() == progress.receipts.size()) {
+        progress.cancelled_by.reset();
+    }
 }
 
 }  // namespace
 
-Console::Console(const Records& records, WriteQueue& writes, const ReceiptBoard& receipts, Seed seed)
-    : receipts_(receipts), book_(records, writes, seed), queue_(book_, records, writes) {}
+Console::Console(const Recovered& recovered, const LogState& log, WriteQueue& writes,
+                 const ReceiptBoard& receipts, Seed seed)
+    : log_(log),
+      receipts_(receipts),
+      book_(recovered.records, writes, seed),
+      queue_(book_, {recovered.records, recovered.damaged || book_.has_lost_records(), log, writes}, writes),
+      retries_(recovered.records, writes) {}
 
-void Console::on_own_entry(LogIndex index, const StoredEntry& entry) {
-    for (BookedCommand* command : book_.find_stamped(entry.stamp)) {
-        CommandUpdate& progress = command->progress;
-        const bool is_news = !progress.index || (entry.verdict && !progress.verdict);
-        if (!is_news || !is_entry_of(command->submission, open_entry(index, entry))) {
-            continue;
+SubmitResult Console::submit(Instant now, Submission submission, std::optional<SubmitResult> obstacle) {
+    std::vector<NodeId>& targets = submission.targets;
+    std::ranges::sort(targets);
+    targets.erase(std::unique(targets.begin(), targets.end()), targets.end());
+    if (std::optional<std::string> fault = submission_fault(submission)) {
+        return refused(Refusal::invalid, std::move(*fault));
+    }
+    queue_.expire(now);
+    std::optional<SubmitResult> answer = answer_retry(now, submission);
+    answer = answer ? answer : std::move(obstacle);
+    answer = answer ? answer : queue_.check_room(submission.urgent);
+    answer = answer ? answer : check_condition(submission);
+    if (answer) {
+        return std::move(*answer);
+    }
+    BookedCommand& command = book_.add(now, std::move(submission));
+    queue_.add(command);
+    return {.command = told_progress(command)};
+}
+
+std::optional<SubmitResult> Console::answer_retry(Instant now, const Submission& submission) {
+    retries_.retire(book_.next_sequence());
+    if (submission.retry_key.empty()) {
+        return std::nullopt;
+    }
+    if (const BookedCommand* first = book_.find_retry(submission.retry_key)) {
+        if (!is_same_command(first->submission, submission)) {
+            return refused(
+                Refusal::key_reused,
+                fmt::format("this retry key belongs to command {}, which differs", first->progress.ticket));
         }
-        progress.index = index;
-        progress.verdict = entry.verdict;
-        for (Receipt& receipt : progress.receipts) {
-            if (const std::optional<ReceiptSheet> sheet = receipts_.sheet_of(receipt.target)) {
-                raise(receipt, receipt_for(*sheet, index));
-            }
-            for (const auto& [target, sheet] : recent_) {
-                raise(receipt, target == receipt.target ? receipt_for(sheet, index) : ReceiptState::unknown);
-            }
+        return SubmitResult{.command = told_progress(*first), .repeated = true};
+    }
+    const RetryIndex::Logged* logged = retries_.find(retry_tag_of(submission, 0), submission.payload);
+    if (logged == nullptr) {
+        return std::nullopt;
+    }
+    BookedCommand& command = book_.add(now, submission);
+    note_entry(command, open_entry(logged->index, logged->entry), logged->entry.verdict);
+    return SubmitResult{.command = told_progress(command), .repeated = true};
+}
+
+// Entries between the log's end and such an index would escape the condition.
+std::optional<SubmitResult> Console::check_condition(const Submission& submission) const {
+    if (submission.if_quiet_since.value_or(0) <= log_.tip.index) {
+        return std::nullopt;
+    }
+    return refused(
+        Refusal::past_log,
+        fmt::format("the condition's index, {}, is past the end of this console's log, at index {}",
+                    submission.if_quiet_since.value(), log_.tip.index));
+}
+
+CommandReport Console::report_of(const BookedCommand& command) const {
+    return {command.submission, told_progress(command),
+            command.told == CommandState::queued && queue_.awaits_search(command)};
+}
+
+std::optional<CommandReport> Console::report(Ticket ticket) const {
+    const BookedCommand* command = book_.find(ticket);
+    return command != nullptr ? std::optional{report_of(*command)} : std::nullopt;
+}
+
+std::vector<CommandReport> Console::newest(std::size_t count_max) const {
+    std::vector<CommandReport> reports;
+    const auto& commands = book_.by_sequence();
+    for (auto newer = commands.rbegin(); newer != commands.rend() && reports.size() < count_max; ++newer) {
+        reports.push_back(report_of(newer->second));
+    }
+    return reports;
+}
+
+void Console::on_own_entry(LogIndex index, const StoredEntry& stored) {
+    const Entry entry = open_entry(index, stored);
+    if (BookedCommand* command = command_of(entry)) {
+        note_entry(*command, entry, stored.verdict);
+    } else if (entry.retry_tag) {
+        retries_.add({index, stored, *entry.retry_tag}, book_.next_sequence());
+    }
+}
+
+BookedCommand* Console::command_of(const Entry& entry) const {
+    const std::vector<BookedCommand*> stamped = book_.find_stamped(entry.stamp);
+    for (BookedCommand* command : stamped) {
+        if (command->progress.index == entry.index) {
+            return command;
         }
-        if (progress.state == CommandState::in_doubt) {
-            book_.set_state(*command, CommandState::accepted);
-        } else {
-            book_.save(*command);
+    }
+    for (BookedCommand* command : stamped) {
+        if (!command->progress.index && is_entry_of(*command, entry)) {
+            return command;
         }
+    }
+    if (!entry.retry_tag) {
+        return nullptr;
+    }
+    for (BookedCommand* command : book_.find_tagged(*entry.retry_tag)) {
+        if (!command->progress.index && command->progress.state != CommandState::accepted &&
+            command->submission.payload == entry.payload) {
+            return command;
+        }
+    }
+    return nullptr;
+}
+
+void Console::note_entry(BookedCommand& command, const Entry& entry, std::optional<Verdict> verdict) {
+    CommandUpdate& progress = command.progress;
+    if (progress.index && (!verdict || progress.verdict)) {
+        return;
+    }
+    if (!progress.index) {
+        take_targets_from(entry, progress);
+    }
+    progress.index = entry.index;
+    progress.verdict = verdict;
+    for (Receipt& receipt : progress.receipts) {
+        if (const std::optional<ReceiptSheet> sheet = receipts_.sheet_of(receipt.target)) {
+            raise(receipt, receipt_for(*sheet, entry.index));
+        }
+        for (const auto& [target, sheet] : recent_) {
+            raise(receipt,
+                  target == receipt.target ? receipt_for(sheet, entry.index) : ReceiptState::unknown);
+        }
+    }
+    // Ordering tells the queue of its own stamps.
+    const bool is_own_stamp = progress.state == CommandState::pending && progress.stamp == entry.stamp;
+    if (is_own_stamp || progress.state == CommandState::accepted) {
+        book_.save(command);
+    } else {
+        queue_.accept_as_logged(command, entry.stamp);
     }
 }
 

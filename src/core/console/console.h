@@ -4,14 +4,20 @@
 
 #include "core/console/command_queue.h"
 #include "core/console/receipt_board.h"
-#include "core/log/stored_entry.h"
+#include "core/console/retry_index.h"
 
 namespace emberline {
 
 // A console's commands from submission to receipt: the queue, and what the log and targets later say.
 class Console {
 public:
-    Console(const Records& records, WriteQueue& writes, const ReceiptBoard& receipts, Seed seed);
+    Console(const Recovered& recovered, const LogState& log, WriteQueue& writes, const ReceiptBoard& receipts,
+            Seed seed);
+
+    // A retry is answered even when `obstacle` refuses new commands.
+    SubmitResult submit(Instant now, Submission submission, std::optional<SubmitResult> obstacle = {});
+    [[nodiscard]] std::optional<CommandReport> report(Ticket ticket) const;
+    [[nodiscard]] std::vector<CommandReport> newest(std::size_t count_max) const;
 
     [[nodiscard]] CommandQueue& queue() { return queue_; }
     [[nodiscard]] const CommandQueue& queue() const { return queue_; }
@@ -19,7 +25,7 @@ public:
     [[nodiscard]] const CommandBook& book() const { return book_; }
 
     // An entry under this console's id.
-    void on_own_entry(LogIndex index, const StoredEntry& entry);
+    void on_own_entry(LogIndex index, const StoredEntry& stored);
     void on_receipts(NodeId target, const ReceiptSheet& sheet);
     // Those that may still change, oldest first.
     [[nodiscard]] ReceiptRequest open_receipts();
@@ -27,11 +33,19 @@ public:
 private:
     static constexpr std::size_t recent_sheets_max = 256;
 
+    [[nodiscard]] std::optional<SubmitResult> answer_retry(Instant now, const Submission& submission);
+    [[nodiscard]] std::optional<SubmitResult> check_condition(const Submission& submission) const;
+    [[nodiscard]] BookedCommand* command_of(const Entry& entry) const;
+    void note_entry(BookedCommand& command, const Entry& entry, std::optional<Verdict> verdict);
+    [[nodiscard]] CommandReport report_of(const BookedCommand& command) const;
+
+    const LogState& log_;
     const ReceiptBoard& receipts_;
     // A target may deliver an entry, and answer, before this console has it.
     boost::circular_buffer<std::pair<NodeId, ReceiptSheet>> recent_{recent_sheets_max};
     CommandBook book_;
     CommandQueue queue_;
+    RetryIndex retries_;
 };
 
 }  // namespace emberline

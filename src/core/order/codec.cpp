@@ -50,6 +50,14 @@ void read(BitReader& in, BootId& boot) {
     boot = BootId{in.bits(boot_bits)};
 }
 
+void write(BitWriter& out, const CommandId& id) {
+    write_command_id(out, id, stamp_order);
+}
+
+void read(BitReader& in, CommandId& id) {
+    id = read_command_id(in, stamp_order);
+}
+
 void write(BitWriter& out, const Tally& tally) {
     write_all(out, tally.through, tally.messages);
 }

@@ -1,6 +1,7 @@
 // The bytes of ordering's records, on disk and in notices. Each type has a write() and a read().
 #pragma once
 
+#include "core/order/command_id.h"
 #include "core/order/message.h"
 #include "core/order/view.h"
 
@@ -17,6 +18,7 @@ void write(BitWriter& out, Stamp stamp);
 void write(BitWriter& out, ViewNumber number);
 void write(BitWriter& out, NodeId node);
 void write(BitWriter& out, BootId boot);
+void write(BitWriter& out, const CommandId& id);
 void write(BitWriter& out, const Tally& tally);
 void write(BitWriter& out, const Message& message);
 void write(BitWriter& out, const Member& member);
@@ -32,6 +34,7 @@ void read(BitReader& in, Stamp& stamp);
 void read(BitReader& in, ViewNumber& number);
 void read(BitReader& in, NodeId& node);
 void read(BitReader& in, BootId& boot);
+void read(BitReader& in, CommandId& id);
 void read(BitReader& in, Tally& tally);
 void read(BitReader& in, Message& message);
 void read(BitReader& in, Member& member);

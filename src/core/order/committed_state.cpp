@@ -77,11 +77,11 @@ void read(BitReader& in, CommitPoint& commit_point) {
 }
 
 void write(BitWriter& out, const LastCommand& last) {
-    write_all(out, last.console, last.id.boot, last.id.admitted, last.id.stamp);
+    write_all(out, last.console, last.id);
 }
 
 void read(BitReader& in, LastCommand& last) {
-    read_all(in, last.console, last.id.boot, last.id.admitted, last.id.stamp);
+    read_all(in, last.console, last.id);
 }
 
 void write(BitWriter& out, const Checkpoint& checkpoint) {

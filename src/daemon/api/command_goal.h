@@ -17,14 +17,24 @@ enum class Goal : std::uint8_t {
 };
 inline constexpr std::array<std::string_view, 4> goal_names{"queued", "accepted", "delivered", "confirmed"};
 
-enum class GoalReach : std::uint8_t { not_yet, reached, expired, cancelled, in_doubt, overridden, failed };
-inline constexpr std::array<std::string_view, 7> reach_names{
-    "timed_out", "reached", "expired", "cancelled", "in_doubt", "overridden", "failed"};
+enum class GoalReach : std::uint8_t {
+    not_yet,
+    reached,
+    expired,
+    cancelled,
+    in_doubt,
+    unsent,
+    overridden,
+    failed,
+    overtaken
+};
+inline constexpr std::array<std::string_view, 9> reach_names{"timed_out",  "reached",  "expired",
+                                                             "cancelled",  "in_doubt", "unsent",
+                                                             "overridden", "failed",   "overtaken"};
 
 // `delivered` is the end of this console's saved log.
 [[nodiscard]] GoalReach reach_of(const CommandReport& report, Goal goal, LogIndex delivered);
-// Never true without a receipt.
 // For an operator.
-[[nodiscard]] std::string describe(const CommandUpdate& progress);
+[[nodiscard]] std::string describe(const CommandReport& report);
 
 }  // namespace emberline

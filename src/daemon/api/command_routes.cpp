@@ -13,6 +13,8 @@ namespace emberline {
 namespace {
 
 constexpr std::uint64_t listed_default = 100;
+// A client may have read its condition's index at a node that is a crossing or two ahead of this one.
+constexpr std::chrono::seconds condition_patience{5};
 // A follower further behind has missed commands that the console has forgotten, and is cut off.
 constexpr std::size_t changes_max = queue_commands_max + queue_urgent_room + history_commands_max;
 
@@ -21,7 +23,9 @@ Submission read_submission(const QueryOptions& options, const std::string& body)
                           .retry_key = options.text("retry_key").value_or(""),
                           .urgent = options.flag("urgent"),
                           .targets = options.nodes("targets"),
-                          .if_quiet_since = options.whole_number("if_quiet_since", 0)};
+                          .if_quiet_since = options.whole_number("if_quiet_since", 0),
+                          .expiry_travels = options.text("expiry_s").has_value(),
+                          .first_try = options.flag("first_try")};
     if (options.text("retry_key") == "") {
         throw InputError("the retry key is empty, and would protect nothing; give one, or leave it out");
     }
@@ -36,6 +40,7 @@ Submission read_submission(const QueryOptions& options, const std::string& body)
 HttpStatus status_of(Refusal refusal) {
     switch (refusal) {
         case Refusal::invalid:
+        case Refusal::past_log:
             return HttpStatus::bad_request;
         case Refusal::queue_full:
             return HttpStatus::too_many;
@@ -78,7 +83,8 @@ CommandRoutes::Waiter CommandRoutes::read_wait(const QueryOptions& options, cons
 
 void CommandRoutes::submit(const HttpRequest& request, const ExchangePointer& exchange) {
     const QueryOptions options{
-        request, {"retry_key", "expiry_s", "urgent", "targets", "if_quiet_since", "wait", "timeout_s"}};
+        request,
+        {"retry_key", "first_try", "expiry_s", "urgent", "targets", "if_quiet_since", "wait", "timeout_s"}};
     Submission submission = read_submission(options, request.body);
     Waiter wanted = read_wait(options, exchange);
     if (wanted.goal == Goal::confirmed && submission.targets.empty()) {
@@ -89,15 +95,49 @@ void CommandRoutes::submit(const HttpRequest& request, const ExchangePointer& ex
     if (!waiter) {
         return;
     }
-    host_.soon([this, waiter, submission = std::move(submission)](Node&, Instant now) mutable {
-        const SubmitResult result = host_.submit(now, std::move(submission));
-        if (result.refusal) {
-            waiter->exchange->reply(error_response(status_of(*result.refusal),
-                                                   name_of(*result.refusal, refusal_names), result.reason));
-        } else {
-            start_waiting(waiter, result.command.ticket);
+    waiter->submission = std::move(submission);
+    host_.soon([this, waiter](Node& node, Instant now) {
+        if (!offer(waiter, node, now, false)) {
+            const Duration wait = std::min<Duration>(waiter->patience, condition_patience);
+            waiter->exchange->after(std::chrono::ceil<std::chrono::milliseconds>(wait),
+                                    [this, waiter] { offer_soon(waiter, true); });
         }
     });
+}
+
+void CommandRoutes::offer_soon(const std::shared_ptr<Waiter>& waiter, bool out_of_time) {
+    host_.soon(
+        [this, waiter, out_of_time](Node& node, Instant now) { offer(waiter, node, now, out_of_time); });
+}
+
+// False if the submission waits for this console's log to reach its condition's index.
+bool CommandRoutes::offer(const std::shared_ptr<Waiter>& waiter, Node& node, Instant now, bool out_of_time) {
+    if (!waiter->submission) {
+        return true;
+    }
+    node.keep_commands(awaited_tickets());
+    const SubmitResult result = host_.submit(now, *waiter->submission);
+    if (result.refusal == Refusal::past_log && !out_of_time) {
+        return false;
+    }
+    waiter->submission.reset();
+    if (result.refusal) {
+        waiter->exchange->reply(error_response(status_of(*result.refusal),
+                                               name_of(*result.refusal, refusal_names), result.reason));
+    } else {
+        start_waiting(waiter, result.command.ticket);
+    }
+    return true;
+}
+
+std::vector<Ticket> CommandRoutes::awaited_tickets() const {
+    std::vector<Ticket> tickets;
+    for (const auto& waiter : waiters_) {
+        if (waiter->ticket) {
+            tickets.push_back(*waiter->ticket);
+        }
+    }
+    return tickets;
 }
 
 void CommandRoutes::show(const HttpRequest& request, Ticket ticket, const ExchangePointer& exchange) {
@@ -134,7 +174,7 @@ bool CommandRoutes::answer(const Waiter& waiter, bool out_of_time) {
     Document document = command_document(host_.config().id, *report);
     if (reach != GoalReach::reached) {
         document["error"] = name_of(reach, reach_names);
-        document["message"] = describe(report->progress);
+        document["message"] = document["summary"];
     }
     waiter.exchange->reply({.status = status_of(reach), .body = to_line(document)});
     return true;
@@ -174,6 +214,8 @@ void CommandRoutes::on_log_changed() {
     for (const auto& waiter : waiters_) {
         if (waiter->ticket && waiter->goal == Goal::delivered) {
             answer(*waiter, false);
+        } else if (waiter->submission && waiter->submission->if_quiet_since <= host_.delivered()) {
+            offer_soon(waiter, false);
         }
     }
 }

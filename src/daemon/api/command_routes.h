@@ -27,6 +27,7 @@ private:
         ExchangePointer exchange;
         Goal goal = Goal::accepted;
         Duration patience{};
+        std::optional<Submission> submission;  // until the console has taken or refused it
         std::optional<Ticket> ticket;
     };
     // It gets each changed command's newest state, so a slow one misses steps and never an outcome.
@@ -39,6 +40,9 @@ private:
     };
 
     [[nodiscard]] static Waiter read_wait(const QueryOptions& options, const ExchangePointer& exchange);
+    void offer_soon(const std::shared_ptr<Waiter>& waiter, bool out_of_time);
+    bool offer(const std::shared_ptr<Waiter>& waiter, Node& node, Instant now, bool out_of_time);
+    [[nodiscard]] std::vector<Ticket> awaited_tickets() const;
     void start_waiting(const std::shared_ptr<Waiter>& waiter, Ticket ticket);
     bool answer(const Waiter& waiter, bool out_of_time);
     static void note_change(Follower& follower, Ticket ticket);

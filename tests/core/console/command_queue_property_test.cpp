@@ -54,7 +54,7 @@ public:
             const auto times = std::ranges::count(log_, sent.number);
             RC_ASSERT(times <= 1);
             RC_ASSERT(sent.told != accepted || times == 1);
-            RC_ASSERT((sent.told != expired && sent.told != cancelled) || times == 0);
+            RC_ASSERT((sent.told != expired && sent.told != cancelled && sent.told != unsent) || times == 0);
             RC_ASSERT(rollbacks_ || sent.told == saving || (is_settled(sent.told) && sent.told != in_doubt));
             if (times == 1 && !rollbacks_) {
                 check_nothing_older_follows(sent);

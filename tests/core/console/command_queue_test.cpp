@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "core/log/command_body.h"
 #include "core/support/console_rig.h"
 
 namespace emberline {
@@ -105,8 +106,8 @@ TEST(CommandQueue, ARestartAcceptsWhatReachedTheLogAndSendsTheRestAgain) {
     console.admit(last);
     EXPECT_EQ(console.state(logged), accepted);
     EXPECT_EQ(console.state(voided), queued);
-    EXPECT_EQ(console.state(of_unknown_age), expired);
-    EXPECT_EQ(console.stamp().value().body, bytes_of("b"));
+    EXPECT_EQ(console.state(of_unknown_age), unsent);
+    EXPECT_EQ(open_entry(1, console.stamp_entry()).payload, bytes_of("b"));
     EXPECT_EQ(console.stamp().value().body, bytes_of("c"));
 }
 
@@ -146,6 +147,73 @@ TEST(CommandQueue, AnUrgentCommandGoesFirstAndCancelsOlderOnesForItsTarget) {
     EXPECT_EQ(console.state(later), queued);
 }
 
+TEST(CommandQueue, AnUrgentCommandTakesOnlyItsOwnTargetsFromAnOlderOne) {
+    ConsoleRig console;
+    const Ticket open = console.submit(lasting("open", {gate, siren}));
+    const SubmitResult close = console.offer(urgent("close", {gate}));
+    EXPECT_THAT(close.command.overtook, testing::ElementsAre(open));
+    console.admit();
+    console.stamp();
+    EXPECT_THAT(open_entry(1, console.stamp_entry()).targets, testing::ElementsAre(siren));
+    console.boot();
+    EXPECT_EQ(console.progress(open).receipts,
+              (std::vector<Receipt>{{gate, ReceiptState::cancelled}, {siren, ReceiptState::unknown}}));
+    EXPECT_EQ(console.progress(open).cancelled_by, close.command.ticket);
+    EXPECT_THAT(console.progress(close.command.ticket).overtook, testing::ElementsAre(open));
+}
+
+TEST(CommandQueue, AnUrgentCommandCancelsAConditionalOneWhole) {
+    ConsoleRig console;
+    const Ticket open = console.submit({.payload = {1}, .targets = {gate, siren}, .if_quiet_since = 0});
+    console.submit(urgent("close", {gate}));
+    EXPECT_EQ(console.state(open), cancelled);
+}
+
+TEST(CommandQueue, AnUrgentCommandCancelsMoreThanItNames) {
+    ConsoleRig console;
+    Ticket last = 0;
+    for (std::size_t count = 0; count <= overtaken_named_max; ++count) {
+        last = console.submit(lasting("open", {gate}));
+    }
+    const Ticket close = console.submit(urgent("close", {gate}));
+    console.boot();
+    EXPECT_EQ(console.progress(close).overtook.size(), overtaken_named_max);
+    EXPECT_EQ(console.progress(last).cancelled_by, close);
+}
+
+TEST(CommandQueue, RefusesAConditionPastTheEndOfItsLog) {
+    ConsoleRig console;
+    console.log.tip.index = 53;
+    EXPECT_EQ(console.offer({.payload = {1}, .targets = {gate}, .if_quiet_since = 54}).refusal,
+              Refusal::past_log);
+    EXPECT_EQ(console.offer({.payload = {1}, .targets = {gate}, .if_quiet_since = 53}).refusal, std::nullopt);
+}
+
+TEST(CommandQueue, OnlyAChosenExpiryTravelsAndAsTheTimeThatIsLeft) {
+    ConsoleRig console;
+    console.submit({.payload = {1}, .expiry = 1000s});
+    console.submit({.payload = {2}, .expiry = 1000s, .expiry_travels = true});
+    console.now += 899500ms;
+    console.admit();
+    EXPECT_EQ(open_entry(1, console.stamp_entry()).expires_after_s, std::nullopt);
+    EXPECT_EQ(open_entry(2, console.stamp_entry()).expires_after_s, 100U);
+}
+
+TEST(CommandQueue, NeverForgetsACommandThatAClientWaitsFor) {
+    ConsoleRig console;
+    console.admit();
+    std::vector<Ticket> tickets;
+    for (std::size_t count = 0; count < history_commands_max + 100; ++count) {
+        tickets.push_back(console.submit(lasting("routine")));
+        console.console->book().keep({tickets.front()});
+        console.stamp();
+        console.queue().on_accepted(console.now, console.source.stamp);
+    }
+    EXPECT_EQ(console.state(tickets[0]), accepted);
+    EXPECT_EQ(console.console->book().find(tickets[1]), nullptr);
+    EXPECT_EQ(console.state(tickets[100]), accepted);
+}
+
 TEST(CommandQueue, AVoidCommandNeverFollowsTheUrgentOneThatCameAfterIt) {
     ConsoleRig console;
     console.admit();
@@ -167,7 +235,7 @@ TEST(CommandQueue, AnOldDiskDoesNotSendACommandThatWasCancelledSince) {
     console.disk = old;
     console.boot();
     console.admit();
-    EXPECT_EQ(console.state(open), expired);
+    EXPECT_EQ(console.state(open), unsent);
     EXPECT_FALSE(console.queue().has_next());
 }
 
@@ -197,7 +265,7 @@ TEST(CommandQueue, ForgetsOnlyTheOldestOutcomes) {
     EXPECT_LE(console.disk.records.size(), history_commands_max + 2);
     EXPECT_EQ(console.console->book().find(tickets.front()), nullptr);
     EXPECT_EQ(console.state(tickets[100]), accepted);
-    EXPECT_EQ(console.console->book().newest(1).at(0).progress.ticket, tickets.back());
+    EXPECT_EQ(console.console->newest(1).at(0).progress.ticket, tickets.back());
 }
 
 TEST(CommandQueue, ADamagedRecordSpoilsNoOtherAndIsReported) {

@@ -10,14 +10,20 @@ namespace emberline {
 // A console and its disk, with the test in the place of ordering.
 class ConsoleRig {
 public:
-    ConsoleRig() { boot(); }
+    // Rigs that stand for copies of one console need different numbers.
+    explicit ConsoleRig(std::uint64_t machine = 0) : boots(machine << 32U) { boot(); }
 
     // Whatever was not synced is lost.
-    void boot() {
+    void boot(bool damaged = false) {
         console.reset();
         writes = std::make_unique<WriteQueue>();
         source.boot = BootId{++boots};
-        console = std::make_unique<Console>(disk.records, *writes, board, Seed{boots});
+        if (damaged) {
+            disk.entries.clear();  // a damaged node verifies its log again from the start
+        }
+        log.judged.index = log.tip.index = disk.entries.size();
+        console =
+            std::make_unique<Console>(Recovered{disk.records, damaged}, log, *writes, board, Seed{boots});
     }
 
     void sync() {
@@ -25,7 +31,7 @@ public:
         console->book().on_durable();
     }
 
-    SubmitResult offer(Submission submission) const { return queue().submit(now, std::move(submission)); }
+    SubmitResult offer(Submission submission) const { return console->submit(now, std::move(submission)); }
 
     Ticket submit(Submission submission) {
         const Ticket ticket = offer(std::move(submission)).command.ticket;
@@ -46,6 +52,21 @@ public:
         return draft;
     }
 
+    // The next entry joins this console's log.
+    void deliver(const StoredEntry& entry) {
+        const LogIndex index = ++log.judged.index;
+        log.tip.index = std::max(log.tip.index, index);
+        writes->put_entry(index, encode_stored(entry));
+        console->on_own_entry(index, entry);
+        queue().on_log_changed();
+    }
+
+    // Stamps the next command, and gives the entry that it would become.
+    StoredEntry stamp_entry() {
+        Draft draft = stamp().value();
+        return {.stamp = source.stamp, .kind = draft.kind, .body = std::move(draft.body)};
+    }
+
     [[nodiscard]] CommandQueue& queue() const { return console->queue(); }
     [[nodiscard]] CommandUpdate progress(Ticket ticket) const {
         return told_progress(*console->book().find(ticket));
@@ -60,6 +81,7 @@ public:
     std::uint64_t boots = 0;
     CommandId source;
     MemoryDisk disk;
+    LogState log;
     GossipStore gossip_store;
     ReceiptBoard board{gossip_store};
     std::unique_ptr<WriteQueue> writes;

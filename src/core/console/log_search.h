@@ -1,0 +1,35 @@
+#pragma once
+
+#include "core/disk/write_queue.h"
+#include "core/log/log_records.h"
+#include "core/order/command_id.h"
+
+namespace emberline {
+
+inline constexpr const char* last_id_key = "console/last-id";
+inline constexpr const char* hole_key = "console/hole";
+
+// Whether this console knows every entry that the log has under its id. After a wipe, a restore or a spell on
+// another machine it does not, and has a hole until its own log has reached the admission that showed it.
+class LogSearch {
+public:
+    LogSearch(const Records& records, bool damaged, const LogState& log, WriteQueue& writes);
+
+    void on_accepted(const CommandId& id);
+    // False if this disk did not know the log's last command of this console's.
+    bool on_admitted(std::optional<CommandId> last);
+    // True if that closed the hole.
+    bool on_log_changed();
+
+    [[nodiscard]] bool has_hole() const { return hole_end_.has_value(); }
+    // A console that started late has given up the entries that it lacked.
+    [[nodiscard]] bool has_seen_all() const { return !has_hole() && log_.base.index == 0; }
+
+private:
+    const LogState& log_;
+    WriteQueue& writes_;
+    std::optional<CommandId> last_;  // this console's last command known to be in the log
+    std::optional<LogIndex> hole_end_;
+};
+
+}  // namespace emberline

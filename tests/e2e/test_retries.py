@@ -1,0 +1,65 @@
+"""Retries and waiting requests, when a console loses its disk, is copied, or is very busy."""
+
+import copy
+import shutil
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+from live_mesh import eventually
+
+HISTORY = 4096
+
+
+def test_a_retry_at_a_wiped_console_is_neither_denied_nor_doubled(mesh, cli):
+    console, *others = mesh.nodes
+    console.send(b"open gate 7", retry_key="a")
+    console.send(b"open gate 8", retry_key="b")
+    for node in mesh.nodes:
+        node.kill()
+    shutil.rmtree(console.data)
+    console.start()
+    alone = console.submit(b"open gate 7", retry_key="a", expiry_s=0.5)
+    assert alone.refusal == (409, "in_doubt")
+    assert console.submit(b"new", retry_key="c", first_try="true", expiry_s=0.5).refusal == (410, "expired")
+
+    for node in others:
+        node.start()
+    assert cli("send", "open gate 8", "--retry-key", "b", "--expiry", "never", "--timeout", 180, "--data", console.data,
+               "--json")["index"] == 2
+    assert console.command(alone.json)["index"] == 1
+    console.send(b"last")
+    assert others[-1].texts(3) == ["open gate 7", "open gate 8", "last"]
+
+
+def test_a_copy_of_a_sleeping_console_neither_doubles_nor_denies_its_commands(stranded_console):
+    console, mesh = stranded_console, stranded_console.mesh
+    lasting = console.send(b"open gate 7", wait="queued")
+    expiring = console.send(b"open gate 8", expiry_s=3600, wait="queued")
+    console.process.send_signal(signal.SIGSTOP)
+    spare = copy.copy(console)
+    spare.data = mesh.folder / "spare"
+    shutil.copytree(console.data, spare.data)
+    for node in [spare, *mesh.relays]:
+        node.start()
+    assert spare.call("GET", f"/v1/commands/{expiring['ticket']}", wait="accepted").refusal == (409, "unsent")
+    assert mesh.relays[0].texts(1) == ["open gate 7"]
+    spare.kill()
+
+    console.process.send_signal(signal.SIGCONT)
+    eventually(lambda: all(console.command(each)["state"] == "accepted" for each in (lasting, expiring)))
+    console.send(b"last")
+    assert mesh.relays[0].texts(3) == ["open gate 7", "open gate 8", "last"]
+
+
+def test_a_waiting_request_keeps_its_command_however_many_others_settle(lone_console):
+    options = {"targets": lone_console.id, "retry_key": "gate", "wait": "confirmed"}
+    with ThreadPoolExecutor(9) as pool:
+        waiting = pool.submit(lone_console.submit, b"open", **options)
+        lone_console.log(1)
+        others = list(pool.map(lambda _: lone_console.submit(b"drone", expiry_s=1e-6).json, range(HISTORY + 100)))
+        eventually(lambda: lone_console.status()["pending"] == 0)
+        lone_console.send(b"one more")
+        assert lone_console.call("GET", f"/v1/commands/{others[0]['ticket']}").refusal == (404, "unknown_ticket")
+        lone_console.call("POST", "/v1/log/1/done")
+        assert waiting.result().status == 200
+    assert lone_console.send(b"open", **options)["index"] == 1
