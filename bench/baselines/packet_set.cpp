@@ -17,7 +17,9 @@ constexpr std::size_t summary_bits_max = 1024;
 constexpr unsigned source_index_bits = 5;
 constexpr unsigned kind_bits = 2;
 constexpr unsigned stamp_step_order = 3;
-constexpr std::size_t fragments_max = fragment_count_max;
+// What a baseline's longer headers leave of a frame, with room for some watermarks.
+constexpr std::size_t packet_bytes = 210;
+constexpr std::size_t fragments_max = (message_bytes_max + packet_bytes - 1) / packet_bytes;
 
 void write_source_index_and_fragment(BitWriter& out, PacketId id) {
     out.bits(id.source_index, source_index_bits);
@@ -50,10 +52,10 @@ bool PacketSet::refresh(Instant now) {
     const std::vector<Message> released = order_.take_released();
     for (const Message& message : released) {
         const auto fragments =
-            static_cast<std::uint8_t>((message.body.size() + fragment_bytes - 1) / fragment_bytes);
+            static_cast<std::uint8_t>((message.body.size() + packet_bytes - 1) / packet_bytes);
         for (std::uint8_t fragment = 0; fragment < fragments; ++fragment) {
-            const ByteView rest = ByteView(message.body).subspan(fragment * fragment_bytes);
-            const ByteView bytes = rest.first(std::min(rest.size(), fragment_bytes));
+            const ByteView rest = ByteView(message.body).subspan(fragment * packet_bytes);
+            const ByteView bytes = rest.first(std::min(rest.size(), packet_bytes));
             add(now, {message.stamp, message.source_index, fragment},
                 {message.place, message.kind, fragments, Bytes(bytes.begin(), bytes.end()),
                  Trickle(trickle_)});
@@ -112,7 +114,7 @@ void PacketSet::write_packet(BitWriter& out, PacketId id, Stamp frame_time) cons
     out.number(packet.fragments - 1U);
     out.number(packet.place);
     out.bits(static_cast<std::uint64_t>(packet.kind), kind_bits);
-    out.number(fragment_bytes - packet.bytes.size());
+    out.number(packet_bytes - packet.bytes.size());
     out.raw(packet.bytes);
 }
 
@@ -121,7 +123,7 @@ bool PacketSet::hear_packet(Instant now, BitReader& in, Stamp frame_time) {
     const auto fragments = static_cast<std::uint8_t>(in.number_up_to(fragments_max - 1) + 1);
     const auto place = static_cast<std::uint16_t>(in.number_up_to(std::numeric_limits<std::uint16_t>::max()));
     const auto kind = static_cast<MessageKind>(in.bits(kind_bits));
-    const ByteView bytes = in.raw(fragment_bytes - in.number_up_to(fragment_bytes - 1));
+    const ByteView bytes = in.raw(packet_bytes - in.number_up_to(packet_bytes - 1));
     if (!in.ok() || id.fragment >= fragments) {
         in.fail();
         return false;

@@ -98,7 +98,7 @@ void Soak::play_until(TrueTime time) {
 
 void Soak::submit_one() {
     const auto console = static_cast<Station>(random_.below(consoles));
-    Bytes payload(fragment_bytes);
+    Bytes payload(200);
     std::ranges::generate(payload, [this] { return static_cast<std::uint8_t>(random_.next()); });
     if (console == steady_console) {
         timed_[digest_of(payload)] = simulation_.now();

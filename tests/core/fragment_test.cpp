@@ -27,9 +27,9 @@ TEST(Fragment, AMessageOfAnyLengthComesBackFromAnyOfItsFragments) {
         const std::vector<Fragment> fragments = split_message(message);
         ASSERT_EQ(fragments.size(), fragment_count(length));
 
-        Decoder decoder{fragment_symbol_bytes};
+        Decoder decoder{symbol_bytes_max};
         for (const Fragment& fragment : fragments) {
-            ASSERT_LE(fragment.symbol.size(), fragment_symbol_bytes) << length;
+            ASSERT_LE(fragment.symbol.size(), symbol_bytes_max) << length;
             solve(decoder, fragment);
         }
         for (const Fragment& fragment : fragments) {
@@ -38,9 +38,19 @@ TEST(Fragment, AMessageOfAnyLengthComesBackFromAnyOfItsFragments) {
     }
 }
 
+TEST(Fragment, ABodyOf225BytesIsOneFragmentAndALongerOneIsCutEvenly) {
+    const auto keyed = [](std::size_t length) {
+        return split_message({.kind = MessageKind::extended, .body = Bytes(length, 1)});
+    };
+    ASSERT_EQ(keyed(225).size(), 1);
+    EXPECT_EQ(keyed(225).front().symbol.size(), 226);
+    ASSERT_EQ(keyed(226).size(), 2);
+    EXPECT_EQ(keyed(226).front().symbol.size(), keyed(226).back().symbol.size());
+}
+
 TEST(Fragment, ZerosAtTheEndOfABodyAreNotTakenForPadding) {
     const Message message{.body = Bytes(7, 0)};
-    Decoder decoder{fragment_symbol_bytes};
+    Decoder decoder{symbol_bytes_max};
     solve(decoder, split_message(message).front());
     EXPECT_EQ(join_message(decoder, 0), message);
 }
@@ -50,7 +60,7 @@ TEST(Fragment, AMessageWaitsForWhicheverFragmentIsMissing) {
     const Message message = random_message(random, message_bytes_max);
     const std::vector<Fragment> fragments = split_message(message);
     for (const Fragment& late : fragments) {
-        Decoder decoder{fragment_symbol_bytes};
+        Decoder decoder{symbol_bytes_max};
         for (const Fragment& fragment : fragments) {
             if (fragment.column != late.column) {
                 solve(decoder, fragment);

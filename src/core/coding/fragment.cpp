@@ -1,68 +1,77 @@
 #include "core/coding/fragment.h"
 
-#include "core/base/bits.h"
+#include <algorithm>
 
 namespace emberline {
 
 namespace {
 
-constexpr unsigned stamp_bits = 7;
-constexpr unsigned kind_bits = 2;
-constexpr unsigned position_bits = 3;
-// The fragment ends with its last byte that is not zero. The head says how many zeros follow, or, with the
-// highest value, that a length comes first.
-constexpr unsigned zeros_bits = 3;
-constexpr unsigned has_length = (1U << zeros_bits) - 1;
-constexpr unsigned length_bits = 8;
-static_assert(generation_stamps == 1 << stamp_bits && fragment_count_max < 1 << position_bits);
+// The usual fragment is a whole message of the kind that a command with a retry key has. Its tail is one
+// byte: this flag, and the stamp's offset in its generation. Any other has the offset, and then a byte of
+// shape.
+constexpr unsigned usual_flag = 0x80;
+constexpr MessageKind usual_kind = MessageKind::extended;
+constexpr unsigned shape_flag = 0x40;
+constexpr unsigned last_flag = 0x20;
+constexpr unsigned kind_span = 4;
+constexpr unsigned position_span = last_flag / kind_span;
+static_assert(generation_stamps == usual_flag && fragment_count_max <= position_span);
 
 struct FragmentContent {
     Stamp offset = 0;  // in its generation
-    MessageKind kind{};
+    MessageKind kind = usual_kind;
     std::uint16_t position = 0;  // in its message
-    bool last = false;
+    bool last = true;
     ByteView bytes;
 };
 
-std::optional<FragmentContent> read_fragment(const Bytes* symbol) {
-    if (symbol == nullptr) {
+Bytes write_fragment(const FragmentContent& content) {
+    Bytes symbol{content.bytes.begin(), content.bytes.end()};
+    const bool is_usual = content.kind == usual_kind && content.position == 0 && content.last;
+    symbol.push_back(static_cast<unsigned>(content.offset) | (is_usual ? usual_flag : 0));
+    if (!is_usual) {
+        symbol.push_back(shape_flag | (content.last ? last_flag : 0) | content.position * kind_span |
+                         static_cast<unsigned>(content.kind));
+    }
+    return symbol;
+}
+
+std::optional<FragmentContent> read_fragment(const Bytes* solution) {
+    const ByteView symbol = solution != nullptr ? trimmed(*solution) : ByteView{};
+    const std::size_t tail_bytes = !symbol.empty() && symbol.back() >= usual_flag ? 1 : 2;
+    if (symbol.size() <= tail_bytes || symbol.size() > fragment_bytes + tail_bytes) {
         return std::nullopt;
     }
-    BitReader in{*symbol};
-    FragmentContent content{.offset = static_cast<Stamp>(in.bits(stamp_bits)),
-                            .kind = static_cast<MessageKind>(in.bits(kind_bits)),
-                            .position = static_cast<std::uint16_t>(in.bits(position_bits)),
-                            .last = in.flag()};
-    const auto zeros = in.bits(zeros_bits);
-    content.bytes =
-        in.raw(zeros == has_length ? in.bits(length_bits)
-                                   : trimmed_size(ByteView{*symbol}.subspan(fragment_head_bytes)) + zeros);
-    const bool sound = in.ok() && !content.bytes.empty();
-    return sound ? std::optional{content} : std::nullopt;
+    FragmentContent content{.offset = symbol[symbol.size() - tail_bytes] % generation_stamps,
+                            .bytes = symbol.first(symbol.size() - tail_bytes)};
+    if (const unsigned shape = symbol.back(); shape < usual_flag) {
+        content.kind = static_cast<MessageKind>(shape % kind_span);
+        content.position = shape / kind_span % position_span;
+        content.last = (shape & last_flag) != 0;
+    }
+    return content;
 }
 
 }  // namespace
+
+ByteView trimmed(ByteView symbol) {
+    const auto last =
+        std::find_if(symbol.rbegin(), symbol.rend(), [](std::uint8_t byte) { return byte != 0; });
+    return symbol.first(symbol.rend() - last);
+}
 
 std::vector<Fragment> split_message(const Message& message) {
     std::vector<Fragment> fragments;
     const Column first =
         FragmentName{generation_of(message.stamp), message.source_index, message.place}.column();
-    for (ByteView rest = message.body; !rest.empty();) {
-        const std::size_t left = fragment_count(message.body.size()) - fragments.size();
-        const ByteView bytes =
-            rest.first(long_fragment_bytes() > fragment_bytes ? (rest.size() + left - 1) / left
-                                                              : std::min(rest.size(), fragment_bytes));
+    ByteView rest = message.body;
+    // A mix is as long as its longest fragment, so a long body is cut evenly.
+    for (std::size_t left = fragment_count(rest.size()); left > 0; --left) {
+        const auto position = static_cast<std::uint16_t>(fragments.size());
+        const ByteView bytes = rest.first((rest.size() + left - 1) / left);
         rest = rest.subspan(bytes.size());
-        BitWriter out;
-        out.bits(message.stamp % generation_stamps, stamp_bits);
-        out.bits(static_cast<std::uint64_t>(message.kind), kind_bits);
-        out.bits(fragments.size(), position_bits);
-        out.flag(rest.empty());
-        const auto zeros = std::min<std::size_t>(has_length, bytes.size() - trimmed_size(bytes));
-        out.bits(zeros, zeros_bits);
-        out.bits(bytes.size(), zeros == has_length ? length_bits : 0);
-        out.raw(bytes);
-        fragments.push_back({first + fragments.size(), std::move(out).take()});
+        fragments.push_back({first + position, write_fragment({message.stamp % generation_stamps,
+                                                               message.kind, position, left == 1, bytes})});
     }
     return fragments;
 }

@@ -8,9 +8,8 @@ namespace emberline {
 
 using Generation = std::int64_t;
 
-inline constexpr std::size_t fragment_head_bytes = 2;
-inline constexpr std::size_t fragment_symbol_bytes = fragment_head_bytes + fragment_bytes;
-inline constexpr std::size_t long_symbol_bytes = fragment_head_bytes + long_fragment_bytes_max;
+inline constexpr std::size_t fragment_count_max = fragment_count(message_bytes_max);
+inline constexpr std::size_t symbol_bytes_max = fragment_bytes + 2;
 inline constexpr std::uint64_t places_max = generation_stamps * fragment_count_max;
 
 // A fragment's name. As a column, older generations sort first.
@@ -31,16 +30,12 @@ struct FragmentName {
     }
 };
 
-inline std::size_t trimmed_size(ByteView bytes) {
-    std::size_t size = bytes.size();
-    for (; size > 0 && bytes[size - 1] == 0; --size) {
-    }
-    return size;
-}
+// A symbol goes on air without the zeros at its end.
+[[nodiscard]] ByteView trimmed(ByteView symbol);
 
 struct Fragment {
     Column column = 0;
-    Bytes symbol;  // short if the body is: the zeros that would follow need no air
+    Bytes symbol;  // its bytes, and then a tail whose last byte is never zero, and so shows the length
 };
 
 [[nodiscard]] std::vector<Fragment> split_message(const Message& message);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "core/base/trial.h"
 #include "core/base/types.h"
 
 namespace emberline {
@@ -16,23 +15,14 @@ inline constexpr MessageKind message_kind_max = MessageKind::extended;
 // Stamps fall into generations, and bodies into fragments, so that a fragment has a short name that every
 // node agrees on: its generation, its source index and its place.
 inline constexpr Stamp generation_stamps = 128;
-inline constexpr std::size_t fragment_bytes = 200;
+inline constexpr std::size_t fragment_bytes = 225;
 
 constexpr std::int64_t generation_of(Stamp stamp) {
     return stamp / generation_stamps;
 }
 
-// A body up to this long is one fragment. A longer one is cut evenly, since a mix is as long as its longest
-// fragment.
-inline constexpr std::size_t long_fragment_bytes_max = 240;
-inline std::size_t long_fragment_bytes() {
-    return static_cast<std::size_t>(KNOB(PIECE, 225));
-}
-inline constexpr std::size_t fragment_count_max = (message_bytes_max + fragment_bytes - 1) / fragment_bytes;
-
-inline std::size_t fragment_count(std::size_t body_bytes) {
-    const std::size_t most = std::min<std::size_t>(long_fragment_bytes(), 220);
-    return body_bytes <= long_fragment_bytes() ? 1 : (body_bytes + most - 1) / most;
+constexpr std::size_t fragment_count(std::size_t body_bytes) {
+    return (body_bytes + fragment_bytes - 1) / fragment_bytes;
 }
 
 // Something stamped. Stamps rise within a source, and a source index's next source starts in a generation

@@ -8,6 +8,10 @@
 
 namespace emberline {
 
+// A reader refuses a vector that covers more. That is far past what a frame has room for, unless all are
+// solved.
+inline constexpr int vector_columns_max = 1024;
+
 using CodingVectorTerms = boost::container::small_vector<Term, 64>;
 
 // Never zero.
@@ -23,9 +27,5 @@ void write_coding_vector(BitWriter& out, const Origin& origin, std::span<const T
                          const CodingVectorHints& hints = {});
 [[nodiscard]] CodingVectorTerms read_coding_vector(BitReader& in, const Origin& origin,
                                                    const CodingVectorHints& hints = {});
-
-// A generation, relative to the frame's own.
-void write_generation(BitWriter& out, const Origin& origin, Generation generation);
-[[nodiscard]] Generation read_generation(BitReader& in, const Origin& origin);
 
 }  // namespace emberline

@@ -14,6 +14,7 @@ namespace {
 
 constexpr unsigned version_bits = 3;
 constexpr unsigned tiny_version = 7;
+static_assert(wire_format_version < tiny_version);
 constexpr unsigned node_hash_bits = 5;
 constexpr unsigned view_low_bits = 4;
 constexpr unsigned slot_bits = 40;  // three centuries
@@ -53,6 +54,11 @@ auto context_of(ByteView label, ViewNumber view) {
 }
 
 }  // namespace
+
+// Fibonacci hashing, since the ids of one field are often in a row.
+unsigned node_hash(NodeId node) {
+    return (static_cast<std::uint32_t>(node) * 0x9E3779B1U) >> (32 - node_hash_bits);
+}
 
 std::optional<Label> read_label(ByteView frame) {
     BitReader in{frame};

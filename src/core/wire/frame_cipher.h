@@ -19,13 +19,11 @@ struct Origin {
     ViewNumber view = 0;
 };
 
-// A short label holds only the node and the view's low bits.
-// A tiny one, for data frames, is one byte: a version that none has, and a hash of the node.
+// A brief label holds only the node and the view's low bits. A tiny one, for data frames, is one byte: a
+// version that no format has, and a hash of the node.
 enum class LabelForm : std::uint8_t { brief, full, tiny };
 
-[[nodiscard]] inline unsigned node_hash(NodeId node) {
-    return (static_cast<std::uint32_t>(node) * 0x9E3779B1U) >> 27U;
-}
+[[nodiscard]] unsigned node_hash(NodeId node);
 
 struct Label {
     unsigned version = 0;

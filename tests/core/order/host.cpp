@@ -157,12 +157,15 @@ void Host::hear_live(const Packet& packet, const Uptake& uptake) {
         }
     }
     for (std::size_t voter_index = 0; voter_index < packet.watermarks.held.size(); ++voter_index) {
-        if (voter_index != uptake.lost_voter_index && random_.chance(uptake.watermarks)) {
+        if (uptake.votes && voter_index != uptake.lost_voter_index && random_.chance(uptake.watermarks)) {
             order_.hear_held(static_cast<VoterIndex>(voter_index), packet.watermarks.held[voter_index]);
         }
     }
     if (random_.chance(uptake.watermarks / 2)) {
         order_.hear_tally(packet.watermarks.holding);
+        if (uptake.commit_points) {
+            order_.hear_commit_point(packet.watermarks.commit_point);
+        }
     }
 }
 

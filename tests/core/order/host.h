@@ -45,6 +45,8 @@ struct Uptake {
     double entries = 1;
     std::optional<SourceIndex> lost_source_index;  // none of its messages arrive
     std::optional<VoterIndex> lost_voter_index;    // none of its watermarks do
+    bool votes = true;
+    bool commit_points = true;
 };
 
 // One boot of one node: a real Order, with the least log, queue and transport that it needs.

@@ -34,6 +34,7 @@ std::size_t Mesh::add_twin(std::size_t node, Disk disk) {
 void Mesh::work(std::size_t node) {
     Unit& unit = units_[node];
     for (int pass = 0; pass < 2 && unit.host; ++pass) {
+        unit.host->order().set_clock_step(unit.clock_step);
         unit.host->work(now_, mesh_time() + unit.clock_lead);
         unit.host->finish_write(now_);
     }

@@ -23,6 +23,7 @@ struct Unit {
     int side = 0;                // of a partition
     bool deaf = false;
     Stamp clock_lead = 0;  // over mesh time
+    Stamp clock_step = 1;
     Uptake uptake;
 };
 

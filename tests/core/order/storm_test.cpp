@@ -158,6 +158,7 @@ private:
         // Mesh time is only a hint: here it is sometimes absent, and sometimes ahead.
         const Stamp mesh_time =
             random_.chance(0.3) ? 0 : mesh_.mesh_time() + static_cast<Stamp>(random_.below(3));
+        host.order().set_clock_step(node % 2 == 0 ? 8 : 1);
         host.work(mesh_.now(), mesh_time);
         if (random_.chance(0.75)) {
             host.finish_write(mesh_.now());

@@ -14,8 +14,7 @@ public:
     [[nodiscard]] float news_value(Stamp newest_message) const {
         return lead_.value(order_.watermarks(), newest_message);
     }
-    // `base` must not be past the commit point. Without one, counts are whole.
-    [[nodiscard]] WatermarkList choose(const Origin& origin, const Report& report, std::optional<Stamp> base,
+    [[nodiscard]] WatermarkList choose(const Origin& origin, const Report& report, CountBase base,
                                        std::size_t room_bits);
     void reset();
 
@@ -24,6 +23,8 @@ private:
         Stamp stamp = 0;
         Slot slot = 0;
     };
+
+    [[nodiscard]] WatermarkList all_known(const Report& report, CountBase kind) const;
 
     OrderFeed& order_;
     std::array<Sent, consoles_max> sources_{};

@@ -27,7 +27,8 @@ struct BeliefsTest : testing::Test {
     NeighbourIndex add_neighbour(SlotSet other_slots = 0b100) {
         Hello hello{.links = {strong_link(self, own_schedule)}};
         for (int other = 0; other < 3 && other_slots != 0; ++other) {
-            hello.links.push_back(strong_link(static_cast<NodeId>(100 + other), {true, other_slots}));
+            hello.links.push_back(
+                strong_link(static_cast<NodeId>(100 + 3 * neighbours.count() + other), {true, other_slots}));
         }
         return hear_hello_from(neighbours, static_cast<NodeId>(2 + neighbours.count()), hello);
     }
@@ -74,7 +75,8 @@ TEST_F(BeliefsTest, SendingUsesUpALackUntilAReportRenewsIt) {
     report(neighbour, newer, width - 1);
     const float first = offer().value;
     EXPECT_GT(first, 0.5F);
-    beliefs.expect_mine_heard(neighbours, {newer, newer}, buffer, std::nullopt);
+    beliefs.expect_mine_heard(neighbours, std::array{Term{FragmentName{newer}.column(), 1}}, buffer, 0,
+                              heavy);
     EXPECT_LT(offer().value, first / 2);
     report(neighbour, newer, width - 1);
     EXPECT_EQ(offer().value, first);

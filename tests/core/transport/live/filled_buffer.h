@@ -5,7 +5,7 @@
 namespace emberline {
 
 inline Message message_of(Generation generation, SourceIndex source_index, int place,
-                          std::size_t bytes = fragment_bytes) {
+                          std::size_t bytes = 200) {
     return {.source_index = source_index,
             .stamp = generation * generation_stamps + place,
             .place = static_cast<std::uint16_t>(place),

@@ -18,7 +18,7 @@ struct Sharer {
                      .voter_indexes = std::vector(voters_max, NodeId{3})};
         node.known = {std::vector(consoles_max, Watermark{base, 40}), std::vector(voters_max, base), base,
                       report.commit_point, report.commit_point};
-        node.counts = {{base, 40}};
+        node.counts = {{base - generation_stamps / 2, 38}, {base, 40}};
     }
 
     Report report{.commit_point = {base, 40 * consoles_max}};
@@ -27,12 +27,12 @@ struct Sharer {
 };
 
 TEST(WatermarkSharing, ACountArrivesExactlyWithOrWithoutABase) {
-    for (const std::optional<Stamp> from : {std::optional{base}, std::optional<Stamp>{}}) {
+    for (const CountBase from : {CountBase::commit_point, CountBase::earlier, CountBase::none}) {
         Sharer sender;
         Sharer hearer;
         sender.node.known.sources[5] = {990, 43};
         sender.node.known.held[2] = 950;
-        hearer.sharing.hear(Report{}, sender.sharing.choose(origin, sender.report, from, ample_bits));
+        hearer.sharing.hear(sender.report, sender.sharing.choose(origin, sender.report, from, ample_bits));
         EXPECT_EQ(hearer.node.known.sources, sender.node.known.sources);
         EXPECT_EQ(hearer.node.known.held, sender.node.known.held);
     }
@@ -44,7 +44,8 @@ TEST(WatermarkSharing, ANodeThatCannotCountToTheBaseSkipsTheWatermarkRatherThanG
     behind.node.counts.clear();
     sender.node.known.sources[5] = {990, 43};
     sender.node.known.held[2] = 950;
-    behind.sharing.hear(Report{}, sender.sharing.choose(origin, sender.report, base, ample_bits));
+    behind.sharing.hear(sender.report,
+                        sender.sharing.choose(origin, sender.report, CountBase::commit_point, ample_bits));
     EXPECT_EQ(behind.node.known.sources[5], (Watermark{base, 40}));
     EXPECT_EQ(behind.node.known.held[2], 950);
 }
@@ -53,14 +54,15 @@ TEST(WatermarkSharing, WhenRoomIsShortEveryWatermarkGetsItsTurn) {
     constexpr std::size_t room_bits = 100;
     Sharer sender;
     Sharer hearer;
-    std::ranges::fill(sender.node.known.sources, Watermark{990, 41});
-    std::ranges::fill(sender.node.known.held, 950);
+    std::ranges::fill(sender.node.known.sources, Watermark{992, 41});
+    std::ranges::fill(sender.node.known.held, 952);
     for (Origin frame = origin; frame.slot < origin.slot + 12; ++frame.slot) {
-        const WatermarkList list = sender.sharing.choose(frame, sender.report, base, room_bits);
+        const WatermarkList list =
+            sender.sharing.choose(frame, sender.report, CountBase::commit_point, room_bits);
         BitWriter out;
         write_watermarks(out, frame, sender.report, list);
         EXPECT_LE(out.bit_count(), room_bits);
-        hearer.sharing.hear(Report{}, list);
+        hearer.sharing.hear(sender.report, list);
     }
     EXPECT_EQ(hearer.node.known.sources, sender.node.known.sources);
     EXPECT_EQ(hearer.node.known.held, sender.node.known.held);
@@ -72,7 +74,7 @@ TEST(WatermarkSharing, AClockIsNewsOnlyUntilItHasBeenSentPastTheNewestMessage) {
     sender.report.holding = sender.report.commit_point;
     const auto send_until_all_have_heard = [&] {
         for (int frame = 0; frame < 12; ++frame) {
-            std::ignore = sender.sharing.choose(origin, sender.report, base, ample_bits);
+            std::ignore = sender.sharing.choose(origin, sender.report, CountBase::commit_point, ample_bits);
         }
     };
     send_until_all_have_heard();

@@ -10,7 +10,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t usual_entry_bytes = fragment_bytes + packed_entry_overhead;
+constexpr std::size_t usual_entry_bytes = slice_bytes;
 
 std::vector<Bytes> log_of(std::size_t count, std::size_t entry_bytes = usual_entry_bytes) {
     std::vector<Bytes> entries;
