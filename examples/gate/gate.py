@@ -77,7 +77,7 @@ class Controller:
     def obey(self, entry: Document) -> bool:
         position = position_in(entry)
         stale = entry["age_s"] is None or entry["age_s"] > self.options.open_within
-        if entry["verdict"] != "applies" or (position == "open" and stale):
+        if entry["verdict"] != "applies" or entry["expired"] or (position == "open" and stale):
             logging.warning("entry %d: refused, as too old or with a condition not judged here", entry["index"])
             return False
         logging.info("entry %d: %s", entry["index"], position)

@@ -1,6 +1,7 @@
 """The example gate controller, across kills."""
 
 import json
+import signal
 import sys
 
 import pytest
@@ -89,3 +90,20 @@ def test_a_cursor_from_another_mesh_stops_the_controller(gate):
     gate.start()
     assert gate.process.wait() == 1
     assert gate.moves() == []
+
+
+def test_a_command_that_the_mesh_held_up_past_its_expiry_never_moves_the_gate(gate, cli):
+    console = gate.mesh.consoles[0]
+    gate.start()
+    assert gate.order(b"close", expiry_s=3600, wait="confirmed").status == 200
+    absent = [node for node in gate.mesh.nodes if node not in (console, gate.node)]
+    for node in absent:
+        node.process.send_signal(signal.SIGSTOP)
+    sent = cli("send", "open", "--to", gate.node.id, "--expiry", 5, "--wait", "queued", "--data", console.data, "--json")
+    first = gate.node.log(1, start=gate.node.status()["delivered"])[0]
+    eventually(lambda: gate.node.log(1, start=first["index"])[0]["age_s"] > first["age_s"] + 6)
+    for node in absent:
+        node.process.send_signal(signal.SIGCONT)
+    answer = console.call("GET", f"/v1/commands/{sent['ticket']}", wait="confirmed", timeout_s=180)
+    assert answer.refusal in ((409, "failed"), (410, "expired"))
+    assert gate.moves() == ["close"]

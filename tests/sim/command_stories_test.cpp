@@ -230,6 +230,23 @@ TEST_F(CommandStory, WhatACutOffGateMissedIsMarkedAsCatchUp) {
     EXPECT_GE(freshness(gate, 2).age, 40s);
 }
 
+TEST_F(CommandStory, AChosenExpiryCountsFromTheSubmissionAndReachesEveryReader) {
+    send_routine(1);
+    mesh.cut(FaultKind::partition, {truck});
+    restart(truck);
+    const TrueTime sent = mesh.now();
+    send(truck, {.payload = bytes_of("open"), .expiry = 100s, .targets = {gate}, .expiry_travels = true});
+    mesh.run_for(40s);
+    mesh.heal();
+    ASSERT_TRUE(all_deliver(2));
+    mesh.run_for(sent + 90s - mesh.now());
+    EXPECT_FALSE(has_expired(entry(gate, 2).value(), freshness(gate, 2)));
+    mesh.run_for(10s);
+    EXPECT_TRUE(has_expired(entry(gate, 2).value(), freshness(gate, 2)));
+    EXPECT_FALSE(has_expired(entry(gate, 1).value(), {}));
+    EXPECT_TRUE(has_expired(entry(gate, 2).value(), {}));
+}
+
 TEST_F(CommandStory, AConsoleWithAnOldDiskReportsDoubtAndRepeatsNothing) {
     mesh.cut(FaultKind::partition, {truck});
     restart(truck);

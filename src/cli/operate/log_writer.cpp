@@ -16,13 +16,17 @@ std::string text_of(const Entry& entry) {
 }
 
 // The command's own text comes last, so that it cannot pose as a remark.
-std::string in_words(const Entry& entry) {
+std::string in_words(const LogLine& line) {
+    const Entry& entry = line.entry;
     std::string words = fmt::format("{:>6}  console {}", entry.index, fmt::underlying(entry.console));
     if (!entry.targets.empty()) {
         words += " to " + joined(entry.targets, " ");
     }
     if (entry.verdict != Verdict::applies) {
         words += entry.verdict == Verdict::overridden ? " (overridden)" : " (condition not judged)";
+    }
+    if (has_expired(entry, line.freshness)) {
+        words += line.freshness.age ? " (expired)" : " (may have expired)";
     }
     return fmt::format("{}: {}\n", words, text_of(entry));
 }
@@ -56,7 +60,7 @@ void LogWriter::write(const LogLine& line) {
         write_row(*table_, line);
     } else {
         out_ << (format_ == "jsonl" ? to_line(entry_document(line.mesh, line.entry, line.freshness))
-                                    : in_words(line.entry));
+                                    : in_words(line));
     }
 }
 

@@ -45,4 +45,11 @@ struct Freshness {
     bool catch_up = true;         // not live: later entries may supersede it already
 };
 
+// Whether an expiry that its sender chose has passed, or may have.
+[[nodiscard]] inline bool has_expired(const Entry& entry, const Freshness& freshness) {
+    using std::chrono::seconds;
+    return entry.expires_after_s &&
+           (!freshness.age || *freshness.age - seconds{entry.waited_s} > seconds{*entry.expires_after_s});
+}
+
 }  // namespace emberline
