@@ -13,6 +13,7 @@ import http.client
 import json
 import logging
 import os
+import signal
 import subprocess
 import sys
 import time
@@ -81,7 +82,16 @@ class Controller:
             logging.warning("entry %d: refused, as too old or with a condition not judged here", entry["index"])
             return False
         logging.info("entry %d: %s", entry["index"], position)
-        return subprocess.run([*self.options.actuator, position], check=False).returncode == 0
+        # In a group of its own, so that giving up also ends whatever it has started.
+        with subprocess.Popen([*self.options.actuator, position], start_new_session=True) as move:
+            try:
+                return move.wait(self.options.move_within) == 0
+            except subprocess.TimeoutExpired:
+                logging.warning("entry %d: given up after %g s", entry["index"], self.options.move_within)
+                return False
+            finally:
+                if move.poll() is None:
+                    os.killpg(move.pid, signal.SIGKILL)
 
     def pay_report(self) -> None:
         if self.state.owed:
@@ -149,8 +159,11 @@ def main() -> None:
     parser.add_argument("--state", type=Path, required=True, help="where this controller keeps its cursor")
     parser.add_argument("--open-within", type=float, default=60, metavar="SECONDS",
                         help='refuse an "open" older than this, or of unknown age (default: %(default)s)')
+    parser.add_argument("--move-within", type=float, default=30, metavar="SECONDS",
+                        help="kill an actuator that takes longer, and report that it failed (default: %(default)s)")
     parser.add_argument("actuator", nargs="+", help="the program that moves the gate")
     logging.basicConfig(level=logging.INFO, format="gate: %(message)s")
+    signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))  # so that a move under way ends too
     Controller(parser.parse_args()).run()
 
 

@@ -107,3 +107,12 @@ def test_a_command_that_the_mesh_held_up_past_its_expiry_never_moves_the_gate(ga
     answer = console.call("GET", f"/v1/commands/{sent['ticket']}", wait="confirmed", timeout_s=180)
     assert answer.refusal in ((409, "failed"), (410, "expired"))
     assert gate.moves() == ["close"]
+
+
+def test_a_move_that_hangs_is_given_up_and_the_next_command_is_obeyed(gate):
+    gate.start("--move-within", 2, actuator='echo "$0" >> moves; if [ "$0" = open ]; then sleep 600; fi')
+    opening = gate.order(b"open")
+    eventually(gate.moves)
+    assert gate.order(b"close", urgent="true", wait="confirmed").status == 200
+    assert gate.mesh.consoles[0].command(opening.json)["receipts"][0]["state"] == "failed"
+    assert gate.moves() == ["open", "close"]
