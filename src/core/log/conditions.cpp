@@ -26,17 +26,40 @@ std::optional<Verdict> Conditions::judge_next(const Entry& entry) {
 
 std::optional<Verdict> Conditions::judge_again(const Entry& entry) {
     const LogIndex since = entry.if_quiet_since.value();
-    for (LogIndex index = entry.index - 1; index > std::max(since, entry_store_.state().base.index);
-         --index) {
-        const std::optional<StoredEntry> earlier = entry_store_.read(index);
+    const LogIndex floor = std::max(since, entry_store_.state().base.index);
+    LogIndex& next = unfinished_.try_emplace(entry.index, entry.index - 1).first->second;
+    Verdict verdict = verdict_if_none_named(since);
+    for (LogIndex reads = 0; next > floor && verdict != Verdict::overridden; --next) {
+        if (++reads > entries_read_at_once_max) {
+            entry_store_.change();  // the end of that write brings the next call
+            return std::nullopt;
+        }
+        const std::optional<StoredEntry> earlier = entry_store_.read(next);
         if (!earlier) {
             return std::nullopt;
         }
-        if (share_a_target(open_entry(index, *earlier).targets, entry.targets)) {
-            return Verdict::overridden;
+        if (share_a_target(open_entry(next, *earlier).targets, entry.targets)) {
+            verdict = Verdict::overridden;
         }
     }
-    return verdict_if_none_named(since);
+    unfinished_.erase(entry.index);
+    if (std::optional<StoredEntry> stored = entry_store_.read(entry.index)) {
+        stored->verdict = verdict;
+        entry_store_.put(entry.index, *stored);
+    }
+    return verdict;
+}
+
+void Conditions::resume() {
+    if (unfinished_.empty()) {
+        return;
+    }
+    const LogIndex index = unfinished_.begin()->first;
+    if (const std::optional<StoredEntry> stored = entry_store_.read(index)) {
+        std::ignore = judge_again(open_entry(index, *stored));
+    } else {
+        unfinished_.erase(index);
+    }
 }
 
 LogIndex Conditions::last_named(NodeId target) const {

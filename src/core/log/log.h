@@ -38,7 +38,9 @@ public:
     void step();
     // The entries delivered since the last call.
     [[nodiscard]] std::optional<IndexRange> take_delivered();
+    // Nothing while the entry is being refilled, or judged again after that.
     [[nodiscard]] std::optional<Entry> entry(LogIndex index);
+    [[nodiscard]] bool is_judging(LogIndex index) const { return conditions_.is_judging(index); }
 
     [[nodiscard]] const LogState& state() const { return entry_store_.state(); }
     [[nodiscard]] LogIndex first_index() const { return state().base.index + 1; }

@@ -51,6 +51,10 @@ LogIndex SavedLog::newest() const {
 
 Entry SavedLog::entry(LogIndex index) {
     std::optional<Entry> entry = log_->entry(index);
+    for (LogIndex read = 0; !entry && log_->is_judging(index) && read < index;
+         read += entries_read_at_once_max) {
+        entry = log_->entry(index);
+    }
     if (!entry) {
         throw InputError(fmt::format("entry {} is missing or damaged here: use another node's log", index));
     }

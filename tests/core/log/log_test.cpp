@@ -183,6 +183,29 @@ TEST(Log, RefusesAFolderOfAnotherFormatMeshOrNode) {
     EXPECT_THAT(boot, ThrowsMessage<InputError>(HasSubstr("disk format 99")));
 }
 
+TEST(Conditions, ARefilledEntryIsJudgedAgainALittleAtATime) {
+    constexpr LogIndex conditional = 5 * entries_read_at_once_max;
+    LogRig mesh;
+    mesh.append(sent_to({gate}));
+    mesh.grow_to(conditional - 1);
+    mesh.append(sent_to({gate}, 0));
+    mesh.sync();
+    LogRig node;
+    node.disk = mesh.disk;
+    node.disk.entries.erase(conditional);
+    node.boot();
+    EXPECT_EQ(node.log->entry(conditional), std::nullopt);
+    node.refill(mesh);
+
+    node.disk.reads = 0;
+    EXPECT_EQ(node.log->entry(conditional), std::nullopt);
+    do {
+        EXPECT_LE(std::exchange(node.disk.reads, 0), entries_read_at_once_max + 10);
+        node.log->step();
+    } while (node.disk.sync(*node.writes));
+    EXPECT_EQ(node.log->entry(conditional).value().verdict, Verdict::overridden);
+}
+
 TEST(Conditions, TheFirstOfTwoRacingOperatorsWins) {
     LogRig node;
     node.append(sent_to({gate}));
