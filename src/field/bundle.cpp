@@ -46,6 +46,9 @@ void write_bundle(const std::filesystem::path& folder, const Bundle& bundle) {
     nlohmann::json document = mesh_to_json(bundle);
     document["node"] = bundle.config.id;
     document["role"] = role_name(bundle.config.role);
+    if (!bundle.config.roster.empty()) {
+        document["roster"] = bundle.config.roster;
+    }
     write_document(folder / bundle_config_file, std::move(document));
 }
 
@@ -55,6 +58,7 @@ Bundle read_bundle(const std::filesystem::path& folder) {
         bundle = mesh_from_json(document);
         bundle.config.id = node_from_json(document.at("node"));
         bundle.config.role = role_from_json(document.at("role"));
+        bundle.config.roster = document.value("roster", std::vector<NodeId>{});
     });
     bundle.api_token = read_token(folder / bundle_token_file);
     bundle.founder_entry = has_founder_entry(folder, bundle.config);

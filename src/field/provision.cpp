@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "core/base/names.h"
 #include "core/base/require.h"
@@ -67,8 +68,18 @@ Provisioned issue(Register known, std::span<const Unit> units, const fs::path& f
     for (const Founder& founder : known.mesh.config.founders) {
         result.founders.push_back(founder.node);
     }
+    std::set<NodeId> roster;
+    for (const auto& [id, role] : known.roles) {
+        roster.insert(id);
+    }
+    for (const Unit& unit : units) {
+        roster.insert(unit.id);
+    }
     for (const Unit& unit : units) {
         Bundle bundle = known.mesh;
+        if (unit.role == Role::console) {
+            bundle.config.roster.assign(roster.begin(), roster.end());
+        }
         bundle.config.id = unit.id;
         bundle.config.role = unit.role;
         bundle.api_token = fresh_token();

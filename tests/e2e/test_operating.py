@@ -175,3 +175,9 @@ def test_a_successor_mesh_goes_on_from_one_nodes_log(mesh, cli):
     chosen.send(b"new")
     assert all(node.texts(2) == ["old", "new"] for node in mesh.nodes)
     assert chosen.call("GET", "/v1/log", mesh=old_mesh).refusal == (409, "other_mesh")
+
+
+def test_the_answer_names_a_target_that_was_never_provisioned(lone_console, cli):
+    where = ("--data", lone_console.data)
+    assert "roster has no unit 77" in cli("send", "close", "--to", 77, *where).stdout
+    assert cli("send", "close", "--to", "1,77", *where, "--json")["not_on_roster"] == [77]

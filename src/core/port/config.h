@@ -31,6 +31,7 @@ struct NodeConfig {
     RadioTiming radio;
     std::size_t nodes_at_founding = 0;  // the same in every bundle, however the mesh grows
     Caps caps;
+    std::vector<NodeId> roster;  // at a console: all that were provisioned when it was, rising; else empty
 };
 
 }  // namespace emberline

@@ -144,7 +144,7 @@ void CommandRoutes::show(const HttpRequest& request, Ticket ticket, const Exchan
     const QueryOptions options{request, {"wait", "timeout_s"}};
     if (!options.text("wait")) {
         const std::optional<CommandReport> report = host_.node().command(ticket);
-        exchange->reply(report ? HttpResponse{.body = to_line(command_document(host_.config().id, *report))}
+        exchange->reply(report ? HttpResponse{.body = to_line(command_document(host_.config(), *report))}
                                : unknown_ticket(ticket));
     } else if (const auto waiter = waiters_.add(read_wait(options, exchange))) {
         start_waiting(waiter, ticket);
@@ -171,7 +171,7 @@ bool CommandRoutes::answer(const Waiter& waiter, bool out_of_time) {
     if (reach == GoalReach::not_yet && !out_of_time) {
         return false;
     }
-    Document document = command_document(host_.config().id, *report);
+    Document document = command_document(host_.config(), *report);
     if (reach != GoalReach::reached) {
         document["error"] = name_of(reach, reach_names);
         document["message"] = document["summary"];
@@ -233,7 +233,7 @@ void CommandRoutes::send_changes(const std::shared_ptr<Follower>& follower) {
     for (; !follower->changed.empty() && lines.size() < stream_part_bytes; follower->changed.pop_front()) {
         follower->listed.erase(follower->changed.front());
         if (const std::optional<CommandReport> report = host_.node().command(follower->changed.front())) {
-            lines += to_line(command_document(host_.config().id, *report));
+            lines += to_line(command_document(host_.config(), *report));
         }
     }
     follower->busy = true;

@@ -15,7 +15,7 @@ using Document = nlohmann::ordered_json;
 [[nodiscard]] std::string to_line(const Document& document);
 
 [[nodiscard]] Document entry_document(MeshId mesh, const Entry& entry, const Freshness& freshness);
-[[nodiscard]] Document command_document(NodeId console, const CommandReport& report);
+[[nodiscard]] Document command_document(const NodeConfig& console, const CommandReport& report);
 [[nodiscard]] Document status_document(const NodeConfig& config, const NodeStatus& status, Instant now);
 
 // What entry_document() was made from.
