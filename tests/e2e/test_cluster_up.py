@@ -111,3 +111,13 @@ def test_a_click_kills_a_node_and_a_loop_cuts_nodes_off(cluster, browser):
     shows("lag", "0, 1")
     browser.find_element(By.ID, "heal").click()
     shows("lag", "0, 0")
+
+
+def test_a_double_click_on_send_makes_one_command(cluster, browser):
+    browser.get(cluster.access["page"])
+    eventually(lambda: "12 of 12" in browser.find_element(By.ID, "up").text)
+    ActionChains(browser).double_click(browser.find_element(By.CSS_SELECTOR, "#send button")).perform()
+    eventually(lambda: "accepted" in browser.find_element(By.ID, "outcome").text)
+    cluster.call("/v1/send?console=1", b"last")
+    eventually(lambda: min(cluster.each("index").values()) >= 2)
+    assert set(cluster.each("index").values()) == {2}

@@ -2,6 +2,7 @@
 
 from live_mesh import eventually
 from selenium.webdriver.common.by import By
+from selenium.webdriver.common.keys import Keys
 
 
 def text_of(browser, selector):
@@ -57,3 +58,23 @@ def test_it_asks_for_the_token_shows_refusals_and_keeps_markup_as_text(lone_cons
     assert not browser.find_elements(By.CSS_SELECTOR, "img, b")
     send(browser, "close", targets="seven")
     await_text(browser, "#send-problem", "Not sent: targets must be node ids")
+
+
+def test_a_command_whose_answer_was_lost_is_sent_once_even_if_it_is_retyped(lone_console, browser):
+    browser.get(f"{lone_console.url}/#token={lone_console.token}")
+    await_text(browser, "#summary", "Delivering")
+    browser.execute_script("""const real = window.fetch;
+        window.fetch = async (path, options) => {
+          const answer = await real(path, options);
+          if (options.method === "POST") {
+            window.fetch = real;
+            throw new TypeError("the answer was lost");
+          }
+          return answer;
+        };""")
+    send(browser, "close gate 7")
+    await_text(browser, "#send-problem", "No answer")
+    send(browser, " " + Keys.BACKSPACE)
+    eventually(lambda: not browser.find_element(By.ID, "text").get_attribute("value"))
+    lone_console.send(b"last")
+    assert lone_console.texts(2) == ["close gate 7", "last"]

@@ -7,6 +7,7 @@ const element = (id) => document.getElementById(id);
 const token = new URLSearchParams(location.hash.slice(1)).get("token");
 let nodes = [];
 const recent = []; // the states of the last RATE_SPAN_S, oldest first
+const underWay = new Set(); // the commands that await an answer, oldest first
 
 async function call(method, path, body) {
   const response = await fetch(path, { method, body, headers: { Authorization: `Bearer ${token}` } });
@@ -86,13 +87,18 @@ async function poll() {
 
 async function send(event) {
   event.preventDefault();
-  element("outcome").textContent = "Waiting for a majority of voters…";
-  try {
-    const command = await call("POST", `/v1/send?console=${element("console").value}`, element("text").value);
-    element("outcome").textContent = command.summary;
-  } catch (error) {
-    element("outcome").textContent = error.message;
+  const [path, text] = [`/v1/send?console=${element("console").value}`, element("text").value];
+  const name = `${path} ${text}`;
+  if (underWay.has(name)) {
+    return;
   }
+  underWay.add(name);
+  element("outcome").textContent = "Waiting for a majority of voters…";
+  const words = await call("POST", path, text).then((command) => command.summary, (error) => error.message);
+  if ([...underWay].pop() === name) {
+    element("outcome").textContent = words;
+  }
+  underWay.delete(name);
 }
 
 function addKey(words, node, lag = 0, flash = 0) {
@@ -116,6 +122,8 @@ addKey("cut off", { partitioned: true });
 addKey("down", { up: false });
 
 element("send").addEventListener("submit", send);
+// A small mesh answers between the two clicks of a double click.
+element("send").addEventListener("click", (event) => event.detail > 1 && event.preventDefault());
 element("heal").addEventListener("click", () => strike("partition", []));
 element("boot").addEventListener("click", () => strike("boot", nodes.filter((node) => !node.up)));
 poll();

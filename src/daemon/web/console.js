@@ -9,7 +9,8 @@ const ENTRIES_SHOWN = 200;
 const byId = (id) => document.getElementById(id);
 let cursor = { mesh: null, index: 0 };
 let quietSince = 0;
-let retryKey = null; // kept until the node answers, so that pressing Send again makes no second command
+// The retry key of each command that got no answer, so that sending it again makes no second one.
+const unanswered = new Map();
 
 class Refusal extends Error {
   constructor(status, answer) {
@@ -85,6 +86,9 @@ function stateOf(command) {
   }
   if (command.receipts.some((receipt) => receipt.state === "failed")) {
     return ["failed", "bad"];
+  }
+  if (command.state === "accepted" && command.receipts.some((receipt) => receipt.state === "cancelled")) {
+    return ["partly cancelled", "bad"];
   }
   if (command.confirmed) {
     return ["confirmed", "good"];
@@ -169,33 +173,46 @@ async function poll() {
   setTimeout(poll, POLL_MS);
 }
 
-function submitQuery() {
-  retryKey = retryKey || `page-${crypto.getRandomValues(new Uint32Array(3)).join("-")}`;
-  const query = new URLSearchParams({
-    wait: "queued", retry_key: retryKey, expiry_s: byId("expiry").value, urgent: byId("urgent").checked,
-  });
+// All that makes a command this one and no other. Its expiry is not part of that.
+function commandInForm() {
+  const query = new URLSearchParams({ urgent: byId("urgent").checked });
   const targets = byId("targets").value.split(/[\s,]+/).filter(Boolean);
   if (targets.length > 0) {
-    query.set("targets", targets.join(","));
+    query.set("targets", [...new Set(targets)].sort().join(","));
   }
   if (byId("quiet").checked) {
     query.set("if_quiet_since", quietSince);
   }
-  return query;
+  return { query, text: byId("text").value, name: `${query} ${byId("text").value}` };
 }
 
 async function send(event) {
   event.preventDefault();
+  const { query, text, name } = commandInForm();
+  const firstTry = !unanswered.has(name);
+  if (firstTry) {
+    unanswered.set(name, `page-${crypto.getRandomValues(new Uint32Array(3)).join("-")}`);
+  }
+  query.set("wait", "queued");
+  query.set("retry_key", unanswered.get(name));
+  query.set("first_try", firstTry);
+  if (byId("expiry").value) {
+    query.set("expiry_s", byId("expiry").value);
+  }
   byId("send-button").disabled = true;
   show("send-problem");
   try {
-    await call(`v1/commands?${submitQuery()}`, { method: "POST", body: byId("text").value });
-    retryKey = null;
-    byId("send").reset();
+    await call(`v1/commands?${query}`, { method: "POST", body: text });
+    unanswered.delete(name);
+    if (commandInForm().name === name) {
+      byId("send").reset();
+    }
   } catch (error) {
     if (error instanceof Refusal) {
       // A refusal says nothing of an earlier try that got no answer, so its key stays.
-      retryKey = error.answer.ticket ? null : retryKey;
+      if (error.answer.ticket || firstTry) {
+        unanswered.delete(name);
+      }
       show("send-problem", `${error.answer.ticket ? "Sent before" : "Not sent"}: ${error.message}`);
     } else {
       show("send-problem", "No answer, so it may or may not be queued. Sending it again unchanged is safe.");
@@ -214,7 +231,6 @@ function takeTokenFromLink() {
 }
 
 byId("send").addEventListener("submit", send);
-byId("send").addEventListener("input", () => { retryKey = null; });
 byId("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   sessionStorage.setItem("token", encodeURIComponent(byId("token").value.trim()));
