@@ -1,13 +1,18 @@
+#include <fmt/format.h>
+
 #include <nlohmann/json.hpp>
+#include <set>
 #include <thread>
 
 #include "cli/commands.h"
 #include "cli/operate/node_target.h"
+#include "core/console/command.h"
 
 namespace emberline {
 namespace {
 
 constexpr std::chrono::milliseconds poll_interval{200};
+constexpr std::size_t listed_max = 20;
 
 struct SignOffOptions {
     NodeTarget node;
@@ -19,6 +24,64 @@ bool has_left(const nlohmann::json& status) {
     return status.at("source") == false && status.at("queued") == 0 && status.at("pending") == 0;
 }
 
+std::vector<nlohmann::json> commands_at(const NodeTarget& node) {
+    std::vector<nlohmann::json> commands;
+    const std::string target = fmt::format("/v1/commands?limit={}", commands_known_max);
+    const ApiReply reply = call_node(node.address(), {.target = target, .patience = answer_patience},
+                                     [&](std::string_view line) {
+                                         commands.push_back(nlohmann::json::parse(line));
+                                         return true;
+                                     });
+    if (!reply.ok()) {
+        fail_with(reply);
+    }
+    return commands;
+}
+
+bool was_given_up(const nlohmann::json& command) {
+    const nlohmann::json& state = command.at("state");
+    return state == "expired" || state == "cancelled" || state == "in_doubt" || state == "unsent";
+}
+
+bool awaits_a_receipt(const nlohmann::json& command) {
+    return command.at("state") == "accepted" && command.at("verdict") != "overridden" &&
+           std::ranges::any_of(command.at("receipts"), [](const nlohmann::json& receipt) {
+               return receipt.at("state") == "unknown" || receipt.at("state") == "delivered";
+           });
+}
+
+std::string list_of(std::string_view title, const nlohmann::json& commands) {
+    if (commands.empty()) {
+        return "";
+    }
+    const std::size_t left_out = commands.size() - std::min(commands.size(), listed_max);
+    std::string words = fmt::format("\n{}: {}{}", title, commands.size(),
+                                    left_out > 0 ? ". These are the newest; --json has all" : "");
+    for (std::size_t place = left_out; place < commands.size(); ++place) {
+        const nlohmann::json& command = commands.at(place);
+        words += fmt::format("\n  command {}, {}: {}", command.at("ticket").dump(),
+                             printable(command.value("summary", "")), printable(command.value("text", "")));
+    }
+    return words;
+}
+
+// Once the console is off, nobody can ask it about these. False if it gave up any but `given_up_before`.
+bool print_with_loose_ends(const NodeTarget& node, const std::set<Ticket>& given_up_before,
+                           nlohmann::json status, const std::string& words, Output& output) {
+    nlohmann::json& given_up = status["given_up"] = nlohmann::json::array();
+    nlohmann::json& awaited = status["awaiting_receipts"] = nlohmann::json::array();
+    for (const nlohmann::json& command : commands_at(node)) {
+        if (was_given_up(command) && !given_up_before.contains(command.at("ticket").get<Ticket>())) {
+            given_up.push_back(command);
+        } else if (awaits_a_receipt(command)) {
+            awaited.push_back(command);
+        }
+    }
+    output.result(status, words + list_of("Commands given up meanwhile", given_up) +
+                              list_of("Commands that still await a target's report", awaited));
+    return given_up.empty();
+}
+
 ExitCode sign_off(const SignOffOptions& options, Output& output) {
     if (options.node.ask("GET", "/v1/status").at("role") != "console") {
         throw InputError("that node is a relay, and needs no sign-off");
@@ -28,21 +91,30 @@ ExitCode sign_off(const SignOffOptions& options, Output& output) {
                       "Signed on: this console takes commands again.");
         return ExitCode::ok;
     }
+    std::set<Ticket> given_up_before;
+    for (const nlohmann::json& command : commands_at(options.node)) {
+        if (was_given_up(command)) {
+            given_up_before.insert(command.at("ticket").get<Ticket>());
+        }
+    }
     const auto began = std::chrono::steady_clock::now();
     nlohmann::json status = options.node.ask("POST", "/v1/sign-off");
     while (!has_left(status)) {
         const std::chrono::duration<double> waited = std::chrono::steady_clock::now() - began;
         const std::string summary = printable(status.value("summary", ""));
         if (waited.count() >= options.timeout_s) {
-            output.result(status, "Still signing off. " + summary);
+            print_with_loose_ends(options.node, given_up_before, status, "Still signing off. " + summary,
+                                  output);
             return ExitCode::undecided;
         }
         output.progress(waited.count() / options.timeout_s, summary);
         std::this_thread::sleep_for(poll_interval);
         status = options.node.ask("GET", "/v1/status");
     }
-    output.result(status, "Signed off: this console can be switched off, and nobody will wait for it.");
-    return ExitCode::ok;
+    const bool sent_all = print_with_loose_ends(
+        options.node, given_up_before, status,
+        "Signed off: this console can be switched off, and nobody will wait for it.", output);
+    return sent_all ? ExitCode::ok : ExitCode::negative;
 }
 
 }  // namespace

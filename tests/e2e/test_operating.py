@@ -181,3 +181,26 @@ def test_the_answer_names_a_target_that_was_never_provisioned(lone_console, cli)
     where = ("--data", lone_console.data)
     assert "roster has no unit 77" in cli("send", "close", "--to", 77, *where).stdout
     assert cli("send", "close", "--to", "1,77", *where, "--json")["not_on_roster"] == [77]
+
+
+def test_signing_off_lists_a_command_that_expires_meanwhile(stranded_console):
+    console = stranded_console
+    console.submit(b"long gone", expiry_s=0.1)
+    routine = console.send(b"open gate 3", expiry_s=20, wait="queued")
+    console.send(b"keeps it waiting", wait="queued")
+    leaving = console.mesh.spawn("sign-off", "--data", console.data, "--timeout", 180)
+    eventually(lambda: console.status()["signing_off"] and console.command(routine)["state"] == "expired")
+    for relay in console.mesh.relays:
+        relay.start()
+    words = leaving.stdout.read()
+    assert leaving.wait() == 1
+    assert f"command {routine['ticket']}, expired" in words and "long gone" not in words
+
+
+def test_signing_off_lists_the_commands_that_await_a_report(lone_console, cli):
+    lone_console.send(b"close", targets=1, wait="delivered")
+    lone_console.call("POST", "/v1/log/1/done")
+    awaited = lone_console.send(b"open", targets=1, wait="delivered")
+    eventually(lambda: lone_console.call("GET", "/v1/commands").lines[0]["confirmed"])
+    listed = cli("sign-off", "--data", lone_console.data, "--json")["awaiting_receipts"]
+    assert [command["ticket"] for command in listed] == [awaited["ticket"]]

@@ -20,6 +20,8 @@ inline constexpr std::size_t queue_commands_max = 8192;
 inline constexpr std::size_t queue_urgent_room = 256;  // further places, for urgent commands only
 // Settled commands whose outcome and retry key a console remembers.
 inline constexpr std::size_t history_commands_max = 4096;
+inline constexpr std::size_t commands_known_max =
+    queue_commands_max + queue_urgent_room + history_commands_max;
 
 // The commands that an urgent one names as overtaken. The rest name it all the same.
 inline constexpr std::size_t overtaken_named_max = 64;

@@ -16,7 +16,7 @@ constexpr std::uint64_t listed_default = 100;
 // A client may have read its condition's index at a node that is a crossing or two ahead of this one.
 constexpr std::chrono::seconds condition_patience{5};
 // A follower further behind has missed commands that the console has forgotten, and is cut off.
-constexpr std::size_t changes_max = queue_commands_max + queue_urgent_room + history_commands_max;
+constexpr std::size_t changes_max = commands_known_max;
 
 Submission read_submission(const QueryOptions& options, const std::string& body) {
     Submission submission{.payload = {body.begin(), body.end()},
