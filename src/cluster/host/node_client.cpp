@@ -17,8 +17,9 @@ namespace {
 constexpr std::size_t posts_open_max = 32;
 
 ApiRequest post_of(const Submission& submission) {
-    std::string target = fmt::format("/v1/commands?wait=queued&expiry_s=never&retry_key={}&urgent={}",
-                                     submission.retry_key, submission.urgent);
+    std::string target =
+        fmt::format("/v1/commands?wait=queued&expiry_s=never&retry_key={}&first_try={}&urgent={}",
+                    submission.retry_key, submission.first_try, submission.urgent);
     if (!submission.targets.empty()) {
         target += "&targets=" + boost::replace_all_copy(spaced_ids(submission.targets), " ", ",");
     }
