@@ -62,12 +62,19 @@ void add_export(Command command) {
     options.node.add_options_for_stopped_too(command);
     command.on_run([&options](Output& output) {
         LogExport file{options.file, output};
-        read_log(options.node, {}, output,
-                 [&](const LogLine& line, LogIndex newest) { file.add(line, newest); });
+        const LogExtent log = read_log(options.node, {}, output,
+                                       [&](const LogLine& line, LogIndex newest) { file.add(line, newest); });
         const std::uint64_t count = file.finish();
-        output.result({{"entries", count}, {"file", options.file}},
-                      fmt::format("Wrote {} entries to {}", count, printable(options.file.string())));
-        return ExitCode::ok;
+        const bool lacks_end = log.known >= log.first + count;
+        const bool complete = log.first == 1 && !lacks_end;
+        output.result({{"entries", count},
+                       {"file", options.file},
+                       {"complete", complete},
+                       {"first_index", log.first},
+                       {"newest_index", std::max(log.known, log.first + count - 1)}},
+                      fmt::format("Wrote {} entries to {}{}", count, printable(options.file.string()),
+                                  complete ? "" : ". They are only a part of the log."));
+        return lacks_end ? ExitCode::undecided : ExitCode::ok;
     });
 }
 

@@ -152,6 +152,8 @@ def test_a_replacement_starts_at_the_present_only_when_ordered(mesh, cli):
     assert (entry["index"], entry["verdict"]) == (4, "unknown")
     assert relay.call("GET", "/v1/log", **{"from": 1}).refusal == (410, "before_first_index")
     assert "lacks all earlier entries" in cli("log", "export", "part.jsonl", "--data", relay.data).stderr
+    part = cli("log", "export", "again.jsonl", "--data", relay.data, "--json")
+    assert (part["complete"], part["first_index"]) == (False, 4)
 
 
 def test_a_successor_mesh_goes_on_from_one_nodes_log(mesh, cli):
@@ -169,6 +171,11 @@ def test_a_successor_mesh_goes_on_from_one_nodes_log(mesh, cli):
         node.bundle = mesh.folder / "heirs" / str(node.id)
         assert "belongs to mesh" in cli(*node.arguments(), code=2).stderr
         node.data = mesh.folder / "new-data" / str(node.id)
+        if node is chosen:  # alone, it knows of the old log and has none of it
+            node.start()
+            node.stop()
+            part = cli("log", "export", "part.jsonl", "--bundle", node.bundle, "--data", node.data, "--json", code=4)
+            assert (part["complete"], part["entries"], part["newest_index"]) == (False, 0, 1)
         if node.id in successor["founders"]:
             cli("log", "import", successor["log"], "--bundle", node.bundle, "--data", node.data)
     mesh.start()

@@ -55,8 +55,8 @@ LogExtent extent_of(const SavedLog& log, NodeId node) {
     return {node, log.first_index(), log.delivered(), log.newest()};
 }
 
-void read_saved_log(StoppedNode& folder, const LogRange& range, Output& output,
-                    const EntryHandler& on_entry) {
+LogExtent read_saved_log(StoppedNode& folder, const LogRange& range, Output& output,
+                         const EntryHandler& on_entry) {
     const NodeConfig& config = folder.bundle.config;
     if (range.mesh && *range.mesh != hex_name(config.mesh)) {
         throw InputError(
@@ -72,6 +72,7 @@ void read_saved_log(StoppedNode& folder, const LogRange& range, Output& output,
     for (LogIndex index = first; index <= log.delivered() && index - first != range.limit; ++index) {
         on_entry({.mesh = config.mesh, .entry = log.entry(index)}, log.delivered());
     }
+    return extent_of(log, config.id);
 }
 
 std::unique_ptr<StoppedNode> open_used_folder(const std::filesystem::path& bundle,
@@ -94,13 +95,12 @@ LogExtent log_extent(const NodeTarget& node) {
     return extent_of(SavedLog{config, folder.store.recover(), folder.store}, config.id);
 }
 
-void read_log(const NodeTarget& node, LogRange range, Output& output, const EntryHandler& on_entry) {
+LogExtent read_log(const NodeTarget& node, LogRange range, Output& output, const EntryHandler& on_entry) {
     if (node.bundle()) {
         if (range.follow) {
             throw InputError("a stopped node's log cannot be followed; leave out --bundle");
         }
-        read_saved_log(*open_used_folder(*node.bundle(), node.data()), range, output, on_entry);
-        return;
+        return read_saved_log(*open_used_folder(*node.bundle(), node.data()), range, output, on_entry);
     }
     const nlohmann::json status = node.ask("GET", "/v1/status");
     const LogExtent extent = extent_in(status);
@@ -112,7 +112,7 @@ void read_log(const NodeTarget& node, LogRange range, Output& output, const Entr
                 told = false;
                 on_entry(line, extent.delivered);
             });
-            return;
+            return extent;
         } catch (const CommandFailure& failure) {
             if (!range.follow || failure.code() != ExitCode::unreachable) {
                 throw;

@@ -26,7 +26,7 @@ struct LogExtent {
 using EntryHandler = std::function<void(const LogLine& line, LogIndex newest)>;
 
 // Reads a running node's log, or with --bundle a stopped one's. A followed log is taken up again, with no
-// gap or repeat, when its node comes back.
-void read_log(const NodeTarget& node, LogRange range, Output& output, const EntryHandler& on_entry);
+// gap or repeat, when its node comes back. Gives what the node had when the reading began.
+LogExtent read_log(const NodeTarget& node, LogRange range, Output& output, const EntryHandler& on_entry);
 
 }  // namespace emberline
