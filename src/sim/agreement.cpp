@@ -31,8 +31,16 @@ void Agreement::withdrawn(NodeId console, Digest digest) {
     require(take_submission(console, digest), "a command that was delivered is never reported as void");
 }
 
+void Agreement::require_majority(const Command& command) const {
+    if (!copies_.has_majority(command.stamp, command.digest)) {
+        invariant_broken(
+            fmt::format("{} is final, but no majority of voters has saved it", describe(command)));
+    }
+}
+
 void Agreement::accepted(const Command& command) {
     if (log_.empty() || log_.back() < command) {
+        require_majority(command);
         awaited_.insert(command);
     } else if (!std::ranges::binary_search(log_, command)) {
         invariant_broken(fmt::format("{} was accepted, but the order has skipped it", describe(command)));
@@ -67,6 +75,8 @@ void Agreement::extend(const Command& command, const Entry& entry) {
     if (!awaited_.empty() && *awaited_.begin() < command) {
         invariant_broken(fmt::format("{} was accepted, but the order skips it", describe(*awaited_.begin())));
     }
+    require_majority(command);
+    copies_.forget_before(command.stamp);
     log_.push_back(command);
     hashes_.push_back(entry.hash);
     verdicts_.push_back(entry.verdict);

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "core/log/entry.h"
-#include "record/recorder.h"
+#include "sim/saved_copies.h"
 
 namespace emberline {
 
@@ -25,6 +25,8 @@ public:
     void withdrawn(NodeId console, Digest digest);
     void accepted(const Command& command);
     void delivered(const Entry& entry, Digest digest);
+    // Hosts tell it of every view and every write.
+    [[nodiscard]] SavedCopies& copies() { return copies_; }
     // Copying a running console's disk may repeat its queued commands: a stated limit.
     void allow_repeats(NodeId console) { may_repeat_.insert(console); }
 
@@ -34,6 +36,7 @@ public:
 
 private:
     void extend(const Command& command, const Entry& entry);
+    void require_majority(const Command& command) const;
     [[nodiscard]] bool take_submission(NodeId console, Digest digest);
 
     std::vector<Command> log_;
@@ -42,6 +45,7 @@ private:
     std::map<std::pair<NodeId, Digest>, std::size_t> undelivered_;
     std::set<Command> awaited_;  // accepted, and past the log's end
     std::set<NodeId> may_repeat_;
+    SavedCopies copies_;
 };
 
 }  // namespace emberline

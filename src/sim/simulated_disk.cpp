@@ -41,6 +41,9 @@ void SimulatedDisk::lose_power() {
 }
 
 void SimulatedDisk::apply_unsynced() {
+    if (on_saved) {
+        on_saved(*unsynced_);
+    }
     for (auto& [key, value] : unsynced_->records) {
         if (value) {
             folder.records.insert_or_assign(key, std::move(*value));

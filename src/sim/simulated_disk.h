@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <unordered_set>
 
 #include "core/base/random.h"
@@ -51,6 +52,7 @@ public:
 
     SimulatedFolder folder;
     bool full = false;
+    std::function<void(const WriteBatch&)> on_saved;  // if set, it sees each batch that reaches the folder
 
 private:
     void apply_unsynced();

@@ -1,5 +1,6 @@
 // The simulator's own parts: a search is worth only as much as its checks.
 #include "core/base/require.h"
+#include "core/order/records.h"
 #include "sim/stories.h"
 #include "sim/swarm/swarm.h"
 #include "sim/swarm/voter_budget.h"
@@ -10,22 +11,37 @@ namespace {
 class AgreementTest : public testing::Test {
 protected:
     AgreementTest() {
-        for (const Digest digest : {10U, 20U, 30U}) {
-            agreement.submitted(node(1), digest);
+        for (const std::uint8_t payload : Bytes{10, 20, 30}) {
+            agreement.submitted(node(1), digest_of(Bytes{payload}));
         }
+        agreement.copies().see_view({.source_indexes = {node(1)}, .voter_indexes = nodes(2, 4)});
         deliver(1, 100, 10);
     }
-    void deliver(LogIndex index, Stamp stamp, Digest digest) {
-        agreement.delivered({.index = index, .console = node(1), .stamp = stamp}, digest);
+    void save(const std::vector<NodeId>& savers, Stamp stamp, std::uint8_t payload) {
+        WriteQueue writes;
+        ordering::RecordKeeper{writes}.save_message({.stamp = stamp, .body = {payload}});
+        const WriteBatch batch = writes.take_batch().value();
+        for (const NodeId saver : savers) {
+            agreement.copies().see_write(saver, batch, 0s);
+        }
+    }
+    void accept(Stamp stamp, std::uint8_t payload, const std::vector<NodeId>& savers = nodes(2, 3)) {
+        save(savers, stamp, payload);
+        agreement.accepted({stamp, node(1), digest_of(Bytes{payload})});
+    }
+    void deliver(LogIndex index, Stamp stamp, std::uint8_t payload,
+                 const std::vector<NodeId>& savers = nodes(2, 3)) {
+        save(savers, stamp, payload);
+        agreement.delivered({.index = index, .console = node(1), .stamp = stamp}, digest_of(Bytes{payload}));
     }
     Agreement agreement;
 };
 
 TEST_F(AgreementTest, TakesOneOrderFromManyNodes) {
-    agreement.accepted({200, node(1), 20});
+    accept(200, 20);
     deliver(2, 200, 20);
     deliver(1, 100, 10);
-    agreement.accepted({100, node(1), 10});
+    accept(100, 10);
     EXPECT_EQ(agreement.log().size(), 2);
 }
 
@@ -38,14 +54,20 @@ TEST_F(AgreementTest, CatchesAForkAGapARepeatAndAnInvention) {
 }
 
 TEST_F(AgreementTest, CatchesAnAcceptedCommandThatTheOrderSkips) {
-    EXPECT_THROW(agreement.accepted({50, node(1), 20}), BrokenInvariant);
-    agreement.accepted({200, node(1), 20});
+    EXPECT_THROW(accept(50, 20), BrokenInvariant);
+    accept(200, 20);
     EXPECT_THROW(deliver(2, 300, 30), BrokenInvariant);
 }
 
+TEST_F(AgreementTest, CatchesACommandThatIsFinalBeforeMostVotersHaveSavedIt) {
+    EXPECT_THROW(accept(200, 20, {node(1), node(2), node(5)}), BrokenInvariant);
+    EXPECT_THROW(deliver(2, 300, 30, {node(2)}), BrokenInvariant);
+    accept(200, 20, {node(4)});
+}
+
 TEST_F(AgreementTest, CatchesAnExpiredCommandThatIsDelivered) {
-    EXPECT_THROW(agreement.withdrawn(node(1), 10), BrokenInvariant);
-    agreement.withdrawn(node(1), 20);
+    EXPECT_THROW(agreement.withdrawn(node(1), digest_of(Bytes{10})), BrokenInvariant);
+    agreement.withdrawn(node(1), digest_of(Bytes{20}));
     EXPECT_THROW(deliver(2, 200, 20), BrokenInvariant);
 }
 

@@ -1,0 +1,54 @@
+#include "sim/saved_copies.h"
+
+#include <algorithm>
+
+#include "core/log/command_body.h"
+#include "core/order/codec.h"
+
+namespace emberline {
+namespace {
+
+constexpr std::string_view message_key_prefix = "order/parcel/";
+
+}  // namespace
+
+void SavedCopies::see_view(const Membership& membership) {
+    if (!membership.source_indexes.empty()) {
+        Stamp& since = voters_since_.try_emplace(membership.voter_indexes, membership.start).first->second;
+        since = std::min(since, membership.start);
+    }
+}
+
+void SavedCopies::see_write(NodeId node, const WriteBatch& batch, TrueTime now) {
+    for (const auto& [key, value] : batch.records) {
+        if (!value || !key.starts_with(message_key_prefix)) {
+            continue;
+        }
+        Message message = ordering::decode<Message>(*value).value();
+        if (message.kind != MessageKind::control) {
+            const Entry entry = open_entry(0, {.kind = message.kind, .body = std::move(message.body)});
+            copies_.try_emplace({message.stamp, digest_of(entry.payload)}, Copies{.first = now})
+                .first->second.nodes.insert(node);
+        }
+    }
+}
+
+void SavedCopies::forget_before(Stamp stamp) {
+    copies_.erase(copies_.begin(), copies_.lower_bound({stamp, 0}));
+}
+
+bool SavedCopies::has_majority(Stamp stamp, Digest digest) const {
+    const auto found = copies_.find({stamp, digest});
+    return found != copies_.end() && std::ranges::any_of(voters_since_, [&](const auto& seated) {
+               const auto& [voters, since] = seated;
+               const auto savers = std::ranges::count_if(
+                   voters, [&](NodeId voter) { return found->second.nodes.contains(voter); });
+               return since < stamp && 2 * savers > std::ssize(voters);
+           });
+}
+
+TrueTime SavedCopies::first_saved(Stamp stamp, Digest digest) const {
+    return copies_.at({stamp, digest}).first;
+}
+
+}  // namespace emberline

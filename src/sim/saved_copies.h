@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "core/order/watermarks.h"
+#include "core/port/disk.h"
+#include "record/recorder.h"
+
+namespace emberline {
+
+// Which disks have ever held each command that is not yet in the log. It reads the writes themselves, and
+// believes nothing that the nodes say of them.
+class SavedCopies {
+public:
+    void see_view(const Membership& membership);
+    void see_write(NodeId node, const WriteBatch& batch, TrueTime now);
+    // The log has passed them.
+    void forget_before(Stamp stamp);
+
+    // Whether most of the voters of a view that began before `stamp` have saved that command.
+    [[nodiscard]] bool has_majority(Stamp stamp, Digest digest) const;
+    // A source saves a command as it stamps it, so it was stamped no later than this.
+    [[nodiscard]] TrueTime first_saved(Stamp stamp, Digest digest) const;
+
+private:
+    struct Copies {
+        TrueTime first{};
+        std::set<NodeId> nodes;
+    };
+
+    std::map<std::pair<Stamp, Digest>, Copies> copies_;
+    std::map<std::vector<NodeId>, Stamp> voters_since_;
+};
+
+}  // namespace emberline
