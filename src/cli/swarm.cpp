@@ -14,15 +14,30 @@ constexpr unsigned threads_max = 1024;
 
 struct Options {
     SwarmOptions swarm{.threads = std::max(1U, std::thread::hardware_concurrency())};
+    std::vector<std::string> traits;
     bool trace = false;
 };
 
-std::string replay_command(const SwarmOptions& options, std::uint64_t seed) {
-    const std::string nodes = options.trial.nodes ? fmt::format(" --nodes {}", *options.trial.nodes) : "";
-    return fmt::format("emberline swarm --first {} --seeds 1{} --trace", seed, nodes);
+Traits traits_named(const std::vector<std::string>& names) {
+    Traits traits;
+    for (std::size_t trait = 0; trait < trait_names.size(); ++trait) {
+        if (std::ranges::count(names, trait_names.at(trait)) > 0) {
+            traits.add(static_cast<Trait>(trait));
+        }
+    }
+    return traits;
 }
 
-void print_result(const SwarmOptions& options, const SwarmResult& result, Output& output) {
+std::string replay_command(const Options& options, std::uint64_t seed) {
+    const std::optional<std::size_t> nodes = options.swarm.trial.nodes;
+    std::string shape = nodes ? fmt::format(" --nodes {}", *nodes) : "";
+    for (const std::string& trait : options.traits) {
+        shape += " --trait " + trait;
+    }
+    return fmt::format("emberline swarm --first {} --seeds 1{} --trace", seed, shape);
+}
+
+void print_result(const Options& options, const SwarmResult& result, Output& output) {
     const auto [slowest, slowest_seed] = result.slowest_recovery;
     nlohmann::json document{{"seeds", result.seeds},
                             {"reruns", result.reruns},
@@ -48,6 +63,9 @@ void print_result(const SwarmOptions& options, const SwarmResult& result, Output
 }
 
 ExitCode run(Options options, Output& output) {
+    if (!options.traits.empty()) {
+        options.swarm.trial.traits = traits_named(options.traits);
+    }
     if (options.trace) {
         options.swarm.threads = 1;
         options.swarm.trial.trace = [&output](std::string_view line) { output.note(line); };
@@ -55,12 +73,12 @@ ExitCode run(Options options, Output& output) {
     const SwarmResult result = run_swarm(options.swarm, [&](std::uint64_t seed, const SwarmResult& so_far) {
         if (const auto failure = so_far.failures.find(seed); failure != so_far.failures.end()) {
             output.note(fmt::format("seed {} failed: {}\n  replay: {}", seed, failure->second,
-                                    replay_command(options.swarm, seed)));
+                                    replay_command(options, seed)));
         }
         output.progress(static_cast<double>(so_far.seeds) / static_cast<double>(options.swarm.seeds),
                         fmt::format("{} seeds, {} failed", so_far.seeds, so_far.failures.size()));
     });
-    print_result(options.swarm, result, output);
+    print_result(options, result, output);
     return result.failures.empty() ? ExitCode::ok : ExitCode::negative;
 }
 
@@ -83,6 +101,11 @@ void add_swarm_command(Command program) {
         .option("--rerun-every", options.swarm.rerun_every,
                 "Run every Nth seed twice, and compare all frames")
         .between(1, seeds_max);
+    std::vector<std::string> traits(trait_names.begin(), trait_names.end());
+    traits.emplace_back("none");
+    command
+        .option("--trait", options.traits, "Give every seed just these traits; otherwise each draws its own")
+        .one_of(traits);
     command.flag("--trace", options.trace, "Tell each seed's story: its faults, views and pauses");
     command.on_run([&options](Output& output) { return run(options, output); });
 }

@@ -16,6 +16,12 @@ std::string describe(const Agreement::Command& command) {
 
 }  // namespace
 
+void Agreement::submitted(NodeId console, Digest digest, const std::string& retry_key) {
+    if (retry_key.empty() || keys_tried_.emplace(console, digest, retry_key).second) {
+        ++undelivered_[{console, digest}];
+    }
+}
+
 bool Agreement::take_submission(NodeId console, Digest digest) {
     const auto found = undelivered_.find({console, digest});
     if (found == undelivered_.end()) {

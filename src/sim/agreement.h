@@ -20,7 +20,8 @@ public:
         auto operator<=>(const Command&) const = default;
     };
 
-    void submitted(NodeId console, Digest digest) { ++undelivered_[{console, digest}]; }
+    // All tries of one retry key are one command, whatever the console has forgotten between them.
+    void submitted(NodeId console, Digest digest, const std::string& retry_key = {});
     // It expired or was cancelled, so nobody may deliver it.
     void withdrawn(NodeId console, Digest digest);
     void accepted(const Command& command);
@@ -44,6 +45,7 @@ private:
     std::vector<Verdict> verdicts_;
     std::map<std::pair<NodeId, Digest>, std::size_t> undelivered_;
     std::set<Command> awaited_;  // accepted, and past the log's end
+    std::set<std::tuple<NodeId, Digest, std::string>> keys_tried_;
     std::set<NodeId> may_repeat_;
     SavedCopies copies_;
 };

@@ -54,6 +54,16 @@ std::vector<Point> grid_of(std::size_t count) {
     return square_of(count, grid_step, {});
 }
 
+std::vector<Point> ribbon_of(std::size_t count) {
+    constexpr std::size_t abreast = 3;
+    std::vector<Point> places;
+    for (std::size_t node = 0; node < count; ++node) {
+        const std::size_t rank = node / abreast;
+        places.push_back({hop * static_cast<double>(rank), yard_width * static_cast<double>(node % abreast)});
+    }
+    return places;
+}
+
 std::vector<Point> bridge_between(std::size_t side) {
     std::vector<Point> places;
     const std::vector<Point> west = yard_of(side, {-hop, 0});

@@ -90,8 +90,15 @@ Mesh::Label Mesh::submit(NodeId console, std::string_view text) {
 Mesh::Label Mesh::submit(NodeId console, Submission submission) {
     const Label label = next_label_++;
     submitted_[label] = {console, digest_of(submission.payload), now()};
+    if (!submission.retry_key.empty()) {
+        keyed_[label] = submission;
+    }
     simulation_.submit(station_of(console), std::move(submission), label);
     return label;
+}
+
+void Mesh::retry(Label label) {
+    simulation_.submit(station_of(submitted_.at(label).console), keyed_.at(label), label);
 }
 
 void Mesh::act(ActionKind kind, NodeId node, std::size_t item) {

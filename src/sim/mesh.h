@@ -49,6 +49,8 @@ public:
 
     Label submit(NodeId console, std::string_view text);  // it never expires
     Label submit(NodeId console, Submission submission);
+    // Submits a keyed command again, under the same label, as a client does that has had no answer.
+    void retry(Label label);
 
     void call(NodeId node, const std::function<void(Node&, Instant)>& work) {
         simulation_.call(station_of(node), work);
@@ -92,6 +94,7 @@ private:
     std::size_t next_action_ = 0;
     Label next_label_;
     std::map<Label, Submitted> submitted_;
+    std::map<Label, Submission> keyed_;
     std::map<Digest, std::string> texts_;
     std::set<NodeId> transmitters_;
     Simulation simulation_;

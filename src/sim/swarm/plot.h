@@ -2,6 +2,7 @@
 #pragma once
 
 #include "sim/mesh.h"
+#include "sim/swarm/traits.h"
 
 namespace emberline {
 
@@ -15,10 +16,12 @@ enum class TwistKind : std::uint8_t {
     replay,          // a spare repeats frames that were on air earlier
     rich_command,    // one with targets, an expiry, urgency or a condition
     sign_off_or_on,  // whichever the console did not do last
+    keyed_command,
+    retry,  // of one of that console's keyed commands
 };
-inline constexpr std::array<std::string_view, 8> twist_names{"blank_twin",   "copied_twin",   "twin_stops",
-                                                             "damage_entry", "damage_record", "replay",
-                                                             "rich_command", "sign_off_or_on"};
+inline constexpr std::array<std::string_view, 10> twist_names{
+    "blank_twin", "copied_twin",  "twin_stops",     "damage_entry",  "damage_record",
+    "replay",     "rich_command", "sign_off_or_on", "keyed_command", "retry"};
 
 struct Twist {
     TrueTime at{};
@@ -26,16 +29,25 @@ struct Twist {
     NodeId node{};
 };
 
+inline constexpr std::size_t usual_command_bytes = 200;
+
 struct Plot {
     std::string layout;
+    Traits traits;
     Scenario scenario;  // every fault and journey has ended by its duration, and the field is connected then
+    std::vector<NodeId> founders;
+    Caps caps;
+    Past past;
     std::vector<Spare> spares;
     std::vector<Twist> twists;  // in time order
     // Wipes ignore the voters' limits, and nothing is rolled back. Order must hold; progress need not.
     bool reckless = false;
 };
 
-// Without `nodes`, the seed draws a small mesh.
-[[nodiscard]] Plot draw_plot(std::uint64_t seed, std::optional<std::size_t> nodes);
+// Without `nodes`, the seed draws a small mesh. Without `traits`, it draws those too.
+[[nodiscard]] Plot draw_plot(std::uint64_t seed, std::optional<std::size_t> nodes,
+                             std::optional<Traits> traits);
+// What the plot's nodes are installed with.
+[[nodiscard]] std::vector<NodeConfig> provision_plot(const Plot& plot);
 
 }  // namespace emberline

@@ -65,6 +65,9 @@ std::vector<Point> places_of(std::string_view layout, std::size_t nodes) {
     if (layout == "line") {
         return line_of(std::min(nodes, line_nodes_max));
     }
+    if (layout == "ribbon") {
+        return ribbon_of(nodes);
+    }
     if (layout == "bridge") {
         return bridge_between(std::max<std::size_t>(nodes / 2, 1));
     }
@@ -73,11 +76,14 @@ std::vector<Point> places_of(std::string_view layout, std::size_t nodes) {
 
 }  // namespace
 
-Plot draw_field(Random& random, std::size_t nodes, Duration duration) {
+Plot draw_field(Random& random, std::size_t nodes, bool is_ribbon, Duration duration) {
     constexpr std::array<std::string_view, 7> layouts{"grid",    "line", "yard",   "bridge",
                                                       "scatter", "sinr", "one-way"};
-    const bool large = nodes > odd_layout_nodes_max;
-    Plot plot{.layout = std::string{large ? layouts[0] : draw_one(random, layouts)}};
+    const bool large = !is_ribbon && nodes > odd_layout_nodes_max;
+    Plot plot{.layout = "ribbon"};
+    if (!is_ribbon) {
+        plot.layout = large ? layouts[0] : draw_one(random, layouts);
+    }
     std::vector<Point> places = places_of(plot.layout, nodes);
     shuffle(random, places);
     const std::size_t consoles =

@@ -5,6 +5,6 @@
 namespace emberline {
 
 // A connected field and its radio, with the consoles' journeys up to `duration`.
-[[nodiscard]] Plot draw_field(Random& random, std::size_t nodes, Duration duration);
+[[nodiscard]] Plot draw_field(Random& random, std::size_t nodes, bool is_ribbon, Duration duration);
 
 }  // namespace emberline

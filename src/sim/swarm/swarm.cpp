@@ -28,7 +28,7 @@ SwarmResult run_swarm(const SwarmOptions& options,
     SwarmResult total;
     std::mutex total_mutex;
     std::atomic<std::uint64_t> started = 0;
-    const TrialOptions untraced{options.trial.nodes, options.trial.transport};
+    const TrialOptions untraced{options.trial.nodes, options.trial.traits, options.trial.transport};
     const auto work = [&] {
         for (std::uint64_t place = started++; place < options.seeds; place = started++) {
             const std::uint64_t seed = options.first_seed + place;

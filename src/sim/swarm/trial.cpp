@@ -19,9 +19,11 @@ constexpr std::size_t frames_kept_max = 256;
 class Trial {
 public:
     Trial(std::uint64_t seed, const TrialOptions& options, TrialResult& result)
-        : plot_(draw_plot(seed, options.nodes)),
+        : plot_(draw_plot(seed, options.nodes, options.traits)),
           random_(Seed{~seed}),
-          mesh_(plot_.scenario, {{options.transport}, plot_.spares}),
+          mesh_(plot_.scenario,
+                {{.transport = options.transport, .configs = provision_plot(plot_), .past = plot_.past},
+                 plot_.spares}),
           watch_(mesh_, options, budget_, result),
           result_(result) {
         mesh_.on_action = [this](const Action& action) { return allows(action); };
@@ -75,7 +77,8 @@ private:
     bool allows(const Action& action) {
         const NodeId node = mesh_.nodes()[action.station];
         if ((action.kind == ActionKind::wipe_disk && !afford(node, Staleness::wiped)) ||
-            (action.kind == ActionKind::restore_disk && !afford(node, Staleness::rolled_back))) {
+            (action.kind == ActionKind::restore_disk && !plot_.traits.has(Trait::lost_seconds) &&
+             !afford(node, Staleness::rolled_back))) {
             return false;
         }
         if (action.kind == ActionKind::boot && to_damage_.erase(node) > 0 && afford(node, Staleness::wiped)) {
@@ -138,6 +141,14 @@ private:
                     mesh_.submit(twist.node, draw_rich_command(mesh_.delivered_count(twist.node)));
                 }
                 break;
+            case TwistKind::keyed_command:
+                if (host.is_running()) {
+                    keyed_[twist.node].push_back(mesh_.submit(twist.node, draw_keyed_command()));
+                }
+                break;
+            case TwistKind::retry:
+                played = host.is_running() && retry_at(twist.node);
+                break;
         }
         if (played) {
             watch_.say(host.config().id, twist_names.at(static_cast<std::size_t>(twist.kind)));
@@ -162,6 +173,29 @@ private:
         return submission;
     }
 
+    Submission draw_keyed_command() {
+        std::string text = fmt::format("keyed {:x}", random_.next());
+        Submission submission{.retry_key = text};
+        text.resize(random_.chance(0.5) ? text.size() : usual_command_bytes, '.');
+        submission.payload.assign(text.begin(), text.end());
+        submission.expiry = random_.chance(0.5) ? std::optional{draw_span(random_, 1s, 30s)} : std::nullopt;
+        return submission;
+    }
+
+    // Any answer but "expired" may have been lost on its way. After that one, a further try is a new command.
+    bool retry_at(NodeId console) {
+        std::vector<Mesh::Label>& labels = keyed_[console];
+        std::erase_if(labels, [&](Mesh::Label label) {
+            return mesh_.submitted().at(label).progress.state == CommandState::expired;
+        });
+        if (labels.empty()) {
+            return false;
+        }
+        const Mesh::Label label = draw_one(random_, labels);
+        mesh_.retry(label);
+        return true;
+    }
+
     // Keeps an even sample of all frames so far.
     void overhear(const AirRecord& record) {
         watch_.see_frame(record);
@@ -180,6 +214,7 @@ private:
     Watch watch_;
     TrialResult& result_;
     std::set<NodeId> forgetful_;
+    std::map<NodeId, std::vector<Mesh::Label>> keyed_;
     std::set<NodeId> to_damage_;
     std::set<NodeId> signed_off_;
     bool past_limits_ = false;

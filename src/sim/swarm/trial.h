@@ -5,6 +5,7 @@
 #include <string>
 
 #include "core/transport/transport.h"
+#include "sim/swarm/traits.h"
 
 namespace emberline {
 
@@ -31,16 +32,20 @@ enum class Branch : std::uint8_t {
     records_damaged,
     frame_replayed,
     too_many_wipes,
+    unicast_collection,
+    stamping_held_back,
 };
-inline constexpr std::array<std::string_view, 21> branch_names{
-    "forced_view_change", "second_proposal", "voter_replaced",    "source_dropped",     "command_restamped",
-    "command_in_doubt",   "command_expired", "command_cancelled", "command_overridden", "command_refused",
-    "log_refilled",       "disk_failing",    "crash_in_a_write",  "every_node_down",    "voter_wiped",
-    "voter_rolled_back",  "twin_booted",     "entry_damaged",     "records_damaged",    "frame_replayed",
-    "too_many_wipes"};
+inline constexpr std::array<std::string_view, 23> branch_names{
+    "forced_view_change", "second_proposal",    "voter_replaced",    "source_dropped",
+    "command_restamped",  "command_in_doubt",   "command_expired",   "command_cancelled",
+    "command_overridden", "command_refused",    "log_refilled",      "disk_failing",
+    "crash_in_a_write",   "every_node_down",    "voter_wiped",       "voter_rolled_back",
+    "twin_booted",        "entry_damaged",      "records_damaged",   "frame_replayed",
+    "too_many_wipes",     "unicast_collection", "stamping_held_back"};
 
 struct TrialOptions {
     std::optional<std::size_t> nodes;  // otherwise the seed draws a small mesh
+    std::optional<Traits> traits;      // otherwise it draws those too
     TransportFactory transport = make_transport;
     std::function<void(std::string_view)> trace;  // if set, it hears the run's story, a line at a time
 };

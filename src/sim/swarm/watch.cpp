@@ -53,6 +53,11 @@ void Watch::describe(const Plot& plot) const {
         std::ranges::count(scenario.nodes, Role::console, &ScenarioNode::role), scenario.radio.loss_min,
         scenario.radio.loss_max, scenario.commands.size(), ids_of(newest_.voter_indexes),
         to_seconds(scenario.duration)));
+    for (std::size_t trait = 0; trait < trait_names.size(); ++trait) {
+        if (plot.traits.has(static_cast<Trait>(trait))) {
+            options_.trace(fmt::format("with {}", trait_names.at(trait)));
+        }
+    }
     for (const Fault& fault : scenario.faults) {
         options_.trace(
             fmt::format("from {:.3f} to {:.3f}: {}{}", to_seconds(fault.at), to_seconds(fault.until),
@@ -69,6 +74,7 @@ void Watch::tell_command(const Mesh::Submitted& command) const {
 void Watch::see_frame(const AirRecord& record) {
     const auto salt = result_.fingerprint + static_cast<std::uint64_t>(record.started.count());
     result_.fingerprint = XXH3_64bits_withSeed(record.frame.data(), record.frame.size(), salt);
+    reach(Branch::unicast_collection, record.purpose == Purpose::unicast);
     const SimulatedHost& sender = mesh_.simulation().host(record.sender);
     if (sender.is_up()) {
         see_membership(sender.config().id, sender.order().membership());
@@ -84,7 +90,7 @@ void Watch::see_membership(NodeId node, const Membership& membership) {
         membership.number < newest_.number) {
         return;
     }
-    say(node, fmt::format("view {} from stamp {}; lanes{}; voters{}", membership.number, membership.start,
+    say(node, fmt::format("view {} from stamp {}; sources{}; voters{}", membership.number, membership.start,
                           ids_of(membership.source_indexes), ids_of(membership.voter_indexes)));
     const auto has_lost = [](const std::vector<NodeId>& before, const std::vector<NodeId>& after) {
         return std::ranges::any_of(
@@ -118,6 +124,8 @@ void Watch::see_node(NodeId node) {
     const NodeStatus status = host.status();
     reach(Branch::log_refilled, status.entries_refilled > 0);
     reach(Branch::disk_failing, status.disk_failing);
+    reach(Branch::stamping_held_back, status.source && status.queued > 0 && status.pending > 0 &&
+                                          !status.disk_failing && !host.order().can_stamp());
     for (const auto& [key, notice] : host.gossip_store().notices()) {
         // Founding always ends by force, so it does not count.
         reach(Branch::forced_view_change, key.topic == Topic::acceptance && status.view > 0);

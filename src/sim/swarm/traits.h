@@ -1,0 +1,38 @@
+// Harder conditions that a seed may lay over its plot. Each is rare, since most of them make a run longer or
+// rule other faults out.
+#pragma once
+
+#include <bitset>
+
+#include "core/base/random.h"
+
+namespace emberline {
+
+struct Plot;
+
+enum class Trait : std::uint8_t {
+    collections,   // a long, narrow field at light load, on which votes are collected by unicast
+    long_outage,   // for minutes, while the consoles go on sending
+    old_counters,  // views, stamps and counts start just short of a power of two
+    tight_caps,    // every one of Caps is a few
+    lost_seconds,  // in a power cut, every relay's card loses its last writes
+    retries,       // clients send keyed commands again, whatever has happened to the console
+    any_size,      // payloads of every length, most of them near a frame's limit
+};
+inline constexpr std::array<std::string_view, 7> trait_names{
+    "collections", "long_outage", "old_counters", "tight_caps", "lost_seconds", "retries", "any_size"};
+
+class Traits {
+public:
+    void add(Trait trait) { set_.set(static_cast<std::size_t>(trait)); }
+    [[nodiscard]] bool has(Trait trait) const { return set_.test(static_cast<std::size_t>(trait)); }
+
+private:
+    std::bitset<trait_names.size()> set_;
+};
+
+[[nodiscard]] Traits draw_traits(Random& random);
+// Rewrites a finished plot to have its traits.
+void apply_traits(Random& random, Plot& plot);
+
+}  // namespace emberline
