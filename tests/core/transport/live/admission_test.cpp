@@ -94,6 +94,21 @@ TEST(Admission, NobodyWaitsForANodeThatIsCrawlingOrFarBehind) {
     EXPECT_GT(returned.total(), 30);
 }
 
+TEST(Admission, OnWeakLinksLongCommandsGatherSpeedAsShortOnesDo) {
+    constexpr int fragments = 3;
+    Admission console{start_of(0)};
+    std::vector<Watermark> own(1);
+    for (Slot slot = 1; slot < 60s / stamp_tick; ++slot) {
+        console.note_progress(slot, {.has_weak_links = true});
+        console.note_watermarks(start_of(slot), own);
+        if (console.admit(start_of(slot), slot, 0)) {
+            console.note_stamped(fragments);
+            ++own[0].count;
+        }
+    }
+    EXPECT_GT(own[0].count * fragments, 6 * 60);
+}
+
 TEST(Admission, TheWorstBacklogStillLetsATrickleOut) {
     const Consoles held{{greedy}, {.backlog = 5000, .commit_point_age = 4s, .intake = 30}};
     EXPECT_GT(held.total(), 0.2);
