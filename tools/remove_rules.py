@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""Show that ordering's tests have teeth: remove each rule in ordering_rules.toml from a copy of the source, and
-see a test fail. Exits with 1 if the tests pass without a rule.
+"""Show that the tests have teeth: remove each rule of ordering_rules.toml and node_rules.toml from a copy of the
+source, and see a test fail. Exits with 1 if the tests pass without a rule.
 
 examples:
   tools/remove_rules.py
@@ -15,21 +15,56 @@ import subprocess
 import sys
 import tempfile
 import tomllib
+from dataclasses import dataclass
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parent.parent
-ORDER = Path("src/core/order")
-COPIED = ("bench", "cmake", "packaging", "src", "tests/core/order")
-Rule = dict[str, str]
+COPIED = ("bench", "cmake", "packaging", "src", "tests/core/order", "tests/sim", "tests/support")
+# Each list of rules, the folder that its files are in, and the tests that must notice.
+RULE_LISTS = (("ordering_rules.toml", "src/core/order", "core_tests"), ("node_rules.toml", "src/core", "sim_tests"))
 
 
-def without(rule: Rule, name: str) -> str:
-    """The text of the rule's file, with the rule removed."""
-    pattern = r"\s*".join(re.escape(token) for token in re.findall(r"\w+|\S", rule["old"]))
-    text, places = re.subn(pattern, lambda _: rule["new"], (REPOSITORY / ORDER / rule["file"]).read_text())
-    if places != 1:
-        sys.exit(f"{name}: its `old` text is in {places} places of {rule['file']}, not in one")
-    return text
+@dataclass(frozen=True)
+class Suite:
+    program: str
+    tests: str
+
+
+@dataclass(frozen=True)
+class Rule:
+    name: str
+    path: Path
+    old: str
+    new: str
+    suite: Suite
+
+    def removed(self) -> str:
+        """The text of the rule's file without the rule. Raises ValueError if the edit no longer applies."""
+        source = REPOSITORY / self.path
+        pattern = r"\s*".join(re.escape(token) for token in re.findall(r"\w+|\S", self.old))
+        text, places = re.subn(pattern, lambda _: self.new, source.read_text() if source.exists() else "")
+        if places != 1:
+            raise ValueError(f"{self.name}: its `old` text is in {places} places of {self.path}, not in one")
+        return text
+
+
+def read_rules() -> dict[str, Rule]:
+    return {
+        name: Rule(name, Path(folder, rule["file"]), rule["old"], rule["new"], Suite(program, rule.get("tests", "*")))
+        for listing, folder, program in RULE_LISTS
+        for name, rule in tomllib.loads(Path(__file__).with_name(listing).read_text()).items()
+    }
+
+
+def check(rules: list[Rule]) -> None:
+    stale = []
+    for rule in rules:
+        try:
+            rule.removed()
+        except ValueError as error:
+            stale.append(str(error))
+    if stale:
+        sys.exit("\n".join(stale))
 
 
 def run_quietly(*command: str | Path) -> None:
@@ -45,48 +80,54 @@ def prepare(copy: Path) -> None:
     run_quietly("cmake", "-S", copy, "-B", copy / "build", "-G", "Ninja", "-DCMAKE_BUILD_TYPE=Release")
 
 
-def first_failure(copy: Path, seeds: int) -> str | None:
-    run_quietly("cmake", "--build", copy / "build", "--target", "core_tests")
+def first_failure(copy: Path, suite: Suite, seeds: int) -> str | None:
+    run_quietly("cmake", "--build", copy / "build", "--target", suite.program)
     done = subprocess.run(
-        [copy / "build/core_tests", "--gtest_fail_fast"],
+        [copy / "build" / suite.program, "--gtest_fail_fast", f"--gtest_filter={suite.tests}"],
         env={**os.environ, "ORDER_SEEDS": str(seeds)},
         capture_output=True,
         text=True,
     )
     if done.returncode == 0:
         return None
-    test = re.findall(r"\[ RUN +\] (\S+)", done.stdout.split("[  FAILED  ]")[0])[-1]
+    test: str = re.findall(r"\[ RUN +\] (\S+)", done.stdout.split("[  FAILED  ]")[0])[-1]
     storm = re.search(r"^(.*); replay with ORDER_FIRST_SEED=(\d+)", done.stdout, re.MULTILINE)
     return f"storm {storm[2]}: {storm[1]}" if storm else test
 
 
+def count_unnoticed(copy: Path, rules: list[Rule], seeds: int) -> int:
+    for suite in dict.fromkeys(rule.suite for rule in rules):
+        if failure := first_failure(copy, suite, seeds):
+            sys.exit(f"the tests fail with every rule in place: {failure}")
+    unnoticed = 0
+    for rule in rules:
+        whole = (copy / rule.path).read_text()
+        (copy / rule.path).write_text(rule.removed())
+        failure = first_failure(copy, rule.suite, seeds)
+        (copy / rule.path).write_text(whole)
+        unnoticed += failure is None
+        print(f"{rule.name:38} {failure or 'NO TEST FAILED'}", flush=True)
+    return unnoticed
+
+
 def main() -> int:
-    rules: dict[str, Rule] = tomllib.loads(Path(__file__).with_name("ordering_rules.toml").read_text())
+    known = read_rules()
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("rules", nargs="*", help="the rules to remove (default: each in turn)")
     parser.add_argument("--seeds", type=int, default=1000, help="storms to try (default: 1000, as in CI)")
     parser.add_argument("--check", action="store_true", help="only check that every edit still applies")
     options = parser.parse_args()
-    if unknown := set(options.rules) - set(rules):
+    if unknown := set(options.rules) - set(known):
         parser.error(f"no rule is named {', '.join(sorted(unknown))}")
-    edits = {name: without(rules[name], name) for name in options.rules or rules}
+    rules = [known[name] for name in options.rules or known]
+    check(rules)
     if options.check:
         return 0
 
-    unnoticed = 0
     with tempfile.TemporaryDirectory() as folder:
-        copy = Path(folder)
-        prepare(copy)
-        if failure := first_failure(copy, options.seeds):
-            sys.exit(f"the tests fail with every rule in place: {failure}")
-        for name, text in edits.items():
-            path = ORDER / rules[name]["file"]
-            (copy / path).write_text(text)
-            failure = first_failure(copy, options.seeds)
-            shutil.copy(REPOSITORY / path, copy / path)
-            unnoticed += failure is None
-            print(f"{name:38} {failure or 'NO TEST FAILED'}", flush=True)
-    print(f"{len(edits) - unnoticed} of {len(edits)} removals made a test fail.")
+        prepare(Path(folder))
+        unnoticed = count_unnoticed(Path(folder), rules, options.seeds)
+    print(f"{len(rules) - unnoticed} of {len(rules)} removals made a test fail.")
     return 1 if unnoticed else 0
 
 
