@@ -17,7 +17,7 @@ std::string describe(const Agreement::Command& command) {
 }  // namespace
 
 void Agreement::submitted(NodeId console, Digest digest, const std::string& retry_key) {
-    if (retry_key.empty() || keys_tried_.emplace(console, digest, retry_key).second) {
+    if (retry_key.empty() || keys_tried_[{console, digest}].insert(retry_key).second) {
         ++undelivered_[{console, digest}];
     }
 }
@@ -25,7 +25,7 @@ void Agreement::submitted(NodeId console, Digest digest, const std::string& retr
 bool Agreement::take_submission(NodeId console, Digest digest) {
     const auto found = undelivered_.find({console, digest});
     if (found == undelivered_.end()) {
-        return may_repeat_.contains(console);
+        return may_repeat_.contains(console) && !keys_tried_.contains({console, digest});
     }
     if (--found->second == 0) {
         undelivered_.erase(found);
@@ -35,6 +35,11 @@ bool Agreement::take_submission(NodeId console, Digest digest) {
 
 void Agreement::withdrawn(NodeId console, Digest digest) {
     require(take_submission(console, digest), "a command that was delivered is never reported as void");
+}
+
+void Agreement::unsent(NodeId console, Digest digest) const {
+    require(undelivered_.contains({console, digest}) || may_repeat_.contains(console),
+            "a command that was delivered is never reported as unsent");
 }
 
 void Agreement::require_majority(const Command& command) const {

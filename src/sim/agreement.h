@@ -24,11 +24,13 @@ public:
     void submitted(NodeId console, Digest digest, const std::string& retry_key = {});
     // It expired or was cancelled, so nobody may deliver it.
     void withdrawn(NodeId console, Digest digest);
+    // The log lacks it so far. A retry at a console that has forgotten this may still send it.
+    void unsent(NodeId console, Digest digest) const;
     void accepted(const Command& command);
     void delivered(const Entry& entry, Digest digest);
     // Hosts tell it of every view and every write.
     [[nodiscard]] SavedCopies& copies() { return copies_; }
-    // Copying a running console's disk may repeat its queued commands: a stated limit.
+    // Copying a running console's disk may repeat those of its commands that have no key: a stated limit.
     void allow_repeats(NodeId console) { may_repeat_.insert(console); }
 
     // The longest log that any node has delivered.
@@ -45,7 +47,7 @@ private:
     std::vector<Verdict> verdicts_;
     std::map<std::pair<NodeId, Digest>, std::size_t> undelivered_;
     std::set<Command> awaited_;  // accepted, and past the log's end
-    std::set<std::tuple<NodeId, Digest, std::string>> keys_tried_;
+    std::map<std::pair<NodeId, Digest>, std::set<std::string>> keys_tried_;
     std::set<NodeId> may_repeat_;
     SavedCopies copies_;
 };

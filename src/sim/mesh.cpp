@@ -65,7 +65,8 @@ void Mesh::play(const Action& action) {
     }
     if (action.kind == ActionKind::submit) {
         submitted_[action.item] = {scenario_.nodes[action.station].id,
-                                   digest_of(command_payload(scenario_, action.item)), now()};
+                                   digest_of(command_payload(scenario_, action.item)), now(),
+                                   !scenario_.commands[action.item].targets.empty()};
     }
     simulation_.play(action);
 }
@@ -89,9 +90,11 @@ Mesh::Label Mesh::submit(NodeId console, std::string_view text) {
 
 Mesh::Label Mesh::submit(NodeId console, Submission submission) {
     const Label label = next_label_++;
-    submitted_[label] = {console, digest_of(submission.payload), now()};
+    submitted_[label] = {console, digest_of(submission.payload), now(),
+                         submission.expiry || !submission.targets.empty()};
     if (!submission.retry_key.empty()) {
         keyed_[label] = submission;
+        keyed_[label].first_try = false;
     }
     simulation_.submit(station_of(console), std::move(submission), label);
     return label;

@@ -33,6 +33,7 @@ public:
         NodeId console{};
         Digest digest = 0;
         TrueTime at{};
+        bool may_lapse = false;  // it has an expiry or targets, so a restarted console need not send it
         std::optional<Refusal> refusal;
         CommandUpdate progress;
         std::optional<TrueTime> accepted_at;

@@ -57,7 +57,8 @@ Problem lost_command_of(Mesh& mesh, NodeId console, bool forgetful) {
     for (const auto& [label, command] : mesh.submitted()) {
         const CommandState state = command.progress.state;
         const bool saved = state == CommandState::queued || state == CommandState::pending ||
-                           state == CommandState::in_doubt;
+                           state == CommandState::in_doubt ||
+                           (state == CommandState::unsent && !command.may_lapse);
         if (command.console != console || (state != CommandState::accepted && (!saved || forgetful))) {
             continue;
         }

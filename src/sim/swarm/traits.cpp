@@ -11,7 +11,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::array<double, trait_names.size()> trait_odds{0.03, 0.06, 0.2, 0.12, 0, 0, 0.4};
+constexpr std::array<double, trait_names.size()> trait_odds{0.03, 0.06, 0.2, 0.12, 0, 0.25, 0.4, 0.15};
 
 std::vector<NodeId> nodes_of(const Scenario& scenario, Role role) {
     std::vector<NodeId> ids;
@@ -153,6 +153,22 @@ void add_retries(Random& random, Plot& plot) {
     }
 }
 
+void slow_disks_down(Random& random, Plot& plot) {
+    Scenario& scenario = plot.scenario;
+    for (std::size_t left = draw_count(random, 1, 3); left > 0; --left) {
+        std::vector<NodeId> victims = random.chance(0.5) ? plot.founders : nodes_of(scenario, Role::console);
+        shuffle(random, victims);
+        victims.resize(draw_count(random, 1, victims.size()));
+        std::ranges::sort(victims);
+        const TrueTime at = random.between(0s, scenario.duration - 1s);
+        scenario.faults.push_back({.at = at,
+                                   .until = std::min(at + draw_span(random, 2s, 90s), scenario.duration),
+                                   .kind = FaultKind::slow_disk,
+                                   .nodes = victims,
+                                   .sync_time = draw_span(random, 20ms, 5s)});
+    }
+}
+
 void vary_sizes(Random& random, Scenario& scenario) {
     for (OfferedCommand& command : scenario.commands) {
         command.bytes = random.chance(0.7)
@@ -182,6 +198,9 @@ void apply_traits(Random& random, Plot& plot) {
     }
     if (plot.traits.has(Trait::retries)) {
         add_retries(random, plot);
+    }
+    if (plot.traits.has(Trait::slow_disks)) {
+        slow_disks_down(random, plot);
     }
     if (plot.traits.has(Trait::long_outage)) {
         add_long_outage(random, plot);

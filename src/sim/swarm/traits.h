@@ -18,9 +18,11 @@ enum class Trait : std::uint8_t {
     lost_seconds,  // in a power cut, every relay's card loses its last writes
     retries,       // clients send keyed commands again, whatever has happened to the console
     any_size,      // payloads of every length, most of them near a frame's limit
+    slow_disks,    // syncs take up to seconds
 };
-inline constexpr std::array<std::string_view, 7> trait_names{
-    "collections", "long_outage", "old_counters", "tight_caps", "lost_seconds", "retries", "any_size"};
+inline constexpr std::array<std::string_view, 8> trait_names{"collections", "long_outage",  "old_counters",
+                                                             "tight_caps",  "lost_seconds", "retries",
+                                                             "any_size",    "slow_disks"};
 
 class Traits {
 public:

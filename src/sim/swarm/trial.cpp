@@ -175,7 +175,7 @@ private:
 
     Submission draw_keyed_command() {
         std::string text = fmt::format("keyed {:x}", random_.next());
-        Submission submission{.retry_key = text};
+        Submission submission{.retry_key = text, .first_try = random_.chance(0.7)};
         text.resize(random_.chance(0.5) ? text.size() : usual_command_bytes, '.');
         submission.payload.assign(text.begin(), text.end());
         submission.expiry = random_.chance(0.5) ? std::optional{draw_span(random_, 1s, 30s)} : std::nullopt;
