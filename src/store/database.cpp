@@ -14,11 +14,11 @@ namespace {
 // The seal shares the records' table, and so usually their page: one page less to write at each commit.
 constexpr std::string_view seal_key;
 
-// A commit writes each page that it touches whole, so small pages spare the flash. The cache and the
+// A commit writes each 4 KiB sector that it touches whole, so a page is a sector. The cache and the
 // write-ahead log are small because hundreds of nodes may share a machine.
 constexpr const char* settings =
-    "PRAGMA page_size = 1024; PRAGMA synchronous = FULL; PRAGMA cache_size = -128;"
-    "PRAGMA wal_autocheckpoint = 500; PRAGMA journal_size_limit = 1048576;"
+    "PRAGMA page_size = 4096; PRAGMA synchronous = FULL; PRAGMA cache_size = -128;"
+    "PRAGMA wal_autocheckpoint = 250; PRAGMA journal_size_limit = 1048576;"
     "PRAGMA cell_size_check = ON; PRAGMA secure_delete = OFF";
 constexpr const char* schema =
     "CREATE TABLE records (key BLOB PRIMARY KEY, value BLOB) WITHOUT ROWID;"
@@ -99,6 +99,13 @@ bool Database::is_well_formed(Extent extent) {
     Query query = connection_.query(extent == Extent::records ? "PRAGMA integrity_check(records)"
                                                               : "PRAGMA integrity_check(1)");
     return step_until_damage(query) && std::ranges::equal(query.bytes_at(0), bytes_of("ok"));
+}
+
+void Database::checkpoint() {
+    Query query = connection_.query("PRAGMA wal_checkpoint(TRUNCATE)");
+    if (!query.step() || query.number_at(0) != 0) {
+        throw SqliteError("a reader held the checkpoint up", SqliteError::Kind::passing);
+    }
 }
 
 void Database::commit(const std::function<void()>& changes) {

@@ -27,6 +27,8 @@ public:
     // Checksums do not cover SQLite's own structure, where a key out of order hides rows written later.
     [[nodiscard]] bool is_well_formed(Extent extent);
 
+    // Writes all that the write-ahead log holds into the database, syncs that, and empties the log.
+    void checkpoint();
     // Makes the changes whole or not at all, and returns once they are synced.
     void commit(const std::function<void()>& changes);
     void put_seal(const Seal& seal);

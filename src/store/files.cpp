@@ -54,6 +54,12 @@ void File::fail(std::string_view action) const {
                             fmt::format("cannot {} {}", action, path_.string()));
 }
 
+std::optional<FileId> id_of_file(const std::filesystem::path& path) {
+    struct stat facts {};
+    return ::stat(path.c_str(), &facts) == 0 ? std::optional{FileId{facts.st_dev, facts.st_ino}}
+                                             : std::nullopt;
+}
+
 void sync_folder(const std::filesystem::path& folder) {
     File{folder, O_RDONLY | O_DIRECTORY}.sync();
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string_view>
 
 namespace emberline {
@@ -25,6 +26,15 @@ private:
     std::filesystem::path path_;
     int descriptor_;
 };
+
+// Tells a file from any other that exists, or is open, at the same time.
+struct FileId {
+    std::uint64_t device = 0;
+    std::uint64_t inode = 0;
+    bool operator==(const FileId&) const = default;
+};
+// Nothing if there is no such file.
+[[nodiscard]] std::optional<FileId> id_of_file(const std::filesystem::path& path);
 
 // Makes the folder's creations, renames and removals durable.
 void sync_folder(const std::filesystem::path& folder);

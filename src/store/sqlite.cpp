@@ -20,16 +20,28 @@ constexpr int busy_wait_ms = 2000;
     }
     // Our statements are fixed, so a plain error or a broken constraint means that the schema was damaged.
     // So does a refusal to write, since the file was opened for writing: a byte of its header says so.
-    const bool damage = code == SQLITE_CORRUPT || code == SQLITE_NOTADB || code == SQLITE_ERROR ||
-                        code == SQLITE_CONSTRAINT || code == SQLITE_MISMATCH || code == SQLITE_TOOBIG ||
-                        code == SQLITE_READONLY;
-    throw SqliteError(what, damage);
+    const int detail = sqlite3_extended_errcode(handle);
+    const bool bad_sector = detail == SQLITE_IOERR_READ || detail == SQLITE_IOERR_CORRUPTFS;
+    const bool damage = bad_sector || code == SQLITE_CORRUPT || code == SQLITE_NOTADB ||
+                        code == SQLITE_ERROR || code == SQLITE_CONSTRAINT || code == SQLITE_MISMATCH ||
+                        code == SQLITE_TOOBIG || code == SQLITE_READONLY;
+    throw SqliteError(what, damage ? SqliteError::Kind::damage : SqliteError::Kind::passing);
 }
 
 void check(sqlite3* handle, int code) {
     if (code != SQLITE_OK) {
         fail(handle);
     }
+}
+
+// By default SQLite takes it that a power cut harms only the bytes being written, and lets a synced commit
+// share a sector with the next. Cards tear whole sectors. Only a URI can say so before the file is opened.
+std::string uri_without_powersafe_overwrite(const std::filesystem::path& file) {
+    std::string uri = "file://";
+    for (const char each : std::filesystem::absolute(file).string()) {
+        uri += each == '%' || each == '?' || each == '#' ? fmt::format("%{:02x}", each) : std::string{each};
+    }
+    return uri + "?psow=0";
 }
 
 }  // namespace
@@ -58,6 +70,10 @@ bool Query::step() {
     return code == SQLITE_ROW;
 }
 
+std::int64_t Query::number_at(int column) const {
+    return sqlite3_column_int64(statement_.get(), column);
+}
+
 ByteView Query::bytes_at(int column) const {
     const auto* data = static_cast<const std::uint8_t*>(sqlite3_column_blob(statement_.get(), column));
     return {data, static_cast<std::size_t>(sqlite3_column_bytes(statement_.get(), column))};
@@ -67,9 +83,14 @@ Connection::Connection(const std::filesystem::path& file) : handle_(nullptr, sql
     sqlite3* handle = nullptr;
     // unix-excl keeps the write-ahead log's index in this process's memory, so a read takes no file lock.
     const int code =
-        sqlite3_open_v2(file.c_str(), &handle, SQLITE_OPEN_READWRITE | SQLITE_OPEN_NOMUTEX, "unix-excl");
+        sqlite3_open_v2(uri_without_powersafe_overwrite(file).c_str(), &handle,
+                        SQLITE_OPEN_READWRITE | SQLITE_OPEN_URI | SQLITE_OPEN_NOMUTEX, "unix-excl");
     handle_.reset(handle);
     check(handle, code);
+    // SQLite settles for reading if it may not write.
+    if (sqlite3_db_readonly(handle, "main") == 1) {
+        throw SqliteError("it is write-protected", SqliteError::Kind::write_protected);
+    }
     check(handle, sqlite3_busy_timeout(handle, busy_wait_ms));
 }
 

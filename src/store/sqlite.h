@@ -16,12 +16,18 @@ namespace emberline {
 
 class SqliteError : public std::runtime_error {
 public:
-    SqliteError(const std::string& what, bool damage) : std::runtime_error(what), damage_(damage) {}
-    // The file's content is wrong, so trying again cannot help.
-    [[nodiscard]] bool is_damage() const { return damage_; }
+    enum class Kind : std::uint8_t {
+        passing,
+        damage,           // the file's content is wrong or unreadable, so trying again cannot help
+        write_protected,  // the file or its card; the content may be sound
+    };
+
+    SqliteError(const std::string& what, Kind kind) : std::runtime_error(what), kind_(kind) {}
+    [[nodiscard]] Kind kind() const { return kind_; }
+    [[nodiscard]] bool is_damage() const { return kind_ == Kind::damage; }
 
 private:
-    bool damage_;
+    Kind kind_;
 };
 
 // One run of a statement. Bound values must outlive it.
@@ -32,6 +38,7 @@ public:
     Query& bind(std::uint64_t number);
     Query& bind(ByteView bytes);
     bool step();  // true while there is a row
+    [[nodiscard]] std::int64_t number_at(int column) const;
     [[nodiscard]] ByteView bytes_at(int column) const;
 
 private:

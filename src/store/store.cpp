@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <sstream>
 
 #include "core/base/names.h"
 #include "core/base/require.h"
@@ -19,6 +20,7 @@ namespace fs = std::filesystem;
 constexpr const char* database_name = "node.db";
 constexpr const char* journal_name = "node.db-wal";
 constexpr const char* draft_name = "rebuilt.db";
+constexpr const char* replacement_name = "replacement.db";  // a draft that is whole and synced
 constexpr const char* damaged_prefix = "damaged-";
 constexpr const char* seal_name = "seal";
 constexpr std::chrono::minutes check_interval{10};  // a check of a long log holds writes up for seconds
@@ -43,17 +45,22 @@ fs::path usable_folder(const fs::path& folder) {
 // read as saved, and a power cut could then take them back. This must come before SQLite opens the files,
 // since closing any descriptor drops the process's locks on them.
 void sync_leftovers(const fs::path& folder) {
-    for (const char* name : {database_name, journal_name}) {
-        if (fs::exists(folder / name)) {
-            File{folder / name, O_RDONLY}.sync();
+    for (const char* name : {database_name, journal_name, "."}) {
+        try {
+            if (fs::exists(folder / name)) {
+                File{folder / name, O_RDONLY}.sync();
+            }
+        } catch (const std::system_error& error) {
+            spdlog::warn("{}", error.what());  // Store::settle_journal() writes it all again
         }
     }
-    sync_folder(folder);
 }
 
 std::optional<Seal> read_seal_copy(const fs::path& path) {
-    std::ifstream in{path, std::ios::binary};
-    return decode_seal(Bytes{std::istreambuf_iterator<char>{in}, {}});
+    std::ostringstream text;  // unlike an iterator, this takes a read error for the file's end
+    text << std::ifstream{path, std::ios::binary}.rdbuf();
+    const std::string stored = text.str();
+    return decode_seal(Bytes{stored.begin(), stored.end()});
 }
 
 }  // namespace
@@ -69,20 +76,11 @@ Store::Store(const fs::path& folder, MeshId mesh, NodeId node)
     if (copy) {
         check_owner(*copy);
     }
+    if (fs::exists(folder_ / replacement_name)) {
+        put_replacement_in_place();
+    }
     if (fs::exists(folder_ / database_name)) {
-        sync_leftovers(folder_);
-        try {
-            open();
-            inspect(copy);
-        } catch (const SqliteError& error) {
-            if (!error.is_damage()) {
-                throw InputError(
-                    fmt::format("cannot read the data in {}: {}", folder.string(), error.what()));
-            }
-            damage_ = fmt::format("{} is unreadable: {}", database_name, error.what());
-            reader_.reset();
-            writer_.reset();
-        }
+        open_existing(copy);
     } else if (fs::exists(folder_ / seal_name)) {
         damage_ = fmt::format("{} is missing", database_name);
     }
@@ -92,6 +90,13 @@ Store::Store(const fs::path& folder, MeshId mesh, NodeId node)
     }
     damage_pending_ = !damage_.empty();
     needs_rebuild_ = needs_rebuild_ || damage_pending_ || !writer_;
+    try {
+        if (!needs_rebuild_) {
+            settle_journal();
+        }
+    } catch (const std::runtime_error& error) {
+        spdlog::warn("cannot write to {} yet: {}", database_name, error.what());  // each write tries again
+    }
 }
 
 Store::~Store() = default;
@@ -101,6 +106,56 @@ void Store::open() {
     auto reader = std::make_unique<Database>(folder_ / database_name);
     writer_ = std::move(writer);
     reader_ = std::move(reader);
+    for (const char* name : {database_name, journal_name}) {
+        open_files_[folder_ / name] = id_of_file(folder_ / name);
+    }
+    journal_settled_ = false;
+}
+
+void Store::open_existing(const std::optional<Seal>& copy) {
+    sync_leftovers(folder_);
+    try {
+        open();
+        inspect(copy);
+    } catch (const SqliteError& error) {
+        if (error.kind() == SqliteError::Kind::passing) {
+            throw InputError(fmt::format("cannot read the data in {}: {}", folder_.string(), error.what()));
+        }
+        write_protected_ = error.kind() == SqliteError::Kind::write_protected;
+        damage_ = fmt::format("{} is {}: {}", database_name, write_protected_ ? "unusable" : "unreadable",
+                              error.what());
+        reader_.reset();
+        writer_.reset();
+        open_files_.clear();
+    }
+}
+
+// When a sync fails, Linux marks its pages clean, so no later sync writes them. The next process would read
+// that commit from the page cache and append to it, and a power cut would end the log at the hole. A
+// checkpoint writes everything afresh. The emptied log is synced too, or its old start could come back over
+// newer pages.
+void Store::settle_journal() {
+    if (!journal_settled_) {
+        writer_->checkpoint();
+        if (fs::exists(folder_ / journal_name)) {
+            File{folder_ / journal_name, O_RDONLY}.sync();  // SQLite holds no lock on this file
+        }
+        journal_settled_ = true;
+    }
+}
+
+bool Store::has_lost_its_files() const {
+    const std::scoped_lock lock{reader_mutex_};
+    return std::ranges::any_of(
+        open_files_, [](const auto& file) { return file.second && id_of_file(file.first) != file.second; });
+}
+
+// Writes to a removed file succeed, and are gone at the next start.
+void Store::require_files() const {
+    if (has_lost_its_files()) {
+        throw std::runtime_error(
+            fmt::format("the files in {} were removed or replaced; restart this node", folder_.string()));
+    }
 }
 
 void Store::check_owner(const Seal& seal) const {
@@ -168,6 +223,11 @@ bool Store::fails_check() {
 }
 
 void Store::write(const WriteBatch& batch) {
+    if (write_protected_) {
+        throw std::runtime_error(fmt::format(
+            "{} was write-protected when this node started; mend that, and restart it", folder_.string()));
+    }
+    require_files();
     needs_rebuild_ = needs_rebuild_ || fails_check();
     if (!needs_rebuild_) {
         try {
@@ -199,6 +259,7 @@ void Store::commit(const WriteBatch& batch) {
     Seal next = seal_;
     ++next.commits;
     next.records_digest = records_digest_;
+    settle_journal();
     writer_->commit([&] {
         for (const auto& [key, value] : batch.records) {
             value ? writer_->put_record(key, *value) : writer_->erase_record(key);
@@ -209,6 +270,7 @@ void Store::commit(const WriteBatch& batch) {
         }
         writer_->put_seal(next);
     });
+    require_files();
     seal_ = next;
     damage_pending_ = false;
     copy_seal();
@@ -228,32 +290,43 @@ void Store::copy_seal() noexcept {
 }
 
 // SQLite cannot write past a damaged page, so what is sound moves to a new file. The first file is made
-// in the same way, from nothing.
+// in the same way, from nothing. A retry, or the next start, goes on from where an attempt failed.
 void Store::rebuild() {
     const fs::path draft = folder_ / draft_name;
-    try {
-        Database::create(draft, [&](Database& to) { copy_sound_rows(to); });
-    } catch (...) {
-        std::error_code ignored;
-        fs::remove(draft, ignored);  // the disk may be full of it
-        throw;
+    if (!replacement_made_) {
+        try {
+            Database::create(draft, [&](Database& to) { copy_sound_rows(to); });
+            fs::rename(draft, folder_ / replacement_name);
+            replacement_made_ = true;
+        } catch (...) {
+            std::error_code ignored;
+            fs::remove(draft, ignored);  // the disk may be full of it
+            throw;
+        }
     }
     const std::scoped_lock lock{reader_mutex_};
     reader_.reset();
     writer_.reset();
-    // In this order, a power cut leaves the old pair or no database, never a database with the wrong journal.
-    for (const std::string name : {database_name, journal_name}) {
-        if (fs::exists(folder_ / name)) {
-            File{folder_ / seal_name, O_WRONLY | O_CREAT}.sync();  // so a missing database reads as damage
-            fs::rename(folder_ / name, folder_ / (damaged_prefix + name));
-            sync_folder(folder_);
-            spdlog::warn("rebuilt {}; the old one is kept as {}{}", name, damaged_prefix, name);
-        }
-    }
-    fs::rename(draft, folder_ / database_name);
-    sync_folder(folder_);
+    open_files_.clear();
+    put_replacement_in_place();
     open();
-    needs_rebuild_ = false;
+    needs_rebuild_ = replacement_made_ = false;
+}
+
+void Store::put_replacement_in_place() {
+    if (fs::exists(folder_ / replacement_name)) {
+        sync_folder(folder_);
+        // In this order, a power cut never leaves a database with the wrong journal.
+        for (const std::string name : {database_name, journal_name}) {
+            if (fs::exists(folder_ / name)) {
+                fs::rename(folder_ / name, folder_ / (damaged_prefix + name));
+                sync_folder(folder_);
+                spdlog::warn("rebuilt {}; the old one is kept as {}{}", name, damaged_prefix, name);
+            }
+        }
+        fs::rename(folder_ / replacement_name, folder_ / database_name);
+    }
+    sync_folder(folder_);
 }
 
 void Store::copy_sound_rows(Database& to) {

@@ -61,6 +61,19 @@ def test_a_full_disk_accepts_nothing_says_so_and_recovers(mesh):
     assert console.texts(2) == other.texts(2) == ["meanwhile", "unsaved"]
 
 
+def test_a_console_whose_files_were_deleted_raises_an_alarm_and_confirms_nothing(mesh):
+    console, other = mesh.consoles
+    console.send(b"before", wait="delivered")
+    shutil.rmtree(console.data)
+    assert "removed or replaced" in " ".join(console.status()["alarms"])
+    assert console.submit(b"unsaved", wait="queued", timeout_s=1).status in (503, 504)
+    eventually(lambda: console.status()["disk_failing"])
+    console.kill()
+    console.start()
+    other.send(b"after")
+    assert console.texts(2) == ["before", "after"]
+
+
 def test_a_damaged_entry_is_found_unasked_reported_and_refilled(mesh):
     texts = fill(mesh, 10)
     relay = mesh.relays[0]

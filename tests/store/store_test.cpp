@@ -2,8 +2,6 @@
 
 #include <gmock/gmock.h>
 #include <sys/resource.h>
-#include <sys/syscall.h>
-#include <unistd.h>
 
 #include <atomic>
 #include <csignal>
@@ -12,31 +10,9 @@
 
 #include "core/base/random.h"
 #include "store/database.h"
+#include "store/faulty_disk.h"
 #include "support/refusal.h"
 #include "support/scratch_folder.h"
-
-namespace {
-std::atomic<bool> syncs_fail = false;
-std::atomic<int> syncs = 0;
-std::vector<std::filesystem::path>* synced_paths = nullptr;
-}  // namespace
-
-// Stands in for the C library's, so that SQLite's syncs can be counted and made to fail.
-extern "C" int fdatasync(int descriptor) {  // NOLINT(readability-inconsistent-declaration-parameter-name)
-    ++syncs;
-    if (syncs_fail) {
-        errno = EIO;
-        return -1;
-    }
-    return static_cast<int>(syscall(SYS_fdatasync, descriptor));
-}
-
-extern "C" int fsync(int descriptor) {  // NOLINT(readability-inconsistent-declaration-parameter-name)
-    if (synced_paths != nullptr) {
-        synced_paths->push_back(std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor)));
-    }
-    return static_cast<int>(syscall(SYS_fsync, descriptor));
-}
 
 namespace emberline {
 namespace {
@@ -47,6 +23,7 @@ using testing::ThrowsMessage;
 
 constexpr MeshId mesh{0xabc};
 constexpr NodeId node{7};
+constexpr std::size_t page = 4096;  // of the database, of the page cache and of a card
 
 Bytes entry_at(LogIndex index) {
     return Bytes(100 + index % 150, static_cast<std::uint8_t>(index));
@@ -65,18 +42,35 @@ void overwrite(const fs::path& path, std::size_t offset, const std::string& byte
     file.seekp(static_cast<std::streamoff>(offset)) << bytes;
 }
 
+std::string content_of(const fs::path& path) {
+    std::ifstream file{path, std::ios::binary};
+    return {std::istreambuf_iterator<char>{file}, {}};
+}
+
+std::size_t entries_in(const Store& store, LogIndex last) {
+    std::size_t count = 0;
+    for (LogIndex index = 1; index <= last; ++index) {
+        count += store.read_entry(index) == entry_at(index) ? 1 : 0;
+    }
+    return count;
+}
+
 class StoreTest : public testing::Test {
 protected:
     Store open() { return {folder, mesh, node}; }
     // What a kill would leave behind at this moment.
-    void keep_crash_image() { fs::copy(folder, root / "image"); }
+    void keep_crash_image() {
+        fs::remove_all(root / "image");
+        fs::copy(folder, root / "image");
+    }
     void restore_crash_image() {
         fs::remove_all(folder);
         fs::copy(root / "image", folder);
     }
 
     ScratchFolder root;
-    fs::path folder = root / "data";
+    fs::path folder = root / "data 100% #1?";  // SQLite gets it as a URI
+    FaultyDisk disk;
 };
 
 TEST_F(StoreTest, KeepsRecordsAndEntriesAcrossAKill) {
@@ -105,12 +99,10 @@ TEST_F(StoreTest, SyncsWhatAKillLeftUnsyncedBeforeItAnswers) {
         keep_crash_image();
     }
     restore_crash_image();
-    std::vector<fs::path> synced;
-    synced_paths = &synced;
+    disk.synced.clear();
     const Store store = open();
-    synced_paths = nullptr;
     const fs::path real = fs::canonical(folder);
-    EXPECT_THAT(synced, testing::IsSupersetOf({real / "node.db", real / "node.db-wal", real}));
+    EXPECT_THAT(disk.synced, testing::IsSupersetOf({real / "node.db", real / "node.db-wal", real}));
 }
 
 TEST_F(StoreTest, RefusesAFolderInUseOrOfAnotherOwner) {
@@ -140,14 +132,13 @@ TEST_F(StoreTest, SyncsEveryWriteAndReportsAFailedSync) {
     {
         Store store = open();
         store.write(batch_of_entries(1, 1));
-        const int before = syncs;
+        disk.synced.clear();
         store.write(batch_of_entries(2, 2));
-        EXPECT_EQ(syncs, before + 1);
+        EXPECT_EQ(disk.synced.size(), 1);
 
-        syncs_fail = true;
+        disk.syncs_until_failure = 0;
         EXPECT_THAT([&] { store.write(batch_of_entries(3, 3)); },
                     ThrowsMessage<std::runtime_error>(HasSubstr("Input/output error")));
-        syncs_fail = false;
         EXPECT_EQ(store.read_entry(3), std::nullopt);
         store.write(batch_of_entries(3, 4));
     }
@@ -225,9 +216,9 @@ TEST_F(StoreTest, DamageAnywhereGivesNoWrongBytesAndIsMendedByRefilling) {
     for (std::size_t trial = 0; trial < 600; ++trial) {
         restore_crash_image();
         // The file's header and each page's first bytes hold the structure, so most trials aim there.
-        const std::size_t page_start = random.below(size / 1024) * 1024;
+        const std::size_t page_start = random.below(size / page) * page;
         const std::size_t offset =
-            trial < 110 ? trial : page_start + random.below(trial % 2 == 0 ? 16 : 1024);
+            trial < 110 ? trial : page_start + random.below(trial % 2 == 0 ? 16 : page);
         SCOPED_TRACE("damage at " + std::to_string(offset));
         overwrite(folder / "node.db", offset,
                   std::string(trial % 5 == 0 ? 700 : 1, static_cast<char>(random.next())));
@@ -252,7 +243,8 @@ TEST_F(StoreTest, DamageAnywhereGivesNoWrongBytesAndIsMendedByRefilling) {
 
 TEST_F(StoreTest, ARebuildKeepsTheEntriesBeyondADamagedPage) {
     open().write(batch_of_entries(1, 1000));
-    overwrite(folder / "node.db", fs::file_size(folder / "node.db") / 2048 * 1024, std::string(1024, '\0'));
+    overwrite(folder / "node.db", fs::file_size(folder / "node.db") / 2 / page * page,
+              std::string(page, '\0'));
     Store store = open();
     WriteBatch refill;
     for (LogIndex index = 1; index <= 1000; ++index) {
@@ -260,11 +252,139 @@ TEST_F(StoreTest, ARebuildKeepsTheEntriesBeyondADamagedPage) {
             refill.entries[index] = entry_at(index);
         }
     }
-    EXPECT_THAT(refill.entries.size(), testing::AllOf(testing::Gt(0), testing::Lt(10)));
+    EXPECT_THAT(refill.entries.size(), testing::AllOf(testing::Gt(0), testing::Lt(page / 100)));
     store.write(refill);
     EXPECT_TRUE(fs::exists(folder / "damaged-node.db"));
     for (LogIndex index = 1; index <= 1000; ++index) {
         ASSERT_EQ(store.read_entry(index), entry_at(index));
+    }
+}
+
+TEST_F(StoreTest, WhatFollowsAFailedSyncAndARestartSurvivesAPowerCut) {
+    const fs::path journal = folder / "node.db-wal";
+    std::size_t hole = 0;
+    {
+        Store store = open();
+        store.write(batch_of_entries(1, 3));
+        hole = fs::file_size(journal);
+        disk.syncs_until_failure = 0;
+        EXPECT_THROW(store.write(batch_of_entries(4, 4)), std::runtime_error);
+        keep_crash_image();
+    }
+    restore_crash_image();
+    const std::string cached = content_of(journal).substr(hole, page);
+    {
+        Store store = open();
+        for (LogIndex index = 4; index <= 21; ++index) {
+            store.write(batch_of_entries(index, index));
+        }
+        keep_crash_image();
+    }
+    restore_crash_image();
+    // The failed sync's bytes never reached the card, unless something has written them since.
+    if (content_of(journal).substr(hole, page) == cached) {
+        overwrite(journal, hole, std::string(page, '\0'));
+    }
+    fs::remove(folder / "seal");  // it is never synced
+    Store store = open();
+    EXPECT_EQ(store.recover().records, (Records{{"tip", entry_at(21)}}));
+    EXPECT_EQ(entries_in(store, 21), 21);
+}
+
+TEST_F(StoreTest, ATornSectorTakesNoConfirmedWriteWithIt) {
+    Store store = open();
+    for (LogIndex index = 1; index <= 30; ++index) {
+        store.write(batch_of_entries(index, index));
+        keep_crash_image();
+        const fs::path journal = root / "image" / "node.db-wal";
+        const std::size_t next_write = fs::file_size(journal);
+        overwrite(journal, next_write / page * page, std::string(page, '\xff'));
+        const Store after_power_cut{root / "image", mesh, node};
+        ASSERT_EQ(after_power_cut.damage(), "");
+        ASSERT_EQ(entries_in(after_power_cut, index), index);
+    }
+}
+
+TEST_F(StoreTest, ARebuildLosesNothingWhicheverSyncFails) {
+    open().write(batch_of_entries(1, 1000));
+    overwrite(folder / "node.db", fs::file_size(folder / "node.db") / 2 / page * page,
+              std::string(page, '\0'));
+    keep_crash_image();
+    for (const bool restarts : {false, true}) {
+        for (int sync = 0;; ++sync) {
+            SCOPED_TRACE(sync);
+            restore_crash_image();
+            std::optional<Store> store{std::in_place, folder, mesh, node};
+            const std::size_t sound = entries_in(*store, 1000);
+            disk.syncs_until_failure = sync;
+            try {
+                store->write({});
+            } catch (const std::runtime_error&) {
+                if (restarts) {
+                    store.emplace(folder, mesh, node);
+                }
+                store->write({});
+            }
+            const bool none_failed = std::exchange(disk.syncs_until_failure, std::nullopt).has_value();
+            store.emplace(folder, mesh, node);
+            ASSERT_EQ(store->damage(), "");
+            ASSERT_EQ(store->recover().records, (Records{{"tip", entry_at(1000)}}));
+            ASSERT_EQ(entries_in(*store, 1000), sound);
+            if (none_failed) {
+                EXPECT_GT(sync, 4);
+                break;
+            }
+        }
+    }
+}
+
+TEST_F(StoreTest, ConfirmsNoWriteOnceItsFilesAreRemovedOrReplaced) {
+    for (const std::string name : {"node.db", "node.db-wal", ""}) {
+        fs::remove_all(folder);
+        Store store = open();
+        store.write(batch_of_entries(1, 1));
+        EXPECT_FALSE(store.has_lost_its_files());
+        keep_crash_image();
+        fs::remove_all(folder / name);
+        EXPECT_TRUE(store.has_lost_its_files());
+        restore_crash_image();
+        EXPECT_THAT([&] { store.write(batch_of_entries(2, 2)); },
+                    ThrowsMessage<std::runtime_error>(HasSubstr("removed or replaced")));
+    }
+}
+
+TEST_F(StoreTest, StartsOnAWriteProtectedCardAndLeavesItAsItWas) {
+    open().write(batch_of_entries(1, 3));
+    disk.write_protected = true;
+    {
+        Store store = open();
+        EXPECT_THAT(store.damage(), HasSubstr("write-protected"));
+        EXPECT_TRUE(store.recover().damaged);
+        disk.write_protected = false;
+        EXPECT_THAT([&] { store.write({}); }, ThrowsMessage<std::runtime_error>(HasSubstr("restart")));
+    }
+    EXPECT_EQ(open().damage(), "");
+    EXPECT_EQ(entries_in(open(), 3), 3);
+    EXPECT_FALSE(fs::exists(folder / "damaged-node.db"));
+}
+
+TEST_F(StoreTest, TakesABadSectorForDamageAndMovesOffIt) {
+    {
+        Store store = open();
+        store.write(batch_of_entries(1, 3));
+        keep_crash_image();
+    }
+    for (const char* name : {"node.db", "node.db-wal"}) {
+        restore_crash_image();
+        disk.unreadable = id_of_file(folder / name);
+        {
+            Store store = open();
+            EXPECT_TRUE(store.recover().damaged) << name;
+            store.write(batch_of_entries(1, 3));
+        }
+        EXPECT_EQ(open().damage(), "");
+        EXPECT_EQ(entries_in(open(), 3), 3);
+        disk.unreadable.reset();
     }
 }
 
