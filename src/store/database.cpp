@@ -14,11 +14,11 @@ namespace {
 // The seal shares the records' table, and so usually their page: one page less to write at each commit.
 constexpr std::string_view seal_key;
 
-// A commit writes each 4 KiB sector that it touches whole, so a page is a sector. The cache and the
-// write-ahead log are small because hundreds of nodes may share a machine.
+// A commit writes each 4 KiB sector that it touches whole, and pads the log to the next, so small pages spare
+// the flash. The cache and the write-ahead log are small because hundreds of nodes may share a machine.
 constexpr const char* settings =
-    "PRAGMA page_size = 4096; PRAGMA synchronous = FULL; PRAGMA cache_size = -128;"
-    "PRAGMA wal_autocheckpoint = 250; PRAGMA journal_size_limit = 1048576;"
+    "PRAGMA page_size = 1024; PRAGMA synchronous = FULL; PRAGMA cache_size = -128;"
+    "PRAGMA wal_autocheckpoint = 950; PRAGMA journal_size_limit = 1048576;"
     "PRAGMA cell_size_check = ON; PRAGMA secure_delete = OFF";
 constexpr const char* schema =
     "CREATE TABLE records (key BLOB PRIMARY KEY, value BLOB) WITHOUT ROWID;"

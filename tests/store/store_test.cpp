@@ -23,7 +23,8 @@ using testing::ThrowsMessage;
 
 constexpr MeshId mesh{0xabc};
 constexpr NodeId node{7};
-constexpr std::size_t page = 4096;  // of the database, of the page cache and of a card
+constexpr std::size_t page = 1024;
+constexpr std::size_t sector = 4096;
 
 Bytes entry_at(LogIndex index) {
     return Bytes(100 + index % 150, static_cast<std::uint8_t>(index));
@@ -252,7 +253,7 @@ TEST_F(StoreTest, ARebuildKeepsTheEntriesBeyondADamagedPage) {
             refill.entries[index] = entry_at(index);
         }
     }
-    EXPECT_THAT(refill.entries.size(), testing::AllOf(testing::Gt(0), testing::Lt(page / 100)));
+    EXPECT_THAT(refill.entries.size(), testing::AllOf(testing::Gt(0), testing::Lt(10)));
     store.write(refill);
     EXPECT_TRUE(fs::exists(folder / "damaged-node.db"));
     for (LogIndex index = 1; index <= 1000; ++index) {
@@ -272,7 +273,7 @@ TEST_F(StoreTest, WhatFollowsAFailedSyncAndARestartSurvivesAPowerCut) {
         keep_crash_image();
     }
     restore_crash_image();
-    const std::string cached = content_of(journal).substr(hole, page);
+    const std::string cached = content_of(journal).substr(hole, sector);
     {
         Store store = open();
         for (LogIndex index = 4; index <= 21; ++index) {
@@ -282,8 +283,8 @@ TEST_F(StoreTest, WhatFollowsAFailedSyncAndARestartSurvivesAPowerCut) {
     }
     restore_crash_image();
     // The failed sync's bytes never reached the card, unless something has written them since.
-    if (content_of(journal).substr(hole, page) == cached) {
-        overwrite(journal, hole, std::string(page, '\0'));
+    if (content_of(journal).substr(hole, sector) == cached) {
+        overwrite(journal, hole, std::string(sector, '\0'));
     }
     fs::remove(folder / "seal");  // it is never synced
     Store store = open();
@@ -298,7 +299,7 @@ TEST_F(StoreTest, ATornSectorTakesNoConfirmedWriteWithIt) {
         keep_crash_image();
         const fs::path journal = root / "image" / "node.db-wal";
         const std::size_t next_write = fs::file_size(journal);
-        overwrite(journal, next_write / page * page, std::string(page, '\xff'));
+        overwrite(journal, next_write / sector * sector, std::string(sector, '\xff'));
         const Store after_power_cut{root / "image", mesh, node};
         ASSERT_EQ(after_power_cut.damage(), "");
         ASSERT_EQ(entries_in(after_power_cut, index), index);
