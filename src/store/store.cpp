@@ -5,11 +5,12 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <fstream>
 #include <sstream>
 
-#include "core/base/names.h"
 #include "core/base/require.h"
+#include "core/port/folder_owner.h"
 #include "store/database.h"
 
 namespace emberline {
@@ -159,19 +160,7 @@ void Store::require_files() const {
 }
 
 void Store::check_owner(const Seal& seal) const {
-    if (!reads_disk_format(seal.format)) {
-        throw InputError(fmt::format("{} is in disk format {}, and this version of emberline uses format {}",
-                                     folder_.string(), seal.format, disk_format_version));
-    }
-    if (seal.mesh != seal_.mesh) {
-        throw InputError(fmt::format("{} belongs to mesh {}, and the bundle is for mesh {}", folder_.string(),
-                                     hex_name(seal.mesh), hex_name(seal_.mesh)));
-    }
-    if (seal.node != seal_.node) {
-        throw InputError(fmt::format(
-            "{} belongs to node {}, and the bundle is for node {}; to copy a log, use `emberline log export`",
-            folder_.string(), fmt::underlying(seal.node), fmt::underlying(seal_.node)));
-    }
+    check_folder_owner(folder_.string(), {seal.format, seal.mesh, seal.node}, seal_.mesh, seal_.node);
 }
 
 void Store::inspect(const std::optional<Seal>& copy) {

@@ -1,12 +1,9 @@
 #include "core/log/recovery.h"
 
-#include <fmt/core.h>
-
 #include "core/base/bits.h"
 #include "core/base/formats.h"
-#include "core/base/names.h"
-#include "core/base/require.h"
 #include "core/log/command_body.h"
+#include "core/port/folder_owner.h"
 
 namespace emberline {
 
@@ -58,19 +55,9 @@ void check_identity(const NodeConfig& config, const Records& records) {
         return;
     }
     BitReader in{identity->second};
-    if (const auto version = static_cast<unsigned>(in.bits(version_bits)); !reads_disk_format(version)) {
-        throw InputError(fmt::format("this data folder has disk format {}, and this program reads format {}",
-                                     version, disk_format_version));
-    }
-    if (const std::uint64_t mesh = in.bits(mesh_bits); static_cast<MeshId>(mesh) != config.mesh) {
-        throw InputError(fmt::format("this data folder belongs to mesh {}, and this node to mesh {}",
-                                     hex_name(mesh), hex_name(config.mesh)));
-    }
-    if (const std::uint64_t node = in.bits(node_bits); static_cast<NodeId>(node) != config.id) {
-        throw InputError(fmt::format(
-            "this data folder belongs to node {}, not node {}: to copy a log, export and import it", node,
-            static_cast<unsigned>(config.id)));
-    }
+    const FolderOwner owner{static_cast<unsigned>(in.bits(version_bits)), MeshId{in.bits(mesh_bits)},
+                            static_cast<NodeId>(in.bits(node_bits))};
+    check_folder_owner("this data folder", owner, config.mesh, config.id);
 }
 
 LogRecords recover_log(const NodeConfig& config, Recovered& recovered, const LogReader& reader,
