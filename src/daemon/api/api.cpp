@@ -94,8 +94,7 @@ void Api::route(const HttpRequest& request, const ExchangePointer& exchange) {
             HttpStatus::not_found, "not_found",
             fmt::format("there is no {}; try /v1/commands, /v1/log or /v1/status", in_quotes(request.path))));
     } else {
-        exchange->reply(error_response(HttpStatus::method_not_allowed, "wrong_method",
-                                       fmt::format("{} takes {}", request.path, fmt::join(methods, " or "))));
+        exchange->reply(wrong_method_response(request.path, methods));
     }
 }
 

@@ -61,8 +61,10 @@ std::optional<HttpResponse> guard_request(const HttpRequest& request,
         return refusal;
     }
     const auto file = std::ranges::find(page, request.path, &PageFile::path);
-    if (request.method == "GET" && file != page.end()) {
-        return HttpResponse{.content_type = file->content_type, .body = std::string{file->content}};
+    if (file != page.end()) {
+        return request.method == "GET"
+                   ? HttpResponse{.content_type = file->content_type, .body = std::string{file->content}}
+                   : wrong_method_response(request.path, {"GET"});
     }
     return check_token(request, token);
 }

@@ -11,6 +11,7 @@
 #include <boost/beast/http.hpp>
 #include <nlohmann/json.hpp>
 
+#include "daemon/http/exchange.h"
 #include "daemon/http/url.h"
 
 namespace emberline {
@@ -22,6 +23,22 @@ using boost::system::error_code;
 using Tcp = asio::ip::tcp;
 
 constexpr std::size_t read_bytes = 16 * 1024;
+
+// A proxy in between answers for a node that it has lost, and knows nothing of the request's fate.
+bool is_a_nodes_refusal(const ApiReply& reply) {
+    const auto is_code = [](const nlohmann::json& text) {
+        return text.is_string() && std::ranges::all_of(text.get<std::string>(), [](char each) {
+                   return each == '_' || (each >= 'a' && each <= 'z');
+               });
+    };
+    const auto answer = nlohmann::json::parse(reply.body, nullptr, false);
+    if (!answer.contains("error") || !answer.contains("message")) {
+        return false;
+    }
+    return answer.contains("ticket") ||
+           reply.status < static_cast<unsigned>(http::status::internal_server_error) ||
+           (reply.status == static_cast<unsigned>(HttpStatus::unavailable) && is_code(answer.at("error")));
+}
 
 class Call : public std::enable_shared_from_this<Call> {
 public:
@@ -87,11 +104,17 @@ private:
     void take_piece(const std::size_t& bytes) {
         if (parser_.is_header_done()) {
             reply_.status = parser_.get().result_int();
+            const std::string_view type = parser_.get()[http::field::content_type];
+            if (!type.starts_with(json_type) && !type.starts_with(json_lines_type)) {
+                return disown();
+            }
         }
         reply_.body.append(piece_.data(), piece_.size() - parser_.get().body().size);
         const bool wanted = !on_line_ || !reply_.ok() || hand_over_lines();
         if (wanted && !parser_.is_done()) {
             read(bytes);
+        } else if (!reply_.ok() && !is_a_nodes_refusal(reply_)) {
+            disown();
         } else {
             finish();
         }
@@ -113,6 +136,13 @@ private:
         reply_.failure =
             fmt::format("{} {}: {}", reply_.status == 0 ? "no answer from" : "lost the connection to", url_,
                         error == asio::error::operation_aborted ? "timed out" : error.message());
+        finish();
+    }
+
+    void disown() {
+        reply_.failure =
+            fmt::format("no answer from the node at {}: something else answered, with HTTP status {}", url_,
+                        reply_.status);
         finish();
     }
 

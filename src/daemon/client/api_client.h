@@ -28,7 +28,7 @@ struct ApiRequest {
 struct ApiReply {
     unsigned status = 0;  // 0 if no answer came
     std::string body;
-    std::string failure;     // why the exchange did not finish; empty if it did
+    std::string failure;     // why the exchange did not finish with the node's own answer; empty if it did
     bool connected = false;  // if not, the node cannot have seen the request
 
     [[nodiscard]] bool ok() const { return failure.empty() && status / 100 == 2; }
