@@ -56,8 +56,7 @@ void add_show(Command& command) {
 
 void add_export(Command command) {
     auto& options = command.state<ExportOptions>();
-    command
-        .option("FILE", options.file, "CSV if it ends in .csv; otherwise JSON Lines, which can be imported")
+    command.option("FILE", options.file, "Ends in .csv, or in .jsonl for JSON Lines, which can be imported")
         .required();
     options.node.add_options_for_stopped_too(command);
     command.on_run([&options](Output& output) {

@@ -57,6 +57,8 @@ def test_a_commands_bytes_stay_text_in_terminals_and_spreadsheets(lone_console, 
     for style in ("text", "csv", "jsonl"):
         shown = cli("log", "--data", lone_console.data, "--format", style).stdout
         assert all(line.isprintable() for line in shown.split("\n"))
+    assert ".csv for a spreadsheet" in cli("log", "export", "log.xlsx", "--data", lone_console.data, code=2).stderr
+    assert not list(lone_console.mesh.folder.glob("log.xlsx*"))
     cli("log", "export", "log.csv", "--data", lone_console.data)
     with (lone_console.mesh.folder / "log.csv").open(newline="", encoding="utf-8") as file:
         rows = list(csv.DictReader(file))

@@ -3,10 +3,12 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
-#include <boost/algorithm/string/predicate.hpp>
+#include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string/classification.hpp>
 
 #include "core/base/require.h"
 #include "core/log/transfer.h"
+#include "table/text.h"
 
 namespace emberline {
 namespace {
@@ -58,8 +60,26 @@ void read_log_file(const fs::path& path, Output& output,
     }
 }
 
+// A name must not promise a format that the file does not have. An ending with digits, such as a date,
+// promises none.
+std::string format_named_by(const fs::path& path) {
+    const std::string ending = boost::to_lower_copy(path.extension().string());
+    if (ending == ".csv") {
+        return "csv";
+    }
+    constexpr std::array fitting{"", ".jsonl", ".ndjson", ".json", ".txt", ".log", ".bak"};
+    if (std::ranges::count(fitting, ending) == 0 && std::ranges::none_of(ending, boost::is_digit())) {
+        throw InputError(
+            fmt::format("cannot write a {} file. End the name in .csv for a spreadsheet, or in .jsonl for a "
+                        "program or `emberline log import`",
+                        printable(ending)));
+    }
+    return "jsonl";
+}
+
 // An earlier export may be the only copy of a longer log.
 fs::path draft_for(const fs::path& path) {
+    static_cast<void>(format_named_by(path));  // before anything is made
     if (fs::exists(path)) {
         throw InputError(path.string() + " exists already. Choose another name, or remove it first.");
     }
@@ -73,7 +93,7 @@ LogExport::LogExport(const fs::path& path, Output& output)
       draft_(draft_for(path)),
       output_(output),
       file_(create_file(draft_)),
-      writer_(file_, boost::iequals(path.extension().string(), ".csv") ? "csv" : "jsonl") {}
+      writer_(file_, format_named_by(path)) {}
 
 LogExport::~LogExport() {
     std::error_code gone_already;
