@@ -75,6 +75,8 @@ Bundle install_bundle(const std::filesystem::path& source, const std::filesystem
         throw InputError(fmt::format("cannot install into {}: it is a link, or the source", folder.string()));
     }
     const Handover handover{folder, folder / ".."};
+    create_private_folder(folder);
+    handover.finish();  // or an interrupted installation would leave the folder root's for good
     // Installing twice before the first start must not lose the entry that the first time moved.
     const bool moved_before = has_founder_entry(folder, bundle.config);
     const bool moving = std::exchange(bundle.founder_entry, moved_before);

@@ -1,9 +1,13 @@
 #include "field/handover.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <system_error>
+#include <vector>
+
+#include "store/files.h"
 
 namespace emberline {
 namespace {
@@ -13,17 +17,19 @@ namespace fs = std::filesystem;
 constexpr uid_t root = 0;
 
 // The folder and the files in it, as far as root owns them and runs this process.
-std::set<fs::path> owned_by_root(const fs::path& folder) {
+std::map<fs::path, std::uint64_t> owned_by_root(const fs::path& folder) {
     if (::geteuid() != root || !is_directory(folder)) {
         return {};
     }
-    std::set<fs::path> paths{fs::directory_iterator{folder}, fs::directory_iterator{}};
-    paths.insert(folder / ".");
-    std::erase_if(paths, [](const fs::path& path) {
-        struct stat facts {};
-        return ::lstat(path.c_str(), &facts) != 0 || facts.st_uid != root;
-    });
-    return paths;
+    std::vector<fs::path> paths{fs::directory_iterator{folder}, fs::directory_iterator{}};
+    paths.push_back(folder / ".");
+    std::map<fs::path, std::uint64_t> inodes;
+    for (const fs::path& path : paths) {
+        if (struct stat facts{}; ::lstat(path.c_str(), &facts) == 0 && facts.st_uid == root) {
+            inodes.emplace(path, facts.st_ino);
+        }
+    }
+    return inodes;
 }
 
 }  // namespace
@@ -32,14 +38,19 @@ Handover::Handover(fs::path folder, fs::path model)
     : folder_(std::move(folder)), model_(std::move(model)), roots_before_(owned_by_root(folder_)) {}
 
 void Handover::finish() const {
-    const std::set<fs::path> roots = owned_by_root(folder_);
+    const auto roots = owned_by_root(folder_);
     const fs::path& model = roots.contains(folder_ / ".") ? model_ : folder_;
-    for (const fs::path& path : roots) {
+    for (const auto& [path, inode] : roots) {
+        // A file that replaces one of an interrupted run's has the same name, and is new all the same.
+        if (const auto before = roots_before_.find(path);
+            before != roots_before_.end() && before->second == inode) {
+            continue;
+        }
         struct stat owner {};
-        if (!roots_before_.contains(path) &&
-            (::stat(model.c_str(), &owner) != 0 || ::lchown(path.c_str(), owner.st_uid, owner.st_gid) != 0)) {
+        if (::stat(model.c_str(), &owner) != 0 || ::lchown(path.c_str(), owner.st_uid, owner.st_gid) != 0) {
             throw std::system_error(errno, std::generic_category(), "cannot hand over " + path.string());
         }
+        File{path, O_RDONLY | O_NOFOLLOW | O_NONBLOCK}.sync();
     }
 }
 
