@@ -104,6 +104,7 @@ ExitCode run_plan(const PlanOptions& options, Output& output) {
         generate_site(options);
     }
     const Roster site = read_roster(options.site);
+    site.require_trusted_places();
     const Survey survey = survey_site(site, options.range_m);
     std::string words = describe(survey, site);
     if (options.map) {

@@ -39,6 +39,13 @@ std::string describe_extension(const Provisioned& done, const std::string& folde
         words +=
             fmt::format("Replacement bundles: {}. The old units must stay off.\n", listed(done.replaced));
     }
+    if (!done.skipped.empty()) {
+        words += fmt::format(
+            "Skipped, since the mesh has these ids already: {}.\n"
+            "If one of those rows is another unit, give it an unused id: two units must never share a "
+            "bundle.\n",
+            listed(done.skipped));
+    }
     if (done.added.empty() && done.replaced.empty()) {
         words += "Every node on the roster has its bundle already. For a new mesh, give a new --out.\n";
     }
@@ -47,6 +54,9 @@ std::string describe_extension(const Provisioned& done, const std::string& folde
 
 ExitCode run_provision(const ProvisionOptions& options, Output& output) {
     const Roster roster = read_roster(options.roster);
+    if (!roster.doubt_of_places.empty()) {
+        output.note("The roster's places are not used: " + roster.doubt_of_places + ".");
+    }
     const std::string folder = printable(options.folder.string());
     const bool founding = !holds_mesh(options.folder);
     if (founding && !options.replace.empty()) {
@@ -74,6 +84,7 @@ ExitCode run_provision(const ProvisionOptions& options, Output& output) {
                    {"founders", done.founders},
                    {"added", done.added},
                    {"replaced", done.replaced},
+                   {"skipped", done.skipped},
                    {"nodes", done.registered}},
                   founding ? describe_founding(done, folder) : describe_extension(done, folder));
     return ExitCode::ok;

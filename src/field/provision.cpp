@@ -139,6 +139,7 @@ Provisioned extend_mesh(const Roster& roster, std::span<const NodeId> replace, c
     require_on_roster(roster, replace);
     Register known = read_register(folder);
     std::vector<Unit> wanted;
+    std::vector<NodeId> skipped;
     for (const Unit& unit : roster.units) {
         const auto registered = known.roles.find(unit.id);
         if (registered == known.roles.end() || contains(replace, unit.id)) {
@@ -146,9 +147,13 @@ Provisioned extend_mesh(const Roster& roster, std::span<const NodeId> replace, c
         } else if (registered->second != unit.role) {
             roster.fail(unit, fmt::format("was provisioned as a {}; to change that, add --replace {}",
                                           role_name(registered->second), fmt::underlying(unit.id)));
+        } else {
+            skipped.push_back(unit.id);
         }
     }
-    return issue(std::move(known), wanted, folder, progress);
+    Provisioned result = issue(std::move(known), wanted, folder, progress);
+    result.skipped = std::move(skipped);
+    return result;
 }
 
 }  // namespace emberline

@@ -18,7 +18,8 @@ struct Provisioned {
     std::vector<NodeId> founders;
     std::vector<NodeId> added;
     std::vector<NodeId> replaced;
-    std::size_t registered = 0;  // all the nodes that the mesh now has
+    std::vector<NodeId> skipped;  // on the roster, with ids that the mesh had already
+    std::size_t registered = 0;   // all the nodes that the mesh now has
 };
 
 [[nodiscard]] std::filesystem::path bundle_folder(const std::filesystem::path& folder, NodeId id);

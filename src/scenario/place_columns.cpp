@@ -1,10 +1,11 @@
 #include "scenario/place_columns.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <GeographicLib/AzimuthalEquidistant.hpp>
 #include <GeographicLib/DMS.hpp>
 #include <algorithm>
+#include <boost/regex.hpp>
 
 #include "scenario/geometry.h"
 #include "table/text.h"
@@ -14,15 +15,21 @@ namespace {
 
 using GeographicLib::DMS;
 
-constexpr std::string_view east_names = "x_m|x|easting_m|easting|east_m";
-constexpr std::string_view north_names = "y_m|y|northing_m|northing|north_m";
-constexpr std::string_view longitude_names = "longitude|longitude_deg|lon|lon_deg|long|lng";
-constexpr std::string_view latitude_names = "latitude|latitude_deg|lat|lat_deg";
+constexpr std::string_view east_names = "x_m|easting_m|east_m|x|easting";
+constexpr std::string_view east_names_with_unit = "x_m|easting_m|east_m";
+constexpr std::string_view north_names = "y_m|northing_m|north_m|y|northing";
+constexpr std::string_view longitude_names = "longitude|longitude_deg|longitude_wgs84|lon|lon_deg|long|lng";
+constexpr std::string_view latitude_names = "latitude|latitude_deg|latitude_wgs84|lat|lat_deg";
 
 constexpr double longitude_max = 180;
 constexpr double latitude_max = 90;
 // The projection's error is still under 0.05% here. A unit farther out has a wrong sign or swapped columns.
 constexpr double field_radius_max_m = 300'000;
+// A field as narrow as this in unnamed units is more likely to be in kilometres or degrees than in metres.
+constexpr double unnamed_width_min = 30;
+// UTM and local grids stay within these. Web Mercator stretches its metres, and state planes count feet.
+constexpr double unnamed_east_max = 1e6;
+constexpr double unnamed_north_max = 1e7;
 
 std::size_t count_numbers(std::string_view text) {
     constexpr std::string_view numeral = "0123456789.,";
@@ -39,6 +46,9 @@ double read_angle(const CsvReader& table, CsvColumn column, DMS::flag axis) {
     if (text.find_first_not_of("0123456789+-.,") == std::string::npos || parse_number<double>(text)) {
         return table.number(column, -limit, limit);
     }
+    // Fire maps part degrees, minutes and seconds by spaces alone.
+    static const boost::regex space_between_parts{R"((\d) +(?=\d\d))"};
+    text = boost::regex_replace(text, space_between_parts, "$1:");
     // The library allows no spaces, and closing one between two digits would change the number.
     const std::size_t numbers = count_numbers(text);
     std::erase(text, ' ');
@@ -74,6 +84,7 @@ PlaceColumns::PlaceColumns(const CsvReader& table)
     } else if (table.find_column(east_names) || table.find_column(north_names)) {
         east_ = table.column(east_names);
         north_ = table.column(north_names);
+        names_metres_ = table.find_column(east_names_with_unit).has_value();
     }
 }
 
@@ -87,6 +98,49 @@ std::optional<Point> PlaceColumns::read(const CsvReader& table) const {
     }
     return Point{table.number(*east_, -scenario_metres_max, scenario_metres_max),
                  table.number(*north_, -scenario_metres_max, scenario_metres_max)};
+}
+
+std::string PlaceColumns::doubt_of(const Roster& roster) const {
+    std::vector<Point> places;
+    for (const Unit& unit : roster.units) {
+        if (in_degrees_ && unit.place == Point{}) {
+            return fmt::format(
+                "node {}, on line {}, is at latitude 0 and longitude 0, which is what a receiver with no fix "
+                "gives",
+                fmt::underlying(unit.id), unit.line);
+        }
+        if (unit.place) {
+            places.push_back(*unit.place);
+        }
+    }
+    if (places.size() < 2) {
+        return {};
+    }
+    const auto [west, east] = std::ranges::minmax(places, {}, &Point::x_m);
+    const auto [south, north] = std::ranges::minmax(places, {}, &Point::y_m);
+    const double width = std::max(east.x_m - west.x_m, north.y_m - south.y_m);
+    const auto is_within = [&](double east_max, double north_max) {
+        return std::ranges::all_of(places, [&](Point place) {
+            return std::abs(place.x_m) <= east_max && std::abs(place.y_m) <= north_max;
+        });
+    };
+    if (width == 0) {
+        return names_metres_ ? "" : "every node has the same place";
+    }
+    if (in_degrees_) {
+        return {};
+    }
+    if (width < 1 && is_within(longitude_max, latitude_max)) {
+        return "the places look like degrees, and their columns mean metres. If they are degrees, call the "
+               "columns longitude and latitude";
+    }
+    if (!names_metres_ && (width < unnamed_width_min || !is_within(unnamed_east_max, unnamed_north_max))) {
+        return fmt::format(
+            "the places' columns name no unit, and the numbers look like {}. Give latitude and longitude; "
+            "or, if these are true metres, call the columns x_m and y_m",
+            width < unnamed_width_min ? "kilometres or degrees" : "feet or Web Mercator");
+    }
+    return {};
 }
 
 void PlaceColumns::convert_to_metres(Roster& roster) const {

@@ -12,6 +12,8 @@ public:
 
     // The current row's place, in the table's own unit. Nothing if the row or the table gives none.
     [[nodiscard]] std::optional<Point> read(const CsvReader& table) const;
+    // Why the places, as read, may not be in the unit that the columns suggest; empty if nothing says so.
+    [[nodiscard]] std::string doubt_of(const Roster& roster) const;
     // Projects degrees onto a flat map around the middle of the field.
     void convert_to_metres(Roster& roster) const;
 
@@ -19,6 +21,7 @@ private:
     std::optional<CsvColumn> east_;
     std::optional<CsvColumn> north_;
     bool in_degrees_ = false;
+    bool names_metres_ = false;
 };
 
 }  // namespace emberline

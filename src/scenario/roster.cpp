@@ -34,6 +34,12 @@ void Roster::fail(const Unit& unit, std::string_view why) const {
         fmt::format("{}, line {}: node {} {}", path.string(), unit.line, fmt::underlying(unit.id), why));
 }
 
+void Roster::require_trusted_places() const {
+    if (!doubt_of_places.empty()) {
+        throw InputError(fmt::format("{}: {}", path.string(), doubt_of_places));
+    }
+}
+
 NodeId node_id_in(const CsvReader& table, CsvColumn column) {
     return static_cast<NodeId>(table.integer(column, 1, node_id_max));
 }
@@ -62,6 +68,10 @@ Roster read_roster(const std::filesystem::path& path) {
         throw InputError(fmt::format("{} has a header but no nodes", path.string()));
     }
     std::ranges::sort(roster.units, {}, &Unit::id);
+    roster.doubt_of_places = places.doubt_of(roster);
+    if (!roster.doubt_of_places.empty()) {
+        std::ranges::for_each(roster.units, [](Unit& unit) { unit.place.reset(); });
+    }
     places.convert_to_metres(roster);
     return roster;
 }

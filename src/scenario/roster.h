@@ -23,8 +23,11 @@ struct Unit {
 struct Roster {
     std::filesystem::path path;
     std::vector<Unit> units;  // sorted by id
+    // Why the places cannot be trusted, in words; empty if they can. The units then have none.
+    std::string doubt_of_places;
 
     [[nodiscard]] const Unit* find(NodeId id) const;
+    void require_trusted_places() const;                                   // throws InputError
     [[noreturn]] void fail(const Unit& unit, std::string_view why) const;  // throws InputError
 };
 

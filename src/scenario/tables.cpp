@@ -63,6 +63,9 @@ void read_nodes(const std::filesystem::path& path, bool needs_positions, Scenari
         throw InputError{fmt::format("{} has {} nodes, and a scenario has at most {}", path.string(),
                                      roster.units.size(), scenario_nodes_max)};
     }
+    if (needs_positions) {
+        roster.require_trusted_places();
+    }
     for (const Unit& unit : roster.units) {
         if (needs_positions && !unit.place) {
             roster.fail(unit, "has no place; give x_m and y_m, or latitude and longitude");

@@ -33,6 +33,29 @@ def test_a_spreadsheet_is_planned_provisioned_and_installed(cli, tmp_path):
     assert cli("provision", "site.csv", "--replace", "3,4", "--json")["replaced"] == [3, 4]
 
 
+def test_a_second_roster_is_told_which_of_its_ids_were_taken(cli, tmp_path):
+    (tmp_path / "north.csv").write_text("id,role\n1,console\n2,relay\n3,relay\n")
+    (tmp_path / "south.csv").write_text("id,role\n2,relay\n3,relay\n4,relay\n")
+    cli("provision", "north.csv")
+    assert "has these ids already: 2, 3." in cli("provision", "south.csv").stdout
+    assert cli("provision", "south.csv", "--replace", 3, "--json")["skipped"] == [2, 4]
+
+
+@pytest.mark.parametrize("columns, first, second, cause", [
+    ("X,Y", "-121.5,41.2", "-121.492359,41.204324", "degrees"),
+    ("x_m,y_m", "-121.5,41.2", "-121.492359,41.204324", "degrees"),
+    ("x,y", "0,0", "6.4,2.5", "kilometres"),
+    ("X,Y", "-13525318,5041887", "-13524468,5042527", "Web Mercator"),
+    ("easting,northing", "6415000,2140000", "6417000,2141000", "feet"),
+    ("latitude,longitude", "0,0", "0,0", "no fix"),
+    ("latitude,longitude", "41.2,-121.5", "41.2,-121.5", "same place"),
+])
+def test_a_plan_refuses_places_that_may_not_be_what_they_seem(cli, tmp_path, columns, first, second, cause):
+    (tmp_path / "site.csv").write_text(f"id,role,{columns}\n1,console,{first}\n2,relay,{second}\n")
+    assert cause in cli("plan", "site.csv", code=2).stderr
+    assert cli("provision", "site.csv", "--json")["added"] == [1, 2]
+
+
 def test_a_split_plan_fails_and_names_who_is_cut_off(cli, tmp_path):
     (tmp_path / "site.csv").write_text(SPREADSHEET + "9;Relay;45,1;-122\r\n")
     assert "Cut off: 9." in cli("plan", "site.csv", code=1).stdout

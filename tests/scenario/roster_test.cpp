@@ -27,7 +27,7 @@ TEST(Roster, DegreesBecomeMetresHoweverTheyAreSpelled) {
     // At 45 degrees on WGS 84, a degree of latitude is 111,132 m and one of longitude 78,847 m.
     for (const std::string_view second :
          {"45.01;-121.99", "45,01;-121,99", "45.01 N;121.99 W", "N45.01°;W121.99°", "45° 0' 36″ N;121°59.4'W",
-          "45:00:36;-121:59:24"}) {
+          "45:00:36;-121:59:24", "N45 00.600;W121 59 24"}) {
         const Point offset =
             offset_of_second(read(fmt::format("id;role;lat;lon\n1;relay;45;-122\n2;relay;{}", second)));
         EXPECT_NEAR(offset.x_m, 788.4, 0.5) << second;
