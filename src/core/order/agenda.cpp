@@ -34,6 +34,20 @@ std::vector<Seating> next_seating(const ViewChangeState& view_change) {
 
 }  // namespace
 
+int spare_voters(const ViewChangeState& view_change, const std::vector<NodeId>& lost) {
+    const View& view = view_change.view();
+    Quorum quorum{view.voters.size()};
+    for (VoterIndex voter_index = 0; voter_index < view.voter_index_count(); ++voter_index) {
+        if (const auto promise = view_change.promises().find(voter_index);
+            promise != view_change.promises().end()) {
+            quorum.add(promise->second.memory);
+        } else if (std::ranges::count(lost, view.voters[voter_index].node) == 0) {
+            quorum.add(view.number == 0 ? Memory::restarted : Memory::named);
+        }
+    }
+    return quorum.spare();
+}
+
 VoterSet silent_voter_indexes(const ViewChangeState& view_change) {
     VoterSet silent = view_change.call().voter_indexes;
     for (VoterIndex voter_index = 0; silent != 0 && voter_index < view_change.view().voter_index_count();
@@ -76,6 +90,21 @@ Change next_change(const ViewChangeState& view_change, SourceSet dropped) {
             change.joined.push_back({console, request.boot});
         }
     }
+    return change;
+}
+
+Change change_after_testimony(const ViewChangeState& view_change) {
+    const View& view = view_change.view();
+    Change change = next_change(view_change, view.source_indexes_in_use());
+    std::vector<Member> running;
+    for (const auto& [source_index, testimony] : view_change.testimonies()) {
+        const Member& member = view.sources[source_index].member;
+        if (testimony.is_running && std::ranges::count(change.joined, member.node, &Member::node) == 0) {
+            running.push_back(member);
+        }
+    }
+    change.joined.insert(change.joined.begin(), running.begin(), running.end());
+    change.joined.resize(std::min(change.joined.size(), consoles_max));
     return change;
 }
 

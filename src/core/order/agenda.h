@@ -5,6 +5,8 @@
 
 namespace emberline::ordering {
 
+// How many more voters may be lost, whichever they are. Below zero, how many must return for a quorum.
+[[nodiscard]] int spare_voters(const ViewChangeState& view_change, const std::vector<NodeId>& lost);
 // The called voters that have given no sign of life.
 [[nodiscard]] VoterSet silent_voter_indexes(const ViewChangeState& view_change);
 // The silent and empty voter indexes for which nobody has volunteered yet.
@@ -14,6 +16,8 @@ namespace emberline::ordering {
 
 // Drops `dropped`, admits the consoles that ask and then have no source index, and renews the voters.
 [[nodiscard]] Change next_change(const ViewChangeState& view_change, SourceSet dropped);
+// Drops every source, and admits anew those that have testified while running.
+[[nodiscard]] Change change_after_testimony(const ViewChangeState& view_change);
 // There is something that a plan could do. A frozen voter is reason enough, since a new view thaws it.
 [[nodiscard]] bool is_change_due(const ViewChangeState& view_change);
 

@@ -52,24 +52,6 @@ struct Vote {
     std::optional<Proposal> accepted;
 };
 
-// Counts answers to one ballot, one from each voter.
-class Quorum {
-public:
-    explicit Quorum(const View& view) : voters_(view.voters.size()), majority_(view.majority()) {}
-    void add(Memory memory);
-
-    // An answer from a stale disk may hide an earlier one, so each such answer asks for one more.
-    [[nodiscard]] bool is_reached() const;
-    [[nodiscard]] bool could_be_surer() const { return restarted_ > 0 && answers_ < voters_; }
-
-private:
-    std::size_t voters_;
-    std::size_t majority_;
-    std::size_t answers_ = 0;
-    std::size_t restarted_ = 0;  // the blank ones included
-    std::size_t blank_ = 0;
-};
-
 void write(BitWriter& out, const Ballot& ballot);
 void write(BitWriter& out, const Proposal& proposal);
 void write(BitWriter& out, const Vote& vote);

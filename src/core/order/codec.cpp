@@ -8,6 +8,24 @@ namespace {
 constexpr unsigned name_bits = 32;
 constexpr unsigned count_order = 2;
 constexpr unsigned stamp_order = 10;
+
+// Ends are rare. They stand before a list by source index, and are announced by a length that no such list
+// has, so a record without them keeps the bytes, and a view the name, that it has in every disk format.
+constexpr std::uint64_t ends_follow = consoles_max + 1;
+
+void write_ends(BitWriter& out, const std::vector<Stamp>& ends) {
+    if (!ends.empty()) {
+        out.number(ends_follow);
+        write(out, ends);
+    }
+}
+
+void read_ends(BitReader& in, std::vector<Stamp>& ends) {
+    if (BitReader ahead = in; ahead.number() == ends_follow) {
+        in = ahead;
+        read(in, ends);
+    }
+}
 }  // namespace
 
 void write(BitWriter& out, std::uint64_t number) {
@@ -107,12 +125,16 @@ void read(BitReader& in, Source& source) {
 
 void write(BitWriter& out, const View& view) {
     out.bits(view.name, name_bits);
-    write_all(out, view.number, view.start, view.sources, view.source_indexes_changed, view.voters);
+    write_all(out, view.number, view.start);
+    write_ends(out, view.ends);
+    write_all(out, view.sources, view.source_indexes_changed, view.voters);
 }
 
 void read(BitReader& in, View& view) {
     view.name = static_cast<std::uint32_t>(in.bits(name_bits));
-    read_all(in, view.number, view.start, view.sources, view.source_indexes_changed);
+    read_all(in, view.number, view.start);
+    read_ends(in, view.ends);
+    read_all(in, view.sources, view.source_indexes_changed);
     read(in, view.voters, voters_max);
     if (view.voters.empty()) {
         in.fail();
@@ -140,12 +162,16 @@ void read(BitReader& in, Change& change) {
 
 void write(BitWriter& out, const Decision& decision) {
     out.bits(decision.parent, name_bits);
-    write_all(out, decision.length, decision.counts, decision.change);
+    write(out, decision.length);
+    write_ends(out, decision.ends);
+    write_all(out, decision.counts, decision.change);
 }
 
 void read(BitReader& in, Decision& decision) {
     decision.parent = static_cast<std::uint32_t>(in.bits(name_bits));
-    read_all(in, decision.length, decision.counts, decision.change);
+    read(in, decision.length);
+    read_ends(in, decision.ends);
+    read_all(in, decision.counts, decision.change);
 }
 
 void write(BitWriter& out, const Plan& plan) {

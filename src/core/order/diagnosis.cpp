@@ -1,5 +1,7 @@
 #include "core/order/diagnosis.h"
 
+#include "core/order/agenda.h"
+
 namespace emberline::ordering {
 
 namespace {
@@ -79,8 +81,10 @@ OrderStatus Diagnosis::status(Instant now, SourceState admission) const {
             status.voters_lost.push_back(view.voters[voter_index].node);
         }
     }
-    status.voters_to_spare =
-        static_cast<int>(view.voters.size() - status.voters_lost.size()) - static_cast<int>(view.majority());
+    status.voters_to_spare = spare_voters(common_.view_change, status.voters_lost);
+    if (status.pause == Pause::changing_view && status.voters_to_spare < 0) {
+        status.pause = Pause::voters;
+    }
     if (admission == SourceState::asking && view.source_count() == consoles_max &&
         !view.source_index_of(common_.self.node)) {
         status.alarms.push_back(Alarm::no_free_source_index);

@@ -12,12 +12,7 @@ enum class Topic : std::uint8_t {
     view,
     acceptance,
     proposal,
-    promise,
-    request,
-    volunteer,
-    receipt,
-    pulse,
-    twin
+testimony, promise, request, volunteer, receipt, pulse, twin
 };
 
 struct NoticeKey {

@@ -26,7 +26,7 @@ constexpr Duration call_gap_amid_losses = 5s;
 }  // namespace
 
 void Planner::start_view() {
-    planned_ = plan_due_ = false;
+    planned_ = leaving_ = plan_due_ = false;
     change_due_.reset();
     voters_lost_.reset();
 }
@@ -92,6 +92,7 @@ Bytes Planner::take_control(bool signing_off) {
         plan = Plan{common_.view().number,
                     next_change(common_.view_change, signing_off ? bit(source_index_) : 0)};
         planned_ = true;
+        leaving_ = signing_off;
     }
     plan_due_ = pulse_due_ = pulse_asked_ = false;
     idle_.reset();

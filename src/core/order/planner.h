@@ -15,6 +15,8 @@ public:
     void step(Timers& timers, bool signing_off);
     void pulse() { pulse_asked_ = true; }
     [[nodiscard]] bool has_control() const { return plan_due_ || pulse_due_ || pulse_asked_; }
+    // It has planned its own drop, so any later message would be void, and testimony might yet keep it.
+    [[nodiscard]] bool is_leaving() const { return leaving_; }
     // The body of the control message to stamp now.
     [[nodiscard]] Bytes take_control(bool signing_off);
 
@@ -25,6 +27,7 @@ private:
     const Common& common_;
     SourceIndex source_index_;
     bool planned_ = false;  // in this view
+    bool leaving_ = false;
     bool plan_due_ = false;
     bool pulse_due_ = false;
     bool pulse_asked_ = false;

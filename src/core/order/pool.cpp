@@ -53,13 +53,14 @@ std::optional<Stamp> Pool::first_stamp() const {
     return first;
 }
 
-void Pool::save_through(Stamp stamp) {
-    for (Pile& pile : piles_) {
-        for (Pooled& pooled : std::span{pile.begin(), first_after(pile, stamp)}) {
-            if (!pooled.saved) {
-                records_.save_message(pooled.message);
-                pooled.saved = true;
-            }
+void Pool::save_through(std::size_t source_index, Stamp stamp) {
+    if (source_index >= piles_.size()) {
+        return;
+    }
+    for (Pooled& pooled : std::span{piles_[source_index].begin(), first_after(piles_[source_index], stamp)}) {
+        if (!pooled.saved) {
+            records_.save_message(pooled.message);
+            pooled.saved = true;
         }
     }
 }

@@ -25,7 +25,7 @@ public:
         }
     }
 
-    void save_through(Stamp stamp);
+    void save_through(std::size_t source_index, Stamp stamp);
     // Removes the next message in the order, if it is stamped by `through`. Console ids break ties.
     [[nodiscard]] std::optional<Message> take_next(const View& view, Stamp through);
     void discard_through(Stamp stamp);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/order/common.h"
+#include "core/order/evidence.h"
 #include "core/order/lag_watch.h"
 
 namespace emberline::ordering {
@@ -10,7 +10,7 @@ namespace emberline::ordering {
 class Rounds {
 public:
     Rounds(const Common& common, const LagWatch& lag, VoterIndex voter_index, Memory memory)
-        : common_(common), lag_(lag), voter_index_(voter_index), memory_(memory) {}
+        : common_(common), lag_(lag), voter_index_(voter_index), memory_(memory), evidence_(common) {}
 
     // At least `promised`.
     [[nodiscard]] Ballot choose_ballot(Timers& timers, Ballot promised);
@@ -24,15 +24,16 @@ private:
     [[nodiscard]] bool is_in_round(VoterIndex voter_index, std::uint64_t round) const;
     [[nodiscard]] bool has_failed(Timers& timers, Ballot ballot);
     [[nodiscard]] SourceSet source_indexes_to_drop() const;
-    [[nodiscard]] std::optional<Decision> choose_decision(Ballot ballot) const;
+    [[nodiscard]] std::optional<Decision> choose_decision(Ballot ballot, bool rests_on_disks) const;
 
     const Common& common_;
     const LagWatch& lag_;
     VoterIndex voter_index_;
     Memory memory_;
+    Evidence evidence_;
     Ballot timed_;
     ConditionTimer majority_in_round_;
-    ConditionTimer quorum_;
+
     ConditionTimer doubt_;
     bool saw_majority_ = false;
     int rounds_failed_ = 0;

@@ -34,7 +34,12 @@ std::optional<std::uint64_t> Timeline::count_at(SourceIndex source_index, Stamp 
 
 bool Timeline::is_void(const Message& message) const {
     // A transport may still decode a dropped source's message, from the generation that the cut falls in.
-    const View& its_view = message.stamp > membership_.start ? view() : committed_state_.view;
+    const bool is_before_cut = message.stamp <= membership_.start;
+    if (is_before_cut && message.source_index < view().ends.size() &&
+        message.stamp > view().ends[message.source_index]) {
+        return true;
+    }
+    const View& its_view = is_before_cut ? committed_state_.view : view();
     return !its_view.has_source(message.source_index) ||
            message.stamp <= its_view.sources[message.source_index].head_start_end;
 }
@@ -181,6 +186,12 @@ void Timeline::order_through(Stamp stamp) {
         records_.save_commit_point(committed_state_.commit_point);
     }
     watermarks_.commit_point = committed_state_.commit_point.tally;
+}
+
+void Timeline::save_pool_through(Stamp stamp) {
+    for (std::size_t source_index = 0; source_index < source_indexes_.size(); ++source_index) {
+        pool_.save_through(source_index, stamp);
+    }
 }
 
 void Timeline::count_backlog() {

@@ -48,6 +48,7 @@ struct View {
     std::vector<Source> sources;  // by source index
     std::vector<Member> voters;   // by voter index
     SourceSet source_indexes_changed = 0;
+    std::vector<Stamp> ends;  // as in the decision that made it, but not relative
 
     [[nodiscard]] bool has_source(std::size_t source_index) const {
         return source_index < sources.size() && sources[source_index].member.node != no_node;
@@ -56,7 +57,10 @@ struct View {
         return has_source(source_index) && earlier.has_source(source_index) &&
                sources[source_index].is(earlier.sources[source_index]);
     }
-    [[nodiscard]] std::size_t source_count() const;
+    [[nodiscard]] SourceSet source_indexes_in_use() const;
+    [[nodiscard]] std::size_t source_count() const {
+        return static_cast<std::size_t>(std::popcount(source_indexes_in_use()));
+    }
     [[nodiscard]] std::optional<SourceIndex> source_index_of(NodeId console) const;
     [[nodiscard]] std::optional<VoterIndex> voter_index_of(NodeId node) const;
     [[nodiscard]] VoterIndex voter_index_count() const { return static_cast<VoterIndex>(voters.size()); }
@@ -80,6 +84,9 @@ struct Decision {
     Stamp length = 0;                   // from its start to its cut
     std::vector<std::uint64_t> counts;  // by source index: the messages in between
     Change change;
+    // By source index, and only where testimony was kept: each source ends at a stamp of its own, and the
+    // last of these is the cut. So a message may be void although it lies before the cut.
+    std::vector<Stamp> ends;
 };
 
 [[nodiscard]] View founding_view(const NodeConfig& config);

@@ -80,7 +80,7 @@ TEST_F(OrderBallots, AForcedEndKeepsAPlanThatMayBeStableElsewhere) {
         restart(voter);
         mesh[voter].deaf = false;
     }
-    mesh.run_for(10s);
+    mesh.run_for(20s);  // ten of them for the testimony that never comes
     EXPECT_GE(mesh.status(1).view, mesh.status(0).view);
     EXPECT_TRUE(mesh.status(1).sources.empty());
 }
@@ -95,11 +95,11 @@ TEST(OrderViews, AVoterThatAcceptsInSeveralBootsCountsOnce) {
     for (const Memory memory : {Memory::named, Memory::restarted, Memory::blank}) {
         view_change.post(NodeId{1}, Acceptance{ballot, memory});
     }
-    EXPECT_FALSE(view_change.decision());
+    EXPECT_FALSE(view_change.chosen());
 
     view_change.post(NodeId{2}, Acceptance{ballot});
     view_change.post(NodeId{3}, Acceptance{ballot});
-    EXPECT_TRUE(view_change.decision());
+    EXPECT_TRUE(view_change.chosen());
 }
 
 TEST(OrderViews, ADecisionFitsOnlyTheViewThatItNames) {

@@ -1,11 +1,6 @@
 // Seeded storms of faults, with safety checked throughout, and then a calm in which progress is demanded.
-// ORDER_SEEDS and ORDER_FIRST_SEED choose other seeds than the fixed batch.
-#include <gtest/gtest.h>
-
-#include <cstdlib>
-
-#include "core/base/require.h"
 #include "core/order/mesh.h"
+#include "core/order/seeds.h"
 
 namespace emberline::order_test {
 namespace {
@@ -267,33 +262,9 @@ private:
     std::vector<Packet> recorded_;
 };
 
-std::uint64_t from_environment(const char* name, std::uint64_t otherwise) {
-    const char* value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe): the test has one thread
-    return value == nullptr ? otherwise : std::stoull(value);
-}
-
 TEST(OrderStorm, EveryPromiseHoldsAndTheOrderResumes) {
-    const std::uint64_t first = from_environment("ORDER_FIRST_SEED", 1);
-    const std::uint64_t seeds = from_environment("ORDER_SEEDS", 1000);
-    std::map<std::string, std::uint64_t> events;
-    for (std::uint64_t seed = first; seed < first + seeds; ++seed) {
-        try {
-            Storm storm{seed};
-            storm.run();
-            for (const auto& [event, count] : storm.events()) {
-                events[event] += count;
-            }
-        } catch (const std::exception& failure) {
-            FAIL() << failure.what() << "; replay with ORDER_FIRST_SEED=" << seed << " ORDER_SEEDS=1";
-        }
-    }
-    for (const auto& [event, count] : events) {
-        std::cout << event << ": " << count << '\n';
-    }
-    for (const char* rare :
-         {"twins", "turncoats", "commands in doubt", "voters replaced", "commands stamped again"}) {
-        EXPECT_TRUE(seeds < 1000 || events[rare] > 0) << rare;
-    }
+    play_seeds<Storm>(
+        1000, {"twins", "turncoats", "commands in doubt", "voters replaced", "commands stamped again"});
 }
 
 }  // namespace

@@ -80,6 +80,12 @@ void Witness::posted(const Notice& notice) {
     }
 }
 
+void Witness::forget_views_after(ViewNumber number) {
+    events_["views that every disk forgot"] +=
+        std::erase_if(views_, [&](const auto& view) { return view.first > number; });
+    decisions_.erase(decisions_.upper_bound(number), decisions_.end());
+}
+
 bool Witness::has_logged_all_accepted() const {
     return std::ranges::all_of(commands_,
                                [](const Command& command) { return command.logged || !command.accepted; });

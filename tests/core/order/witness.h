@@ -31,6 +31,8 @@ public:
     void jumped(LogPosition position) const;
     void entered(const Membership& membership);
     void posted(const Notice& notice);
+    // No disk or running node knows of a later view, so the mesh may decide it anew.
+    void forget_views_after(ViewNumber number);
     // Two live copies of a console have no one order of submission.
     void allow_twin(NodeId node) { twinned_.insert(node); }
     void count(const std::string& event) { ++events_[event]; }

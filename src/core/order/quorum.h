@@ -1,0 +1,31 @@
+// How many answers are enough, when any restarted voter may have an old disk: docs/ordering.md.
+#pragma once
+
+#include "core/order/ballot.h"
+
+namespace emberline::ordering {
+
+// Counts answers, one from each voter.
+class Quorum {
+public:
+    explicit Quorum(std::size_t voters) : voters_(voters) {}
+    void add(Memory memory);
+
+    [[nodiscard]] bool is_reached() const { return lacking() == 0; }
+    // How many of these voters could be lost, whichever they are. Below zero, how many more must answer.
+    [[nodiscard]] int spare() const;
+    // Some have restarted, and too few others have answered to vouch for all that was ever stable.
+    [[nodiscard]] bool rests_on_disks() const { return restarted_ > 0 && answers_ - restarted_ < majority(); }
+    [[nodiscard]] bool is_everyone() const { return answers_ == voters_; }
+
+private:
+    [[nodiscard]] std::size_t majority() const { return voters_ / 2 + 1; }
+    [[nodiscard]] int lacking() const;
+
+    std::size_t voters_;
+    std::size_t answers_ = 0;
+    std::size_t restarted_ = 0;  // the blank ones included
+    std::size_t blank_ = 0;
+};
+
+}  // namespace emberline::ordering
