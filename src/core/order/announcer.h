@@ -5,9 +5,9 @@
 
 namespace emberline::ordering {
 
-// Turns what a quorum has accepted into the view's decision. One that drops a source voids messages that are
-// still on that source's disk. Were it used, and then lost with the relays' last seconds in a power cut,
-// testimony would bring those messages back. So a console saves it first.
+// Turns what a quorum has accepted into the view's decision. That may void messages which are still on their
+// source's disk. Were it used, and then lost with the relays' last seconds in a power cut, testimony would
+// bring them back. So consoles save each proposal while the voters do, and one of them must have done so.
 class Announcer {
 public:
     Announcer(const Common& common, Role role) : common_(common), role_(role) {}
@@ -17,8 +17,11 @@ public:
     [[nodiscard]] bool has_finished_write() const { return write_ && common_.records.is_durable(*write_); }
 
 private:
+    void save_proposal();
+
     const Common& common_;
     Role role_;
+    Ballot saved_;
     std::optional<WriteId> write_;
     ConditionTimer unannounced_;
 };

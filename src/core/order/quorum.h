@@ -15,7 +15,8 @@ public:
     // How many of these voters could be lost, whichever they are. Below zero, how many more must answer.
     [[nodiscard]] int spare() const;
     // Some have restarted, and too few others have answered to vouch for all that was ever stable.
-    [[nodiscard]] bool rests_on_disks() const { return restarted_ > 0 && answers_ - restarted_ < majority(); }
+    [[nodiscard]] bool rests_on_disks() const { return restarted_ > 0 && !has_named_majority(); }
+    [[nodiscard]] bool has_named_majority() const { return answers_ - restarted_ >= majority(); }
     [[nodiscard]] bool is_everyone() const { return answers_ == voters_; }
 
 private:

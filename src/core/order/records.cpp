@@ -14,7 +14,7 @@ namespace {
 constexpr std::string_view message_prefix = "order/parcel/";
 constexpr const char* views_key = "order/views";
 constexpr const char* commit_point_key = "order/frontier";
-constexpr const char* chosen_key = "order/chosen";
+constexpr const char* proposal_key = "order/proposal";
 constexpr const char* boots_key = "order/boots";
 constexpr const char* vote_key = "order/vote";
 constexpr const char* strikes_key = "order/strikes";
@@ -48,7 +48,7 @@ Saved read_records(const Records& records, const NodeConfig& config) {
     if (!saved.committed_state.is_consistent()) {
         refuse(commit_point_key);
     }
-    load(records, chosen_key, saved.chosen);
+    load(records, proposal_key, saved.proposal);
     load(records, boots_key, saved.boots);
     load(records, vote_key, saved.vote);
     load(records, strikes_key, saved.strikes);
@@ -70,8 +70,8 @@ void RecordKeeper::save_views(const CommittedState& committed_state,
     save_commit_point(committed_state.commit_point);
 }
 
-WriteId RecordKeeper::save_chosen(const Decision& decision) {
-    return writes_.put(chosen_key, encode(std::optional{decision}));
+WriteId RecordKeeper::save_proposal(const Proposal& proposal) {
+    return writes_.put(proposal_key, encode(std::optional{proposal}));
 }
 
 void RecordKeeper::save_commit_point(const CommitPoint& commit_point) {

@@ -14,7 +14,7 @@ inline constexpr std::size_t boots_kept = 32;
 struct Saved {
     CommittedState committed_state;
     std::optional<Decision> decision;  // it ended the committed state's view, at a cut not yet reached
-    std::optional<Decision> chosen;    // the last that this console saved to announce it
+    std::optional<Proposal> proposal;  // the last that this console heard
     std::vector<Message> messages;
     std::vector<BootId> boots;  // that used this disk, oldest first
     Vote vote;
@@ -29,7 +29,7 @@ public:
     explicit RecordKeeper(WriteQueue& writes) : writes_(writes) {}
 
     void save_views(const CommittedState& committed_state, const std::optional<Decision>& decision);
-    WriteId save_chosen(const Decision& decision);
+    WriteId save_proposal(const Proposal& proposal);
     void save_commit_point(const CommitPoint& commit_point);
     WriteId save_message(const Message& message);
     void erase_message(const Message& message);

@@ -16,6 +16,11 @@ public:
     [[nodiscard]] Ballot choose_ballot(Timers& timers, Ballot promised);
     void lead(Timers& timers, Ballot ballot);
 
+    // A proposal from before a power cut may have been overtaken by one that only a console remembers.
+    [[nodiscard]] bool may_accept() const {
+        return memory_ == Memory::named || evidence_.is_complete() ||
+               common_.view_change.latest_round().has_named_majority();
+    }
     [[nodiscard]] int failed() const { return rounds_failed_; }
 
 private:

@@ -80,7 +80,7 @@ TEST_F(OrderBallots, AForcedEndKeepsAPlanThatMayBeStableElsewhere) {
         restart(voter);
         mesh[voter].deaf = false;
     }
-    mesh.run_for(20s);  // ten of them for the testimony that never comes
+    mesh.run_for(30s);  // the voters wait twice for the console
     EXPECT_GE(mesh.status(1).view, mesh.status(0).view);
     EXPECT_TRUE(mesh.status(1).sources.empty());
 }

@@ -1,0 +1,95 @@
+// Voters with old disks, cards that lose their last seconds, and voters that die while nobody watches.
+#include "sim/stories.h"
+
+namespace emberline {
+namespace {
+
+using testing::Contains;
+
+void restart(Mesh& mesh, const std::vector<NodeId>& victims, const std::vector<NodeId>& dead = {}) {
+    for (const NodeId victim : victims) {
+        mesh.crash(victim);
+    }
+    mesh.run_for(2s);
+    for (const NodeId victim : victims) {
+        if (std::ranges::count(dead, victim) == 0) {
+            mesh.boot(victim);
+        }
+    }
+}
+
+TEST(RecoveryStory, ThreeVotersRestoredFromBackupsDoNotForkTheLog) {
+    Mesh mesh{field(yard_of(11), 2)};
+    warm_up(mesh);
+    const std::vector<NodeId> voters = mesh.status(node(1)).voters;
+    const std::vector<NodeId> restored{voters.begin() + 2, voters.begin() + 5};
+    std::vector<NodeId> far_side{voters.begin() + 5, voters.end()};
+    far_side.push_back(node(2));
+    for (const NodeId voter : restored) {
+        mesh.act(ActionKind::copy_disk, voter);
+    }
+    mesh.cut(FaultKind::partition, far_side);
+    const Mesh::Label close = mesh.submit(node(1), "close gate 7");
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.submitted().at(close).accepted_at.has_value(); }, 20s));
+
+    for (const NodeId voter : restored) {
+        mesh.crash(voter);
+        mesh.act(ActionKind::restore_disk, voter);
+        far_side.push_back(voter);
+    }
+    mesh.heal();
+    mesh.cut(FaultKind::partition, far_side);
+    for (const NodeId voter : restored) {
+        mesh.boot(voter);
+    }
+    mesh.submit(node(2), "open gate 7");
+    mesh.run_for(60s);
+    EXPECT_THAT(mesh.delivered(voters.back()), IsEmpty());
+
+    mesh.heal();
+    mesh.run_for(60s);
+    EXPECT_THAT(mesh.delivered(voters.back()), ElementsAre("close gate 7", "open gate 7"));
+}
+
+TEST(RecoveryStory, EveryRelayLosesItsLastSecondsInAPowerCutAndNothingIsLost) {
+    for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+        Scenario scenario = field(grid_of(36), 4);
+        scenario.seed = Seed{seed};
+        add_load(scenario, nodes(1, 4), 8, 0s, 30s);
+        add_fault(scenario, FaultKind::rollback, nodes(5, 36), 10s, 15s, 3s);
+        if (seed % 4 != 0) {  // or else the consoles have batteries
+            add_fault(scenario, FaultKind::crash, nodes(1, 4), 10s, 15s);
+        }
+        EXPECT_LE(play(scenario, 60s).stall, 30) << seed;
+    }
+}
+
+TEST(RecoveryStory, AnyNumberOfVotersMayRestartWhileOneIsLost) {
+    for (std::ptrdiff_t restarted = 1; restarted <= 8; ++restarted) {
+        Mesh mesh{field(yard_of(11), 2)};
+        warm_up(mesh);
+        const std::vector<NodeId> voters = mesh.status(node(1)).voters;
+        restart(mesh, {voters.begin(), voters.begin() + restarted + 1}, {voters.front()});
+        EXPECT_TRUE(makes_progress(mesh, 60s)) << restarted;
+    }
+}
+
+TEST(RecoveryStory, WithThreeVotersDeadAfterAPowerCutTheStatusSaysThatNoQuorumRemains) {
+    Mesh mesh{field(grid_of(16), 2)};
+    warm_up(mesh);
+    const std::vector<NodeId> voters = mesh.status(node(1)).voters;
+    restart(mesh, mesh.nodes(), {voters.begin(), voters.begin() + 3});
+    mesh.submit(node(1), "close gate 7");
+    mesh.run_for(60s);
+    const NodeStatus status = mesh.status(node(1));
+    ASSERT_TRUE(status.pause);
+    EXPECT_EQ(status.pause->cause, PauseCause::voters);
+    EXPECT_EQ(status.voters_to_spare, -1);
+
+    mesh.boot(voters.front());
+    mesh.run_for(60s);
+    EXPECT_THAT(mesh.delivered(voters.back()), Contains("close gate 7"));
+}
+
+}  // namespace
+}  // namespace emberline
