@@ -54,13 +54,13 @@ TEST(RecoveryStory, ThreeVotersRestoredFromBackupsDoNotForkTheLog) {
 TEST(RecoveryStory, EveryRelayLosesItsLastSecondsInAPowerCutAndNothingIsLost) {
     for (std::uint64_t seed = 1; seed <= 8; ++seed) {
         Scenario scenario = field(grid_of(36), 4);
-        scenario.seed = Seed{seed};
+        scenario.seed = seed;
         add_load(scenario, nodes(1, 4), 8, 0s, 30s);
         add_fault(scenario, FaultKind::rollback, nodes(5, 36), 10s, 15s, 3s);
         if (seed % 4 != 0) {  // or else the consoles have batteries
             add_fault(scenario, FaultKind::crash, nodes(1, 4), 10s, 15s);
         }
-        EXPECT_LE(play(scenario, 60s).stall, 30) << seed;
+        EXPECT_LE(play(scenario, 90s).stall, 30) << seed;
     }
 }
 
