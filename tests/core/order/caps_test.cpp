@@ -1,0 +1,117 @@
+// What ordering does at each of its caps. docs/limits.md lists them.
+#include <gtest/gtest.h>
+
+#include "core/order/claims.h"
+#include "core/order/codec.h"
+#include "core/order/mesh.h"
+#include "core/order/pool.h"
+#include "core/order/source_history.h"
+#include "core/transport/sync/coded_blob.h"
+
+namespace emberline::order_test {
+namespace {
+
+using namespace ordering;
+
+TEST(OrderCaps, FullClaimsKeepTheOldestAndTheNewest) {
+    const std::size_t cap = Caps{}.open_claims;
+    Claims claims;
+    for (std::uint64_t count = 1; count <= 3 * cap; ++count) {
+        claims.add({static_cast<Stamp>(10 * count), count}, cap);
+    }
+    const auto having = [](std::uint64_t messages) {
+        return [messages](Stamp clock) { return std::min(messages, static_cast<std::uint64_t>(clock / 10)); };
+    };
+    EXPECT_EQ(claims.match(0, having(1)), 10);
+    EXPECT_EQ(claims.match(10, having(2 * cap)), 10 * (cap - 1));
+    EXPECT_EQ(claims.match(10, having(3 * cap)), 30 * cap);
+}
+
+TEST(OrderCaps, AFullPoolKeepsTheEarliestMessages) {
+    const auto cap = static_cast<Stamp>(Caps{}.pooled_messages);
+    WriteQueue writes;
+    RecordKeeper records{writes};
+    Pool pool{records, Caps{}.pooled_messages};
+    for (Stamp stamp = 2 * cap; stamp > 0; --stamp) {
+        EXPECT_NE(pool.add({.stamp = stamp, .body = {1}}, false), nullptr);
+    }
+    EXPECT_EQ(pool.add({.stamp = 3 * cap, .body = {1}}, false), nullptr);
+    EXPECT_EQ(pool.size(), cap);
+    EXPECT_EQ(pool.count_through(cap), cap);
+}
+
+TEST(OrderCaps, ACountThatASourcesHistoryHasLostIsUnknownAndNeverWrong) {
+    for (const Stamp gap : {1, 100}) {
+        constexpr Stamp count = 10'000;
+        SourceHistory history;
+        for (Stamp message = 1; message <= count; ++message) {
+            history.add(message * gap);
+        }
+        EXPECT_EQ(history.count_after(gap), std::nullopt);
+        EXPECT_EQ(history.count_after((count - 20) * gap), 20);
+        for (Stamp message = 0; message <= count; ++message) {
+            ASSERT_EQ(history.count_after(message * gap).value_or(count - message), count - message);
+        }
+    }
+}
+
+TEST(OrderCaps, VotersRememberTheirSeatsThroughMoreBootsThanTheyList) {
+    Mesh mesh{{.nodes = 10, .consoles = 1}, Seed{1}};
+    ASSERT_TRUE(mesh.run_until_admitted());
+    for (std::size_t voter = 1; voter < mesh.size(); ++voter) {
+        mesh.crash(voter);
+    }
+    for (std::size_t voter = 1; voter < mesh.size(); ++voter) {
+        for (std::size_t boots = 0; boots < boots_kept + 2; ++boots) {
+            mesh.boot(voter);
+            mesh.run_for(400ms);
+            mesh.crash(voter);
+        }
+    }
+    for (std::size_t voter = 1; voter < mesh.size(); ++voter) {
+        mesh.boot(voter);
+    }
+    EXPECT_TRUE(mesh.run_until_accepted(mesh.submit(0), 60s));
+}
+
+TEST(OrderCaps, OneConsoleTooManyWaitsForAPlaceAndDisturbsNobody) {
+    Mesh mesh{{.nodes = consoles_max + 10, .consoles = consoles_max + 1}, Seed{1}};
+    mesh.crash(consoles_max);
+    ASSERT_TRUE(mesh.run_until_admitted(60s));
+    mesh.boot(consoles_max);
+    const Serial waiting = mesh.submit(consoles_max);
+    EXPECT_FALSE(mesh.run_until_accepted(waiting, 30s));
+    const ViewNumber view = mesh.witness().newest_view().number;
+    EXPECT_TRUE(mesh.run_until_accepted(mesh.submit(0), 5s));
+    mesh.run_for(30s);
+    EXPECT_EQ(mesh.witness().newest_view().number, view);
+
+    mesh.order(0).sign_off();
+    EXPECT_TRUE(mesh.run_until_accepted(waiting, 30s));
+}
+
+// Each number is as large as a mesh's life allows.
+TEST(OrderCaps, TheLargestPromiseFitsANoticeAndTheLargestCheckpointABlob) {
+    constexpr std::size_t former_consoles = 400;
+    constexpr Stamp stamp = Stamp{1} << 40U;
+    constexpr std::uint64_t count = std::uint64_t{1} << 32U;
+    constexpr Member member{NodeId{0xFFFF}, BootId{~std::uint64_t{0}}};
+    const Decision decision{.length = stamp,
+                            .counts = std::vector(consoles_max, count),
+                            .change = {.dropped = ~SourceSet{0},
+                                       .joined = std::vector(consoles_max, member),
+                                       .seated = std::vector(voters_max, Seating{voters_max - 1, member})}};
+    constexpr std::size_t rest_of_a_promise_bytes = 80;
+    EXPECT_LE(encode(decision).size() + rest_of_a_promise_bytes, notice_bytes_max);
+
+    Checkpoint checkpoint{.decision = decision};
+    checkpoint.committed_state.view.sources.assign(consoles_max, {member, ~ViewNumber{0}, count, stamp});
+    checkpoint.committed_state.view.voters.assign(voters_max, member);
+    checkpoint.committed_state.commit_point.source_indexes.assign(consoles_max, {count, stamp});
+    checkpoint.committed_state.past_last.assign(former_consoles,
+                                                {member.node, {member.boot, ~ViewNumber{0}, stamp}});
+    EXPECT_LE(encode(checkpoint).size(), blob_bytes_max);
+}
+
+}  // namespace
+}  // namespace emberline::order_test
