@@ -87,7 +87,7 @@ Past draw_past(Random& random, const Scenario& scenario) {
     const auto ticks = static_cast<std::uint64_t>((scenario.warmup + scenario.duration) / stamp_tick);
     return {.views = static_cast<ViewNumber>(just_short_of_a_power(random, 31, 6)),
             .stamp = static_cast<Stamp>(just_short_of_a_power(random, 39, ticks)),
-            .messages = just_short_of_a_power(random, 39, 1 + scenario.commands.size())};
+            .messages = just_short_of_a_power(random, 35, 1 + scenario.commands.size())};
 }
 
 void tighten_caps(Random& random, Plot& plot) {

@@ -58,6 +58,10 @@ void Watch::describe(const Plot& plot) const {
             options_.trace(fmt::format("with {}", trait_names.at(trait)));
         }
     }
+    if (plot.past.views > 0) {
+        options_.trace(fmt::format("after {} views, {} ticks and {} messages", plot.past.views,
+                                   plot.past.stamp, plot.past.messages));
+    }
     for (const Fault& fault : scenario.faults) {
         options_.trace(
             fmt::format("from {:.3f} to {:.3f}: {}{}", to_seconds(fault.at), to_seconds(fault.until),
