@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Show that the tests have teeth: remove each rule of ordering_rules.toml and node_rules.toml from a copy of the
+"""Show that the tests have teeth: remove each rule of the lists in tools/*_rules.toml from a copy of the
 source, and see a test fail. Exits with 1 if the tests pass without a rule.
 
 examples:
@@ -19,9 +19,11 @@ from dataclasses import dataclass
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parent.parent
-COPIED = ("bench", "cmake", "packaging", "src", "tests/core/order", "tests/sim", "tests/support")
+COPIED = ("bench", "cmake", "packaging", "src", "tests/core/console", "tests/core/log", "tests/core/order",
+          "tests/core/support", "tests/sim", "tests/support")
 # Each list of rules, the folder that its files are in, and the tests that must notice.
-RULE_LISTS = (("ordering_rules.toml", "src/core/order", "core_tests"), ("node_rules.toml", "src/core", "sim_tests"))
+RULE_LISTS = (("ordering_rules.toml", "src/core/order", "core_tests"), ("node_rules.toml", "src/core", "sim_tests"),
+              ("command_rules.toml", "src/core", "core_tests"))
 
 
 @dataclass(frozen=True)

@@ -25,7 +25,7 @@ void Agreement::submitted(NodeId console, Digest digest, const std::string& retr
 bool Agreement::take_submission(NodeId console, Digest digest) {
     const auto found = undelivered_.find({console, digest});
     if (found == undelivered_.end()) {
-        return may_repeat_.contains(console) && !keys_tried_.contains({console, digest});
+        return false;
     }
     if (--found->second == 0) {
         undelivered_.erase(found);
@@ -38,7 +38,7 @@ void Agreement::withdrawn(NodeId console, Digest digest) {
 }
 
 void Agreement::unsent(NodeId console, Digest digest) const {
-    require(undelivered_.contains({console, digest}) || may_repeat_.contains(console),
+    require(undelivered_.contains({console, digest}) || copied_.contains(console),
             "a command that was delivered is never reported as unsent");
 }
 

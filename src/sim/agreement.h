@@ -30,8 +30,8 @@ public:
     void delivered(const Entry& entry, Digest digest);
     // Hosts tell it of every view and every write.
     [[nodiscard]] SavedCopies& copies() { return copies_; }
-    // Copying a running console's disk may repeat those of its commands that have no key: a stated limit.
-    void allow_repeats(NodeId console) { may_repeat_.insert(console); }
+    // A second copy of this console runs, so one may send what the other calls unsent.
+    void note_copy(NodeId console) { copied_.insert(console); }
 
     // The longest log that any node has delivered.
     [[nodiscard]] const std::vector<Command>& log() const { return log_; }
@@ -48,7 +48,7 @@ private:
     std::map<std::pair<NodeId, Digest>, std::size_t> undelivered_;
     std::set<Command> awaited_;  // accepted, and past the log's end
     std::map<std::pair<NodeId, Digest>, std::set<std::string>> keys_tried_;
-    std::set<NodeId> may_repeat_;
+    std::set<NodeId> copied_;
     SavedCopies copies_;
 };
 

@@ -117,7 +117,7 @@ void Mesh::boot_twin(NodeId spare, bool copy_disk) {
     SimulatedHost& twin = host(spare);
     if (copy_disk) {
         twin.disk().folder = host(twin.config().id).disk().folder;
-        twin.agreement().allow_repeats(twin.config().id);
+        twin.agreement().note_copy(twin.config().id);
     }
     boot(spare);
 }
