@@ -19,8 +19,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parent.parent
-COPIED = ("bench", "cmake", "packaging", "src", "tests/core/console", "tests/core/log", "tests/core/order",
-          "tests/core/support", "tests/sim", "tests/support")
+COPIED = ("bench", "cmake", "packaging", "src", "tests/core", "tests/sim", "tests/support")
 # Each list of rules, the folder that its files are in, and the tests that must notice.
 RULE_LISTS = (("ordering_rules.toml", "src/core/order", "core_tests"), ("node_rules.toml", "src/core", "sim_tests"),
               ("command_rules.toml", "src/core", "core_tests"))

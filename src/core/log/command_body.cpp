@@ -18,7 +18,9 @@ static_assert(targets_max == 1U << target_count_bits);
 
 // The fields of an extended body. The head's other four bits are kept for a zone, a named condition and the
 // kind of proof.
-enum Field : std::uint8_t { tag_field = 1, address_field = 2, expiry_field = 4 };
+constexpr unsigned tag_field = 1;
+constexpr unsigned address_field = 2;
+constexpr unsigned expiry_field = 4;
 constexpr unsigned field_bits = 7;
 constexpr unsigned known_fields = tag_field | address_field | expiry_field;
 

@@ -31,7 +31,7 @@ std::optional<Verdict> Conditions::judge_again(const Entry& entry) {
     Verdict verdict = verdict_if_none_named(since);
     for (LogIndex reads = 0; next > floor && verdict != Verdict::overridden; --next) {
         if (++reads > entries_read_at_once_max) {
-            entry_store_.change();  // the end of that write brings the next call
+            std::ignore = entry_store_.change();  // the end of that write brings the next call
             return std::nullopt;
         }
         const std::optional<StoredEntry> earlier = entry_store_.read(next);
