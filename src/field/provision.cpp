@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "core/base/names.h"
 #include "core/base/require.h"
@@ -67,8 +68,18 @@ Provisioned issue(Register known, std::span<const Unit> units, const fs::path& f
     for (const Founder& founder : known.mesh.config.founders) {
         result.founders.push_back(founder.node);
     }
+    std::set<NodeId> roster;
+    for (const auto& [id, role] : known.roles) {
+        roster.insert(id);
+    }
+    for (const Unit& unit : units) {
+        roster.insert(unit.id);
+    }
     for (const Unit& unit : units) {
         Bundle bundle = known.mesh;
+        if (unit.role == Role::console) {
+            bundle.config.roster.assign(roster.begin(), roster.end());
+        }
         bundle.config.id = unit.id;
         bundle.config.role = unit.role;
         bundle.api_token = fresh_token();
@@ -128,6 +139,7 @@ Provisioned extend_mesh(const Roster& roster, std::span<const NodeId> replace, c
     require_on_roster(roster, replace);
     Register known = read_register(folder);
     std::vector<Unit> wanted;
+    std::vector<NodeId> skipped;
     for (const Unit& unit : roster.units) {
         const auto registered = known.roles.find(unit.id);
         if (registered == known.roles.end() || contains(replace, unit.id)) {
@@ -135,9 +147,13 @@ Provisioned extend_mesh(const Roster& roster, std::span<const NodeId> replace, c
         } else if (registered->second != unit.role) {
             roster.fail(unit, fmt::format("was provisioned as a {}; to change that, add --replace {}",
                                           role_name(registered->second), fmt::underlying(unit.id)));
+        } else {
+            skipped.push_back(unit.id);
         }
     }
-    return issue(std::move(known), wanted, folder, progress);
+    Provisioned result = issue(std::move(known), wanted, folder, progress);
+    result.skipped = std::move(skipped);
+    return result;
 }
 
 }  // namespace emberline

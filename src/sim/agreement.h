@@ -4,7 +4,7 @@
 #include <set>
 
 #include "core/log/entry.h"
-#include "record/recorder.h"
+#include "sim/saved_copies.h"
 
 namespace emberline {
 
@@ -20,13 +20,18 @@ public:
         auto operator<=>(const Command&) const = default;
     };
 
-    void submitted(NodeId console, Digest digest) { ++undelivered_[{console, digest}]; }
+    // All tries of one retry key are one command, whatever the console has forgotten between them.
+    void submitted(NodeId console, Digest digest, const std::string& retry_key = {});
     // It expired or was cancelled, so nobody may deliver it.
     void withdrawn(NodeId console, Digest digest);
+    // The log lacks it so far. A retry at a console that has forgotten this may still send it.
+    void unsent(NodeId console, Digest digest) const;
     void accepted(const Command& command);
     void delivered(const Entry& entry, Digest digest);
-    // Copying a running console's disk may repeat its queued commands: a stated limit.
-    void allow_repeats(NodeId console) { may_repeat_.insert(console); }
+    // Hosts tell it of every view and every write.
+    [[nodiscard]] SavedCopies& copies() { return copies_; }
+    // A second copy of this console runs, so one may send what the other calls unsent.
+    void note_copy(NodeId console) { copied_.insert(console); }
 
     // The longest log that any node has delivered.
     [[nodiscard]] const std::vector<Command>& log() const { return log_; }
@@ -34,6 +39,7 @@ public:
 
 private:
     void extend(const Command& command, const Entry& entry);
+    void require_majority(const Command& command) const;
     [[nodiscard]] bool take_submission(NodeId console, Digest digest);
 
     std::vector<Command> log_;
@@ -41,7 +47,9 @@ private:
     std::vector<Verdict> verdicts_;
     std::map<std::pair<NodeId, Digest>, std::size_t> undelivered_;
     std::set<Command> awaited_;  // accepted, and past the log's end
-    std::set<NodeId> may_repeat_;
+    std::map<std::pair<NodeId, Digest>, std::set<std::string>> keys_tried_;
+    std::set<NodeId> copied_;
+    SavedCopies copies_;
 };
 
 }  // namespace emberline

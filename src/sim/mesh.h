@@ -33,6 +33,7 @@ public:
         NodeId console{};
         Digest digest = 0;
         TrueTime at{};
+        bool may_lapse = false;  // it has an expiry or targets, so a restarted console need not send it
         std::optional<Refusal> refusal;
         CommandUpdate progress;
         std::optional<TrueTime> accepted_at;
@@ -49,6 +50,8 @@ public:
 
     Label submit(NodeId console, std::string_view text);  // it never expires
     Label submit(NodeId console, Submission submission);
+    // Submits a keyed command again, under the same label, as a client does that has had no answer.
+    void retry(Label label);
 
     void call(NodeId node, const std::function<void(Node&, Instant)>& work) {
         simulation_.call(station_of(node), work);
@@ -92,6 +95,7 @@ private:
     std::size_t next_action_ = 0;
     Label next_label_;
     std::map<Label, Submitted> submitted_;
+    std::map<Label, Submission> keyed_;
     std::map<Digest, std::string> texts_;
     std::set<NodeId> transmitters_;
     Simulation simulation_;

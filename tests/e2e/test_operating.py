@@ -57,6 +57,8 @@ def test_a_commands_bytes_stay_text_in_terminals_and_spreadsheets(lone_console, 
     for style in ("text", "csv", "jsonl"):
         shown = cli("log", "--data", lone_console.data, "--format", style).stdout
         assert all(line.isprintable() for line in shown.split("\n"))
+    assert ".csv for a spreadsheet" in cli("log", "export", "log.xlsx", "--data", lone_console.data, code=2).stderr
+    assert not list(lone_console.mesh.folder.glob("log.xlsx*"))
     cli("log", "export", "log.csv", "--data", lone_console.data)
     with (lone_console.mesh.folder / "log.csv").open(newline="", encoding="utf-8") as file:
         rows = list(csv.DictReader(file))
@@ -152,6 +154,8 @@ def test_a_replacement_starts_at_the_present_only_when_ordered(mesh, cli):
     assert (entry["index"], entry["verdict"]) == (4, "unknown")
     assert relay.call("GET", "/v1/log", **{"from": 1}).refusal == (410, "before_first_index")
     assert "lacks all earlier entries" in cli("log", "export", "part.jsonl", "--data", relay.data).stderr
+    part = cli("log", "export", "again.jsonl", "--data", relay.data, "--json")
+    assert (part["complete"], part["first_index"]) == (False, 4)
 
 
 def test_a_successor_mesh_goes_on_from_one_nodes_log(mesh, cli):
@@ -169,9 +173,43 @@ def test_a_successor_mesh_goes_on_from_one_nodes_log(mesh, cli):
         node.bundle = mesh.folder / "heirs" / str(node.id)
         assert "belongs to mesh" in cli(*node.arguments(), code=2).stderr
         node.data = mesh.folder / "new-data" / str(node.id)
+        if node is chosen:  # alone, it knows of the old log and has none of it
+            node.start()
+            node.stop()
+            part = cli("log", "export", "part.jsonl", "--bundle", node.bundle, "--data", node.data, "--json", code=4)
+            assert (part["complete"], part["entries"], part["newest_index"]) == (False, 0, 1)
         if node.id in successor["founders"]:
             cli("log", "import", successor["log"], "--bundle", node.bundle, "--data", node.data)
     mesh.start()
     chosen.send(b"new")
     assert all(node.texts(2) == ["old", "new"] for node in mesh.nodes)
     assert chosen.call("GET", "/v1/log", mesh=old_mesh).refusal == (409, "other_mesh")
+
+
+def test_the_answer_names_a_target_that_was_never_provisioned(lone_console, cli):
+    where = ("--data", lone_console.data)
+    assert "roster has no unit 77" in cli("send", "close", "--to", 77, *where).stdout
+    assert cli("send", "close", "--to", "1,77", *where, "--json")["not_on_roster"] == [77]
+
+
+def test_signing_off_lists_a_command_that_expires_meanwhile(stranded_console):
+    console = stranded_console
+    console.submit(b"long gone", expiry_s=0.1)
+    routine = console.send(b"open gate 3", expiry_s=20, wait="queued")
+    console.send(b"keeps it waiting", wait="queued")
+    leaving = console.mesh.spawn("sign-off", "--data", console.data, "--timeout", 180)
+    eventually(lambda: console.status()["signing_off"] and console.command(routine)["state"] == "expired")
+    for relay in console.mesh.relays:
+        relay.start()
+    words = leaving.stdout.read()
+    assert leaving.wait() == 1
+    assert f"command {routine['ticket']}, expired" in words and "long gone" not in words
+
+
+def test_signing_off_lists_the_commands_that_await_a_report(lone_console, cli):
+    lone_console.send(b"close", targets=1, wait="delivered")
+    lone_console.call("POST", "/v1/log/1/done")
+    awaited = lone_console.send(b"open", targets=1, wait="delivered")
+    eventually(lambda: lone_console.call("GET", "/v1/commands").lines[0]["confirmed"])
+    listed = cli("sign-off", "--data", lone_console.data, "--json")["awaiting_receipts"]
+    assert [command["ticket"] for command in listed] == [awaited["ticket"]]
