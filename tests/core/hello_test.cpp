@@ -9,8 +9,9 @@ namespace emberline {
 namespace {
 
 Schedule random_schedule(Random& random) {
-    Schedule schedule{.forwarder = random.chance(0.5)};
-    for (auto left = random.below(cycle_slots / 2 + 1); left > 0; --left) {
+    Schedule schedule{.forwarder = random.chance(0.5),
+                      .version = static_cast<unsigned>(random.below(schedule_versions))};
+    for (auto left = random.below(2 * cycle_slots); left > 0; --left) {
         schedule.slots |= SlotSet{1} << random.below(cycle_slots);
     }
     return schedule;
@@ -21,9 +22,14 @@ Hello random_hello(Random& random) {
                 .mobile = random.chance(0.5),
                 .crowded = random.chance(0.5),
                 .hunger = static_cast<int>(random.below(hunger_max + 1))};
+    hello.restless = random.chance(0.5);
+    hello.hearing = static_cast<Hearing>(random.below(3));
+    hello.claims_heard = static_cast<int>(random.below(4));
+    hello.claims_served = static_cast<int>(random.below(4));
+    std::uint64_t id = random.below(65535);
     hello.links.resize(random.below(neighbours_max + 1));
     for (Link& link : hello.links) {
-        link = {.from = static_cast<NodeId>(1 + random.below(65535)),
+        link = {.from = static_cast<NodeId>(1 + (id += 1 + random.below(1300)) % 65535),
                 .schedule = random_schedule(random),
                 .signal_db = 30 * static_cast<float>(random.fraction()),
                 .quality = static_cast<float>(random.fraction()),
@@ -34,8 +40,9 @@ Hello random_hello(Random& random) {
 }
 
 void expect_alike(const Link& read, const Link& written) {
-    EXPECT_EQ(std::tie(read.from, read.schedule, read.mutual, read.common),
-              std::tie(written.from, written.schedule, written.mutual, written.common));
+    EXPECT_EQ(
+        std::tie(read.from, read.schedule, read.schedule.version, read.mutual, read.common),
+        std::tie(written.from, written.schedule, written.schedule.version, written.mutual, written.common));
     EXPECT_NEAR(read.signal_db, written.signal_db, 1.01);
     EXPECT_NEAR(read.quality, written.quality, 0.034);
 }
@@ -52,11 +59,15 @@ TEST(Hello, ItKeepsToItsRoomAndSaysWhenLinksWereLeftOut) {
         BitReader in{out.bytes()};
         const Hello read = read_hello(in);
         ASSERT_TRUE(in.ok());
-        EXPECT_EQ(std::tie(read.schedule, read.mobile, read.crowded, read.hunger),
-                  std::tie(hello.schedule, hello.mobile, hello.crowded, hello.hunger));
+        EXPECT_EQ(std::tie(read.schedule, read.mobile, read.crowded, read.hunger, read.restless, read.hearing,
+                           read.claims_heard, read.claims_served),
+                  std::tie(hello.schedule, hello.mobile, hello.crowded, hello.hunger, hello.restless,
+                           hello.hearing, hello.claims_heard, hello.claims_served));
         EXPECT_EQ(read.cut_short, read.links.size() < hello.links.size());
         for (std::size_t index = 0; index < read.links.size(); ++index) {
-            expect_alike(read.links[index], hello.links.at(index));
+            const Link& written = hello.links.at(index);
+            ASSERT_NE(read.link_from(written.from), nullptr);
+            expect_alike(*read.link_from(written.from), written);
         }
     }
 }

@@ -3,7 +3,6 @@
 #include <boost/container/flat_map.hpp>
 #include <boost/container/flat_set.hpp>
 
-#include "core/base/trial.h"
 #include "core/transport/mac/signal.h"
 
 namespace emberline {
@@ -174,8 +173,7 @@ bool should_forward(const Neighbours& neighbours, const Hello& own) {
     };
     // A console may drive off, so it takes the role only where no relay could.
     if (own.mobile) {
-        return is_needed_on(poor_link) && ((own.schedule.forwarder && KNOB(CONSOLE_QUITS, 1) == 0) ||
-                                           miss_chance(neighbours, own) == 1 || is_only_bridge(neighbours));
+        return is_needed_on(poor_link) && (miss_chance(neighbours, own) == 1 || is_only_bridge(neighbours));
     }
     if (!own.schedule.forwarder && neighbours.is_dense() &&
         std::ranges::count_if(neighbours.table(), &Neighbour::is_forwarder) >= dense_forwarders_max) {

@@ -191,7 +191,8 @@ public:
             useful_ |= listener.open();
         }
         wait_price_ = haste;
-        slot_price_ = weak_link_price * (own.mobile ? mobile_price_share : 1) * neighbours.weak_share() +
+        slot_price_ = KNOB(WPRICE, 1) * weak_link_price * (own.mobile ? mobile_price_share : 1) *
+                          neighbours.weak_share() +
                       KNOB(SLOT_PRICE, 0.3F);
     }
 
@@ -225,14 +226,8 @@ private:
                 {.from = neighbours_.self(), .signal_db = neighbour.signal_db, .common = cycle_slots});
         }
         for (Link& link : hello.links) {
-            if (link.from == neighbours_.self()) {
-                link.schedule = own_.schedule;
-            } else if (const Neighbour* const known = neighbours_.find(link.from);
-                       known != nullptr && known->hello) {
-                link.schedule = known->hello->schedule;
-            } else {
-                link.schedule = neighbours_.newest_schedule(link.from, link.schedule);
-            }
+            link.schedule =
+                link.from == neighbours_.self() ? own_.schedule : neighbours_.newest_schedule(link);
         }
         return hello;
     }
@@ -260,7 +255,7 @@ private:
                              (neighbours_.has_weak_links() ? weak_link_hunger_weight : hunger_weight) *
                                  static_cast<float>(hello.hunger);
         change(listeners_.emplace_back(hello, deaf, neighbours_.self(), weight,
-                                       KNOB(STEEP, 12) > 0 && !neighbours_.has_weak_links()),
+                                       KNOB(ONEGAME, 0) > 0 || !neighbours_.has_weak_links()),
                0, chosen_);
         usual_ += std::min(KNOB(USUAL, 1e9F), listeners_.back().hardship());
         if (own_.schedule.forwarder) {
@@ -283,13 +278,6 @@ private:
     float wait_price_ = 0;
     float slot_price_ = 0;
 };
-
-SlotSet one_of(SlotSet slots, Random& random) {
-    for (auto skipped = random.below(std::popcount(slots)); skipped > 0; --skipped) {
-        slots &= slots - 1;
-    }
-    return slots & -slots;
-}
 
 SlotSet sole_slots(const Neighbours& neighbours) {
     SlotSet sole = 0;
@@ -328,7 +316,7 @@ std::pair<SlotSet, float> search(SlotGame& game, SlotSet best, Bounds bounds, fl
     const float before = game.hardship(best);
     float lowest = before;
     // One change a turn, so that few are made on stale news.
-    if (KNOB(ONE_MOVE, 1) > 0 && !game.has_weak_links()) {
+    if (KNOB(ONEGAME, 0) > 0 || !game.has_weak_links()) {
         const SlotSet start = best;
         float found = before;
         for (int attempt = 0; attempt < static_cast<int>(KNOB(TRIES, tries)); ++attempt) {
@@ -367,116 +355,11 @@ std::pair<SlotSet, float> search(SlotGame& game, SlotSet best, Bounds bounds, fl
 
 }  // namespace
 
-void find_pocket(const Neighbours& neighbours, Hello& own, std::vector<NodeId>& members, bool searches) {
-    const bool had_one = std::exchange(own.pocket, std::nullopt).has_value();
-    if (KNOB(POCKET, 1) == 0 || (!searches && !had_one) || own.mobile || own.crowded ||
-        neighbours.has_weak_links()) {
-        return;
+SlotSet one_of(SlotSet slots, Random& random) {
+    for (auto skipped = random.below(std::popcount(slots)); skipped > 0; --skipped) {
+        slots &= slots - 1;
     }
-    struct Member {
-        NodeId id{};
-        std::size_t sender = 0;
-        std::vector<std::pair<std::size_t, SlotSet>> clean;  // by sender
-    };
-    boost::container::flat_map<NodeId, std::size_t> senders;
-    const auto sender_of = [&](NodeId node) {
-        return senders.try_emplace(node, senders.size()).first->second;
-    };
-    std::vector<Member> all;
-    const auto add = [&](NodeId id, const Hello& hello) {
-        const auto slots_of = [&](const Link& link) {
-            return link.from == neighbours.self()
-                       ? own.schedule.slots
-                       : neighbours.newest_schedule(link.from, link.schedule).slots;
-        };
-        SlotSet owned = 0;
-        SlotSet lost = hello.schedule.slots;
-        for (const Link& link : hello.links) {
-            lost |= owned & slots_of(link);
-            owned |= slots_of(link);
-        }
-        Member& member = all.emplace_back(id, sender_of(id));
-        for (const Link& link : hello.links) {
-            if (const SlotSet clean = slots_of(link) & ~lost; clean != 0) {
-                member.clean.emplace_back(sender_of(link.from), clean);
-            }
-        }
-    };
-    add(neighbours.self(), own);
-    for (const Neighbour& neighbour : neighbours.table()) {
-        if (neighbour.hello && !neighbour.is_follower() && !neighbour.absent && !neighbour.hello->crowded &&
-            (searches || std::ranges::count(members, neighbour.id) > 0)) {
-            add(neighbour.id, *neighbour.hello);
-        }
-    }
-    // A frame that two members hear is the likelier to reach one of them.
-    constexpr float second = 0.3F;
-    const auto worth = [](SlotSet once, SlotSet twice) {
-        return static_cast<float>(std::popcount(once)) + second * static_cast<float>(std::popcount(twice));
-    };
-    std::vector<SlotSet> once;
-    std::vector<SlotSet> twice;
-    std::vector<char> inside;
-    const auto restart = [&] {
-        once.assign(senders.size(), 0);
-        twice.assign(senders.size(), 0);
-        inside.assign(senders.size(), 0);
-    };
-    const auto change = [&](const Member& member) {
-        float sum = -worth(once[member.sender], twice[member.sender]);
-        for (const auto& [sender, clean] : member.clean) {
-            sum +=
-                inside[sender] != 0 ? 0 : worth(clean & ~once[sender], clean & once[sender] & ~twice[sender]);
-        }
-        return sum;
-    };
-    const auto join = [&](const Member& member) {
-        const float sum = change(member);
-        inside[member.sender] = 1;
-        for (const auto& [sender, clean] : member.clean) {
-            twice[sender] |= once[sender] & clean;
-            once[sender] |= clean;
-        }
-        return sum;
-    };
-    restart();
-    float least = join(all.front());
-    for (const Member& member : all) {
-        least += std::ranges::count(members, member.id) > 0 ? join(member) : 0;
-    }
-    least = members.empty() ? 1000 : least;
-    const float last = least;
-    restart();
-    float inflow = join(all.front());
-    std::vector<NodeId> grown;
-    while (searches && grown.size() + 1 < all.size()) {
-        const Member* next = nullptr;
-        float best = 0;
-        for (const Member& member : all) {
-            if (const float sum = inside[member.sender] != 0 ? 1e9F : change(member);
-                next == nullptr || sum < best) {
-                next = &member;
-                best = sum;
-            }
-        }
-        inflow += join(*next);
-        grown.push_back(next->id);
-        if (inflow < std::min(least, last - KNOB(POCKET_STAY, 1))) {
-            least = inflow;
-            members = grown;
-        }
-    }
-    if (least > KNOB(POCKET_MAX, 24)) {
-        return;
-    }
-    for (Link& link : own.links) {
-        link.supplier = std::ranges::count(members, link.from) == 0;
-        for (const auto& [sender, clean] : all.front().clean) {
-            const auto known = senders.find(link.from);
-            least -= link.supplier && known != senders.end() && known->second == sender ? worth(clean, 0) : 0;
-        }
-    }
-    own.pocket = std::clamp(static_cast<int>(std::lround(least)), 0, cycle_slots - 1);
+    return slots & -slots;
 }
 
 SlotSet choose_slots(const Neighbours& neighbours, const Hello& own, SlotWishes wishes, Random& random) {

@@ -21,8 +21,7 @@ struct SlotWishes {
 [[nodiscard]] SlotSet choose_slots(const Neighbours& neighbours, const Hello& own, SlotWishes wishes,
                                    Random& random);
 
-// Finds the group of neighbours, this node among them, that gets the fewest clean slots from outside, and
-// watermarks its suppliers in `own`. `members` is the last such group, which stands until a worse is found.
-void find_pocket(const Neighbours& neighbours, Hello& own, std::vector<NodeId>& members, bool searches);
+// At random. There must be one.
+[[nodiscard]] SlotSet one_of(SlotSet slots, Random& random);
 
 }  // namespace emberline

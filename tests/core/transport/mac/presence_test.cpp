@@ -39,9 +39,8 @@ public:
     }
 
     Member booted(int index, const std::optional<Hello>& kept) {
-        Member member{{id_of(index), false},
-                      {now, false, random_.split(), kept}};
-        member.neighbours.remember(kept.value_or(Hello{}).links);
+        Member member{{id_of(index), false}, {now, false, random_.split(), kept}};
+        member.neighbours.remember(now, kept.value_or(Hello{}).links);
         return member;
     }
 
@@ -96,8 +95,7 @@ private:
             const auto heard = listener.neighbours.hear(now, {.node = id_of(sender)}, counter, 30);
             listener.presence.on_heard(now);
             if (is_hello) {
-                listener.presence.hear_hello(listener.neighbours.table()[heard.index], members[sender].said,
-                                             id_of(index));
+                listener.presence.hear_hello(listener.neighbours, heard.index, members[sender].said);
                 listener.neighbours.hear_hello(heard.index, members[sender].said);
             }
         }
@@ -206,8 +204,14 @@ TEST(Presence, EndlessReplaysEarnEverFewerHellos) {
     EXPECT_LE(field.members[0].hellos - before, 60);
 }
 
-TEST(Presence, InADenseYardOnlyForwardersAnnounceSlots) {
+TEST(Presence, InADenseYardEveryoneOwnsASlot) {
     Field field{25, in_a_yard};
+    field.run_for(settling);
+    EXPECT_TRUE(std::ranges::none_of(field.members, &Presence::is_guest, &Member::presence));
+}
+
+TEST(Presence, InACrowdOnlyForwardersAnnounceSlots) {
+    Field field{neighbours_max + 7, in_a_yard};
     field.run_for(2 * settling);
     for (const Member& member : field.members) {
         EXPECT_EQ(member.said.schedule.slots != 0, member.said.schedule.forwarder);
@@ -234,16 +238,16 @@ TEST(ReservedSlots, EachConsoleAndVoterHasItsOwnUnlessTheyWouldFillTheCycle) {
 
 TEST(Neighbours, ASupplierIsListedAsANeckForAWhile) {
     Neighbours neighbours{NodeId{1}, false};
-    const Hello hello{.schedule = {.slots = 1}, .links = {strong_link(NodeId{3}, {})}};
+    const Hello hello{.schedule = {.slots = 1}, .links = {strong_link(NodeId{3}, {.slots = 2})}};
     const NeighbourIndex supplier = hear_hello_from(neighbours, NodeId{2}, hello);
     hear_hello_from(neighbours, NodeId{3}, {});
     neighbours.note_supplier(supplier);
     neighbours.review(Instant{});
-    EXPECT_EQ(neighbours.links().front().common, 0);
+    EXPECT_EQ(neighbours.links(Instant{}).front().common, 0);
     for (int review = 0; review < 100; ++review) {
         neighbours.review(Instant{});
     }
-    EXPECT_EQ(neighbours.links().front().common, 1);
+    EXPECT_EQ(neighbours.links(Instant{}).front().common, 1);
 }
 
 TEST(Backbone, CollisionsInADenseSpotDoNotCallForEverMoreForwarders) {
