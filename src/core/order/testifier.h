@@ -14,8 +14,8 @@ public:
     void start_view() { has_testified_ = false; }
     // For a source of an earlier boot.
     void step_restarted();
-    // For this boot's source, which has no message waiting for its write.
-    void step_running(SourceIndex source_index);
+    // For this boot's source.
+    void step_running(Watermark last);
     // This boot's source stamps no more in this view.
     [[nodiscard]] bool is_source_closed() const;
 
