@@ -11,7 +11,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::array<double, trait_names.size()> trait_odds{0.03, 0.06, 0.2, 0.12, 0, 0.25, 0.4, 0.15};
+constexpr std::array<double, trait_names.size()> trait_odds{0.03, 0.06, 0.2, 0.12, 0.08, 0.25, 0.4, 0.15};
 
 std::vector<NodeId> nodes_of(const Scenario& scenario, Role role) {
     std::vector<NodeId> ids;

@@ -16,6 +16,23 @@ using namespace std::chrono_literals;
 constexpr Duration recovery_limit = 180s;
 constexpr std::size_t frames_kept_max = 256;
 
+std::set<NodeId> restarting_in(const Plot& plot) {
+    std::set<NodeId> nodes;
+    for (const Fault& fault : plot.scenario.faults) {
+        if (fault.cuts_power()) {
+            nodes.insert(fault.nodes.begin(), fault.nodes.end());
+        }
+    }
+    for (const Spare& spare : plot.spares) {
+        nodes.insert(spare.copy_of);
+    }
+    // A run with a past begins with a power cut.
+    if (plot.past.views > 0) {
+        nodes.insert(plot.founders.begin(), plot.founders.end());
+    }
+    return nodes;
+}
+
 class Trial {
 public:
     Trial(std::uint64_t seed, const TrialOptions& options, TrialResult& result)
@@ -24,6 +41,7 @@ public:
           mesh_(plot_.scenario,
                 {{.transport = options.transport, .configs = provision_plot(plot_), .past = plot_.past},
                  plot_.spares}),
+          budget_(restarting_in(plot_)),
           watch_(mesh_, options, budget_, result),
           result_(result) {
         mesh_.on_action = [this](const Action& action) { return allows(action); };

@@ -6,7 +6,8 @@ namespace emberline {
 namespace {
 
 // Stated here again, and not taken from the ordering code, so that a mistake there shows.
-constexpr std::size_t stale_voters_max = 2;
+constexpr std::size_t old_disks_in_a_power_cut = 2;
+constexpr std::size_t old_disks_of_nine = 3;
 
 }  // namespace
 
@@ -18,7 +19,7 @@ bool VoterBudget::spend(NodeId node, Staleness staleness) {
     const std::map<NodeId, Staleness> before = stale_;
     stale_[node] = std::max(stale_[node], staleness);
     const auto can_bear = [&](const auto& view) {
-        return std::ranges::count(view.second, node) == 0 || bears(view.second);
+        return std::ranges::count(view.second, node) == 0 || bears(view);
     };
     if (!std::ranges::all_of(views_, can_bear)) {
         stale_ = before;
@@ -34,10 +35,23 @@ bool VoterBudget::is_voter(NodeId node) const {
 bool VoterBudget::is_overdrawn(const std::function<bool(NodeId)>& is_seated) const {
     VoterBudget unforgiven = *this;
     std::erase_if(unforgiven.stale_, [&](const auto& fault) { return is_seated(fault.first); });
-    return !unforgiven.bears(views_.rbegin()->second);
+    return !unforgiven.bears(*views_.rbegin());
 }
 
-bool VoterBudget::bears(const std::vector<NodeId>& voters) const {
+// Founders count as restarted.
+std::size_t VoterBudget::old_disks_max(const Views::value_type& view) const {
+    const auto& [number, voters] = view;
+    if (number == 0) {
+        return is_founding_closed_ ? voters.size() : old_disks_in_a_power_cut;
+    }
+    const auto restarts =
+        std::ranges::count_if(voters, [&](NodeId voter) { return restarting_.contains(voter); });
+    return voters.size() == voters_max && 2 * restarts < std::ssize(voters) ? old_disks_of_nine
+                                                                            : old_disks_in_a_power_cut;
+}
+
+bool VoterBudget::bears(const Views::value_type& view) const {
+    const std::vector<NodeId>& voters = view.second;
     std::size_t stale = 0;
     bool any_rolled_back = false;
     for (const NodeId voter : voters) {
@@ -47,7 +61,7 @@ bool VoterBudget::bears(const std::vector<NodeId>& voters) const {
         }
     }
     const std::size_t minority = (voters.size() - 1) / 2;
-    return stale <= (any_rolled_back ? std::min(minority, stale_voters_max) : minority);
+    return stale <= (any_rolled_back ? std::min(minority, old_disks_max(view)) : minority);
 }
 
 }  // namespace emberline

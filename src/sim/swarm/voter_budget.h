@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "core/base/types.h"
 
@@ -12,8 +13,13 @@ enum class Staleness : std::uint8_t { wiped, rolled_back };
 // Keeps a run's stale disks within the limits that docs/guarantees.md states for each view's voters.
 class VoterBudget {
 public:
+    // `restarting` are all the nodes that lose power at some time in the run.
+    explicit VoterBudget(std::set<NodeId> restarting) : restarting_(std::move(restarting)) {}
+
     // False if it knew of that view already.
     bool add_view(ViewNumber number, const std::vector<NodeId>& voters);
+    // Every founder knows a later view, so only a majority of stale ones could found the mesh again.
+    void close_founding() { is_founding_closed_ = true; }
     // Counts the fault, unless some known view could not bear it.
     [[nodiscard]] bool spend(NodeId node, Staleness staleness);
     [[nodiscard]] bool is_voter(NodeId node) const;  // in the newest known view
@@ -22,10 +28,15 @@ public:
     [[nodiscard]] bool is_overdrawn(const std::function<bool(NodeId)>& is_seated) const;
 
 private:
-    [[nodiscard]] bool bears(const std::vector<NodeId>& voters) const;
+    using Views = std::map<ViewNumber, std::vector<NodeId>>;
 
-    std::map<ViewNumber, std::vector<NodeId>> views_;
+    [[nodiscard]] bool bears(const Views::value_type& view) const;
+    [[nodiscard]] std::size_t old_disks_max(const Views::value_type& view) const;
+
+    std::set<NodeId> restarting_;
+    Views views_;
     std::map<NodeId, Staleness> stale_;  // the worse of a node's faults
+    bool is_founding_closed_ = false;
 };
 
 }  // namespace emberline

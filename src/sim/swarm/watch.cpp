@@ -26,6 +26,7 @@ Watch::Watch(Mesh& mesh, const TrialOptions& options, VoterBudget& budget, Trial
     for (const Founder& founder : mesh.host(mesh.nodes().front()).config().founders) {
         newest_.voter_indexes.push_back(founder.node);
     }
+    founding_.insert(newest_.voter_indexes.begin(), newest_.voter_indexes.end());
     budget_.add_view(0, newest_.voter_indexes);
 }
 
@@ -126,6 +127,10 @@ void Watch::see_node(NodeId node) {
     }
     see_membership(node, host.order().membership());
     const NodeStatus status = host.status();
+    if (status.view > 0 && !status.disk_failing && host.sync_due() == forever && founding_.erase(node) > 0 &&
+        founding_.empty()) {
+        budget_.close_founding();
+    }
     reach(Branch::log_refilled, status.entries_refilled > 0);
     reach(Branch::disk_failing, status.disk_failing);
     reach(Branch::stamping_held_back, status.source && status.queued > 0 && status.pending > 0 &&

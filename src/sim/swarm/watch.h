@@ -31,6 +31,7 @@ private:
     TrialResult& result_;
     TrueTime next_round_ = TrueTime::min();  // of looking at every node
     Membership newest_;
+    std::set<NodeId> founding_;                           // the founders that have yet to save a later view
     std::map<NoticeKey, std::uint64_t> first_proposals_;  // the round of each view's first
     std::map<NodeId, std::string> last_said_;
 };
