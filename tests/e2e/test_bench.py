@@ -9,12 +9,21 @@ import subprocess
 import pytest
 
 
+def digest_of_scenarios(folder):
+    files = sorted(str(path) for path in folder.glob("*/*") if path.name != "about.json")
+    return hashlib.sha256(b"".join((folder / file).read_bytes() for file in files)).hexdigest()
+
+
 def test_the_standard_scenarios_never_change(repository, tmp_path):
     """Results of different versions are comparable only while this holds."""
     subprocess.run([repository / "scenarios/make.py", tmp_path], check=True)
-    files = sorted(str(path) for path in tmp_path.glob("*/*") if path.name != "about.json")
-    digest = hashlib.sha256(b"".join((tmp_path / file).read_bytes() for file in files))
-    assert digest.hexdigest().startswith("cf3376c39ac5deb5")
+    assert digest_of_scenarios(tmp_path).startswith("cf3376c39ac5deb5")
+
+
+def test_the_hard_cases_and_incidents_never_change(repository, tmp_path):
+    names = ["targeted-3", "urgent-1", "camps", "slow-card", "power-cuts", "newcomer", "incident-02", "incident-03"]
+    subprocess.run([repository / "scenarios/make.py", tmp_path, "--seed", "3", *names], check=True)
+    assert digest_of_scenarios(tmp_path).startswith("8d30ff98e9b8f04b")
 
 
 @pytest.fixture
@@ -36,6 +45,22 @@ def test_recovery_ends_with_the_last_slow_command_before_a_calm_spell(harness):
     assert recovery({39}) == 0
     assert recovery({43, 50, 80}) == 10
     assert recovery(range(40, 100)) == math.inf
+
+
+def test_incidents_are_judged_by_their_distribution(harness):
+    runs, results = harness("runs"), harness("results")
+    contender = runs.Contender("ours", ())
+
+    def distribution(p99s, radio="disc", late="", unconfirmed=0):
+        report = {"safe": True, "first_late": late, "commands": {"unconfirmed": unconfirmed}}
+        run = runs.Run(None, contender, 1, {"drawn": {"radio": radio}}, report, "", [], 0)
+        figures = [{"calm": p99, "confirm": 1, "cost": p99 / 10} for p99 in p99s]
+        return harness("incidents").distributions_of([results.Result(None, contender, [run] * len(p99s), figures)])[0]
+
+    assert distribution([2] * 9 + [99]).misses() == []
+    assert distribution([2] * 8 + [99] * 2).misses() == ["nine in ten", "over cost"]
+    assert distribution([7] * 10, radio="sinr").misses() == ["median p99"]
+    assert distribution([2], late="command 1 was refused", unconfirmed=1).misses() == ["unfinished", "unconfirmed"]
 
 
 def test_bench_judges_each_program_and_passes_the_environment_on(repository, emberline, tmp_path):

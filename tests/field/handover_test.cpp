@@ -51,8 +51,8 @@ TEST(Handover, AnInstalledBundleIsTheServicesAfterAPowerCutAlsoIfAnEarlierTryWas
         }
     };
     install_and_check();
-    for (const fs::path path : fs::directory_iterator{installed}) {
-        ASSERT_EQ(chown(path.c_str(), 0, 0), 0);
+    for (const auto& file : fs::directory_iterator{installed}) {
+        ASSERT_EQ(chown(file.path().c_str(), 0, 0), 0);
     }
     install_and_check();
 }
