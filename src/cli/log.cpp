@@ -19,6 +19,7 @@ struct ShowOptions {
 
 struct ExportOptions {
     NodeTarget node;
+    LogRange range;
     std::filesystem::path file;
 };
 
@@ -33,12 +34,18 @@ struct LateStartOptions {
     std::optional<NodeId> confirmed;
 };
 
+void add_stale_flag(Command& command, LogRange& range) {
+    command.flag("--stale", range.stale,
+                 "Read a node that has not caught up, though its log may end too soon");
+}
+
 void add_show(Command& command) {
     auto& options = command.state<ShowOptions>();
     command.option("--from", options.range.from, "The first index to show").value_name("INDEX");
     command.option("--limit", options.range.limit, "Stop after this many entries");
     command.flag("-f,--follow", options.range.follow, "Wait for more, across the node's restarts");
     command.option("--mesh", options.range.mesh, "Refuse any other mesh's log").value_name("ID");
+    add_stale_flag(command, options.range);
     command.option("--format", options.format, "--json means jsonl").one_of({"text", "csv", "jsonl"});
     options.node.add_options_for_stopped_too(command);
     command.on_run([&options](Output& output) {
@@ -58,10 +65,11 @@ void add_export(Command command) {
     auto& options = command.state<ExportOptions>();
     command.option("FILE", options.file, "Ends in .csv, or in .jsonl for JSON Lines, which can be imported")
         .required();
+    add_stale_flag(command, options.range);
     options.node.add_options_for_stopped_too(command);
     command.on_run([&options](Output& output) {
         LogExport file{options.file, output};
-        const LogExtent log = read_log(options.node, {}, output,
+        const LogExtent log = read_log(options.node, options.range, output,
                                        [&](const LogLine& line, LogIndex newest) { file.add(line, newest); });
         const std::uint64_t count = file.finish();
         const bool lacks_end = log.known >= log.first + count;

@@ -28,6 +28,9 @@ std::string log_words(const nlohmann::json& status) {
     if (status.at("first_index") > 1) {
         words += ", from index " + status.at("first_index").dump();
     }
+    if (!status.value("caught_up", true)) {
+        words += "; not caught up";
+    }
     if (status.at("entries_missing") > 0) {
         words += fmt::format("; {} entries refilled, {} to go", status.at("entries_refilled").dump(),
                              status.at("entries_missing").dump());
@@ -44,7 +47,7 @@ std::string voter_words(const nlohmann::json& status) {
         return words + " (the founders)";
     }
     const int spare = status.at("voters_to_spare");
-    return words + (spare < 0 ? "; too few remain" : fmt::format("; {} more may be lost", spare));
+    return words + (spare < 0 ? "; too few remain" : fmt::format("; {} to spare", spare));
 }
 
 std::string status_words(const nlohmann::json& status) {
@@ -97,7 +100,8 @@ ExitCode show_status(const StatusOptions& options, Output& output) {
 
 void add_status_command(Command program) {
     Command command = program.subcommand(
-        {"status", "Say how a node is, and why it waits. Exits with 1 while delivery is paused.",
+        {"status",
+         "Say how a node is, and why it waits. Exits with 1 unless it has lately seen the order work.",
          "emberline status --data data/7"});
     auto& options = command.state<StatusOptions>();
     const Option ticket =

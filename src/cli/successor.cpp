@@ -48,7 +48,7 @@ std::string instructions(const Provisioned& done, const Bundle& mesh, const fs::
 // Copies the chosen node's log, checking it, and makes it `mesh`'s inheritance.
 void inherit_log(const NodeTarget& node, Bundle& mesh, LogExport& copy, Output& output) {
     std::optional<LogChain> chain;
-    read_log(node, {.from = 1}, output, [&](const LogLine& line, LogIndex newest) {
+    read_log(node, {.from = 1, .stale = true}, output, [&](const LogLine& line, LogIndex newest) {
         if (!chain) {
             chain.emplace(line.mesh, mesh.config.mesh);
             mesh.predecessor = line.mesh;

@@ -20,6 +20,11 @@ struct Effects {
     std::optional<IndexRange> delivered;
 };
 
+struct TakenReport {
+    Outcome standing{};  // the first report on an entry stands
+    WriteId write = 0;   // it outlives a restart once Node::is_durable() says so
+};
+
 // The records that installation writes into a founder's empty data folder; none for other nodes.
 [[nodiscard]] Records founding_records(const NodeConfig& config);
 
@@ -44,8 +49,9 @@ public:
     // console when it is switched off. sign_on() or a restart undoes it.
     void sign_off(Instant now);
     void sign_on(Instant now);
-    // This node's application has acted on a delivered entry that names it. False if there is no such entry.
-    bool report_outcome(Instant now, LogIndex index, Outcome outcome);
+    // This node's application has acted on a delivered entry that names it. Nothing if there is no such
+    // entry.
+    std::optional<TakenReport> report_outcome(Instant now, LogIndex index, Outcome outcome);
     // A technician's order: give up the history that this node lacks, and deliver from the present on.
     void start_at_present(Instant now);
 
@@ -62,6 +68,10 @@ public:
     [[nodiscard]] std::optional<Instant> next_deadline() const;
     [[nodiscard]] RadioSettings radio_settings() const;
 
+    [[nodiscard]] bool is_durable(WriteId write) const;
+    // It has delivered all that any node had when this boot began. Until then its disk may be an old one, so
+    // the end of its log, and a ticket that it does not know, prove nothing.
+    [[nodiscard]] bool is_caught_up() const;
     // A delivered entry. If the disk has lost it, nothing, and the node starts to refill it.
     [[nodiscard]] std::optional<Entry> entry(LogIndex index);
     [[nodiscard]] Freshness freshness(Instant now, const Entry& entry) const;

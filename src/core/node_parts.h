@@ -4,7 +4,7 @@
 #include "core/console/console.h"
 #include "core/console/receipt_request.h"
 #include "core/console/receipt_writer.h"
-#include "core/log/age_gauge.h"
+#include "core/health/health.h"
 #include "core/node.h"
 #include "core/order/order.h"
 #include "core/status_words.h"
@@ -28,18 +28,18 @@ private:
     // Ends every event of the transport's. One that brings no news gets no further than these comparisons.
     void follow_up(Instant now) {
         latest_ = now;
+        if (now >= next_look_) {
+            look_at_health(now);
+        }
         if (order_.step(now) || log_.needs_step()) {
             spread_changes(now);
-        }
-        if (now >= next_look_) {
-            look_at_mesh_time(now);
         }
     }
     // Ends every other event.
     void follow_up_change(Instant now);
     void spread_changes(Instant now);
     void follow_log(Instant now);
-    void look_at_mesh_time(Instant now);
+    void look_at_health(Instant now);
     void run_timers(Instant now);
     // The earliest timer above the transport.
     [[nodiscard]] std::optional<Instant> own_deadline() const;
@@ -62,15 +62,14 @@ private:
     // Every event touches these, so they lie together: a simulator meets each node with a cold cache.
     std::unique_ptr<Console> console_;  // null at a relay
     Order order_;
+    Health health_;
     std::unique_ptr<Transport> transport_;
     Instant latest_;  // the last event's time
     Instant next_look_;
     std::optional<Instant> retry_at_;  // no write leaves before then
     std::optional<Send> send_;
 
-    AgeGauge ages_;
     Troubles troubles_;
-    ViewNumber view_seen_ = 0;
     Duration retry_delay_{};
     SignOff sign_off_ = SignOff::no;
 };

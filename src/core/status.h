@@ -10,15 +10,19 @@ namespace emberline {
 enum class PauseCause : std::uint8_t {
     halted,        // its log and a neighbour's differ
     disk_failing,  // it delivers only what it has saved
-    cut_off,       // it hears nobody
+    cut_off,       // it hears nobody; or, at a console, it is not heard or has lost most neighbours
     founding,      // the mesh has no first view yet
     refilling,     // its log has a gap
     view_change,   // the voters are deciding who is waited for
     consoles,      // it waits for some consoles' clocks or commands
     voters,        // it waits for a majority of voters
+    not_admitted,  // this console may not stamp yet
+    catching_up,   // it has yet to prove, since it started, that its log is the present one
+    no_evidence,   // it has not seen the order work for longer than an idle mesh explains
 };
-inline constexpr std::array<std::string_view, 8> pause_cause_names{
-    "halted", "disk_failing", "cut_off", "founding", "refilling", "view_change", "consoles", "voters"};
+inline constexpr std::array<std::string_view, 11> pause_cause_names{
+    "halted",   "disk_failing", "cut_off",      "founding",    "refilling",  "view_change",
+    "consoles", "voters",       "not_admitted", "catching_up", "no_evidence"};
 
 struct PauseReport {
     PauseCause cause{};
@@ -36,9 +40,12 @@ struct NodeStatus {
     bool halted = false;
     TransportStatus transport;
 
-    std::string summary;               // one sentence
-    std::optional<PauseReport> pause;  // nothing while delivery runs, or there is nothing to deliver
+    std::string summary;               // a few sentences
+    std::optional<PauseReport> pause;  // nothing only with recent evidence that the order works
     std::vector<std::string> alarms;   // what a technician should look at, in words
+    // How long ago the order is last known to have worked. Nothing if not since this node started.
+    std::optional<Duration> evidence_age;
+    bool caught_up = false;  // as Node::is_caught_up()
     bool cut_off = false;
     bool disk_failing = false;
 

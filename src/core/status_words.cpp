@@ -10,6 +10,9 @@ namespace {
 constexpr std::chrono::seconds gap_pause_min{1};
 // A thousand times a usual sync, and more than a busy memory card takes.
 constexpr std::chrono::seconds write_time_max{10};
+// Two idle pulses: one may be late, while a silent console is dropped, and then slow to reach this node.
+constexpr std::chrono::seconds evidence_age_max{100};
+constexpr std::chrono::seconds silence_max{90};  // two hellos of a lone neighbour
 
 std::string describe_fork(const Fork& fork) {
     const std::string other = fork.neighbour == no_node
@@ -43,12 +46,11 @@ PauseCause cause_of(Pause pause) {
     }
 }
 
-// Of several causes, the one to mend first.
-std::optional<PauseReport> find_pause(Instant now, const NodeStatus& status, const LogState& log,
-                                      const OrderStatus& order, const Troubles& troubles) {
-    if (log.fork) {
-        return {
-            {PauseCause::halted, describe_fork(*log.fork), {}, now - troubles.halted_since.value_or(now)}};
+std::optional<PauseReport> find_own_fault(const NodeFacts& facts) {
+    const Instant now = facts.now;
+    const Troubles& troubles = facts.troubles;
+    if (const std::optional<Fork>& fork = facts.log.state().fork) {
+        return {{PauseCause::halted, describe_fork(*fork), {}, now - troubles.halted_since.value_or(now)}};
     }
     if (troubles.disk) {
         return {{PauseCause::disk_failing, describe_disk(*troubles.disk), {}, now - troubles.disk->since}};
@@ -56,15 +58,105 @@ std::optional<PauseReport> find_pause(Instant now, const NodeStatus& status, con
     if (const Duration lasted = now - troubles.writing_since.value_or(now); lasted >= write_time_max) {
         return {{PauseCause::disk_failing, "The disk has not finished its last write.", {}, lasted}};
     }
-    const Duration order_lasted = now - order.paused_since.value_or(now);
-    if (status.transport.neighbours == 0 && status.cut_off && order.pause != Pause::founding) {
-        return {{PauseCause::cut_off, "This node is cut off: it hears no other node.", order.waiting_for,
-                 now - status.transport.last_heard.value_or(troubles.booted)}};
+    return std::nullopt;
+}
+
+bool lacks_recent_evidence(const NodeFacts& facts) {
+    return facts.now - facts.health.evidence.value_or(facts.troubles.booted) > evidence_age_max;
+}
+
+std::optional<PauseReport> find_cut(const NodeFacts& facts, const TransportStatus& transport) {
+    if (facts.order.voters == std::vector{facts.config.id} && facts.order.sources.size() <= 1) {
+        return std::nullopt;  // it is the whole mesh
+    }
+    const auto cut = [](std::string reason, Duration lasted) {
+        return PauseReport{PauseCause::cut_off, std::move(reason), {}, lasted};
+    };
+    const Duration silence = facts.now - transport.last_heard.value_or(facts.troubles.booted);
+    const Duration out_of_touch = facts.now - facts.health.contact_good_at;
+    switch (facts.health.contact) {
+        case Contact::Finding::cut_off:
+            return cut("This console is cut off: no other node answers it.", out_of_touch);
+        case Contact::Finding::unheard:
+            return cut("This console is not heard: it hears other nodes, and none answers it.", out_of_touch);
+        case Contact::Finding::islanded:
+            return cut(
+                "This console is cut off: only a few of its neighbours still answer, and the mesh does not.",
+                out_of_touch);
+        case Contact::Finding::good:
+            break;
+    }
+    if (transport.neighbours == 0 || (silence > silence_max && lacks_recent_evidence(facts))) {
+        return cut("This node is cut off: it hears no other node.", silence);
+    }
+    return std::nullopt;
+}
+
+// A node with an empty folder cannot tell a new mesh from an old one that it has not heard yet.
+PauseReport describe_founding(const NodeFacts& facts) {
+    OrderStatus order = facts.order;
+    const bool awaits_itself = std::erase(order.waiting_for, facts.config.id) > 0;
+    PauseReport pause{PauseCause::founding, describe_pause(order), order.waiting_for,
+                      facts.now - facts.troubles.booted};
+    if (facts.config.inheritance.entries == 0) {
+        pause.reason +=
+            " Switch them on, or bring this node in range. Only if the mesh has never run and they are lost, "
+            "found it again: emberline provision ROSTER.csv --out NEW_FOLDER --not-founders ID,ID";
+    } else if (awaits_itself && !facts.log.is_whole()) {
+        pause.reason =
+            "The mesh is not founded yet, and this founder cannot vote without the log that the mesh "
+            "inherits. Stop it, and give it that log: emberline log import inherited-log.jsonl";
+    } else {
+        pause.reason +=
+            " Switch them on, and give each the log that the mesh inherits: emberline log import "
+            "inherited-log.jsonl";
+    }
+    return pause;
+}
+
+// What is left to say once nothing is known to be wrong.
+std::optional<PauseReport> find_doubt(const NodeFacts& facts) {
+    const HealthReport& health = facts.health;
+    if (health.applicant_since) {
+        return {{PauseCause::not_admitted,
+                 "This console is not admitted yet, so its commands wait, and may expire.",
+                 {},
+                 facts.now - *health.applicant_since}};
+    }
+    if (!health.caught_up) {
+        return {{PauseCause::catching_up,
+                 "This node has not caught up since it started, so its log may end too soon.",
+                 {},
+                 facts.now - facts.troubles.booted}};
+    }
+    if (lacks_recent_evidence(facts)) {
+        return {{PauseCause::no_evidence,
+                 "This node hears its neighbours, but not the order: they are cut off together, or the order "
+                 "has stopped.",
+                 {},
+                 facts.now - health.evidence.value_or(facts.troubles.booted)}};
+    }
+    return std::nullopt;
+}
+
+// Of several causes, the one to mend first.
+std::optional<PauseReport> find_pause(const NodeFacts& facts, const NodeStatus& status) {
+    const Instant now = facts.now;
+    const OrderStatus& order = facts.order;
+    if (std::optional<PauseReport> fault = find_own_fault(facts)) {
+        return fault;
+    }
+    if (order.pause == Pause::founding) {
+        return describe_founding(facts);
+    }
+    if (std::optional<PauseReport> cut = find_cut(facts, status.transport)) {
+        return cut;
     }
     if (order.pause != Pause::none) {
-        return {{cause_of(order.pause), describe_pause(order), order.waiting_for, order_lasted}};
+        return {{cause_of(order.pause), describe_pause(order), order.waiting_for,
+                 now - order.paused_since.value_or(now)}};
     }
-    if (const Duration lasted = now - troubles.gap_since.value_or(now); lasted >= gap_pause_min) {
+    if (const Duration lasted = now - facts.troubles.gap_since.value_or(now); lasted >= gap_pause_min) {
         return {
             {PauseCause::refilling,
              fmt::format("This node is refilling its log from its neighbours: {} entries fetched, {} to go.",
@@ -72,11 +164,12 @@ std::optional<PauseReport> find_pause(Instant now, const NodeStatus& status, con
              {},
              lasted}};
     }
-    return std::nullopt;
+    return find_doubt(facts);
 }
 
-std::vector<std::string> find_alarms(const NodeStatus& status, const Log& log, const OrderStatus& order,
-                                     const Troubles& troubles) {
+std::vector<std::string> find_alarms(const NodeFacts& facts, const NodeStatus& status) {
+    const Log& log = facts.log;
+    const Troubles& troubles = facts.troubles;
     std::vector<std::string> alarms;
     if (log.state().fork) {
         alarms.push_back(describe_fork(*log.state().fork));
@@ -84,7 +177,7 @@ std::vector<std::string> find_alarms(const NodeStatus& status, const Log& log, c
     if (troubles.disk) {
         alarms.push_back(describe_disk(*troubles.disk));
     }
-    for (const Alarm alarm : order.alarms) {
+    for (const Alarm alarm : facts.order.alarms) {
         alarms.push_back(describe(alarm));
     }
     if (troubles.commands_lost) {
@@ -110,43 +203,64 @@ std::vector<std::string> find_alarms(const NodeStatus& status, const Log& log, c
     return alarms;
 }
 
+auto whole_seconds(Duration time) {
+    return std::chrono::floor<std::chrono::seconds>(time).count();
+}
+
 std::string summarise(const NodeStatus& status) {
-    if (status.pause) {
-        return fmt::format("Paused for {} s. {}",
-                           std::chrono::floor<std::chrono::seconds>(status.pause->lasted).count(),
-                           status.pause->reason);
+    std::string words;
+    if (status.signing_off) {
+        words = status.source || status.queued + status.pending > 0
+                    ? "This console is signing off. "
+                    : "This console has signed off, and takes no commands. ";
     }
-    return fmt::format("Delivering, at entry {}. {} of the {} voters may still be lost.", status.delivered,
-                       std::max(status.voters_to_spare, 0), status.voters.size());
+    const std::string evidence =
+        status.evidence_age
+            ? fmt::format("The order was last seen working {} s ago", whole_seconds(*status.evidence_age))
+            : "The order has not been seen working since this node started";
+    if (status.pause && status.pause->cause == PauseCause::founding) {
+        return words +
+               fmt::format("Paused for {} s. {}", whole_seconds(status.pause->lasted), status.pause->reason);
+    }
+    if (status.pause) {
+        return words + fmt::format("Paused for {} s. {} {}.", whole_seconds(status.pause->lasted),
+                                   status.pause->reason, evidence);
+    }
+    return words + fmt::format("Delivering, through index {}. {}, with {} of its {} voters to spare.",
+                               status.delivered, evidence, std::max(status.voters_to_spare, 0),
+                               status.voters.size());
 }
 
 }  // namespace
 
-NodeStatus describe_node(Instant now, NodeId self, const Log& log, const OrderStatus& order,
-                         const TransportStatus& transport, const Troubles& troubles) {
-    const bool is_whole_mesh = order.voters == std::vector{self};
-    NodeStatus status{
-        .first_index = log.first_index(),
-        .delivered = log.delivered(),
-        .view = order.view,
-        .voter = order.voter,
-        .source = order.admission == SourceState::admitted || order.admission == SourceState::signing_off,
-        .halted = log.is_halted(),
-        .transport = transport,
-        .cut_off = order.cut_off || (transport.neighbours == 0 && !is_whole_mesh),
-        .disk_failing = troubles.disk.has_value(),
-        .voters = order.voters,
-        .voters_missing = order.voters_lost,
-        .voters_to_spare = order.voters_to_spare,
-        .sources = order.sources,
-        .tip = log.tip(),
-        .entries_missing = log.state().gaps.entries(),
-        .entries_refilled = log.filler().entries_refilled(),
-    };
-    status.pause = find_pause(now, status, log.state(), order, troubles);
-    status.alarms = find_alarms(status, log, order, troubles);
+void describe_node(const NodeFacts& facts, NodeStatus& status) {
+    const Log& log = facts.log;
+    const OrderStatus& order = facts.order;
+    status.first_index = log.first_index();
+    status.delivered = log.delivered();
+    status.halted = log.is_halted();
+    status.tip = log.tip();
+    status.entries_missing = log.state().gaps.entries();
+    status.entries_refilled = log.filler().entries_refilled();
+
+    status.view = order.view;
+    status.voter = order.voter;
+    status.source = order.admission == SourceState::admitted || order.admission == SourceState::signing_off;
+    status.voters = order.voters;
+    status.voters_missing = order.voters_lost;
+    status.voters_to_spare = order.voters_to_spare;
+    status.sources = order.sources;
+
+    if (facts.health.evidence) {
+        status.evidence_age = facts.now - *facts.health.evidence;
+    }
+    status.caught_up = facts.health.caught_up;
+    status.cut_off = find_cut(facts, status.transport).has_value();
+    status.pause = find_pause(facts, status);
+    status.disk_failing =
+        facts.troubles.disk || (status.pause && status.pause->cause == PauseCause::disk_failing);
+    status.alarms = find_alarms(facts, status);
     status.summary = summarise(status);
-    return status;
 }
 
 }  // namespace emberline

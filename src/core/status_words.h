@@ -1,7 +1,7 @@
 // Puts what a node's parts know into a NodeStatus.
 #pragma once
 
-#include "core/log/log.h"
+#include "core/health/health.h"
 #include "core/order/order_status.h"
 #include "core/status.h"
 
@@ -22,8 +22,16 @@ struct Troubles {
     bool commands_lost = false;  // some of a console's records were unreadable at boot
 };
 
-// Everything but the figures of a console's queue.
-[[nodiscard]] NodeStatus describe_node(Instant now, NodeId self, const Log& log, const OrderStatus& order,
-                                       const TransportStatus& transport, const Troubles& troubles);
+struct NodeFacts {
+    Instant now;
+    const NodeConfig& config;
+    const Log& log;
+    OrderStatus order;
+    HealthReport health;
+    const Troubles& troubles;
+};
+
+// Fills in the rest of a status that has the figures of the transport, the backlog and a console's queue.
+void describe_node(const NodeFacts& facts, NodeStatus& status);
 
 }  // namespace emberline

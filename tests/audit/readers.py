@@ -61,7 +61,8 @@ class Application:
         if outcomes:
             self._part.recorder.write("report", node=self._node, command=entry["command"], outcome=outcomes[0])
         for outcome in outcomes:
-            if api.request(address, f"/v1/log/{entry['index']}/{outcome}", b"", mesh=self._part.mesh)[0] != 200:
+            path = f"/v1/log/{entry['index']}/{outcome}"
+            if api.request(address, path, b"", mesh=self._part.mesh, stale="true")[0] != 200:
                 return
 
 
@@ -82,6 +83,8 @@ def roam(part: Part) -> None:
 
 
 def read_whole_log(part: Part, node: int) -> None:
+    while not read_status(part, node)["caught_up"]:
+        part.sleep()
     address, cursor, began = part.reach(node), Cursor(part), time.time()
     for entry in api.lines(address, "/v1/log", **cursor.options()):
         cursor.take(address, began, entry)

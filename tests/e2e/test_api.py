@@ -118,7 +118,7 @@ def test_receipts_go_from_unknown_to_delivered_to_the_applications_report(mesh):
 
     siren.start()
     assert siren.log(1)[0]["catch_up"]
-    siren.call("POST", "/v1/log/1/failed")
+    eventually(lambda: siren.call("POST", "/v1/log/1/failed").status == 200)
     assert console.call("GET", f"/v1/commands/{command['ticket']}", wait="confirmed").refusal == (409, "failed")
 
 

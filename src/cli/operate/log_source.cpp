@@ -12,11 +12,14 @@ namespace emberline {
 namespace {
 
 constexpr std::chrono::milliseconds reconnect_interval{500};
+// A node that has just started in a working mesh, and has little to fetch, needs less.
+constexpr std::chrono::seconds catch_up_patience{15};
 
 // Moves `range` past each entry that it hands over.
 void read_once(const NodeTarget& node, LogRange& range, const std::function<void(const LogLine&)>& on_entry) {
     std::string target =
         fmt::format("/v1/log?mesh={}&follow={}", url_encoded(range.mesh.value()), range.follow);
+    target += range.stale ? "&stale" : "";
     target += range.from ? fmt::format("&from={}", *range.from) : "";
     target += range.limit ? fmt::format("&limit={}", *range.limit) : "";
     const ApiReply reply = call_node(node.address(), {.target = target, .patience = answer_patience},
@@ -26,9 +29,26 @@ void read_once(const NodeTarget& node, LogRange& range, const std::function<void
                                          range.from = line.entry.index + 1;
                                          return !range.limit || --*range.limit > 0;
                                      });
+    if (reply.body.find(R"("catching_up")") != std::string::npos) {
+        throw CommandFailure(ExitCode::negative, reply.problem() + ", or add --stale to read what it has");
+    }
     if (!reply.ok()) {
         fail_with(reply);
     }
+}
+
+// Gives the node's status, once it has caught up or has had the time to.
+nlohmann::json await_catch_up(const NodeTarget& node, Output& output) {
+    nlohmann::json status = node.ask("GET", "/v1/status");
+    for (auto tries = catch_up_patience / reconnect_interval; tries > 0 && !status.value("caught_up", true);
+         --tries) {
+        if (tries == catch_up_patience / reconnect_interval) {
+            output.note("Waiting for the node to catch up.");
+        }
+        std::this_thread::sleep_for(reconnect_interval);
+        status = node.ask("GET", "/v1/status");
+    }
+    return status;
 }
 
 // A part of the log must not pass for the whole.
@@ -102,7 +122,8 @@ LogExtent read_log(const NodeTarget& node, LogRange range, Output& output, const
         }
         return read_saved_log(*open_used_folder(*node.bundle(), node.data()), range, output, on_entry);
     }
-    const nlohmann::json status = node.ask("GET", "/v1/status");
+    const nlohmann::json status =
+        range.follow || range.stale ? node.ask("GET", "/v1/status") : await_catch_up(node, output);
     const LogExtent extent = extent_in(status);
     note_what_is_missing(extent, range, output);
     range.mesh = range.mesh.value_or(status.at("mesh").get<std::string>());

@@ -10,6 +10,7 @@ struct LogRange {
     std::optional<std::uint64_t> limit;
     std::optional<std::string> mesh;  // refuse any other
     bool follow = false;
+    bool stale = false;  // take the log of a node that has not caught up
 };
 
 // How much of the log a node has.

@@ -83,10 +83,11 @@ void ReceiptWriter::on_log_changed(Instant now) {
     }
 }
 
-void ReceiptWriter::report(Instant now, EntryOutcome outcome) {
+Outcome ReceiptWriter::report(Instant now, EntryOutcome outcome) {
     std::vector<EntryOutcome>& outcomes = known_.outcomes;
-    if (std::ranges::count(outcomes, outcome.index, &EntryOutcome::index) > 0) {
-        return;  // the first report stands
+    if (const auto first = std::ranges::find(outcomes, outcome.index, &EntryOutcome::index);
+        first != outcomes.end()) {
+        return first->outcome;
     }
     if (outcomes.size() == outcomes_kept_max) {
         outcomes.erase(outcomes.begin());
@@ -98,6 +99,7 @@ void ReceiptWriter::report(Instant now, EntryOutcome outcome) {
     has_news_ = true;
     save();
     schedule(now);
+    return outcome.outcome;
 }
 
 void ReceiptWriter::hear_own(Instant now, const Notice& notice) {

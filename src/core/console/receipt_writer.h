@@ -17,7 +17,8 @@ public:
 
     // Looks for newly delivered entries that name this node.
     void on_log_changed(Instant now);
-    void report(Instant now, EntryOutcome outcome);
+    // Gives the outcome that stands: the first one reported.
+    Outcome report(Instant now, EntryOutcome outcome);
     // The mesh remembers a notice that this node's disk may have forgotten.
     void hear_own(Instant now, const Notice& notice);
 

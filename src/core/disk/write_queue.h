@@ -12,6 +12,10 @@ public:
     WriteId erase(std::string key);
     WriteId put_entry(LogIndex index, Bytes entry);
     [[nodiscard]] bool is_durable(WriteId id) const { return id <= durable_; }
+    // Once this is durable, so is everything queued so far.
+    [[nodiscard]] WriteId newest() const {
+        return open_.records.empty() && open_.entries.empty() ? open_.id - 1 : open_.id;
+    }
     // An entry that is not yet durable, or null.
     [[nodiscard]] const Bytes* find_entry(LogIndex index) const;
     [[nodiscard]] std::size_t unsaved_entries() const {

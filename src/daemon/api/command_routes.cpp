@@ -7,6 +7,7 @@
 #include "core/base/names.h"
 #include "core/base/require.h"
 #include "daemon/api/documents.h"
+#include "daemon/api/log_routes.h"
 #include "daemon/api/query_options.h"
 
 namespace emberline {
@@ -141,8 +142,11 @@ std::vector<Ticket> CommandRoutes::awaited_tickets() const {
 }
 
 void CommandRoutes::show(const HttpRequest& request, Ticket ticket, const ExchangePointer& exchange) {
-    const QueryOptions options{request, {"wait", "timeout_s"}};
-    if (!options.text("wait")) {
+    const QueryOptions options{request, {"wait", "timeout_s", "stale"}};
+    if (auto refusal = refusal_until_caught_up(host_.node(), options);
+        refusal && !host_.node().command(ticket)) {
+        exchange->reply(std::move(*refusal));
+    } else if (!options.text("wait")) {
         const std::optional<CommandReport> report = host_.node().command(ticket);
         exchange->reply(report ? HttpResponse{.body = to_line(command_document(host_.config(), *report))}
                                : unknown_ticket(ticket));

@@ -12,7 +12,9 @@ namespace emberline {
 inline constexpr std::size_t log_readers_max = 384;
 inline constexpr std::size_t command_waiters_max = 448;
 inline constexpr std::size_t command_followers_max = 64;
-static_assert(log_readers_max + command_waiters_max + command_followers_max < connections_max);
+inline constexpr std::size_t reporters_max = 32;
+static_assert(reporters_max + log_readers_max + command_waiters_max + command_followers_max <
+              connections_max);
 
 // All that a slow reader costs: the next part is made only once this one has gone.
 inline constexpr std::size_t stream_part_bytes = 16 * 1024;

@@ -7,7 +7,6 @@
 
 #include "core/base/names.h"
 #include "daemon/api/documents.h"
-#include "daemon/api/query_options.h"
 #include "table/text.h"
 
 namespace emberline {
@@ -17,10 +16,27 @@ constexpr std::uint64_t no_limit = std::numeric_limits<std::uint64_t>::max();
 // A fresh reading of the radio's clock can take milliseconds. Ages are rounded up by far more than this.
 constexpr std::chrono::milliseconds clock_reuse_max{100};
 
+// Longer than a busy memory card takes for a write.
+constexpr std::chrono::seconds report_patience{10};
+
+HttpResponse report_not_saved() {
+    return error_response(HttpStatus::unavailable, "disk_failing",
+                          "this node cannot save the report; repeat it later");
+}
+
 }  // namespace
 
+std::optional<HttpResponse> refusal_until_caught_up(const Node& node, const QueryOptions& options) {
+    if (options.flag("stale") || node.is_caught_up()) {
+        return std::nullopt;
+    }
+    return error_response(
+        HttpStatus::unavailable, "catching_up",
+        "this node has not caught up since it started, so it may know too little; ask again shortly");
+}
+
 void LogRoutes::read(const HttpRequest& request, const ExchangePointer& exchange) {
-    const QueryOptions options{request, {"from", "mesh", "limit", "follow"}};
+    const QueryOptions options{request, {"from", "mesh", "limit", "follow", "stale"}};
     const bool follows = options.flag("follow");
     Reader wanted{.exchange = exchange,
                   .next = options.whole_number("from", 1),
@@ -30,25 +46,59 @@ void LogRoutes::read(const HttpRequest& request, const ExchangePointer& exchange
     if (refuse_other_mesh(options.text("mesh"), *exchange)) {
         return;
     }
-    if (const ReaderPointer reader = readers_.add(std::move(wanted))) {
+    // Entries are final, so only an answer that ends with the log can be wrong.
+    const bool is_all_here =
+        wanted.next && *wanted.next <= wanted.last && wanted.entries_left <= wanted.last - *wanted.next + 1;
+    if (auto refusal = refusal_until_caught_up(host_.node(), options); refusal && !follows && !is_all_here) {
+        exchange->reply(std::move(*refusal));
+    } else if (const ReaderPointer reader = readers_.add(std::move(wanted))) {
         advance_soon(reader);
     }
 }
 
 void LogRoutes::report(const HttpRequest& request, LogIndex index, Outcome outcome,
                        const ExchangePointer& exchange) {
-    if (refuse_other_mesh(QueryOptions{request, {"mesh"}}.text("mesh"), *exchange)) {
+    const QueryOptions options{request, {"mesh", "stale"}};
+    if (refuse_other_mesh(options.text("mesh"), *exchange)) {
         return;
     }
-    host_.soon([=](Node& node, Instant now) {
-        if (node.report_outcome(now, index, outcome)) {
-            exchange->reply({.body = to_line({{"index", index}, {"reported", true}})});
+    if (auto refusal = refusal_until_caught_up(host_.node(), options); refusal || host_.is_disk_failing()) {
+        exchange->reply(refusal.value_or(report_not_saved()));
+        return;
+    }
+    const auto reporter = reporters_.add({exchange, index, outcome});
+    if (!reporter) {
+        return;
+    }
+    exchange->after(report_patience, [reporter] { reporter->exchange->reply(report_not_saved()); });
+    host_.soon([this, reporter](Node& node, Instant now) {
+        reporter->taken = node.report_outcome(now, reporter->index, reporter->outcome);
+        if (reporter->taken) {
+            answer_once_saved(*reporter);
         } else {
-            exchange->reply(error_response(
+            reporter->exchange->reply(error_response(
                 HttpStatus::not_found, "not_a_target",
-                fmt::format("this node has no entry {} that it may act on as a target", index)));
+                fmt::format("this node has no entry {} that it may act on as a target", reporter->index)));
         }
     });
+}
+
+void LogRoutes::answer_once_saved(const Reporter& reporter) const {
+    if (!reporter.taken) {
+        return;
+    }
+    if (!host_.node().is_durable(reporter.taken->write)) {
+        if (host_.is_disk_failing()) {
+            reporter.exchange->reply(report_not_saved());
+        }
+    } else if (reporter.taken->standing == reporter.outcome) {
+        reporter.exchange->reply({.body = to_line({{"index", reporter.index}, {"reported", true}})});
+    } else {
+        reporter.exchange->reply(error_response(
+            HttpStatus::conflict, "already_reported",
+            fmt::format("entry {} was reported {} already, and the first report stands", reporter.index,
+                        reporter.taken->standing == Outcome::done ? "done" : "failed")));
+    }
 }
 
 bool LogRoutes::refuse_other_mesh(const std::optional<std::string>& mesh, Exchange& exchange) const {
@@ -63,6 +113,9 @@ bool LogRoutes::refuse_other_mesh(const std::optional<std::string>& mesh, Exchan
 }
 
 void LogRoutes::on_log_changed(Instant now) {
+    for (const auto& reporter : reporters_) {
+        answer_once_saved(*reporter);
+    }
     for (const ReaderPointer& reader : readers_) {
         if (!reader->busy && is_behind(*reader)) {
             advance(reader, now);

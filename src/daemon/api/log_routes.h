@@ -1,9 +1,14 @@
 #pragma once
 
 #include "daemon/api/held_requests.h"
+#include "daemon/api/query_options.h"
 #include "daemon/host/node_host.h"
 
 namespace emberline {
+
+// Whether a node should refuse a request that needs the present log. `stale=true` takes whatever it has.
+[[nodiscard]] std::optional<HttpResponse> refusal_until_caught_up(const Node& node,
+                                                                  const QueryOptions& options);
 
 // /v1/log. A reader is only a cursor into the saved log, so it cannot hold the node up.
 class LogRoutes {
@@ -26,6 +31,14 @@ private:
         std::chrono::steady_clock::time_point clock_read;
     };
     using ReaderPointer = std::shared_ptr<Reader>;
+    struct Reporter {
+        ExchangePointer exchange;
+        LogIndex index = 0;
+        Outcome outcome{};
+        std::optional<TakenReport> taken;
+    };
+
+    void answer_once_saved(const Reporter& reporter) const;
 
     void advance_soon(const ReaderPointer& reader);
     void advance(const ReaderPointer& reader, Instant now);
@@ -37,6 +50,7 @@ private:
 
     NodeHost& host_;
     HeldRequests<Reader> readers_{log_readers_max};
+    HeldRequests<Reporter> reporters_{reporters_max};
 };
 
 }  // namespace emberline

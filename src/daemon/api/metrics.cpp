@@ -24,6 +24,11 @@ std::string metrics_text(const NodeStatus& status, const HostCounters& counters)
     add("queued_commands", status.queued, "This console's commands that are not yet stamped.");
     add("pending_commands", status.pending, "This console's commands that are stamped and not yet accepted.");
     add("paused_seconds", paused_for.count(), "How long delivery has been paused.");
+    add("evidence_age_seconds",
+        status.evidence_age ? std::chrono::duration<double>{*status.evidence_age}.count()
+                            : std::numeric_limits<double>::infinity(),
+        "How long ago the order was last seen working; inf if not since this node started.");
+    add("caught_up", status.caught_up, "1 once this node has caught up since it started.");
     add("cut_off", status.cut_off, "1 if this node does not hear the mesh.");
     add("alarms", status.alarms.size(), "Things that a technician should look at.");
     add("view", status.view, "The number of the newest view.");

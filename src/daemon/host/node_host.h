@@ -23,7 +23,7 @@ class NodeObserver {
 public:
     virtual ~NodeObserver() = default;
     virtual void on_update(const CommandUpdate& update) = 0;
-    virtual void on_log_changed(Instant now) = 0;  // it grew, or a lost entry may be back
+    virtual void on_log_changed(Instant now) = 0;  // it grew, or a write has ended
 };
 
 // Runs a Node on a real radio and disk. Writes go to a thread of their own; all else is on the loop's.
@@ -44,6 +44,7 @@ public:
     [[nodiscard]] const Node& node() const { return node_; }
     [[nodiscard]] const NodeConfig& config() const { return config_; }
     [[nodiscard]] LogIndex delivered() const { return delivered_; }
+    [[nodiscard]] bool is_disk_failing() const { return disk_failing_; }
     // Nothing if the disk has lost it; the node then refills it.
     [[nodiscard]] std::optional<Entry> entry(LogIndex index);
     // These two are the node's own, and what only its host knows.

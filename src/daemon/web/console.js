@@ -63,12 +63,12 @@ function showStatus(status) {
   byId("sending").hidden = status.role !== "console";
 
   const facts = [
-    `Delivered through entry ${status.delivered}`,
+    `Delivered through index ${status.delivered}${status.caught_up ? "" : ", which may not be the end"}`,
     `Neighbours heard: ${status.radio.neighbours}`,
   ];
   if (status.view > 0 && status.pause) {
     const spare = status.voters_to_spare;
-    facts.push(spare < 0 ? "Too few voters" : `Voters that may still be lost: ${spare}`);
+    facts.push(spare < 0 ? "Too few voters" : `Voters to spare: ${spare}`);
   }
   if (status.entries_missing > 0) {
     facts.push(`${status.entries_missing} entries to refill`);
@@ -126,7 +126,7 @@ async function extendLog(status) {
     log.replaceChildren();
   }
   if (cursor.index < status.delivered) {
-    for (const entry of await call(`v1/log?mesh=${cursor.mesh}&from=${cursor.index + 1}&limit=${ENTRIES_SHOWN}`)) {
+    for (const entry of await call(`v1/log?mesh=${cursor.mesh}&from=${cursor.index + 1}&limit=${ENTRIES_SHOWN}&stale`)) {
       log.prepend(entryRow(entry));
       cursor.index = entry.index;
     }

@@ -1,0 +1,78 @@
+#pragma once
+
+#include "core/health/age_gauge.h"
+#include "core/health/contact.h"
+#include "core/health/pulse_request.h"
+#include "core/health/trusted_time.h"
+#include "core/log/log.h"
+#include "core/order/order.h"
+#include "core/transport/transport.h"
+
+namespace emberline {
+
+struct HealthReport {
+    bool caught_up = false;
+    // The last moment at which the order is known to have worked, with this node in step. Nothing until then.
+    std::optional<Instant> evidence;
+    Contact::Finding contact = Contact::Finding::good;
+    Instant contact_good_at;
+    std::optional<Instant> applicant_since;  // while this console waits for admission
+};
+
+// What a node can prove about itself: that it has caught up since it started, how lately the order worked,
+// and how old an entry is. Nothing in the order depends on it. docs/health.md has the rules.
+class Health final : public HelloFeed {
+public:
+    // The references outlive it.
+    Health(NodeId self, Order& order, const Log& log, GossipStore& gossip, Seed seed, Instant now);
+
+    [[nodiscard]] bool has_news() const {
+        return order_.watermarks().commit_point.through != commit_point_ ||
+               order_.membership().number != view_;
+    }
+    // Call it about once a second, and when the order has changed and has_news().
+    void look(Instant now, Stamp mesh_time);
+    void hear_notice(Stamp mesh_time, const Notice& notice);
+
+    [[nodiscard]] Bytes rider(Instant now, Stamp mesh_time) override;
+    void hear_rider(Instant now, Stamp mesh_time, NodeId sender, BootId boot, ByteView rider) override;
+    [[nodiscard]] std::optional<Instant> hello_due() const override;
+
+    // Its applications have been given every entry that any node had delivered when this boot began.
+    [[nodiscard]] bool is_caught_up() const { return owed_ && log_.delivered() >= *owed_; }
+    [[nodiscard]] Freshness freshness(Instant now, Stamp mesh_time, const Entry& entry) const;
+    [[nodiscard]] HealthReport report(Instant now) const;
+
+private:
+    void follow_order(Instant now, Stamp mesh_time);
+    void seek_evidence(Instant now, Stamp mesh_time);
+    void offer_time(Instant now);
+
+    NodeId self_;
+    Order& order_;
+    const Log& log_;
+    Random random_;
+    Instant booted_;
+    TrustedTime time_;
+    AgeGauge ages_;
+    PulseRequest pulses_;
+    Contact contact_;
+
+    std::optional<LogIndex> owed_;  // the log's tip when the commit point first proved to be the present one
+    std::optional<Instant> evidence_;
+    ViewNumber view_ = 0;
+    Stamp commit_point_ = 0;
+    std::uint64_t messages_ = 0;
+    Instant busy_at_;  // when messages last waited, or were put in order
+    bool is_source_ = false;
+    std::optional<Instant> applicant_since_;
+    std::optional<Instant> pulse_wanted_since_;
+    Instant pulsed_at_ = Instant::min();
+
+    Instant untrusted_heard_ = Instant::min();
+    Instant time_offered_ = Instant::min();
+    std::optional<Instant> offer_due_;
+    int offers_overheard_ = 0;
+};
+
+}  // namespace emberline

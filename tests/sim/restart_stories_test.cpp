@@ -1,0 +1,166 @@
+// A node cannot tell an old disk from its own, nor a restart from a power cut. Until it has proof of the
+// present, it must claim neither a whole log nor an age.
+#include "sim/stories.h"
+
+namespace emberline {
+namespace {
+
+std::vector<NodeId> non_voters(Mesh& mesh) {
+    std::vector<NodeId> relays = mesh.nodes();
+    std::erase_if(relays, [&](NodeId id) { return mesh.status(id).voter || mesh.status(id).source; });
+    return relays;
+}
+
+Freshness freshness_at(Mesh& mesh, NodeId reader, LogIndex index) {
+    Freshness freshness;
+    mesh.call(reader, [&](Node& at, Instant now) { freshness = at.freshness(now, at.entry(index).value()); });
+    return freshness;
+}
+
+// Whenever it first says so, it has that many entries.
+testing::AssertionResult catches_up_with(Mesh& mesh, NodeId id, LogIndex entries, Duration limit = 60s) {
+    if (!mesh.run_until([&] { return mesh.status(id).caught_up; }, limit)) {
+        return testing::AssertionFailure() << mesh.status(id).summary;
+    }
+    const LogIndex delivered = mesh.status(id).delivered;
+    return delivered >= entries ? testing::AssertionSuccess()
+                                : testing::AssertionFailure() << "only " << delivered;
+}
+
+TEST(RestartStory, OldDisksThatHearOnlyEachOtherNeverClaimToHaveCaughtUp) {
+    Mesh mesh{field(yard_of(14), 2)};
+    warm_up(mesh);
+    const std::vector<NodeId> spare = non_voters(mesh);
+    const std::vector<NodeId> island{spare.at(0), spare.at(1), spare.at(2)};
+    // Each goes off at another time, so some have a later commit point than the others' time.
+    for (const NodeId id : island) {
+        mesh.submit(node(1), "close gate " + std::to_string(static_cast<int>(id)));
+        mesh.run_for(20s);
+        mesh.crash(id);
+    }
+    mesh.submit(node(1), "open the gates");
+    mesh.run_for(20s);
+
+    mesh.cut(FaultKind::partition, island);
+    for (const NodeId id : island) {
+        mesh.boot(id);
+        mesh.run_for(8s);
+    }
+    mesh.run_for(3min);
+    for (const NodeId id : island) {
+        EXPECT_EQ(mesh.status(id).delivered, 3);
+        EXPECT_FALSE(mesh.status(id).caught_up);
+        EXPECT_EQ(mesh.status(id).pause.value().cause, PauseCause::catching_up);
+    }
+    mesh.heal();
+    for (const NodeId id : island) {
+        EXPECT_TRUE(catches_up_with(mesh, id, 4));
+    }
+}
+
+TEST(RestartStory, ANeighbourThatIsItselfCutOffProvesNothing) {
+    Mesh mesh{field(yard_of(14), 2)};
+    warm_up(mesh);
+    const std::vector<NodeId> spare = non_voters(mesh);
+    mesh.crash(spare.at(0));
+    mesh.submit(node(1), "close gate 7");
+    mesh.run_for(20s);
+    mesh.cut(FaultKind::partition, {spare.at(0), spare.at(1)});
+    mesh.submit(node(1), "open gate 7");
+    mesh.run_for(20s);
+
+    mesh.boot(spare.at(0));
+    mesh.run_for(2min);
+    EXPECT_THAT(mesh.delivered(spare.at(0)), ElementsAre("close gate 7"));
+    EXPECT_FALSE(mesh.status(spare.at(0)).caught_up);
+}
+
+TEST(RestartStory, ANodeThatFollowsLiveTrafficHasNotCaughtUpWhileItRefills) {
+    Scenario scenario = field(yard_of(14), 2);
+    add_load(scenario, nodes(1, 2), 10, 0s, 200s);
+    Mesh mesh{scenario};
+    warm_up(mesh);
+    const NodeId relay = non_voters(mesh).front();
+    mesh.crash(relay);
+    mesh.run_for(100s);
+    const LogIndex before_its_boot = mesh.status(node(1)).delivered;
+    mesh.boot(relay);
+    EXPECT_TRUE(catches_up_with(mesh, relay, before_its_boot, 3min));
+}
+
+TEST(RestartStory, EveryNodeOfAnIdleFieldCatchesUpAfterAPowerCut) {
+    Mesh mesh{incident_field()};
+    warm_up(mesh);
+    mesh.submit(node(1), "evening");
+    mesh.run_for(3min);
+    std::ranges::for_each(mesh.nodes(), [&](NodeId id) { mesh.crash(id); });
+    mesh.run_for(1h);
+    std::ranges::for_each(mesh.nodes(), [&](NodeId id) { mesh.boot(id); });
+    ASSERT_TRUE(catches_up_with(mesh, node(1), 1));
+    mesh.run_for(25s);
+    for (const NodeId id : mesh.nodes()) {
+        EXPECT_TRUE(catches_up_with(mesh, id, 1, 0s));
+    }
+}
+
+// The voters' last saved time is well before the command's stamp, and an hour is missing after it.
+TEST(AgeStory, ACommandFromBeforeAPowerCutIsNeverYoung) {
+    int delivered = 0;
+    for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+        Scenario scenario = field(grid_of(12), 3);
+        scenario.seed = seed;
+        Mesh mesh{scenario};
+        warm_up(mesh);
+        std::vector<NodeId> first = mesh.status(node(1)).voters;
+        std::erase(first, node(1));
+        first.resize(5);
+        std::ranges::for_each(first, [&](NodeId id) { mesh.crash(id); });
+        mesh.run_for(15s);
+        mesh.submit(node(1), Submission{.payload = {'o', 'p', 'e', 'n'}});
+        const TrueTime sent = mesh.now();
+        mesh.run_for(5s);
+        std::ranges::for_each(mesh.running(), [&](NodeId id) { mesh.crash(id); });
+        mesh.run_for(1h);
+        // Those that never saw the command may have the air to themselves at first.
+        std::ranges::for_each(first, [&](NodeId id) { mesh.boot(id); });
+        mesh.run_for(4s * (seed - 1));
+        for (const NodeId id : mesh.nodes()) {
+            if (!mesh.host(id).is_up()) {
+                mesh.boot(id);
+            }
+        }
+        mesh.run_for(60s);
+        for (const NodeId id : mesh.nodes()) {
+            if (mesh.status(id).delivered > 0) {
+                ++delivered;
+                const Freshness freshness = freshness_at(mesh, id, 1);
+                EXPECT_GE(freshness.age.value_or(Duration::max()), mesh.now() - sent) << seed;
+                EXPECT_TRUE(freshness.catch_up);
+            }
+        }
+        mesh.submit(node(1), "morning");
+        mesh.run_for(5s);
+        EXPECT_THAT(freshness_at(mesh, first[0], mesh.status(node(1)).delivered).age,
+                    testing::Optional(testing::Lt(10s)));
+    }
+    EXPECT_GT(delivered, 0);
+}
+
+TEST(AgeStory, ARestartedNodeKnowsTheAgesOfLaterCommandsOnly) {
+    Mesh mesh{field(yard_of(14), 2)};
+    warm_up(mesh);
+    const NodeId gate = non_voters(mesh).front();
+    mesh.submit(node(1), "close gate 7");
+    mesh.run_for(5s);
+    mesh.crash(gate);
+    mesh.boot(gate);
+    ASSERT_TRUE(catches_up_with(mesh, gate, 1));
+    mesh.submit(node(1), "open gate 7");
+    mesh.run_for(20s);
+    EXPECT_EQ(freshness_at(mesh, gate, 1).age, std::nullopt);
+    EXPECT_THAT(freshness_at(mesh, gate, 2).age,
+                testing::Optional(testing::AllOf(testing::Ge(20s), testing::Le(22s))));
+}
+
+}  // namespace
+}  // namespace emberline

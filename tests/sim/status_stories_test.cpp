@@ -1,0 +1,144 @@
+// An operator acts on what a node says of itself, so it must be true, also while no command flows.
+#include "sim/stories.h"
+
+namespace emberline {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr NodeId inner_console = node(1);
+
+// A grid of 49 nodes that has been idle for a while, with console 1 in its middle.
+class IdleMesh : public testing::TestWithParam<int> {
+protected:
+    static Scenario idle_field() {
+        std::vector<Point> places = grid_of(49);
+        std::swap(places[0], places[24]);
+        Scenario made = field(places, 3);
+        made.seed = GetParam();
+        return made;
+    }
+
+    void SetUp() override {
+        warm_up(mesh);
+        mesh.run_for(120s + 7s * GetParam());  // each seed meets the idle pulse at another moment
+        ASSERT_EQ(cause(inner_console), std::nullopt);
+    }
+
+    std::optional<PauseCause> cause(NodeId id) {
+        const std::optional<PauseReport> pause = mesh.status(id).pause;
+        return pause ? std::optional{pause->cause} : std::nullopt;
+    }
+
+    // The nearest relays that do not vote.
+    std::vector<NodeId> spare_relays(std::size_t count) {
+        std::vector<NodeId> relays = relays_near(scenario, scenario.nodes[0].place, 20);
+        std::erase_if(relays, [&](NodeId relay) { return mesh.status(relay).voter; });
+        relays.resize(count);
+        return relays;
+    }
+
+    Scenario scenario = idle_field();
+    Mesh mesh{scenario};
+};
+
+INSTANTIATE_TEST_SUITE_P(StatusStory, IdleMesh, testing::Range(1, 5));
+
+TEST_P(IdleMesh, NoNodeRaisesAFalseAlarm) {
+    for (int second = 0; second < 300; ++second) {
+        mesh.run_for(1s);
+        for (const NodeId id : mesh.nodes()) {
+            const NodeStatus status = mesh.status(id);
+            ASSERT_FALSE(status.cut_off || status.evidence_age.value() > 70s) << status.summary;
+            ASSERT_THAT(status.alarms, IsEmpty());
+        }
+    }
+}
+
+TEST_P(IdleMesh, AConsoleThatIsCutOffSaysSoWithin15SecondsAndBlamesNobody) {
+    mesh.cut(FaultKind::partition, {inner_console});
+    mesh.run_for(15s);
+    for (int second = 0; second < 150; ++second, mesh.run_for(1s)) {
+        ASSERT_THAT(mesh.status(inner_console).summary, HasSubstr("is cut off"));
+        ASSERT_TRUE(mesh.status(inner_console).cut_off);
+    }
+    mesh.heal();
+    EXPECT_TRUE(mesh.run_until([&] { return !cause(inner_console); }, 30s));
+}
+
+TEST_P(IdleMesh, AConsoleThatIsCutOffWithTwoNeighboursSaysSoWithin15Seconds) {
+    std::vector<NodeId> island = spare_relays(2);
+    island.push_back(inner_console);
+    mesh.cut(FaultKind::partition, island);
+    mesh.run_for(15s);
+    for (int second = 0; second < 150; ++second, mesh.run_for(1s)) {
+        ASSERT_EQ(cause(inner_console), PauseCause::cut_off) << second;
+    }
+}
+
+TEST_P(IdleMesh, AConsoleThatIsNotHeardSaysSoWithin15Seconds) {
+    mesh.cut(FaultKind::mute, {inner_console});
+    mesh.run_for(15s);
+    EXPECT_EQ(cause(inner_console), PauseCause::cut_off);
+    mesh.run_for(30s);
+    EXPECT_THAT(mesh.status(inner_console).summary, HasSubstr("is not heard"));
+}
+
+TEST_P(IdleMesh, RelaysThatAreCutOffTogetherSaySoWithinTwoMinutes) {
+    const std::vector<NodeId> island = spare_relays(3);
+    mesh.cut(FaultKind::partition, island);
+    mesh.run_for(120s);
+    for (const NodeId relay : island) {
+        EXPECT_THAT(mesh.status(relay).summary, HasSubstr("cut off"));
+        EXPECT_GE(mesh.status(relay).evidence_age, 119s);
+    }
+}
+
+TEST_P(IdleMesh, AConsoleThatKeepsRestartingSaysThatItIsNotAdmitted) {
+    for (int restart = 0; restart < 4; ++restart) {
+        mesh.crash(inner_console);
+        mesh.boot(inner_console);
+        bool said = false;
+        ASSERT_TRUE(mesh.run_until(
+            [&] {
+                const NodeStatus status = mesh.status(inner_console);
+                EXPECT_TRUE(status.source || status.pause);
+                said = said || cause(inner_console) == PauseCause::not_admitted;
+                return status.source;
+            },
+            90s));
+        EXPECT_TRUE(said);
+    }
+}
+
+TEST_P(IdleMesh, TheEvidenceIsNeverYoungerThanTheLossOfTheVoters) {
+    std::vector<NodeId> voters = mesh.status(inner_console).voters;
+    std::erase(voters, inner_console);
+    for (const NodeId voter : std::span{voters}.first(5)) {
+        mesh.crash(voter);
+    }
+    mesh.run_for(20s);
+    EXPECT_GE(mesh.status(inner_console).evidence_age, 19s);
+    EXPECT_THAT(mesh.status(inner_console).summary,
+                testing::ContainsRegex("last seen working [2-9][0-9] s ago|19 s ago"));
+    EXPECT_TRUE(mesh.run_until([&] { return cause(inner_console).has_value(); }, 50s));
+}
+
+TEST_P(IdleMesh, AConsoleThatHasSignedOffSaysSo) {
+    mesh.call(inner_console, [](Node& console, Instant now) { console.sign_off(now); });
+    mesh.run_for(30s);
+    EXPECT_THAT(mesh.status(inner_console).summary, testing::StartsWith("This console has signed off"));
+    EXPECT_EQ(cause(inner_console), std::nullopt);
+}
+
+TEST_P(IdleMesh, ARestartedRelayAsksForAPulseAndNeedNotWaitForOne) {
+    const NodeId relay = spare_relays(1).front();
+    mesh.crash(relay);
+    mesh.boot(relay);
+    EXPECT_FALSE(mesh.status(relay).caught_up);
+    EXPECT_EQ(mesh.status(relay).evidence_age, std::nullopt);
+    EXPECT_TRUE(mesh.run_until([&] { return mesh.status(relay).caught_up; }, 15s));
+}
+
+}  // namespace
+}  // namespace emberline
