@@ -16,7 +16,8 @@ std::string describe(const Agreement::Command& command) {
 
 }  // namespace
 
-void Agreement::submitted(NodeId console, Digest digest, const std::string& retry_key) {
+void Agreement::submitted(NodeId console, Digest digest, TrueTime now, const std::string& retry_key) {
+    last_submitted_[{console, digest}] = now;
     if (retry_key.empty() || keys_tried_[{console, digest}].insert(retry_key).second) {
         ++undelivered_[{console, digest}];
     }
@@ -75,6 +76,15 @@ void Agreement::delivered(const Entry& entry, Digest digest) {
     require(entry.verdict == verdict || entry.verdict == Verdict::unknown, "nodes judge a condition alike");
 }
 
+void Agreement::aged(const Entry& entry, const Freshness& freshness, TrueTime now) const {
+    const Duration age = now - births_.at(entry.index - 1);
+    if (freshness.age && *freshness.age < age) {
+        invariant_broken(fmt::format("entry {} is said to be {:.3f} s old, and is {:.3f} s old", entry.index,
+                                     to_seconds(*freshness.age), to_seconds(age)));
+    }
+    require(freshness.age || freshness.catch_up, "an entry of unknown age is never live");
+}
+
 void Agreement::extend(const Command& command, const Entry& entry) {
     if (!log_.empty() && command <= log_.back()) {
         invariant_broken(fmt::format("{} follows {}", describe(command), describe(log_.back())));
@@ -87,6 +97,9 @@ void Agreement::extend(const Command& command, const Entry& entry) {
         invariant_broken(fmt::format("{} was accepted, but the order skips it", describe(*awaited_.begin())));
     }
     require_majority(command);
+    const TrueTime stamped = copies_.first_saved(command.stamp, command.digest);
+    const auto submitted = last_submitted_.extract({command.console, command.digest});
+    births_.push_back(submitted && !entry.targets.empty() ? std::min(stamped, submitted.mapped()) : stamped);
     copies_.forget_before(command.stamp);
     log_.push_back(command);
     hashes_.push_back(entry.hash);

@@ -21,13 +21,16 @@ public:
     };
 
     // All tries of one retry key are one command, whatever the console has forgotten between them.
-    void submitted(NodeId console, Digest digest, const std::string& retry_key = {});
+    void submitted(NodeId console, Digest digest, TrueTime now, const std::string& retry_key = {});
     // It expired or was cancelled, so nobody may deliver it.
     void withdrawn(NodeId console, Digest digest);
     // The log lacks it so far. A retry at a console that has forgotten this may still send it.
     void unsent(NodeId console, Digest digest) const;
     void accepted(const Command& command);
     void delivered(const Entry& entry, Digest digest);
+    // An age counts from the stamping, or for a command with targets from its submission. It may be too
+    // large.
+    void aged(const Entry& entry, const Freshness& freshness, TrueTime now) const;
     // Hosts tell it of every view and every write.
     [[nodiscard]] SavedCopies& copies() { return copies_; }
     // A second copy of this console runs, so one may send what the other calls unsent.
@@ -45,6 +48,8 @@ private:
     std::vector<Command> log_;
     std::vector<LogHash> hashes_;
     std::vector<Verdict> verdicts_;
+    std::vector<TrueTime> births_;
+    std::map<std::pair<NodeId, Digest>, TrueTime> last_submitted_;
     std::map<std::pair<NodeId, Digest>, std::size_t> undelivered_;
     std::set<Command> awaited_;  // accepted, and past the log's end
     std::map<std::pair<NodeId, Digest>, std::set<std::string>> keys_tried_;

@@ -12,7 +12,7 @@ class AgreementTest : public testing::Test {
 protected:
     AgreementTest() {
         for (const std::uint8_t payload : Bytes{10, 20, 30}) {
-            agreement.submitted(node(1), digest_of(Bytes{payload}));
+            agreement.submitted(node(1), digest_of(Bytes{payload}), -20s);
         }
         agreement.copies().see_view({.source_indexes = {node(1)}, .voter_indexes = nodes(2, 4)});
         deliver(1, 100, 10);
@@ -63,6 +63,23 @@ TEST_F(AgreementTest, CatchesACommandThatIsFinalBeforeMostVotersHaveSavedIt) {
     EXPECT_THROW(accept(200, 20, {node(1), node(2), node(5)}), BrokenInvariant);
     EXPECT_THROW(deliver(2, 300, 30, {node(2)}), BrokenInvariant);
     accept(200, 20, {node(4)});
+}
+
+TEST_F(AgreementTest, CatchesAnAgeThatIsTooSmall) {
+    const Entry aimed{.index = 2, .console = node(1), .stamp = 200, .targets = {node(2)}};
+    save(nodes(2, 3), 200, 20);
+    agreement.delivered(aimed, digest_of(Bytes{20}));
+    agreement.aged({.index = 1}, {.age = 10s}, 10s);
+    agreement.aged(aimed, {}, 10s);
+    EXPECT_THROW(agreement.aged({.index = 1}, {.age = 9s}, 10s), BrokenInvariant);
+    EXPECT_THROW(agreement.aged(aimed, {.age = 29s}, 10s), BrokenInvariant);
+}
+
+TEST_F(AgreementTest, CatchesARetryThatIsDeliveredToo) {
+    agreement.submitted(node(1), digest_of(Bytes{40}), 0s, "key");
+    agreement.submitted(node(1), digest_of(Bytes{40}), 1s, "key");
+    deliver(2, 200, 40);
+    EXPECT_THROW(deliver(3, 300, 40), BrokenInvariant);
 }
 
 TEST_F(AgreementTest, CatchesAnExpiredCommandThatIsDelivered) {
