@@ -4,6 +4,10 @@
 
 namespace emberline::ordering {
 
+namespace {
+constexpr unsigned view_name_bits = std::numeric_limits<decltype(View::name)>::digits;
+}  // namespace
+
 void CommittedState::count(const Message& message) {
     CommitPoint::SourceEnd& end = commit_point.source_indexes[message.source_index];
     ++end.count;
@@ -101,6 +105,38 @@ void read(BitReader& in, Checkpoint& checkpoint) {
     if (!committed_state.is_consistent()) {
         in.fail();
     }
+}
+
+Bytes pack(const Checkpoint& checkpoint, bool brief) {
+    const CommittedState& state = checkpoint.committed_state;
+    BitWriter out;
+    out.flag(brief);
+    if (brief) {
+        out.number(state.view.number);
+        out.bits(state.view.name, view_name_bits);
+        write_all(out, state.commit_point, checkpoint.decision, checkpoint.position.index);
+        out.bits(checkpoint.position.hash, hash_bits);
+    } else {
+        write(out, checkpoint);
+    }
+    return std::move(out).take();
+}
+
+std::optional<Checkpoint> unpack_checkpoint(ByteView packed, const CommittedState& ours) {
+    BitReader in{packed};
+    Checkpoint checkpoint;
+    if (!in.flag()) {
+        read(in, checkpoint);
+    } else if (in.number() == ours.view.number && in.bits(view_name_bits) == ours.view.name) {
+        // All else in the committed state changes only with the view.
+        checkpoint.committed_state = ours;
+        read_all(in, checkpoint.committed_state.commit_point, checkpoint.decision, checkpoint.position.index);
+        checkpoint.position.hash = in.bits(hash_bits);
+    } else {
+        return std::nullopt;
+    }
+    return in.ok() && checkpoint.committed_state.is_consistent() ? std::optional{std::move(checkpoint)}
+                                                                 : std::nullopt;
 }
 
 }  // namespace emberline::ordering

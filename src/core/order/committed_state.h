@@ -42,6 +42,10 @@ struct Checkpoint {
     std::optional<Decision> decision;  // if the committed state's view is known to have ended
 };
 
+// A checkpoint on air. A brief one only names its view, and is of use to nodes whose commit point lies there.
+[[nodiscard]] Bytes pack(const Checkpoint& checkpoint, bool brief);
+[[nodiscard]] std::optional<Checkpoint> unpack_checkpoint(ByteView packed, const CommittedState& ours);
+
 void write(BitWriter& out, const CommitPoint::SourceEnd& end);
 void write(BitWriter& out, const CommitPoint& commit_point);
 void write(BitWriter& out, const LastCommand& last);

@@ -195,6 +195,8 @@ void Host::hear(Instant now, const Packet& packet, const Uptake& uptake) {
     const bool behind = packet.view > view_ ||
                         packet.watermarks.commit_point.messages > order_.watermarks().commit_point.messages;
     if (random_.chance(behind ? uptake.checkpoint : uptake.checkpoint / 20)) {
+        // The whole one adds nothing, unless the brief one was of another view.
+        order_.adopt(now, *packet.brief_checkpoint);
         order_.adopt(now, *packet.checkpoint);
         follow_order();
     }
@@ -258,7 +260,8 @@ Packet Host::packet() {
     if (!packet_.checkpoint || packet_.view != view_ ||
         packet_.watermarks.commit_point.messages != order_.watermarks().commit_point.messages ||
         packet_.watermarks.commit_point.through < order_.membership().start) {
-        packet_.checkpoint = std::make_shared<const Bytes>(order_.checkpoint());
+        packet_.checkpoint = std::make_shared<const Bytes>(order_.checkpoint(false));
+        packet_.brief_checkpoint = std::make_shared<const Bytes>(order_.checkpoint(true));
     }
     if (!packet_.log || *packet_.log != state_.log) {
         packet_.log = std::make_shared<const std::vector<std::optional<Serial>>>(state_.log);

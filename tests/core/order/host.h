@@ -33,6 +33,7 @@ struct Packet {
     std::shared_ptr<const std::vector<Notice>> notices;
     std::uint64_t digest = 0;
     std::shared_ptr<const Bytes> checkpoint;
+    std::shared_ptr<const Bytes> brief_checkpoint;
     std::shared_ptr<const std::vector<std::optional<Serial>>> log;
 };
 

@@ -13,11 +13,22 @@ struct PeerSummary {
     bool operator==(const PeerSummary&) const = default;
 };
 
-// What live traffic leaves to refill. There is none while the order falls behind.
-enum class Room : std::uint8_t { none, little, ample };
+// What live traffic leaves to refill.
+enum class Room : std::uint8_t {
+    none,    // the order is falling behind
+    little,  // every slot is in use, or links are weak
+    some,    // enough for a brief refill to book slots
+    ample,
+};
 
-// What a booking asks of a node in one slot.
-enum class SlotUse : std::uint8_t { as_usual, unbooked, quiet, repair };
+// What refill makes of one slot.
+enum class SlotUse : std::uint8_t {
+    as_usual,
+    idle,      // the air is so empty that a symbol may go in it, whoever owns it
+    unbooked,  // a booking leaves it to live traffic
+    quiet,     // it is booked for another node
+    repair,    // it is booked for this one
+};
 
 enum class Urgency : std::uint8_t {
     none,

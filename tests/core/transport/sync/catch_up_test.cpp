@@ -10,7 +10,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t usual_entry_bytes = slice_bytes;
+constexpr std::size_t usual_entry_bytes = 209;  // one slice of the shortest packet
 
 std::vector<Bytes> log_of(std::size_t count, std::size_t entry_bytes = usual_entry_bytes) {
     std::vector<Bytes> entries;
@@ -76,6 +76,9 @@ TEST(CatchUp, RequestsThatFailedDuringACutDoNotDelayTheCatchUp) {
     mesh.run_for(1s);
     mesh.write_log(log_of(6), everyone);
     mesh.write_log(log_of(7), outside);
+    for (std::size_t place = 0; place < mesh.size(); ++place) {
+        mesh.set_deaf(place, outside(place));
+    }
     mesh.run_for(300ms);
     for (std::size_t place = 0; place < mesh.size(); ++place) {
         mesh.set_deaf(place, true);
@@ -128,7 +131,8 @@ TEST(CatchUp, ABlockThatWasFinishedInALaterLayerIsNotAskedForAgain) {
 TEST(CatchUp, EntriesOfEveryLengthArriveIntact) {
     RepairMesh mesh(8, 3);
     std::vector<Bytes> entries;
-    for (const std::size_t bytes : {1, 2, 209, 210, 211, 420, 421, 1033, 1034}) {
+    for (const std::size_t bytes :
+         {1UL, 2UL, 208UL, 209UL, 210UL, 418UL, 419UL, message_bytes_max + packed_entry_overhead}) {
         entries.push_back(random_bytes(bytes, bytes));
         entries.emplace_back(bytes, 0);
         entries.push_back(random_bytes(bytes, 30));
@@ -165,6 +169,70 @@ TEST(CatchUp, OneFrameServesNeighboursThatLackDifferentEntries) {
         hear(place, 0, symbol);
     }
     EXPECT_TRUE(logs.all(has_log(entries)));
+}
+
+std::size_t frames_to_refill(std::size_t entry_bytes) {
+    RepairMesh mesh(2, 1);
+    const std::vector<Bytes> entries = log_of(160, entry_bytes);
+    mesh.write_log(entries, [](std::size_t place) { return place == 0; });
+    EXPECT_TRUE(mesh.run_until_all(120s, has_log(entries)));
+    return mesh.take_count(Purpose::refill);
+}
+
+TEST(CatchUp, ShortEntriesAndTheEndsOfLongOnesShareFrames) {
+    const std::size_t usual = frames_to_refill(usual_entry_bytes);
+    EXPECT_LT(frames_to_refill(30), usual / 3);
+    EXPECT_LT(frames_to_refill(usual_entry_bytes + 10), usual * 3 / 2);
+}
+
+TEST(CatchUp, ANodeKeepsWhatItOverhearsOfBlocksThatItHasNotYetAskedFor) {
+    const std::vector<Bytes> entries = log_of(200);
+    RepairMesh logs(3, 1);
+    logs.write_log(entries, everyone);
+    FakeNode& behind = logs.node(2);
+    logs.node(1).lose_entry(200);
+    for (LogIndex index = 1; index <= 200; ++index) {
+        behind.lose_entry(index);
+    }
+    Instant now;
+    std::deque<Repair> repairs;
+    for (std::size_t place = 0; place < logs.size(); ++place) {
+        EXPECT_EQ(repairs.emplace_back(logs.node(place).context(now)).poll(now), Urgency::none);
+    }
+    const auto pass = [&](std::size_t sender, std::size_t listener) {
+        BitWriter packet;
+        repairs[sender].compose(now, packet);
+        BitReader in(packet.bytes());
+        EXPECT_TRUE(repairs[listener].hear(now, logs.node(sender).config.id, in));
+    };
+    now += 1s;
+    pass(1, 0);
+    pass(0, 2);
+    EXPECT_TRUE(behind.has_entry(200));
+}
+
+TEST(CatchUp, ANodeInTheSameViewGetsItsCheckpointInOneFrame) {
+    FakeNode ahead(NodeId{1});
+    FakeNode behind(NodeId{2});
+    ahead.advance_to(50);
+    Repair server(ahead.context(Instant{}));
+    Repair client(behind.context(Instant{}));
+    const Instant now{1s};
+    client.hear_summary(now, ahead.config.id, server.summary());
+    // Each neighbour answers an open request by chance.
+    for (Instant then = now + 1s; server.poll(then) == Urgency::none; then += 1ms) {
+        Repair asker(behind.context(now));
+        asker.hear_summary(now, ahead.config.id, server.summary());
+        BitWriter request;
+        asker.compose(then, request);
+        BitReader in(request.bytes());
+        ASSERT_TRUE(server.hear(now, behind.config.id, in));
+    }
+    BitWriter answer;
+    server.compose(now, answer);
+    BitReader in(answer.bytes());
+    ASSERT_TRUE(client.hear(now, ahead.config.id, in));
+    EXPECT_EQ(behind.adoptions, 1);
 }
 
 TEST(CatchUp, TwoDamagedLogsMendEachOther) {

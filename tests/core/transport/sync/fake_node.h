@@ -33,6 +33,7 @@ public:
     Watermarks known;
     std::map<Stamp, std::uint64_t> counts;  // every source index's, where it can count
     std::size_t checkpoint_bytes = 700;
+    std::size_t brief_checkpoint_bytes = 100;
     std::size_t adoptions = 0;
     std::map<LogIndex, Bytes> entries;
     std::vector<LogPosition> tips_heard;
@@ -68,11 +69,11 @@ public:
     void stamp_one(Instant /*now*/) override {}
     [[nodiscard]] std::vector<Message> take_released() override { return {}; }
 
-    [[nodiscard]] Bytes checkpoint() const override {
+    [[nodiscard]] Bytes checkpoint(bool brief) const override {
         BitWriter out;
         out.number(view.number);
         out.number(known.commit_point.messages);
-        out.raw(random_bytes(known.commit_point.messages, checkpoint_bytes));
+        out.raw(random_bytes(known.commit_point.messages, brief ? brief_checkpoint_bytes : checkpoint_bytes));
         return std::move(out).take();
     }
     void adopt(Instant /*now*/, ByteView checkpoint) override {
