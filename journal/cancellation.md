@@ -24,3 +24,10 @@ gate that the operator had ordered shut. It also needed a fourth list of command
 
 The third is one condition, and errs towards not moving the gate. Its sender is told. Commands with an expiry, which is the default,
 expire at a restart anyway. Urgent commands and those without targets cannot be cancelled, so they are still sent.
+
+Such a command is now called `unsent`, since the boot that took it may still be running: see [retries.md](retries.md).
+
+## Several targets
+
+At first an urgent command for gate 3 cancelled an older one for gates 1 to 8 whole, and seven gates got nothing. It now takes only its own targets
+away. A conditional command is still cancelled whole: without gate 3 its condition would hold, though its sender had asked that none of the eight be named.
