@@ -58,5 +58,11 @@ history skips the commands that requests wait for, of which there are 448 at mos
 
 ## Checks
 
-A property test plays 5,000 stories of three machines in each run. The fault search, with retries forced on, passed seeds 1 to 2,500, and no longer excuses
+A property test plays 5,000 stories of three machines in each run. About one run in four failed on the first build, for two reasons:
+
+- A copy that had queued an inherited command again treated it as its own at its next admission, though the original had sent it meanwhile, with no tag.
+- Damage erased the record of the console's last command, as the model has it. But a surviving pending command could supply that again, and so vouch for
+  records that were lost. Damage now opens the hole itself.
+
+With those mended, 20,000 draws of 50 stories pass. The fault search, with retries forced on, passed seeds 1 to 2,500, and no longer excuses
 a repeat from a copied console.

@@ -5,12 +5,14 @@
 
 namespace emberline {
 
+namespace {
+// The hole that damage leaves, until an admission says where it ends.
+constexpr LogIndex end_unknown = log_index_max;
+}  // namespace
+
 LogSearch::LogSearch(const Records& records, bool damaged, const LogState& log, WriteQueue& writes)
     : log_(log), writes_(writes) {
-    if (damaged) {
-        // The records that it would vouch for may be missing, or older than it.
-        writes_.erase(last_id_key);
-    } else if (const auto record = records.find(last_id_key); record != records.end()) {
+    if (const auto record = records.find(last_id_key); record != records.end()) {
         BitReader in{record->second};
         const CommandId last = read_command_id(in, console_stamp_order);
         last_ = in.ok() ? std::optional{last} : std::nullopt;
@@ -18,6 +20,16 @@ LogSearch::LogSearch(const Records& records, bool damaged, const LogState& log, 
     if (const auto record = records.find(hole_key); record != records.end()) {
         hole_end_ = BitReader{record->second}.number_up_to(log_index_max);
     }
+    if (damaged) {
+        open_hole(end_unknown);
+    }
+}
+
+void LogSearch::open_hole(LogIndex end) {
+    hole_end_ = end;
+    BitWriter out;
+    out.number(end);
+    writes_.put(hole_key, std::move(out).take());
 }
 
 void LogSearch::on_accepted(const CommandId& id) {
@@ -27,18 +39,16 @@ void LogSearch::on_accepted(const CommandId& id) {
     writes_.put(last_id_key, std::move(out).take());
 }
 
+// A damaged disk may know the last command, and have lost earlier ones.
 bool LogSearch::on_admitted(std::optional<CommandId> last) {
-    if (last == last_) {
+    if (last == last_ && hole_end_ != end_unknown) {
         return true;
     }
     if (last) {
         on_accepted(*last);
     }
-    hole_end_ = log_.tip.index;
-    BitWriter out;
-    out.number(*hole_end_);
-    writes_.put(hole_key, std::move(out).take());
-    return false;
+    open_hole(last ? log_.tip.index : 0);
+    return !last;
 }
 
 bool LogSearch::on_log_changed() {

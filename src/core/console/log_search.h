@@ -9,8 +9,9 @@ namespace emberline {
 inline constexpr const char* last_id_key = "console/last-id";
 inline constexpr const char* hole_key = "console/hole";
 
-// Whether this console knows every entry that the log has under its id. After a wipe, a restore or a spell on
-// another machine it does not, and has a hole until its own log has reached the admission that showed it.
+// Whether this console knows every entry that the log has under its id. After a wipe, a restore, damage or a
+// spell on another machine it does not, and has a hole until its own log has reached the admission that
+// showed it.
 class LogSearch {
 public:
     LogSearch(const Records& records, bool damaged, const LogState& log, WriteQueue& writes);
@@ -26,6 +27,8 @@ public:
     [[nodiscard]] bool has_seen_all() const { return !has_hole() && log_.base.index == 0; }
 
 private:
+    void open_hole(LogIndex end);
+
     const LogState& log_;
     WriteQueue& writes_;
     std::optional<CommandId> last_;  // this console's last command known to be in the log

@@ -147,6 +147,18 @@ TEST_F(Retry, TheBootThatTookACommandFindsThatACopyHasSentIt) {
     EXPECT_FALSE(original.queue().has_next());
 }
 
+TEST_F(Retry, ACopyThatWasAdmittedFirstDoesNotSendWhatTheOriginalHasSentSince) {
+    const Ticket ticket = original.submit(lasting("open"));
+    copy_to_spare();
+    admit(spare);
+    admit(original);
+    order_next(original);
+    admit(spare);
+    catch_up(spare);
+    EXPECT_EQ(spare.state(ticket), in_doubt);
+    EXPECT_FALSE(spare.queue().has_next());
+}
+
 TEST_F(Retry, ACopyNeverCallsACommandExpired) {
     const Ticket ticket = original.submit({.payload = {1}});
     copy_to_spare();
@@ -209,6 +221,20 @@ TEST_F(Retry, DamageMakesAConsoleSearchAgain) {
     EXPECT_FALSE(original.queue().has_next());
     catch_up(original);
     EXPECT_EQ(original.state(retry), accepted);
+}
+
+TEST_F(Retry, ADamagedDiskThatKnowsTheLastCommandStillSearchesForEarlierOnes) {
+    admit(original);
+    const Ticket lost = original.submit(keyed("a"));
+    order_next(original);
+    original.submit(keyed("b"));
+    log.push_back(original.stamp_entry());
+    last = original.source;
+    original.disk.records.erase(command_key(lost));
+    original.boot(true);
+    admit(original);
+    original.submit(keyed("a"));
+    EXPECT_FALSE(original.queue().has_next());
 }
 
 TEST_F(Retry, ARetryLearnsForWhichTargetsTheFirstTryWasOvertaken) {
