@@ -43,3 +43,45 @@ An audit on real machines put an unsynced copy in place of two nodes' folders, a
 The audit's copy was at fault, but reading the store then showed the same gap in ordinary use: a kill between a commit's write and its sync leaves a commit that SQLite recovers
 from the page cache. The node would deliver it, and a power cut before the next commit would take it back unnoticed. The store now syncs both files and the folder before it opens them.
 A write at each boot would have synced only the write-ahead log, and only after the first reads.
+
+## What a sync does not promise
+
+Four ways to lose a confirmed write were found in release 1.0.0, by faults outside the store's own tests. Each now has a test on a mocked disk
+(`tests/store/faulty_disk.cpp`), which fails when its rule is taken out. None was tried on a real card.
+
+**A failed sync.** Linux marks the pages of a failed sync clean. The process that saw the failure writes them again, but after a restart SQLite read
+that commit from the page cache and appended to it, and the sync at the start had nothing to write. A power cut then ended the log at the hole: a voter came
+back with 3 of 21 entries. Writing the log over itself would dirty the pages, but puts confirmed commits under a write that can tear. So the store
+checkpoints at the start, with `TRUNCATE`, whose first result column must be 0 by SQLite's manual. It then syncs the emptied log, or the log's old start could
+come back over newer pages. If the checkpoint fails, the node still reads, and tries again before each write. One gap is left: a node whose sync failed, which
+restarts and cannot checkpoint either, reads that last commit as saved until its disk works.
+
+The first test for this passed without the checkpoint. It compared a whole sector where the failed commit had written less, so it never made the hole.
+
+**A torn sector.** By default SQLite assumes "powersafe overwrite", and lets a synced commit share a sector with the next. Its manual says that `psow=0`
+pads each commit to the next 4,096 bytes, and journals every page of a sector of which one changes; the second protects a checkpoint's neighbouring pages.
+Bytes for a commit of one 230-byte entry and one 150-byte record, over 2,000 commits on ext4, checkpoints included:
+
+| pages | powersafe overwrite | given to the kernel | written to the device |
+| --- | --- | --- | --- |
+| 1 KiB | assumed (1.0.0) | 2,933 | 7,073 |
+| 1 KiB | not assumed | 10,592 | 10,678 |
+| 2 KiB | not assumed | 11,226 | 11,292 |
+| 4 KiB | not assumed | 13,268 | 13,342 |
+
+The guess was that a page should now be a sector (commit a47925a, "Confirm no write that the card may not keep"). But the log is padded with whole pages, so
+small ones still win, and they went back (d2e3db6, "Go back to pages of 1 KiB"). Safety costs half as much again. On 100 node processes at 10 commands a second
+(`bench/node_cost.py`, `nodes-100`, seed 5), a synced write went from 8.2 to 12.8 kB, and the mean node from 4.5 to 5.7 kB a command; the busiest from 13 to 26.
+The two builds also differed in the protocol, and made 0.55 and 0.45 syncs a command. Flash that tears more than 4 KiB at once is still left to the seals.
+
+**A retried rebuild.** If a sync failed after the old file was moved aside, the retry made a new draft from nothing, over the good one. Remembering the step in
+memory would mend the retry but not a restart. So a whole draft is renamed to `replacement.db`, and both go on from that name. The test fails each sync in turn.
+
+**Deleted files.** Writes to an unlinked file succeed. The store now compares the inodes at its paths with those that it opened, after each commit and before
+it confirms. It could have rebuilt the folder from its open files and lost nothing, but whoever deletes or restores a folder means it, and would be overwritten.
+
+## A card that cannot be used
+
+SQLite opens a write-protected file for reading without saying so, and its later refusal was taken for damage. The store now asks at once. Reading such a folder
+needs another locking mode, for a node that could save nothing anyway. So it forwards with no records, and refuses every write for that boot: if the card
+came back meanwhile, a node that believes itself wiped would overwrite a sound folder. A sector that cannot be read is damage, which a rebuild moves away from.

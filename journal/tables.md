@@ -18,3 +18,10 @@ Four were refused although they have one meaning: a typographic minus, and thous
 are now read. Looking at those showed a silent misreading that the samples had missed: `1.200` in a table whose other rows have
 decimal commas. Mixed marks are now refused. `1.200` in a table with no decimal comma anywhere still reads as 1.2; nothing in the
 file says otherwise.
+
+## Places that are not what they seem
+
+Degrees under `X` and `Y`, or a receiver's 0,0 on every row, put all nodes within a metre, and `plan` called that connected. Taking small numbers for degrees would
+have mended one file, and guessed wrongly for kilometres, or with the columns swapped. So the plan refuses, and says what to call the columns. Columns that name no unit
+are also refused past UTM's range, where Web Mercator stretches distances by a third at 41° and state planes count feet. A small grid in feet cannot be told from
+one in metres. `provision` only ignores such places, since it worked without any.

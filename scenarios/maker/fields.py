@@ -64,7 +64,8 @@ class Field:
         while rest:
             pieces.append(hops_from(min(rest), lambda relay: rest.intersection(self.relays_linked_to(relay))))
             rest.difference_update(pieces[-1])
-        main = set(max(pieces, key=len))
+        largest = max(pieces, key=len)
+        main = set(largest)
         kept = main | {i for i in range(self.consoles) if len(main.intersection(self.relays_linked_to(i))) >= 2}
         return sorted(gone | {i + 1 for i in range(len(self.places)) if i not in kept})
 

@@ -26,7 +26,8 @@ def placeless(count: int, consoles: int = CONSOLES) -> Field:
 def power_cuts(rng: Random, field: Field) -> str:
     """At a peak, and twice more during the recovery. Power returns in waves, once with 20 disks empty."""
     empty, faults = rng.sample(field.relay_ids, 20), ""
-    for at_s, wiped in ((35, []), (80, empty), (125, [])):
+    for at_s in (35, 80, 125):
+        wiped = empty if at_s == 80 else []
         turn = rng.sample([node for node in field.ids if node not in wiped], len(field.ids) - len(wiped))
         faults += "".join(fault(at_s, "crash", turn[wave::4], for_s=5 + 5 * wave) for wave in range(4))
         faults += fault(at_s, "wipe", wiped, for_s=10) if wiped else ""

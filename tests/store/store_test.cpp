@@ -273,7 +273,7 @@ TEST_F(StoreTest, WhatFollowsAFailedSyncAndARestartSurvivesAPowerCut) {
         keep_crash_image();
     }
     restore_crash_image();
-    const std::string cached = content_of(journal).substr(hole, sector);
+    const std::string cached = content_of(journal).substr(hole, page);
     {
         Store store = open();
         for (LogIndex index = 4; index <= 21; ++index) {
@@ -283,8 +283,8 @@ TEST_F(StoreTest, WhatFollowsAFailedSyncAndARestartSurvivesAPowerCut) {
     }
     restore_crash_image();
     // The failed sync's bytes never reached the card, unless something has written them since.
-    if (content_of(journal).substr(hole, sector) == cached) {
-        overwrite(journal, hole, std::string(sector, '\0'));
+    if (content_of(journal).substr(hole, page) == cached) {
+        overwrite(journal, hole, std::string(page, '\0'));
     }
     fs::remove(folder / "seal");  // it is never synced
     Store store = open();
