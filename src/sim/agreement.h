@@ -36,6 +36,8 @@ public:
     // A second copy of this console runs, so one may send what the other calls unsent.
     void note_copy(NodeId console) { copied_.insert(console); }
 
+    // The log will hold at least this many entries: those delivered somewhere, and those accepted since.
+    [[nodiscard]] LogIndex final_count() const { return log_.size() + awaited_.size(); }
     // The longest log that any node has delivered.
     [[nodiscard]] const std::vector<Command>& log() const { return log_; }
     [[nodiscard]] const std::vector<Verdict>& verdicts() const { return verdicts_; }
