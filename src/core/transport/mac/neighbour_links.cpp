@@ -106,6 +106,7 @@ Link Neighbours::link_from(const Neighbour& neighbour) const {
     // Or neighbours would take a rebooted node for uncovered, and change roles and slots to suit.
     const Link* const former = neighbour.hello ? nullptr : remembered(neighbour.id);
     Link link = former != nullptr ? *former : Link{.from = neighbour.id, .common = common_unknown};
+    link.worth = mobile_ || neighbour.is_mobile() ? 1 : std::clamp(1 + KNOB(FK, 0) * (neighbour.upstream + KNOB(FO, 0)), KNOB(FLO, 0.25F), KNOB(FHI, 1));
     link.signal_db = neighbour.signal_db;
     link.quality = neighbour.absent ? 0 : neighbour.quality();
     if (neighbour.hello) {

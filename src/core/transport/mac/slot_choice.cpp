@@ -65,10 +65,10 @@ public:
             const float power = power_of(link.signal_db);
             const float narrowness = neck_common / static_cast<float>(2 + link.common);
             link_weights_[index] =
-                link_weight * narrowness * narrowness * narrowness * chance_against(power, 0);
+                (KNOB(FN,0) > 0 ? link.worth : 1) * link_weight * narrowness * narrowness * narrowness * chance_against(power, 0);
             link_hardship_ += 2 * link_weights_[index];
             suppliers_ |= link.supplier ? std::uint64_t{1} << index : 0;
-            link_worths_[index] = is_supplied && link.common > 0 ? hungry_peer_worth : 1;
+            link_worths_[index] = is_supplied ? (link.common > 0 ? hungry_peer_worth : 1) : link.worth;
             if (link.from == chooser) {
                 mine = {index, power};
                 chooser_link_ = index;
