@@ -84,7 +84,7 @@ public:
             }
         }
         for (int slot = 0; slot < cycle_slots; ++slot) {
-            if (has(deaf, slot)) {
+            if (has(deaf | hello.spoilt, slot)) {
                 continue;
             }
             total[slot] += full_load_din;
@@ -110,7 +110,7 @@ public:
                 return KNOB(SW, 3) * power * (1 + 0.5F * std::max(0.F, KNOB(KNEE, 8) - clean));
             };
             return weight_ * (want(clean_) + (pocket_ < 500 ? KNOB(PW, 1) * want(pocket_) : 0) +
-                              KNOB(LW, 1) * link_hardship_);
+                              KNOB(LW, 6) * link_hardship_);
         }
         const float shortfall = clean_slots_wanted / (clean_ + 1);
         return weight_ * (shortfall_weight * shortfall * shortfall * shortfall + link_hardship_);
