@@ -118,6 +118,7 @@ Link Neighbours::link_from(const Neighbour& neighbour) const {
 
 // A guest passes nothing on, so it is no second path.
 int Neighbours::common_with(const Neighbour& neighbour) const {
+    if (KNOB(DEAD, 1) > 0 && neighbour.hello->links.size() <= 1 && !neighbour.is_mobile() && !mobile_) { return common_unknown; }
     if (neighbour.reviews_as_supplier > 0 && neighbour.slots() != 0) {
         return 0;
     }

@@ -59,6 +59,8 @@ public:
         const bool is_supplied = hello.hunger > 0 && std::ranges::count(links, 0, &Link::common) > 0;
         std::array<float, cycle_slots> total{};
         std::array<float, cycle_slots> strongest{};
+        bonus_ = KNOB(FEW, 4) * std::max(0.F, 3 - static_cast<float>(links.size()));
+        shift_ = hello.claims_heard > 0 ? KNOB(CW, 0) : 0;
         Outcome mine;
         for (std::size_t index = 0; index < links.size(); ++index) {
             const Link& link = links[index];
@@ -67,6 +69,7 @@ public:
             link_weights_[index] =
                 (KNOB(FN,0) > 0 ? link.worth : 1) * link_weight * narrowness * narrowness * narrowness * chance_against(power, 0);
             link_hardship_ += 2 * link_weights_[index];
+            necks_ |= link.common == 0 && KNOB(NS, 0) > 0 ? std::uint64_t{1} << index : 0;
             suppliers_ |= link.supplier ? std::uint64_t{1} << index : 0;
             link_worths_[index] = is_supplied ? (link.common > 0 ? hungry_peer_worth : 1) : link.worth;
             if (link.from == chooser) {
@@ -103,13 +106,17 @@ public:
     [[nodiscard]] float hardship() const {
         if (steep_) {
             // The mesh goes at the pace of its worst listener, so little else may count.
-            const auto want = [](float clean) {
-                const float ratio = (KNOB(WANT, 20) + 4) / (std::max(clean, KNOB(KNEE, 8)) + 4);
+            const auto want = [&](float clean) {
+                const float ratio = (KNOB(WANT, 20) - shift_ + 4) / (std::max(clean, KNOB(KNEE, 8)) + 4);
                 const float cube = ratio * ratio * ratio;
                 const float power = KNOB(STEEP, 12) > 9 ? cube * cube * cube * cube : cube * cube;
                 return KNOB(SW, 3) * power * (1 + 0.5F * std::max(0.F, KNOB(KNEE, 8) - clean));
             };
-            return weight_ * (want(clean_) + (pocket_ < 500 ? KNOB(PW, 1) * want(pocket_) : 0) +
+            float necks = 0;
+            for (auto left = necks_; left != 0; left &= left - 1) {
+                necks += want(KNOB(NS, 0) + KNOB(NM, 1) * clean_by_link_[std::countr_zero(left)]);
+            }
+            return weight_ * (necks + want(clean_ + bonus_) + (pocket_ < 500 ? KNOB(PW, 1) * want(pocket_) : 0) +
                               KNOB(LW, 6) * link_hardship_);
         }
         const float shortfall = clean_slots_wanted / (clean_ + 1);
@@ -152,6 +159,8 @@ private:
     float clean_ = 0;
     float pocket_ = 0;
     std::uint64_t suppliers_ = 0;
+    std::uint64_t necks_ = 0;
+ float bonus_ = 0; float shift_ = 0;
     float link_hardship_ = 0;
     float weight_;
     bool steep_;

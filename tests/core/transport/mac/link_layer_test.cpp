@@ -116,6 +116,16 @@ TEST_F(TwoStations, AJumpNeverPutsASendInsideTheLastOne) {
     EXPECT_TRUE(hearer.link.can_send_in(sent.at, 5001));
 }
 
+TEST_F(TwoStations, TheCarrierIsSensedOnlyWhileAnotherGridsFramesRunIntoOurSlots) {
+    ASSERT_TRUE(hearer.hear(speaker.send(1001, LabelForm::full)));
+    const Transmission foreign{.at = hearer.link.clock().start_of(1002), .frame = testing::random_bytes(1, 200)};
+    EXPECT_FALSE(hearer.hear(foreign));
+    EXPECT_FALSE(hearer.send(1004, LabelForm::full).only_if_clear);
+    EXPECT_FALSE(hearer.hear(foreign, 3 * stamp_tick + stamp_tick / 2));
+    EXPECT_TRUE(hearer.send(1010, LabelForm::full).only_if_clear);
+    EXPECT_FALSE(hearer.send(3000, LabelForm::full).only_if_clear);
+}
+
 TEST_F(TwoStations, GapsInTheCounterMeasureTheLink) {
     for (Slot slot = 1001; slot < 1600; ++slot) {
         if (const Transmission sent = speaker.send(slot, LabelForm::full); slot % 4 == 0) {

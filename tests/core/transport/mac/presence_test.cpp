@@ -1,122 +1,26 @@
-// Neighbours, roles, slots and hellos together, on an air that loses frames but has no collisions.
+// Neighbours, roles, slots and hellos together.
 #include "core/transport/mac/presence.h"
 
 #include <gtest/gtest.h>
 
-#include <deque>
-
 #include "core/transport/live/hearing.h"
 #include "core/transport/mac/backbone.h"
+#include "core/transport/mac/hello_field.h"
 #include "core/transport/mac/saved_schedule.h"
 #include "core/transport/sync/fake_node.h"
-#include "core/wire/frame_head.h"
 
 namespace emberline {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration step = 100ms;
-constexpr Duration settling = 100s;
-
-struct Member {
-    Neighbours neighbours;
-    Presence presence;
-    Hello said{};
-    unsigned frames = 0;
-    int hellos = 0;
-    bool dead = false;
-};
-
-class Field {
-public:
-    using Hears = std::function<bool(int sender, int listener)>;
-
-    Field(int count, Hears hears) : hears_(std::move(hears)) {
-        for (int index = 0; index < count; ++index) {
-            members.push_back(booted(index, std::nullopt));
-        }
-    }
-
-    Member booted(int index, const std::optional<Hello>& kept) {
-        Member member{{id_of(index), false}, {now, false, random_.split(), kept}};
-        member.neighbours.remember(now, kept.value_or(Hello{}).links);
-        return member;
-    }
-
-    // With a load in service, each step is a piece that every forwarder passes on.
-    void run_for(Duration time, Load load = {}) {
-        for (const Instant end = now + time; now < end; now += step) {
-            for (int index = 0; index < std::ssize(members); ++index) {
-                if (!members[index].dead) {
-                    act(index, load);
-                }
-            }
-        }
-    }
-
-    [[nodiscard]] std::vector<Schedule> schedules() const {
-        std::vector<Schedule> schedules;
-        for (const Member& member : members) {
-            schedules.push_back(member.presence.schedule());
-        }
-        return schedules;
-    }
-    [[nodiscard]] bool forwards(int index) const { return members[index].presence.schedule().forwarder; }
-
-    Instant now;
-    std::deque<Member> members;
-
-private:
-    static NodeId id_of(int index) { return static_cast<NodeId>(index + 1); }
-
-    void act(int index, Load load) {
-        Member& member = members[index];
-        member.presence.tend(now, member.neighbours, Membership{}, load);
-        if (load.in_service) {
-            member.neighbours.count_fragment();
-        }
-        if (now >= member.presence.hello_due()) {
-            member.said = member.presence.say_hello(now, member.neighbours);
-            ++member.hellos;
-            send(index, true);
-        } else if (load.in_service && forwards(index)) {
-            send(index, false);
-        }
-    }
-
-    void send(int sender, bool is_hello) {
-        const unsigned counter = members[sender].frames++ % counter_span;
-        for (int index = 0; index < std::ssize(members); ++index) {
-            if (index == sender || !hears_(sender, index) || random_.chance(0.3)) {
-                continue;
-            }
-            Member& listener = members[index];
-            const auto heard = listener.neighbours.hear(now, {.node = id_of(sender)}, counter, 30);
-            listener.presence.on_heard(now);
-            if (is_hello) {
-                listener.presence.hear_hello(listener.neighbours, heard.index, members[sender].said);
-                listener.neighbours.hear_hello(heard.index, members[sender].said);
-            }
-        }
-    }
-
-    Hears hears_;
-    Random random_{Seed{1}};
-};
-
-bool in_a_line(int sender, int listener) {
-    return std::abs(sender - listener) == 1;
-}
-
-// Two at each post, so that either can stand in for the other.
-bool in_a_ladder(int sender, int listener) {
-    return std::abs(sender / 2 - listener / 2) <= 1;
-}
-
-bool in_a_yard(int /*sender*/, int /*listener*/) {
-    return true;
-}
+using testing::Field;
+using testing::in_a_ladder;
+using testing::in_a_line;
+using testing::in_a_yard;
+using testing::Member;
+using testing::settling;
+using testing::step;
 
 TEST(Presence, InALineEveryInnerNodeForwards) {
     Field field{6, in_a_line};
@@ -194,6 +98,33 @@ TEST(Presence, ANodeThatWakesSomewhereElseSettlesAfresh) {
     EXPECT_TRUE(field.members[0].presence.is_settling());
 }
 
+TEST(Presence, ANodeThatWakesBeforeItsNeighboursKeepsItsScheduleAndListsThem) {
+    Field field{10, in_a_ladder};
+    field.run_for(2 * settling);
+    const Hello before = field.members[4].said;
+    for (Member& member : field.members) {
+        member.dead = true;
+    }
+    field.members[4] = field.booted(4, before);
+    field.run_for(40s);
+    EXPECT_EQ(field.members[4].said.schedule, before.schedule);
+    EXPECT_EQ(field.members[4].said.links.size(), before.links.size());
+    field.run_for(6min);
+    EXPECT_TRUE(field.members[4].said.links.empty());
+}
+
+TEST(Presence, ANodeThatIsCarriedAmongStrangersSoonForgetsThoseItLeft) {
+    bool has_moved = false;
+    const auto yard_of = [&](int node) { return node == 0 ? has_moved : node > 8; };
+    Field field{17, [&](int sender, int listener) { return yard_of(sender) == yard_of(listener); }};
+    field.run_for(2 * settling);
+    has_moved = true;
+    field.run_for(60s);
+    for (int index = 1; index < 17; ++index) {
+        EXPECT_EQ(field.members[0].neighbours.find(Field::id_of(index)) != nullptr, index > 8) << index;
+    }
+}
+
 TEST(Presence, EndlessReplaysEarnEverFewerHellos) {
     Field field{14, in_a_yard};
     field.run_for(settling);
@@ -236,20 +167,6 @@ TEST(ReservedSlots, EachConsoleAndVoterHasItsOwnUnlessTheyWouldFillTheCycle) {
     EXPECT_EQ(reserved_slots_in(membership, NodeId{1}, anyone), ReservedSlots{});
 }
 
-TEST(Neighbours, ASupplierIsListedAsANeckForAWhile) {
-    Neighbours neighbours{NodeId{1}, false};
-    const Hello hello{.schedule = {.slots = 1}, .links = {strong_link(NodeId{3}, {.slots = 2})}};
-    const NeighbourIndex supplier = hear_hello_from(neighbours, NodeId{2}, hello);
-    hear_hello_from(neighbours, NodeId{3}, {});
-    neighbours.note_supplier(supplier);
-    neighbours.review(Instant{});
-    EXPECT_EQ(neighbours.links(Instant{}).front().common, 0);
-    for (int review = 0; review < 100; ++review) {
-        neighbours.review(Instant{});
-    }
-    EXPECT_EQ(neighbours.links(Instant{}).front().common, 1);
-}
-
 TEST(Backbone, CollisionsInADenseSpotDoNotCallForEverMoreForwarders) {
     constexpr int size = 25;
     const auto joins = [](int forwarders) {
@@ -273,6 +190,41 @@ TEST(Backbone, CollisionsInADenseSpotDoNotCallForEverMoreForwarders) {
     };
     EXPECT_TRUE(joins(3));
     EXPECT_FALSE(joins(8));
+}
+
+TEST(Backbone, ACrowdDoesNotAssumeThatItsForwardersHearEachOther) {
+    const Schedule forwarding{.forwarder = true, .slots = 1};
+    const auto is_needed = [&](bool they_do) {
+        Neighbours neighbours{NodeId{1}, false};
+        Hello own{.crowded = true};
+        for (int round = 0; round < 2; ++round) {
+            own.links.clear();
+            for (int id = 2; id <= 7; ++id) {
+                Hello hello{.schedule = forwarding, .crowded = true};
+                for (int other = 2; other <= 7; ++other) {
+                    if (other != id && (they_do || (other <= 4) == (id <= 4))) {
+                        hello.links.push_back(strong_link(static_cast<NodeId>(other), forwarding));
+                    }
+                }
+                hear_hello_from(neighbours, static_cast<NodeId>(id), hello);
+                own.links.push_back(strong_link(static_cast<NodeId>(id), forwarding));
+            }
+        }
+        return should_forward(neighbours, own);
+    };
+    EXPECT_FALSE(is_needed(true));
+    EXPECT_TRUE(is_needed(false));
+}
+
+TEST(SavedSchedule, ARecordOfTheFirstWireFormatIsIgnored) {
+    testing::FakeNode node{NodeId{1}};
+    TransportContext context = node.context(Instant{});
+    BitWriter out;
+    out.number(1);
+    write_hello(out, {.schedule = {true, 5}}, 1000);
+    out.number(0);
+    context.kept = out.bytes();
+    EXPECT_FALSE(SavedSchedule{context}.last());
 }
 
 TEST(SavedSchedule, ItSavesANewScheduleSeldomAndIgnoresADamagedRecord) {

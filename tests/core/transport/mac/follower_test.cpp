@@ -1,0 +1,111 @@
+#include "core/transport/mac/follower.h"
+
+#include <gtest/gtest.h>
+
+#include "core/transport/mac/hello_field.h"
+
+namespace emberline {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::Field;
+using testing::settling;
+
+struct Hill {
+    int first = 0;
+    int last = 0;
+};
+
+// A ladder of `count` relays, and after them hills that each hear a stretch of it.
+Field field_with(int count, const std::vector<Hill>& hills) {
+    return {count + static_cast<int>(hills.size()), [=](int sender, int listener) {
+                const auto [low, high] = std::minmax(sender, listener);
+                if (high < count) {
+                    return std::abs(sender / 2 - listener / 2) <= 2;
+                }
+                return low >= hills[high - count].first && low <= hills[high - count].last;
+            }};
+}
+
+// Those in a stretch that own claimed slots.
+std::vector<int> users_of_claims(const Field& field, Hill hill) {
+    std::vector<int> users;
+    for (int index = hill.first; index <= hill.last; ++index) {
+        if (!field.members[index].dead && (field.members[index].presence.schedule().slots & claimed_slots) != 0) {
+            users.push_back(index);
+        }
+    }
+    return users;
+}
+
+TEST(Follower, ASwampedNodeGetsSlotsThatOneSupplierOwnsAndReplacesADeadOne) {
+    const Hill hill{0, 59};
+    Field field = field_with(60, {hill});
+    field.run_for(settling);
+    EXPECT_EQ(field.members[60].said.hearing, Hearing::swamped);
+    EXPECT_FALSE(field.forwards(60));
+    const std::vector<int> users = users_of_claims(field, hill);
+    ASSERT_EQ(users.size(), 1);
+    EXPECT_EQ(field.members[users[0]].presence.schedule().slots & claimed_slots, claimed_slots);
+
+    field.members[users[0]].dead = true;
+    field.run_for(20s);
+    EXPECT_EQ(users_of_claims(field, hill).size(), 1);
+}
+
+TEST(Follower, ClaimantsWhoseHearingOverlapsEachHearOneSupplier) {
+    const std::vector<Hill> chain{{0, 59}, {30, 99}, {70, 129}};
+    const std::vector<Hill> nested{{0, 129}, {40, 99}};
+    for (const std::vector<Hill>& hills : {chain, nested}) {
+        Field field = field_with(130, hills);
+        field.run_for(settling);
+        for (const Hill hill : hills) {
+            EXPECT_EQ(users_of_claims(field, hill).size(), 1) << hill.first << " of " << hills.size();
+        }
+    }
+}
+
+TEST(Follower, AClaimOutlastsAPowerCutInWhichTheClaimantIsLastToWake) {
+    const Hill hill{0, 59};
+    Field field = field_with(60, {hill});
+    field.run_for(2 * settling);
+    const std::vector<int> users = users_of_claims(field, hill);
+    for (int index = 0; index < 60; ++index) {
+        field.members[index] = field.booted(index, field.members[index].said);
+    }
+    field.members[60].dead = true;
+    field.run_for(40s);
+    EXPECT_EQ(field.members[0].presence.claims().barred(), claimed_slots);
+    field.members[60] = field.booted(60, field.members[60].said);
+    field.run_for(5s);
+    EXPECT_EQ(field.members[60].said.hearing, Hearing::swamped);
+    EXPECT_EQ(users_of_claims(field, hill), users);
+
+    field.members[60].dead = true;
+    field.run_for(80s);
+    EXPECT_EQ(field.members[0].presence.claims().barred(), 0);
+}
+
+TEST(Follower, NobodyAtTheEdgeOfACrowdTakesItselfForAHill) {
+    Field field{100, [](int sender, int listener) { return std::abs(sender - listener) <= 30; }};
+    field.run_for(settling);
+    for (const testing::Member& member : field.members) {
+        EXPECT_EQ(member.said.hearing, Hearing::usual);
+    }
+}
+
+TEST(Follower, AHalfDeafNodeIsNotCountedOnAndClaimsNothing) {
+    Field field = field_with(20, {});
+    field.loss = [](int listener) { return listener == 10 ? 0.9 : 0.3; };
+    field.run_for(settling);
+    for (int index = 0; index < 20; ++index) {
+        EXPECT_EQ(field.members[index].said.hearing, index == 10 ? Hearing::poor : Hearing::usual);
+    }
+    EXPECT_FALSE(field.forwards(10));
+    const Neighbours& beside = field.members[11].neighbours;
+    EXPECT_EQ(beside.reach().from_me[beside.find(Field::id_of(10)) - beside.table().data()], 0);
+    EXPECT_EQ(field.members[11].presence.claims().barred(), 0);
+}
+
+}  // namespace
+}  // namespace emberline
