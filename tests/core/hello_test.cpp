@@ -9,8 +9,7 @@ namespace emberline {
 namespace {
 
 Schedule random_schedule(Random& random) {
-    Schedule schedule{.forwarder = random.chance(0.5),
-                      .version = static_cast<unsigned>(random.below(schedule_versions))};
+    Schedule schedule{.forwarder = random.chance(0.5)};
     for (auto left = random.below(2 * cycle_slots); left > 0; --left) {
         schedule.slots |= SlotSet{1} << random.below(cycle_slots);
     }
@@ -40,9 +39,8 @@ Hello random_hello(Random& random) {
 }
 
 void expect_alike(const Link& read, const Link& written) {
-    EXPECT_EQ(
-        std::tie(read.from, read.schedule, read.schedule.version, read.mutual, read.common),
-        std::tie(written.from, written.schedule, written.schedule.version, written.mutual, written.common));
+    EXPECT_EQ(std::tie(read.from, read.schedule, read.mutual, read.common),
+              std::tie(written.from, written.schedule, written.mutual, written.common));
     EXPECT_NEAR(read.signal_db, written.signal_db, 1.01);
     EXPECT_NEAR(read.quality, written.quality, 0.034);
 }

@@ -1,5 +1,4 @@
 // Lists of links: the neighbours', this node's own, and the one that it kept from an earlier boot.
-#include "core/base/trial.h"
 #include "core/transport/mac/hello_timer.h"
 #include "core/transport/mac/neighbours.h"
 
@@ -8,8 +7,6 @@ namespace emberline {
 namespace {
 
 constexpr int common_unknown = 6;  // as in an even field
-// Twice what two hops hold where tables are full. Past it, most of it is of nodes that have been left behind.
-constexpr std::size_t hearsay_max = 400;
 
 }  // namespace
 
@@ -56,37 +53,9 @@ void Neighbours::complete(Hello& hello, const Neighbour& sender) const {
     }
 }
 
-// A node's own word stands, whatever its version. So hearsay that is wrongly taken for newer, after the
-// version has wrapped, lasts only until that node's next hello.
-void Neighbours::take_hearsay(NodeId sender, Hello& hello) {
-    if (hearsay_.size() > hearsay_max) {
-        hearsay_.clear();
-    }
-    hearsay_[sender] = hello.schedule;
-    for (Link& link : hello.links) {
-        if (link.schedule.slots == 0 || link.from == self_) {
-            continue;
-        }
-        Schedule& known = hearsay_.try_emplace(link.from, link.schedule).first->second;
-        const unsigned lead = (link.schedule.version - known.version) % schedule_versions;
-        if (lead > 0 && lead < schedule_versions / 2) {
-            known = link.schedule;
-            if (const NeighbourIndex other = index_of(link.from);
-                other < table_.size() && table_[other].hello && !table_[other].is_follower()) {
-                table_[other].hello->schedule = known;
-                outdate_reach(other);
-            }
-        }
-        link.schedule = known;
-    }
-}
-
 void Neighbours::hear_hello(NeighbourIndex index, Hello hello) {
     Neighbour& neighbour = table_[index];
     neighbour.hellos_without_me = hello.may_hear(self_) ? 0 : neighbour.hellos_without_me + 1;
-    if (KNOB(HEARSAY, 1) > 0) {
-        take_hearsay(neighbour.id, hello);
-    }
     if (!hello.is_follower() && hello.is_partial()) {
         complete(hello, neighbour);
     }
@@ -95,18 +64,14 @@ void Neighbours::hear_hello(NeighbourIndex index, Hello hello) {
 }
 
 Schedule Neighbours::newest_schedule(const Link& link) const {
-    if (const Neighbour* const known = find(link.from); known != nullptr && known->hello) {
-        return known->hello->schedule;
-    }
-    const auto heard = hearsay_.find(link.from);
-    return heard == hearsay_.end() ? link.schedule : heard->second;
+    const Neighbour* const known = find(link.from);
+    return known != nullptr && known->hello ? known->hello->schedule : link.schedule;
 }
 
 Link Neighbours::link_from(const Neighbour& neighbour) const {
     // Or neighbours would take a rebooted node for uncovered, and change roles and slots to suit.
     const Link* const former = neighbour.hello ? nullptr : remembered(neighbour.id);
     Link link = former != nullptr ? *former : Link{.from = neighbour.id, .common = common_unknown};
-    link.worth = mobile_ || neighbour.is_mobile() ? 1 : std::clamp(1 + KNOB(FK, 0) * (neighbour.upstream + KNOB(FO, 0)), KNOB(FLO, 0.25F), KNOB(FHI, 1));
     link.signal_db = neighbour.signal_db;
     link.quality = neighbour.absent ? 0 : neighbour.quality();
     if (neighbour.hello) {
@@ -116,15 +81,18 @@ Link Neighbours::link_from(const Neighbour& neighbour) const {
     return link;
 }
 
-// A guest passes nothing on, so it is no second path.
 int Neighbours::common_with(const Neighbour& neighbour) const {
-    if (KNOB(DEAD, 1) > 0 && neighbour.hello->links.size() <= 1 && !neighbour.is_mobile() && !mobile_) { return common_unknown; }
+    const Hello& hello = *neighbour.hello;
+    // Nothing comes from a relay at a dead end, so its link is no neck.
+    if (hello.links.size() <= 1 && !hello.mobile && !mobile_) {
+        return common_unknown;
+    }
     if (neighbour.reviews_as_supplier > 0 && neighbour.slots() != 0) {
         return 0;
     }
-    return static_cast<int>(std::ranges::count_if(neighbour.hello->links, [&](const Link& theirs) {
-        return (KNOB(OWNERS, 1) == 0 ||
-                (theirs.schedule.slots != 0 && (theirs.quality > 0 || !neighbour.hello->is_partial()))) &&
+    // A guest passes nothing on, and a link that was only assumed may not work, so neither is a second path.
+    return static_cast<int>(std::ranges::count_if(hello.links, [&](const Link& theirs) {
+        return theirs.schedule.slots != 0 && (theirs.quality > 0 || !hello.is_partial()) &&
                find(theirs.from) != nullptr;
     }));
 }
@@ -144,7 +112,6 @@ std::vector<Link> Neighbours::links(Instant now) const {
     if (!unmet_.empty() && !mobile_ && uptime < lease_hellos * hello_gap::fixed && is_as_remembered()) {
         for (std::size_t next = 0; next < unmet_.size() && links.size() < neighbours_max; ++next) {
             Link& link = links.emplace_back(*remembered(unmet_[next]));
-            link.schedule = newest_schedule(link);
             link.quality = uptime < lease_hellos * hello_gap::mobile ? link.quality : 0;
         }
     }

@@ -31,7 +31,8 @@ Field field_with(int count, const std::vector<Hill>& hills) {
 std::vector<int> users_of_claims(const Field& field, Hill hill) {
     std::vector<int> users;
     for (int index = hill.first; index <= hill.last; ++index) {
-        if (!field.members[index].dead && (field.members[index].presence.schedule().slots & claimed_slots) != 0) {
+        if (!field.members[index].dead &&
+            (field.members[index].presence.schedule().slots & claimed_slots) != 0) {
             users.push_back(index);
         }
     }

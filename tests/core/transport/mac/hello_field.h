@@ -86,7 +86,8 @@ private:
     void send(int sender, bool is_hello, Slot slot = 0) {
         const unsigned counter = members[sender].frames++ % counter_span;
         for (int index = 0; index < std::ssize(members); ++index) {
-            if (index == sender || !hears_(sender, index) || members[index].dead || random_.chance(loss(index))) {
+            if (index == sender || !hears_(sender, index) || members[index].dead ||
+                random_.chance(loss(index))) {
                 continue;
             }
             Member& listener = members[index];

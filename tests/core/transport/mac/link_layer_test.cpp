@@ -118,7 +118,8 @@ TEST_F(TwoStations, AJumpNeverPutsASendInsideTheLastOne) {
 
 TEST_F(TwoStations, TheCarrierIsSensedOnlyWhileAnotherGridsFramesRunIntoOurSlots) {
     ASSERT_TRUE(hearer.hear(speaker.send(1001, LabelForm::full)));
-    const Transmission foreign{.at = hearer.link.clock().start_of(1002), .frame = testing::random_bytes(1, 200)};
+    const Transmission foreign{.at = hearer.link.clock().start_of(1002),
+                               .frame = testing::random_bytes(1, 200)};
     EXPECT_FALSE(hearer.hear(foreign));
     EXPECT_FALSE(hearer.send(1004, LabelForm::full).only_if_clear);
     EXPECT_FALSE(hearer.hear(foreign, 3 * stamp_tick + stamp_tick / 2));

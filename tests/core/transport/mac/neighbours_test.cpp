@@ -61,7 +61,8 @@ TEST(Neighbours, ATableFullOfThoseLeftBehindIsNoCrowd) {
 
 TEST(Neighbours, ASupplierIsListedAsANeckForAWhile) {
     Neighbours neighbours{NodeId{1}, false};
-    const Hello hello{.schedule = {.slots = 1}, .links = {strong_link(NodeId{3}, {.slots = 2})}};
+    const Hello hello{.schedule = {.slots = 1},
+                      .links = {strong_link(self, {}), strong_link(NodeId{3}, {.slots = 2})}};
     const NeighbourIndex supplier = hear_hello_from(neighbours, NodeId{2}, hello);
     hear_hello_from(neighbours, NodeId{3}, {});
     neighbours.note_supplier(supplier);
@@ -75,7 +76,8 @@ TEST(Neighbours, ASupplierIsListedAsANeckForAWhile) {
 
 TEST(Neighbours, AGuestInCommonIsNoSecondPath) {
     Neighbours neighbours{self, false};
-    hear_hello_from(neighbours, other, {.schedule = {true, 1}, .links = {strong_link(NodeId{3}, {})}});
+    hear_hello_from(neighbours, other,
+                    {.schedule = {true, 1}, .links = {strong_link(self, {}), strong_link(NodeId{3}, {})}});
     hear_hello_from(neighbours, NodeId{3}, {});
     EXPECT_EQ(neighbours.links(Instant{}).front().common, 0);
 }

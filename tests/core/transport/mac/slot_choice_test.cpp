@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "core/transport/live/hearing.h"
+#include "core/transport/mac/pocket.h"
 
 namespace emberline {
 namespace {
@@ -10,7 +11,8 @@ namespace {
 // Nodes that take turns at the slot game, each knowing its neighbours' latest hellos.
 class Game {
 public:
-    Game(int count, const std::function<bool(int, int)>& are_linked) : near_(count) {
+    Game(int count, const std::function<bool(int, int)>& are_linked)
+        : near_(count), pockets_(count), said_(count) {
         for (int node = 0; node < count; ++node) {
             slots.push_back(SlotSet{1} << random_.below(cycle_slots));
             for (int other = 0; other < count; ++other) {
@@ -30,7 +32,10 @@ public:
             for (const int other : near_[node]) {
                 hear_hello_from(neighbours, id_of(other), hello_of(other));
             }
-            const SlotSet chosen = choose_slots(neighbours, hello_of(node), wishes, random_);
+            Hello own = listing_of(node);
+            pockets_[node].describe(neighbours, own, 1, random_);
+            said_[node] = own;
+            const SlotSet chosen = choose_slots(neighbours, own, wishes, random_);
             changes += chosen != std::exchange(slots[node], chosen) ? 1 : 0;
         }
         return changes;
@@ -56,7 +61,17 @@ public:
 private:
     static NodeId id_of(int node) { return static_cast<NodeId>(node + 1); }
 
+    // With the pocket that it found at its last turn.
     [[nodiscard]] Hello hello_of(int node) const {
+        Hello hello = listing_of(node);
+        hello.pocket = said_[node].pocket;
+        for (std::size_t index = 0; hello.pocket && index < hello.links.size(); ++index) {
+            hello.links[index].supplier = said_[node].links[index].supplier;
+        }
+        return hello;
+    }
+
+    [[nodiscard]] Hello listing_of(int node) const {
         Hello hello{.schedule = {.slots = slots[node]}};
         for (const int other : near_[node]) {
             Link& link = hello.links.emplace_back(strong_link(id_of(other), {.slots = slots[other]}));
@@ -68,6 +83,8 @@ private:
 
     Random random_{Seed{8}};
     std::vector<std::vector<int>> near_;
+    std::vector<Pocket> pockets_;
+    std::vector<Hello> said_;
 };
 
 constexpr int side = 8;
