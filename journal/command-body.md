@@ -42,3 +42,9 @@ make it refuse the folder.
 An entry that is refilled after damage has lost its verdict, and its condition may reach back over the whole log: 5.6 s for three million entries, on
 the radio's thread. Sending verdicts with refills would end that, but coding needs an entry's bytes to be the same at every node, and a late starter's verdict
 differs. A link from each entry to its target's previous one is lost with the entry too. So the scan stays, at 1,024 entries for each write, and the reader waits.
+
+## A replacement unit
+
+A new unit refills the whole log, so the example gate obeyed its predecessor's last command again. Starting the gate's cursor at the log's end fails the other way:
+a controller that starts a moment after its node, or while that restarts, drops commands that are meant for it. So the node saves the mesh time at which its
+folder began, and marks older entries.

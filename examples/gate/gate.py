@@ -38,6 +38,7 @@ class State:
 
     mesh: str | None = None
     index: int = 0  # every entry through this one has been dealt with
+    new: bool = False  # it has dealt with no command yet
     owed: str | None = None  # the path of a report that the node has not yet taken
 
     def save(self, path: Path) -> None:
@@ -108,13 +109,15 @@ class Controller:
         """Reads to the end of the log, then acts on the newest command alone: it supersedes the others."""
         [status] = self.call("GET", "/v1/status")
         if self.state.mesh is None:
-            self.state = State(mesh=status["mesh"], index=status["first_index"] - 1)
+            self.state = State(mesh=status["mesh"], index=status["first_index"] - 1, new=not self.options.replay)
         self.pay_report()
         settled = self.has_settled(status)
         last = newest = None
         for last in self.call("GET", f"/v1/log?mesh={self.state.mesh}&from={self.state.index + 1}"):
             if status["node"] in last["targets"] and position_in(last) and last["verdict"] != "overridden":
                 newest = last
+        if newest and self.state.new and newest["before_installation"]:
+            newest = None
         if last is None or last["index"] < status["delivered"]:
             return
         if newest is None:
@@ -124,7 +127,7 @@ class Controller:
         if last["catch_up"] and not (settled and last["index"] == status["delivered"]):
             return
         outcome = "done" if self.obey(newest) else "failed"
-        self.state.index = last["index"]
+        self.state.index, self.state.new = last["index"], False
         self.state.owed = f"/v1/log/{newest['index']}/{outcome}?mesh={self.state.mesh}"
         self.state.save(self.options.state)
         self.pay_report()
@@ -161,6 +164,8 @@ def main() -> None:
                         help='refuse an "open" older than this, or of unknown age (default: %(default)s)')
     parser.add_argument("--move-within", type=float, default=30, metavar="SECONDS",
                         help="kill an actuator that takes longer, and report that it failed (default: %(default)s)")
+    parser.add_argument("--replay", action="store_true",
+                        help="with no state yet, obey the newest command even if it is older than this unit")
     parser.add_argument("actuator", nargs="+", help="the program that moves the gate")
     logging.basicConfig(level=logging.INFO, format="gate: %(message)s")
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))  # so that a move under way ends too

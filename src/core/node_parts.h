@@ -5,6 +5,7 @@
 #include "core/console/receipt_request.h"
 #include "core/console/receipt_writer.h"
 #include "core/health/health.h"
+#include "core/log/installation.h"
 #include "core/node.h"
 #include "core/order/order.h"
 #include "core/status_words.h"
@@ -70,6 +71,7 @@ private:
     std::optional<Send> send_;
 
     Troubles troubles_;
+    Installation installation_;
     Duration retry_delay_{};
     SignOff sign_off_ = SignOff::no;
 };

@@ -1,6 +1,7 @@
 """The example gate controller, across kills."""
 
 import json
+import shutil
 import signal
 import sys
 
@@ -116,3 +117,20 @@ def test_a_move_that_hangs_is_given_up_and_the_next_command_is_obeyed(gate):
     assert gate.order(b"close", urgent="true", wait="confirmed").status == 200
     assert gate.mesh.consoles[0].command(opening.json)["receipts"][0]["state"] == "failed"
     assert gate.moves() == ["open", "close"]
+
+
+def test_a_replacement_repeats_no_move_of_the_old_unit_unless_told_to(gate):
+    gate.start()
+    assert gate.order(b"close", wait="confirmed").status == 200
+    gate.kill()
+    gate.node.kill()
+    gate.state.unlink()
+    shutil.rmtree(gate.node.data)
+    gate.node.start()
+    gate.start("--open-within", 3600)
+    live = gate.mesh.send_until_live_at(gate.node)
+    eventually(lambda: gate.node.log(1, start=live["index"])[0]["age_s"] > 30)  # long enough to have acted
+    assert gate.moves() == ["close"]
+    gate.kill()
+    gate.start("--open-within", 3600, "--replay")
+    eventually(lambda: gate.moves() == ["close", "close"])

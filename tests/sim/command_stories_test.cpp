@@ -247,6 +247,26 @@ TEST_F(CommandStory, AChosenExpiryCountsFromTheSubmissionAndReachesEveryReader) 
     EXPECT_TRUE(has_expired(entry(gate, 2).value(), {}));
 }
 
+TEST_F(CommandStory, AReplacementKnowsWhatWasSentBeforeItWasSwitchedOn) {
+    send_routine(1);
+    mesh.crash(gate);
+    mesh.act(ActionKind::wipe_disk, gate);
+    mesh.cut(FaultKind::partition, {gate});
+    mesh.boot(gate);
+    mesh.run_for(10s);
+    send(post, lasting("while it is out of range"));
+    mesh.run_for(30s);
+    mesh.heal();
+    for (int boots = 0; boots < 2; ++boots) {
+        ASSERT_TRUE(all_deliver(2));
+        mesh.run_for(30s);
+        EXPECT_TRUE(freshness(gate, 1).before_installation);
+        EXPECT_FALSE(freshness(gate, 2).before_installation);
+        EXPECT_FALSE(freshness(siren, 1).before_installation);
+        restart(gate);
+    }
+}
+
 TEST_F(CommandStory, AConsoleWithAnOldDiskReportsDoubtAndRepeatsNothing) {
     mesh.cut(FaultKind::partition, {truck});
     restart(truck);

@@ -41,8 +41,9 @@ struct Entry {
 
 // How old an entry is as it is handed over.
 struct Freshness {
-    std::optional<Duration> age;  // rounded up; nothing if unknown
-    bool catch_up = true;         // not live: later entries may supersede it already
+    std::optional<Duration> age;       // rounded up; nothing if unknown
+    bool catch_up = true;              // not live: later entries may supersede it already
+    bool before_installation = false;  // it is older than this node's data folder, or may be
 };
 
 // Whether an expiry that its sender chose has passed, or may have.

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "core/disk/write_queue.h"
+
+namespace emberline {
+
+// When this node's data folder began, in mesh time. A unit that replaces another gets the whole log, and its
+// application must not take the old unit's commands for its own.
+class Installation {
+public:
+    Installation(const Records& records, WriteQueue& writes);
+
+    [[nodiscard]] bool is_dated() const { return stamp_.has_value(); }
+    void date(Stamp stamp);
+    // True of every stamp until it is dated.
+    [[nodiscard]] bool is_after(Stamp stamp) const { return stamp <= stamp_.value_or(stamp); }
+
+private:
+    WriteQueue& writes_;
+    std::optional<Stamp> stamp_;
+};
+
+}  // namespace emberline
