@@ -37,7 +37,7 @@ public:
         link_.start([this](const Turn& turn) { on_turn(turn); });
     }
     [[nodiscard]] Instant now() const override { return now_; }
-    [[nodiscard]] bool working() const override { return link_.connected(); }
+    [[nodiscard]] bool working() const override { return link_.knows_the_time(); }
 
     void transmit(const Send& send) override {
         require(send.transmission.frame.size() <= frame_bytes_max, "a frame fits the radio");

@@ -34,7 +34,7 @@ public:
     // The clock's latest reading, also before attach(). It never goes back. Outside a call it may be old.
     [[nodiscard]] virtual Instant now() const = 0;
     [[nodiscard]] virtual RadioTiming timing() const { return {}; }
-    // False while the radio does not answer.
+    // False while the radio does not answer, or now() may have missed a suspend.
     [[nodiscard]] virtual bool working() const = 0;
 
     // Only during RadioClient::on_timer.

@@ -50,6 +50,7 @@ void PeerLink::on_message(MediumMessage message) {
     if (std::visit([](const auto& any) { return any.session; }, message) != state_.session) {
         return;
     }
+    note_own_absence();
     heard_until_ = WallClock::now() + peer_patience;
     if (auto* turn = std::get_if<Turn>(&message)) {
         on_turn(std::move(*turn));
@@ -73,8 +74,15 @@ void PeerLink::on_turn(Turn turn) {
 // A fresh id each time makes every datagram of earlier sessions worthless to a replayer.
 void PeerLink::begin_session(JoinTicket ticket) {
     state_ = PeerMessage{.peer = state_.peer, .session = fresh_number(), .join = Join{ticket, last_turn_}};
-    turn_number_ = 0;
+    turn_number_ = first_fresh_turn_ = 0;
     speak();
+}
+
+// The medium has gone on without this peer, and the next turn may be one that it sent before.
+void PeerLink::note_own_absence() {
+    if (turn_number_ > 0 && WallClock::now() - last_spoke_ > peer_patience) {
+        first_fresh_turn_ = turn_number_ + 2;
+    }
 }
 
 void PeerLink::show_life() {
@@ -86,7 +94,7 @@ void PeerLink::show_life() {
 
 void PeerLink::keep_alive() {
     show_life();
-    keepalive_.expires_at(last_spoke_ + keepalive_period);
+    keepalive_.expires_after(last_spoke_ + keepalive_period - WallClock::now());
     keepalive_.async_wait([this](auto error) {
         if (!error) {
             keep_alive();
@@ -95,6 +103,7 @@ void PeerLink::keep_alive() {
 }
 
 void PeerLink::speak() {
+    note_own_absence();
     ++state_.count;
     // A datagram that cannot leave is one more lost datagram.
     boost::system::error_code ignored;

@@ -30,7 +30,11 @@ public:
     [[nodiscard]] bool hears_medium() const { return WallClock::now() < heard_until_; }
     [[nodiscard]] bool connected() const { return turn_number_ > 0 && hears_medium(); }
 
+    // False from a freeze or suspend until a turn has come that cannot have waited through it.
+    [[nodiscard]] bool knows_the_time() const { return connected() && turn_number_ >= first_fresh_turn_; }
+
 private:
+    void note_own_absence();
     void await_datagram();
     void on_message(MediumMessage message);
     void on_turn(Turn turn);
@@ -47,6 +51,7 @@ private:
 
     PeerMessage state_;
     std::uint64_t turn_number_ = 0;
+    std::uint64_t first_fresh_turn_ = 0;
     std::optional<TrueTime> last_turn_;
     WallTime heard_until_;
     WallTime last_spoke_;

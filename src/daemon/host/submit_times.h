@@ -2,15 +2,17 @@
 
 #include <deque>
 
+#include "airlink/link/timing.h"
 #include "core/console/command.h"
 
 namespace emberline {
 
-// A node's clock stands while its process is frozen or its radio is gone, and then jumps. A command submitted
-// in between would count as old as the stop, and expire early. This dates it by the machine's own clock.
+// A node's clock stands while its machine is suspended, its process is frozen or its radio is gone, and then
+// jumps. A command submitted in between would count as old as the stop, and expire early. This dates it by
+// the machine's own clock.
 class SubmitTimes {
 public:
-    using WallTime = std::chrono::steady_clock::time_point;
+    using WallTime = airlink::WallTime;
     struct Correction {
         Ticket ticket = 0;
         Instant submitted;
