@@ -215,6 +215,7 @@ TEST(CatchUp, ANodeInTheSameViewGetsItsCheckpointInOneFrame) {
     FakeNode ahead(NodeId{1});
     FakeNode behind(NodeId{2});
     ahead.advance_to(50);
+    behind.known.commit_point.through = 1;
     Repair server(ahead.context(Instant{}));
     Repair client(behind.context(Instant{}));
     const Instant now{1s};
