@@ -47,6 +47,14 @@ Fleet::Fleet(boost::asio::io_context& loop, const Scenario& scenario, const Flee
     for (std::size_t station = share_; station < configs.size(); station += shares_) {
         members_.emplace_back(loop, configs[station], station, options, on_row_);
     }
+    for (std::size_t command = 0; command < scenario.commands.size(); ++command) {
+        for (const NodeId target : scenario.commands[command].targets) {
+            if (const std::size_t station = scenario.find(target).value(); station % shares_ == share_) {
+                at(static_cast<Station>(station))
+                    .client.confirm_on_delivery(digest_of(command_payload(scenario, command)));
+            }
+        }
+    }
 }
 
 Fleet::~Fleet() {

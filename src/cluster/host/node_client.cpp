@@ -86,7 +86,7 @@ void NodeClient::on_entry(std::string_view line) {
                      .console = entry.console,
                      .stamp = entry.stamp,
                      .digest = digest_of(entry.payload)});
-    if (std::ranges::count(entry.targets, node_) > 0) {
+    if (std::ranges::count(entry.targets, node_) > 0 && to_confirm_.contains(digest_of(entry.payload))) {
         start_call(loop_, address_.value(),
                    {.method = "POST", .target = fmt::format("/v1/log/{}/done", entry.index)},
                    [](const ApiReply&) {});

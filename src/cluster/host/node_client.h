@@ -28,6 +28,10 @@ public:
     void note_accepted(std::size_t command) { unaccepted_.erase(command); }
     void note_confirmed(std::size_t command) { unconfirmed_.erase(command); }
 
+    // It stands in for the application only with the scenario's commands: a person's own gate answers the
+    // rest.
+    void confirm_on_delivery(Digest digest) { to_confirm_.insert(digest); }
+
     // The last index handed over. The application keeps it on the node's disk, so it shares that disk's fate.
     [[nodiscard]] LogIndex cursor() const { return cursor_; }
     void set_cursor(LogIndex cursor) { cursor_ = cursor; }
@@ -47,7 +51,8 @@ private:
     bool log_open_ = false;
     bool commands_open_ = false;
     LogIndex cursor_ = 0;
-    // All three are bounded by the scenario's load.
+    // All four are bounded by the scenario's load.
+    std::set<Digest> to_confirm_;
     std::deque<std::pair<std::size_t, ApiRequest>> waiting_;
     std::map<std::size_t, std::optional<Stamp>> unaccepted_;
     std::set<std::size_t> unconfirmed_;
