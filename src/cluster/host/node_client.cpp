@@ -21,7 +21,8 @@ ApiRequest post_of(const Submission& submission) {
         fmt::format("/v1/commands?wait=queued&expiry_s=never&retry_key={}&first_try={}&urgent={}",
                     submission.retry_key, submission.first_try, submission.urgent);
     if (!submission.targets.empty()) {
-        target += "&targets=" + boost::replace_all_copy(spaced_ids(submission.targets), " ", ",");
+        target +=
+            fmt::format("&targets={}", boost::replace_all_copy(spaced_ids(submission.targets), " ", ","));
     }
     return {.method = "POST",
             .target = std::move(target),
