@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include <boost/algorithm/string/replace.hpp>
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "daemon/api/documents.h"
@@ -21,8 +21,9 @@ ApiRequest post_of(const Submission& submission) {
         fmt::format("/v1/commands?wait=queued&expiry_s=never&retry_key={}&first_try={}&urgent={}",
                     submission.retry_key, submission.first_try, submission.urgent);
     if (!submission.targets.empty()) {
-        target +=
-            fmt::format("&targets={}", boost::replace_all_copy(spaced_ids(submission.targets), " ", ","));
+        std::string ids = spaced_ids(submission.targets);
+        std::ranges::replace(ids, ' ', ',');
+        target += fmt::format("&targets={}", ids);
     }
     return {.method = "POST",
             .target = std::move(target),
