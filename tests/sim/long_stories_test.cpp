@@ -94,6 +94,16 @@ TEST(LongStory, ASourcesWindowCountsFragments) {
     EXPECT_EQ(mesh.status(node(1)).pending, window / 2);
 }
 
+TEST(LongStory, AfterAPowerCutMeshTimeStartsPastWhatVotersHeldInALongIdleSpell) {
+    Mesh mesh{field(yard_of(12), 1)};
+    warm_up(mesh);
+    mesh.call(node(1), [](Node& console, Instant now) { console.sign_off(now); });
+    mesh.run_for(5min);
+    std::ranges::for_each(mesh.nodes(), [&](NodeId one) { mesh.crash(one); });
+    std::ranges::for_each(mesh.nodes(), [&](NodeId one) { mesh.boot(one); });
+    EXPECT_TRUE(makes_progress(mesh, 60s));
+}
+
 TEST(LongStory, ARelayThatIsOffFromView130ToView270CatchesUp) {
     Mesh mesh{field(grid_of(14), 2)};
     warm_up(mesh);

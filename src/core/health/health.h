@@ -1,6 +1,5 @@
 #pragma once
 
-#include "core/health/age_gauge.h"
 #include "core/health/contact.h"
 #include "core/health/pulse_request.h"
 #include "core/health/trusted_time.h"
@@ -56,7 +55,6 @@ private:
     Random random_;
     Instant booted_;
     TrustedTime time_;
-    AgeGauge ages_;
     PulseRequest pulses_;
     Contact contact_;
 

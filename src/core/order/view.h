@@ -21,6 +21,9 @@ inline constexpr Stamp stamp_max = Stamp{1} << 56;
 // A new source stamps nothing this soon (2.3 s) after its view's start. So a join delays nobody while the
 // newcomer's first watermark travels, and no generation holds messages from two sources of one source index.
 inline constexpr Stamp head_start = 256;
+// Views in quick succession add their head starts up. A command waits until its stamp would be no further
+// ahead of mesh time than this, so that the stamp tells its age.
+inline constexpr Stamp command_lead_max = head_start + 64;
 
 struct Member {
     NodeId node = no_node;

@@ -9,47 +9,36 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr Stamp old_view = 0;
+
 Stamp time_at(Duration time) {
     return 100'000 + time / stamp_tick;
 }
 
-AgeGauge gauge_in_an_old_view() {
-    AgeGauge gauge;
-    gauge.on_view(time_at(0s), {.number = 1});
-    return gauge;
-}
-
 TEST(AgeGauge, ALiveEntryIsASecondOlderThanItsStampSays) {
-    const Freshness live = gauge_in_an_old_view().freshness(time_at(21s), {.stamp = time_at(20s)});
+    const Freshness live = gauge_age(time_at(21s), old_view, {.stamp = time_at(20s)});
     EXPECT_GE(live.age, 1900ms);
     EXPECT_LE(live.age, 2100ms);
     EXPECT_FALSE(live.catch_up);
 }
 
 TEST(AgeGauge, AllowsForANewConsolesHeadStartHoweverLateItLearnsOfTheView) {
-    AgeGauge gauge = gauge_in_an_old_view();
-    gauge.on_view(time_at(9s), {.number = 2, .start = time_at(1s)});
-    EXPECT_GE(gauge.freshness(time_at(9s), {.stamp = time_at(1s) + ordering::head_start + 1}).age, 8s);
+    const Entry first{.stamp = time_at(1s) + ordering::head_start + 1};
+    EXPECT_GE(gauge_age(time_at(9s), time_at(1s), first).age, 8s);
+    EXPECT_GE(gauge_age(time_at(60s), time_at(59s), first).age, 59s);
 }
 
-TEST(AgeGauge, AllowsForTheHeadStartsOfQuickViewsAddingUp) {
-    AgeGauge gauge = gauge_in_an_old_view();
-    Stamp stamp = time_at(1s);
-    for (ViewNumber view = 2; view < 6; ++view) {
-        gauge.on_view(time_at(2s), {.number = view, .start = stamp});
-        stamp += ordering::head_start + 1;
-    }
-    EXPECT_GE(gauge.freshness(time_at(12s), {.stamp = stamp}).age, 10s);
-    gauge.on_view(time_at(60s), {.number = 6, .start = time_at(59s)});
-    EXPECT_GE(gauge.freshness(time_at(60s), {.stamp = stamp}).age, 58s);
+TEST(AgeGauge, AllowsForTheLongestLeadThatQuickViewsCanGiveACommand) {
+    const Entry ahead{.stamp = time_at(2s) + ordering::command_lead_max};
+    EXPECT_GE(gauge_age(time_at(12s), ahead.stamp - ordering::head_start - 1, ahead).age, 10s);
+    EXPECT_GE(gauge_age(time_at(60s), time_at(59s), ahead).age, 58s);
 }
 
 TEST(AgeGauge, CountsTheWaitAtTheConsoleAndMarksWhatWasHeldUp) {
-    const AgeGauge gauge = gauge_in_an_old_view();
-    EXPECT_GE(gauge.freshness(time_at(2s), {.stamp = time_at(1s), .waited_s = 25}).age, 26s);
-    EXPECT_EQ(gauge.freshness(time_at(2s), {.stamp = time_at(1s), .waited_s = waited_unknown}).age,
+    EXPECT_GE(gauge_age(time_at(2s), old_view, {.stamp = time_at(1s), .waited_s = 25}).age, 26s);
+    EXPECT_EQ(gauge_age(time_at(2s), old_view, {.stamp = time_at(1s), .waited_s = waited_unknown}).age,
               std::nullopt);
-    const Freshness held_up = gauge.freshness(time_at(61s), {.stamp = time_at(1s)});
+    const Freshness held_up = gauge_age(time_at(61s), old_view, {.stamp = time_at(1s)});
     EXPECT_GE(held_up.age, 60s);
     EXPECT_TRUE(held_up.catch_up);
 }

@@ -90,6 +90,17 @@ TEST(OrderCaps, OneConsoleTooManyWaitsForAPlaceAndDisturbsNobody) {
     EXPECT_TRUE(mesh.run_until_accepted(waiting, 30s));
 }
 
+TEST(OrderCaps, ACommandWaitsWhileItsStampWouldBeFarAheadOfMeshTime) {
+    Mesh mesh{{}, Seed{1}};
+    ASSERT_TRUE(mesh.run_until_admitted());
+    mesh[0].clock_lead = command_lead_max + 10s / stamp_tick;
+    mesh.run_for(2s);
+    mesh[0].clock_lead = 0;
+    const Serial command = mesh.submit(1);
+    EXPECT_FALSE(mesh.run_until_accepted(command, 7s));
+    EXPECT_TRUE(mesh.run_until_accepted(command, 7s));
+}
+
 // Each number is as large as a mesh's life allows.
 TEST(OrderCaps, TheLargestPromiseFitsANoticeAndTheLargestCheckpointABlob) {
     constexpr std::size_t former_consoles = 400;
