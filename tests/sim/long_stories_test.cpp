@@ -94,12 +94,12 @@ TEST(LongStory, ASourcesWindowCountsFragments) {
     EXPECT_EQ(mesh.status(node(1)).pending, window / 2);
 }
 
-TEST(LongStory, AfterAPowerCutMeshTimeStartsPastWhatVotersHeldInALongIdleSpell) {
+TEST(LongStory, AfterAPowerCutMeshTimeStartsPastWhatVotersHeldInALongPause) {
     Mesh mesh{field(yard_of(12), 1)};
     warm_up(mesh);
-    mesh.call(node(1), [](Node& console, Instant now) { console.sign_off(now); });
+    crash_most_voters(mesh);
     mesh.run_for(5min);
-    std::ranges::for_each(mesh.nodes(), [&](NodeId one) { mesh.crash(one); });
+    std::ranges::for_each(mesh.running(), [&](NodeId one) { mesh.crash(one); });
     std::ranges::for_each(mesh.nodes(), [&](NodeId one) { mesh.boot(one); });
     EXPECT_TRUE(makes_progress(mesh, 60s));
 }
