@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include <boost/algorithm/string/replace.hpp>
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "daemon/api/documents.h"
@@ -21,7 +21,9 @@ ApiRequest post_of(const Submission& submission) {
         fmt::format("/v1/commands?wait=queued&expiry_s=never&retry_key={}&first_try={}&urgent={}",
                     submission.retry_key, submission.first_try, submission.urgent);
     if (!submission.targets.empty()) {
-        target += "&targets=" + boost::replace_all_copy(spaced_ids(submission.targets), " ", ",");
+        std::string ids = spaced_ids(submission.targets);
+        std::ranges::replace(ids, ' ', ',');
+        target += fmt::format("&targets={}", ids);
     }
     return {.method = "POST",
             .target = std::move(target),
@@ -86,7 +88,7 @@ void NodeClient::on_entry(std::string_view line) {
                      .console = entry.console,
                      .stamp = entry.stamp,
                      .digest = digest_of(entry.payload)});
-    if (std::ranges::count(entry.targets, node_) > 0) {
+    if (std::ranges::count(entry.targets, node_) > 0 && to_confirm_.contains(digest_of(entry.payload))) {
         start_call(loop_, address_.value(),
                    {.method = "POST", .target = fmt::format("/v1/log/{}/done", entry.index)},
                    [](const ApiReply&) {});
