@@ -24,11 +24,10 @@ constexpr RefillPromise refill_of_region{50, 12};
 constexpr double refill_load_max = 6;
 constexpr double resume_promised_s = 30;
 
-// The cost is promised from 1 command a second, with the same allowance, and for about 12 neighbours.
+// The cost is promised from 1 command a second, with the same allowance, and for about 12 neighbours or more.
 constexpr double cost_load_min = 0.8;
-constexpr std::size_t cost_command_bytes_max = 200;
+constexpr std::size_t cost_command_bytes_max = 220;
 constexpr double cost_neighbours_min = 10;
-constexpr double cost_neighbours_max = 15;
 
 double offered_rate(const Scenario& scenario) {
     const LoadSpan load = load_span(scenario);
@@ -88,14 +87,14 @@ std::optional<std::string> why_cost_is_not_promised(const Scenario& scenario, co
     if (mean_loss(scenario.radio) > loss_promised) {
         return "up to 30% loss";
     }
-    if (report.mean_neighbours < cost_neighbours_min || report.mean_neighbours > cost_neighbours_max) {
-        return fmt::format("about 12 neighbours, not {:.1f}", report.mean_neighbours);
+    if (report.mean_neighbours < cost_neighbours_min) {
+        return fmt::format("about 12 neighbours or more, not {:.1f}", report.mean_neighbours);
     }
     if (offered_rate(scenario) < cost_load_min) {
         return "1 command a second and more";
     }
     if (std::ranges::max(scenario.commands, {}, &OfferedCommand::bytes).bytes > cost_command_bytes_max) {
-        return "commands of up to 200 bytes";
+        return "commands of up to 220 bytes";
     }
     return std::nullopt;
 }

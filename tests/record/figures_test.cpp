@@ -118,8 +118,8 @@ Judgement cost_judgement(int frames_a_command, std::size_t bytes) {
 
 TEST(Cost, IsJudgedOnlyWhereItIsPromised) {
     EXPECT_EQ(cost_judgement(7, 200), Judgement::held);
-    EXPECT_EQ(cost_judgement(8, 200), Judgement::broken);
-    EXPECT_EQ(cost_judgement(8, 201), Judgement::not_judged);
+    EXPECT_EQ(cost_judgement(8, 220), Judgement::broken);
+    EXPECT_EQ(cost_judgement(8, 221), Judgement::not_judged);
 }
 
 TEST(Stall, CountsOnlyWhileAConnectedConsolesCommandWaits) {
