@@ -22,7 +22,7 @@ REPOSITORY = Path(__file__).resolve().parent.parent
 COPIED = ("bench", "cmake", "packaging", "src", "tests/core", "tests/sim", "tests/support")
 # Each list of rules, the folder that its files are in, and the tests that must notice.
 RULE_LISTS = (("ordering_rules.toml", "src/core/order", "core_tests"), ("node_rules.toml", "src/core", "sim_tests"),
-              ("command_rules.toml", "src/core", "core_tests"))
+              ("command_rules.toml", "src/core", "core_tests"), ("health_rules.toml", "src/core", "sim_tests"))
 
 
 @dataclass(frozen=True)
@@ -51,7 +51,8 @@ class Rule:
 
 def read_rules() -> dict[str, Rule]:
     return {
-        name: Rule(name, Path(folder, rule["file"]), rule["old"], rule["new"], Suite(program, rule.get("tests", "*")))
+        name: Rule(name, Path(folder, rule["file"]), rule["old"], rule["new"],
+                   Suite(rule.get("program", program), rule.get("tests", "*")))
         for listing, folder, program in RULE_LISTS
         for name, rule in tomllib.loads(Path(__file__).with_name(listing).read_text()).items()
     }

@@ -47,6 +47,7 @@ private:
 
     void on_entry(LogIndex index, const StoredEntry& entry);
     void offer_receipts(const Notice& notice);
+    void take_receipts(NodeId target, const ReceiptSheet& sheet);
     void tend_receipts(Instant now);
     void on_durable(Instant now, WriteId write);
     void on_write_failed(Instant now, WriteId write, std::string cause);

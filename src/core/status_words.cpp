@@ -180,6 +180,12 @@ std::vector<std::string> find_alarms(const NodeFacts& facts, const NodeStatus& s
     for (const Alarm alarm : facts.order.alarms) {
         alarms.push_back(describe(alarm));
     }
+    for (const NodeId twin : status.twins) {
+        alarms.push_back(
+            fmt::format("Two units are running as node {}, so what it reports cannot be trusted. Switch one "
+                        "off, and give it a bundle of its own.",
+                        static_cast<unsigned>(twin)));
+    }
     if (troubles.commands_lost) {
         alarms.emplace_back(
             "Records on this console's disk were damaged, so it may have forgotten commands "
@@ -255,6 +261,7 @@ void describe_node(const NodeFacts& facts, NodeStatus& status) {
         status.evidence_age = facts.now - *facts.health.evidence;
     }
     status.caught_up = facts.health.caught_up;
+    status.twins = facts.health.twins;
     status.cut_off = find_cut(facts, status.transport).has_value();
     status.pause = find_pause(facts, status);
     status.disk_failing =

@@ -44,7 +44,7 @@ TEST(RestartStory, OldDisksThatHearOnlyEachOtherNeverClaimToHaveCaughtUp) {
     mesh.cut(FaultKind::partition, island);
     for (const NodeId id : island) {
         mesh.boot(id);
-        mesh.run_for(8s);
+        mesh.run_for(60s);
     }
     mesh.run_for(3min);
     for (const NodeId id : island) {

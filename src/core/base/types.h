@@ -15,7 +15,11 @@ using ByteView = std::span<const std::uint8_t>;
 
 enum class NodeId : std::uint16_t {};  // 1 to 65535
 inline constexpr NodeId no_node{0};
-enum class BootId : std::uint64_t {};  // one run of one node, drawn at random
+enum class BootId : std::uint64_t {};   // one run of one node, drawn at random
+enum class BootTag : std::uint16_t {};  // tells nearly any two boots of one node apart
+constexpr BootTag tag_of(BootId boot) {
+    return static_cast<BootTag>(static_cast<std::uint64_t>(boot) % 0xffff + 1);
+}
 enum class MeshId : std::uint64_t {};
 using MeshKey = std::array<std::uint8_t, 16>;
 enum class Role : std::uint8_t { relay, console };

@@ -60,9 +60,10 @@ enum class ReceiptState : std::uint8_t {
     done,
     failed,
     cancelled,  // an urgent command for this target overtook it, so it goes to the others only
+    disputed,   // one unit reported it done, and another runs under the same id
 };
-inline constexpr std::array<std::string_view, 5> receipt_state_names{"unknown", "delivered", "done", "failed",
-                                                                     "cancelled"};
+inline constexpr std::array<std::string_view, 6> receipt_state_names{"unknown", "delivered", "done",
+                                                                     "failed",  "cancelled", "disputed"};
 
 struct Receipt {
     NodeId target{};

@@ -8,15 +8,6 @@ namespace emberline {
 
 namespace {
 
-// A receipt only moves forward, so that a target that was wiped cannot take back its "done".
-bool raise(Receipt& receipt, ReceiptState heard) {
-    if (receipt.state >= ReceiptState::done || heard <= receipt.state) {
-        return false;
-    }
-    receipt.state = heard;
-    return true;
-}
-
 bool is_same_command(const Submission& first, const Submission& retry) {
     return entry_of(first) == entry_of(retry) && first.urgent == retry.urgent;
 }
@@ -192,6 +183,32 @@ ReceiptRequest Console::open_receipts() {
         }
     }
     return open;
+}
+
+// A receipt only moves forward, so that a target that was wiped cannot take back its "done".
+bool Console::raise(Receipt& receipt, ReceiptState heard) const {
+    if (receipt.state >= ReceiptState::done || heard <= receipt.state) {
+        return false;
+    }
+    const bool is_disputed = heard == ReceiptState::done && std::ranges::count(twins_, receipt.target) > 0;
+    receipt.state = is_disputed ? ReceiptState::disputed : heard;
+    return true;
+}
+
+void Console::set_twins(std::vector<NodeId> twins, Stamp since) {
+    if (twins == twins_) {
+        return;
+    }
+    twins_ = std::move(twins);
+    for (auto& [sequence, command] : book_.by_sequence()) {
+        for (Receipt& receipt : command.progress.receipts) {
+            if (receipt.state == ReceiptState::done && command.progress.stamp > since &&
+                std::ranges::count(twins_, receipt.target) > 0) {
+                receipt.state = ReceiptState::disputed;
+                book_.save(command);
+            }
+        }
+    }
 }
 
 void Console::on_receipts(NodeId target, const ReceiptSheet& sheet) {

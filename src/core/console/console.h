@@ -27,6 +27,9 @@ public:
     // An entry under this console's id.
     void on_own_entry(LogIndex index, const StoredEntry& stored);
     void on_receipts(NodeId target, const ReceiptSheet& sheet);
+    // Two units run under each of these ids. Their "done" proves nothing, now or on commands stamped after
+    // `since`.
+    void set_twins(std::vector<NodeId> twins, Stamp since);
     // Those that may still change, oldest first.
     [[nodiscard]] ReceiptRequest open_receipts();
 
@@ -37,12 +40,14 @@ private:
     [[nodiscard]] std::optional<SubmitResult> check_condition(const Submission& submission) const;
     [[nodiscard]] BookedCommand* command_of(const Entry& entry) const;
     void note_entry(BookedCommand& command, const Entry& entry, std::optional<Verdict> verdict);
+    bool raise(Receipt& receipt, ReceiptState heard) const;
     [[nodiscard]] CommandReport report_of(const BookedCommand& command) const;
 
     const LogState& log_;
     const ReceiptBoard& receipts_;
     // A target may deliver an entry, and answer, before this console has it.
     boost::circular_buffer<std::pair<NodeId, ReceiptSheet>> recent_{recent_sheets_max};
+    std::vector<NodeId> twins_;
     CommandBook book_;
     CommandQueue queue_;
     RetryIndex retries_;

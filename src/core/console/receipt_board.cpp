@@ -15,6 +15,7 @@ NoticeKey request_key_of(NodeId console) {
 }
 
 constexpr unsigned age_order = 8;
+constexpr unsigned boot_tag_bits = 8 * sizeof(BootTag);
 
 std::optional<ReceiptRequest> read_request(const Notice& notice) {
     const LogIndex ceiling = notice.version / receipt_versions_per_index;
@@ -37,6 +38,7 @@ std::optional<ReceiptSheet> read_receipt_notice(const Notice& notice) {
     const LogIndex ceiling = notice.version / receipt_versions_per_index;
     BitReader in{notice.body};
     ReceiptSheet sheet = read_sheet(in, ceiling, sheet_outcomes_max);
+    sheet.boot = static_cast<BootTag>(in.bits_left() < boot_tag_bits ? 0 : in.bits(boot_tag_bits));
     if (!in.ok() || !in.rest().empty() || ceiling > log_index_max ||
         notice.key != key_of(notice.key.author)) {
         return std::nullopt;
@@ -47,6 +49,7 @@ std::optional<ReceiptSheet> read_receipt_notice(const Notice& notice) {
 Notice receipt_notice(NodeId target, std::uint64_t version, const ReceiptSheet& sheet) {
     BitWriter out;
     write_sheet(out, sheet, version / receipt_versions_per_index);
+    out.bits(static_cast<std::uint64_t>(sheet.boot), boot_tag_bits);
     return {key_of(target), version, std::move(out).take()};
 }
 

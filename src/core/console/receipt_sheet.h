@@ -19,6 +19,7 @@ struct ReceiptSheet {
     LogIndex first = 1;    // the target's first index
     LogIndex through = 0;  // it has delivered every entry from `first` to here
     std::vector<EntryOutcome> outcomes;
+    BootTag boot{};  // of its writer, which only a notice carries, and none that release 1.0.0 saved
     bool operator==(const ReceiptSheet&) const = default;
 };
 

@@ -20,8 +20,8 @@ constexpr std::size_t outcomes_kept_max = 256;
 constexpr std::uint64_t version_max = log_index_max * receipt_versions_per_index;
 }  // namespace
 
-ReceiptWriter::ReceiptWriter(NodeId self, Log& log, const Records& records, WriteQueue& writes)
-    : self_(self), log_(log), writes_(writes) {
+ReceiptWriter::ReceiptWriter(NodeId self, Log& log, const Records& records, WriteQueue& writes, BootTag boot)
+    : self_(self), boot_(boot), log_(log), writes_(writes) {
     if (const auto record = records.find(receipts_key); record != records.end()) {
         recover(record->second);
     }
@@ -141,7 +141,7 @@ void ReceiptWriter::schedule(Instant soonest) {
 }
 
 Notice ReceiptWriter::notice_of(std::size_t first_outcome) {
-    ReceiptSheet sheet{log_.first_index(), known_.through};
+    ReceiptSheet sheet{.first = log_.first_index(), .through = known_.through, .boot = boot_};
     const auto outcomes = std::span{known_.outcomes}.subspan(first_outcome);
     std::ranges::copy(outcomes.first(std::min(outcomes.size(), sheet_outcomes_max)),
                       std::back_inserter(sheet.outcomes));

@@ -13,7 +13,7 @@ inline constexpr const char* receipts_key = "receipts";
 // where no route is known, or when a console asks for it.
 class ReceiptWriter {
 public:
-    ReceiptWriter(NodeId self, Log& log, const Records& records, WriteQueue& writes);
+    ReceiptWriter(NodeId self, Log& log, const Records& records, WriteQueue& writes, BootTag boot = {});
 
     // Looks for newly delivered entries that name this node.
     void on_log_changed(Instant now);
@@ -41,6 +41,7 @@ private:
     [[nodiscard]] Notice notice_of(std::size_t first_outcome);
 
     NodeId self_;
+    BootTag boot_;
     Log& log_;
     WriteQueue& writes_;
     ReceiptSheet known_;        // its outcomes are oldest first, and may be more than one notice carries

@@ -3,6 +3,7 @@
 #include "core/health/contact.h"
 #include "core/health/pulse_request.h"
 #include "core/health/trusted_time.h"
+#include "core/health/twins.h"
 #include "core/log/log.h"
 #include "core/order/order.h"
 #include "core/transport/transport.h"
@@ -16,6 +17,7 @@ struct HealthReport {
     Contact::Finding contact = Contact::Finding::good;
     Instant contact_good_at;
     std::optional<Instant> applicant_since;  // while this console waits for admission
+    std::vector<NodeId> twins;
 };
 
 // What a node can prove about itself: that it has caught up since it started, how lately the order worked,
@@ -23,7 +25,7 @@ struct HealthReport {
 class Health final : public HelloFeed {
 public:
     // The references outlive it.
-    Health(NodeId self, Order& order, const Log& log, GossipStore& gossip, Seed seed, Instant now);
+    Health(NodeId self, BootId boot, Order& order, const Log& log, GossipStore& gossip, Instant now);
 
     [[nodiscard]] bool has_news() const {
         return order_.watermarks().commit_point.through != commit_point_ ||
@@ -32,6 +34,8 @@ public:
     // Call it about once a second, and when the order has changed and has_news().
     void look(Instant now, Stamp mesh_time);
     void hear_notice(Stamp mesh_time, const Notice& notice);
+    // A target's receipts through `index`, from the boot with that tag.
+    void hear_receipts(Stamp mesh_time, NodeId target, BootTag tag, LogIndex index);
 
     [[nodiscard]] Bytes rider(Instant now, Stamp mesh_time) override;
     void hear_rider(Instant now, Stamp mesh_time, NodeId sender, BootId boot, ByteView rider) override;
@@ -42,6 +46,7 @@ public:
     [[nodiscard]] Freshness freshness(Instant now, Stamp mesh_time, const Entry& entry) const;
     // Once it has caught up: no entry that was delivered before this boot has a later stamp.
     [[nodiscard]] std::optional<Stamp> boot_stamp(Instant now, Stamp mesh_time) const;
+    [[nodiscard]] std::vector<NodeId> twins() const { return twins_.ids(); }
     [[nodiscard]] HealthReport report(Instant now) const;
 
 private:
@@ -57,6 +62,7 @@ private:
     TrustedTime time_;
     PulseRequest pulses_;
     Contact contact_;
+    Twins twins_;
 
     std::optional<LogIndex> owed_;  // the log's tip when the commit point first proved to be the present one
     std::optional<Instant> evidence_;
@@ -65,6 +71,7 @@ private:
     std::uint64_t messages_ = 0;
     Instant busy_at_;  // when messages last waited, or were put in order
     bool is_source_ = false;
+    bool is_voter_ = false;
     std::optional<Instant> applicant_since_;
     std::optional<Instant> pulse_wanted_since_;
     Instant pulsed_at_ = Instant::min();

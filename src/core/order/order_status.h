@@ -31,6 +31,7 @@ struct OrderRoles {
     bool voter = false;
     bool source = false;
     bool applicant = false;  // a console that wants to be a source
+    bool outbid = false;     // by another live boot of itself
 };
 
 struct OrderStatus {

@@ -90,6 +90,9 @@ function stateOf(command) {
   if (command.state === "accepted" && command.receipts.some((receipt) => receipt.state === "cancelled")) {
     return ["partly cancelled", "bad"];
   }
+  if (command.receipts.some((receipt) => receipt.state === "disputed")) {
+    return ["disputed", "bad"];
+  }
   if (command.confirmed) {
     return ["confirmed", "good"];
   }

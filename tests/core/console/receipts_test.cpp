@@ -60,7 +60,7 @@ TEST(Receipts, OnlyATargetPostsAndAQuickOutcomeSharesItsOneTinyNotice) {
     target.writer->report(target.now += 100ms, {3, Outcome::done});
     const std::vector<Notice> notices = target.notices();
     ASSERT_EQ(notices.size(), 1U);
-    EXPECT_LE(notices[0].body.size(), 2U);
+    EXPECT_LE(notices[0].body.size(), 2 + sizeof(BootTag));
     EXPECT_EQ(receipt_in(notices[0], 3), done);
     EXPECT_EQ(receipt_in(notices[0], 4), unknown);
 }

@@ -1,0 +1,37 @@
+#include "core/health/trusted_time.h"
+
+#include <gtest/gtest.h>
+
+namespace emberline {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Stamp time_at(Duration time) {
+    return 100'000 + time / stamp_tick;
+}
+
+TEST(TrustedTime, KeepsTheFirstTrustedTimeAndTheLongestUnbrokenRun) {
+    TrustedTime time;
+    time.observe(Instant{1s}, time_at(1s));
+    EXPECT_EQ(time.first(), std::nullopt);
+    EXPECT_EQ(time.unbroken_since(Instant{1s}, time_at(1s)), std::nullopt);
+    time.vouch(500);
+    time.observe(Instant{9s}, time_at(9s + 20ms));
+    time.vouch(700);
+    EXPECT_EQ(time.first(), time_at(1s));
+    EXPECT_EQ(time.unbroken_since(Instant{9s}, time_at(9s)), 500);
+}
+
+TEST(TrustedTime, ALeapShowsThatTheTimeTrustedSoFarHadStoodStill) {
+    TrustedTime time;
+    time.observe(Instant{1s}, time_at(1s));
+    time.vouch(500);
+    EXPECT_EQ(time.unbroken_since(Instant{2s}, time_at(1h)), std::nullopt);
+    time.observe(Instant{2s}, time_at(1h));
+    EXPECT_EQ(time.first(), time_at(1h));
+    EXPECT_EQ(time.unbroken_since(Instant{3s}, time_at(1h + 1s)), time_at(1h));
+}
+
+}  // namespace
+}  // namespace emberline

@@ -1,0 +1,146 @@
+// One bundle runs on two units, as when a replaced unit was left on.
+#include "sim/stories.h"
+
+namespace emberline {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+
+constexpr NodeId twin = spare_node(0);
+
+// Console 1 is in the middle of a grid of 49 nodes.
+Scenario twin_field() {
+    std::vector<Point> places = grid_of(49);
+    std::swap(places[0], places[24]);
+    return field(places, 2);
+}
+
+Point place_of(NodeId id) {
+    return twin_field().nodes.at(static_cast<std::size_t>(id) - 1).place;
+}
+
+// The relay with or without a vote that is furthest from node 2, where its twin will stand.
+NodeId furthest_relay(bool voter) {
+    Mesh mesh{twin_field()};
+    mesh.run_for(3min);
+    std::vector<NodeId> relays = relays_near(twin_field(), place_of(node(2)), 47);
+    std::erase_if(relays, [&](NodeId relay) { return mesh.status(relay).voter != voter; });
+    return relays.back();
+}
+
+bool all_know_twins(Mesh& mesh, const std::vector<NodeId>& twins) {
+    return std::ranges::all_of(mesh.nodes(), [&](NodeId id) { return mesh.status(id).twins == twins; });
+}
+
+ReceiptState receipt_of(Mesh& mesh, Mesh::Label label) {
+    ReceiptState state{};
+    const Ticket ticket = mesh.submitted().at(label).progress.ticket;
+    mesh.call(node(1), [&](Node& console, Instant) {
+        state = console.command(ticket).value().progress.receipts.at(0).state;
+    });
+    return state;
+}
+
+void report(Mesh& mesh, NodeId unit, LogIndex index, Outcome outcome) {
+    mesh.call(unit, [&](Node& gate, Instant now) { EXPECT_TRUE(gate.report_outcome(now, index, outcome)); });
+}
+
+TEST(TwinStory, TheAlarmNamesTwinsThatStandTogetherForAsLongAsBothRun) {
+    const NodeId gate = furthest_relay(false);
+    Mesh mesh{twin_field(), {.spares = {{gate, place_of(gate)}}}};
+    mesh.run_for(3min);
+    mesh.boot_twin(twin, false);
+    ASSERT_TRUE(mesh.run_until([&] { return all_know_twins(mesh, {gate}); }, 60s));
+    EXPECT_THAT(mesh.status(node(1)).alarms, Contains(HasSubstr("Two units are running as node " +
+                                                                std::to_string(static_cast<int>(gate)))));
+    EXPECT_FALSE(mesh.run_until([&] { return mesh.status(node(1)).twins.empty(); }, 10min));
+
+    mesh.crash(twin);
+    EXPECT_TRUE(mesh.run_until([&] { return all_know_twins(mesh, {}); }, 4min));
+    EXPECT_THAT(mesh.status(node(1)).alarms, IsEmpty());
+}
+
+TEST(TwinStory, TwinsThatStandFarApartCannotConfirmACommand) {
+    const NodeId gate = furthest_relay(false);
+    Mesh mesh{twin_field(), {.spares = {{gate, place_of(node(2))}}}};
+    mesh.run_for(3min);
+    mesh.boot_twin(twin, false);
+    mesh.run_for(60s);
+    const Submission close{.payload = {'c'}, .targets = {gate}};
+    const Mesh::Label first = mesh.submit(node(1), close);
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(twin).delivered == 1; }, 10s));
+    report(mesh, twin, 1, Outcome::done);
+    mesh.run_for(20s);
+    EXPECT_THAT(mesh.status(node(1)).twins, ElementsAre(gate));
+    EXPECT_EQ(receipt_of(mesh, first), ReceiptState::disputed);
+
+    mesh.run_for(10min);
+    const Mesh::Label second = mesh.submit(node(1), close);
+    mesh.run_for(10s);
+    report(mesh, twin, 2, Outcome::done);
+    ASSERT_TRUE(mesh.run_until([&] { return receipt_of(mesh, second) > ReceiptState::delivered; }, 60s));
+    EXPECT_EQ(receipt_of(mesh, second), ReceiptState::disputed);
+
+    mesh.crash(twin);
+    mesh.run_for(4min);
+    mesh.crash(node(1));
+    mesh.boot(node(1));
+    EXPECT_EQ(receipt_of(mesh, first), ReceiptState::disputed);
+}
+
+TEST(TwinStory, AUnitThatRestartsOrIsReplacedBetweenItsReceiptsIsNoTwin) {
+    const NodeId gate = furthest_relay(false);
+    Mesh mesh{twin_field()};
+    mesh.run_for(3min);
+    for (LogIndex index = 1; index <= 6; ++index) {
+        const Mesh::Label label = mesh.submit(
+            node(1), Submission{.payload = {static_cast<std::uint8_t>(index)}, .targets = {gate}});
+        mesh.run_for(1s);
+        ASSERT_TRUE(mesh.run_until([&] { return receipt_of(mesh, label) == ReceiptState::delivered; }, 30s));
+        mesh.crash(gate);
+        if (index % 2 == 0) {
+            mesh.act(ActionKind::wipe_disk, gate);
+        }
+        mesh.boot(gate);
+        ASSERT_TRUE(mesh.run_until([&] { return mesh.status(gate).caught_up; }, 60s));
+        report(mesh, gate, index, Outcome::done);
+        ASSERT_FALSE(mesh.run_until([&] { return !all_know_twins(mesh, {}); }, 20s));
+        EXPECT_EQ(receipt_of(mesh, label), ReceiptState::done);
+    }
+}
+
+TEST(TwinStory, TwinsOfAVoterLoseItsPlaceAndThenLeaveTheViewAlone) {
+    const NodeId voter = furthest_relay(true);
+    Mesh mesh{twin_field(), {.spares = {{voter, place_of(node(2))}}}};
+    mesh.run_for(3min);
+    mesh.boot_twin(twin, false);
+    mesh.run_for(60s);
+    const NodeStatus after = mesh.status(node(1));
+    EXPECT_THAT(after.twins, ElementsAre(voter));
+    EXPECT_THAT(after.voters, testing::AllOf(testing::SizeIs(9), testing::Not(Contains(voter))));
+    mesh.run_for(5min);
+    EXPECT_LE(mesh.status(node(1)).view, after.view + 2);
+    EXPECT_TRUE(makes_progress(mesh));
+}
+
+TEST(TwinStory, EveryNodeLearnsOfAConsolesDistantTwin) {
+    Mesh mesh{twin_field(), {.spares = {{node(2), place_of(node(49))}}}};
+    mesh.run_for(3min);
+    mesh.boot_twin(twin, false);
+    EXPECT_TRUE(mesh.run_until([&] { return all_know_twins(mesh, {node(2)}); }, 60s));
+}
+
+TEST(TwinStory, WithNobodyToReplaceThemTwinsOfAVoterStillLeaveTheViewAlone) {
+    Mesh mesh{field(yard_of(5), 1), {.spares = {{node(3), {}}}}};
+    mesh.run_for(90s);
+    mesh.boot_twin(twin, true);
+    mesh.run_for(30s);
+    const ViewNumber view = mesh.status(node(1)).view;
+    mesh.run_for(5min);
+    EXPECT_EQ(mesh.status(node(1)).view, view);
+    EXPECT_TRUE(makes_progress(mesh));
+}
+
+}  // namespace
+}  // namespace emberline
