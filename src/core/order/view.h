@@ -21,9 +21,14 @@ inline constexpr Stamp stamp_max = Stamp{1} << 56;
 // A new source stamps nothing this soon (2.3 s) after its view's start. So a join delays nobody while the
 // newcomer's first watermark travels, and no generation holds messages from two sources of one source index.
 inline constexpr Stamp head_start = 256;
-// Views in quick succession add their head starts up. A command waits until its stamp would be no further
-// ahead of mesh time than this, so that the stamp tells its age.
-inline constexpr Stamp command_lead_max = head_start + 64;
+
+// A command waits until its stamp would be no further ahead of mesh time than this, so that the stamp tells
+// its age. Stamps run ahead after a head start, further after views in quick succession, and in a burst.
+inline constexpr Stamp usual_lead_max = 64;
+constexpr Stamp command_lead_max(Stamp stamp, Stamp view_start) {
+    constexpr Stamp catching_up = 128;
+    return usual_lead_max + (stamp <= view_start + head_start + catching_up ? head_start : 0);
+}
 
 struct Member {
     NodeId node = no_node;

@@ -29,7 +29,7 @@ TEST(AgeGauge, AllowsForANewConsolesHeadStartHoweverLateItLearnsOfTheView) {
 }
 
 TEST(AgeGauge, AllowsForTheLongestLeadThatQuickViewsCanGiveACommand) {
-    const Entry ahead{.stamp = time_at(2s) + ordering::command_lead_max};
+    const Entry ahead{.stamp = time_at(2s) + ordering::head_start + ordering::usual_lead_max};
     EXPECT_GE(gauge_age(time_at(12s), ahead.stamp - ordering::head_start - 1, ahead).age, 10s);
     EXPECT_GE(gauge_age(time_at(60s), time_at(59s), ahead).age, 58s);
 }

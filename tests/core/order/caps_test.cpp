@@ -93,7 +93,7 @@ TEST(OrderCaps, OneConsoleTooManyWaitsForAPlaceAndDisturbsNobody) {
 TEST(OrderCaps, ACommandWaitsWhileItsStampWouldBeFarAheadOfMeshTime) {
     Mesh mesh{{}, Seed{1}};
     ASSERT_TRUE(mesh.run_until_admitted());
-    mesh[0].clock_lead = command_lead_max + 10s / stamp_tick;
+    mesh[0].clock_lead = usual_lead_max + 10s / stamp_tick;
     mesh.run_for(2s);
     mesh[0].clock_lead = 0;
     const Serial command = mesh.submit(1);
