@@ -52,6 +52,7 @@ struct NodeStatus {
     std::vector<NodeId> voters;
     std::vector<NodeId> voters_missing;  // not keeping up, as far as this node can tell
     int voters_to_spare = 0;             // how many more may be lost; negative without a majority
+    std::optional<Duration> voters_age;  // of the evidence for that count
     std::vector<NodeId> twins;           // ids that two running units have
     std::vector<NodeId> sources;         // the consoles that may stamp
 

@@ -232,9 +232,12 @@ std::string summarise(const NodeStatus& status) {
         return words + fmt::format("Paused for {} s. {} {}.", whole_seconds(status.pause->lasted),
                                    status.pause->reason, evidence);
     }
-    return words + fmt::format("Delivering, through index {}. {}, with {} of its {} voters to spare.",
-                               status.delivered, evidence, std::max(status.voters_to_spare, 0),
-                               status.voters.size());
+    words += fmt::format("Delivering, through index {}. {}", status.delivered, evidence);
+    if (status.voters_to_spare < 0) {
+        return words + ", but too few voters remain for a quorum.";
+    }
+    return words + fmt::format(". It had {} of its {} voters to spare {} s ago.", status.voters_to_spare,
+                               status.voters.size(), whole_seconds(status.voters_age.value_or(Duration{})));
 }
 
 }  // namespace
@@ -259,6 +262,9 @@ void describe_node(const NodeFacts& facts, NodeStatus& status) {
 
     if (facts.health.evidence) {
         status.evidence_age = facts.now - *facts.health.evidence;
+    }
+    if (facts.health.voters_evidence) {
+        status.voters_age = facts.now - *facts.health.voters_evidence;
     }
     status.caught_up = facts.health.caught_up;
     status.twins = facts.health.twins;

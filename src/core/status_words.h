@@ -26,7 +26,7 @@ struct NodeFacts {
     Instant now;
     const NodeConfig& config;
     const Log& log;
-    OrderStatus order;
+    const OrderStatus& order;
     HealthReport health;
     const Troubles& troubles;
 };

@@ -33,7 +33,8 @@ protected:
     // The nearest relays that do not vote.
     std::vector<NodeId> spare_relays(std::size_t count) {
         std::vector<NodeId> relays = relays_near(scenario, scenario.nodes[0].place, 20);
-        std::erase_if(relays, [&](NodeId relay) { return mesh.status(relay).voter; });
+        std::erase_if(relays,
+                      [&](NodeId relay) { return !mesh.host(relay).is_up() || mesh.status(relay).voter; });
         relays.resize(count);
         return relays;
     }
@@ -122,6 +123,34 @@ TEST_P(IdleMesh, TheEvidenceIsNeverYoungerThanTheLossOfTheVoters) {
     EXPECT_THAT(mesh.status(inner_console).summary,
                 testing::ContainsRegex("last seen working [2-9][0-9] s ago|19 s ago"));
     EXPECT_TRUE(mesh.run_until([&] { return cause(inner_console).has_value(); }, 50s));
+}
+
+TEST_P(IdleMesh, TheCountOfSpareVotersIsNeverYoungerThanALossThatItMisses) {
+    std::vector<NodeId> voters = mesh.status(inner_console).voters;
+    std::erase(voters, inner_console);
+    mesh.crash(voters.back());
+    const TrueTime lost = mesh.now();
+    EXPECT_TRUE(mesh.run_until(
+        [&] {
+            const NodeStatus status = mesh.status(inner_console);
+            const bool is_counted =
+                std::ranges::count(status.voters, voters.back()) > 0 && status.voters_missing.empty();
+            EXPECT_TRUE(!is_counted || status.voters_age.value() >= mesh.now() - lost - 1s) << status.summary;
+            return !is_counted;
+        },
+        3min));
+}
+
+TEST_P(IdleMesh, WithNoConsoleOnTheVotersStillShowThatTheOrderWorks) {
+    std::ranges::for_each(nodes(1, 3), [&](NodeId console) { mesh.crash(console); });
+    mesh.run_for(5min);
+    const NodeId relay = spare_relays(1).front();
+    EXPECT_THAT(mesh.status(relay).sources, IsEmpty());
+    EXPECT_FALSE(mesh.run_until([&] { return cause(relay).has_value(); }, 5min))
+        << mesh.status(relay).summary;
+    mesh.crash(relay);
+    mesh.boot(relay);
+    EXPECT_TRUE(mesh.run_until([&] { return mesh.status(relay).caught_up; }, 60s));
 }
 
 TEST_P(IdleMesh, AConsoleThatHasSignedOffSaysSo) {

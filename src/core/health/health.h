@@ -4,6 +4,7 @@
 #include "core/health/pulse_request.h"
 #include "core/health/trusted_time.h"
 #include "core/health/twins.h"
+#include "core/health/voter_evidence.h"
 #include "core/log/log.h"
 #include "core/order/order.h"
 #include "core/transport/transport.h"
@@ -14,6 +15,8 @@ struct HealthReport {
     bool caught_up = false;
     // The last moment at which the order is known to have worked, with this node in step. Nothing until then.
     std::optional<Instant> evidence;
+    std::optional<Instant>
+        voters_evidence;  // when all the voters that are not missing are known to have lived
     Contact::Finding contact = Contact::Finding::good;
     Instant contact_good_at;
     std::optional<Instant> applicant_since;  // while this console waits for admission
@@ -47,7 +50,7 @@ public:
     // Once it has caught up: no entry that was delivered before this boot has a later stamp.
     [[nodiscard]] std::optional<Stamp> boot_stamp(Instant now, Stamp mesh_time) const;
     [[nodiscard]] std::vector<NodeId> twins() const { return twins_.ids(); }
-    [[nodiscard]] HealthReport report(Instant now) const;
+    [[nodiscard]] HealthReport report(Instant now, const OrderStatus& order) const;
 
 private:
     void follow_order(Instant now, Stamp mesh_time);
@@ -63,6 +66,7 @@ private:
     PulseRequest pulses_;
     Contact contact_;
     Twins twins_;
+    VoterEvidence voters_;
 
     std::optional<LogIndex> owed_;  // the log's tip when the commit point first proved to be the present one
     std::optional<Instant> evidence_;
