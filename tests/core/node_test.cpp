@@ -122,6 +122,7 @@ TEST_F(LoneConsole, AWriteThatNeverEndsShowsInItsStatus) {
     node->submit(now, lasting("close gate 7"));
     ASSERT_TRUE(node->take_effects().write);
     EXPECT_THAT(node->status(now + 20s).summary, HasSubstr("Paused for 20 s. The disk has not finished"));
+    EXPECT_TRUE(node->status(now + 20s).disk_failing);
 }
 
 TEST_F(LoneConsole, ItsOwnTimersFallOnTheRadiosGrid) {
@@ -142,6 +143,16 @@ TEST_F(LoneConsole, AForkHaltsItWithAnAlarmThatOutlivesARestart) {
     EXPECT_THAT(node->status(now).alarms,
                 testing::Contains(HasSubstr("node 4's differ at or before entry 1")));
     EXPECT_EQ(node->submit(now, lasting("open gate 7")).refusal, Refusal::halted);
+}
+
+TEST_F(LoneConsole, AFounderOfASuccessorSaysThatItLacksTheLog) {
+    config.inheritance = {.entries = 3, .hash = 7};
+    disk = {};
+    disk.records = founding_records(config);
+    boot();
+    const PauseReport pause = node->status(now).pause.value();
+    EXPECT_THAT(pause.reason, testing::AllOf(HasSubstr("log import"), testing::Not(HasSubstr("provision"))));
+    EXPECT_TRUE(pause.waiting_for.empty());
 }
 
 TEST_F(LoneConsole, ASuccessorGoesOnFromTheLogThatItInherits) {
