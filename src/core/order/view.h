@@ -24,7 +24,7 @@ inline constexpr Stamp head_start = 256;
 
 // A command waits until its stamp would be no further ahead of mesh time than this, so that the stamp tells
 // its age. Stamps run ahead after a head start, further after views in quick succession, and in a burst.
-inline constexpr Stamp usual_lead_max = 64;
+inline constexpr Stamp usual_lead_max = 104;
 constexpr Stamp command_lead_max(Stamp stamp, Stamp view_start) {
     constexpr Stamp catching_up = 128;
     return usual_lead_max + (stamp <= view_start + head_start + catching_up ? head_start : 0);
