@@ -54,8 +54,8 @@ TEST(StrangerStory, ACutOutlastsTheWrapOfEveryShortenedNumber) {
     EXPECT_TRUE(makes_progress(mesh, 3min));
 }
 
-TEST(StrangerStory, TwoMeshesShareTheAirAndNeverMix) {
-    Scenario scenario = field(grid_of(24), 0);
+// The field's nodes belong to two meshes in turn, and nodes 1 and 2 are their consoles.
+MeshOptions in_two_meshes(const Scenario& scenario) {
     std::array<Scenario, 2> meshes{Scenario{.seed = 1}, Scenario{.seed = 2}};
     for (std::size_t station = 0; station < scenario.nodes.size(); ++station) {
         // Both number their nodes from 1, with node 1 as the console.
@@ -66,7 +66,12 @@ TEST(StrangerStory, TwoMeshesShareTheAirAndNeverMix) {
     for (std::size_t station = 0; station < scenario.nodes.size(); ++station) {
         options.simulation.configs.push_back(provision_run(meshes.at(station % 2)).at(station / 2));
     }
-    Mesh mesh{scenario, options};
+    return options;
+}
+
+TEST(StrangerStory, TwoMeshesShareTheAirAndNeverMix) {
+    const Scenario scenario = field(grid_of(24), 0);
+    Mesh mesh{scenario, in_two_meshes(scenario)};
     warm_up(mesh);
     mesh.submit(node(1), "ours");
     mesh.submit(node(2), "theirs");
@@ -75,6 +80,28 @@ TEST(StrangerStory, TwoMeshesShareTheAirAndNeverMix) {
         EXPECT_THAT(mesh.delivered(node(id)), ElementsAre(id % 2 == 1 ? "ours" : "theirs"));
     }
     EXPECT_GT(mesh.status(node(11)).transport.frames_rejected, 0);
+}
+
+TEST(StrangerStory, ABusyMeshOnTheSameChannelSlowsOursButDoesNotStopIt) {
+    std::vector<Point> places;
+    for (const Point place : grid_of(16)) {
+        places.push_back({1.3 * place.x_m, 1.3 * place.y_m});
+        places.push_back({1.3 * place.x_m + 0.1, 1.3 * place.y_m + 0.1});
+    }
+    for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+        Scenario scenario = field(places, 0);
+        scenario.seed = seed;
+        Mesh mesh{scenario, in_two_meshes(scenario)};
+        warm_up(mesh);
+        for (int turn = 0; turn < 480; ++turn) {
+            mesh.submit(node(turn % 6 == 0 ? 1 : 2), std::string(190, 'x') + std::to_string(turn));
+            mesh.run_for(83ms);
+        }
+        mesh.run_for(8s);
+        for (const auto& [label, command] : mesh.submitted()) {
+            ASSERT_LE(command.accepted_at.value_or(TrueTime::max()) - 8s, command.at) << seed;
+        }
+    }
 }
 
 }  // namespace
