@@ -49,7 +49,6 @@ private:
     float weight_;
     bool steep_;
     bool in_pocket_;
-    bool is_supplied_ = false;  // it is hungry, and names its suppliers
 };
 
 }  // namespace emberline

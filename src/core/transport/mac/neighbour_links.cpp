@@ -6,6 +6,7 @@ namespace emberline {
 
 namespace {
 
+constexpr std::ptrdiff_t few_forwarders = 12;
 constexpr int common_unknown = 6;  // as in an even field
 
 }  // namespace
@@ -37,18 +38,19 @@ float Neighbours::remembered_share() const {
 }
 
 // Where nodes stand close a list is partial, so its sender is taken to hear whom this node hears. Otherwise
-// the slots of those left out would seem to be free. But forwarders are listed first, and a link from one is
-// never assumed to work: that would hide a gap in the backbone.
+// the slots of those left out would seem to be free. But forwarders are listed first, and while they are few
+// a link from one is not assumed to work: that would hide a gap in the backbone.
 void Neighbours::complete(Hello& hello, const Neighbour& sender) const {
     if (hello.crowded) {
         std::erase_if(hello.links,
                       [&](const Link& link) { return link.schedule.slots == 0 && link.from != self_; });
     }
+    const bool are_few = std::ranges::count_if(table_, &Neighbour::is_forwarder) <= few_forwarders;
     for (const Neighbour& other : table_) {
         if (other.slots() != 0 && other.id != sender.id && hello.links.size() < neighbours_max &&
             hello.link_from(other.id) == nullptr) {
             Link& link = hello.links.emplace_back(link_from(other));
-            link.quality = other.is_forwarder() ? 0 : link.quality;
+            link.quality = other.is_forwarder() && are_few ? 0 : link.quality;
         }
     }
 }
