@@ -53,6 +53,8 @@ public:
     [[nodiscard]] HealthReport report(Instant now, const OrderStatus& order) const;
 
 private:
+    // No command that was stamped before this boot has a later stamp. Nothing until the time is trusted.
+    [[nodiscard]] std::optional<Stamp> last_stamp_before_boot() const;
     void follow_order(Instant now, Stamp mesh_time);
     void seek_evidence(Instant now, Stamp mesh_time);
     void offer_time(Instant now);
