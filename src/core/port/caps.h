@@ -1,4 +1,5 @@
-// The caps on what a node keeps while the order or its disk stands still. docs/limits.md lists them all.
+// The caps on what a node keeps while the order or its disk stands still, or a crowd asks at once.
+// docs/limits.md lists them all.
 #pragma once
 
 #include "core/base/types.h"
@@ -19,6 +20,13 @@ struct Caps {
     // A failing disk leaves entries in memory. Past this many the log takes a gap, and refills it later.
     // It exceeds all that can become stable at once, or no node would keep the last of those.
     std::size_t unsaved_entries = 2 * consoles_max * unaccepted_fragments;
+
+    // Repair's tables. What a full one forgets is asked for again.
+    std::size_t refill_clients = 24;
+    std::size_t refill_fellows = 32;  // neighbours that lack the same entries
+    std::size_t checkpoint_transfers = 4;
+    std::size_t disputes = 32;       // ways in which neighbours' notices differ from ours
+    std::size_t stray_notices = 64;  // heard of, and not in the gossip store
 };
 
 }  // namespace emberline

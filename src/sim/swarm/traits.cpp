@@ -95,7 +95,12 @@ void tighten_caps(Random& random, Plot& plot) {
     Caps& caps = plot.caps;
     caps = {.unaccepted_fragments = draw_count(random, 2, 12),
             .waiting_span = static_cast<Stamp>(draw_count(random, 64, 512)),
-            .open_claims = draw_count(random, 2, 4)};
+            .open_claims = draw_count(random, 2, 4),
+            .refill_clients = draw_count(random, 1, 3),
+            .refill_fellows = draw_count(random, 1, 3),
+            .checkpoint_transfers = draw_count(random, 1, 2),
+            .disputes = draw_count(random, 1, 3),
+            .stray_notices = draw_count(random, 1, 3)};
     caps.unsaved_entries =
         caps.unsaved_entries * nodes_of(plot.scenario, Role::console).size() / consoles_max;
     keep_some_commands(random, plot.scenario, commands_per_fragment * caps.unaccepted_fragments);

@@ -34,7 +34,6 @@ constexpr Duration urgent_for = 60s;
 constexpr unsigned tells_max = 3;
 // Besides the one that an inventory names, about two neighbours answer it.
 constexpr double volunteer_chance = 0.25;
-constexpr std::size_t disputes_max = 32;
 
 // An inventory lists short tags. Each has a fresh salt, so a clash of two tags hides a notice only once.
 constexpr unsigned tag_bits = 12;
@@ -135,7 +134,7 @@ AntiEntropy::Dispute& AntiEntropy::dispute_over(Instant now, const Difference& d
         known != disputes_.end()) {
         return *known;
     }
-    if (disputes_.size() == disputes_max) {
+    if (disputes_.size() == disputes_max_) {
         disputes_.erase(std::ranges::min_element(disputes_, {}, &Dispute::heard));
     }
     return disputes_.emplace_back(Dispute{.difference = difference, .quiet_until = now});

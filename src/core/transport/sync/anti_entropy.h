@@ -9,7 +9,8 @@ namespace emberline {
 // know that it is behind.
 class AntiEntropy {
 public:
-    AntiEntropy(NodeId self, NoticeGossip& gossip, Seed seed) : self_(self), gossip_(gossip), random_(seed) {}
+    AntiEntropy(NodeId self, NoticeGossip& gossip, Seed seed, const Caps& caps)
+        : self_(self), gossip_(gossip), random_(seed), disputes_max_(caps.disputes) {}
 
     // Tells of our own summary, after every event.
     void follow(Instant now, const PeerSummary& ours);
@@ -50,6 +51,7 @@ private:
     NodeId self_;
     NoticeGossip& gossip_;
     Random random_;
+    std::size_t disputes_max_;
     PeerSummary ours_;
     Instant notices_changed_;
     std::optional<Instant> votes_since_;  // in this view
