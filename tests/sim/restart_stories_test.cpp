@@ -88,6 +88,33 @@ TEST(RestartStory, ANodeThatFollowsLiveTrafficHasNotCaughtUpWhileItRefills) {
     EXPECT_TRUE(catches_up_with(mesh, relay, before_its_boot, 3min));
 }
 
+// A new source's commands are stamped, and accepted, ahead of mesh time.
+TEST(RestartStory, ANodeThatBootsDuringAHeadStartOwesWhatWasAcceptedInIt) {
+    for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+        Scenario scenario = field(yard_of(14), 2);
+        scenario.seed = seed;
+        scenario.radio.loss_min = scenario.radio.loss_max = 0;
+        Mesh mesh{scenario};
+        warm_up(mesh);
+        const std::vector<NodeId> island = non_voters(mesh);
+        mesh.crash(island.front());
+        mesh.call(node(1), [](Node& console, Instant now) { console.sign_off(now); });
+        mesh.run_for(20s);
+        mesh.call(node(1), [](Node& console, Instant now) { console.sign_on(now); });
+        mesh.submit(node(1), "open gate 7");
+        ASSERT_TRUE(mesh.run_until([&] { return mesh.delivered_count(island.back()) == 1; }, 60s));
+
+        mesh.cut(FaultKind::partition, island);
+        const Mesh::Label close = mesh.submit(node(1), "close gate 7");
+        ASSERT_TRUE(mesh.run_until([&] { return mesh.submitted().at(close).accepted_at.has_value(); }, 60s));
+        mesh.boot(island.front());
+        mesh.run_for(10s);
+        EXPECT_FALSE(mesh.status(island.front()).caught_up);
+        mesh.heal();
+        EXPECT_TRUE(catches_up_with(mesh, island.front(), 2));
+    }
+}
+
 TEST(RestartStory, EveryNodeOfAnIdleFieldCatchesUpAfterAPowerCut) {
     Mesh mesh{incident_field()};
     warm_up(mesh);

@@ -1,0 +1,59 @@
+// More nodes ask at once than any table of the transport has rows for.
+#include "scenario/provisioning.h"
+#include "sim/stories.h"
+
+namespace emberline {
+namespace {
+
+TEST(CrowdStory, AHundredNeighboursRefillEmptyDisksAtOnce) {
+    Scenario scenario = field(yard_of(120), 2);
+    add_load(scenario, nodes(1, 2), 5, 0s, 60s);
+    Mesh mesh{scenario};
+    warm_up(mesh);
+    mesh.run_for(30s);
+    std::vector<NodeId> emptied = nodes(3, 120);
+    std::erase_if(emptied, [&](NodeId relay) { return mesh.status(relay).voter; });
+    emptied.resize(100);
+    for (const NodeId relay : emptied) {
+        mesh.crash(relay);
+        mesh.act(ActionKind::wipe_disk, relay);
+        mesh.boot(relay);
+    }
+    mesh.run_for(30s);
+    EXPECT_TRUE(makes_progress(mesh, 120s));
+}
+
+TEST(CrowdStory, ThreeHundredTargetsAnswerOneConsoleAtOnce) {
+    constexpr std::size_t size = 324;
+    Mesh mesh{field(grid_of(size), 1), {{.targets_report_done = true}}};
+    warm_up(mesh);
+    for (std::size_t first = 2; first + targets_max <= size; first += targets_max) {
+        const std::string text = "close gates from " + std::to_string(first);
+        mesh.submit(node(1), {.payload = Bytes(text.begin(), text.end()),
+                              .expiry = std::nullopt,
+                              .targets = nodes(first, first + targets_max - 1)});
+    }
+    const auto are_all_confirmed = [&] {
+        std::vector<CommandReport> reports;
+        mesh.call(node(1), [&](Node& console, Instant) { reports = console.commands(size); });
+        return std::ranges::all_of(reports, is_confirmed, &CommandReport::progress);
+    };
+    EXPECT_TRUE(mesh.run_until(are_all_confirmed, 300s));
+    EXPECT_TRUE(makes_progress(mesh));
+}
+
+TEST(CrowdStory, ThirtyTwoConsolesAtOneEndOfARibbonSendTheirClocksAlongIt) {
+    Scenario scenario = field(ribbon_of(3 * consoles_max), consoles_max);
+    add_load(scenario, nodes(1, consoles_max), 1, 0s, 60s);
+    std::vector<NodeConfig> configs = provision_run(scenario);
+    for (NodeConfig& config : configs) {
+        config.nodes_at_founding = 600;
+    }
+    Mesh mesh{scenario, {{.configs = configs}}};
+    warm_up(mesh);
+    mesh.run_for(60s);
+    EXPECT_TRUE(makes_progress(mesh, 120s));
+}
+
+}  // namespace
+}  // namespace emberline
