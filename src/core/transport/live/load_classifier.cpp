@@ -54,7 +54,7 @@ void LoadClassifier::count(Instant now, int fragments, bool own) {
 void LoadClassifier::update(Instant now, bool has_straggler, int lag) {
     // Heavy load's choice of generation counts on frequent reports and on knowing which slots collide. Where
     // frames spill, neither holds.
-    heavy_ = !neighbours_.has_weak_links() && (is_loaded(now) || has_straggler);
+    heavy_ = !neighbours_.has_weak_links() && (is_loaded(now) || (KNOB(STRAG, 1) > 0 && has_straggler));
     hunger_ += ((heavy_ || neighbours_.has_weak_links() || is_starved(now) ? static_cast<float>(lag) : 0) -
                 hunger_) /
                hunger_memory_slots;
@@ -62,9 +62,11 @@ void LoadClassifier::update(Instant now, bool has_straggler, int lag) {
 
 bool LoadClassifier::is_loaded(Instant now) const {
     const float rate = rate_estimator_.quick_rate(now);
-    return rate >= heavy_rate || (rate >= surge_rate && worst_backlog_ >= surge_backlog) ||
-           rate >= std::max(surge_rate, surge_ratio * rate_estimator_.steady_rate(now)) ||
-           (order_.backlog() >= heavy_backlog && !nack_timer_.is_stuck(now));
+    return rate >= KNOB(HEAVY, heavy_rate) ||
+           (KNOB(SURGE1, 1) > 0 && rate >= surge_rate && worst_backlog_ >= surge_backlog) ||
+           (KNOB(SURGE2, 1) > 0 &&
+            rate >= std::max(surge_rate, surge_ratio * rate_estimator_.steady_rate(now))) ||
+           (order_.backlog() >= KNOB(HBACK, heavy_backlog) && !nack_timer_.is_stuck(now));
 }
 
 bool LoadClassifier::is_starved(Instant now) const {

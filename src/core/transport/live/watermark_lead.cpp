@@ -1,5 +1,7 @@
 #include "core/transport/live/watermark_lead.h"
 
+#include "core/base/trial.h"
+
 namespace emberline {
 
 namespace {
@@ -13,7 +15,7 @@ constexpr float watermark_value = 0.03F;
 constexpr float holding_value = 0.1F;
 constexpr float commit_point_value = 0.2F;
 // A few hops' worth. One frame makes up a longer lead just as well, as after a lull.
-constexpr float lead_max = 24;
+#define lead_max KNOB(LEADMAX, 24)
 
 }  // namespace
 

@@ -13,6 +13,13 @@ public:
     // On the scale of an Offer's value. Watermarks past the newest message tell nothing.
     [[nodiscard]] float value(const Watermarks& watermarks, Stamp newest_message) const;
 
+    [[nodiscard]] float clock_lead(SourceIndex index, Stamp mine) const {
+        return clocks_[index].lead_of(mine, 1LL << 50);
+    }
+    [[nodiscard]] float held_lead(VoterIndex index, Stamp mine) const {
+        return held_[index].lead_of(mine, 1LL << 50);
+    }
+
 private:
     // Where one watermark stands among the neighbours, on average.
     class Around {

@@ -22,6 +22,7 @@ private:
     struct Sent {
         Stamp stamp = 0;
         Slot slot = 0;
+        Stamp before = 0;
     };
 
     [[nodiscard]] WatermarkList all_known(const Report& report, CountBase kind) const;
