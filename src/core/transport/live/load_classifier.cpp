@@ -1,6 +1,7 @@
 #include "core/transport/live/load_classifier.h"
 
 #include "core/base/trial.h"
+#include "core/transport/mac/reserved_slots.h"
 
 namespace emberline {
 
@@ -27,11 +28,9 @@ constexpr float roomy_rate_max = 8.5F;
 // In dense spots and where frames spill, no slot is clean for all, so air runs out long before the budget.
 constexpr float weak_link_busy_rate = 7;
 constexpr float scarce_air_price = 1.5F;
-constexpr float starved_report_rate = 4;
-constexpr float starved_frames_per_fragment = 2;
 
 constexpr float console_slots = 3;  // more would starve its neighbours when a burst begins
-constexpr float post_slots = 9;     // for all the consoles that stand together
+constexpr float post_slots = 12;    // for all the consoles that stand together
 constexpr float slots_per_own_rate = 0.7F;
 
 }  // namespace
@@ -73,14 +72,6 @@ bool LoadClassifier::is_starved(Instant now) const {
     return nack_timer_.behind_for(now) > starving_time;
 }
 
-// The forwarders of a pocket that has fallen behind have little to tell each other, and would drown out those
-// that can supply it. So each sends little more than it takes in. Weak links need more frames than that.
-bool LoadClassifier::should_listen(Instant now, Instant spoke) const {
-    const float rate = starved_report_rate + starved_frames_per_fragment * rate_estimator_.quick_rate(now);
-    return is_starved(now) && !neighbours_.has_weak_links() &&
-           std::chrono::duration<float>(now - spoke).count() * rate < 1;
-}
-
 float LoadClassifier::price_min(Instant now) const {
     const bool is_scarce = neighbours_.is_dense() || (neighbours_.has_weak_links() &&
                                                       rate_estimator_.steady_rate(now) > weak_link_busy_rate);
@@ -91,13 +82,12 @@ float LoadClassifier::price_min(Instant now) const {
 // Heavy load leaves no room for spares, but in a dense spot a single slot would not get its fragments out.
 int LoadClassifier::slots_needed(Instant now) const {
     const bool has_spares = console_ && (!heavy_ || neighbours_.is_dense());
-    if (KNOB(POOL, 1) > 0 && console_ && neighbours_.mobile_count() >= 8) {
+    if (console_ && neighbours_.mobile_count() >= post_neighbours_min) {
         return 1;
     }
     const auto consoles_here = static_cast<float>(1 + neighbours_.mobile_count());
-    const float least = has_spares ? std::min(console_slots, KNOB(POST_SLOTS, 12) / consoles_here) : 0;
-    return static_cast<int>(std::max(
-        {1.F, least, KNOB(OWN_EXTRA, 0) + slots_per_own_rate * own_rate_estimator_.quick_rate(now)}));
+    const float least = has_spares ? std::min(console_slots, post_slots / consoles_here) : 0;
+    return static_cast<int>(std::max({1.F, least, slots_per_own_rate * own_rate_estimator_.quick_rate(now)}));
 }
 
 bool LoadClassifier::has_room(Instant now) const {

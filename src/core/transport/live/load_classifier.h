@@ -23,8 +23,6 @@ public:
     [[nodiscard]] bool is_loaded(Instant now) const;
     // Whether this node uses every slot: for the load, or for a neighbour that is falling behind.
     [[nodiscard]] bool is_heavy() const { return heavy_; }
-    // Whether this node had better listen, having last spoken at `spoke`.
-    [[nodiscard]] bool should_listen(Instant now, Instant spoke) const;
     // What a frame costs in the receptions that it destroys, however much budget is left.
     [[nodiscard]] float price_min(Instant now) const;
     // Whether live traffic could do with a quarter of the slots for a while.

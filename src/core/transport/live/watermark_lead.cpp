@@ -15,7 +15,9 @@ constexpr float watermark_value = 0.03F;
 constexpr float holding_value = 0.1F;
 constexpr float commit_point_value = 0.2F;
 // A few hops' worth. One frame makes up a longer lead just as well, as after a lull.
-#define lead_max KNOB(LEADMAX, 24)
+constexpr float useful_lead_max = 24;
+// Longer leads still decide which watermarks go first.
+#define lead_max KNOB(LEADMAX, 100)
 
 }  // namespace
 
@@ -27,9 +29,13 @@ void WatermarkLead::Around::raise(Stamp told, float share) {
     lag_ -= share * std::max(0.F, lag_ - static_cast<float>(newest_ - told));
 }
 
-float WatermarkLead::Around::lead_of(Stamp mine, Stamp newest_message) const {
+float WatermarkLead::Around::lead_of(Stamp mine) const {
+    return std::clamp(static_cast<float>(mine - newest_) + lag_, 0.F, lead_max);
+}
+
+float WatermarkLead::Around::useful_lead_of(Stamp mine, Stamp newest_message) const {
     const bool is_past_all = static_cast<float>(newest_ - newest_message) >= lag_;
-    return is_past_all ? 0 : std::clamp(static_cast<float>(mine - newest_) + lag_, 0.F, lead_max);
+    return is_past_all ? 0 : std::min(lead_of(mine), useful_lead_max);
 }
 
 void WatermarkLead::raise(const Report& report, const WatermarkList& list, float share) {
@@ -59,15 +65,17 @@ float WatermarkLead::value(const Watermarks& watermarks, Stamp newest_message) c
     float lead = 0;
     for (SourceIndex source_index = 0; source_index < watermarks.sources.size(); ++source_index) {
         const Stamp clock = watermarks.sources[source_index].clock;
-        lead += clock > watermarks.holding.through ? clocks_[source_index].lead_of(clock, newest_message) : 0;
+        lead += clock > watermarks.holding.through
+                    ? clocks_[source_index].useful_lead_of(clock, newest_message)
+                    : 0;
     }
     for (VoterIndex voter_index = 0; voter_index < watermarks.held.size(); ++voter_index) {
         const Stamp held = watermarks.held[voter_index];
-        lead += held > watermarks.stable ? held_[voter_index].lead_of(held, newest_message) : 0;
+        lead += held > watermarks.stable ? held_[voter_index].useful_lead_of(held, newest_message) : 0;
     }
     return watermark_value * lead +
-           holding_value * holding_.lead_of(watermarks.holding.through, newest_message) +
-           commit_point_value * commit_point_.lead_of(watermarks.commit_point.through, newest_message);
+           holding_value * holding_.useful_lead_of(watermarks.holding.through, newest_message) +
+           commit_point_value * commit_point_.useful_lead_of(watermarks.commit_point.through, newest_message);
 }
 
 }  // namespace emberline

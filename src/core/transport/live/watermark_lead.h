@@ -13,19 +13,17 @@ public:
     // On the scale of an Offer's value. Watermarks past the newest message tell nothing.
     [[nodiscard]] float value(const Watermarks& watermarks, Stamp newest_message) const;
 
-    [[nodiscard]] float clock_lead(SourceIndex index, Stamp mine) const {
-        return clocks_[index].lead_of(mine, 1LL << 50);
-    }
-    [[nodiscard]] float held_lead(VoterIndex index, Stamp mine) const {
-        return held_[index].lead_of(mine, 1LL << 50);
-    }
+    // In slots.
+    [[nodiscard]] float of_clock(SourceIndex index, Stamp mine) const { return clocks_[index].lead_of(mine); }
+    [[nodiscard]] float of_held(VoterIndex index, Stamp mine) const { return held_[index].lead_of(mine); }
 
 private:
     // Where one watermark stands among the neighbours, on average.
     class Around {
     public:
         void raise(Stamp told, float share);
-        [[nodiscard]] float lead_of(Stamp mine, Stamp newest_message) const;
+        [[nodiscard]] float lead_of(Stamp mine) const;
+        [[nodiscard]] float useful_lead_of(Stamp mine, Stamp newest_message) const;
 
     private:
         Stamp newest_ = 0;

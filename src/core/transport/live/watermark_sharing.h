@@ -19,17 +19,11 @@ public:
     void reset();
 
 private:
-    struct Sent {
-        Stamp stamp = 0;
-        Slot slot = 0;
-        Stamp before = 0;
-    };
-
     [[nodiscard]] WatermarkList all_known(const Report& report, CountBase kind) const;
 
     OrderFeed& order_;
-    std::array<Sent, consoles_max> sources_{};
-    std::array<Sent, voters_max> held_{};
+    std::array<Slot, consoles_max> sources_sent_{};
+    std::array<Slot, voters_max> held_sent_{};
     WatermarkLead lead_;
 };
 

@@ -15,11 +15,12 @@ struct CodingBufferTest : testing::Test {
     bool pass(const CodingBuffer& from, CodingBuffer& to, std::size_t room_bits = roomy,
               GenerationRange generations = {generation, generation}) {
         ++origin.slot;
-        const Combination mixed = from.mix(origin, generations, random, [&](const Combination& candidate) {
-            BitWriter trial;
-            write_coding_vector(trial, origin, span_of(candidate.terms));
-            return trial.bit_count() <= room_bits;
-        });
+        const Combination mixed =
+            from.thinned_mix(origin, generations, random, [&](const Combination& candidate) {
+                BitWriter trial;
+                write_coding_vector(trial, origin, span_of(candidate.terms));
+                return trial.bit_count() <= room_bits;
+            });
         if (mixed.terms.empty()) {
             return false;
         }

@@ -63,14 +63,5 @@ TEST_F(LoadClassifierStory, FramesHaveALeastPriceOnlyInADenseSpot) {
     EXPECT_GT(relay.price_min(now), 0);
 }
 
-TEST_F(LoadClassifierStory, AStarvedNodeListensBetweenItsReports) {
-    const LoadClassifier relay = load_classifier_of(Role::relay);
-    EXPECT_FALSE(relay.should_listen(now, now));
-    nack_timer.hear_report(now, {.holding = {500, 20}}, CodingBuffer{}, node.known);
-    now += 2s;
-    EXPECT_TRUE(relay.should_listen(now, now - 50ms));
-    EXPECT_FALSE(relay.should_listen(now, now - 1s));
-}
-
 }  // namespace
 }  // namespace emberline
