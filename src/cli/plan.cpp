@@ -44,6 +44,10 @@ nlohmann::json to_json(const Survey& survey, const Roster& site) {
                                {"role", role_name(site.find(point.node)->role)},
                                {"cuts_off", point.cuts_off}});
     }
+    nlohmann::json necks = survey.necks ? nlohmann::json::array() : nlohmann::json{};
+    for (const Neck& neck : survey.necks.value_or(std::vector<Neck>{})) {
+        necks.push_back({{"nodes", neck.nodes}, {"behind", neck.behind}});
+    }
     return {{"nodes", survey.units.size()},
             {"range_m", survey.range_m},
             {"links", survey.links.size()},
@@ -53,6 +57,7 @@ nlohmann::json to_json(const Survey& survey, const Roster& site) {
             {"cut_off", survey.cut_off},
             {"hops_wide", survey.hops_wide},
             {"weak_points", weak_points},
+            {"necks", necks},
             {"rely_on_consoles", survey.rely_on_consoles},
             {"unplaced_consoles", survey.unplaced_consoles}};
 }
@@ -73,6 +78,26 @@ std::string describe_weak_points(const Survey& survey, const Roster& site) {
     return words;
 }
 
+std::string describe_necks(const Survey& survey) {
+    if (!survey.necks) {
+        return fmt::format("Necks are not looked for in a plan of over {} nodes.\n", neck_search_nodes_max);
+    }
+    const std::span necks{*survey.necks};
+    std::string words =
+        necks.empty() ? "" : fmt::format("It has {} of two nodes:\n", counted(necks.size(), "neck"));
+    for (const auto& [nodes, behind] : necks.first(std::min(necks.size(), weak_points_shown))) {
+        words += fmt::format("  {} and {} are the only way to {}\n", fmt::underlying(nodes[0]),
+                             fmt::underlying(nodes[1]), counted(behind, "node"));
+    }
+    if (necks.size() > weak_points_shown) {
+        words += fmt::format("  and {} more; --json lists all\n", necks.size() - weak_points_shown);
+    }
+    if (!necks.empty() || !survey.weak_points.empty()) {
+        words += "One or two nodes cannot pass on a peak of 30 commands a second. Add relays beside them.\n";
+    }
+    return words;
+}
+
 std::string describe(const Survey& survey, const Roster& site) {
     std::string words =
         fmt::format("{} with {:.1f} neighbours on average, at a range of {} m.\n",
@@ -84,7 +109,7 @@ std::string describe(const Survey& survey, const Roster& site) {
             "NOT CONNECTED: it falls into {} pieces. Cut off: {}.\nThe largest piece is {} wide.\n",
             survey.pieces, listed(survey.cut_off), counted(survey.hops_wide, "hop"));
     }
-    words += describe_weak_points(survey, site);
+    words += describe_weak_points(survey, site) + describe_necks(survey);
     if (!survey.rely_on_consoles.empty()) {
         words += fmt::format("Cut off once the consoles drive away: {}.\n", listed(survey.rely_on_consoles));
     }

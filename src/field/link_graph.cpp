@@ -5,6 +5,7 @@
 #include <boost/graph/biconnected_components.hpp>
 #include <boost/graph/breadth_first_search.hpp>
 #include <boost/graph/connected_components.hpp>
+#include <set>
 
 namespace emberline {
 namespace {
@@ -77,20 +78,54 @@ Numbers cut_off_counts(const Graph& graph, Numbers piece) {
     return cuts_off;
 }
 
+Numbers piece_of(const Graph& graph, std::size_t member) {
+    const Numbers hops = hops_from(graph, member);
+    Numbers piece;
+    for (std::size_t vertex = 0; vertex < hops.size(); ++vertex) {
+        if (vertex == member || hops[vertex] > 0) {
+            piece.push_back(vertex);
+        }
+    }
+    return piece;
+}
+
+// The inner vertices of a spanning tree. Without its leaves the tree still holds, so any set that parts the
+// piece has one of these, and the denser the graph, the fewer they are.
+std::set<std::size_t> tree_parents(const Graph& graph, std::size_t root) {
+    Numbers parent(num_vertices(graph), root);
+    std::vector<boost::default_color_type> colours(parent.size());
+    const auto record =
+        boost::make_bfs_visitor(boost::record_predecessors(parent.data(), boost::on_tree_edge{}));
+    boost::breadth_first_search(graph, root, boost::visitor(record).color_map(colours.data()));
+    return {parent.begin(), parent.end()};
+}
+
+Numbers cut_off_counts_without(Graph& graph, Numbers piece, std::size_t lost) {
+    const auto [first, last] = adjacent_vertices(lost, graph);
+    const Numbers neighbours{first, last};
+    clear_vertex(lost, graph);
+    std::erase(piece, lost);
+    Numbers counts = cut_off_counts(graph, std::move(piece));
+    for (const std::size_t neighbour : neighbours) {
+        add_edge(lost, neighbour, graph);
+    }
+    return counts;
+}
+
 }  // namespace
 
 Pieces find_pieces(std::size_t vertices, std::span<const GraphEdge> edges) {
     const Graph graph{edges.begin(), edges.end(), vertices};
-    Numbers piece_of(vertices);
+    Numbers numbers(vertices);
     std::vector<boost::default_color_type> colours(vertices);
     Pieces pieces{.count =
-                      boost::connected_components(graph, piece_of.data(), boost::color_map(colours.data()))};
+                      boost::connected_components(graph, numbers.data(), boost::color_map(colours.data()))};
     Numbers sizes(pieces.count);
-    for (const std::size_t piece : piece_of) {
+    for (const std::size_t piece : numbers) {
         ++sizes[piece];
     }
     const auto largest = static_cast<std::size_t>(std::ranges::max_element(sizes) - sizes.begin());
-    for (const std::size_t piece : piece_of) {
+    for (const std::size_t piece : numbers) {
         pieces.in_largest.push_back(piece == largest);
     }
     return pieces;
@@ -98,14 +133,34 @@ Pieces find_pieces(std::size_t vertices, std::span<const GraphEdge> edges) {
 
 PieceShape measure_piece(std::size_t vertices, std::span<const GraphEdge> edges, std::size_t member) {
     const Graph graph{edges.begin(), edges.end(), vertices};
-    const Numbers hops = hops_from(graph, member);
-    Numbers piece;
-    for (std::size_t vertex = 0; vertex < vertices; ++vertex) {
-        if (vertex == member || hops[vertex] > 0) {
-            piece.push_back(vertex);
+    const Numbers piece = piece_of(graph, member);
+    return {diameter_of(graph, piece), cut_off_counts(graph, piece)};
+}
+
+std::vector<SeparatingPair> find_separating_pairs(std::size_t vertices, std::span<const GraphEdge> edges,
+                                                  std::size_t member) {
+    Graph graph{edges.begin(), edges.end(), vertices};
+    const Numbers piece = piece_of(graph, member);
+    const Numbers alone = cut_off_counts(graph, piece);
+    std::vector<SeparatingPair> pairs;
+    for (const std::size_t one : tree_parents(graph, member)) {
+        const Numbers together = alone[one] == 0 ? cut_off_counts_without(graph, piece, one) : Numbers{};
+        for (std::size_t other = 0; other < together.size(); ++other) {
+            if (together[other] > 0 && alone[other] == 0) {
+                pairs.push_back({std::minmax(one, other), together[other]});
+            }
         }
     }
-    return {diameter_of(graph, piece), cut_off_counts(graph, piece)};
+    std::ranges::stable_sort(pairs, std::greater{}, &SeparatingPair::cuts_off);
+    std::vector<SeparatingPair> worst;
+    std::vector<bool> listed(vertices);
+    for (const SeparatingPair& pair : pairs) {
+        if (const auto [one, other] = pair.vertices; !listed[one] && !listed[other]) {
+            listed[one] = listed[other] = true;
+            worst.push_back(pair);
+        }
+    }
+    return worst;
 }
 
 }  // namespace emberline

@@ -21,9 +21,20 @@ struct PieceShape {
     std::vector<std::size_t> cuts_off;
 };
 
+// Two vertices whose removal together would part others from the largest remainder, though neither's alone
+// would.
+struct SeparatingPair {
+    GraphEdge vertices;
+    std::size_t cuts_off = 0;
+};
+
 [[nodiscard]] Pieces find_pieces(std::size_t vertices, std::span<const GraphEdge> edges);
 // Of the piece that holds `member`.
 [[nodiscard]] PieceShape measure_piece(std::size_t vertices, std::span<const GraphEdge> edges,
                                        std::size_t member);
+// Of that piece, worst first. A pair that shares a vertex with a worse one is left out.
+[[nodiscard]] std::vector<SeparatingPair> find_separating_pairs(std::size_t vertices,
+                                                                std::span<const GraphEdge> edges,
+                                                                std::size_t member);
 
 }  // namespace emberline

@@ -105,6 +105,14 @@ std::vector<NodeId> relying_on_consoles(const Survey& survey, const Pieces& piec
     return relying;
 }
 
+std::vector<Neck> find_necks(const Survey& survey, std::size_t member) {
+    std::vector<Neck> necks;
+    for (const auto& [pair, behind] : find_separating_pairs(survey.units.size(), survey.links, member)) {
+        necks.push_back({{survey.units[pair.first].id, survey.units[pair.second].id}, behind});
+    }
+    return necks;
+}
+
 }  // namespace
 
 Survey survey_site(const Roster& site, double range_m) {
@@ -113,9 +121,9 @@ Survey survey_site(const Roster& site, double range_m) {
     survey.links = links_within(survey.units, range_m);
 
     const Pieces pieces = find_pieces(survey.units.size(), survey.links);
-    const auto member = std::find(pieces.in_largest.begin(), pieces.in_largest.end(), true);
-    const PieceShape shape = measure_piece(survey.units.size(), survey.links,
-                                           static_cast<std::size_t>(member - pieces.in_largest.begin()));
+    const auto member = static_cast<std::size_t>(
+        std::find(pieces.in_largest.begin(), pieces.in_largest.end(), true) - pieces.in_largest.begin());
+    const PieceShape shape = measure_piece(survey.units.size(), survey.links, member);
     survey.pieces = pieces.count;
     survey.hops_wide = shape.diameter;
     for (std::size_t unit = 0; unit < survey.units.size(); ++unit) {
@@ -126,6 +134,9 @@ Survey survey_site(const Roster& site, double range_m) {
         }
     }
     std::ranges::stable_sort(survey.weak_points, std::greater{}, &WeakPoint::cuts_off);
+    if (survey.units.size() <= neck_search_nodes_max) {
+        survey.necks = find_necks(survey, member);
+    }
     survey.rely_on_consoles = relying_on_consoles(survey, pieces);
     return survey;
 }

@@ -48,6 +48,54 @@ std::size_t largest_piece(const Roster& site, NodeId lost = no_node) {
     return largest;
 }
 
+Roster without(Roster site, NodeId lost) {
+    std::erase_if(site.units, [&](const Unit& unit) { return unit.id == lost; });
+    return site;
+}
+
+RC_GTEST_PROP(Survey, FindsTheWorstNeckThatTryingEveryTwoLossesDoes, ()) {
+    Roster site{.units = generate_field({.layout = Layout::scatter,
+                                         .nodes = *rc::gen::inRange<std::size_t>(1, 14),
+                                         .consoles = 0,
+                                         .area_km2 = *rc::gen::inRange(1, 6) / 100.0,
+                                         .drift_m = 0,
+                                         .seed = *rc::gen::arbitrary<std::uint64_t>()})};
+    const Survey survey = survey_site(site, range_m);
+    std::erase_if(site.units,
+                  [&](const Unit& unit) { return std::ranges::binary_search(survey.cut_off, unit.id); });
+    const auto is_sound = [&](const Unit& unit) {
+        return largest_piece(site, unit.id) + 1 == site.units.size();
+    };
+    const auto behind = [&](NodeId one, NodeId other) {
+        return site.units.size() - 2 - largest_piece(without(site, one), other);
+    };
+    std::size_t worst = 0;
+    for (const Unit& one : site.units) {
+        for (const Unit& other : site.units) {
+            worst = std::max(
+                worst, one.id < other.id && is_sound(one) && is_sound(other) ? behind(one.id, other.id) : 0);
+        }
+    }
+    const std::vector<Neck> necks = survey.necks.value();
+    RC_ASSERT((necks.empty() ? 0 : necks.front().behind) == worst);
+    for (const Neck& neck : necks) {
+        RC_ASSERT(neck.behind == behind(neck.nodes[0], neck.nodes[1]));
+    }
+}
+
+TEST(Survey, NecksAreLookedForUpToTheLimit) {
+    std::vector<Point> places{{0, 0}, {80, 10}, {80, -10}, {160, 0}};
+    while (places.size() < neck_search_nodes_max) {
+        places.push_back({1000.0 * static_cast<double>(places.size()), 0});
+    }
+    const std::vector<Neck> necks = survey_site(relays_at(places), range_m).necks.value();
+    ASSERT_EQ(necks.size(), 1);
+    EXPECT_THAT(necks.front().nodes, ElementsAre(NodeId{2}, NodeId{3}));
+
+    places.push_back({-1000, 0});
+    EXPECT_FALSE(survey_site(relays_at(places), range_m).necks);
+}
+
 RC_GTEST_PROP(Survey, AgreesWithTryingEveryPairAndEveryLoss, ()) {
     Roster site{.units = generate_field({.layout = Layout::scatter,
                                          .nodes = *rc::gen::inRange<std::size_t>(1, 25),
