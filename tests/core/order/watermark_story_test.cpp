@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "core/order/mesh.h"
+#include "core/order/view.h"
 
 namespace emberline::order_test {
 namespace {
@@ -69,16 +70,20 @@ TEST(OrderWatermarks, AClockThatIsRoundedDownCountsOnlyTheMessagesThatItHasPasse
               (Watermark{before.clock + clock_step, before.count + clock_step}));
 }
 
-TEST(OrderWatermarks, AClockThatIsAnHourAheadOfMeshTimeRoundsUpAfterAPause) {
+TEST(OrderWatermarks, AClockThatIsAheadOfMeshTimeRoundsUpAfterAPause) {
     Mesh mesh{{}, Seed{1}};
     publish_in_steps(mesh);
     ASSERT_TRUE(mesh.run_until_admitted());
-    mesh[1].clock_lead = 1h / stamp_tick;
-    mesh.run_for(2s);
+    mesh.run_for(5s);
+    mesh[1].clock_lead = ordering::command_lead_max;
+    mesh.tick();
     mesh[1].clock_lead = 0;
-    for (int command = 0; command < 3; ++command) {
-        EXPECT_TRUE(mesh.run_until_accepted(mesh.submit(0), 3s));
-    }
+    mesh.tick();
+    mesh.tick();
+    const Stamp ahead =
+        known_to(mesh, 0).sources[mesh.order(0).membership().source_index_of(Mesh::id(1)).value()].clock;
+    EXPECT_TRUE(mesh.run_until_accepted(mesh.submit(0), 3s));
+    EXPECT_LT(mesh.mesh_time(), ahead);
     EXPECT_EQ(known_to(mesh, 0).commit_point.through % clock_step, 0);
 }
 

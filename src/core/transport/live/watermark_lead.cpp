@@ -1,7 +1,5 @@
 #include "core/transport/live/watermark_lead.h"
 
-#include "core/base/trial.h"
-
 namespace emberline {
 
 namespace {
@@ -17,7 +15,7 @@ constexpr float commit_point_value = 0.2F;
 // A few hops' worth. One frame makes up a longer lead just as well, as after a lull.
 constexpr float useful_lead_max = 24;
 // Longer leads still decide which watermarks go first.
-#define lead_max KNOB(LEADMAX, 100)
+constexpr float lead_max = 100;
 
 }  // namespace
 

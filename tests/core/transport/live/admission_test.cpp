@@ -40,6 +40,9 @@ struct Consoles {
                 if (static_cast<double>(watermarks[source_index].count) < wanted[source_index] * seconds &&
                     console.admit(start_of(slot), slot, source_index)) {
                     console.note_stamped(fragments);
+                    for (Admission& other : consoles) {
+                        other.note_message(source_index, fragments);
+                    }
                     ++watermarks[source_index].count;
                     rates[source_index] += slot >= settling ? 1.0 / 30 : 0;
                 }
@@ -75,16 +78,28 @@ TEST(Admission, LongCommandsAreAdmittedLessOften) {
 }
 
 TEST(Admission, ANodeThatIsFallingBehindSlowsEveryConsole) {
-    const Consoles held{{greedy, greedy}, {.backlog = 130, .commit_point_age = 4s, .intake = 20}};
+    const Consoles held{{greedy, greedy},
+                        {.backlog = 130, .commit_point_age = 7s, .lateness = 5s, .intake = 20}};
     EXPECT_LT(held.total(), 20);
     EXPECT_GT(held.total(), 10);
 }
 
-TEST(Admission, ASlowFieldIsHeldBackByItsDelayButALightLoadIsNot) {
-    const Consoles slow{{greedy}, {.backlog = 50, .commit_point_age = 5800ms, .intake = 8}};
-    const Consoles light{{greedy}, {.backlog = 15, .commit_point_age = 5800ms, .intake = 8}};
+TEST(Admission, ASlowFieldIsHeldBackByItsLatenessButALightLoadIsNot) {
+    const Consoles slow{{greedy}, {.backlog = 50, .commit_point_age = 9s, .lateness = 7s, .intake = 8}};
+    const Consoles light{{greedy}, {.backlog = 15, .commit_point_age = 9s, .lateness = 7s, .intake = 8}};
     EXPECT_LT(slow.total(), 8);
     EXPECT_GT(light.total(), 30);
+}
+
+TEST(Admission, ALongFieldInWhichNobodyIsLateGetsTheFullPace) {
+    const Consoles strip{{greedy},
+                         {.backlog = 135, .commit_point_age = 4500ms, .lateness = 1s, .intake = 30}};
+    EXPECT_GT(strip.total(), 30);
+}
+
+TEST(Admission, SeveralConsolesWithLongCommandsShareTheAirInFragments) {
+    const Consoles long_ones{.wanted = {greedy, 1, 1, 1}, .fragments = 5};
+    EXPECT_NEAR(5 * long_ones.total(), clean_links.pace_max, 3);
 }
 
 TEST(Admission, NobodyWaitsForANodeThatIsCrawlingOrFarBehind) {
@@ -99,7 +114,7 @@ TEST(Admission, OnWeakLinksLongCommandsGatherSpeedAsShortOnesDo) {
     Admission console{start_of(0)};
     std::vector<Watermark> own(1);
     for (Slot slot = 1; slot < 60s / stamp_tick; ++slot) {
-        console.note_progress(slot, {.has_weak_links = true});
+        console.note_progress(slot, {.links = weak_links});
         console.note_watermarks(start_of(slot), own);
         if (console.admit(start_of(slot), slot, 0)) {
             console.note_stamped(fragments);

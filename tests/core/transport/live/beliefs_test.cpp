@@ -129,6 +129,36 @@ TEST_F(BeliefsTest, UnderHeavyLoadASymbolIsChosenForThoseWhoCanHearThatSlot) {
     EXPECT_GT(offers_in_a_hundred(older, 1), 85);
 }
 
+TEST_F(BeliefsTest, TwoGenerationsShareASymbolOnlyIfDifferentNeighboursLackThem) {
+    heavy = true;
+    const auto report_ranks = [&](NeighbourIndex neighbour, int of_older, int of_newer) {
+        const Tally holding{older * generation_stamps - 1, 0};
+        beliefs.hear_report(now, neighbour, {holding, holding, {{older, of_older}, {newer, of_newer}}}, {},
+                            buffer, heavy);
+    };
+    const auto pairs_in_a_hundred = [&] {
+        int pairs = 0;
+        for (int turn = 0; turn < 100; ++turn) {
+            pairs += offer().generations.value_or(GenerationRange{}).second ? 1 : 0;
+        }
+        return pairs;
+    };
+    const NeighbourIndex left = add_neighbour();
+    report_ranks(add_neighbour(), width, width - 3);
+    report_ranks(left, width - 3, width);
+    EXPECT_GT(pairs_in_a_hundred(), 85);
+
+    report_ranks(left, width - 3, width - 3);
+    EXPECT_EQ(pairs_in_a_hundred(), 0);
+}
+
+TEST_F(BeliefsTest, ASoleSuppliersFrameIsWorthMuchHoweverPoorItsLink) {
+    Link poor = strong_link(self, own_schedule);
+    poor.quality = 0.1F;
+    report(hear_hello_from(neighbours, NodeId{2}, {.links = {poor}}), newer, 1);
+    EXPECT_GT(offer().value, 10);
+}
+
 TEST_F(BeliefsTest, AGenerationThatAnUnheardNeighbourMayStillLackIsNeverQuiteStarved) {
     heavy = true;
     report(add_neighbour(), older, width);

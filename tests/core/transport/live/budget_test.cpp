@@ -56,11 +56,11 @@ TEST(Budget, ANodeThatSpendsLittlePaysForANeighbourThatMustSpendMuch) {
     EXPECT_NEAR(quiet.price() / busy.price(), 1, 0.2);
 }
 
-TEST(Budget, OnlyAQuietSpellForgivesTheHellos) {
+TEST(Budget, OnlyALongQuietSpellForgivesTheHellos) {
     Budget budget{Instant{}};
     const float cheapest = budget.price();
     budget.pay(100, neighbours);
-    budget.forgive_if_idle(Instant{1s});
+    budget.forgive_if_idle(Instant{15s});
     EXPECT_GT(budget.price(), cheapest);
     budget.forgive_if_idle(Instant{1min});
     EXPECT_EQ(budget.price(), cheapest);

@@ -79,6 +79,36 @@ TEST_F(CodingBufferTest, AGenerationTooWideForOneCodingVectorArrivesInParts) {
     EXPECT_EQ(completed.size(), 2 * consoles_max);
 }
 
+TEST_F(CodingBufferTest, EachSideTakesWhatItLacksFromAMixOfTwoGenerationsFarApart) {
+    for (CodingBuffer* const node : {&source, &relay}) {
+        fill_up(*node, now, generation - 3, 0, 1);
+    }
+    for (CodingBuffer* const node : {&relay, &sink}) {
+        fill_up(*node, now, generation, 1, 1);
+    }
+    fill_up(relay, now, generation - 1, 2, 5);
+    const Combination mixed = relay.mix(origin, {generation, generation, generation - 3});
+    EXPECT_TRUE(source.add(now, span_of(mixed.terms), mixed.symbol, completed));
+    EXPECT_TRUE(sink.add(now, span_of(mixed.terms), mixed.symbol, completed));
+    EXPECT_EQ(completed, (std::vector{message_of(generation, 1, 0), message_of(generation - 3, 0, 0)}));
+}
+
+TEST_F(CodingBufferTest, AGenerationWiderThanAnyCodingVectorIsMixedInParts) {
+    constexpr int each = 400;
+    static_assert(3 * each > vector_columns_max);
+    for (SourceIndex source_index = 0; source_index < 3; ++source_index) {
+        for (int place = 0; place < each; ++place) {
+            const Term term{
+                FragmentName{generation, source_index, static_cast<std::uint16_t>(place)}.column(), 1};
+            source.add(now, {&term, 1}, Bytes{1}, completed);
+        }
+    }
+    EXPECT_TRUE(source.mix(origin, {generation, generation}).terms.empty());
+    for (int frame = 0; frame < 10; ++frame) {
+        EXPECT_TRUE(pass(source, sink));
+    }
+}
+
 TEST_F(CodingBufferTest, AGenerationOfFullRankIsSolvedWhateverTheNextOneLacks) {
     fill_up(source, now, generation, 0, 3);
     fill_up(source, now, generation + 1, 0, 5);

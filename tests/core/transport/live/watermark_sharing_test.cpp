@@ -68,6 +68,20 @@ TEST(WatermarkSharing, WhenRoomIsShortEveryWatermarkGetsItsTurn) {
     EXPECT_EQ(hearer.node.known.held, sender.node.known.held);
 }
 
+TEST(WatermarkSharing, WhatTheNeighboursHaveJustSentGivesWayToWhatTheyHaveNot) {
+    Sharer sender;
+    Sharer neighbour;
+    sender.node.known.sources[7].clock = 992;
+    neighbour.node.known.sources[9].clock = 992;
+    for (int frame = 0; frame < 10; ++frame) {
+        sender.sharing.hear(neighbour.report, neighbour.sharing.choose(origin, neighbour.report,
+                                                                       CountBase::commit_point, ample_bits));
+    }
+    const WatermarkList list = sender.sharing.choose(origin, sender.report, CountBase::commit_point, 24);
+    EXPECT_TRUE(list.sources[7]);
+    EXPECT_FALSE(list.sources[9]);
+}
+
 TEST(WatermarkSharing, AClockIsNewsOnlyUntilItHasBeenSentPastTheNewestMessage) {
     constexpr Stamp newest_message = 960;
     Sharer sender;

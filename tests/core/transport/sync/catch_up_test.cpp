@@ -329,6 +329,43 @@ TEST(CatchUp, LiveTrafficGetsTwoSecondsToMendAShortPause) {
     EXPECT_LT(waited, 2500ms);
 }
 
+// A node that has stood at its commit point for 10 s, among neighbours that stood there too.
+struct LaggingNode {
+    LaggingNode() {
+        for (; now < Instant{10s}; now += 1s) {
+            repair.hear_summary(now, NodeId{2}, {});
+        }
+    }
+
+    // Whether it asks for a checkpoint within `time`, while rows name `under_way` fragments.
+    bool asks_within(Duration time, std::uint64_t lead, std::uint64_t under_way) {
+        for (const Instant end = now + time; now < end; now += 50ms) {
+            repair.on_live_progress(now, under_way);
+            repair.hear_summary(now, NodeId{2}, {.committed_messages = lead});
+            if (is_due(now, repair.stray_due())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    FakeNode node{NodeId{1}};
+    Instant now;
+    Repair repair{node.context(now)};
+};
+
+TEST(CatchUp, ABurstAfterALullIsNoCutIfTheRowsNameAllThatIsMissing) {
+    EXPECT_FALSE(LaggingNode{}.asks_within(2s, 25, 30));
+    EXPECT_TRUE(LaggingNode{}.asks_within(2s, 25, 3));
+}
+
+TEST(CatchUp, ANodeThatRowsKeepReachingLagsTwiceAsFarBeforeItLeaps) {
+    LaggingNode fed;
+    EXPECT_FALSE(fed.asks_within(3s, 25, 30));
+    EXPECT_FALSE(fed.asks_within(1s, 300, 300));
+    EXPECT_TRUE(fed.asks_within(1s, 500, 500));
+}
+
 TEST(CatchUp, AServerComparesLogsBeforeItServes) {
     RepairMesh mesh(2, 1);
     const std::vector<Bytes> entries = log_of(20);

@@ -1,0 +1,84 @@
+#include "core/transport/regime.h"
+
+#include <gtest/gtest.h>
+
+#include "core/transport/live/hearing.h"
+#include "core/transport/sync/fake_node.h"
+
+namespace emberline {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct RegimeStory : ::testing::Test {
+    RegimeJudge judge_of(Role role) {
+        node.config.role = role;
+        return {node.context(now), neighbours};
+    }
+
+    Regime under_load(RegimeJudge& judge, int fragments_a_second, bool own = false, int seconds = 10) {
+        for (int fragment = 0; fragment < seconds * fragments_a_second; ++fragment) {
+            judge.count(now += Duration{1s} / fragments_a_second, 1, own);
+        }
+        judge.judge(now, {});
+        return judge.regime();
+    }
+
+    void stand_among(int others, bool mobile) {
+        for (int other = 0; other < others; ++other) {
+            hear_hello_from(neighbours, static_cast<NodeId>(2 + other), {.mobile = mobile});
+        }
+        std::ignore = neighbours.review(now);
+    }
+
+    Instant now;
+    testing::FakeNode node{NodeId{1}};
+    Neighbours neighbours{NodeId{1}, false};
+};
+
+TEST_F(RegimeStory, AQuietConsoleOwnsSpareSlotsUntilTheLoadIsHeavy) {
+    RegimeJudge console = judge_of(Role::console);
+    EXPECT_GT(under_load(console, 10).load.slots_needed, 1);
+    EXPECT_EQ(under_load(console, 30).load.slots_needed, 1);
+}
+
+TEST_F(RegimeStory, ABusyConsoleAsksForSlotsUnderAnyLoad) {
+    RegimeJudge console = judge_of(Role::console);
+    EXPECT_GT(under_load(console, 30, true).load.slots_needed, 10);
+}
+
+TEST_F(RegimeStory, ConsolesAtOnePostShareTheSpareSlots) {
+    stand_among(11, true);
+    RegimeJudge console = judge_of(Role::console);
+    EXPECT_EQ(under_load(console, 0).load.slots_needed, 1);
+}
+
+TEST_F(RegimeStory, FramesHaveALeastPriceOnlyInADenseSpot) {
+    RegimeJudge relay = judge_of(Role::relay);
+    stand_among(12, false);
+    EXPECT_EQ(under_load(relay, 0).price_min, 0);
+    stand_among(24, false);
+    EXPECT_GT(under_load(relay, 0).price_min, 0);
+}
+
+TEST_F(RegimeStory, ASharpRiseCountsAsHeavyUntilItLevelsOff) {
+    RegimeJudge relay = judge_of(Role::relay);
+    EXPECT_FALSE(under_load(relay, 3).uses_every_slot);
+    EXPECT_TRUE(under_load(relay, 15, false, 3).uses_every_slot);
+    EXPECT_FALSE(under_load(relay, 15, false, 20).uses_every_slot);
+}
+
+TEST_F(RegimeStory, ANodeThatLagsAsksForSlotsOnlyOnceItIsStarved) {
+    RegimeJudge relay = judge_of(Role::relay);
+    const auto hunger_after = [&](Duration behind_for) {
+        for (int slot = 0; slot < 100; ++slot) {
+            relay.judge(now, {.behind_for = behind_for, .rows_behind = 20});
+        }
+        return relay.regime().load.hunger;
+    };
+    EXPECT_EQ(hunger_after(300ms), 0);
+    EXPECT_GT(hunger_after(2s), 2);
+}
+
+}  // namespace
+}  // namespace emberline
