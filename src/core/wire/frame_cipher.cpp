@@ -17,7 +17,7 @@ constexpr unsigned tiny_version = 7;
 static_assert(wire_format_version < tiny_version);
 constexpr unsigned node_hash_bits = 5;
 constexpr unsigned view_low_bits = 4;
-constexpr unsigned slot_bits = 40;  // three centuries
+constexpr unsigned slot_bits = std::countr_zero(static_cast<std::uint64_t>(slot_limit));
 constexpr std::size_t label_bytes_max = 24;
 
 Bytes write_label(const Origin& origin, LabelForm form) {

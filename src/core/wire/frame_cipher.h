@@ -7,7 +7,8 @@
 
 namespace emberline {
 
-using Slot = Stamp;  // mesh time, in ticks
+using Slot = Stamp;                                 // mesh time, in ticks
+inline constexpr Slot slot_limit = Slot{1} << 40U;  // three centuries
 
 // Who sent a frame, and when. The boot and slot are its nonce: a boot sends once in a slot at most, and no
 // disk is involved. All four are authenticated in full, even when the label leaves them out, so a frame

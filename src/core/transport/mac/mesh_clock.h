@@ -23,6 +23,8 @@ public:
         origin_ = std::min(origin_, started + timestamp_error_ - slot * stamp_tick);
     }
 
+    void skip(Slot slots) { origin_ -= slots * stamp_tick; }
+
 private:
     Instant origin_;
     Duration timestamp_error_;
