@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "core/order/mesh.h"
-#include "core/order/view.h"
 
 namespace emberline::order_test {
 namespace {
@@ -71,20 +70,21 @@ TEST(OrderWatermarks, AClockThatIsRoundedDownCountsOnlyTheMessagesThatItHasPasse
 }
 
 TEST(OrderWatermarks, AClockThatIsAheadOfMeshTimeRoundsUpAfterAPause) {
-    Mesh mesh{{}, Seed{1}};
+    Mesh mesh{{.nodes = 3, .consoles = 1, .founders = 3}, Seed{1}};
     publish_in_steps(mesh);
     ASSERT_TRUE(mesh.run_until_admitted());
     mesh.run_for(5s);
-    mesh[1].clock_lead = ordering::command_lead_max;
-    mesh.tick();
-    mesh[1].clock_lead = 0;
-    mesh.tick();
-    mesh.tick();
-    const Stamp ahead =
-        known_to(mesh, 0).sources[mesh.order(0).membership().source_index_of(Mesh::id(1)).value()].clock;
-    EXPECT_TRUE(mesh.run_until_accepted(mesh.submit(0), 3s));
-    EXPECT_LT(mesh.mesh_time(), ahead);
-    EXPECT_EQ(known_to(mesh, 0).commit_point.through % clock_step, 0);
+    mesh[0].clock_lead = 8 * clock_step - mesh.mesh_time() % clock_step;
+    mesh.work(0);
+    mesh[0].clock_lead = 0;
+    const Watermark before = known_to(mesh, 0).sources.front();
+    mesh.submit(0);
+    mesh.work(0);
+    EXPECT_EQ(known_to(mesh, 0).sources.front(), before);
+
+    mesh.pass(clock_step * stamp_tick);
+    mesh.work(0);
+    EXPECT_EQ(known_to(mesh, 0).sources.front(), (Watermark{before.clock + clock_step, before.count + 1}));
 }
 
 }  // namespace
