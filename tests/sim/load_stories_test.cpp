@@ -18,5 +18,23 @@ TEST(LoadStory, TheLongestCommandOfOneFrameIsCarriedAtThePeakRate) {
     EXPECT_LE(report.cost, 0.6);
 }
 
+// A tail of four relays in single file, which cannot pass on the load.
+TEST(LoadStory, NodesBehindANeckSlowTheConsolesAndNeverLeap) {
+    std::vector<Point> places = grid_of(25);
+    const Point rim = places.back();
+    for (int hop = 1; hop <= 4; ++hop) {
+        places.push_back({rim.x_m + 0.9 * hop, rim.y_m});
+    }
+    Scenario scenario = field(places, 6);
+    add_load(scenario, nodes(1, 6), 30, 0s, 40s);
+    Mesh mesh{scenario};
+    warm_up(mesh);
+    std::size_t refills = 0;
+    mesh.on_air = [&](const AirRecord& record) { refills += record.purpose == Purpose::refill ? 1 : 0; };
+    mesh.run_for(40s);
+    EXPECT_TRUE(makes_progress(mesh, 120s));
+    EXPECT_EQ(refills, 0);
+}
+
 }  // namespace
 }  // namespace emberline
