@@ -127,5 +127,45 @@ TEST(LongStory, ARelayThatIsOffFromView130ToView270CatchesUp) {
     EXPECT_THAT(mesh.delivered(relay), ElementsAre("monday", "close the gate"));
 }
 
+TEST(LongStory, ACommandThatWaitedLongerThanItsBodyCanSayHasNoAge) {
+    Mesh mesh{field(yard_of(12), 1)};
+    warm_up(mesh);
+    const std::vector<NodeId> away = crash_most_voters(mesh);
+    mesh.submit(node(1), "open gate 7");
+    mesh.run_for(20s);
+    mesh.submit(node(1), {.payload = {1}, .expiry = std::nullopt, .targets = {node(2)}});
+    mesh.run_for(waited_unknown * 1s + 5s);
+    std::ranges::for_each(away, [&](NodeId voter) { mesh.boot(voter); });
+    ASSERT_TRUE(makes_progress(mesh, 60s));
+    mesh.call(node(1), [](Node& reader, Instant now) {
+        EXPECT_NE(reader.freshness(now, reader.entry(1).value()).age, std::nullopt);
+        EXPECT_EQ(reader.freshness(now, reader.entry(2).value()).age, std::nullopt);
+    });
+}
+
+TEST(LongStory, ATargetThatMissedMoreCommandsThanItKeepsOutcomesOfConfirmsTheNewest) {
+    constexpr std::size_t commands = 400;
+    constexpr std::size_t newest = 250;
+    Mesh mesh{field(yard_of(12), 1), {{.targets_report_done = true}}};
+    warm_up(mesh);
+    const std::vector<NodeId> relays = nodes(2, 12);
+    const NodeId gate = *std::ranges::find_if(relays, [&](NodeId one) { return !mesh.status(one).voter; });
+    mesh.crash(gate);
+    for (std::size_t turn = 0; turn < commands; ++turn, mesh.run_for(100ms)) {
+        const std::string text = "move " + std::to_string(turn);
+        mesh.submit(node(1), {.payload = Bytes(text.begin(), text.end()), .targets = {gate}});
+    }
+    mesh.boot(gate);
+    mesh.run_for(5min);
+    mesh.call(node(1), [&](Node& console, Instant) {
+        const std::vector<CommandReport> reports = console.commands(commands);
+        for (std::size_t age = 0; age < commands; ++age) {
+            const ReceiptState state = reports.at(age).progress.receipts.at(0).state;
+            EXPECT_TRUE(state == ReceiptState::done || (age >= newest && state == ReceiptState::delivered))
+                << age;
+        }
+    });
+}
+
 }  // namespace
 }  // namespace emberline

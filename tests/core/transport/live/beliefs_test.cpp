@@ -70,6 +70,18 @@ TEST_F(BeliefsTest, UnderLightLoadOneSymbolCoversEveryLack) {
     EXPECT_EQ(generations.value_or(GenerationRange{}).last, newer);
 }
 
+TEST_F(BeliefsTest, OfMoreGenerationsThanItCanListItRemembersTheOldest) {
+    const NeighbourIndex neighbour = add_neighbour();
+    const Tally holding{older * generation_stamps - 1, 0};
+    for (Generation later = newer + 1; later < 3000; ++later) {
+        report(neighbour, later, 1);
+    }
+    beliefs.hear_report(now, neighbour, {holding, holding, {{older, width}, {newer, width - 1}}}, {}, buffer,
+                        heavy);
+    beliefs.retire(0);
+    EXPECT_EQ(offer().generations.value_or(GenerationRange{}).first, newer);
+}
+
 TEST_F(BeliefsTest, SendingUsesUpALackUntilAReportRenewsIt) {
     const NeighbourIndex neighbour = add_neighbour();
     report(neighbour, newer, width - 1);

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "core/port/caps.h"
 #include "core/transport/live/filled_buffer.h"
 
 namespace emberline {
@@ -165,6 +166,21 @@ TEST_F(CodingBufferTest, ASourceIndexesNextSourceCanReuseTheNamesOfVoidMessages)
     completed.clear();
     fill(source, sink, 3);
     EXPECT_EQ(std::ranges::count(completed, successor), 1);
+}
+
+TEST_F(CodingBufferTest, ItHoldsAllThatMayBeUnacceptedAndWhenFullMakesRoomOnceTheCommitPointMoves) {
+    constexpr auto window = static_cast<Generation>(Caps{}.unaccepted_fragments);
+    for (Generation next = 1; next <= 3 * window; ++next) {
+        for (SourceIndex source_index = 0; source_index < consoles_max; ++source_index) {
+            fill_up(sink, now, next, source_index, 1);
+        }
+    }
+    EXPECT_EQ(sink.rank(window + fragment_count_max), consoles_max);
+    EXPECT_EQ(sink.rank(3 * window), 0);
+
+    sink.retire(now, 2 * window * generation_stamps);
+    fill_up(sink, now, 3 * window, 0, 1);
+    EXPECT_EQ(sink.rank(3 * window), 1);
 }
 
 }  // namespace

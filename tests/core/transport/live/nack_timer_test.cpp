@@ -124,5 +124,15 @@ TEST_F(NackTimerStory, ANewViewForgetsWhatNeighboursHadInTheOld) {
     EXPECT_FALSE(nack_timer.next_nack());
 }
 
+TEST_F(NackTimerStory, OfMoreLacksThanItCanListItKeepsTheOldest) {
+    hear_rank(1000);
+    for (Generation later = 1; later < 200; ++later) {
+        nack_timer.hear_report(now, {.ranks = {{later, 1}}}, buffer, watermarks);
+    }
+    update();
+    EXPECT_GT(nack_timer.lag(buffer), 1000);
+    EXPECT_LT(nack_timer.lag(buffer), 1199);
+}
+
 }  // namespace
 }  // namespace emberline
