@@ -46,3 +46,39 @@ Three were mistakes of the checker, and were mended there without loosening what
 - A console that had had a twin rightly called its probe in doubt. It is now probed again, within the same limit.
 - Four voters were wiped, and so was a volunteer that a pending plan then seated in its old boot. Five blank voters of nine
   are past the stated limit, and the search now says so.
+
+## What 100,000 passing seeds had missed
+
+Release 1.0.0 passed the search, and still stopped for good after a long pause, stranded a relay at view 256, doubled retries and gave ages that
+were too small. A transport that forged every vote passed all 357 tests. The search had drawn only young meshes with short faults, and checked only the order.
+
+**Read the disks, not the votes.** A forged vote does harm only if the voters then lose the command, which needs several rare faults in a row.
+Forcing collections on in small meshes had not caught it. The simulator now notes which disks have saved each message, and stops when one is accepted or
+delivered without a majority. The forgery then fails within a second of the first command. Parsing the records ties the check to their format, but asking
+ordering what it had saved would have trusted the code under test.
+
+**Lay traits over the old plot.** Drawing everything from one wider distribution would have made each seed as slow as the longest outage, and given
+every old seed a new plot. A trait has its own odds and its own stream of chance, and can be forced alone to measure or replay it.
+
+| trait | how it is made | core-seconds a seed, when forced |
+| --- | --- | --- |
+| collections | A ribbon three nodes wide has the hops of a 600-node field, and its nodes are told that they are one. | 0.6 |
+| long outage | Time is inserted into the plot, so whatever faults are under way last through it. | 0.3 |
+| old counters | Disks start as after a power cut in a late view. Ageing a mesh by sign-offs takes 3 s a view, and could never reach 2^16. | as usual |
+| tight caps | Caps are a field of the node's configuration. A second build with other constants would not have been the shipped code. | as usual |
+| lost seconds | Every relay is rolled back, outside the voters' budget, and all other stale disks are left out. | 0.13 |
+
+Before the rules of [recovery](../docs/ordering.md) were built, 5 of 200 seeds with lost seconds failed. With them, none of 5,600 did.
+
+| finding | how often | cause |
+| --- | --- | --- |
+| A queue drains at one command a second | 7 of 14,000 | On weak links a pace was measured in commands and spent in fragments. |
+| An age is too small, by up to 6 s | 11 of 19,600 | The gauge measured a stamp's lead over mesh time from the views that the node had seen. It missed views, and after a power cut mesh time started behind the voters' saved votes. |
+| The same, by up to 0.6 s | 24 of 40,500 | The first fix assumed that a head start's lead is gone within 113 stamps. A burst of 60 a second outlasted that. The source now enforces the bound that the reader uses. |
+| A node says that it has caught up, and lacks an accepted command | 2 of 40,500 | That command was stamped ahead of mesh time, and so lay past the node's first trusted time. |
+| No command is stamped for six minutes | 1 of 42,000 | Made by the bound on a stamp's lead: a cut that only a console had saved lay far past every clock. Mesh time now leaps to such an order. |
+| Seed 11283, and about 1 in 10,000 like it | | Three relays behind one bridge refilled at two entries a second in silent air, since the bridge owned one slot. Refill now takes idle slots: 63 s, where 180 s had not been enough. |
+| Ages are too small after a replay | 2 of 19,600 | Not mended. After a power cut to the whole field, a recorded hello passes for trusted time. Only a challenge from each booting node could tell, so it is a stated limit, and such runs' ages are not judged. |
+
+One alarm was the search's own. It started counts at up to 2^39, past the 2^36 that a frame can hold, and logs forked. That is 72 years of peak load, so the draw
+now stops short of it.
