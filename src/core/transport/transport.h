@@ -94,6 +94,8 @@ public:
     [[nodiscard]] virtual bool unicast(Instant /*now*/, NodeId /*console*/, const Notice& /*notice*/) {
         return false;
     }
+    // The next message that this console stamps is urgent.
+    virtual void hurry() {}
     // May come late. Only this call sends.
     [[nodiscard]] virtual std::optional<Send> on_timer(Instant now) = 0;
 

@@ -12,7 +12,9 @@ namespace {
 std::vector<Stamp> believed(const std::vector<Stamp>& held, Stamp through) {
     testing::FakeNode listener{NodeId{1}};
     listener.known.held.resize(held.size());
-    unpack_votes(pack_votes({.held = held}, {through, 7}), listener);
+    testing::FakeNode sender{NodeId{2}};
+    sender.known.held = held;
+    unpack_votes(pack_votes(sender, {through, 7}), listener);
     return listener.known.held;
 }
 

@@ -12,13 +12,16 @@ namespace emberline {
 // holder repeats its copy until it hears of one that has got further, and floods it if none ever does.
 class ReceiptForwarder {
 public:
-    ReceiptForwarder(NoticeFeed& notices, const Neighbours& neighbours, const Routes& routes, Seed seed)
+    ReceiptForwarder(NoticeFeed& notices, const Neighbours& neighbours, Routes& routes, Seed seed)
         : notices_(notices), neighbours_(neighbours), routes_(routes), random_(seed) {}
 
     // False if there is no way to that console, or no room.
     [[nodiscard]] bool start(NodeId console, const Notice& notice, Slot slot);
     // False if the frame is malformed.
-    [[nodiscard]] bool hear(Slot slot, BitReader& in);
+    [[nodiscard]] bool hear(Slot slot, NeighbourIndex sender, BitReader& in);
+    void set_borrowing(bool borrows) { borrows_ = borrows; }
+    [[nodiscard]] std::optional<Slot> borrows_at() const;
+    void on_send_skipped();
     // Floods what is stuck here. True if anything is left to send in this slot.
     [[nodiscard]] bool poll(Instant now, Slot slot);
     // Follows a poll() that was true.
@@ -37,13 +40,16 @@ private:
     [[nodiscard]] Slot after_turns(std::span<const NodeId> nodes, Slot slot) const;
 
     static constexpr std::size_t remembered_max = 128;
+    static constexpr Slot remembered_slots = 3000;
 
     NoticeFeed& notices_;
     const Neighbours& neighbours_;
-    const Routes& routes_;
+    Routes& routes_;
     Random random_;
     std::vector<Task> tasks_;
-    ProgressMemory<std::uint32_t> seen_{remembered_max};
+    std::vector<Task> before_send_;
+    bool borrows_ = false;
+    ProgressMemory<std::uint32_t> seen_{remembered_max, remembered_slots};
 };
 
 }  // namespace emberline

@@ -10,8 +10,8 @@ namespace {
 
 constexpr NodeId next_hop{2};
 constexpr NodeId rival{3};
-constexpr UnicastId id{.serial = 7, .target = 0};
-constexpr Unicast load = HeldUnicast{1, 500};
+constexpr UnicastId id{.serial = 7, .target = {}};
+const Unicast load = HeldUnicast{1, 500};
 constexpr Slot long_after = 10'000;
 
 class AnypathForwarderStory : public ::testing::Test {
@@ -26,7 +26,7 @@ public:
     }
 
     AnypathForwarder::Turn start_and_send() {
-        anypath_forwarder.start(id, load, 10);
+        anypath_forwarder.start(id.target, load, 10);
         return anypath_forwarder.take_turn(10).value();
     }
 
@@ -81,8 +81,9 @@ TEST_F(AnypathForwarderStory, AnUnansweredUnicastIsRepeatedAndInTheEndGivenUp) {
 }
 
 TEST_F(AnypathForwarderStory, TheNextHopsFrameIsTheAcknowledgement) {
-    const Level level = start_and_send().frame.level;
-    std::ignore = anypath_forwarder.hear(handed_to({rival}, level - 1), 11, false);
+    UnicastFrame passed_on = start_and_send().frame;
+    --passed_on.level;
+    std::ignore = anypath_forwarder.hear(passed_on, 11, false);
     EXPECT_EQ(frames_from(12), 0);
 }
 
@@ -113,6 +114,14 @@ TEST_F(AnypathForwarderStory, TheTargetTakesAUnicastOnceButAcknowledgesEveryCopy
         EXPECT_FALSE(answer.unicast);
     }
     EXPECT_EQ(frames_from(22), 0);
+}
+
+TEST_F(AnypathForwarderStory, AnOldUnicastDoesNotSwallowANewOneWithItsSerial) {
+    std::ignore = anypath_forwarder.hear({.id = id}, 10, false);
+    std::ignore = anypath_forwarder.hear(handed_to({Routed::self}), 20, false);
+    EXPECT_FALSE(anypath_forwarder.take_turn(21).value().frame.unicast);
+    std::ignore = anypath_forwarder.hear(handed_to({Routed::self}), 400, false);
+    EXPECT_TRUE(anypath_forwarder.take_turn(401).value().frame.unicast);
 }
 
 }  // namespace

@@ -7,6 +7,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr float unicast_frames = 100;
+
 struct Follower {
     // The commit point takes in one message after each gap.
     Duration follow(Duration gap, int messages) {
@@ -14,10 +16,10 @@ struct Follower {
             commit_point = {commit_point.through + gap / stamp_tick, commit_point.messages + 1};
             wait.follow(commit_point);
         }
-        return wait.get();
+        return wait.afforded(0, unicast_frames);
     }
 
-    CollectionWait wait;
+    CollectionWait wait{600};
     Tally commit_point;
 };
 
@@ -28,7 +30,7 @@ TEST(CollectionWait, AtOneCommandASecondSeveralShareACollectionAndAtHigherRatesT
 }
 
 TEST(CollectionWait, ALoneCommandDoesNotWaitForCompanyThatIsNotComing) {
-    const Duration least = CollectionWait{}.get();
+    const Duration least = CollectionWait{600}.afforded(0, unicast_frames);
     EXPECT_EQ(Follower{}.follow(10s, 20), least);
 
     Follower after_lull;
@@ -47,7 +49,15 @@ TEST(CollectionWait, ACommitPointThatMovesWithoutMessagesChangesNothing) {
     Follower follower;
     const Duration before = follower.follow(1s, 60);
     follower.wait.follow({follower.commit_point.through + 5000, follower.commit_point.messages});
-    EXPECT_EQ(follower.wait.get(), before);
+    EXPECT_EQ(follower.wait.afforded(0, unicast_frames), before);
+}
+
+TEST(CollectionWait, SavingsShortenItAndDebtOrASmallMeshLengthenIt) {
+    Follower follower;
+    const Duration usual = follower.follow(1s, 60);
+    EXPECT_LT(follower.wait.afforded(10, unicast_frames), usual / 2);
+    EXPECT_GT(follower.wait.afforded(-10, unicast_frames), usual * 1.2);
+    EXPECT_GT(Follower{.wait = CollectionWait{150}}.follow(1s, 60), usual * 1.5);
 }
 
 }  // namespace
