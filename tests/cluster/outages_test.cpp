@@ -21,7 +21,7 @@ Outages after(std::initializer_list<trace::Row> rows) {
 }
 
 auto is_fault(TrueTime at, TrueTime until, FaultKind kind, const std::vector<NodeId>& nodes) {
-    return FieldsAre(at, until, kind, nodes, Duration::zero());
+    return FieldsAre(at, until, kind, nodes, Duration::zero(), Duration::zero());
 }
 
 TEST(Outages, TheScenariosOwnBootsAreNone) {
