@@ -14,6 +14,9 @@ constexpr std::chrono::seconds write_time_max{10};
 constexpr std::chrono::seconds evidence_age_max{100};
 constexpr std::chrono::seconds silence_max{90};  // two hellos of a lone neighbour
 
+constexpr std::string_view busy_channel =
+    "Another network is busy on this channel, so commands are slow, and sound nodes may seem lost.";
+
 std::string describe_fork(const Fork& fork) {
     const std::string other = fork.neighbour == no_node
                                   ? "a neighbour's"
@@ -202,9 +205,15 @@ std::vector<std::string> find_alarms(const NodeFacts& facts, const NodeStatus& s
             "The copy of the log on this disk does not match the mesh's. It was set aside, "
             "and the log is refilled from the neighbours.");
     }
-    if (status.transport.frames_other_format > 0) {
-        alarms.push_back(fmt::format("{} frames came from nodes that use another wire format.",
-                                     status.transport.frames_other_format));
+    if (troubles.air.has_other_format(facts.now)) {
+        alarms.emplace_back(
+            "A node of this mesh uses another wire format. Give every unit the same release.");
+    }
+    if (troubles.air.is_busy(facts.now)) {
+        alarms.push_back(fmt::format("{} Move one of the two to another channel.", busy_channel));
+    } else if (troubles.air.is_present(facts.now) && status.transport.neighbours == 0) {
+        alarms.emplace_back(
+            "This node hears only frames that it cannot read. Check that its bundle is this mesh's.");
     }
     return alarms;
 }
@@ -274,6 +283,9 @@ void describe_node(const NodeFacts& facts, NodeStatus& status) {
         facts.troubles.disk || (status.pause && status.pause->cause == PauseCause::disk_failing);
     status.alarms = find_alarms(facts, status);
     status.summary = summarise(status);
+    if (facts.troubles.air.is_busy(facts.now)) {
+        status.summary += fmt::format(" {}", busy_channel);
+    }
 }
 
 }  // namespace emberline

@@ -1,6 +1,7 @@
 // Puts what a node's parts know into a NodeStatus.
 #pragma once
 
+#include "core/health/foreign_air.h"
 #include "core/health/health.h"
 #include "core/order/order_status.h"
 #include "core/status.h"
@@ -15,6 +16,7 @@ struct DiskFault {
 // What went wrong at a node, and when.
 struct Troubles {
     Instant booted;
+    ForeignAir air{booted};
     std::optional<DiskFault> disk;
     std::optional<Instant> writing_since;
     std::optional<Instant> halted_since;

@@ -49,6 +49,7 @@ protected:
         node.emplace(config, Recovered{disk.records}, disk, Seed{++boots}, now,
                      [&](const TransportContext& context) {
                          log = &context.log;
+                         hellos = &context.hellos;
                          return std::make_unique<LoneTransport>(context);
                      });
         run_for(30s);
@@ -85,6 +86,7 @@ protected:
     std::uint64_t boots = 0;
     Instant now;
     LogFeed* log = nullptr;
+    HelloFeed* hellos = nullptr;
     std::optional<Node> node;
 };
 
@@ -143,6 +145,23 @@ TEST_F(LoneConsole, AForkHaltsItWithAnAlarmThatOutlivesARestart) {
     EXPECT_THAT(node->status(now).alarms,
                 testing::Contains(HasSubstr("node 4's differ at or before entry 1")));
     EXPECT_EQ(node->submit(now, lasting("open gate 7")).refusal, Refusal::halted);
+}
+
+TEST_F(LoneConsole, ItOffersItsTimeToANeighbourThatTrustsNoneUnlessThreeOthersDo) {
+    node->submit(now, lasting("so that it has no reason to probe"));
+    run_for(1s);
+    const Stamp time = now.time_since_epoch() / stamp_tick;
+    const Bytes trusted = hellos->rider(now, time);
+    BitWriter untrusted;
+    untrusted.flag(false);
+    untrusted.number(0);
+    untrusted.number(0);
+    hellos->hear_rider(now, time, NodeId{2}, BootId{2}, untrusted.bytes());
+    for (const int other : {3, 4, 5}) {
+        EXPECT_LE(hellos->hello_due().value(), now + 100ms);
+        hellos->hear_rider(now, time, static_cast<NodeId>(other), BootId{3}, trusted);
+    }
+    EXPECT_GT(hellos->hello_due().value(), now + 100ms);
 }
 
 TEST_F(LoneConsole, AFounderOfASuccessorSaysThatItLacksTheLog) {

@@ -42,10 +42,10 @@ TEST(RestartStory, OldDisksThatHearOnlyEachOtherNeverClaimToHaveCaughtUp) {
     mesh.run_for(20s);
 
     mesh.cut(FaultKind::partition, island);
-    for (const NodeId id : island) {
-        mesh.boot(id);
-        mesh.run_for(60s);
-    }
+    mesh.boot(island[0]);
+    mesh.boot(island[1]);
+    mesh.run_for(60s);
+    mesh.boot(island[2]);
     mesh.run_for(3min);
     for (const NodeId id : island) {
         EXPECT_EQ(mesh.status(id).delivered, 3);
@@ -182,6 +182,7 @@ TEST(AgeStory, ARestartedNodeKnowsTheAgesOfLaterCommandsOnly) {
     mesh.crash(gate);
     mesh.boot(gate);
     ASSERT_TRUE(catches_up_with(mesh, gate, 1));
+    mesh.run_for(3s);
     mesh.submit(node(1), "open gate 7");
     mesh.run_for(20s);
     EXPECT_EQ(freshness_at(mesh, gate, 1).age, std::nullopt);

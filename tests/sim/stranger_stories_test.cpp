@@ -1,9 +1,12 @@
 // Frames from another time or another mesh.
+#include "core/wire/frame_cipher.h"
 #include "scenario/provisioning.h"
 #include "sim/stories.h"
 
 namespace emberline {
 namespace {
+
+using testing::HasSubstr;
 
 TEST(StrangerStory, FramesReplayedMinutesLaterChangeNothing) {
     Scenario scenario = field(grid_of(16), 2);
@@ -102,6 +105,67 @@ TEST(StrangerStory, ABusyMeshOnTheSameChannelSlowsOursButDoesNotStopIt) {
             ASSERT_LE(command.accepted_at.value_or(TrueTime::max()) - 8s, command.at) << seed;
         }
     }
+}
+
+TEST(StrangerStory, ANodeSaysWhileAnotherMeshIsBusyOnItsChannel) {
+    const Scenario scenario = field(grid_of(24), 0);
+    Mesh mesh{scenario, in_two_meshes(scenario)};
+    mesh.run_for(4min);
+    EXPECT_THAT(mesh.status(node(1)).alarms, IsEmpty());
+    for (int command = 0; command < 150; ++command) {
+        mesh.submit(node(2), std::to_string(command) + std::string(190, '.'));
+        mesh.run_for(100ms);
+    }
+    EXPECT_THAT(mesh.status(node(1)).summary, HasSubstr("Another network is busy"));
+    EXPECT_THAT(mesh.status(node(1)).alarms, testing::SizeIs(1));
+    EXPECT_THAT(mesh.status(node(2)).alarms, IsEmpty());
+    mesh.run_for(60s);
+    EXPECT_THAT(mesh.status(node(1)).alarms, IsEmpty());
+}
+
+TEST(StrangerStory, ANodeWithAnotherMeshsBundleSaysSo) {
+    const Scenario scenario = field(grid_of(24), 0);
+    Mesh mesh{scenario, in_two_meshes(scenario)};
+    warm_up(mesh);
+    for (std::size_t id = 1; id <= 24; id += 2) {
+        mesh.crash(node(id));
+    }
+    mesh.boot(node(11));
+    mesh.run_for(60s);
+    EXPECT_THAT(mesh.status(node(11)).alarms, ElementsAre(HasSubstr("only frames that it cannot read")));
+}
+
+// A hello of the next wire format, under `key`.
+Bytes frame_of_next_format(const MeshKey& key) {
+    const Origin origin{node(9), BootId{1}, 1, 0};
+    const Bytes body(1);
+    const Bytes frame = FrameCipher{key}.seal(origin, LabelForm::full, body);
+    Bytes label{frame.begin(), frame.end() - tag_bytes - 1};
+    ++label.front();
+    Nonce nonce{};
+    nonce.at(0) = nonce.at(sizeof origin.boot) = 1;
+    Bytes context(sizeof origin.view);
+    context.insert(context.end(), label.begin(), label.end());
+    Cipher{key}.seal(nonce, context, body, label);
+    return label;
+}
+
+TEST(StrangerStory, OnlyTheMeshsOwnKeyRaisesTheAlarmOfAnotherFormatAndItClears) {
+    Mesh mesh{field(yard_of(3), 1), {.spares = {{node(3), {}}}}};
+    mesh.run_for(3min);
+    const auto send_a_few = [&](const MeshKey& key) {
+        for (int frame = 0; frame < 10; ++frame) {
+            ASSERT_TRUE(mesh.transmit(spare_node(0), frame_of_next_format(key)));
+            mesh.run_for(1s);
+        }
+    };
+    send_a_few({});
+    EXPECT_GT(mesh.status(node(1)).transport.frames_foreign, 0);
+    EXPECT_THAT(mesh.status(node(1)).alarms, IsEmpty());
+    send_a_few(mesh.host(node(1)).config().key);
+    EXPECT_THAT(mesh.status(node(1)).alarms, ElementsAre(HasSubstr("another wire format")));
+    mesh.run_for(2min);
+    EXPECT_THAT(mesh.status(node(1)).alarms, IsEmpty());
 }
 
 }  // namespace

@@ -75,7 +75,8 @@ struct TransportStatus {
     std::optional<Instant> last_heard;  // any good frame
     std::uint64_t frames_received = 0;
     std::uint64_t frames_rejected = 0;      // malformed, replayed, or not under our key
-    std::uint64_t frames_other_format = 0;  // marked with another wire version
+    std::uint64_t frames_other_format = 0;  // under our key, and of another wire version
+    std::uint64_t frames_foreign = 0;       // those rejected that are surely not under our key
     bool forwarder = false;
 };
 
