@@ -64,7 +64,7 @@ every old seed a new plot. A trait has its own odds and its own stream of chance
 | --- | --- | --- |
 | collections | A ribbon three nodes wide has the hops of a 600-node field, and its nodes are told that they are one. | 0.6 |
 | long outage | Time is inserted into the plot, so whatever faults are under way last through it. | 0.3 |
-| old counters | Disks start as after a power cut in a late view. Ageing a mesh by sign-offs takes 3 s a view, and could never reach 2^16. | as usual |
+| old counters | Disks start as after a power cut in a late view. Ageing a mesh by sign-offs takes seconds a view, and could never reach 2^16. | as usual |
 | tight caps | Caps are a field of the node's configuration. A second build with other constants would not have been the shipped code. | as usual |
 | lost seconds | Every relay is rolled back, outside the voters' budget, and all other stale disks are left out. | 0.13 |
 
