@@ -3,6 +3,7 @@
 
 #include <map>
 #include <set>
+#include <utility>
 
 #include "core/base/bits.h"
 #include "core/transport/transport.h"
@@ -40,6 +41,9 @@ public:
     GossipStore notices;
     std::set<LogIndex> damaged;  // which shows only when they are read
     bool refuses_notices = false;
+    std::vector<Message> released;
+    std::vector<Message> heard;
+    std::uint64_t waiting = 0;
 
     [[nodiscard]] const Membership& membership() const override { return view; }
     [[nodiscard]] const Watermarks& watermarks() const override { return known; }
@@ -47,8 +51,8 @@ public:
                                                         Stamp stamp) const override {
         return counts.contains(stamp) ? std::optional{counts.at(stamp)} : std::nullopt;
     }
-    [[nodiscard]] std::uint64_t backlog() const override { return 0; }
-    void hear_message(Message /*message*/) override {}
+    [[nodiscard]] std::uint64_t backlog() const override { return waiting; }
+    void hear_message(Message message) override { heard.push_back(std::move(message)); }
     void hear_watermark(SourceIndex source_index, Watermark watermark) override {
         if (source_index < known.sources.size() && watermark.clock > known.sources[source_index].clock) {
             known.sources[source_index] = watermark;
@@ -67,7 +71,7 @@ public:
     void settle(Instant /*now*/, Stamp /*mesh_time*/) override {}
     [[nodiscard]] bool can_stamp() const override { return false; }
     void stamp_one(Instant /*now*/) override {}
-    [[nodiscard]] std::vector<Message> take_released() override { return {}; }
+    [[nodiscard]] std::vector<Message> take_released() override { return std::exchange(released, {}); }
 
     [[nodiscard]] Bytes checkpoint(bool brief) const override {
         BitWriter out;
