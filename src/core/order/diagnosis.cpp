@@ -7,7 +7,6 @@ namespace emberline::ordering {
 namespace {
 // Shorter waits are the normal course of a command.
 constexpr Duration pause_min = std::chrono::seconds{3};
-constexpr Duration cut_off_silence = std::chrono::seconds{5};
 }  // namespace
 
 bool Diagnosis::is_waiting() const {
@@ -62,13 +61,10 @@ OrderStatus Diagnosis::status(Instant now, SourceState admission) const {
                        .admission = admission};
     std::ranges::remove_copy(common_.timeline.membership().source_indexes, std::back_inserter(status.sources),
                              no_node);
-    if (is_waiting() && (view.number == 0 || now >= waiting_since_ + pause_min)) {
+    if (is_waiting() && (view.number == 0 || now >= waiting_since_ + delay_ + pause_min)) {
         status.paused_since = waiting_since_;
         explain_pause(status);
     }
-    const bool needs_mesh =
-        admission == SourceState::asking || (admission != SourceState::not_a_console && status.paused_since);
-    status.cut_off = needs_mesh && now >= last_news_ + cut_off_silence;
 
     Timers timers{now};
     const VoterSet lost = common_.voter_watch.lost(timers, common_.timeline.watermarks());

@@ -8,9 +8,10 @@ namespace emberline::ordering {
 // Works out why delivery waits. Nothing in the protocol depends on it.
 class Diagnosis {
 public:
-    Diagnosis(const Common& common, Instant now) : common_(common), waiting_since_(now), last_news_(now) {}
+    Diagnosis(const Common& common, Instant now) : common_(common), waiting_since_(now) {}
 
-    void on_news(Instant now) { last_news_ = now; }
+    // How long the transport may hold watermarks back on purpose.
+    void set_delay(Duration delay) { delay_ = delay; }
     void update(Instant now);
     [[nodiscard]] OrderStatus status(Instant now, SourceState admission) const;
 
@@ -20,7 +21,7 @@ private:
 
     const Common& common_;
     Instant waiting_since_;
-    Instant last_news_;
+    Duration delay_{};
     std::uint64_t messages_ = 0;
     bool was_waiting_ = true;
 };

@@ -45,7 +45,6 @@ struct OrderStatus {
     std::optional<Instant> paused_since;
 
     SourceState admission = SourceState::not_a_console;
-    bool cut_off = false;  // this console has waited for the mesh, and heard nothing new, for a while
 
     std::vector<NodeId> voters_lost;
     int voters_to_spare = 0;  // how many more may be lost; below zero there is no quorum

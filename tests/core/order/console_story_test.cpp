@@ -280,18 +280,27 @@ TEST_F(OrderConsoles, AConsoleThatKeepsRebootingStopsStallingTheRest) {
     EXPECT_TRUE(mesh.run_until_accepted(mesh.submit(1), 20s));
 }
 
-TEST_F(OrderConsoles, ACutOffConsoleSaysSoAndItsCommandArrivesOnceAfterTheHeal) {
+TEST_F(OrderConsoles, ACutOffConsolePausesAndItsCommandArrivesOnceAfterTheHeal) {
     mesh[1].side = 1;
     const Serial command = mesh.submit(1);
     stall_during(15s);
-    EXPECT_TRUE(mesh.status(1).cut_off);
     EXPECT_EQ(mesh.status(1).pause, Pause::sources);
     EXPECT_THAT(mesh.status(1).waiting_for, ElementsAre(Mesh::id(0), Mesh::id(2)));
     EXPECT_FALSE(mesh.witness().is_accepted(command));
 
     mesh[1].side = 0;
     EXPECT_TRUE(mesh.run_until_accepted(command, 10s));
-    EXPECT_FALSE(mesh.status(1).cut_off);
+    EXPECT_EQ(mesh.status(1).pause, Pause::none);
+}
+
+TEST_F(OrderConsoles, AWaitThatTheTransportHasAnnouncedIsNoPause) {
+    mesh[1].side = 1;
+    mesh[1].host->order().set_watermarks_delay(5s);
+    mesh.submit(1);
+    stall_during(7s);
+    EXPECT_EQ(mesh.status(1).pause, Pause::none);
+    stall_during(2s);
+    EXPECT_EQ(mesh.status(1).pause, Pause::sources);
 }
 
 TEST_F(OrderConsoles, AMeshThatSlowsDownKeepsItsLiveConsoles) {
