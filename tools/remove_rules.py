@@ -20,15 +20,21 @@ from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 COPIED = ("bench", "cmake", "packaging", "src", "tests/core", "tests/sim", "tests/support")
-# Each list of rules, the folder that its files are in, and the tests that must notice.
-RULE_LISTS = (("ordering_rules.toml", "src/core/order", "core_tests"), ("node_rules.toml", "src/core", "sim_tests"),
-              ("command_rules.toml", "src/core", "core_tests"), ("health_rules.toml", "src/core", "sim_tests"))
 
 
 @dataclass(frozen=True)
 class Suite:
     program: str
     tests: str
+
+
+# Each list of rules, the folder that its files are in, and the tests that must notice unless a rule names others.
+RULE_LISTS = (
+    ("ordering_rules.toml", "src/core/order", Suite("core_tests", "Order*:Vote*")),
+    ("node_rules.toml", "src/core", Suite("sim_tests", "*")),
+    ("command_rules.toml", "src/core", Suite("core_tests", "*")),
+    ("health_rules.toml", "src/core", Suite("sim_tests", "*")),
+)
 
 
 @dataclass(frozen=True)
@@ -52,8 +58,8 @@ class Rule:
 def read_rules() -> dict[str, Rule]:
     return {
         name: Rule(name, Path(folder, rule["file"]), rule["old"], rule["new"],
-                   Suite(rule.get("program", program), rule.get("tests", "*")))
-        for listing, folder, program in RULE_LISTS
+                   Suite(rule.get("program", usual.program), rule.get("tests", usual.tests)))
+        for listing, folder, usual in RULE_LISTS
         for name, rule in tomllib.loads(Path(__file__).with_name(listing).read_text()).items()
     }
 
