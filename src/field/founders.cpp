@@ -61,15 +61,21 @@ bool can_spread_founders(std::span<const Unit> candidates) {
 }
 
 std::vector<Founder> choose_founders(std::span<const Unit> candidates) {
-    std::vector<Unit> shortlist;
+    Random random{Seed{fresh_number()}};
+    std::vector<Unit> first_voters;
     if (can_spread_founders(candidates)) {
         std::vector<Unit> relays = placed_relays(candidates);
-        spread(relays, voters_max, shortlist);
-    } else {
-        shortlist.assign(candidates.begin(), candidates.end());
+        spread(relays, voters_max, first_voters);
     }
-    Random random{Seed{fresh_number()}};
-    return pick_founders(shortlist, random);
+    std::vector<Unit> others;
+    std::ranges::copy_if(candidates, std::back_inserter(others), [&](const Unit& unit) {
+        return std::ranges::count(first_voters, unit.id, &Unit::id) == 0;
+    });
+    const std::size_t count =
+        founder_count(static_cast<std::size_t>(std::ranges::count(candidates, Role::relay, &Unit::role)));
+    std::vector<Founder> founders = pick_founders(first_voters, voters_max, random);
+    std::ranges::copy(pick_founders(others, count - founders.size(), random), std::back_inserter(founders));
+    return founders;
 }
 
 }  // namespace emberline

@@ -68,6 +68,7 @@ Provisioned issue(Register known, std::span<const Unit> units, const fs::path& f
     for (const Founder& founder : known.mesh.config.founders) {
         result.founders.push_back(founder.node);
     }
+    std::ranges::sort(result.founders);
     std::set<NodeId> roster;
     for (const auto& [id, role] : known.roles) {
         roster.insert(id);

@@ -7,9 +7,14 @@
 
 namespace emberline {
 
-// Draws the founders, sorted by id, and their boot ids: voters_max relays, topped up with consoles if
-// there are fewer, so in a mesh of up to voters_max nodes every node founds. Positions play no part.
-[[nodiscard]] std::vector<Founder> pick_founders(std::span<const Unit> roster, Random& random);
+// How many founders a mesh with so many relays has, if it has that many nodes. An even number would need as
+// many answers as the next odd one, from fewer.
+[[nodiscard]] std::size_t founder_count(std::size_t relays);
+
+// Draws up to `count` founders, sorted by id, and their boot ids: relays, topped up with consoles if there
+// are too few. Positions play no part.
+[[nodiscard]] std::vector<Founder> pick_founders(std::span<const Unit> roster, std::size_t count,
+                                                 Random& random);
 
 // Each node's configuration, in the order of scenario.nodes. The key follows from the scenario's seed,
 // so that runs replay: it is no secret, and is never for a real mesh.

@@ -134,7 +134,8 @@ TEST_F(Provisioning, ASuccessorsInheritanceReachesNodesAddedLater) {
 TEST(Founders, AFireThatTakesAThirdOfTheFieldFromAnySideLeavesAMajority) {
     for (const Layout layout : {Layout::hex, Layout::lines, Layout::scatter}) {
         std::vector<Unit> units = generate_field({.layout = layout});
-        const std::vector<Founder> founders = choose_founders(units);
+        std::vector<Founder> founders = choose_founders(units);
+        founders.resize(voters_max);
         for (int degrees = 0; degrees < 360; degrees += 10) {
             const double bearing = degrees * std::numbers::pi / 180;
             std::ranges::sort(units, {}, [bearing](const Unit& unit) {

@@ -6,10 +6,33 @@ namespace emberline::ordering {
 
 namespace {
 
+// The first nine founders that have answered. A quorum of fewer than twelve may lack one, which keeps its
+// place.
+std::vector<Seating> first_seating(const ViewChangeState& view_change) {
+    const View& view = view_change.view();
+    std::vector<Member> members;
+    for (const auto& [voter_index, promise] : view_change.promises()) {
+        members.push_back({view.voters[voter_index].node, promise.boot});
+    }
+    for (VoterIndex voter_index = 0; voter_index < view.voter_index_count(); ++voter_index) {
+        if (!view_change.promises().contains(voter_index)) {
+            members.push_back(view.voters[voter_index]);
+        }
+    }
+    std::vector<Seating> seated;
+    for (VoterIndex voter_index = 0; voter_index < voters_max; ++voter_index) {
+        seated.push_back({voter_index, members[voter_index]});
+    }
+    return seated;
+}
+
 // A lost voter keeps its voter index until there is a volunteer: fewer voter indexes would tolerate fewer
 // stale disks.
 std::vector<Seating> next_seating(const ViewChangeState& view_change) {
     const View& view = view_change.view();
+    if (view.has_spare_founders()) {
+        return first_seating(view_change);
+    }
     const auto spare = view_change.ranked_volunteers();
     const VoterSet silent = silent_voter_indexes(view_change);
     auto next_spare = spare.begin();
@@ -62,7 +85,7 @@ VoterSet silent_voter_indexes(const ViewChangeState& view_change) {
 
 bool wants_volunteers(const ViewChangeState& view_change) {
     const std::size_t open = static_cast<std::size_t>(std::popcount(silent_voter_indexes(view_change))) +
-                             voters_max - view_change.view().voters.size();
+                             voters_max - std::min(voters_max, view_change.view().voters.size());
     return open > 0 && open > view_change.ranked_volunteers().size();
 }
 

@@ -135,7 +135,7 @@ void read(BitReader& in, View& view) {
     read_all(in, view.number, view.start);
     read_ends(in, view.ends);
     read_all(in, view.sources, view.source_indexes_changed);
-    read(in, view.voters, voters_max);
+    read(in, view.voters, view.number == 0 ? founders_max : voters_max);
     if (view.voters.empty()) {
         in.fail();
     }

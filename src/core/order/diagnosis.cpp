@@ -56,9 +56,10 @@ void Diagnosis::explain_pause(OrderStatus& status) const {
 OrderStatus Diagnosis::status(Instant now, SourceState admission) const {
     const View& view = common_.view();
     OrderStatus status{.view = view.number,
-                       .voters = common_.timeline.membership().voter_indexes,
+
                        .voter = std::ranges::count(view.voters, common_.self) > 0,
                        .admission = admission};
+    std::ranges::transform(view.voters, std::back_inserter(status.voters), &Member::node);
     std::ranges::remove_copy(common_.timeline.membership().source_indexes, std::back_inserter(status.sources),
                              no_node);
     if (is_waiting() && (view.number == 0 || now >= waiting_since_ + delay_ + pause_min)) {
