@@ -47,12 +47,7 @@ std::vector<Seating> next_seating(const ViewChangeState& view_change) {
             ++next_spare;
         }
     }
-    if (seated.empty()) {
-        for (const auto& [member, move] : chosen_moves(view_change)) {
-            seated.push_back({move.voter_index, member});
-        }
-    }
-    return seated;
+    return seated.empty() ? choose_moves(view_change).seated : seated;
 }
 
 }  // namespace
@@ -64,8 +59,8 @@ int spare_voters(const ViewChangeState& view_change, const std::vector<NodeId>& 
         if (const auto promise = view_change.promises().find(voter_index);
             promise != view_change.promises().end()) {
             quorum.add(promise->second.memory);
-        } else if (std::ranges::count(lost, view.voters[voter_index].node) == 0) {
-            quorum.add(view.number == 0 ? Memory::restarted : Memory::named);
+        } else if (view.number > 0 && std::ranges::count(lost, view.voters[voter_index].node) == 0) {
+            quorum.add(Memory::named);
         }
     }
     return quorum.spare();

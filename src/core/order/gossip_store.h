@@ -12,7 +12,13 @@ enum class Topic : std::uint8_t {
     view,
     acceptance,
     proposal,
-testimony, promise, request, volunteer, receipt, pulse, twin
+    testimony,
+    promise,
+    request,
+    volunteer,
+    receipt,
+    pulse,
+    twin
 };
 
 struct NoticeKey {

@@ -9,10 +9,20 @@ namespace emberline::ordering {
 
 // How poorly this node is placed beside the voters that are not `leaving`; 0 is best.
 [[nodiscard]] std::uint64_t placement_drawback(const Siting& siting, VoterSet leaving);
-// The offered moves that can be made together, the best first.
-[[nodiscard]] std::vector<std::pair<Member, Move>> chosen_moves(const ViewChangeState& view_change);
-// The moves that would clearly bring the voters closer if this node made them, beside those offered already.
-[[nodiscard]] std::vector<Move> useful_moves(const Siting& siting, const ViewChangeState& view_change,
-                                             VoterSet movable);
+// This node's hops to every voter, if it knows them all and there are nine.
+[[nodiscard]] std::optional<Hops> place_of(const Siting& siting);
+// By how much that voter's nearest fellow is too near.
+[[nodiscard]] int hops_too_near(const Hops& place, VoterIndex voter_index);
+
+struct Moves {
+    std::vector<Seating> seated;
+    int gain = 0;  // in eighths of a hop
+};
+
+// The best moves that can be made together, of the places on offer and `candidate`.
+[[nodiscard]] Moves choose_moves(const ViewChangeState& view_change,
+                                 const std::optional<Hops>& candidate = {});
+// How much better the moves would be if a node at this place offered; 0 unless clearly.
+[[nodiscard]] int gain_of_offering(const ViewChangeState& view_change, const Hops& place);
 
 }  // namespace emberline::ordering

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "core/order/common.h"
-#include "core/order/timers.h"
+#include "core/order/roll_call.h"
 
 namespace emberline::ordering {
 
@@ -9,7 +8,8 @@ namespace emberline::ordering {
 // so that losses show. Sources take turns by source index, so normally only the first of them acts.
 class Planner {
 public:
-    Planner(const Common& common, SourceIndex source_index) : common_(common), source_index_(source_index) {}
+    Planner(const Common& common, SourceIndex source_index)
+        : common_(common), source_index_(source_index), roll_call_(common) {}
 
     void start_view();
     void step(Timers& timers, bool signing_off);
@@ -21,22 +21,18 @@ public:
     [[nodiscard]] Bytes take_control(bool signing_off);
 
 private:
-    [[nodiscard]] Duration turn() const;
-    void call_lost_voters(Timers& timers);
-
     const Common& common_;
     SourceIndex source_index_;
+    RollCall roll_call_;
     bool planned_ = false;  // in this view
     bool leaving_ = false;
     bool plan_due_ = false;
     bool pulse_due_ = false;
     bool pulse_asked_ = false;
     std::uint64_t messages_seen_ = 0;
-    std::uint64_t call_seen_ = 0;
+    Instant alert_until_ = Instant::min();
     ConditionTimer change_due_;
     ConditionTimer idle_;
-    ConditionTimer voters_lost_;
-    ConditionTimer call_standing_;
 };
 
 }  // namespace emberline::ordering

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/order/lag_watch.h"
+#include "core/order/roll_call.h"
 #include "core/order/rounds.h"
 
 namespace emberline::ordering {
@@ -12,7 +13,7 @@ public:
     // `vote` is what this node saved in this view before it restarted, if anything.
     Voter(const Common& common, LagWatch& lag, VoterIndex voter_index, Memory memory, Vote vote);
 
-    void step(Timers& timers);
+    void step(Timers& timers, Stamp mesh_time);
     [[nodiscard]] bool has_finished_write() const {
         return unsaid_ && common_.records.is_durable(unsaid_->write);
     }
@@ -28,6 +29,7 @@ private:
 
     [[nodiscard]] bool is_blocked(Timers& timers);
     [[nodiscard]] bool should_freeze(Timers& timers, SourceSet overdue);
+    void keep_watch(Timers& timers, Stamp mesh_time);
     void answer_call();
     void confirm();
     void promise(Timers& timers);
@@ -41,11 +43,13 @@ private:
     Memory memory_;
     Vote vote_;
     Rounds rounds_;
+    RollCall roll_call_;
     bool frozen_;
     std::optional<Unsaid> unsaid_;  // one at a time, so `vote_` is just what the write holds
     Ballot promise_said_;
     Ballot acceptance_said_;
     ConditionTimer restarted_;
+    Instant next_beat_ = Instant::min();
     ConditionTimer change_due_;
     ConditionTimer source_index_contested_;
     ConditionTimer blocked_;

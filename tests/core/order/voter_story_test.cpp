@@ -94,7 +94,7 @@ TEST(OrderVoters, OfHundredsOnlyAFewVolunteerAndTheWellSitedOneWins) {
     ASSERT_TRUE(mesh.run_until_admitted());
     mesh.run_for(5s);
     for (std::size_t node = 1; node < 191; ++node) {
-        mesh.order(node).set_siting({std::vector<std::optional<std::uint8_t>>(9, node % 4 == 0 ? 4 : 1)});
+        mesh.order(node).set_siting({std::vector<std::optional<std::uint8_t>>(9, node % 4 == 0 ? 5 : 1)});
     }
     mesh.crash(voter(mesh, 2));
     std::size_t notices = 0;
@@ -110,15 +110,100 @@ TEST(OrderVoters, ARemoteFounderGivesWayOnceCommandsStopButNotToANeighbourOfAVot
     Mesh mesh{{.nodes = 12, .consoles = 1, .founders = 9}, Seed{1}};
     ASSERT_TRUE(mesh.run_until_admitted());
     mesh.run_for(1s);
-    const std::vector<float> remoteness{5, 5, 5, 5, 5, 5, 5, 5, 10};
-    mesh.order(1).set_siting({{1, 4, 4, 4, 4, 4, 4, 4, 9}, remoteness});
-    mesh.order(2).set_siting({{3, 4, 4, 4, 4, 4, 4, 5, 9}, remoteness});
+    mesh.order(11).set_siting({{11, 11, 11, 11, 11, 11, 11, 11, 0}});
+    mesh.order(1).set_siting({{1, 6, 6, 6, 6, 6, 6, 6, 9}});
+    mesh.order(2).set_siting({{5, 6, 6, 6, 6, 6, 6, 7, 9}});
     send_for(mesh, 90s);
     EXPECT_EQ(voter(mesh, 8), 11U);
 
     mesh.run_for(60s);
     EXPECT_EQ(voter(mesh, 8), 2U);
     EXPECT_THAT(mesh.status(0).voters, Not(Contains(Mesh::id(1))));
+}
+
+TEST(OrderVoters, OneOfTwoVotersThatStandTooNearGivesWayEvenIfCommandsNeverStop) {
+    Mesh mesh{{.nodes = 12, .consoles = 1, .founders = 9}, Seed{1}};
+    ASSERT_TRUE(mesh.run_until_admitted());
+    mesh.run_for(1s);
+    mesh.order(3).set_siting({{0, 2, 6, 6, 6, 6, 6, 6, 6}});
+    mesh.order(4).set_siting({{2, 0, 7, 7, 7, 7, 7, 7, 7}});
+    mesh.order(1).set_siting({{5, 5, 8, 8, 8, 8, 8, 8, 8}});
+    mesh.order(2).set_siting({{5, 5, 8, 8, 8, 8, 8, 8, 9}});
+    send_for(mesh, 330s);
+    EXPECT_EQ(voter(mesh, 0), 3U);
+    EXPECT_LE(voter(mesh, 1), 2U);
+}
+
+TEST(OrderVoters, MovesComeToAnEndHoweverTheDistancesWaver) {
+    Mesh mesh{{.nodes = 12, .consoles = 1, .founders = 9}, Seed{1}};
+    ASSERT_TRUE(mesh.run_until_admitted());
+    for (int second = 0; second < 600; ++second) {
+        for (std::size_t node = 1; node < mesh.size(); ++node) {
+            mesh.order(node).set_siting(
+                {std::vector<std::optional<std::uint8_t>>(9, mesh.status(node).voter ? 1 : 5)});
+        }
+        mesh.run_for(1s);
+    }
+    EXPECT_EQ(mesh.status(0).view, 5U);
+}
+
+TEST(OrderVoters, ThirtyOneFoundersStartWithThirteenDeadAndSeatNineLiveOnes) {
+    Mesh mesh{{.nodes = 33, .consoles = 2, .founders = 31}, Seed{1}};
+    for (std::size_t founder = 2; founder < 2 + 14; ++founder) {
+        mesh.crash(founder);
+    }
+    EXPECT_FALSE(mesh.run_until_admitted(60s));
+    EXPECT_EQ(mesh.status(0).voters_to_spare, -1);
+
+    mesh.boot(15);
+    ASSERT_TRUE(mesh.run_until_admitted(30s));
+    EXPECT_THAT(mesh.status(0).voters,
+                testing::AllOf(testing::SizeIs(9), testing::Each(testing::Ge(Mesh::id(15)))));
+    EXPECT_TRUE(mesh.run_until_accepted(mesh.submit(0), 5s));
+}
+
+TEST(OrderVoters, WithEveryConsoleSwitchedOffTheVotersReplaceEachOther) {
+    Mesh mesh{{.nodes = 18, .consoles = 2, .founders = 9}, Seed{1}};
+    ASSERT_TRUE(mesh.run_until_admitted());
+    mesh.crash(0);
+    mesh.crash(1);
+    for (std::size_t founder = 9; founder < 15; ++founder) {
+        mesh.crash(founder);
+        mesh.run_for(120s);
+    }
+    mesh.boot(0);
+    EXPECT_TRUE(mesh.run_until_accepted(mesh.submit(0), 10s));
+}
+
+TEST(OrderVoters, WithNoSourceLiveVotersNeedNoRollCall) {
+    Mesh mesh{{.nodes = 11, .consoles = 0, .founders = 9}, Seed{1}};
+    mesh.run_for(600s);
+    EXPECT_EQ(mesh.status(0).view, 1U);
+    EXPECT_EQ(mesh[0].host->gossip_store().notices().size(), 1U);
+}
+
+TEST(OrderVoters, AskedForAPulseTheVotersDropSilentSourcesAndBringTheCommitPointToThePresent) {
+    Mesh mesh{{}, Seed{1}};
+    ASSERT_TRUE(mesh.run_until_admitted());
+    for (std::size_t console = 0; console < 3; ++console) {
+        mesh.crash(console);
+    }
+    const Stamp asked = mesh.mesh_time() + 500;
+    for (std::size_t node = 3; node < mesh.size(); ++node) {
+        mesh.order(node).await_pulse(asked);
+    }
+    EXPECT_TRUE(
+        mesh.run_until(40s, [&] { return mesh.order(3).watermarks().commit_point.through >= asked; }));
+}
+
+TEST(OrderVoters, OnceOneVoterIsLostAnIdleMeshFindsTheNextOnesSooner) {
+    Mesh mesh{{.nodes = 16, .consoles = 1, .founders = 9}, Seed{1}};
+    ASSERT_TRUE(mesh.run_until_admitted());
+    for (const Duration limit : {150s, 45s, 45s}) {
+        const std::size_t lost = voter(mesh, 0);
+        mesh.crash(lost);
+        EXPECT_TRUE(mesh.run_until(limit, [&] { return voter(mesh, 0) != lost; }));
+    }
 }
 
 TEST(OrderVoters, ALiveVoterWhoseWatermarksAreLateAnswersTheCallAndStays) {

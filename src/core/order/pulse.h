@@ -1,0 +1,18 @@
+// An idle mesh keeps a pulse, so that lost voters and consoles show.
+#pragma once
+
+#include "core/order/view.h"
+
+namespace emberline::ordering {
+
+// A pulse costs about two frames a node.
+inline constexpr Duration pulse_gap = std::chrono::seconds{50};
+// Nodes that could all do one job take turns. This is time for one's message or call to reach the next.
+inline constexpr Duration turn_time = std::chrono::seconds{3};
+
+[[nodiscard]] inline Duration turn_of_source(const View& view, std::size_t source_index) {
+    const SourceSet earlier = source_index < consoles_max ? bit(source_index) - 1 : ~SourceSet{0};
+    return std::popcount(view.source_indexes_in_use() & earlier) * turn_time;
+}
+
+}  // namespace emberline::ordering
