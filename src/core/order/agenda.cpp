@@ -95,7 +95,7 @@ SourceSet contested_source_indexes(const ViewChangeState& view_change) {
     return contested;
 }
 
-Change next_change(const ViewChangeState& view_change, SourceSet dropped) {
+Change next_change(const ViewChangeState& view_change, SourceSet dropped, SourceSet stalled_others) {
     const View& view = view_change.view();
     const SourceSet swapped = dropped & contested_source_indexes(view_change);
     const std::size_t source_indexes_free =
@@ -103,7 +103,8 @@ Change next_change(const ViewChangeState& view_change, SourceSet dropped) {
     Change change{.dropped = dropped, .seated = next_seating(view_change)};
     for (const auto& [console, request] : view_change.requests()) {
         const std::optional<SourceIndex> source_index = view.source_index_of(console);
-        if ((!source_index || (swapped & bit(*source_index)) != 0) &&
+        const SourceSet swappable = request.can_wait ? swapped & ~stalled_others : swapped;
+        if ((!source_index || (swappable & bit(*source_index)) != 0) &&
             change.joined.size() < source_indexes_free) {
             change.joined.push_back({console, request.boot});
         }

@@ -14,8 +14,10 @@ namespace emberline::ordering {
 // The source indexes whose console has asked for a source index in another boot, and has not been outbid.
 [[nodiscard]] SourceSet contested_source_indexes(const ViewChangeState& view_change);
 
-// Drops `dropped`, admits the consoles that ask and then have no source index, and renews the voters.
-[[nodiscard]] Change next_change(const ViewChangeState& view_change, SourceSet dropped);
+// Drops `dropped`, admits the consoles that ask and then have no source index, and renews the voters. A
+// console that has just stalled the others by a restart is left out if it can wait.
+[[nodiscard]] Change next_change(const ViewChangeState& view_change, SourceSet dropped,
+                                 SourceSet stalled_others = 0);
 // Drops every source, and admits anew those that have testified while running.
 [[nodiscard]] Change change_after_testimony(const ViewChangeState& view_change);
 // There is something that a plan could do. A frozen voter is reason enough, since a new view thaws it.

@@ -17,6 +17,7 @@ constexpr const char* commit_point_key = "order/frontier";
 constexpr const char* proposal_key = "order/proposal";
 constexpr const char* boots_key = "order/boots";
 constexpr const char* vote_key = "order/vote";
+constexpr const char* probation_key = "order/probation";
 constexpr const char* strikes_key = "order/strikes";
 
 std::string message_key(const Message& message) {
@@ -52,6 +53,7 @@ Saved read_records(const Records& records, const NodeConfig& config) {
     load(records, boots_key, saved.boots);
     load(records, vote_key, saved.vote);
     load(records, strikes_key, saved.strikes);
+    saved.on_probation = records.contains(probation_key);
     for (const auto& [key, value] : records) {
         if (key.starts_with(message_prefix)) {
             load(records, key, saved.messages.emplace_back());
@@ -92,6 +94,14 @@ void RecordKeeper::save_boots(const std::vector<BootId>& boots) {
 
 WriteId RecordKeeper::save_vote(const Vote& vote) {
     return writes_.put(vote_key, encode(vote));
+}
+
+void RecordKeeper::save_probation(bool on_probation) {
+    if (on_probation) {
+        writes_.put(probation_key, encode(std::uint64_t{1}));
+    } else {
+        writes_.erase(probation_key);
+    }
 }
 
 void RecordKeeper::save_strikes(std::uint64_t strikes) {

@@ -19,6 +19,7 @@ struct Saved {
     std::vector<BootId> boots;  // that used this disk, oldest first
     Vote vote;
     std::uint64_t strikes = 0;
+    bool on_probation = false;
 };
 
 [[nodiscard]] Saved read_records(const Records& records, const NodeConfig& config);
@@ -35,6 +36,7 @@ public:
     void erase_message(const Message& message);
     void save_boots(const std::vector<BootId>& boots);
     WriteId save_vote(const Vote& vote);
+    void save_probation(bool on_probation);
     void save_strikes(std::uint64_t strikes);
 
     [[nodiscard]] bool is_durable(WriteId write) const { return writes_.is_durable(write); }

@@ -280,6 +280,26 @@ TEST_F(OrderConsoles, AConsoleThatKeepsRebootingStopsStallingTheRest) {
     EXPECT_TRUE(mesh.run_until_accepted(mesh.submit(1), 20s));
 }
 
+TEST_F(OrderConsoles, OneThatRebootsEveryFiveSecondsWithNothingToSendStallsTheRestOnce) {
+    stall_during(5s);
+    for (int boot = 0; boot < 6; ++boot) {
+        mesh.crash(1);
+        mesh.boot(1);
+        EXPECT_LE(stall_during(5s), boot == 0 ? 4s : 1s) << boot;
+    }
+    EXPECT_TRUE(mesh.run_until_accepted(mesh.submit(1), 5s));
+}
+
+TEST_F(OrderConsoles, PowerCutsInQuickSuccessionDelayNoConsole) {
+    for (int cut = 0; cut < 5; ++cut) {
+        for (std::size_t node = 0; node < mesh.size(); ++node) {
+            mesh.crash(node);
+            mesh.boot(node);
+        }
+        EXPECT_TRUE(mesh.run_until_admitted(6s)) << cut;
+    }
+}
+
 TEST_F(OrderConsoles, ACutOffConsolePausesAndItsCommandArrivesOnceAfterTheHeal) {
     mesh[1].side = 1;
     const Serial command = mesh.submit(1);

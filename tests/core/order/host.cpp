@@ -107,6 +107,7 @@ void Host::on_accepted(Instant /*now*/, Stamp through) {
 
 void Host::on_dropped(Instant /*now*/) {
     admitted_ = false;
+    stamped_ = 0;
     witness_.count("live sources dropped");
 }
 

@@ -77,6 +77,7 @@ private:
     void jump_to(LogPosition position) override;
     [[nodiscard]] LogPosition tip() const override { return {state_.log.size(), 0}; }
     void on_admitted(Instant now, std::optional<CommandId> last) override;
+    [[nodiscard]] std::size_t queued() const override { return state_.queue.size() - stamped_; }
     [[nodiscard]] bool has_next() const override { return admitted_ && stamped_ < state_.queue.size(); }
     [[nodiscard]] std::optional<Draft> stamp_next(Instant now, CommandId id) override;
     void on_accepted(Instant now, Stamp through) override;
