@@ -191,7 +191,7 @@ void Host::hear(Instant now, const Packet& packet, const Uptake& uptake) {
             }
         }
     }
-    order_.settle(now, 0);
+    order_.settle(now, mesh_time_);
     follow_order();
     const bool behind = packet.view > view_ ||
                         packet.watermarks.commit_point.messages > order_.watermarks().commit_point.messages;
@@ -205,6 +205,7 @@ void Host::hear(Instant now, const Packet& packet, const Uptake& uptake) {
 }
 
 void Host::work(Instant now, Stamp mesh_time) {
+    mesh_time_ = mesh_time;
     order_.settle(now, mesh_time);
     while (order_.can_stamp()) {
         order_.stamp_one(now);

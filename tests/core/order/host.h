@@ -99,6 +99,7 @@ private:
     std::size_t gaps_;
     bool admitted_ = false;
     std::size_t stamped_ = 0;
+    Stamp mesh_time_ = 0;  // at the last work()
     WriteQueue writes_;
     std::optional<Write> write_;
     GossipStore gossip_store_;
