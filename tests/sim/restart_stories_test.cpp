@@ -181,6 +181,7 @@ TEST(AgeStory, ARestartedNodeKnowsTheAgesOfLaterCommandsOnly) {
     mesh.run_for(5s);
     mesh.crash(gate);
     mesh.boot(gate);
+    mesh.run_for(3s);  // a stamp within a head start of the boot may have been made before it
     ASSERT_TRUE(catches_up_with(mesh, gate, 1));
     mesh.run_for(3s);
     mesh.submit(node(1), "open gate 7");

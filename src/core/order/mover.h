@@ -19,7 +19,7 @@ public:
     void step(Timers& timers);
 
 private:
-    [[nodiscard]] bool is_calm(Timers& timers);
+    [[nodiscard]] bool is_calm(Timers& timers, Duration time);
     void give_way(Timers& timers, const Hops& place, VoterIndex voter_index);
     void move_in(Timers& timers, const Hops& place);
     void offer(const Hops& place);
@@ -27,7 +27,7 @@ private:
     const Common& common_;
     const NodeConfig& config_;
     Random random_;
-    int rounds_ = 0;  // since this boot, or since a lost voter was replaced
+    int rounds_ = 0;  // seen in this boot; a lost voter's replacement allows the last ones again
     std::optional<Instant> voters_since_;
     std::optional<Instant> round_since_;  // when this node first heard an offer in this view
     LogIndex entries_ = 0;

@@ -11,6 +11,8 @@ namespace emberline::ordering {
 [[nodiscard]] std::uint64_t placement_drawback(const Siting& siting, VoterSet leaving);
 // This node's hops to every voter, if it knows them all and there are nine.
 [[nodiscard]] std::optional<Hops> place_of(const Siting& siting);
+// Whether the field is wide enough for a move to make any difference.
+[[nodiscard]] bool has_room_to_move(const Hops& place);
 // By how much that voter's nearest fellow is too near.
 [[nodiscard]] int hops_too_near(const Hops& place, VoterIndex voter_index);
 

@@ -139,8 +139,8 @@ TEST(OrderVoters, MovesComeToAnEndHoweverTheDistancesWaver) {
     ASSERT_TRUE(mesh.run_until_admitted());
     for (int second = 0; second < 600; ++second) {
         for (std::size_t node = 1; node < mesh.size(); ++node) {
-            mesh.order(node).set_siting(
-                {std::vector<std::optional<std::uint8_t>>(9, mesh.status(node).voter ? 1 : 5)});
+            const std::uint8_t hops = mesh.status(node).voter ? 1 : 5;
+            mesh.order(node).set_siting({{hops, hops, hops, hops, hops, hops, hops, 5, 5}});
         }
         mesh.run_for(1s);
     }
