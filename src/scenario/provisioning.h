@@ -11,7 +11,7 @@ namespace emberline {
 // many answers as the next odd one, from fewer.
 [[nodiscard]] std::size_t founder_count(std::size_t relays);
 
-// Draws up to `count` founders, sorted by id, and their boot ids: relays, topped up with consoles if there
+// Draws up to `count` founders, and their boot ids: relays, topped up with consoles if there
 // are too few. Positions play no part.
 [[nodiscard]] std::vector<Founder> pick_founders(std::span<const Unit> roster, std::size_t count,
                                                  Random& random);
