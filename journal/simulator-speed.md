@@ -69,3 +69,7 @@ A node gets an event about every second slot, and its state leaves the cache in 
 receptions at once would end that, but any one of them may make it send in the next slot, and the simulator cannot
 know which without running it. Running a patch of the field ahead of the rest fails too: a patch loses a hop of width
 with each slot, and the field is 17 hops wide. What remains is a smaller node, a percent or two at a time.
+
+## Reading ahead was removed
+
+It gained about 5%, and put a `warm_cache()` into 21 files of the core and into the public `Node`. No field unit needs it, so it went.

@@ -79,8 +79,6 @@ public:
     [[nodiscard]] std::optional<CommandReport> command(Ticket ticket) const;
     [[nodiscard]] std::vector<CommandReport> commands(std::size_t count_max) const;  // newest first
     [[nodiscard]] NodeStatus status(Instant now) const;
-    // Optional, for a host with many nodes: reads the memory that the next event is likely to need.
-    void warm_cache() const;
 
 private:
     class Parts;

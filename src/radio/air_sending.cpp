@@ -147,10 +147,6 @@ void Medium::Air::end_frame(FlightId id) {
         }
     }
     flight.waiting += static_cast<std::uint32_t>(decoded_.size());
-    for (const Arrival arrival : decoded_) {
-        preload(radios_[arrival.station], radios_[arrival.station].sends);
-        link_loss_.warm_cache(flight.sender, arrival.station);
-    }
     for (const auto [station, power] : decoded_) {
         post(station, {News::Kind::frame, now_, flight.start, id, power});
     }

@@ -2,7 +2,6 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "core/base/preload.h"
 #include "core/base/random.h"
 #include "radio/station.h"
 #include "scenario/scenario.h"
@@ -17,7 +16,6 @@ public:
 
     // Times on one link must not go back.
     [[nodiscard]] bool drops(Station from, Station to, TrueTime time);
-    void warm_cache(Station from, Station to) { preload(link(from, to)); }
 
 private:
     struct LinkState {

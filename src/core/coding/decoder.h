@@ -6,7 +6,6 @@
 #include <functional>
 #include <optional>
 
-#include "core/base/preload.h"
 #include "core/coding/galois.h"
 
 namespace emberline {
@@ -67,8 +66,6 @@ public:
     [[nodiscard]] std::size_t unsolved_rows() const { return unsolved_.size(); }
     // How many of the terms name a row's pivot.
     [[nodiscard]] std::size_t count_pivots(std::span<const Term> terms) const;
-
-    void warm_cache() const { preload(solved_, unsolved_); }
 
 private:
     [[nodiscard]] std::size_t count_solved(std::span<const Term> terms) const;

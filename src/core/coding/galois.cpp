@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
 
-#include "core/base/preload.h"
 #include "core/base/require.h"
 
 namespace emberline {
@@ -81,7 +80,6 @@ Bytes sum_scaled(std::span<const ScaledSymbol> parts) {
     boost::container::small_vector<Scaling, usual_terms_max> scalings;
     boost::container::small_vector<std::uint8_t*, usual_terms_max> sources;
     for (const auto& [factor, symbol] : parts) {
-        preload(symbol);
         scalings.push_back(tables().scaling[factor]);
         sources.push_back(as_source(symbol, length));
     }

@@ -104,7 +104,6 @@ public:
     [[nodiscard]] virtual RadioSettings radio_settings() const = 0;
     [[nodiscard]] virtual Stamp mesh_time(Instant now) const = 0;
     [[nodiscard]] virtual TransportStatus status(Instant now) const = 0;
-    virtual void warm_cache() const {}  // as Node::warm_cache()
 };
 
 using TransportFactory = std::function<std::unique_ptr<Transport>(const TransportContext&)>;
