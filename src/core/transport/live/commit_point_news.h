@@ -4,7 +4,8 @@
 
 namespace emberline {
 
-// Which neighbours are likely not to know that the commit point has reached where it stands here.
+// Which neighbours are likely not to know that the commit point has reached where it stands here. It matters
+// when a load ends, since no later frame will tell them.
 class CommitPointNews {
 public:
     // `commit_point` is this node's own message count, with the frame taken in.

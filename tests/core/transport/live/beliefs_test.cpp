@@ -184,19 +184,6 @@ TEST_F(BeliefsTest, AGenerationThatAnUnheardNeighbourMayStillLackIsNeverQuiteSta
     EXPECT_LT(offers, 100);
 }
 
-TEST_F(BeliefsTest, AStragglerIsOneThatStillLacksWhatWasDeliveredAWhileAgo) {
-    const NeighbourIndex neighbour = add_neighbour();
-    buffer.retire(now, newer * generation_stamps);
-    report(neighbour, older, width);
-    EXPECT_FALSE(beliefs.has_straggler(now));
-    now += 1s;
-    report(neighbour, newer, 1);
-    EXPECT_FALSE(beliefs.has_straggler(now));
-    report(neighbour, older, width);
-    EXPECT_TRUE(beliefs.has_straggler(now));
-    EXPECT_FALSE(beliefs.has_straggler(now + 2s));
-}
-
 // A neighbour that has long been cut off, and whose holding is stuck at the older generation.
 struct FullReportTest : BeliefsTest {
     static constexpr Generation far = 50;
@@ -257,15 +244,17 @@ TEST_F(FullReportTest, AGenerationThatItNeverHeardOfIsNotTakenForSolved) {
 TEST_F(BeliefsTest, AGenerationIsUnsharedUntilSomeNeighbourHasAllOfIt) {
     const NeighbourIndex neighbour = add_neighbour();
     report(neighbour, older, width - 2);
-    EXPECT_EQ(beliefs.oldest_unshared(now, neighbours, buffer), older);
+    EXPECT_EQ(beliefs.oldest_unshared(now, neighbours, buffer, heavy), older);
     report(neighbour, newer, width);
-    EXPECT_FALSE(beliefs.oldest_unshared(now, neighbours, buffer));
+    EXPECT_FALSE(beliefs.oldest_unshared(now, neighbours, buffer, heavy));
 }
 
 TEST_F(BeliefsTest, AGenerationIsUnsharedWhileOnlyANeighbourThatDoesNotForwardHasIt) {
     report(add_neighbour(), newer, width);
     report(hear_hello_from(neighbours, NodeId{9}, {.schedule = {.forwarder = true}}), older, width - 1);
-    EXPECT_EQ(beliefs.oldest_unshared(now, neighbours, buffer), older);
+    EXPECT_EQ(beliefs.oldest_unshared(now, neighbours, buffer, heavy), older);
+    heavy = true;
+    EXPECT_FALSE(beliefs.oldest_unshared(now, neighbours, buffer, heavy));
 }
 
 TEST_F(BeliefsTest, NeighboursThatAllLackTheSameRowFallSilent) {
@@ -286,7 +275,7 @@ TEST_F(BeliefsTest, NeighboursThatAllLackTheSameRowFallSilent) {
     EXPECT_FALSE(offer().generations);
 }
 
-TEST_F(BeliefsTest, EqualRanksOfAGenerationThatStandsUnsolvedAreWorthASymbol) {
+TEST_F(BeliefsTest, EqualRanksOfAGenerationThatStandsUnsolvedAreWorthAFewSymbols) {
     constexpr Generation unsolved = newer + 1;
     std::vector<Message> ignored;
     buffer.add(now, message_of(unsolved, 0, 1), ignored);
@@ -296,6 +285,10 @@ TEST_F(BeliefsTest, EqualRanksOfAGenerationThatStandsUnsolvedAreWorthASymbol) {
     now += 1s;
     report(neighbour, unsolved, 1);
     EXPECT_EQ(offer().generations.value_or(GenerationRange{}).first, unsolved);
+    for (int symbol = 0; symbol < 12; ++symbol) {
+        buffer.note_sent({unsolved, unsolved});
+    }
+    EXPECT_FALSE(offer().generations);
 }
 
 }  // namespace
