@@ -55,11 +55,11 @@ void append_columns(CodingVectorTerms& terms, const Origin& origin, Generation g
     }
 }
 
-void write_factors(BitWriter& out, const Origin& origin, std::span<const Term> terms, Flags holes,
-                   int rows_short) {
+void write_factors(BitWriter& out, const Origin& origin, std::span<const Term> terms,
+                   std::span<const int> holes, int rows_short) {
     const auto hole_count = static_cast<int>(holes.size() - terms.size());
     out.number(hole_count);
-    write_spread(out, cells_of(holes), hole_count, 1);
+    write_spread(out, holes, hole_count, 1);
 
     Flags exceptions;
     for (const Term& term : terms) {
@@ -137,7 +137,7 @@ void write_coding_vector(BitWriter& out, const Origin& origin, std::span<const T
             out.number(generation - last - 1);
         }
     }
-    write_factors(out, origin, terms, std::move(holes), rows_short);
+    write_factors(out, origin, terms, cells_of(holes), rows_short);
 }
 
 CodingVectorTerms read_coding_vector(BitReader& in, const Origin& origin, const CodingVectorHints& hints) {

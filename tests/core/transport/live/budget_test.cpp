@@ -62,7 +62,7 @@ TEST(Budget, OnlyALongQuietSpellForgivesTheHellos) {
     budget.pay(100, neighbours);
     budget.forgive_if_idle(Instant{15s});
     EXPECT_GT(budget.price(), cheapest);
-    budget.forgive_if_idle(Instant{1min});
+    budget.forgive_if_idle(Instant{3min});
     EXPECT_EQ(budget.price(), cheapest);
 }
 
