@@ -10,20 +10,38 @@ stepped by years.
 | --- | --- |
 | unknown only for stamps before this node's last saved one | the dangerous command is the one just after it, which another node saved |
 | known only in views decided after this boot | a gate that restarts in a steady mesh would never know an age again |
-| every hello says since when mesh time has been unbroken | exact, but costs air for ever, and every transport would need it |
-| known once this boot has evidence that the mesh is running | chosen |
+| known once a view names this boot, or the commit point is seen near mesh time for a while | release 1.0.0, and wrong: see below |
+| hellos say since when mesh time has been unbroken | chosen. It was first rejected for its airtime, but [catching up](catching-up.md) needs the hellos anyway, and it adds 2 to 4 bytes |
 
-There are two kinds of evidence. A view that names this boot was made after it. Or the order's frontier is seen within 5 s of mesh
-time, 10 s or more after mesh time last leapt and past the view's start; every voter restarts in a blackout, so the frontier cannot
-move on without a new view. A leap of over a second voids either.
+## What the release got wrong
 
-The second kind is not a proof. It would be fooled by a part of the field whose saved frontier is over 10 s ahead of this node's, and
-that boots just as this node's mesh time passes it.
+It trusted every stamp later than the mesh time at which a node was named. Five voters lost power half a minute before the rest, so time resumed
+half a minute before a command's stamp. A gate was named before that stamp came round, and called a command of 3,600 s 8.2 s old. Ages were too small in 16 of 100 random fault runs.
+
+Now the bound is the start of the view that names a boot. Such a view has dropped every source from before the cut, so all their stamps lie behind it.
+Others inherit the bound with the time (7042efc, "Catch up before answering, and say how old the evidence is"). The simulator checks every age that it hands over.
+
+Inheriting the bound also let a restarted gate date commands from before its own boot. That was built and was correct, and was taken out again: the manual
+promised "unknown" there, and an application may take a known age for a sign that it is not reading the entry a second time.
 
 ## Stamps ahead of time
 
-The first version added a fixed 1.1 s. A new console's stamps start 2.3 s past its view's start, and further after several quick
-views, so that could understate. The gauge now measures that lead at each view and adds it to the stamps concerned.
+A new console's stamps start 2.3 s past its view's start, and further after several quick views.
+
+| version | result |
+| --- | --- |
+| add a fixed 1.1 s | too small after any join |
+| measure the lead when a node learns of a view (1.0.0) | too small at a node that learns late |
+| date a whole run of head starts from the first view's start | too small in 0.3% of the fault search's seeds: views that a node missed, and power cuts that set time back past saved votes |
+| a command waits until its stamp leads by a bounded amount, and the gauge subtracts the bound | held on 28,000 seeds, and the gauge needs no state (dfc88cb, "Bound how far a command's stamp leads mesh time, so that ages hold") |
+
+## A suspend
+
+`CLOCK_MONOTONIC` stands while a laptop sleeps. On waking the link seemed alive and its last turn recent, so a command of 21 s read as 1.2 s, and a new one expired at once.
+`CLOCK_BOOTTIME` mends the link and [the dating of submissions](stopped-clock.md). That alone is not enough, since a turn that waited in the socket renews the link with the old time.
+So the time is doubted until the second turn after any absence.
+
+The first test of this passed on the old code too, because a fresh turn won the race with the request. It now holds the medium back while it asks.
 
 ## The wait at the console
 

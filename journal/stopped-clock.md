@@ -14,6 +14,6 @@ The answer was true, but the command was never tried.
 | interpolate between the readings before and after the jump | a thawed process may first get one old reading, which hides the stop |
 | **at the jump, date the command by how long it waited on the machine's clock** | chosen |
 
-These were weighed on paper, and only the last was built. The machine's clock does not count a suspend, so the rule alone would make
-a command that slept with its laptop young again. A command is therefore never dated later than the node's clock would have read,
+These were weighed on paper, and only the last was built. A machine's clock that missed a suspend would make
+a command that slept with its laptop young again. So it is [one that runs on](ages.md#a-suspend), and a command is never dated later than the node's clock would have read,
 had it run without a stop until the submit.
