@@ -36,6 +36,7 @@ def test_a_command_goes_from_queued_to_accepted_to_confirmed(stranded_console, b
     gate.call("POST", "/v1/log/1/done")
     await_text(browser, "#commands .state", "confirmed")
     await_text(browser, "#log", "close gate 2")
+    await_text(browser, "#summary[aria-live=off]", "The order was last seen working")
 
     fetched = browser.execute_script("return performance.getEntriesByType('resource').map(entry => entry.name)")
     assert fetched and all(url.startswith(console.url + "/") for url in fetched)

@@ -52,6 +52,9 @@ function show(id, ...children) {
 
 function showBanner(tone, summary, facts) {
   byId("banner").className = tone;
+  // Its ages tick every second, and a screen reader should speak only when the words change.
+  const words = (text) => text.replace(/\d+/g, "");
+  byId("summary").setAttribute("aria-live", words(summary) === words(byId("summary").textContent) ? "off" : "polite");
   show("summary", summary);
   show("facts", facts.join(" · "));
 }
