@@ -72,6 +72,7 @@ public:
     // It has delivered all that any node had when this boot began. Until then its disk may be an old one, so
     // the end of its log, and a ticket that it does not know, prove nothing.
     [[nodiscard]] bool is_caught_up() const;
+    [[nodiscard]] LogIndex first_index() const;  // above 1 after a late start
     // A delivered entry. If the disk has lost it, nothing, and the node starts to refill it.
     [[nodiscard]] std::optional<Entry> entry(LogIndex index);
     [[nodiscard]] Freshness freshness(Instant now, const Entry& entry) const;

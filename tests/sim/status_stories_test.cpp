@@ -141,6 +141,18 @@ TEST_P(IdleMesh, TheCountOfSpareVotersIsNeverYoungerThanALossThatItMisses) {
         3min));
 }
 
+TEST_P(IdleMesh, WithNoConsoleOnTheVotersStillShowThatTheOrderWorks) {
+    std::ranges::for_each(nodes(1, 3), [&](NodeId console) { mesh.crash(console); });
+    mesh.run_for(5min);
+    const NodeId relay = spare_relays(1).front();
+    EXPECT_THAT(mesh.status(relay).sources, IsEmpty());
+    EXPECT_FALSE(mesh.run_until([&] { return cause(relay).has_value(); }, 5min))
+        << mesh.status(relay).summary;
+    mesh.crash(relay);
+    mesh.boot(relay);
+    EXPECT_TRUE(mesh.run_until([&] { return mesh.status(relay).caught_up; }, 60s));
+}
+
 TEST_P(IdleMesh, AConsoleThatHasSignedOffSaysSo) {
     mesh.call(inner_console, [](Node& console, Instant now) { console.sign_off(now); });
     mesh.run_for(30s);

@@ -49,7 +49,9 @@ void LogRoutes::read(const HttpRequest& request, const ExchangePointer& exchange
     // Entries are final, so only an answer that ends with the log can be wrong.
     const bool is_all_here =
         wanted.next && *wanted.next <= wanted.last && wanted.entries_left <= wanted.last - *wanted.next + 1;
-    if (auto refusal = refusal_until_caught_up(host_.node(), options); refusal && !follows && !is_all_here) {
+    const bool is_given_up = wanted.next && *wanted.next < host_.node().first_index();
+    if (auto refusal = refusal_until_caught_up(host_.node(), options);
+        refusal && !follows && !is_all_here && !is_given_up) {
         exchange->reply(std::move(*refusal));
     } else if (const ReaderPointer reader = readers_.add(std::move(wanted))) {
         advance_soon(reader);
@@ -139,7 +141,7 @@ void LogRoutes::advance(const ReaderPointer& reader, Instant now) {
 void LogRoutes::send_part(const ReaderPointer& reader, Instant now) {
     std::string lines = take_lines(*reader, now);
     const bool stuck = lines.empty() && is_behind(*reader);
-    if (const std::optional<HttpResponse> refusal = stuck ? obstacle(*reader, now) : std::nullopt) {
+    if (const std::optional<HttpResponse> refusal = stuck ? obstacle(*reader) : std::nullopt) {
         reader->begun ? reader->exchange->abort() : reader->exchange->reply(*refusal);
         return;
     }
@@ -160,7 +162,7 @@ void LogRoutes::send_part(const ReaderPointer& reader, Instant now) {
 
 std::string LogRoutes::take_lines(Reader& reader, Instant now) {
     if (!reader.next && is_behind(reader)) {
-        reader.next = host_.node().status(now).first_index;
+        reader.next = host_.node().first_index();
     }
     std::string lines;
     while (reader.next && is_behind(reader) && lines.size() < stream_part_bytes) {
@@ -176,9 +178,9 @@ std::string LogRoutes::take_lines(Reader& reader, Instant now) {
 }
 
 // Why the next entry cannot be read; nothing if the reader should wait for it. It is never skipped.
-std::optional<HttpResponse> LogRoutes::obstacle(Reader& reader, Instant now) {
+std::optional<HttpResponse> LogRoutes::obstacle(const Reader& reader) const {
     const LogIndex wanted = reader.next.value_or(1);
-    if (const LogIndex first = host_.node().status(now).first_index; wanted < first) {
+    if (const LogIndex first = host_.node().first_index(); wanted < first) {
         return error_response(
             HttpStatus::gone, "before_first_index",
             fmt::format("this node was started at index {}, and has no entry {}", first, wanted));

@@ -44,7 +44,7 @@ private:
     void advance(const ReaderPointer& reader, Instant now);
     void send_part(const ReaderPointer& reader, Instant now);
     [[nodiscard]] std::string take_lines(Reader& reader, Instant now);
-    [[nodiscard]] std::optional<HttpResponse> obstacle(Reader& reader, Instant now);
+    [[nodiscard]] std::optional<HttpResponse> obstacle(const Reader& reader) const;
     [[nodiscard]] bool is_behind(const Reader& reader) const;
     [[nodiscard]] bool refuse_other_mesh(const std::optional<std::string>& mesh, Exchange& exchange) const;
 
