@@ -3,7 +3,7 @@
 #include <set>
 
 #include "core/base/deadline.h"
-#include "core/transport/sync/backoff.h"
+#include "core/transport/backoff.h"
 #include "core/transport/sync/packet_kind.h"
 
 namespace emberline {

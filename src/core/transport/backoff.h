@@ -13,11 +13,15 @@ struct Backoff {
     unsigned quick_tries = 0;
     Duration longest{};
 
-    [[nodiscard]] Duration after(unsigned tries, Random& random) const {
+    [[nodiscard]] Duration least_after(unsigned tries) const {
         Duration wait = first;
         for (unsigned i = quick_tries; i < tries && wait < longest; ++i) {
             wait = std::min(2 * wait, longest);
         }
+        return wait;
+    }
+    [[nodiscard]] Duration after(unsigned tries, Random& random) const {
+        const Duration wait = least_after(tries);
         return random.between(wait, wait + wait / 2);
     }
 };
