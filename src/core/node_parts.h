@@ -2,6 +2,7 @@
 #pragma once
 
 #include "core/console/console.h"
+#include "core/console/receipt_inbox.h"
 #include "core/console/receipt_request.h"
 #include "core/console/receipt_writer.h"
 #include "core/health/health.h"
@@ -19,7 +20,7 @@ public:
 
     [[nodiscard]] const GossipStore& gossip_store() const override { return gossip_store_; }
     void hear_notice(Instant now, const Notice& notice) override;
-    void hear_unicast(const Notice& notice) override;
+    void hear_receipt(const TargetReceipt& receipt) override;
 
 private:
     friend class Node;
@@ -49,6 +50,7 @@ private:
     void offer_receipts(const Notice& notice);
     void take_receipts(NodeId target, const ReceiptSheet& sheet);
     void tend_receipts(Instant now);
+    void empty_receipt_inbox();
     void on_durable(Instant now, WriteId write);
     void on_write_failed(Instant now, WriteId write, std::string cause);
     [[nodiscard]] std::optional<SubmitResult> obstacle_to_commands() const;
@@ -61,6 +63,7 @@ private:
     ReceiptBoard receipt_board_;
     ReceiptWriter receipt_writer_;
     ReceiptRequests receipt_requests_;
+    ReceiptInbox receipt_inbox_;
     // Every event touches these, so they lie together: a simulator meets each node with a cold cache.
     std::unique_ptr<Console> console_;  // null at a relay
     Order order_;

@@ -158,10 +158,6 @@ void Console::note_entry(BookedCommand& command, const Entry& entry, std::option
         if (const std::optional<ReceiptSheet> sheet = receipts_.sheet_of(receipt.target)) {
             raise(receipt, receipt_for(*sheet, entry.index));
         }
-        for (const auto& [target, sheet] : recent_) {
-            raise(receipt,
-                  target == receipt.target ? receipt_for(sheet, entry.index) : ReceiptState::unknown);
-        }
     }
     // Ordering tells the queue of its own stamps.
     const bool is_own_stamp = progress.state == CommandState::pending && progress.stamp == entry.stamp;
@@ -212,7 +208,6 @@ void Console::set_twins(std::vector<NodeId> twins, Stamp since) {
 }
 
 void Console::on_receipts(NodeId target, const ReceiptSheet& sheet) {
-    recent_.push_back({target, sheet});
     for (auto& [sequence, command] : book_.by_sequence()) {
         const std::optional<LogIndex> index = command.progress.index;
         for (Receipt& receipt : command.progress.receipts) {

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <boost/circular_buffer.hpp>
-
 #include "core/console/command_queue.h"
 #include "core/console/receipt_board.h"
 #include "core/console/retry_index.h"
@@ -34,8 +32,6 @@ public:
     [[nodiscard]] ReceiptRequest open_receipts();
 
 private:
-    static constexpr std::size_t recent_sheets_max = 256;
-
     [[nodiscard]] std::optional<SubmitResult> answer_retry(Instant now, const Submission& submission);
     [[nodiscard]] std::optional<SubmitResult> check_condition(const Submission& submission) const;
     [[nodiscard]] BookedCommand* command_of(const Entry& entry) const;
@@ -45,8 +41,7 @@ private:
 
     const LogState& log_;
     const ReceiptBoard& receipts_;
-    // A target may deliver an entry, and answer, before this console has it.
-    boost::circular_buffer<std::pair<NodeId, ReceiptSheet>> recent_{recent_sheets_max};
+
     std::vector<NodeId> twins_;
     CommandBook book_;
     CommandQueue queue_;

@@ -16,6 +16,7 @@ constexpr Duration outcome_patience = 5min;
 // A target that is gone for good costs its console one flood in this long.
 constexpr Duration gap_min = 1min;
 constexpr Duration gap_max = 16min;
+constexpr Duration answered_gap = 15s;
 
 }  // namespace
 
@@ -35,6 +36,12 @@ ReceiptRequest ReceiptRequests::look(Instant now, const ReceiptRequest& open) {
             overdue.push_back(receipt);
         }
     }
+    // A request that was answered shows a loss, and not a target that is gone.
+    if (std::ranges::any_of(asked_for_,
+                            [&](const OpenReceipt& asked) { return std::ranges::count(open, asked) == 0; })) {
+        asked_for_.clear();
+        gap_ = answered_gap;
+    }
     if (overdue.empty()) {
         gap_ = {};
         return {};
@@ -52,6 +59,7 @@ ReceiptRequest ReceiptRequests::look(Instant now, const ReceiptRequest& open) {
         std::rotate(overdue.begin(), overdue.begin() + static_cast<std::ptrdiff_t>(turn_), newest);
         overdue.erase(overdue.begin() + turns, newest);
     }
+    asked_for_ = overdue;
     return overdue;
 }
 

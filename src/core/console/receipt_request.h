@@ -20,6 +20,7 @@ private:
     std::optional<Instant> next_look_;
     std::map<LogIndex, Instant> open_since_;
     std::optional<Instant> asked_;
+    ReceiptRequest asked_for_;
     Duration gap_{};
     std::size_t turn_ = 0;  // where the next request starts, if they do not all fit one
 };

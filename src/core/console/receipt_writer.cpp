@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "core/log/command_body.h"
+#include "core/order/watermarks.h"
 
 namespace emberline {
 
@@ -58,10 +59,13 @@ void ReceiptWriter::save() {
     writes_.put(receipts_key, std::move(out).take());
 }
 
-void ReceiptWriter::note_sender(LogIndex index) {
-    if (const std::optional<Entry> entry = log_.entry(index);
-        entry && std::ranges::count(entry->targets, self_) > 0) {
-        consoles_.insert(entry->console);
+void ReceiptWriter::note(LogIndex index, TargetReceipt::Word word) {
+    const std::optional<Entry> entry = log_.entry(index);
+    if (const auto place = entry ? place_in<std::uint8_t>(entry->targets, self_) : std::nullopt) {
+        unsent_[index] = {entry->console, {index, *place, word, boot_}};
+    }
+    if (unsent_.size() > scan_entries_max) {
+        unsent_.erase(unsent_.begin());
     }
 }
 
@@ -71,7 +75,7 @@ void ReceiptWriter::on_log_changed(Instant now) {
         for (LogIndex index =
                  std::max({scanned_, known_.through, named - std::min(named, scan_entries_max)}) + 1;
              index <= named; ++index) {
-            note_sender(index);
+            note(index, TargetReceipt::Word::delivered);
         }
         known_.through = named;
         has_news_ = true;
@@ -93,7 +97,8 @@ Outcome ReceiptWriter::report(Instant now, EntryOutcome outcome) {
         outcomes.erase(outcomes.begin());
     }
     outcomes.push_back(outcome);
-    note_sender(outcome.index);
+    note(outcome.index,
+         outcome.outcome == Outcome::done ? TargetReceipt::Word::done : TargetReceipt::Word::failed);
     unposted_ = std::min(unposted_ + 1, outcomes.size());
     known_.through = std::max(known_.through, outcome.index);
     has_news_ = true;
@@ -154,25 +159,24 @@ std::optional<Notice> ReceiptWriter::take_notice(Instant now, const Unicaster& u
         return std::nullopt;
     }
     const std::size_t count = known_.outcomes.size();
-    const auto is_sent = [&, notice = notice_of(count - unposted_)](NodeId console) {
-        return unicast(console, notice);
+    const auto is_sent = [&](const auto& unsent) {
+        return unicast(unsent.second.first, unsent.second.second);
     };
-    const bool floods = must_flood_ || !unicast || !std::ranges::all_of(consoles_, is_sent);
+    const bool floods = must_flood_ || !unicast || !std::ranges::all_of(unsent_, is_sent);
     if (floods) {
         // Room that new outcomes leave goes to recent ones, for a console that missed their notice.
         last_ = notice_of(count - std::min(count, std::max(unposted_, sheet_outcomes_max)));
     }
-    unposted_ -= std::min(unposted_, sheet_outcomes_max);
+    unposted_ -= floods ? std::min(unposted_, sheet_outcomes_max) : unposted_;
     may_repeat_ = floods && has_news_;
     has_news_ = unposted_ > 0;
     quiet_until_ = now + (floods ? flood_interval : unicast_interval);
     due_.reset();
     save();
+    unsent_.clear();
+    must_flood_ = has_news_;
     if (has_news_) {
         schedule(now);
-    } else {
-        must_flood_ = false;
-        consoles_.clear();
     }
     return floods ? last_ : std::nullopt;
 }

@@ -4,6 +4,7 @@
 
 #include "core/console/receipt_board.h"
 #include "core/log/log.h"
+#include "core/log/target_receipt.h"
 
 namespace emberline {
 
@@ -27,7 +28,7 @@ public:
 
     [[nodiscard]] std::optional<Instant> next_deadline() const { return due_; }
     // False if it has no way to that console.
-    using Unicaster = std::function<bool(NodeId console, const Notice&)>;
+    using Unicaster = std::function<bool(NodeId console, const TargetReceipt&)>;
     // Sends the news that is due, and returns the notice to flood, if there is one.
     [[nodiscard]] std::optional<Notice> take_notice(Instant now, const Unicaster& unicast = {});
     // The last flooded notice, which a power cut may have stopped from spreading.
@@ -37,7 +38,7 @@ private:
     void recover(ByteView record);
     void save();
     void schedule(Instant soonest);
-    void note_sender(LogIndex index);
+    void note(LogIndex index, TargetReceipt::Word word);
     [[nodiscard]] Notice notice_of(std::size_t first_outcome);
 
     NodeId self_;
@@ -49,7 +50,7 @@ private:
     bool has_news_ = false;
     bool must_flood_ = false;
     bool may_repeat_ = false;
-    std::set<NodeId> consoles_;  // that the news is for
+    std::map<LogIndex, std::pair<NodeId, TargetReceipt>> unsent_;  // each with its console
     LogIndex scanned_ = 0;
     std::uint64_t version_ = 0;
     std::optional<Notice> last_;

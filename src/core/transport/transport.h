@@ -7,6 +7,7 @@
 
 #include "core/base/random.h"
 #include "core/log/log_feed.h"
+#include "core/log/target_receipt.h"
 #include "core/order/gossip_store.h"
 #include "core/order/order_feed.h"
 #include "core/port/config.h"
@@ -20,8 +21,8 @@ public:
     [[nodiscard]] virtual const GossipStore& gossip_store() const = 0;
     // Hands a notice, from a node in any view, to its topic's owner, who posts it unless it is outdated.
     virtual void hear_notice(Instant now, const Notice& notice) = 0;
-    // One that was sent to this node alone. It is not posted.
-    virtual void hear_unicast(const Notice& /*notice*/) {}
+    // One that was sent to this console.
+    virtual void hear_receipt(const TargetReceipt& /*receipt*/) {}
 };
 
 // What the node above the transport tells its neighbours. It rides on every hello, and the transport does not
@@ -90,9 +91,9 @@ public:
     virtual void on_send_skipped(Instant now) = 0;
     // Something changed above the transport: a submit, a finished write, one of ordering's timers.
     virtual void on_change(Instant now) = 0;
-    // Takes a notice to one console, or floods it if the way proves blocked. A crash on the way may lose it.
-    // False if no way is known. on_change() must follow.
-    [[nodiscard]] virtual bool unicast(Instant /*now*/, NodeId /*console*/, const Notice& /*notice*/) {
+    // Takes a receipt to its console, though it may be lost on the way. False if no way is known.
+    [[nodiscard]] virtual bool unicast(Instant /*now*/, NodeId /*console*/,
+                                       const TargetReceipt& /*receipt*/) {
         return false;
     }
     // The next message that this console stamps is urgent.

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
+#include "core/console/receipt_inbox.h"
 #include "core/console/receipt_request.h"
 #include "core/console/receipt_writer.h"
 #include "core/support/console_rig.h"
@@ -129,13 +130,14 @@ Entry from_console(NodeId console) {
 }
 
 // What the target sends by unicast, by console. It must flood nothing.
-std::multimap<NodeId, Notice> unicasts_of(Target& target) {
-    std::multimap<NodeId, Notice> sent;
+std::multimap<NodeId, TargetReceipt> unicasts_of(Target& target) {
+    std::multimap<NodeId, TargetReceipt> sent;
     while (const std::optional<Instant> due = target.writer->next_deadline()) {
-        EXPECT_FALSE(target.writer->take_notice(target.now = *due, [&](NodeId console, const Notice& notice) {
-            sent.emplace(console, notice);
-            return true;
-        }));
+        EXPECT_FALSE(
+            target.writer->take_notice(target.now = *due, [&](NodeId console, const TargetReceipt& receipt) {
+                sent.emplace(console, receipt);
+                return true;
+            }));
     }
     return sent;
 }
@@ -147,20 +149,20 @@ TEST(Receipts, EachConsoleThatNamedTheTargetGetsAUnicastAndNothingIsFlooded) {
     target.deliver(from_console(NodeId{2}));
     const auto first = unicasts_of(target);
     ASSERT_EQ(first.size(), 2U);
-    EXPECT_EQ(receipt_in(first.find(NodeId{1})->second, 1), delivered);
-    EXPECT_EQ(receipt_in(first.find(NodeId{2})->second, 3), delivered);
+    EXPECT_EQ(first.find(NodeId{1})->second, (TargetReceipt{1, 0, TargetReceipt::Word::delivered}));
+    EXPECT_EQ(first.find(NodeId{2})->second, (TargetReceipt{3, 0, TargetReceipt::Word::delivered}));
 
     target.writer->report(target.now, {1, Outcome::done});
     const auto second = unicasts_of(target);
     ASSERT_EQ(second.count(NodeId{1}), second.size());
-    EXPECT_EQ(receipt_in(second.find(NodeId{1})->second, 1), done);
+    EXPECT_EQ(second.find(NodeId{1})->second, (TargetReceipt{1, 0, TargetReceipt::Word::done}));
 }
 
 TEST(Receipts, WithNoRouteTheyAreFlooded) {
     Target target;
     target.deliver(sent_to({gate}));
     const auto notice =
-        target.writer->take_notice(target.now + 1s, [](NodeId, const Notice&) { return false; });
+        target.writer->take_notice(target.now + 1s, [](NodeId, const TargetReceipt&) { return false; });
     EXPECT_EQ(receipt_in(notice.value(), 1), delivered);
 }
 
@@ -179,19 +181,29 @@ TEST(Receipts, ARequestBringsAnOldOutcomeBackByFloodUnlessTheConsoleOrTheMeshHas
     target.writer->hear_request(target.now, {{gate, 2}}, {.through = 2, .outcomes = {{2, Outcome::done}}});
     EXPECT_FALSE(target.writer->next_deadline());
     target.writer->hear_request(target.now, {{gate, 2, true}}, {});
-    const auto notice = target.writer->take_notice(target.now, [](NodeId, const Notice&) { return true; });
+    const auto notice =
+        target.writer->take_notice(target.now, [](NodeId, const TargetReceipt&) { return true; });
     EXPECT_EQ(receipt_in(notice.value(), 2), done);
 }
 
-TEST(Receipts, OneThatOutrunsTheConsolesOwnLogIsKept) {
-    ConsoleRig console;
-    console.admit();
-    const Ticket ticket = console.submit(lasting("close", {gate, NodeId{8}}));
-    const Draft draft = console.stamp().value();
-    console.console->on_receipts(gate, {.through = 5, .outcomes = {{5, Outcome::done}}});
-    console.console->on_own_entry(5, {.stamp = console.source.stamp, .kind = draft.kind, .body = draft.body});
-    EXPECT_EQ(console.progress(ticket).receipts, (std::vector<Receipt>{{gate, done}, {NodeId{8}, unknown}}));
-    EXPECT_EQ(console.console->open_receipts(), (ReceiptRequest{{NodeId{8}, 5}}));
+TEST(Receipts, OneThatOutrunsTheConsolesOwnLogWaitsThereForItsEntry) {
+    LogRig console;
+    ReceiptInbox inbox;
+    for (std::size_t stale = 0; stale < ReceiptInbox::waiting_max; ++stale) {
+        inbox.add({.index = 1, .place = 2});
+    }
+    inbox.add({1, 1, TargetReceipt::Word::failed, BootTag{9}});
+    EXPECT_TRUE(inbox.take(*console.log).empty());
+
+    console.append(sent_to({gate, NodeId{8}}));
+    console.sync();
+    const auto sheets = inbox.take(*console.log);
+    ASSERT_EQ(sheets.size(), 1U);
+    const auto& [target, sheet] = sheets.front();
+    EXPECT_EQ(std::tuple(target, sheet.boot), std::tuple(NodeId{8}, BootTag{9}));
+    EXPECT_EQ(receipt_for(sheet, 1), failed);
+    EXPECT_EQ(receipt_for(sheet, 2), unknown);
+    EXPECT_TRUE(inbox.take(*console.log).empty());
 }
 
 // The seconds at which a console with these receipts open asks, within an hour.

@@ -1,55 +1,69 @@
 #pragma once
 
-#include "core/transport/collect/progress_memory.h"
+#include <deque>
+
 #include "core/transport/collect/routes.h"
+#include "core/transport/live/rider.h"
 #include "core/transport/transport.h"
 #include "core/wire/receipt_frame.h"
 
 namespace emberline {
 
-// Takes receipts to their consoles by custody transfer, in each holder's own slots, so it works at any load
-// and on any links. A frame names up to three next hops, and each lets the better ones have a slot first. A
-// holder repeats its copy until it hears of one that has got further, and floods it if none ever does.
-class ReceiptForwarder {
+// Takes receipts to their consoles where the air is too busy to borrow. They ride on the data frames that are
+// leaving anyway, in a flood that only runs downhill: a forwarder takes on what it hears from further away.
+// One that hears of no progress sends it in a frame of its own, and claims to be ever further away.
+class ReceiptForwarder final : public Rider {
 public:
-    ReceiptForwarder(NoticeFeed& notices, const Neighbours& neighbours, Routes& routes, Seed seed)
-        : notices_(notices), neighbours_(neighbours), routes_(routes), random_(seed) {}
+    ReceiptForwarder(const TransportContext& context, const Routes& routes)
+        : order_(context.order), notices_(context.notices), routes_(routes), self_(context.config.id) {}
 
+    struct Role {
+        bool forwarder = false;
+        bool sends_data = false;  // so often that a receipt may wait for a ride
+    };
+    void set_role(Role role) { role_ = role; }
     // False if there is no way to that console, or no room.
-    [[nodiscard]] bool start(NodeId console, const Notice& notice, Slot slot);
-    // False if the frame is malformed.
-    [[nodiscard]] bool hear(Slot slot, NeighbourIndex sender, BitReader& in);
-    void set_borrowing(bool borrows) { borrows_ = borrows; }
-    [[nodiscard]] std::optional<Slot> borrows_at() const;
-    void on_send_skipped();
-    // Floods what is stuck here. True if anything is left to send in this slot.
-    [[nodiscard]] bool poll(Instant now, Slot slot);
-    // Follows a poll() that was true.
-    void compose(Slot slot, std::size_t bytes_max, BitWriter& out);
+    [[nodiscard]] bool start(NodeId console, const TargetReceipt& receipt, Slot slot);
+    void hear(Incoming& frame) override;
+
+    void write(Slot slot, BitWriter& out) const override { write_some(slot, riders_max, out); }
+    void on_ridden(Slot slot) override { note_sent(slot, riders_max); }
+    // Whether one has waited long enough to need a frame of its own.
+    [[nodiscard]] bool is_due(Slot slot) const;
+    void compose(Slot slot, BitWriter& out);
 
 private:
-    struct Task {
-        ReceiptItem item;
+    struct Record {
+        NodeId console{};
+        TargetReceipt receipt;
+        Slot since = 0;
+        int distance = 0;  // that this node's copies claim
+        int sent = 0;
+        bool is_own = false;
+        bool is_held = false;
+        bool answers = false;      // another holder waits to hear it
+        bool has_gone_on = false;  // it has been heard from nearer
+        Slot ready = 0;
         Slot due = 0;
-        int tries = 0;
     };
 
-    void hear_item(Slot slot, ReceiptItem item);
-    [[nodiscard]] Level level_towards(NodeId console, Level above) const;
-    // The slot by which each of these, in turn, has had one of its own.
-    [[nodiscard]] Slot after_turns(std::span<const NodeId> nodes, Slot slot) const;
+    static constexpr std::size_t riders_max = 2;
 
-    static constexpr std::size_t remembered_max = 128;
-    static constexpr Slot remembered_slots = 3000;
+    void hear_item(Slot slot, const ReceiptItem& item);
+    [[nodiscard]] Record* find_or_add(NodeId console, const TargetReceipt& receipt, Slot slot);
+    [[nodiscard]] int distance_to(NodeId console) const;
+    void hold(Record& record, Slot ready) const;
+    [[nodiscard]] bool is_ready(const Record& record, Slot slot) const;
+    void write_some(Slot slot, std::size_t count_max, BitWriter& out) const;
+    void note_sent(Slot slot, std::size_t count_max);
 
+    const OrderFeed& order_;
     NoticeFeed& notices_;
-    const Neighbours& neighbours_;
-    Routes& routes_;
-    Random random_;
-    std::vector<Task> tasks_;
-    std::vector<Task> before_send_;
-    bool borrows_ = false;
-    ProgressMemory<std::uint32_t> seen_{remembered_max, remembered_slots};
+    const Routes& routes_;
+    NodeId self_;
+    Role role_;
+    std::deque<Record> records_;  // oldest first
+    Slot busy_until_ = 0;         // no record is held after this
 };
 
 }  // namespace emberline

@@ -59,11 +59,34 @@ TEST(Budget, ANodeThatSpendsLittlePaysForANeighbourThatMustSpendMuch) {
 TEST(Budget, OnlyALongQuietSpellForgivesTheHellos) {
     Budget budget{Instant{}};
     const float cheapest = budget.price();
+    budget.earn(Instant{}, 20);
     budget.pay(100, neighbours);
     budget.forgive_if_idle(Instant{15s});
     EXPECT_GT(budget.price(), cheapest);
     budget.forgive_if_idle(Instant{3min});
     EXPECT_EQ(budget.price(), cheapest);
+}
+
+TEST(Budget, ALoneCommandAfterAMeshHasSettledLeavesNoDebt) {
+    Budget budget{Instant{}};
+    budget.pay(300, neighbours);
+    budget.earn(Instant{1s}, 1);
+    budget.forgive_if_idle(Instant{10s});
+    EXPECT_GE(budget.balance(), 0);
+}
+
+TEST(Budget, WhatABusySpellLeavesUnspentPaysForCollectionsUpToALimit) {
+    Budget budget{Instant{}};
+    const float cheapest = budget.price();
+    price_after(budget, 100'000, 4);
+    const float saved = budget.balance();
+    EXPECT_GT(saved, 10);
+    EXPECT_LT(saved, 100);
+    budget.pay(100, neighbours);
+    EXPECT_GT(budget.price(), cheapest);
+    budget.set_collecting(true);
+    EXPECT_EQ(budget.price(), cheapest);
+    EXPECT_FLOAT_EQ(budget.balance(), saved - 10);
 }
 
 }  // namespace
