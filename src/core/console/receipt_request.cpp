@@ -30,12 +30,16 @@ ReceiptRequest ReceiptRequests::look(Instant now, const ReceiptRequest& open) {
     ReceiptRequest overdue;
     for (const OpenReceipt& receipt : open) {
         const auto seen = before.find(receipt.index);
-        const Instant since = seen == before.end() ? now : seen->second;
+        // Whatever was sent while this console was down is lost.
+        const Instant since = seen != before.end() ? seen->second
+                              : has_looked_        ? now
+                                                   : now - outcome_patience;
         open_since_.emplace(receipt.index, since);
         if (now - since >= (receipt.delivered ? outcome_patience : delivery_patience)) {
             overdue.push_back(receipt);
         }
     }
+    has_looked_ = true;
     // A request that was answered shows a loss, and not a target that is gone.
     if (std::ranges::any_of(asked_for_,
                             [&](const OpenReceipt& asked) { return std::ranges::count(open, asked) == 0; })) {

@@ -21,6 +21,7 @@ private:
     std::map<LogIndex, Instant> open_since_;
     std::optional<Instant> asked_;
     ReceiptRequest asked_for_;
+    bool has_looked_ = false;  // in this boot
     Duration gap_{};
     std::size_t turn_ = 0;  // where the next request starts, if they do not all fit one
 };

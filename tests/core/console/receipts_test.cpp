@@ -209,6 +209,7 @@ TEST(Receipts, OneThatOutrunsTheConsolesOwnLogWaitsThereForItsEntry) {
 // The seconds at which a console with these receipts open asks, within an hour.
 std::vector<std::int64_t> asking_times(const ReceiptRequest& open, std::set<LogIndex>& asked_for) {
     ReceiptRequests requests;
+    std::ignore = requests.look({}, {});
     std::vector<std::int64_t> times;
     for (requests.watch({}); requests.next_deadline() && *requests.next_deadline() < Instant{1h};) {
         const Instant now = *requests.next_deadline();
@@ -230,6 +231,14 @@ TEST(ReceiptRequests, AConsoleAsksLateThenEverMoreRarelyButNeverStops) {
     EXPECT_EQ(asking_times({{gate, 1}}, asked_for),
               (std::vector<std::int64_t>{25, 85, 205, 445, 925, 1885, 2845}));
     EXPECT_EQ(asking_times({{gate, 1, true}}, asked_for).at(0), 305);
+}
+
+TEST(ReceiptRequests, AConsoleThatHasJustBootedAsksAtOnceAndAgainSoonIfThatHelped) {
+    ReceiptRequests requests;
+    const ReceiptRequest open{{gate, 1, true}, {gate, 2}};
+    EXPECT_EQ(requests.look(Instant{5s}, open), open);
+    EXPECT_TRUE(requests.look(Instant{25s}, open).empty());
+    EXPECT_EQ(requests.look(Instant{30s}, {open[1]}), ReceiptRequest{open[1]});
 }
 
 TEST(ReceiptRequests, MoreThanOneRequestHoldsTakeTurns) {
