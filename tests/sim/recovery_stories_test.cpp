@@ -1,4 +1,5 @@
 // Voters with old disks, cards that lose their last seconds, and voters that die while nobody watches.
+#include "scenario/provisioning.h"
 #include "sim/stories.h"
 
 namespace emberline {
@@ -89,6 +90,64 @@ TEST(RecoveryStory, WithThreeVotersDeadAfterAPowerCutTheStatusSaysThatNoQuorumRe
     mesh.boot(voters.front());
     mesh.run_for(60s);
     EXPECT_THAT(mesh.delivered(voters.back()), Contains("close gate 7"));
+}
+
+TEST(RecoveryStory, VotersThatDieWhileNoConsoleIsOnAreReplaced) {
+    Mesh mesh{field(grid_of(25), 2)};
+    warm_up(mesh);
+    mesh.crash(node(1));
+    mesh.crash(node(2));
+    const std::vector<NodeId> voters = mesh.status(node(3)).voters;
+    for (const NodeId voter : std::span{voters}.first(5)) {
+        mesh.crash(voter);
+        mesh.run_for(3min);
+    }
+    mesh.boot(node(1));
+    EXPECT_TRUE(makes_progress(mesh));
+}
+
+TEST(RecoveryStory, AMeshIsFoundedThoughItsFirstFiveFoundersAreDeadOnArrival) {
+    Scenario scenario = incident_field();
+    const std::vector<Founder> founders = provision_run(scenario).front().founders;
+    for (const Founder& founder : std::span{founders}.first(5)) {
+        add_fault(scenario, FaultKind::crash, {founder.node}, -scenario.warmup);
+    }
+    Mesh mesh{scenario};
+    warm_up(mesh);
+    EXPECT_TRUE(makes_progress(mesh));
+    EXPECT_EQ(mesh.status(node(1)).voters_to_spare, 4);
+}
+
+// A fifth of a wide field is lost at once, where it takes most voters.
+TEST(RecoveryStory, NoBlastTakesAMajorityOfTheVoters) {
+    Scenario scenario = field(grid_of(400), 2);
+    scenario.warmup = 120s;
+    Mesh mesh{scenario};
+    warm_up(mesh);
+    const std::vector<NodeId> voters = mesh.status(node(1)).voters;
+    const auto voters_in = [&](const std::vector<NodeId>& lost) {
+        return std::ranges::count_if(lost, [&](NodeId id) { return std::ranges::count(voters, id) > 0; });
+    };
+    std::vector<NodeId> worst;
+    for (const ScenarioNode& centre : scenario.nodes) {
+        worst =
+            std::max(worst, relays_near(scenario, centre.place, 80),
+                     [&](const auto& one, const auto& other) { return voters_in(one) < voters_in(other); });
+    }
+    EXPECT_LE(voters_in(worst), 4);
+}
+
+TEST(RecoveryStory, AConsoleWithASlowCardDelaysOnlyItsOwnCommands) {
+    Scenario scenario = field(grid_of(25), 4);
+    add_load(scenario, nodes(1, 4), 8, 0s, 30s);
+    scenario.faults.push_back({.at = -5s, .kind = FaultKind::slow_disk, .nodes = {node(1)}, .sync_time = 2s});
+    Mesh mesh{scenario};
+    warm_up(mesh);
+    mesh.run_for(45s);
+    for (const auto& [label, command] : mesh.submitted()) {
+        ASSERT_LE(command.accepted_at.value_or(TrueTime::max()) - (command.console == node(1) ? 10s : 2s),
+                  command.at);
+    }
 }
 
 }  // namespace

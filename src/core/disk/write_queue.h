@@ -16,6 +16,9 @@ public:
     [[nodiscard]] WriteId newest() const {
         return open_.records.empty() && open_.entries.empty() ? open_.id - 1 : open_.id;
     }
+    [[nodiscard]] std::optional<WriteId> under_way() const {
+        return under_way_ ? std::optional{under_way_->id} : std::nullopt;
+    }
     // An entry that is not yet durable, or null.
     [[nodiscard]] const Bytes* find_entry(LogIndex index) const;
     [[nodiscard]] std::size_t unsaved_entries() const {
