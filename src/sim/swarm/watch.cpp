@@ -101,7 +101,8 @@ void Watch::see_membership(NodeId node, const Membership& membership) {
         return std::ranges::any_of(
             before, [&](NodeId one) { return one != no_node && std::ranges::count(after, one) == 0; });
     };
-    reach(Branch::voter_replaced, has_lost(newest_.voter_indexes, membership.voter_indexes));
+    reach(Branch::voter_replaced,
+          newest_.number > 0 && has_lost(newest_.voter_indexes, membership.voter_indexes));
     reach(Branch::source_dropped, has_lost(newest_.source_indexes, membership.source_indexes));
     newest_ = membership;
 }
