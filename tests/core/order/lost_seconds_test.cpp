@@ -152,5 +152,30 @@ TEST(OrderLostSeconds, TestimonyRestoresAllThatWasAcceptedOrDelivered) {
     play_seeds<LostSeconds>(300, {"views that every disk forgot"});
 }
 
+TEST(OrderLostSeconds, VotersWithNoSourceWaitForTheConsoleThatAForgottenViewAdmitted) {
+    Mesh mesh{{.nodes = 10, .consoles = 1}, Seed{1}};
+    ASSERT_TRUE(mesh.run_until_admitted());
+    mesh.order(0).sign_off();
+    mesh.run_for(20s);
+    std::vector<Disk> old_disks;
+    for (std::size_t node = 0; node < mesh.size(); ++node) {
+        old_disks.push_back(mesh[node].disk);
+    }
+    mesh.order(0).sign_on();
+    ASSERT_TRUE(mesh.run_until_accepted(mesh.submit(0), 20s));
+
+    for (std::size_t node = 0; node < mesh.size(); ++node) {
+        mesh.crash(node);
+    }
+    for (std::size_t relay = 1; relay < mesh.size(); ++relay) {
+        mesh[relay].disk = old_disks[relay];
+        mesh.boot(relay);
+    }
+    mesh.run_for(8s);
+    mesh.boot(0);
+    EXPECT_TRUE(mesh.run_until_accepted(mesh.submit(0), 60s));
+    EXPECT_TRUE(mesh.witness().has_logged_all_accepted());
+}
+
 }  // namespace
 }  // namespace emberline::order_test
