@@ -79,7 +79,12 @@ void Watch::tell_command(const Mesh::Submitted& command) const {
 void Watch::see_frame(const AirRecord& record) {
     const auto salt = result_.fingerprint + static_cast<std::uint64_t>(record.started.count());
     result_.fingerprint = XXH3_64bits_withSeed(record.frame.data(), record.frame.size(), salt);
-    reach(Branch::unicast_collection, record.purpose == Purpose::unicast);
+    // Receipts travel by unicast too, but not before some command has had targets.
+    const auto may_have_targets = [](const auto& labelled) { return labelled.second.may_lapse; };
+    if (record.purpose == Purpose::unicast &&
+        !result_.reached[static_cast<std::size_t>(Branch::unicast_collection)]) {
+        reach(Branch::unicast_collection, std::ranges::none_of(mesh_.submitted(), may_have_targets));
+    }
     const SimulatedHost& sender = mesh_.simulation().host(record.sender);
     if (sender.is_up()) {
         see_membership(sender.config().id, sender.order().membership());
