@@ -282,12 +282,13 @@ TEST(OrderVoters, ACheckpointNeverCostsAVoterTheCommandsThatItVouchedFor) {
     mesh[2].deaf = true;
     const Serial command = mesh.submit(0);
     mesh.work(0);
-    mesh.tell(0, 1, {.checkpoint = 0});
+    mesh.tell(0, 1, {.checkpoint = 0, .votes = false, .commit_points = false});
     mesh.tell(1, 0);
     ASSERT_TRUE(mesh.witness().is_accepted(command));
 
     mesh.crash(1);
     mesh.boot(1);
+    ASSERT_TRUE(mesh[1].host->state().log.empty());
     mesh.tell(0, 1, {.watermarks = 0, .messages = 0, .checkpoint = 1, .entries = 0});
     EXPECT_THAT(mesh[1].host->state().log, ElementsAre(command));
 }
