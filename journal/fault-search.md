@@ -78,6 +78,9 @@ Before the rules of [recovery](../docs/ordering.md) were built, 5 of 200 seeds w
 | A node says that it has caught up, and lacks an accepted command | 2 of 40,500 | That command was stamped ahead of mesh time, and so lay past the node's first trusted time. |
 | No command is stamped for six minutes | 1 of 42,000 | Made by the bound on a stamp's lead: a cut that only a console had saved lay far past every clock. Mesh time now leaps to such an order. |
 | Seed 11283, and about 1 in 10,000 like it | | Three relays behind one bridge refilled at two entries a second in silent air, since the bridge owned one slot. Refill now takes idle slots: 63 s, where 180 s had not been enough. |
+| A view change never ends | 1 of 56,000, with tight caps | A voter's full pool had dropped messages that its coding buffer had solved. Its ranks showed no lack, so nobody sent them again. A stalled order is now offered them once more. |
+| The log forks after lost seconds | 1 of 56,000 | The cards forgot the view that admitted the consoles. The view before had no source to wait for, so the voters ended it anew within 2 s. They now wait 10 s. |
+| A line stands still for minutes | 2 of 49,000 | Two forwarders owned one slot each, the same one. Among three listeners, no move could gain the eight times the usual hardship that a change had to. Of 7,000 line seeds, 17 took over 120 s; with less inertia among few neighbours, 1. |
 | Ages are too small after a replay | 2 of 19,600 | Not mended. After a power cut to the whole field, a recorded hello passes for trusted time. Only a challenge from each booting node could tell, so it is a stated limit, and such runs' ages are not judged. |
 
 One alarm was the search's own. It started counts at up to 2^39, past the 2^36 that a frame can hold, and logs forked. That is 72 years of peak load, so the draw

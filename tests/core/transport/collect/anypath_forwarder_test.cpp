@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "core/transport/collect/progress_memory.h"
 #include "core/transport/collect/routed.h"
 #include "core/wire/frame_head.h"
 
@@ -78,6 +79,26 @@ TEST_F(AnypathForwarderStory, AnUnansweredUnicastIsRepeatedAndInTheEndGivenUp) {
     EXPECT_FALSE(anypath_forwarder.take_turn(11));  // it listens for the next hop
     EXPECT_GT(frames_from(12), 1);
     EXPECT_FALSE(anypath_forwarder.next_slot());
+}
+
+TEST_F(AnypathForwarderStory, MoreUnicastsThanItCanHoldAreDroppedAndLaterOnesStillGo) {
+    constexpr int burst = 200;
+    for (int turn = 0; turn < burst; ++turn) {
+        anypath_forwarder.start(id.target, load, 10);
+    }
+    EXPECT_LT(frames_from(10), burst);
+    EXPECT_FALSE(anypath_forwarder.next_slot());
+    anypath_forwarder.start(id.target, load, long_after);
+    EXPECT_TRUE(anypath_forwarder.take_turn(long_after));
+}
+
+TEST(ProgressMemory, WhenFullItForgetsTheOldestWhichThenPassesForNew) {
+    ProgressMemory<int> memory{2, long_after};
+    for (const int unicast : {1, 2, 3}) {
+        memory.note(unicast, 5, 0);
+    }
+    EXPECT_EQ(memory.note(3, 5, 0), 5);
+    EXPECT_EQ(memory.note(1, 5, 0), level_max);
 }
 
 TEST_F(AnypathForwarderStory, TheNextHopsFrameIsTheAcknowledgement) {
