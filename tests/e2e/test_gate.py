@@ -100,7 +100,8 @@ def test_a_command_that_the_mesh_held_up_past_its_expiry_never_moves_the_gate(ga
     absent = [node for node in gate.mesh.nodes if node not in (console, gate.node)]
     for node in absent:
         node.process.send_signal(signal.SIGSTOP)
-    sent = cli("send", "open", "--to", gate.node.id, "--expiry", 5, "--wait", "queued", "--data", console.data, "--json")
+    sent = cli("send", "open", "--to", gate.node.id, "--expiry", 5, "--wait", "queued", "--data", console.data,
+               "--json")
     first = gate.node.log(1, start=gate.node.status()["delivered"])[0]
     eventually(lambda: gate.node.log(1, start=first["index"])[0]["age_s"] > first["age_s"] + 6)
     for node in absent:

@@ -144,11 +144,11 @@ Draft seal(const Entry& entry) {
 }
 
 Entry open_entry(LogIndex index, const StoredEntry& stored) {
-    const Entry empty{.index = index,
-                      .console = stored.console,
-                      .stamp = stored.stamp,
-                      .hash = stored.hash,
-                      .verdict = stored.verdict.value_or(Verdict::applies)};
+    Entry empty{.index = index,
+                .console = stored.console,
+                .stamp = stored.stamp,
+                .hash = stored.hash,
+                .verdict = stored.verdict.value_or(Verdict::applies)};
     Entry entry = empty;
     BitReader in{stored.body};
     const std::uint64_t fields = read_head(in, stored.kind);
