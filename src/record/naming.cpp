@@ -8,7 +8,8 @@
 namespace emberline {
 namespace {
 
-// Entries that differ only in their index are one command delivered twice.
+// Entries that differ only in their index are one command delivered twice, unless it was packed with its
+// like.
 using Identity = std::tuple<NodeId, Stamp, Digest>;
 
 Identity identity_of(const SeenEntry& entry) {
@@ -30,30 +31,39 @@ public:
                 continue;
             }
             by_stamp_[{command->console, claim.stamp}] = command->id;
-            // A console whose disk was rolled back may use a stamp again; "accepted" settles whose it is.
-            CommandNumber& named = named_[{command->console, claim.stamp, command->digest}];
-            named = claim.accepted || named == no_command ? command->id : named;
+            // A console whose disk was rolled back may use a stamp again, so the accepted come first.
+            std::set<Claimant>& claimants = claimants_[{command->console, claim.stamp, command->digest}];
+            if (claim.accepted) {
+                claimants.erase({true, command->id});
+            }
+            if (!claimants.contains({false, command->id})) {
+                claimants.insert({!claim.accepted, command->id});
+            }
         }
     }
 
-    // Keeps the command that claimed this entry from being given to another entry of the same bytes.
+    // Gives the entry to the next command that claimed it, and keeps that from other entries of the same
+    // bytes. Call this in the log's order, and then name() likewise.
     void reserve(const SeenEntry& entry) {
-        if (const auto named = named_.find(identity_of(entry)); named != named_.end()) {
-            unnamed_[{entry.console, entry.digest}].erase(named->second);
+        if (std::set<Claimant>& claimants = claimants_[identity_of(entry)]; !claimants.empty()) {
+            const CommandNumber command = claimants.extract(claimants.begin()).value().second;
+            reserved_[entry] = named_[identity_of(entry)] = command;
+            unnamed_[{entry.console, entry.digest}].erase(command);
         }
     }
 
-    // Call this in the log's order.
     CommandNumber name(const SeenEntry& entry) {
         const auto [named, is_new] = named_.try_emplace(identity_of(entry));
         if (is_new) {
             named->second = best_guess(entry);
         }
-        latest_[entry.console] = named->second;
-        return named->second;
+        const auto reserved = reserved_.find(entry);
+        return latest_[entry.console] = reserved == reserved_.end() ? named->second : reserved->second;
     }
 
 private:
+    using Claimant = std::pair<bool, CommandNumber>;  // true if it was not accepted
+
     CommandNumber best_guess(const SeenEntry& entry) {
         if (std::set<CommandNumber>& alike = unnamed_[{entry.console, entry.digest}]; !alike.empty()) {
             // A console stamps in the order of submission, so one that it passed over was lost in a crash.
@@ -67,6 +77,8 @@ private:
         return repeated == by_bytes_.end() ? no_command : repeated->second;
     }
 
+    std::map<Identity, std::set<Claimant>> claimants_;
+    std::map<SeenEntry, CommandNumber> reserved_;
     std::map<Identity, CommandNumber> named_;
     std::map<std::pair<NodeId, Digest>, std::set<CommandNumber>> unnamed_;
     std::map<std::pair<NodeId, Stamp>, CommandNumber> by_stamp_;
@@ -80,13 +92,13 @@ std::vector<CommandNumber> name_entries(std::span<const SeenEntry> entries,
                                         std::span<const CommandRow> commands,
                                         std::span<const StampClaim> claims) {
     Namer namer{commands, claims};
-    for (const SeenEntry& entry : entries) {
-        namer.reserve(entry);
-    }
     std::vector<std::size_t> in_log_order(entries.size());
     std::iota(in_log_order.begin(), in_log_order.end(), 0);
     std::ranges::sort(in_log_order, {}, [&](std::size_t entry) { return entries[entry]; });
 
+    for (const std::size_t entry : in_log_order) {
+        namer.reserve(entries[entry]);
+    }
     std::vector<CommandNumber> names(entries.size());
     for (const std::size_t entry : in_log_order) {
         names[entry] = namer.name(entries[entry]);

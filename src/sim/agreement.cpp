@@ -14,6 +14,11 @@ std::string describe(const Agreement::Command& command) {
                        static_cast<unsigned>(command.console), command.stamp, command.digest);
 }
 
+// The commands of one pack share their place in the order.
+std::pair<Stamp, NodeId> place_of(const Agreement::Command& command) {
+    return {command.stamp, command.console};
+}
+
 }  // namespace
 
 void Agreement::submitted(NodeId console, Digest digest, TrueTime now, const std::string& retry_key) {
@@ -51,10 +56,13 @@ void Agreement::require_majority(const Command& command) const {
 }
 
 void Agreement::accepted(const Command& command) {
-    if (log_.empty() || log_.back() < command) {
+    if (std::ranges::count(std::ranges::equal_range(log_, place_of(command), {}, place_of), command) > 0) {
+        return;
+    }
+    if (log_.empty() || place_of(log_.back()) <= place_of(command)) {
         require_majority(command);
         awaited_.insert(command);
-    } else if (!std::ranges::binary_search(log_, command)) {
+    } else {
         invariant_broken(fmt::format("{} was accepted, but the order has skipped it", describe(command)));
     }
 }
@@ -86,14 +94,14 @@ void Agreement::aged(const Entry& entry, const Freshness& freshness, TrueTime no
 }
 
 void Agreement::extend(const Command& command, const Entry& entry) {
-    if (!log_.empty() && command <= log_.back()) {
+    if (!log_.empty() && place_of(command) < place_of(log_.back())) {
         invariant_broken(fmt::format("{} follows {}", describe(command), describe(log_.back())));
     }
     if (!take_submission(command.console, command.digest)) {
         invariant_broken(fmt::format("{} is a repeat, is void or was never submitted", describe(command)));
     }
     awaited_.erase(command);
-    if (!awaited_.empty() && *awaited_.begin() < command) {
+    if (!awaited_.empty() && place_of(*awaited_.begin()) < place_of(command)) {
         invariant_broken(fmt::format("{} was accepted, but the order skips it", describe(*awaited_.begin())));
     }
     require_majority(command);

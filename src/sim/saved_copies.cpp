@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/log/command_body.h"
+#include "core/log/command_pack.h"
 #include "core/order/codec.h"
 
 namespace emberline {
@@ -24,9 +25,12 @@ void SavedCopies::see_write(NodeId node, const WriteBatch& batch, TrueTime now) 
         if (!value || !key.starts_with(message_key_prefix)) {
             continue;
         }
-        Message message = ordering::decode<Message>(*value).value();
-        if (message.kind != MessageKind::control) {
-            const Entry entry = open_entry(0, {.kind = message.kind, .body = std::move(message.body)});
+        const Message message = ordering::decode<Message>(*value).value();
+        if (message.kind == MessageKind::control) {
+            continue;
+        }
+        for (Draft& command : commands_in(message)) {
+            const Entry entry = open_entry(0, {.kind = command.kind, .body = std::move(command.body)});
             copies_.try_emplace({message.stamp, digest_of(entry.payload)}, Copies{.first = now})
                 .first->second.nodes.insert(node);
         }

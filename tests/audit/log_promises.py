@@ -28,7 +28,8 @@ def one_order(history: History) -> Findings:
 
 def the_order_is_that_of_the_stamps(history: History) -> Findings:
     for (_, earlier), (index, later) in pairwise(sorted(history.log.items())):
-        rising = (earlier["stamp"], earlier["console"]) < (later["stamp"], later["console"])
+        # A console's short commands may share a stamp.
+        rising = (earlier["stamp"], earlier["console"]) <= (later["stamp"], later["console"])
         yield unless(rising, f"entry {index} has stamp {later['stamp']}, and follows {earlier['stamp']}")
 
 

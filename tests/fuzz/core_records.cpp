@@ -3,6 +3,7 @@
 
 #include "core/base/require.h"
 #include "core/console/receipt_writer.h"
+#include "core/log/command_pack.h"
 #include "core/support/console_rig.h"
 #include "core/support/log_rig.h"
 
@@ -19,6 +20,9 @@ void fuzz_decoders(const Bytes& bytes) {
     }
     if (const std::optional<StoredEntry> unpacked = unpack(bytes)) {
         require(pack(*unpacked) == bytes, "an entry has one form on air");
+    }
+    for (const Draft& command : commands_in({.kind = MessageKind::extended, .body = bytes})) {
+        require(command.kind != MessageKind::control, "a pack holds only commands");
     }
     if (const std::optional<CommandRecord> command = decode_command(bytes)) {
         require(decode_command(encode_command(*command)).value().progress == command->progress,

@@ -40,6 +40,11 @@ TEST(Naming, ACommandThatNobodyHeardOfAgainIsPlacedByItsConsolesOrder) {
     EXPECT_THAT(names_of({20, 30}, {{2, 20, true}}), ElementsAre(2, 3));
 }
 
+TEST(Naming, EqualCommandsInOnePackAreNamedInTurn) {
+    EXPECT_THAT(names_of({10, 10, 10}, {{1, 10}, {2, 10}, {1, 10, true}, {2, 10, true}}),
+                ElementsAre(1, 2, 2));
+}
+
 TEST(Naming, DuplicatesAreNotExplainedAway) {
     EXPECT_THAT(names_of({10, 10}, {}), ElementsAre(1, 1));
     EXPECT_THAT(names_of({10, 40}, {{1, 10}, {1, 40, true}}), ElementsAre(1, 1));

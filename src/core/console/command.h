@@ -75,7 +75,7 @@ struct Receipt {
 struct CommandUpdate {
     Ticket ticket = 0;
     CommandState state = CommandState::saving;
-    std::optional<Stamp> stamp;          // with the console's id, this names its entry in the log
+    std::optional<Stamp> stamp;          // its entry's, which commands packed with it share
     std::optional<LogIndex> index;       // once this console's log has it
     std::optional<Verdict> verdict;      // of its condition, if it has one, once this console has judged it
     std::optional<Ticket> cancelled_by;  // the urgent command that overtook it, at any target

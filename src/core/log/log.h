@@ -59,6 +59,7 @@ private:
         LogIndex judged = 0;
     };
 
+    void append_entry(StoredEntry entry);
     void skip_gaps();
     void spend_late_start_order();
     [[nodiscard]] bool judge_next();

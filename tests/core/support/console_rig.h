@@ -45,9 +45,9 @@ public:
     }
 
     // `source` is then that command's id.
-    std::optional<Draft> stamp() {
+    std::optional<Draft> stamp(std::size_t commands_max = 1) {
         ++source.stamp;
-        std::optional<Draft> draft = queue().stamp_next(now, source);
+        std::optional<Draft> draft = queue().stamp_next(now, source, commands_max);
         sync();
         return draft;
     }
