@@ -18,9 +18,9 @@ protected:
     void SetUp() override { console.admit(); }
 
     // Stamps one message, and gives the entries that it makes.
-    std::vector<Entry> order_next(std::size_t commands_max = no_limit) {
+    std::vector<Entry> order_next(StampingRoom room = {no_limit}) {
         const LogIndex before = node.log->delivered();
-        const Draft draft = console.stamp(commands_max).value();
+        const Draft draft = console.stamp(room).value();
         node.log->append(NodeId{1}, {.stamp = console.source.stamp, .kind = draft.kind, .body = draft.body});
         node.sync();
         std::vector<Entry> entries;
@@ -66,7 +66,7 @@ TEST_F(Pack, NeverOutgrowsAFrameOrTheWindowOrChangesTheOrder) {
         console.submit(lasting(std::string(bytes, 'x')));
     }
     EXPECT_THAT(
-        (std::vector{order_next().size(), order_next().size(), order_next().size(), order_next(2).size()}),
+        (std::vector{order_next().size(), order_next().size(), order_next().size(), order_next({2}).size()}),
         ElementsAre(2, 1, 1, 2));
 }
 
@@ -81,6 +81,14 @@ TEST_F(Pack, ACommandWaitsForCompanyOnlyWhileShortOnesComeQuickly) {
     EXPECT_FALSE(console.queue().has_next());
     console.queue().on_timer(console.queue().next_deadline().value());
     EXPECT_TRUE(console.queue().has_next());
+}
+
+TEST_F(Pack, InABusyMeshOnlyAShortCommandMakesTheNextWait) {
+    for (const std::size_t bytes : {150, 20}) {
+        console.submit(lasting(std::string(bytes, 'x')));
+        order_next({no_limit, 100});
+        EXPECT_EQ(console.queue().next_deadline().has_value(), bytes == 20);
+    }
 }
 
 TEST_F(Pack, AnUrgentOrLongCommandEndsTheWait) {

@@ -86,7 +86,7 @@ void Host::on_admitted(Instant /*now*/, std::optional<CommandId> last) {
     touch();
 }
 
-std::optional<Draft> Host::stamp_next(Instant /*now*/, CommandId id, std::size_t /*commands_max*/) {
+std::optional<Draft> Host::stamp_next(Instant /*now*/, CommandId id, StampingRoom /*room*/) {
     QueuedCommand& command = state_.queue[stamped_++];
     if (std::exchange(command.id, id)) {
         witness_.count("commands stamped again");

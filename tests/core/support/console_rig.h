@@ -45,9 +45,9 @@ public:
     }
 
     // `source` is then that command's id.
-    std::optional<Draft> stamp(std::size_t commands_max = 1) {
+    std::optional<Draft> stamp(StampingRoom room = {}) {
         ++source.stamp;
-        std::optional<Draft> draft = queue().stamp_next(now, source, commands_max);
+        std::optional<Draft> draft = queue().stamp_next(now, source, room);
         sync();
         return draft;
     }
