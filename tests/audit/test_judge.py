@@ -114,7 +114,7 @@ class Story:
 DOCTORINGS = [
     ("one order", lambda s: s.entries("close")[1]["entry"].update(command="open")),
     ("one order", lambda s: s.entries("maybe")[1]["entry"].update(verdict="applies")),
-    ("the order is that of the stamps", lambda s: s.edit_entries("close", stamp=1)),
+    ("the order is that of the stamps", lambda s: s.edit_entries("close", stamp=0)),
     ("only what was sent", lambda s: s.edit_entries("open", digest="garbled")),
     ("only what was sent", lambda s: s.append_everywhere("invented")),
     ("accepted is never lost", lambda s: s.remove(s.entries("maybe"))),
