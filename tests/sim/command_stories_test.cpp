@@ -267,6 +267,28 @@ TEST_F(CommandStory, AReplacementKnowsWhatWasSentBeforeItWasSwitchedOn) {
     }
 }
 
+TEST_F(CommandStory, ShortCommandsShareMessagesAndEachCountsInTheWindow) {
+    constexpr std::size_t count = 1000;
+    std::vector<std::string> texts;
+    for (std::size_t number = 0; number < count; ++number) {
+        mesh.submit(post, texts.emplace_back(std::to_string(number)));
+    }
+    ASSERT_TRUE(all_deliver(count));
+    EXPECT_EQ(log_of(gate), texts);
+    EXPECT_EQ(entry(gate, 1).value().stamp, entry(gate, 20).value().stamp);
+
+    for (const NodeId voter : mesh.status(post).voters) {
+        if (voter != post) {
+            mesh.host(voter).disk().full = true;
+        }
+    }
+    for (const std::string& text : texts) {
+        mesh.submit(post, text);
+    }
+    mesh.run_for(15s);
+    EXPECT_EQ(mesh.status(post).pending, Caps{}.unaccepted_fragments);
+}
+
 TEST_F(CommandStory, AConsoleWithAnOldDiskReportsDoubtAndRepeatsNothing) {
     mesh.cut(FaultKind::partition, {truck});
     restart(truck);

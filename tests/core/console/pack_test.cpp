@@ -83,11 +83,13 @@ TEST_F(Pack, ACommandWaitsForCompanyOnlyWhileShortOnesComeQuickly) {
     EXPECT_TRUE(console.queue().has_next());
 }
 
-TEST_F(Pack, InABusyMeshOnlyAShortCommandMakesTheNextWait) {
-    for (const std::size_t bytes : {150, 20}) {
-        console.submit(lasting(std::string(bytes, 'x')));
-        order_next({no_limit, 100});
-        EXPECT_EQ(console.queue().next_deadline().has_value(), bytes == 20);
+TEST_F(Pack, InABusyOrSleepingMeshOnlyAShortCommandMakesTheNextWait) {
+    for (const StampingRoom room : {StampingRoom{.backlog = 100}, StampingRoom{.since_ordered = 1min}}) {
+        for (const std::size_t bytes : {150, 20}) {
+            console.submit(lasting(std::string(bytes, 'x')));
+            order_next(room);
+            EXPECT_EQ(console.queue().next_deadline().has_value(), bytes == 20);
+        }
     }
 }
 
