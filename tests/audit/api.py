@@ -35,6 +35,19 @@ def request(address: Address, path: str, body: bytes | None = None, **options: A
     return (response.status, condense(json.loads(text))) if text else (0, {})
 
 
+def whole_list(address: Address, path: str, **options: Any) -> tuple[int, list[Event]]:
+    """Gives a list that came to its proper end, or an error as its one line. Status 0 means that it broke off."""
+    try:
+        with _open(address) as connection:
+            connection.request("GET", f"{path}?{urlencode(options)}", headers=_headers(address))
+            response = connection.getresponse()
+            if not response.chunked and response.length is None:  # It was killed within the headers.
+                return 0, []
+            return response.status, [condense(json.loads(line)) for line in response.read().splitlines()]
+    except BROKEN:
+        return 0, []
+
+
 def lines(address: Address, path: str, **options: Any) -> Iterator[Event]:
     """Gives the whole lines of a list, until it ends or breaks."""
     try:

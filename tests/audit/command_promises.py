@@ -3,14 +3,14 @@
 import itertools
 from typing import Iterator
 
-from .history import History, grouped, precedes
+from .history import History, by_time, grouped, precedes
 from .log_promises import Findings, unless
 from .record import Event
 
 FINAL = ("accepted", "expired", "cancelled")
 DROPPED = ("expired", "cancelled", "in_doubt", "unsent")
 WAIT_ROUNDING_S = 1  # An entry tells its wait in whole seconds, rounded up.
-RECEIPT_RANK = {"unknown": 0, "delivered": 1, "done": 2, "failed": 2, "cancelled": 2}
+RECEIPT_RANK = {"unknown": 0, "delivered": 1, "done": 2, "failed": 2, "cancelled": 2, "disputed": 3}
 
 
 def saved_answers(history: History, name: object) -> list[Event]:
@@ -56,11 +56,16 @@ def accepted_has_its_place(history: History) -> Findings:
 
 
 def dropped_is_never_delivered(history: History) -> Findings:
-    """No two copies of a console run here, so "unsent" is final too."""
-    said = history.said("expired", "cancelled", "unsent")
-    dropped = {event["body"]["command"]: event["body"]["state"] for event in said}
-    for name, state in dropped.items():
-        yield unless(name not in history.index_of, f"{name} was {state}, and is at index {history.index_of.get(name)}")
+    """`unsent` is final too, unless another copy of the console sends what the log lacked when this one was asked."""
+    first_said = {(event["node"], event["body"]["ticket"]): event["t"] for event in reversed(history.statements)}
+    for event in history.said("expired", "cancelled", "unsent"):
+        name, state = event["body"]["command"], event["body"]["state"]
+        index = history.index_of.get(name)
+        known = first_said[event["node"], event["body"]["ticket"]]
+        asked = max((ask["began"] for ask in history.asks[name] if ask["began"] < known), default=known)
+        by_twin = state == "unsent" and event["node"] in history.copied
+        excused = index and (history.sent_anew(event) or (by_twin and index > history.newest_before(asked)))
+        yield unless(not index or excused, f"{name} was {state}, and is at index {index}")
 
 
 def refused_is_never_delivered(history: History) -> Findings:
@@ -96,8 +101,12 @@ def nothing_is_dropped_without_cause(history: History) -> Findings:
     def overtaken(event: Event, targets: list[int]) -> bool:
         body, console = event["body"], event["node"]
         command, began = history.commands[body["command"]], history.first_ask(body["command"])["began"]
-        if command["urgent"] or not targets or body["cancelled_by"] is None:
+        if command["urgent"] or not targets:
             return False
+        if body["cancelled_by"] is None:  # It has not been given up, or not yet.
+            rivals = (other for other in history.commands.values() if other["urgent"] and other["console"] == console)
+            taken = {target for rival in rivals for target in rival["targets"]}
+            return body["state"] not in DROPPED and set(targets) <= taken
         if (console, body["cancelled_by"]) not in by_ticket:  # A crash hid the urgent command's ticket from all.
             return history.rebooted(console, began, float("inf"))
         rival = history.commands[by_ticket[console, body["cancelled_by"]]]
@@ -136,13 +145,13 @@ def urgent_is_not_followed_by_older(history: History) -> Findings:
             name, old_name = urgent["command"], older["command"]
             reached = history.log[history.index_of[old_name]]["targets"]
             if set(urgent["targets"]) & set(reached) and (saved := saved_answers(history, old_name)):
-                if precedes(saved[0], history.first_ask(name)):
+                if precedes(saved[0], history.first_ask(name)) and not history.sent_anew(saved[0]):
                     in_order = history.index_of[old_name] < history.index_of[name]
                     yield unless(in_order, f"{old_name} follows the later, urgent {name} to the same target")
 
 
 def receipts_are_true(history: History) -> Findings:
-    reports = {(report["node"], report["command"], report["outcome"]) for report in history.all("report")}
+    reports = {(e["node"], e["command"], e["outcome"]): e for e in reversed(by_time(history.all("report")))}
     statuses = grouped(history.all("status"), "node")
     first_heard: dict[tuple[str, int, str], Event] = {}
     for event in history.statements:
@@ -156,14 +165,30 @@ def receipts_are_true(history: History) -> Findings:
     for (name, target, state), event in first_heard.items():
         if state == "cancelled":
             named = history.log.get(history.index_of.get(name, 0), {}).get("targets", [])
-            yield unless(target not in named, f"{name} is cancelled for node {target}, and the log names that node")
+            spared = target not in named or history.sent_anew(event)
+            yield unless(spared, f"{name} is cancelled for node {target}, and the log names that node")
             continue
-        reported = state == "delivered" or (target, name, state) in reports
+        if state == "disputed":
+            yield unless(target in history.copied, f"{name} is disputed at node {target}, which never had a twin")
+        report = reports.get((target, name, "done" if state == "disputed" else state))
+        reported = state == "delivered" or (report and not precedes(event, report | {"began": report["t"]}))
         yield unless(reported, f"{name} is {state} at node {target}, whose application did not report that first")
         after = next((status for status in statuses.get(target, []) if precedes(event, status)), None)
         if after and not history.disk_changed(target, until=after["t"]):
             has_it = after["delivered"] >= history.index_of.get(name, float("inf"))
             yield unless(has_it, f"{name} is {state} at node {target}, which has only {after['delivered']} entries")
+
+
+def a_saved_report_stands(history: History) -> Findings:
+    saved: dict[tuple[int, str], Event] = {}
+    for event in history.all("reported"):
+        node, name = event["node"], event["command"]
+        known = saved.get((node, name))
+        same_disk = known and not history.disk_changed(node, known["began"], event["t"])
+        if same_disk and saved[node, name]["outcome"] != event["outcome"]:
+            yield unless(event["status"] != 200, f"node {node} took {event['outcome']} for {name}, after the contrary")
+        elif event["status"] == 200:
+            saved[node, name] = event
 
 
 def receipts_only_advance(history: History) -> Findings:
@@ -213,12 +238,13 @@ def errors_mean_what_they_say(history: History) -> Findings:
         if answer["status"] == 200 or "ticket" not in body:
             continue
         logged = history.log.get(history.index_of.get(name, 0), {})
+        receipts = {receipt["state"] for receipt in body["receipts"]}
         truths = {
             (409, "overridden"): logged.get("verdict") == "overridden",
-            (409, "failed"): any(receipt["state"] == "failed" for receipt in body["receipts"]),
-            (409, "in_doubt"): body["state"] == "in_doubt",
+            (409, "failed"): "failed" in receipts,
+            (409, "in_doubt"): body["state"] == "in_doubt" or "disputed" in receipts,
             (409, "unsent"): body["state"] == "unsent",
-            (409, "overtaken"): any(receipt["state"] == "cancelled" for receipt in body["receipts"]),
+            (409, "overtaken"): "cancelled" in receipts,
             (410, "expired"): body["state"] == "expired",
             (410, "cancelled"): body["state"] == "cancelled",
             (504, "timed_out"): body["state"] not in ("expired", "cancelled"),

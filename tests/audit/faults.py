@@ -13,6 +13,7 @@ from .processes import Node, Process
 
 # Of nine voters, two may come back wiped or with an old disk, whatever else happens.
 VOTER_DISKS_MAX = 2
+COPY_START_S = 3  # Mesh time stands for about half of this, and the copy must then be admitted.
 
 
 class Saboteur:
@@ -51,6 +52,10 @@ class Saboteur:
             node.limit_file_size(resource.RLIM_INFINITY)
         elif fault.kind == "rollback":
             self._roll_back(node, fault.for_s)
+        elif fault.kind == "copy":
+            if self._may_lose_disk(node) and node.run_copy(Path(tempfile.mkdtemp(dir=self._scratch)) / "copy"):
+                self._part.sleep(COPY_START_S + fault.for_s)
+                node.wake_original()
         else:
             node.power_off()
             if fault.kind == "wipe" and self._may_lose_disk(node):

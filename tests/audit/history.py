@@ -1,5 +1,6 @@
 """A merged record, sorted into what the promises ask about."""
 
+from bisect import bisect_left
 from collections import defaultdict
 from typing import Iterable
 
@@ -9,6 +10,8 @@ from .record import Event
 CLOCK_SKEW_S = 0.5  # The most by which two machines' clocks are taken to differ.
 # Mesh time runs at its top speed at most, and may also make up this much that it had fallen behind.
 MADE_UP_S = 0.5
+TICK_S = 0.00885
+STAMP_LEAD_S = 3.3  # The most by which a stamp runs ahead of mesh time.
 
 
 def grouped(events: Iterable[Event], key: str) -> dict[object, list[Event]]:
@@ -36,7 +39,7 @@ class History:
         self.commands = {command["command"]: command for command in self.all("command")}
         self.asks = grouped(self.all("ask"), "command")
         self.answers = grouped(self.all("answer"), "command")
-        self.readings = grouped(self.all("entry"), "reader")
+        self.readings = grouped((event for event in self.all("entry") if event["reader"]), "reader")
         # All that a console said of a command, asked or not.
         self.statements = by_time(e for e in self.all("answer") + self.all("told") if "ticket" in e["body"])
         self.handed_over = grouped(self.statements + self.all("entry"), "node")
@@ -45,6 +48,13 @@ class History:
             self.log.setdefault(event["entry"]["index"], event["entry"])
         self.index_of = {entry["command"]: index for index, entry in self.log.items()}
         self._by_node = {kind: grouped(self.all(kind), "node") for kind in ("boot", "disk")}
+        self.copied = {event["node"] for event in self.all("disk") if event["change"] == "copy"}
+        self._skew_s = CLOCK_SKEW_S if len({event["clock"] for event in events}) > 1 else 0
+        readings = by_time(self.all("entry"))
+        self._read_at = [event["t"] for event in readings]
+        self._newest = [0]
+        for event in readings:
+            self._newest.append(max(self._newest[-1], event["entry"]["index"]))
 
     def all(self, kind: str) -> list[Event]:
         return self._kinds.get(kind, [])
@@ -63,6 +73,30 @@ class History:
 
     def longest_mesh_time_s(self, since: float, until: float) -> float:
         return (until - since) * self.settings.speed + MADE_UP_S
+
+    def newest_before(self, moment: float) -> int:
+        """The furthest index that any reader had got by then."""
+        return self._newest[bisect_left(self._read_at, moment - self._skew_s)]
+
+    def least_time_since_s(self, stamp: int, until: float) -> float:
+        """Clients cannot see mesh time, but it had got close to the stamp of every entry that they had read."""
+        newest = self.log.get(self.newest_before(until), {"stamp": stamp})
+        return max(float(newest["stamp"] - stamp) * TICK_S - STAMP_LEAD_S, 0)
+
+    def least_mesh_time_s(self, since: float, until: float) -> float:
+        """Counts from the first entry that was submitted after `since`."""
+        for index in range(self.newest_before(since) + 1, self.newest_before(until)):
+            entry = self.log.get(index, {})
+            if entry.get("command") in self.asks and self.first_ask(entry["command"])["began"] > since + self._skew_s:
+                return self.least_time_since_s(entry["stamp"], until)
+        return 0
+
+    def sent_anew(self, statement: Event) -> bool:
+        """Whether a client went on to retry at another disk, which had no way to know of this statement."""
+        name = statement["body"]["command"]
+        if self.index_of.get(name, 0) in range(1, self.newest_before(statement["t"]) + 1):
+            return False
+        return self.disk_changed(statement["node"], statement["began"], self.asks[name][-1]["began"])
 
     def final_logs(self) -> dict[int, list[Event]]:
         """What each node gave when it was read from the start, after everything had healed."""

@@ -7,13 +7,16 @@ from typing import Callable
 from . import command_promises as commands
 from . import log_promises as logs
 from . import node_promises as nodes
+from . import time_promises as times
 from .history import History, by_time
 
 EXAMPLES = 3
+DISK_FAULTS = ("wipe", "rollback", "copy")  # Counted only if the disk did change.
 
 PROMISES: list[Callable[[History], logs.Findings]] = [
     logs.one_order,
     logs.the_order_is_that_of_the_stamps,
+    logs.packed_commands_stay_apart,
     logs.only_what_was_sent,
     commands.accepted_is_never_lost,
     commands.accepted_has_its_place,
@@ -34,10 +37,16 @@ PROMISES: list[Callable[[History], logs.Findings]] = [
     commands.urgent_is_not_followed_by_older,
     logs.verdicts_follow_the_log,
     commands.receipts_are_true,
+    commands.a_saved_report_stands,
     commands.receipts_only_advance,
     commands.success_means_what_was_asked,
     commands.errors_mean_what_they_say,
     commands.answers_describe_their_command,
+    times.no_answer_is_short,
+    times.only_a_caught_up_node_answers,
+    times.delivering_has_recent_evidence,
+    times.a_chosen_expiry_travels,
+    times.no_age_is_too_small,
     logs.stale_entries_are_marked,
     logs.ages_are_possible,
     logs.bytes_stay_text,
@@ -73,8 +82,8 @@ def describe(history: History, verdicts: list[Verdict]) -> str:
     seated = {voter: status["t"] for status in reversed(by_time(history.all("status"))) for voter in status["voters"]}
     voters = {event["node"] for event in history.all("disk") if seated.get(event["node"], event["t"]) < event["t"]}
     consoles = history.settings.console_ids()
-    faults = Counter(event["fault"] for event in history.all("fault") if event["fault"] not in ("wipe", "rollback"))
-    faults.update(event["change"] for event in history.all("disk"))
+    faults = Counter(event["fault"] for event in history.all("fault") if event["fault"] not in DISK_FAULTS)
+    faults.update(event["change"] for event in history.all("disk") if event["change"] in DISK_FAULTS)
     harmed = {event["node"] for event in history.all("disk")}
     states = {event["body"]["command"]: event["body"]["state"] for event in history.statements}
     felt = {key: len({s["node"] for s in history.all("status") if s[key]}) for key in ("cut_off", "disk_failing")}

@@ -10,7 +10,9 @@ Findings = Iterator[str | None]
 
 ENTRY_FIELDS = (
     "mesh", "command", "digest", "console", "targets", "if_quiet_since", "verdict", "stamp", "waited_s", "hash",
+    "expires_after_s", "retry_tag",
 )
+PACK_BYTES_MAX = 220
 AGE_ROUNDING_S = 10  # "A few" seconds, at most.
 SURELY_STALE_S = 20  # An entry is stale after 10 s, and its age may be rounded up by a few.
 
@@ -31,6 +33,16 @@ def the_order_is_that_of_the_stamps(history: History) -> Findings:
         # A console's short commands may share a stamp.
         rising = (earlier["stamp"], earlier["console"]) <= (later["stamp"], later["console"])
         yield unless(rising, f"entry {index} has stamp {later['stamp']}, and follows {earlier['stamp']}")
+
+
+def packed_commands_stay_apart(history: History) -> Findings:
+    """Only commands that fit one frame share a console's stamp, and each is an entry of its own."""
+    packs = grouped((entry | {"pack": (entry["stamp"], entry["console"])} for entry in history.log.values()), "pack")
+    for pack, entries in packs.items():
+        if len(entries) > 1:
+            apart = all(len({entry[field] for entry in entries}) == len(entries) for field in ("command", "hash"))
+            fits = sum(entry["size"] for entry in entries) <= PACK_BYTES_MAX
+            yield unless(apart and fits, f"stamp and console {pack} are those of {entries}")
 
 
 def possible_targets(history: History, sent: Event) -> list[list[int]]:
@@ -128,7 +140,7 @@ def ages_are_possible(history: History) -> Findings:
         if age_s is not None and entry["command"] in history.asks:
             oldest_s = history.longest_mesh_time_s(history.first_ask(entry["command"])["began"], event["t"])
             yield unless(0 <= age_s <= oldest_s + AGE_ROUNDING_S, f"node {node} gave {index} an age of {age_s}")
-            booted_since = history.rebooted(node, first["t"] + CLOCK_SKEW_S, event["began"])
+            booted_since = event["booted"] > first["t"] + CLOCK_SKEW_S
             yield unless(not booted_since, f"node {node} gave {index}, from before its boot, an age of {age_s}")
 
 

@@ -10,6 +10,7 @@ from .mistakes import MISTAKES
 from .record import Event
 
 VOTERS_MAX = 9
+FOUNDERS_MAX = 31
 
 
 def news_within(history: History, start: Event, until: float, states: tuple[str, ...]) -> Iterator[str]:
@@ -33,17 +34,21 @@ def a_full_disk_confirms_nothing(history: History) -> Findings:
 def a_cut_off_node_pauses(history: History) -> Findings:
     """While a node hears no frame, no majority can have answered it."""
     for node, statuses in grouped(by_time(history.all("status")), "node").items():
-        for _, alike in itertools.groupby(statuses, key=itemgetter("heard")):
+        for _, alike in itertools.groupby(statuses, key=itemgetter("booted", "heard")):
             first, *rest = alike
-            if rest and not history.rebooted(first["node"], first["began"], rest[-1]["t"]):
+            if rest and not history.disk_changed(first["node"], first["began"], rest[-1]["t"]):
                 news = set(news_within(history, first, rest[-1]["began"], ("accepted",)))
                 yield unless(not news, f"node {node} heard nothing, yet accepted or delivered {sorted(news)}")
 
 
 def a_view_has_one_set_of_voters(history: History) -> Findings:
+    """The founders vote in view 0 only."""
+    founders = tuple(sorted(history.all("part")[0]["founders"]))
+    yield unless(len(founders) <= FOUNDERS_MAX, f"the mesh has {len(founders)} founders")
     for view, statuses in grouped(history.all("status"), "view").items():
         if named := {tuple(sorted(status["voters"])) for status in statuses if status["voters"]}:
-            yield unless(len(named) == 1 and max(map(len, named)) <= VOTERS_MAX, f"view {view} has voters {named}")
+            lawful = named == {founders} if view == 0 else max(map(len, named)) <= VOTERS_MAX
+            yield unless(len(named) == 1 and lawful, f"view {view} has voters {named}")
 
 
 def bad_requests_are_refused(history: History) -> Findings:

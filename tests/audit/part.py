@@ -24,6 +24,7 @@ class Part:
     recorder: Recorder
     nodes: dict[int, Node]
     voters_ever: set[int]
+    newest_index: int = 0  # The furthest that any reader has got.
     stopping: threading.Event = field(default_factory=threading.Event)
 
     def sleep(self, seconds: float = RETRY_S) -> None:

@@ -13,6 +13,8 @@ FOUNDING_S = 15  # Mesh time left free of radio faults.
 MESH_TIME_SHARE = 0.5  # Mesh time stands after each kill, so the radio's faults get only part of the run.
 GATES = 5  # Few targets, so that conditions fail and urgent commands cancel.
 BURST = 12  # Enough at once to build a queue.
+SHORT_BYTES = 20  # Several such commands can share a frame.
+DEFAULT_EXPIRY_S = 30  # A sender leaves this one unsaid, so it does not travel.
 NODE_FAULTS = ("kill", "pause", "wipe", "rollback", "disk_full")
 RADIO_FAULTS = ("partition", "jam", "mute")
 
@@ -22,7 +24,7 @@ class Settings:
     seed: int = 1
     nodes: int = 16
     consoles: int = 3
-    seconds: float = 24
+    seconds: float = 26
     rate: float = 10
     fault_gap_s: float = 2
     speed: float = 4
@@ -100,11 +102,12 @@ def radio_faults(settings: Settings, places: dict[int, tuple[int, int]]) -> Iter
         at_s += chance.uniform(2, 8) * settings.fault_gap_s
 
 
-def process_faults(settings: Settings, founders: list[int]) -> Iterator[Fault]:
-    """Timed by the checker, in real time. Each hits one console or one founder, and perhaps some other nodes."""
+def process_faults(settings: Settings, voters: list[int]) -> Iterator[Fault]:
+    """Timed by the checker, in real time. Each hits one console or one voter, and perhaps some other nodes."""
     chance = settings.chance("faults")
-    favourites = {"console": settings.console_ids(), "founder": founders}
-    cards = [f"{kind} {role}" for kind in NODE_FAULTS for role in favourites] + ["kill_medium", "power_cut"]
+    favourites = {"console": settings.console_ids(), "voter": voters}
+    cards = [f"{kind} {role}" for kind in NODE_FAULTS for role in favourites]
+    cards += ["copy console", "kill_medium", "power_cut"]
     for number, card in enumerate(shuffled_rounds(chance, cards)):
         at_s = (number + chance.random()) * settings.fault_gap_s
         if at_s >= settings.seconds:
@@ -122,6 +125,9 @@ def offers(settings: Settings) -> Iterator[Offer]:
     gates = chance.sample(settings.node_ids(), min(GATES, settings.nodes))
     numbers = itertools.count(1)
     at_s = 0.0
+    for number in range(BURST):
+        name = f"short{number}"
+        yield Offer(at_s, name, settings.console_ids()[0], f"{name}|".encode().ljust(SHORT_BYTES))
     while at_s < settings.seconds:
         console = chance.choice(settings.console_ids())
         count = BURST if chance.random() < 0.05 else 1

@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import threading
+import time
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -45,19 +46,22 @@ class Process:
     def power_off(self) -> None:
         with self._lock:
             self._holds += 1
-            self.greeting = None
-            if self._child:
-                if (code := self._child.poll()) is not None:
-                    last_words = self._output.read_text(errors="replace").splitlines()[-2:]
-                    self._recorder.write("died", process=self._name, code=code, last_words=last_words)
-                self._child.kill()
-                self._child.communicate()
-                self._child = None
+            self._kill()
 
     def send(self, number: signal.Signals) -> None:
         with self._lock:
             if self._child:
                 self._child.send_signal(number)
+
+    def _kill(self) -> None:
+        self.greeting = None
+        if self._child:
+            if (code := self._child.poll()) is not None:
+                last_words = self._output.read_text(errors="replace").splitlines()[-2:]
+                self._recorder.write("died", process=self._name, code=code, last_words=last_words)
+            self._child.kill()
+            self._child.communicate()
+            self._child = None
 
     def _boot(self) -> None:
         with self._output.open("ab") as output:
@@ -76,21 +80,35 @@ class Address:
     host: str
     token: str
     disk: int
+    booted: float
+
+
+@dataclass(frozen=True)
+class Sleeper:
+    """A frozen boot, while a copy of its folder runs in its place."""
+
+    child: subprocess.Popen[bytes]
+    greeting: Event
+    data: Path
+    booted: float
 
 
 class Node(Process):
     def __init__(self, node: int, command: list[str], bundle: Path, data: Path, output: Path, recorder: Recorder):
-        command = command + ["--bundle", str(bundle), "--data", str(data), "--listen", "127.0.0.1:0", "--json"]
+        command = command + ["--bundle", str(bundle), "--listen", "127.0.0.1:0", "--json", "--data", str(data)]
         super().__init__(f"node {node}", command, output, recorder)
         self.id = node
-        self.disk = 0  # Counts the wipes and rollbacks.
+        self.disk = 0  # Counts the changes of disk.
         self._data = data
+        self._booted = 0.0
+        self._sleeper: Sleeper | None = None
         self._token = (bundle / "api-token").read_text().strip()
 
     def address(self) -> Address | None:
         with self._lock:
-            return Address(self.id, self.greeting["url"].removeprefix("http://"), self._token, self.disk) \
-                if self.greeting else None
+            if not self.greeting:
+                return None
+            return Address(self.id, self.greeting["url"].removeprefix("http://"), self._token, self.disk, self._booted)
 
     def limit_file_size(self, limit: int) -> None:
         with self._lock:
@@ -105,11 +123,7 @@ class Node(Process):
     def copy_disk(self, copy: Path) -> None:
         """Copies the folder of a frozen process, which is what a crash at that instant would leave."""
         with self._lock:
-            self.send(signal.SIGSTOP)
-            if self._child and self._child.returncode is None:
-                os.waitid(os.P_PID, self._child.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
-            self._data.mkdir(parents=True, exist_ok=True)
-            shutil.copytree(self._data, copy)
+            self._freeze_and_copy(copy)
             self.send(signal.SIGCONT)
         sync_folder(copy)
 
@@ -117,13 +131,55 @@ class Node(Process):
         """With the power off, empties the folder or puts an old copy in its place."""
         with self._lock:
             assert self._child is None
-            self._recorder.write("disk", node=self.id, change="rollback" if copy else "wipe")
-            self.disk += 1
+            self._note_change("rollback" if copy else "wipe", self._data)
             if self._data.exists():
                 shutil.rmtree(self._data)
             if copy:
                 copy.rename(self._data)
 
+    def run_copy(self, copy: Path) -> bool:
+        """Freezes this boot and starts another on a copy of its folder, which then meets any further faults."""
+        with self._lock:
+            if self._sleeper or not self._child or not self.greeting:
+                return False
+            self.limit_file_size(resource.RLIM_INFINITY)
+            self._freeze_and_copy(copy)
+            sync_folder(copy)
+            self._sleeper = Sleeper(self._child, self.greeting, self._data, self._booted)
+            self._note_change("copy", copy)
+            self._boot()
+            return True
+
+    def wake_original(self) -> None:
+        """Ends the copy. If another fault holds the power off by now, the original loses it too."""
+        with self._lock:
+            if not (sleeper := self._sleeper):
+                return
+            self.power_off()
+            self._note_change("original", sleeper.data)
+            self._sleeper, self._child, self.greeting = None, sleeper.child, sleeper.greeting
+            self._booted = sleeper.booted
+            self._holds -= 1
+            if self._holds:
+                self._kill()
+            else:
+                self._recorder.write("disk_freed", node=self.id)
+                self.send(signal.SIGCONT)
+
+    def _freeze_and_copy(self, copy: Path) -> None:
+        self.send(signal.SIGSTOP)
+        if self._child and self._child.returncode is None:
+            os.waitid(os.P_PID, self._child.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        self._data.mkdir(parents=True, exist_ok=True)
+        shutil.copytree(self._data, copy)
+
+    def _note_change(self, change: str, data: Path) -> None:
+        self._recorder.write("disk", node=self.id, change=change)
+        self.disk += 1
+        self._data = data
+        self.command[-1] = str(data)
+
     def _boot(self) -> None:
+        self._booted = time.time()
         self._recorder.write("boot", node=self.id)
         super()._boot()

@@ -5,15 +5,24 @@ import time
 import uuid
 
 from . import api
-from .part import Part
+from .part import RETRY_S, Part
 from .processes import Address
 from .record import Event
 
 STATUS_GAP_S = 1
-STATUS_FIELDS = ("delivered", "first_index", "halted", "cut_off", "disk_failing", "view", "voters", "summary")
+STATUS_FIELDS = (
+    "delivered", "first_index", "halted", "cut_off", "disk_failing", "view", "voters", "summary", "caught_up", "source",
+    "evidence_age_s",
+)
 REPORTS: list[list[str]] = [["done"], ["done"], ["done", "failed"], ["failed", "done"], []]
 COMMANDS_REMEMBERED = 4096
 ROAM_AFTER = 7  # Entries read at one node before a roaming reader moves on.
+TAIL = 60  # Entries that a poller of the log asks for.
+
+
+def note_entry(part: Part, reader: str | None, address: Address, began: float, entry: Event) -> None:
+    part.recorder.write("entry", reader=reader, node=address.node, booted=address.booted, began=began, entry=entry)
+    part.newest_index = max(part.newest_index, entry["index"])
 
 
 class Cursor:
@@ -29,7 +38,7 @@ class Cursor:
         return {"mesh": self._part.mesh, "from": self.index + 1}
 
     def take(self, address: Address, began: float, entry: Event) -> None:
-        self._part.recorder.write("entry", reader=self.reader, node=address.node, began=began, entry=entry)
+        note_entry(self._part, self.reader, address, began, entry)
         self.index = entry["index"]
         self.names.add(entry["command"])
 
@@ -57,13 +66,24 @@ class Application:
 
     def _report(self, address: Address, entry: Event) -> None:
         """The bytes choose, so every boot reports alike. Some get no report, and some a contrary second one."""
-        outcomes = REPORTS[int(entry["digest"], 16) % len(REPORTS)]
+        lot, choice = divmod(int(entry["digest"], 16), len(REPORTS))
+        outcomes, stale = REPORTS[choice], lot % 2 == 0
         if outcomes:
             self._part.recorder.write("report", node=self._node, command=entry["command"], outcome=outcomes[0])
         for outcome in outcomes:
-            path = f"/v1/log/{entry['index']}/{outcome}"
-            if api.request(address, path, b"", mesh=self._part.mesh, stale="true")[0] != 200:
+            while (answer := self._post(address, entry, outcome, stale))[1] == "catching_up":
+                self._part.sleep()
+            if answer[0] != 200:
                 return
+
+    def _post(self, address: Address, entry: Event, outcome: str, stale: bool) -> tuple[int, str | None]:
+        path, began = f"/v1/log/{entry['index']}/{outcome}", time.time()
+        status, body = api.request(address, path, b"", mesh=self._part.mesh, stale=str(stale).lower())
+        self._part.recorder.write(
+            "reported", node=self._node, booted=address.booted, began=began, command=entry["command"], outcome=outcome,
+            stale=stale, status=status, error=body.get("error"),
+        )
+        return status, body.get("error")
 
 
 def roam(part: Part) -> None:
@@ -82,6 +102,21 @@ def roam(part: Part) -> None:
                 part.recorder.write("foreign_cursor", node=address.node, status=status, error=body.get("error"))
 
 
+def poll_log(part: Part, node: int) -> None:
+    """Reads the log's end with no cursor. It presses a node that refuses, so as to get its very first answer."""
+    while True:
+        address, began, first = part.reach(node), time.time(), max(part.newest_index - TAIL, 1)
+        status, lines = api.whole_list(address, "/v1/log", **{"from": first})
+        entries = lines if status == 200 else []
+        for entry in entries[:1] + entries[1:][-1:]:
+            note_entry(part, None, address, began, entry)
+        part.recorder.write(
+            "read", node=node, booted=address.booted, began=began, first=first, status=status,
+            last=entries[-1]["index"] if entries else 0, error=lines[0].get("error") if lines else None,
+        )
+        part.sleep(STATUS_GAP_S if status == 200 else RETRY_S)
+
+
 def read_whole_log(part: Part, node: int) -> None:
     while not read_status(part, node)["caught_up"]:
         part.sleep()
@@ -98,8 +133,8 @@ def read_status(part: Part, node: int) -> Event:
         status, body = api.request(address, "/v1/status")
         if status == 200:
             part.voters_ever.update(body["voters"])
-            kept = {key: body[key] for key in STATUS_FIELDS}
-            part.recorder.write("status", node=node, began=began, heard=body["radio"]["frames_received"], **kept)
+            kept = {key: body[key] for key in STATUS_FIELDS} | {"heard": body["radio"]["frames_received"]}
+            part.recorder.write("status", node=node, booted=address.booted, began=began, **kept)
             return body
         part.sleep()
 

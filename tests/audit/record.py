@@ -44,7 +44,8 @@ def read_records(paths: Iterable[Path]) -> list[Event]:
 
 def identify(payload: bytes) -> Event:
     """Every payload begins with its command's name and a bar."""
-    return {"command": payload.partition(b"|")[0].decode("latin-1"), "digest": hashlib.sha256(payload).hexdigest()[:16]}
+    name = payload.partition(b"|")[0].decode("latin-1")
+    return {"command": name, "digest": hashlib.sha256(payload).hexdigest()[:16], "size": len(payload)}
 
 
 def condense(body: Event) -> Event:

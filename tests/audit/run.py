@@ -61,10 +61,9 @@ class Run:
         placement.out.mkdir(parents=True, exist_ok=True)
         placement.data.mkdir(parents=True, exist_ok=True)
         settings, recorder = Settings(**document["settings"]), Recorder(placement.out / "record.jsonl")
-        recorder.write("part", settings=document["settings"], mesh=document["mesh"])
+        recorder.write("part", settings=document["settings"], mesh=document["mesh"], founders=document["founders"])
         self._placement = placement
-        self._founders: list[int] = document["founders"]
-        self._part = Part(settings, document["mesh"], recorder, {}, set(self._founders))
+        self._part = Part(settings, document["mesh"], recorder, {}, set(document["founders"]))
         self._consoles = [node for node in settings.console_ids() if node in placement.nodes]
         self._applications = {node: readers.Application(self._part, node) for node in placement.nodes}
         self._medium: Process | None = None
@@ -77,6 +76,8 @@ class Run:
         self._part.stopping.set()
         for process in [*self._part.nodes.values(), *([self._medium] if self._medium else [])]:
             process.power_off()
+        for node in self._part.nodes.values():
+            node.wake_original()  # Its power is off, so this ends it.
 
     def play(self) -> None:
         self._boot()
@@ -103,6 +104,7 @@ class Run:
         for number, application in self._applications.items():
             part.spawn(application.follow)
             part.spawn(readers.poll_status, part, number)
+            part.spawn(readers.poll_log, part, number)
         for console in self._consoles:
             part.spawn(readers.watch_commands, part, console)
         part.spawn(readers.roam, part)
@@ -140,15 +142,21 @@ class Run:
         missed_s = time.time() - start if self._placement.start_at else 0
         self._stage = "settling every command"
         saboteur = Saboteur(part, self._medium, self._placement.data, self._placement.voter_disks)
-        faults = [fault for fault in plan.process_faults(part.settings, self._founders) if fault.at_s >= missed_s]
-        threads: list[threading.Thread] = [part.spawn(saboteur.play, fault, start) for fault in faults]
-        senders = []
+        part.sleep_until(start)
+        while not (voters := readers.read_status(part, min(part.nodes))["voters"]):
+            part.sleep()
+        faults = [fault for fault in plan.process_faults(part.settings, voters) if fault.at_s >= missed_s]
+        saboteurs = [part.spawn(saboteur.play, fault, start) for fault in faults]
+        calm = threading.Event()
+        senders, threads = [], []
         for offer in plan.offers(part.settings):
             if offer.console in self._consoles and offer.at_s >= missed_s:
                 part.sleep_until(start + offer.at_s)
                 senders.append(Sender(part, offer, self._applications[offer.console].cursor.index))
-                threads.append(part.spawn(senders[-1].see_through))
+                threads.append(part.spawn(senders[-1].see_through_and_doubt, calm))
         part.sleep_until(start + part.settings.seconds)
+        part.gather(saboteurs)
+        calm.set()
         part.gather(threads)
         return senders
 

@@ -1,31 +1,35 @@
 """The clients that submit. Each sees one command through, retrying with its key across every failure."""
 
+import threading
 import time
 from dataclasses import replace
 
 from . import api
 from .part import Part
-from .plan import Offer
+from .plan import DEFAULT_EXPIRY_S, Offer
 from .processes import Address
 from .record import Event, identify
 
 SETTLED = ("accepted", "expired", "cancelled", "in_doubt", "unsent")
 WAIT_S = 3  # Short, so that waits run out and retries are common.
 REUSE_ONE_IN = 10
+DOUBT_ONE_IN = 4
 
 
 class Sender:
     def __init__(self, part: Part, offer: Offer, newest_index: int, key: str | None = None) -> None:
         self._part = part
         self._offer = offer
-        self._disk: int | None = None
+        self._chance = part.settings.chance(offer.name)
+        self._disk: int | None = None  # The one that it last submitted to.
+        self._accepted = False
         self._ticket: int | None = None
         condition = None if offer.quiet_for is None else max(newest_index - offer.quiet_for, 0)
         self._options: Event = {
             "retry_key": key or offer.name,
             "first_try": str(key is None).lower(),
-            "expiry_s": offer.expiry_s or "never",
             "urgent": str(offer.urgent).lower(),
+            **({} if offer.expiry_s == DEFAULT_EXPIRY_S else {"expiry_s": offer.expiry_s or "never"}),
             **({"targets": ",".join(map(str, offer.targets))} if offer.targets else {}),
             **({} if condition is None else {"if_quiet_since": condition}),
         }
@@ -35,56 +39,62 @@ class Sender:
         )
 
     def see_through(self) -> None:
-        """Ends once the command is settled, refused at first asking, or left behind on a disk that is gone."""
+        """Ends once the command is settled, or refused at first asking. It retries on whatever disk the console has."""
         wait = self._offer.wait
-        first = True
-        while address := self._same_disk():
+        while True:
+            first, address = self._disk is None, self._part.reach(self._offer.console)
             status, body = self._submit(address, wait)
             if body.get("state") in SETTLED:
-                if self._part.settings.chance(self._offer.name).randrange(REUSE_ONE_IN) == 0:
+                if self._chance.randrange(REUSE_ONE_IN) == 0:
                     self._reuse_key(address)
                 return
             if status == 200:
                 wait = "accepted"
             elif first and status and "ticket" not in body:
                 return
-            first = False
             self._part.sleep()
 
-    def ask_again(self) -> None:
-        """Repeats the submission long afterwards. A changed disk may forget the key, so there it asks by ticket."""
-        if self._ticket is None:
-            return
-        if address := self._same_disk():
-            self._submit(address, "queued")
-            return
-        address, began = self._part.reach(self._offer.console), time.time()
-        status, body = api.request(address, f"/v1/commands/{self._ticket}")
-        self._note_answer(began, None, status, body)
+    def see_through_and_doubt(self, calm: threading.Event) -> None:
+        """Some senders act as if the answer had been lost, and retry as soon as the console has another disk."""
+        self.see_through()
+        doubts = self._chance.randrange(DOUBT_ONE_IN) == 0
+        while doubts and self._accepted and not calm.is_set():
+            self._part.sleep()
+            if self._part.nodes[self._offer.console].disk != self._disk:
+                self.see_through()
 
-    def _same_disk(self) -> Address | None:
-        address = self._part.reach(self._offer.console)
-        if self._disk is None:
-            self._disk = address.disk
-        return address if address.disk == self._disk else None
+    def ask_again(self) -> None:
+        """Asks long afterwards, until no doubt is left. On another disk, a dropped command's key would send it anew."""
+        while self._ticket is not None:
+            address = self._part.reach(self._offer.console)
+            if self._accepted or address.disk == self._disk:
+                _, body = self._submit(address, "accepted")
+            else:
+                began = time.time()
+                status, body = api.request(address, f"/v1/commands/{self._ticket}")
+                self._note_answer(address, began, None, status, body)
+            if body.get("state") != "in_doubt" and body.get("error") not in ("catching_up", "timed_out"):
+                return
+            self._part.sleep()
 
     def _submit(self, address: Address, wait: str) -> tuple[int, Event]:
-        began = time.time()
+        began, self._disk = time.time(), address.disk
         self._part.recorder.write("ask", command=self._offer.name, began=began)
         status, body = api.request(
             address, "/v1/commands", self._offer.payload, wait=wait, timeout_s=WAIT_S, **self._options
         )
         self._options["first_try"] = "false"
-        self._note_answer(began, wait, status, body)
+        self._note_answer(address, began, wait, status, body)
+        self._accepted |= body.get("state") == "accepted"
         if body.get("state") != "saving":
             self._ticket = body.get("ticket", self._ticket)
         return status, body
 
-    def _note_answer(self, began: float, wait: str | None, status: int, body: Event) -> None:
+    def _note_answer(self, address: Address, began: float, wait: str | None, status: int, body: Event) -> None:
         if status:
             self._part.recorder.write(
-                "answer", command=self._offer.name, node=self._offer.console, began=began, wait=wait, status=status,
-                body=body,
+                "answer", command=self._offer.name, node=address.node, booted=address.booted, began=began, wait=wait,
+                status=status, body=body,
             )
 
     def _reuse_key(self, address: Address) -> None:

@@ -11,13 +11,22 @@ from .plan import Settings
 from .record import condense, read_records
 
 
+STORY_AGE_S = 61
+STAMPS = {1: 1, 2: 1, 3: 6800, 4: 6801, 5: 13600}
+
+
 class Story:
-    """Console 1 sends `open` and then an urgent `close` to gate 2, which cancels `ajar` and overrides `maybe`."""
+    """Console 1 sends `open` and then an urgent `close` to gate 2, which cancels `ajar` and overrides `maybe`.
+
+    `open` and `close` share a frame, and `maybe` is stamped a minute later. Node 2 has just started.
+    """
 
     def __init__(self):
         self.events = []
-        self.add("part", settings=asdict(Settings(nodes=2, consoles=1, speed=1)), mesh="m")
-        self.submit("open", 1, expiry_s=30, wait="queued", state="queued")
+        self.add("part", settings=asdict(Settings(nodes=2, consoles=1, speed=4)), mesh="m", founders=[1, 2])
+        self.read(2, last=0, status=503, error="catching_up")
+        self.status(2, delivered=0, caught_up=False, summary="Paused", heard=1, view=0)
+        self.submit("open", 1, expiry_s=20, wait="queued", state="queued")
         self.submit("ajar", 2, wait="queued", state="queued")
         self.submit("close", 3, urgent=True, index=2, receipt="delivered")
         self.answer("open", 1, index=1)
@@ -26,6 +35,8 @@ class Story:
         self.submit("late", 5, expiry_s=1, status=410, error="expired", state="expired")
         self.submit("impostor", None, reuses="open", status=409)
         self.add("report", node=2, command="close", outcome="done")
+        self.report("close", "done", 200)
+        self.report("close", "failed", 409)
         self.answer("close", 3, wait="confirmed", index=2, receipt="done", confirmed=True)
         self.add("foreign_cursor", node=1, status=409, error="other_mesh")
         self.add("mistake", node=1, mistake="no bytes", status=400, error="invalid")
@@ -37,10 +48,11 @@ class Story:
             self.status(node)
             self.add("final_log", node=node, reader=node)
         self.status(1)
+        self.read(2)
 
     def add(self, kind, **fields):
         now = len(self.events)
-        self.events.append({"kind": kind, "began": now, "t": now + 0.5, "clock": "one", **fields})
+        self.events.append({"kind": kind, "began": now, "t": now + 0.5, "clock": "one", "booted": 0, **fields})
 
     def submit(self, name, ticket, urgent=False, condition=None, expiry_s=None, reuses=None, **answer):
         self.add("command", command=name, digest=name, console=1, targets=[2], urgent=urgent,
@@ -51,22 +63,50 @@ class Story:
         sent = self.find("command", command=name)[0]
         body = {"ticket": ticket, "command": name, "digest": name, "state": "accepted", "index": None, "verdict": None,
                 "console": 1, "urgent": sent["urgent"], "if_quiet_since": sent["if_quiet_since"],
-                "stamp": fields.get("index"), "error": "timed_out",
+                "stamp": STAMPS.get(fields.get("index")), "error": "timed_out",
                 "cancelled_by": None, "confirmed": False, "receipts": [{"target": 2, "state": receipt}], **fields}
         self.add("ask", command=name)
         self.add("answer", command=name, node=1, wait=wait, status=status, body=body if ticket else {"error": "no"})
 
     def deliver(self, node, index, name):
         self.add("entry", reader=node, node=node, entry={
-            "mesh": "m", "index": index, "command": name, "digest": name, "console": 1, "targets": [2], "stamp": index,
+            "mesh": "m", "index": index, "command": name, "digest": name, "console": 1, "targets": [2],
+            "stamp": STAMPS[index], "size": 100, "retry_tag": name,
+            "expires_after_s": 20 if name == "open" else None, "expired": name == "open",
             "if_quiet_since": 1 if name == "maybe" else None, "verdict": "overridden" if name == "maybe" else "applies",
-            "hash": name, "age_s": 1 if name == "close" else None, "catch_up": True, "waited_s": 0,
+            "hash": name, "age_s": STORY_AGE_S if name == "close" else None, "catch_up": True, "waited_s": 0,
             "text_is_plain": True,
         })
 
-    def status(self, node, delivered=3):
-        self.add("status", node=node, delivered=delivered, first_index=1, halted=False, summary="well", heard=9, view=1,
-                 voters=[1, 2])
+    def status(self, node, delivered=3, **fields):
+        well = {"first_index": 1, "halted": False, "summary": "Delivering", "heard": 9, "view": 1, "voters": [1, 2],
+                "caught_up": True, "source": node == 1, "evidence_age_s": 1}
+        self.add("status", node=node, delivered=delivered, **well | fields)
+
+    def read(self, node, last=3, status=200, error=None, **fields):
+        self.add("read", node=node, first=1, last=last, status=status, error=error, **fields)
+
+    def report(self, name, outcome, status):
+        self.add("reported", node=2, command=name, outcome=outcome, stale=True, status=status, error=None)
+
+    def now(self):
+        return len(self.events)
+
+    def after_a_minute_of_silence(self, node, **fields):
+        """The other node delivers two commands meanwhile, whose stamps show how much time has passed."""
+        for index, name in ((4, "first"), (5, "second")):
+            self.submit(name, None, status=0)
+            self.deliver(3 - node, index, name)
+        self.status(node, **fields)
+
+    def retry_on_another_disk(self, name, change, **answer):
+        self.add("disk", node=1, change=change)
+        self.answer(name, 9, **answer)
+
+    def found_with(self, count):
+        founders = list(range(1, count + 1))
+        self.find("part")[0].update(founders=founders)
+        self.find("status", view=0)[0].update(voters=founders)
 
     def while_full(self, act):
         self.add("disk_filled", node=1)
@@ -115,6 +155,9 @@ DOCTORINGS = [
     ("one order", lambda s: s.entries("close")[1]["entry"].update(command="open")),
     ("one order", lambda s: s.entries("maybe")[1]["entry"].update(verdict="applies")),
     ("the order is that of the stamps", lambda s: s.edit_entries("close", stamp=0)),
+    ("packed commands stay apart", lambda s: s.edit_entries("close", hash="open")),
+    ("packed commands stay apart", lambda s: s.edit_entries("close", size=121)),
+    ("accepted has its place", lambda s: s.edit_answer("close", index=1)),
     ("only what was sent", lambda s: s.edit_entries("open", digest="garbled")),
     ("only what was sent", lambda s: s.append_everywhere("invented")),
     ("accepted is never lost", lambda s: s.remove(s.entries("maybe"))),
@@ -124,7 +167,8 @@ DOCTORINGS = [
     ("no skip or repeat", lambda s: s.remove(s.entries("close")[1:])),
     ("no skip or repeat", lambda s: s.deliver(2, 3, "maybe")),
     ("delivered once", lambda s: s.append_everywhere("open")),
-    ("prefix is kept", lambda s: s.find("status")[0].update(delivered=2)),
+    ("delivered once", lambda s: s.retry_on_another_disk("open", "wipe", index=4) or s.append_everywhere("open")),
+    ("prefix is kept", lambda s: s.find("status", node=1)[0].update(delivered=2)),
     ("prefix is kept", lambda s: s.find("status")[0].update(first_index=2)),
     ("everyone catches up", lambda s: s.remove(s.find("final_log", node=2))),
     ("everyone catches up", lambda s: s.add("stuck", stage="settling")),
@@ -132,15 +176,22 @@ DOCTORINGS = [
     ("a cut off node pauses", lambda s: s.while_deaf(lambda: s.submit_unanswered_and_deliver("alone"))),
     ("a full disk confirms nothing", lambda s: s.while_full(lambda: s.submit("unsaved", 6, state="queued"))),
     ("a full disk confirms nothing", lambda s: s.while_full(lambda: s.submit_unanswered_and_deliver("unsaved"))),
-    ("a view has one set of voters", lambda s: s.find("status")[0].update(voters=[1])),
+    ("a view has one set of voters", lambda s: s.find("status", node=1)[0].update(voters=[1])),
+    ("a view has one set of voters", lambda s: s.status(1, view=2, voters=list(range(1, 11)))),
+    ("a view has one set of voters", lambda s: s.find("status", view=0)[0].update(voters=[1, 3])),
+    ("a view has one set of voters", lambda s: s.found_with(32)),
+    ("dropped is never delivered", lambda s: s.retry_on_another_disk("open", "wipe", state="expired")),
+    ("dropped is never delivered", lambda s: s.retry_on_another_disk("open", "rollback", state="unsent")),
+    ("dropped is never delivered", lambda s: s.retry_on_another_disk("open", "copy", state="unsent")),
     ("dropped is never delivered", lambda s: s.append_everywhere("late")),
     ("dropped is never delivered", lambda s: s.append_everywhere("ajar")),
     ("refused is never delivered", lambda s: s.append_everywhere("impostor")),
     ("nothing is dropped without cause", lambda s: s.find("command", command="late")[0].update(expiry_s=None)),
     ("nothing is dropped without cause", lambda s: s.find("command", command="late")[0].update(expiry_s=30)),
+    ("nothing is dropped without cause", lambda s: s.answer("close", 3, index=2, receipt="cancelled")),
     ("nothing is dropped without cause", lambda s: s.edit_answer("ajar", cancelled_by=1)),
     ("nothing is dropped without cause", lambda s: s.edit_answer("late", state="in_doubt")),
-    ("nothing is sent past its expiry", lambda s: s.edit_entries("open", waited_s=32)),
+    ("nothing is sent past its expiry", lambda s: s.edit_entries("open", waited_s=22)),
     ("saved commands are settled", lambda s: s.submit("lost", 6, wait="queued", state="queued")),
     ("final states stay", lambda s: s.answer("open", 1, status=504, state="pending")),
     ("retry keys hold", lambda s: s.answer("open", 9, index=1)),
@@ -150,7 +201,30 @@ DOCTORINGS = [
     ("verdicts follow the log", lambda s: s.edit_entries("maybe", verdict="applies")),
     ("verdicts follow the log", lambda s: s.edit_answer("maybe", verdict="applies")),
     ("receipts are true", lambda s: s.find("report")[0].update(outcome="failed")),
-    ("receipts are true", lambda s: s.find("status", node=2)[0].update(delivered=1)),
+    ("receipts are true", lambda s: s.find("status", node=2)[1].update(delivered=1)),
+    ("receipts are true", lambda s: s.find("report")[0].update(t=99)),
+    ("receipts are true", lambda s: s.answer("close", 3, index=2, receipt="disputed")),
+    ("receipts are true", lambda s: s.retry_on_another_disk("open", "wipe", state="in_doubt", receipt="cancelled")),
+    ("a saved report stands", lambda s: s.report("close", "failed", 200)),
+    ("no answer is short", lambda s: s.read(2, last=2, booted=s.now())),
+    ("no answer is short", lambda s: s.read(2, last=0, booted=s.now())),
+    ("no answer is short", lambda s: s.status(2, delivered=2, booted=s.now())),
+    ("only a caught up node answers", lambda s: s.find("read")[0].update(status=200, error=None)),
+    ("only a caught up node answers", lambda s: s.read(2, status=503, error="catching_up")),
+    ("delivering has recent evidence", lambda s: s.status(2, evidence_age_s=None)),
+    ("delivering has recent evidence", lambda s: s.status(2, evidence_age_s=101)),
+    ("delivering has recent evidence", lambda s: s.status(2, caught_up=False)),
+    ("delivering has recent evidence", lambda s: s.status(1, source=False)),
+    ("delivering has recent evidence", lambda s: s.after_a_minute_of_silence(2, evidence_age_s=30)),
+    ("delivering has recent evidence", lambda s: s.after_a_minute_of_silence(1, evidence_age_s=70)),
+    ("a chosen expiry travels", lambda s: s.edit_entries("open", expires_after_s=None, expired=False)),
+    ("a chosen expiry travels", lambda s: s.edit_entries("open", expires_after_s=21)),
+    ("a chosen expiry travels", lambda s: s.edit_entries("open", expired=False)),
+    ("a chosen expiry travels", lambda s: s.edit_entries("open", age_s=STORY_AGE_S, expired=False)),
+    ("a chosen expiry travels", lambda s: s.edit_entries("open", age_s=1)),
+    ("a chosen expiry travels", lambda s: s.edit_entries("close", expired=True)),
+    ("no age is too small", lambda s: s.edit_entries("close", age_s=50)),
+    ("no age is too small", lambda s: s.edit_entries("close", waited_s=30)),
     ("receipts are true", lambda s: s.edit_answer("open", confirmed=True)),
     ("receipts only advance", lambda s: s.answer("close", 3, index=2, receipt="delivered")),
     ("success means what was asked", lambda s: s.find("answer", command="maybe")[0].update(status=200)),
@@ -161,7 +235,7 @@ DOCTORINGS = [
     ("answers describe their command", lambda s: s.edit_answer("late", ticket=1)),
     ("answers describe their command", lambda s: s.edit_answer("close", stamp=7)),
     ("ages are possible", lambda s: s.edit_entries("close", age_s=600)),
-    ("ages are possible", lambda s: s.add("boot", node=2) or s.deliver(2, 2, "close")),
+    ("ages are possible", lambda s: s.entries("close")[1].update(booted=s.entries("open")[1]["t"])),
     ("bytes stay text", lambda s: s.edit_entries("open", text_is_plain=False)),
     ("bad requests are refused", lambda s: s.find("mistake")[0].update(status=200, error=None)),
     ("stale entries are marked", lambda s: s.edit_entries("open", catch_up=False)),
@@ -191,11 +265,40 @@ def test_an_old_disk_excuses_forgetting_but_not_a_false_expiry():
     story.add("disk", node=1, change="rollback")
     story.add("boot", node=1)
     story.answer("close", None, wait=None, status=404)
-    story.status(1, delivered=0)
+    story.status(1, delivered=0, caught_up=False, summary="Paused", booted=story.now())
     assert story.broken() == []
 
     story.answer("open", 1, wait=None, state="expired")
     assert story.broken() == ["dropped is never delivered"]
+
+
+def test_a_retry_on_a_wiped_disk_may_send_what_had_expired():
+    story = Story()
+    story.add("disk", node=1, change="wipe")
+    story.answer("late", 9, wait="queued", state="queued")
+    story.append_everywhere("late")
+    assert "dropped is never delivered" not in story.broken()
+
+
+@pytest.mark.parametrize("change, caught", [("copy", False), ("rollback", True)])
+def test_only_a_copy_may_send_what_is_unsent(change, caught):
+    story = Story()
+    story.add("disk", node=1, change=change)
+    story.submit("doubtful", 6, status=409, error="unsent", state="unsent")
+    story.append_everywhere("doubtful")
+    assert ("dropped is never delivered" in story.broken()) == caught
+
+
+def test_a_relay_may_deliver_on_evidence_that_is_as_old_as_its_silence():
+    story = Story()
+    story.after_a_minute_of_silence(2, evidence_age_s=70)
+    assert "delivering has recent evidence" not in story.broken()
+
+
+def test_a_mesh_may_have_31_founders():
+    story = Story()
+    story.found_with(31)
+    assert story.broken() == []
 
 
 def test_a_stopped_clock_does_not_excuse_an_early_expiry():
