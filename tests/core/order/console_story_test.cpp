@@ -290,6 +290,17 @@ TEST_F(OrderConsoles, OneThatRebootsEveryFiveSecondsWithNothingToSendStallsTheRe
     EXPECT_TRUE(mesh.run_until_accepted(mesh.submit(1), 5s));
 }
 
+TEST_F(OrderConsoles, OneWhoseDiskTakesTwoSecondsStallsNobody) {
+    mesh[1].sync_time = 2s;
+    Serial last{};
+    for (int second = 0; second < 20; ++second) {
+        last = mesh.submit(1);
+        mesh.work(1);
+        EXPECT_LE(stall_during(1s), 800ms);
+    }
+    EXPECT_TRUE(mesh.run_until_accepted(last, 8s));
+}
+
 TEST_F(OrderConsoles, PowerCutsInQuickSuccessionDelayNoConsole) {
     for (int cut = 0; cut < 5; ++cut) {
         for (std::size_t node = 0; node < mesh.size(); ++node) {

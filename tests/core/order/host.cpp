@@ -214,12 +214,12 @@ void Host::work(Instant now, Stamp mesh_time) {
     expect(order_.next_deadline().value_or(Instant::max()) > now, "a deadline is in the past");
     follow_order();
     if (std::optional<WriteBatch> batch = writes_.take_batch()) {
-        write_ = Write{std::move(*batch), state_};
+        write_ = Write{std::move(*batch), state_, now};
     }
 }
 
-void Host::finish_write(Instant now) {
-    if (!write_) {
+void Host::finish_write(Instant now, Duration sync_time) {
+    if (!write_ || now < write_->started + sync_time) {
         return;
     }
     for (auto& [key, value] : write_->batch.records) {

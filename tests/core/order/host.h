@@ -59,7 +59,7 @@ public:
     void hear(Instant now, const Packet& packet, const Uptake& uptake);
     // Runs timers, stamps what waits, and starts a write.
     void work(Instant now, Stamp mesh_time);
-    void finish_write(Instant now);
+    void finish_write(Instant now, Duration sync_time = {});
     [[nodiscard]] Packet packet();
 
     [[nodiscard]] Order& order() { return order_; }
@@ -71,6 +71,7 @@ private:
     struct Write {
         WriteBatch batch;
         HostState state;
+        Instant started;
     };
 
     void append(NodeId console, const Message& message) override;

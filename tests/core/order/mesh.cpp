@@ -36,7 +36,7 @@ void Mesh::work(std::size_t node) {
     for (int pass = 0; pass < 2 && unit.host; ++pass) {
         unit.host->order().set_clock_step(unit.clock_step);
         unit.host->work(now_, mesh_time() + unit.clock_lead);
-        unit.host->finish_write(now_);
+        unit.host->finish_write(now_, unit.sync_time);
     }
 }
 

@@ -24,6 +24,7 @@ struct Unit {
     bool deaf = false;
     Stamp clock_lead = 0;  // over mesh time
     Stamp clock_step = 1;
+    Duration sync_time{};
     Uptake uptake;
 };
 
