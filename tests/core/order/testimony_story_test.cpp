@@ -164,7 +164,9 @@ TEST_F(OrderTestimony, OneRelaysLogMakesUpForEveryOtherDiskBeingOld) {
         mesh[node].uptake.checkpoint = 1;
     }
     mesh[relay].side = 1;
-    mesh.run_for(2400ms);
+    mesh.run_for(2s);
+    mesh[relay].side = 0;
+    mesh.run_for(1s);
     expect_recovery();
 }
 
