@@ -16,12 +16,8 @@ public:
     [[nodiscard]] WriteId newest() const {
         return open_.records.empty() && open_.entries.empty() ? open_.id - 1 : open_.id;
     }
-    // The batch under way, or else the one that is ready.
-    [[nodiscard]] std::optional<WriteId> next_durable() const {
-        if (under_way_) {
-            return under_way_->id;
-        }
-        return has_batch_ready() ? std::optional{open_.id} : std::nullopt;
+    [[nodiscard]] std::optional<WriteId> under_way() const {
+        return under_way_ ? std::optional{under_way_->id} : std::nullopt;
     }
     // An entry that is not yet durable, or null.
     [[nodiscard]] const Bytes* find_entry(LogIndex index) const;

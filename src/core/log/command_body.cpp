@@ -28,8 +28,14 @@ constexpr unsigned known_fields = tag_field | address_field | expiry_field;
 constexpr unsigned expiry_digit_bits = 7;
 constexpr unsigned expiry_shift_bits = 5;
 
+// The address also carries the seconds waited. A command that has those but no target is addressed to
+// no_node.
+bool has_address(const Entry& entry) {
+    return !entry.targets.empty() || entry.waited_s > 0;
+}
+
 unsigned fields_of(const Entry& entry) {
-    return (entry.retry_tag ? tag_field : 0U) | (entry.targets.empty() ? 0U : address_field) |
+    return (entry.retry_tag ? tag_field : 0U) | (has_address(entry) ? address_field : 0U) |
            (entry.expires_after_s ? expiry_field : 0U);
 }
 
@@ -55,8 +61,9 @@ std::uint32_t read_expiry(BitReader& in) {
 }
 
 void write_address(BitWriter& out, const Entry& entry) {
-    out.bits(entry.targets.size() - 1, target_count_bits);
-    for (const NodeId target : entry.targets) {
+    const auto targets = entry.targets.empty() ? std::span{&no_node, 1} : std::span{entry.targets};
+    out.bits(targets.size() - 1, target_count_bits);
+    for (const NodeId target : targets) {
         out.bits(static_cast<std::uint64_t>(target), target_bits);
     }
     out.bits(entry.waited_s, waited_bits);
@@ -71,6 +78,7 @@ void read_address(BitReader& in, Entry& entry) {
     for (NodeId& target : entry.targets) {
         target = static_cast<NodeId>(in.bits(target_bits));
     }
+    std::erase(entry.targets, no_node);
     entry.waited_s = static_cast<std::uint8_t>(in.bits(waited_bits));
     if (in.flag()) {
         entry.if_quiet_since = in.number_up_to(log_index_max, index_order);
@@ -133,7 +141,7 @@ Draft seal(const Entry& entry) {
     if (entry.retry_tag) {
         write_tag(out, *entry.retry_tag);
     }
-    if (!entry.targets.empty()) {
+    if (has_address(entry)) {
         write_address(out, entry);
     }
     if (entry.expires_after_s) {

@@ -40,7 +40,7 @@ public:
     void save_strikes(std::uint64_t strikes);
 
     [[nodiscard]] bool is_durable(WriteId write) const { return writes_.is_durable(write); }
-    [[nodiscard]] std::optional<WriteId> next_durable() const { return writes_.next_durable(); }
+    [[nodiscard]] std::optional<WriteId> under_way() const { return writes_.under_way(); }
     [[nodiscard]] bool is_failing() const { return writes_.is_failing(); }
 
 private:

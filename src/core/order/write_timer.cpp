@@ -16,7 +16,7 @@ void WriteTimer::update(Instant now) {
             last_times_ = {now - since_, last_times_.front()};
             measured_ = now;
         }
-        timed_ = records_.next_durable();
+        timed_ = records_.under_way();
         since_ = now;
     }
     can_foresee_ = !timed_ || (since_ < measured_ + measure_lasts &&

@@ -10,7 +10,7 @@ class WriteTimer {
 public:
     explicit WriteTimer(const RecordKeeper& records) : records_(records) {}
 
-    [[nodiscard]] bool has_news() const { return records_.next_durable() != timed_; }
+    [[nodiscard]] bool has_news() const { return records_.under_way() != timed_; }
     void update(Instant now);
     // False while the write under way may take any time: it is late, or the last one is long past.
     [[nodiscard]] bool can_foresee() const { return can_foresee_; }

@@ -292,6 +292,7 @@ TEST_F(OrderConsoles, OneThatRebootsEveryFiveSecondsWithNothingToSendStallsTheRe
 
 TEST_F(OrderConsoles, OneWhoseDiskTakesTwoSecondsStallsNobody) {
     mesh[1].sync_time = 2s;
+    stall_during(5s);
     Serial last{};
     for (int second = 0; second < 20; ++second) {
         last = mesh.submit(1);
