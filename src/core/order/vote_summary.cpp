@@ -36,9 +36,7 @@ VoteSummary pack_votes(const OrderFeed& order, Tally tally) {
 }
 
 void unpack_votes(const VoteSummary& votes, OrderFeed& order) {
-    if (votes.young) {
-        order.hear_tally({votes.tally.through - young_stamps, votes.tally.messages - *votes.young});
-    }
+    if (const auto older = votes.without_young()) { order.hear_tally(*older); }
     if (votes.is_committed) {
         order.hear_commit_point(votes.tally);
     } else {
