@@ -16,7 +16,7 @@ struct Follower {
             commit_point = {commit_point.through + gap / stamp_tick, commit_point.messages + 1};
             wait.follow(commit_point);
         }
-        return wait.afforded(0, unicast_frames);
+        return wait.afford(0, -2, unicast_frames);
     }
 
     CollectionWait wait{600};
@@ -30,7 +30,7 @@ TEST(CollectionWait, AtOneCommandASecondSeveralShareACollectionAndAtHigherRatesT
 }
 
 TEST(CollectionWait, ALoneCommandDoesNotWaitForCompanyThatIsNotComing) {
-    const Duration least = CollectionWait{600}.afforded(0, unicast_frames);
+    const Duration least = CollectionWait{600}.afford(0, -2, unicast_frames);
     EXPECT_EQ(Follower{}.follow(10s, 20), least);
 
     Follower after_lull;
@@ -49,14 +49,19 @@ TEST(CollectionWait, ACommitPointThatMovesWithoutMessagesChangesNothing) {
     Follower follower;
     const Duration before = follower.follow(1s, 60);
     follower.wait.follow({follower.commit_point.through + 5000, follower.commit_point.messages});
-    EXPECT_EQ(follower.wait.afforded(0, unicast_frames), before);
+    EXPECT_EQ(follower.wait.afford(0, -2, unicast_frames), before);
 }
 
-TEST(CollectionWait, SavingsShortenItAndDebtOrASmallMeshLengthenIt) {
+TEST(CollectionWait, SavingsShortenItAndAStandingDebtOrASmallMeshLengthenIt) {
     Follower follower;
     const Duration usual = follower.follow(1s, 60);
-    EXPECT_LT(follower.wait.afforded(10, unicast_frames), usual / 2);
-    EXPECT_GT(follower.wait.afforded(-10, unicast_frames), usual * 1.2);
+    EXPECT_LT(follower.wait.afford(0, 10, unicast_frames), usual / 2);
+    EXPECT_LT(follower.wait.afford(0, -12, unicast_frames), usual * 1.3);
+    Duration in_debt{};
+    for (Stamp now = 0; now < 2min / stamp_tick; now += 3s / stamp_tick) {
+        in_debt = follower.wait.afford(now, -12, unicast_frames);
+    }
+    EXPECT_GT(in_debt, usual * 1.5);
     EXPECT_GT(Follower{.wait = CollectionWait{150}}.follow(1s, 60), usual * 1.5);
 }
 
