@@ -25,6 +25,10 @@ frames could not be opened, its cover was replaced, and the new forwarders drown
 to 91% of the nodes. A silent forwarder is now only marked absent, each false alarm doubles its allowance, and under heavy load
 roles and link measurements stand still.
 
+Release 1.0.0 then had six separate times of silence. Carried units kept departed neighbours for 400 s, and parked consoles dropped live ones after 3 s.
+Now a neighbour's lease is eight of the gaps that it keeps to, and a node that meets strangers settles again. `carried` went from 71 s or never to 2.4 s.
+The short lease under heavy load assumes that everyone uses its slots, which is false on weak links, so it does not apply there.
+
 ## After a power cut
 
 Settling afresh under a backlog made collisions look like poor links: measured quality fell from 0.62 to 0.33, two nodes in three
@@ -32,6 +36,8 @@ became forwarders, and nothing was delivered for 30 s. A settled node now keeps 
 the same neighbours answer. The stall fell to 5.5 s.
 
 ## Dense spots
+
+This is the first design. [Crowds](crowds.md) tells how its limits of 19 and 32 links became 40 and 48.
 
 Twenty nodes in one yard stalled for 14 s at 3 a second, and 600 delivered nothing. There were five causes.
 

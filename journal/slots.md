@@ -19,7 +19,43 @@ Idealised prototypes, 600 nodes, most goodput in commands a second:
 Each node takes, drops or moves slots to lower a hardship summed over itself and its neighbours. On the real transport that leaves the average node 21.5
 clean slots of 32, and the worst 15: 52 and 36 frames a second.
 
-## What the real transport showed
+## The second game
+
+Release 1.0.0's schedules were far from the best. In a throwaway trial, a central planner rated the least cut of a scattered field of degree 20 at 42 to 54 fragments a second, and the product's at 10 to 22.
+The worst cut was often a pocket of 5 to 12 nodes. Mean goodput on six such fields was 27.5 with all of the trial's changes, and without each:
+
+| without | goodput |
+| --- | --- |
+| a slot for everyone | 18.9 |
+| a table of 48 | 21.2 |
+| hardship to the twelfth power, and pockets | 22.0 |
+| pockets alone | 24.4 |
+
+A steep game herds on stale news, which is why it had failed before (see below). It holds if a turn makes one change and a settled relay hesitates.
+
+The trials, once joined, had many rules that overlapped (8442bc1). Each was switched off alone. The figure is the geometric mean of p99 over seven hard cases, where differences under a tenth are noise.
+
+| switched off | p99 | verdict |
+| --- | --- | --- |
+| nothing | 6.3 s | |
+| calls in random slots | 6.0 s | removed, and [guests answer NACKs](crowds.md#a-crowded-strip) instead |
+| a starving node's silence | 6.4 s | removed |
+| density by hearsay | 5.9 s | removed |
+| versions of schedules | 6.4 s | removed |
+| three rules that guard, hurry or restore a schedule | 5.6 s | removed |
+| meetings | 8.1 s | kept: `steady-30` takes 19 s without, against 6 s |
+| pockets | 5.2 s | kept: scattered fields at a peak take 7.7 s without, against 5.8 s |
+| hunger | 6.1 s | kept: in the trial, a neck left by a fire took 86 s without, against 17 s |
+| steep hardship; one change a turn; hesitation | 6.4; 6.1; 6.2 s | kept for the goodput above, and the trial's 10.3 s against 5.3 s after consoles have driven |
+| resuming after a reboot | | kept: `power-cuts` takes 29 s without, against 3.7 s |
+| settling again among strangers | | kept: `carried` takes 43 s without, against 2.4 s |
+
+Another trial gave moderate load a timetable of its own, ordered towards the hub. It took p99 at 10 a second from 1.81 to 1.69 s for about 500 lines, and was left out.
+Staggering slots by depth was worse, since collisions recruited more forwarders.
+
+[Claims](claims.md), [crowds](crowds.md) and [bad draws](bad-draws.md) have their own entries.
+
+## What the first game showed
 
 **A node can be mute.** A slot that already collides at every neighbour harms nobody further, so the game liked to park nodes there. Such a node received
 46 frames a second, could not report the one row that it lacked, and stood still for 10 s. Being unheard now has a price. At 10 a second that took p99 from
@@ -54,7 +90,7 @@ more stand together, each now has a fixed slot by its place in the view: on thre
 
 **Heavy mode began too late.** Using every owned slot from 17 pieces a second instead of 25 took p99 at 20 a second from 4.0 and 4.2 s to 2.2 and 2.7 s.
 
-## Wrong guesses
+## Wrong guesses about the first game
 
 - A steeper hardship (the ninth power instead of the cube) should lift the worst listener. It made the game unstable: every gain exceeded the inertia,
   nodes chose on stale hellos for ever, and the average node fell to 24 frames a second.

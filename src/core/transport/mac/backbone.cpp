@@ -193,7 +193,7 @@ bool should_forward(const Neighbours& neighbours, const Hello& own) {
         return is_needed_on(poor_link);
     }
     // Guests pass nothing on, so in a crowd no leaf stands in when the one link between forwarders is jammed.
-    if (KNOB(BRACE, 1) > 0 && own.crowded && !Surroundings{neighbours, own, good_link, true}.hang_together()) {
+    if (KNOB(BRACE, 0) > 0 && own.crowded && !Surroundings{neighbours, own, good_link, true}.hang_together()) {
         return true;
     }
     return misses_saved(neighbours, own) >

@@ -1,0 +1,56 @@
+# Bad draws
+
+## The problem
+
+The same field was fast on one seed and collapsed on the next. `crowded-strip` gave 1.7, 1.8, 12 and 78 s, and never finished on a fifth seed. `weak-spur` gave 4.2 to 7.9 s six times, then 26 and 86 s.
+
+The guess was that slots are chosen from a map of who should hear whom, and that nothing corrects the map by what arrives.
+
+## The guess was mostly wrong
+
+Traces of the bad seeds showed starving nodes that received 40 to 60 frames a second. The frames arrived, but held nothing new. Only one trace showed a sender that the map lacked: on the spur, a link
+delivered 3 frames of 26.
+
+The loop was built all the same. Each listener reported the slots in which far less arrived than its list foretold, and choosers avoided them (1b59ca8, "Trial: report the slots in which nothing arrives").
+
+| geometric mean of p99 | without | with |
+| --- | --- | --- |
+| `weak-spur` | 5.9 s | 6.3 s |
+| `sinr` incidents | 11.3 s | 11.1 s |
+| scattered fields at a peak | 3.1 s | 3.7 s |
+
+As in [an earlier attempt](weak-links.md#slots), the harm probably just moves to another listener. It was removed.
+
+## The causes
+
+| field | cause | cure |
+| --- | --- | --- |
+| `weak-spur` | the price stood at its ceiling, so a sole path moved only on NACKs | a sole supplier's frame is worth sending however poor its link: 2.9 to 5.1 s on eight seeds, from 4 to 85 s |
+| `crowded-strip` | false claimants, a hidden gap in the backbone, and guests that never answered | [crowds](crowds.md) |
+| scattered fields | a link into a sparse part had one clean slot or none, at little cost in the game | necks count six times as much |
+| lines | two forwarders shared their only slot, and the gain from moving never passed the inertia | the inertia falls with the cube of the number of neighbours, below six |
+
+## Rival cures for scattered fields
+
+Geometric means of p99 over 13 fields at a peak of 30 a second. Each group is one sweep, on one build.
+
+| option | p99 |
+| --- | --- |
+| as the throwaway trial had it | 5.8 s |
+| links count four times as much; sixteen times | 4.4 s; 4.4 s |
+| a link counts by how far upstream its sender lies (570bb91, "Trial: weigh a link by how far upstream its sender lies") | 4.8 s |
+| | |
+| **links count eight times as much** (six in the end) | 4.05 s |
+| and by direction too | 4.4 to 4.6 s |
+| and no pockets | 4.9 to 5.2 s |
+| and a neck's hardship is as steep as a listener's (654def8, "Trial: dead ends and steep necks in the slot game") | 5.9 s |
+
+Two small rules stayed. A link to a dead end is no neck: bad draws fell from 6 in 32 to 7 in 72. A vacant slot counts as part of a pocket's supply, since no supplier can take a slot until a member has left it:
+5.4 to 5.1 s, and 11.0 to 9.6 s with hills.
+
+One steep game for weak links too would have been simpler. On `sinr` it took p99 from 16 to 21 s, and goodput collapsed. A lower price for slots there gained nothing and cost more.
+
+## A second mesh
+
+Another mesh on the channel was put down to the same guess. But its grid of slots is shifted against ours, so no choice of slots avoids it. In a simulation of two meshes of 16 on one spot, the longest wait was 42 to 62 s on six
+seeds of eight. Sensing the carrier for 10 s after a frame that straddles a slot made it 3.3 to 5.2 s.

@@ -1,0 +1,28 @@
+# Followers and claims
+
+## The problem
+
+One relay on a hill took p99 from 2 s to 77 to 98 s, and to 50 s or more for the other 599. Roles followed how well a node is heard in quiet air, so the hill was a forwarder, and
+made 208 neighbours think that they stood in a dense spot. Under load every slot collided there, and it received nothing. A half-deaf relay throttled every console in the same way.
+
+## Options
+
+Times are p99 on `hilltop` or fields like it. The first four rows are throwaway trials.
+
+| option | result |
+| --- | --- |
+| nobody counts on a node that hears far worse than it is heard | the other 599: 2.1 s. The hill: 63 s |
+| and its neighbours leave one slot in five to a host | the hill: 5 s, but only up to 13 fragments a second. With three hills at a peak, 36 to 68 s |
+| and instead it claims twelve fixed slots for one supplier | three hills at a peak: 4.1 to 9.4 s. Of 25 incidents with hills none is left unfinished, against 7 |
+| claims of ten slots; three slots for the claimant; hills that throttle admission | no better |
+| **followers with claims** | 2.6 s, against 94.7 s with both switched off |
+
+All claim the same twelve slots, so a node in reach of several hills loses no more. A saved claim outlives a reboot, since under load a node could not find out again that it is swamped.
+
+## What the traces added
+
+- **A supplier must hear its claimant.** One at the edge of the hill's reach had neighbours that did not obey the claim, and lost the claimant's reports for 8 s. Suppliers are now ranked by how few
+  claimed slots their neighbours use.
+- **After a blackout, repair took every slot,** and hellos that named a supplier waited: 52 s. With a hello sure of one slot in five, and a swamped node's sure of the next, 3.3 to 5 s.
+- **Beside a claim, twenty clean slots cannot be had.** Listeners there that want 14 gave a geometric mean of 9.6 s over fields with hills, against 11.6 s for 20 and 10.5 s for 11.
+- **The edge of a crowd looks like a hill.** Its nodes hear far more than their outer neighbours do. A node that hears more than four claimants now claims nothing.
