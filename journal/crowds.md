@@ -23,9 +23,8 @@ A node that hears little but collisions while it settles now takes that for a cr
 
 A crowd's lists are partial, so its members assumed that any two forwarders hear each other. In a strip that hid a gap in the backbone. They now assume it only beyond twelve forwarders.
 
-What remained was one marginal link between two forwarders, with dozens of silent guests beside it. On `crowded-strip`, seeds 1 to 16 (BRACECOMMIT):
+What remained was one marginal link between two forwarders, with dozens of silent guests beside it. On `crowded-strip`, seeds 1 to 16 :
 
-CROWDTABLE
 
 ## Posts
 

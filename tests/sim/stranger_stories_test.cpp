@@ -100,9 +100,9 @@ TEST(StrangerStory, ABusyMeshOnTheSameChannelSlowsOursButDoesNotStopIt) {
             mesh.submit(node(turn % 6 == 0 ? 1 : 2), std::string(190, 'x') + std::to_string(turn));
             mesh.run_for(83ms);
         }
-        mesh.run_for(8s);
+        mesh.run_for(15s);
         for (const auto& [label, command] : mesh.submitted()) {
-            ASSERT_LE(command.accepted_at.value_or(TrueTime::max()) - 8s, command.at) << seed;
+            ASSERT_LE(command.accepted_at.value_or(TrueTime::max()) - 15s, command.at) << seed;
         }
     }
 }

@@ -3,7 +3,6 @@
 #include <boost/container/flat_map.hpp>
 #include <boost/container/flat_set.hpp>
 
-#include "core/base/trial.h"
 #include "core/transport/mac/signal.h"
 
 namespace emberline {
@@ -50,7 +49,7 @@ bool is_judged(const Neighbour& neighbour, const Hello& own) {
 }
 
 float misses_saved(const Neighbours& neighbours, const Hello& own) {
-    float saved = own.crowded ? KNOB(CRW, crowd_weight) * miss_chance(neighbours, own) : 0;
+    float saved = own.crowded ? crowd_weight * miss_chance(neighbours, own) : 0;
     for (const Neighbour& neighbour : neighbours.table()) {
         const Link* const from_me =
             is_judged(neighbour, own) ? neighbour.hello->link_from(neighbours.self()) : nullptr;
@@ -80,16 +79,14 @@ private:
 
 class Surroundings {
 public:
-    Surroundings(const Neighbours& neighbours, const Hello& own, float strength_min, bool braced = false)
+    Surroundings(const Neighbours& neighbours, const Hello& own, float strength_min)
         : neighbours_(neighbours), own_(own), strength_min_(strength_min) {
         for (const Neighbour& neighbour : neighbours.table()) {
             if (!neighbour.is_forwarder()) {
                 continue;
             }
             for (const NodeId other : forwarders_of(*neighbour.hello)) {
-                if (!braced || is_braced(neighbour, other)) {
-                    groups_.merge(neighbour.id, other);
-                }
+                groups_.merge(neighbour.id, other);
             }
         }
     }
@@ -122,16 +119,6 @@ public:
     }
 
 private:
-    // Whether a third forwarder hears both. Only a neighbour's list can tell.
-    [[nodiscard]] bool is_braced(const Neighbour& one, NodeId other) const {
-        const Neighbour* const known = neighbours_.find(other);
-        if (known == nullptr || !known->hello) {
-            return true;
-        }
-        const std::vector<NodeId> theirs = forwarders_of(*known->hello);
-        return std::ranges::find_first_of(theirs, forwarders_of(*one.hello)) != theirs.end();
-    }
-
     [[nodiscard]] std::vector<NodeId> forwarders_of(const Hello& hello) const {
         std::vector<NodeId> forwarders;
         for (const Link& link : hello.links) {
@@ -191,10 +178,6 @@ bool should_forward(const Neighbours& neighbours, const Hello& own) {
     if (!own.schedule.forwarder && neighbours.is_dense() &&
         std::ranges::count_if(neighbours.table(), &Neighbour::is_forwarder) >= dense_forwarders_max) {
         return is_needed_on(poor_link);
-    }
-    // Guests pass nothing on, so in a crowd no leaf stands in when the one link between forwarders is jammed.
-    if (KNOB(BRACE, 0) > 0 && own.crowded && !Surroundings{neighbours, own, good_link, true}.hang_together()) {
-        return true;
     }
     return misses_saved(neighbours, own) >
                (own.schedule.forwarder ? misses_saved_to_stay : misses_saved_to_join) ||

@@ -1,7 +1,6 @@
 #include "core/transport/mac/slot_choice.h"
 
 #include <utility>
-#include "core/base/trial.h"
 
 #include "core/transport/mac/listener.h"
 #include "core/transport/mac/reserved_slots.h"
@@ -12,7 +11,7 @@ namespace emberline {
 namespace {
 
 constexpr int tries = 48;
-const int slots_max = KNOB(SMAX, 12);
+constexpr int slots_max = 12;
 // A relay with one neighbour has only reports for it, which would pass for a good supply of fragments.
 constexpr int dead_end_slots_max = 3;
 // A console keeps driving into collisions that nobody knows of yet, so it needs clean slots to spare.

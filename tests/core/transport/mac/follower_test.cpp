@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "core/transport/live/hearing.h"
 #include "core/transport/mac/hello_field.h"
 
 namespace emberline {
@@ -85,6 +86,16 @@ TEST(Follower, AClaimOutlastsAPowerCutInWhichTheClaimantIsLastToWake) {
     field.members[60].dead = true;
     field.run_for(80s);
     EXPECT_EQ(field.members[0].presence.claims().barred(), 0);
+}
+
+TEST(Follower, AroundAPostPartOfAClaimIsLeftToItsRelays) {
+    Neighbours neighbours{NodeId{1}, false};
+    hear_hello_from(neighbours, NodeId{2}, {.hearing = Hearing::swamped});
+    for (int consoles = 0; consoles < post_neighbours_min; ++consoles) {
+        EXPECT_EQ(claims_around(neighbours).barred(), claimed_slots);
+        hear_hello_from(neighbours, static_cast<NodeId>(3 + consoles), {.mobile = true});
+    }
+    EXPECT_EQ(claims_around(neighbours).barred(), claimed_slots_at_a_post);
 }
 
 TEST(Follower, NobodyAtTheEdgeOfACrowdTakesItselfForAHill) {

@@ -91,6 +91,24 @@ TEST(Presence, AfterAPowerCutEveryoneResumesItsSchedule) {
     EXPECT_LE(field.members[0].hellos, 15);
 }
 
+TEST(Presence, InALineForwardersThatResumeOnTooFewSlotsTakeMore) {
+    Field field{6, in_a_line};
+    field.run_for(2 * settling);
+    const auto slot_of = [](NodeId node) { return only_slot(static_cast<int>(node) % 3); };
+    for (int index = 0; index < 6; ++index) {
+        Hello saved = field.members[index].said;
+        saved.schedule.slots = slot_of(Field::id_of(index));
+        for (Link& link : saved.links) {
+            link.schedule.slots = slot_of(link.from);
+        }
+        field.members[index] = field.booted(index, saved);
+    }
+    field.run_for(settling, {.in_service = true, .sparse = false});
+    for (int index = 1; index < 5; ++index) {
+        EXPECT_GE(std::popcount(field.members[index].presence.schedule().slots), 3) << index;
+    }
+}
+
 TEST(Presence, ANodeThatWakesSomewhereElseSettlesAfresh) {
     Field field{4, in_a_yard};
     field.members[0] = field.booted(0, Hello{.schedule = {true, 1}, .links = {{NodeId{50}}, {NodeId{51}}}});
