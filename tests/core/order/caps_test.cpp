@@ -101,6 +101,16 @@ TEST(OrderCaps, ACommandWaitsWhileItsStampWouldBeFarAheadOfMeshTime) {
     EXPECT_TRUE(mesh.run_until_accepted(command, 7s));
 }
 
+TEST(OrderCaps, ARestartedVoterStartsTimePastWhatItHadHeld) {
+    Mesh mesh{{.nodes = 10, .consoles = 1}, Seed{1}};
+    ASSERT_TRUE(mesh.run_until_admitted());
+    mesh.run_for(20s);
+    const Stamp held = std::ranges::min(mesh.order(1).watermarks().held);
+    mesh.crash(1);
+    mesh.boot(1);
+    EXPECT_GE(mesh.order(1).newest_stamp(), held);
+}
+
 // Each number is as large as a mesh's life allows.
 TEST(OrderCaps, TheLargestPromiseFitsANoticeAndTheLargestCheckpointABlob) {
     constexpr std::size_t former_consoles = 400;
