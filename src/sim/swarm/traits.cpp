@@ -174,7 +174,23 @@ void slow_disks_down(Random& random, Plot& plot) {
     }
 }
 
+// Short commands that come together share a message.
+void cluster_short_commands(Random& random, Scenario& scenario) {
+    constexpr std::size_t bytes_max = 70;
+    TrueTime last{};
+    for (OfferedCommand& command : scenario.commands) {
+        command.bytes = draw_count(random, 1, bytes_max);
+        command.at = last = random.chance(0.8)
+                                ? std::min(last + draw_span(random, 1ms, 50ms), scenario.duration)
+                                : command.at;
+    }
+}
+
 void vary_sizes(Random& random, Scenario& scenario) {
+    if (random.chance(0.25)) {
+        cluster_short_commands(random, scenario);
+        return;
+    }
     for (OfferedCommand& command : scenario.commands) {
         command.bytes = random.chance(0.7)
                             ? draw_count(random, 180, 233)
