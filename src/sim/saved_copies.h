@@ -14,13 +14,16 @@ namespace emberline {
 class SavedCopies {
 public:
     void see_view(const Membership& membership);
-    void see_write(NodeId node, const WriteBatch& batch, TrueTime now);
+    // A source with a slow disk stamps ahead, and keeps the message until that time comes. For such a node,
+    // `time_zero` is when its mesh time was 0.
+    void see_write(NodeId node, const WriteBatch& batch, TrueTime now,
+                   std::optional<TrueTime> time_zero = {});
     // The log has passed them.
     void forget_before(Stamp stamp);
 
     // Whether most of the voters of a view that began before `stamp` have saved that command.
     [[nodiscard]] bool has_majority(Stamp stamp, Digest digest) const;
-    // A source saves a command as it stamps it, so it was stamped no later than this.
+    // A source saves a command as it stamps it, so its stamp took effect no later than this.
     [[nodiscard]] TrueTime first_saved(Stamp stamp, Digest digest) const;
 
 private:
