@@ -17,3 +17,7 @@ The answer was true, but the command was never tried.
 These were weighed on paper, and only the last was built. A machine's clock that missed a suspend would make
 a command that slept with its laptop young again. So it is [one that runs on](ages.md#a-suspend), and a command is never dated later than the node's clock would have read,
 had it run without a stop until the submit.
+
+The audit then found a command that expired 0.6 s after its submit, with 5 s to live. Its medium ran at four times real time, and that bound had assumed one:
+three quarters of the stop were still charged. Dropping the bound would have let a command be sent late. So the medium now states its top speed in each turn, and both
+the bound and the wait are counted at that speed. A medium that runs slower than it may overcharges the wait, which is the safe side.

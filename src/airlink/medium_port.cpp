@@ -37,6 +37,7 @@ public:
         link_.start([this](const Turn& turn) { on_turn(turn); });
     }
     [[nodiscard]] Instant now() const override { return now_; }
+    [[nodiscard]] double speed_max() const override { return speed_max_; }
     [[nodiscard]] bool working() const override { return link_.knows_the_time(); }
 
     void transmit(const Send& send) override {
@@ -70,6 +71,7 @@ private:
     void on_turn(const Turn& turn) {
         set_clock(turn);
         sync_time_ = turn.sync_time;
+        speed_max_ = turn.speed_max;
         in_turn_ = true;
         awaiting_disk_ = false;
         answer_ = {};
@@ -185,6 +187,7 @@ private:
 
     Instant now_{Duration{fresh_number() >> (64 - clock_start_bits)}};
     Duration shift_{};  // our clock less the one that the medium keeps for us
+    double speed_max_ = 1;
     SessionId session_ = 0;
     std::optional<TrueTime> true_time_;
 

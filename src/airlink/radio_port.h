@@ -34,6 +34,8 @@ public:
     // The clock's latest reading, also before attach(). It never goes back. Outside a call it may be old.
     [[nodiscard]] virtual Instant now() const = 0;
     [[nodiscard]] virtual RadioTiming timing() const { return {}; }
+    // The most seconds that the clock counts in one of the machine's, apart from its jumps.
+    [[nodiscard]] virtual double speed_max() const { return 1; }
     // False while the radio does not answer, or now() may have missed a suspend.
     [[nodiscard]] virtual bool working() const = 0;
 

@@ -30,6 +30,13 @@ TEST(SubmitTimes, AnOldReadingThatWaitedForTheThawDoesNotHideTheStop) {
     EXPECT_THAT(times.note_reading(boot + 61s, wall + 61s), ElementsAre(FieldsAre(1, boot + 60s)));
 }
 
+TEST(SubmitTimes, AJumpOnAFastMediumIsChargedOnlyForTheWaitAtThatSpeed) {
+    SubmitTimes times{boot, wall};
+    EXPECT_THAT(times.note_reading(boot + 4s, wall + 1s, 4), IsEmpty());
+    times.note_submit(1, wall + 10s);
+    EXPECT_THAT(times.note_reading(boot + 44s, wall + 11s, 4), ElementsAre(FieldsAre(1, boot + 40s)));
+}
+
 TEST(SubmitTimes, AClockThatGoesOnWhereItStoodMovesNothing) {
     SubmitTimes times{boot, wall};
     times.note_submit(1, wall + 55s);

@@ -8,6 +8,7 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from live_mesh import eventually
 
 
@@ -85,18 +86,19 @@ def test_expired_and_cancelled_commands_are_told_and_never_delivered(stranded_co
     assert console.texts(3) == ["close gate 3", "routine", "last"]
 
 
-def test_a_command_submitted_as_a_freeze_ends_gets_its_whole_expiry(stranded_console):
-    console, mesh, expiry_s = stranded_console, stranded_console.mesh, 4
+@pytest.mark.parametrize("speed", [1, 4])
+def test_a_command_submitted_as_a_freeze_ends_gets_its_whole_expiry(stranded_console, speed):
+    console, mesh, expiry_s = stranded_console, stranded_console.mesh, 4  # on the wall
     mesh.medium.kill()
     mesh.medium.wait()
-    mesh.start_medium(speed=1)
+    mesh.start_medium(speed=speed)
     eventually(lambda: "radio does not answer" not in console.status()["summary"])
     console.process.send_signal(signal.SIGSTOP)
     time.sleep(2 * expiry_s)
     mesh.medium.send_signal(signal.SIGSTOP)  # so that the command is sure to come before the clock's jump
     console.process.send_signal(signal.SIGCONT)
     began = time.monotonic()
-    command = console.send(b"close", expiry_s=expiry_s, wait="queued")
+    command = console.send(b"close", expiry_s=speed * expiry_s, wait="queued")
     mesh.medium.send_signal(signal.SIGCONT)
     assert console.call("GET", f"/v1/commands/{command['ticket']}", wait="accepted").refusal == (410, "expired")
     assert time.monotonic() - began > expiry_s / 2  # a slow host only makes this later

@@ -54,6 +54,7 @@ struct Turn {
     TrueTime true_time{};
     std::vector<RadioEvent> events;
     Duration sync_time{};  // the least that a write takes, while the scenario slows this node's disk
+    float speed_max = 1;   // the most mesh seconds to a second on the wall
     std::optional<AirTotals> totals;  // these two for a runner
     std::optional<RunShape> shape;
 };

@@ -148,6 +148,8 @@ private:
         ::ppoll(&readable, 1, &timeout, nullptr);
     }
 
+    [[nodiscard]] double speed_max() const override { return options_.speed; }
+
     void send(const UdpEndpoint& to, ByteView message) override { outbox_.add(to, message); }
 
     void record(const trace::Row& row) override {

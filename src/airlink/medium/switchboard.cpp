@@ -168,6 +168,7 @@ void Switchboard::give_turn(Party party, Turn turn) {
     Line& line = lines_[party];
     turn.session = line.session.value_or(0);
     turn.number = ++line.turn_number;
+    turn.speed_max = static_cast<float>(host_.speed_max());
     line.turn = encode(MediumMessage{std::move(turn)});
     line.repeat_after = repeat_delay;
     line.repeat_at = wall_ + repeat_delay;

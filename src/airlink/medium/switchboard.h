@@ -13,6 +13,7 @@ using UdpEndpoint = boost::asio::ip::udp::endpoint;
 class SwitchboardHost {
 public:
     virtual ~SwitchboardHost() = default;
+    [[nodiscard]] virtual double speed_max() const { return 1; }
     virtual void send(const UdpEndpoint& to, ByteView message) = 0;
     virtual void record(const trace::Row& row) = 0;
 };

@@ -9,28 +9,34 @@ namespace {
 
 constexpr std::size_t submits_max = queue_commands_max + queue_urgent_room;  // no more can be waiting
 
-Instant as_instant(SubmitTimes::WallTime wall) {
-    return Instant{std::chrono::floor<Duration>(wall.time_since_epoch())};
-}
-
 }  // namespace
 
-SubmitTimes::SubmitTimes(Instant now, WallTime wall) : reading_(now), lead_max_(now - as_instant(wall)) {}
+SubmitTimes::SubmitTimes(Instant now, WallTime wall) : reading_(now), lead_reading_(now), lead_wall_(wall) {}
+
+Duration SubmitTimes::on_node_clock(airlink::WallDuration span) const {
+    return std::chrono::round<Duration>(span * speed_);
+}
+
+Instant SubmitTimes::had_it_never_stood(WallTime wall) const {
+    return lead_reading_ + on_node_clock(wall - lead_wall_);
+}
 
 void SubmitTimes::note_submit(Ticket ticket, WallTime wall) {
     if (submits_.size() == submits_max) {
         submits_.pop_front();
     }
-    submits_.push_back({ticket, wall, as_instant(wall) + lead_max_});
+    submits_.push_back({ticket, wall, had_it_never_stood(wall)});
 }
 
-std::vector<SubmitTimes::Correction> SubmitTimes::note_reading(Instant now, WallTime wall) {
+std::vector<SubmitTimes::Correction> SubmitTimes::note_reading(Instant now, WallTime wall, double speed) {
     const Instant before = std::exchange(reading_, now);
-    const Duration lead = now - as_instant(wall);
-    lead_max_ = std::max(lead_max_, lead);
+    if (std::exchange(speed_, speed) != speed || now > had_it_never_stood(wall)) {
+        lead_reading_ = now;
+        lead_wall_ = wall;
+    }
     std::vector<Correction> corrections;
     for (const Submit& submit : std::views::reverse(submits_)) {
-        const Instant submitted = as_instant(submit.wall) + lead;
+        const Instant submitted = now - on_node_clock(wall - submit.wall);
         if (submitted <= before) {
             break;
         }

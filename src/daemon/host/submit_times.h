@@ -22,7 +22,8 @@ public:
 
     void note_submit(Ticket ticket, WallTime wall);
     // Takes each reading of the node's clock. Gives the commands that were submitted within its step.
-    [[nodiscard]] std::vector<Correction> note_reading(Instant now, WallTime wall);
+    // `speed` is the most that it counts in a second of the machine's, so no wait is taken for too short.
+    [[nodiscard]] std::vector<Correction> note_reading(Instant now, WallTime wall, double speed = 1);
 
 private:
     struct Submit {
@@ -31,9 +32,14 @@ private:
         Instant latest;  // had the node's clock never stood
     };
 
+    [[nodiscard]] Duration on_node_clock(airlink::WallDuration span) const;
+    [[nodiscard]] Instant had_it_never_stood(WallTime wall) const;
+
     Instant reading_;
-    // The most that the node's clock has been ahead of the machine's.
-    Duration lead_max_;
+    double speed_ = 1;
+    // The reading at which the node's clock was furthest ahead of the machine's.
+    Instant lead_reading_;
+    WallTime lead_wall_;
     std::deque<Submit> submits_;  // oldest first
 };
 
