@@ -66,3 +66,21 @@ A property test plays 5,000 stories of three machines in each run. About one run
 
 With those mended, 20,000 draws of 50 stories pass. The fault search, with retries forced on, passed seeds 1 to 2,500, and no longer excuses
 a repeat from a copied console.
+
+## What the audit found
+
+Two answers were wrong on real processes. The property test had checked `expired` and `cancelled`, but neither `unsent` nor receipts.
+
+**A sleeper trusted its old admission.** A console woke from a pause, during which a copy had delivered a command. It called the retry `unsent`, since it had
+searched the log when it was admitted.
+
+| option | why not, or why |
+| --- | --- |
+| doubt the admission after a jump of the clock | a console that was cut off sees no jump |
+| wait for the next admission, or the next accepted command | the news of an admission can be old too, and there may be no next command |
+| **wait until a stamp is stable that lies past this source's clock at the submit** | the voters have then counted this boot since, so no copy had taken its place. It costs no frame |
+
+The price is time: in an idle mesh the answer stays `in_doubt` until the next pulse.
+
+**A retry's targets were called spared.** An urgent command overtook a retry at a wiped console, and the receipts said `cancelled` of gates that had acted long ago. Such a
+receipt is now `unknown` until the command is accepted. The record keeps `first_try`, so that a first try's `cancelled` does not go back after a restart.

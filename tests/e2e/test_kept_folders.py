@@ -1,6 +1,6 @@
 """Data folders and exported logs that released versions wrote. Every later version must open them, and go on.
 
-To keep one more: python3 tests/e2e/test_kept_folders.py build/release/emberline
+To keep one more: /usr/bin/python3 tests/e2e/test_kept_folders.py build/release/emberline
 Their bundles' keys and tokens have only ever served this test.
 """
 

@@ -26,6 +26,12 @@ void take_out(std::multimap<Key, BookedCommand*>& index, Key key, const BookedCo
     }
     index.erase(found);
 }
+
+// Another try may have reached the targets that this one lost. Only the log's entry can rule that out.
+bool may_have_reached_all(const BookedCommand& command) {
+    return !command.submission.retry_key.empty() && !command.submission.first_try && !command.from_format_1 &&
+           command.told != CommandState::accepted && command.told != CommandState::cancelled;
+}
 }  // namespace
 
 CommandUpdate told_progress(const BookedCommand& command) {
@@ -36,6 +42,11 @@ CommandUpdate told_progress(const BookedCommand& command) {
     }
     if (is_settled(command.progress.state) && !is_settled(command.told)) {
         progress.cancelled_by.reset();
+    }
+    if (may_have_reached_all(command)) {
+        for (Receipt& receipt : progress.receipts) {
+            receipt.state = receipt.state == ReceiptState::cancelled ? ReceiptState::unknown : receipt.state;
+        }
     }
     return progress;
 }

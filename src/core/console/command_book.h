@@ -14,6 +14,7 @@ struct BookedCommand : CommandRecord {
     std::optional<Instant> submitted;          // nothing if that was in an earlier boot
     RetryTag tag = 0;
     std::uint64_t taken_in = 0;  // the admission of this boot during which it was submitted, from 1
+    Stamp taken_at = 0;          // this console's clock as a source then
 };
 
 // A console's commands, open and lately settled: it finds them, saves them and tells their senders.

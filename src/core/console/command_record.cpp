@@ -91,6 +91,7 @@ Bytes encode_additions(const CommandRecord& record) {
     for (const Ticket ticket : record.progress.overtook) {
         out.number(ticket);
     }
+    out.flag(record.submission.first_try);
     return std::move(out).take();
 }
 
@@ -105,6 +106,7 @@ bool decode_additions(ByteView bytes, CommandRecord& record) {
     for (Ticket& ticket : record.progress.overtook) {
         ticket = in.number_up_to(ticket_max);
     }
+    record.submission.first_try = in.flag();
     return in.ok();
 }
 

@@ -179,8 +179,70 @@ TEST_F(Retry, AnExpiredRetryIsInDoubtUntilTheSearch) {
     admit(spare);
     EXPECT_EQ(std::tuple(spare.state(delivered), spare.state(lost), spare.state(first)),
               std::tuple(in_doubt, in_doubt, expired));
+    spare.be_heard();
+    EXPECT_EQ(spare.state(lost), in_doubt);
     catch_up(spare);
     EXPECT_EQ(std::pair(spare.state(delivered), spare.state(lost)), std::pair(accepted, unsent));
+}
+
+TEST_F(Retry, AConsoleThatSleptWhileACopyRanDoesNotTrustItsOldAdmission) {
+    admit(original);
+    original.be_heard();
+    admit(spare);
+    send(spare, keyed("a", "open", {gate}));
+    const Ticket retry = original.submit(keyed("a", "open", {gate}));
+    original.submit(urgent("close", {gate}));
+    EXPECT_EQ(original.state(retry), in_doubt);
+    admit(original);
+    catch_up(original);
+    EXPECT_EQ(original.state(retry), accepted);
+}
+
+TEST_F(Retry, ARetryIsUnsentOnceTheVotersHaveHeardItsConsoleSinceItCame) {
+    admit(original);
+    original.queue().on_clock(20, 10);
+    const Ticket retry = original.submit(keyed("a"));
+    original.queue().expire(original.now += 1min);
+    original.queue().on_clock(30, 20);
+    EXPECT_EQ(original.state(retry), in_doubt);
+    original.queue().on_clock(30, 21);
+    EXPECT_EQ(original.state(retry), unsent);
+}
+
+TEST_F(Retry, NewsOfAnAdmissionMayBeOlderThanARetry) {
+    const Ticket retry = original.submit(keyed("a"));
+    original.queue().expire(original.now += 1min);
+    original.source.stamp = 50;
+    original.admit();
+    EXPECT_EQ(original.state(retry), in_doubt);
+    original.be_heard();
+    EXPECT_EQ(original.state(retry), unsent);
+}
+
+TEST_F(Retry, NoTargetOfAnOvertakenRetryIsCalledSparedUntilTheLogShowsIt) {
+    constexpr ReceiptState unknown = ReceiptState::unknown;
+    admit(original);
+    send(original, keyed("a", "open", {gate}));
+    const Ticket whole = spare.submit(keyed("a", "open", {gate}));
+    const Ticket part = spare.submit(keyed("b", "open", {gate, siren}));
+    spare.submit(urgent("close", {gate}));
+    EXPECT_EQ(spare.state(whole), in_doubt);
+    EXPECT_EQ(spare.progress(whole).receipts, (std::vector<Receipt>{{gate, unknown}}));
+    EXPECT_EQ(spare.progress(part).receipts, (std::vector<Receipt>{{gate, unknown}, {siren, unknown}}));
+    admit(spare);
+    catch_up(spare);
+    order_next(spare);
+    order_next(spare);
+    EXPECT_EQ(spare.progress(whole).receipts, (std::vector<Receipt>{{gate, unknown}}));
+    EXPECT_EQ(spare.progress(part).receipts,
+              (std::vector<Receipt>{{gate, ReceiptState::cancelled}, {siren, unknown}}));
+}
+
+TEST_F(Retry, AFirstTrysCancelledTargetStaysSoAcrossARestart) {
+    const Ticket first = original.submit(first_try(keyed("a", "open", {gate, siren})));
+    original.submit(urgent("close", {gate}));
+    original.boot();
+    EXPECT_EQ(original.progress(first).receipts.front().state, ReceiptState::cancelled);
 }
 
 TEST_F(Retry, AConsoleThatStartedLateStaysInDoubt) {
@@ -190,6 +252,7 @@ TEST_F(Retry, AConsoleThatStartedLateStaysInDoubt) {
     spare.queue().expire(spare.now += 1min);
     spare.log.base.index = spare.log.judged.index = 1;
     admit(spare);
+    spare.be_heard();
     EXPECT_EQ(spare.state(delivered), in_doubt);
 }
 

@@ -42,6 +42,13 @@ public:
     void admit(std::optional<CommandId> last = {}) {
         ++source.admitted;
         queue().on_admitted(now, last);
+        queue().on_clock(source.stamp, source.stamp);
+    }
+
+    // The voters count a newer clock of this source's.
+    void be_heard() {
+        ++source.stamp;
+        queue().on_clock(source.stamp, source.stamp);
     }
 
     // `source` is then that command's id.
