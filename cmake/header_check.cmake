@@ -6,4 +6,4 @@ list(JOIN headers "\n" includes)
 file(CONFIGURE OUTPUT all_headers.cpp CONTENT "${includes}\n")
 
 add_library(all_headers OBJECT ${PROJECT_BINARY_DIR}/all_headers.cpp)
-target_link_libraries(all_headers PRIVATE emberline_cli)
+target_link_libraries(all_headers PRIVATE emberline_tools)

@@ -1,6 +1,6 @@
 // `emberline sim`, with MPL or blind flooding in place of the shipped transport.
 #include "baselines/mpl.h"
-#include "cli/sim.h"
+#include "tools/sim.h"
 
 namespace emberline::baseline {
 namespace {

@@ -2,12 +2,12 @@
 
 #include <deque>
 
-#include "airlink/link/endpoint.h"
 #include "airlink/link/medium_key.h"
 #include "airlink/link/peer_link.h"
 #include "airlink/write_pacer.h"
+#include "bundle/secrets.h"
 #include "core/base/require.h"
-#include "field/secrets.h"
+#include "modem/endpoint.h"
 
 namespace emberline {
 
@@ -88,7 +88,8 @@ private:
     // Each session brings another clock from the medium. Ours runs on across them, and never goes back.
     void set_clock(const Turn& turn) {
         if (turn.session != session_) {
-            const Duration missed = std::max(turn.true_time - true_time_.value_or(forever / 2), Duration{});
+            const Duration missed =
+                std::max(turn.true_time - true_time_.value_or(TrueTime::max() / 2), Duration{});
             shift_ = now_ + missed - turn.clock;
             session_ = turn.session;
         }

@@ -5,7 +5,7 @@
 #include <memory>
 #include <string>
 
-#include "airlink/radio_port.h"
+#include "modem/radio_port.h"
 
 namespace boost::asio {
 class io_context;

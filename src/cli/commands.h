@@ -1,33 +1,27 @@
-// Each subcommand lives in the file of its name.
+// The subcommands of a field unit. Each lives in the file of its name.
 #pragma once
 
 #include "cli/frame/command.h"
 
 namespace emberline {
 
-// Deploy
-void add_plan_command(Command program);
-void add_provision_command(Command program);
 void add_install_command(Command program);
-
-// Operate
 void add_node_command(Command program);
 void add_send_command(Command program);
 void add_status_command(Command program);
 void add_log_command(Command program);
 void add_sign_off_command(Command program);
-void add_successor_command(Command program);
 
-// Simulate
-void add_sim_command(Command program);
-void add_swarm_command(Command program);
+// All of the above, in the order in which --help lists them.
+inline void add_unit_commands(Command program) {
+    add_install_command(program);
+    add_node_command(program);
+    add_send_command(program);
+    add_status_command(program);
+    add_log_command(program);
+    add_sign_off_command(program);
+}
 
-// Run many processes
-void add_medium_command(Command program);
-void add_cluster_command(Command program);
-
-// Judge
-void add_check_command(Command program);
-void add_report_command(Command program);
+inline constexpr const char* program_summary = "Totally ordered, durable broadcast for a lossy radio mesh.";
 
 }  // namespace emberline

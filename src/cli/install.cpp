@@ -2,9 +2,9 @@
 
 #include <nlohmann/json.hpp>
 
+#include "bundle/bundle.h"
 #include "cli/commands.h"
 #include "core/base/names.h"
-#include "field/bundle.h"
 
 namespace emberline {
 namespace {

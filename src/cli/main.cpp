@@ -1,42 +1,51 @@
+// The program of a field unit. What it lacks, it leaves to the whole program, which emberline-tools installs.
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <filesystem>
+
 #include "cli/commands.h"
 
 namespace emberline {
 namespace {
 
-// In the order in which --help lists them.
-void add_commands(Command program) {
-    // Deploy
-    add_plan_command(program);
-    add_provision_command(program);
-    add_install_command(program);
+using namespace std::string_view_literals;
 
-    // Operate
-    add_node_command(program);
-    add_send_command(program);
-    add_status_command(program);
-    add_log_command(program);
-    add_sign_off_command(program);
-    add_successor_command(program);
+constexpr std::array tools{"plan"sv,   "provision"sv, "successor"sv, "sim"sv,   "swarm"sv,
+                           "medium"sv, "cluster"sv,   "check"sv,     "report"sv};
 
-    // Simulate
-    add_sim_command(program);
-    add_swarm_command(program);
+// Returns only if the tools are not installed.
+void become_whole_program(char** argv) {
+    std::error_code unknown;
+    const std::filesystem::path prefix =
+        std::filesystem::read_symlink("/proc/self/exe", unknown).parent_path().parent_path();
+    if (!unknown) {
+        execv((prefix / "libexec/emberline/emberline").c_str(), argv);
+    }
+}
 
-    // Run many processes
-    add_medium_command(program);
-    add_cluster_command(program);
-
-    // Judge
-    add_check_command(program);
-    add_report_command(program);
+void add_commands(Command program, char** argv) {
+    const std::string_view first = argv[0] != nullptr && argv[1] != nullptr ? argv[1] : "--help";
+    const bool is_tool = std::ranges::find(tools, first) != tools.end();
+    if (is_tool || first == "--help" || first == "-h") {
+        become_whole_program(argv);
+    }
+    if (is_tool) {
+        throw InputError(fmt::format("`emberline {}` needs the package emberline-tools", first));
+    }
+    add_unit_commands(program);
 }
 
 }  // namespace
 }  // namespace emberline
 
 int main(int argc, char** argv) {
-    return emberline::run_program({.name = "emberline",
-                                   .summary = "Totally ordered, durable broadcast for a lossy radio mesh.",
-                                   .example = "emberline plan site.csv --map site.svg"},
-                                  emberline::add_commands, argc, argv);
+    return emberline::run_program(
+        {.name = "emberline",
+         .summary = std::string{emberline::program_summary} +
+                    "\nThe package emberline-tools adds planning, provisioning and simulation.",
+         .example = "emberline status"},
+        [argv](emberline::Command program) { emberline::add_commands(program, argv); }, argc, argv);
 }

@@ -2,12 +2,12 @@
 
 #include <fmt/core.h>
 
-#include "airlink/medium/medium_server.h"
+#include "bundle/private_files.h"
 #include "cluster/host/work_folder.h"
 #include "cluster/run/local_medium.h"
 #include "cluster/run/runner.h"
 #include "core/base/require.h"
-#include "field/private_files.h"
+#include "medium/medium_server.h"
 #include "record/files.h"
 
 namespace emberline::cluster {

@@ -4,12 +4,12 @@
 
 #include <sstream>
 
+#include "bundle/private_files.h"
 #include "cluster/host/work_folder.h"
 #include "cluster/page/page_server.h"
 #include "cluster/run/local_medium.h"
 #include "core/base/names.h"
 #include "core/base/require.h"
-#include "field/private_files.h"
 #include "table/csv_writer.h"
 
 namespace emberline::cluster {

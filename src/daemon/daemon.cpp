@@ -6,13 +6,13 @@
 #include <boost/asio/signal_set.hpp>
 #include <csignal>
 
+#include "bundle/data_folder.h"
+#include "bundle/secrets.h"
 #include "daemon/api/api.h"
 #include "daemon/client/address_file.h"
-#include "daemon/host/data_folder.h"
 #include "daemon/host/scrubber.h"
 #include "daemon/host/status_log.h"
 #include "daemon/http/server.h"
-#include "field/secrets.h"
 
 namespace emberline {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "field/secrets.h"
+#include "bundle/secrets.h"
 #include "scenario/geometry.h"
 #include "scenario/provisioning.h"
 

@@ -6,12 +6,12 @@
 #include <map>
 #include <set>
 
+#include "bundle/mesh_document.h"
+#include "bundle/private_files.h"
+#include "bundle/secrets.h"
 #include "core/base/names.h"
 #include "core/base/require.h"
 #include "field/founders.h"
-#include "field/mesh_document.h"
-#include "field/private_files.h"
-#include "field/secrets.h"
 
 namespace emberline {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <functional>
 
-#include "field/bundle.h"
+#include "bundle/bundle.h"
 #include "scenario/roster.h"
 
 namespace emberline {

@@ -1,9 +1,9 @@
 #include <gtest/gtest.h>
 
 #include "airlink/link/datagram_cipher.h"
-#include "airlink/link/endpoint.h"
 #include "airlink/link/messages.h"
 #include "core/base/require.h"
+#include "modem/endpoint.h"
 
 namespace emberline::airlink {
 namespace {
@@ -34,15 +34,15 @@ TEST(Messages, TheLargestFitOneDatagramAndComeBackWhole) {
     for (const Answer& answer :
          {Answer{std::vector(answer_sends_max, send), farthest, {true, WakeGrid{farthest, Duration::max()}}},
           Answer{.deadline = farthest, .orders = Orders{all, all}}}) {
-        const Bytes bytes =
-            encode(PeerMessage{first_runner_peer, widest, widest, Join{widest, forever}, widest, answer});
+        const Bytes bytes = encode(
+            PeerMessage{first_runner_peer, widest, widest, Join{widest, TrueTime::max()}, widest, answer});
         EXPECT_EQ(encode(decode_peer_message(bytes).value()), bytes);
         EXPECT_LE(DatagramCipher(key, LinkEnd::peer).seal(bytes).size(), datagram_bytes_max);
     }
     for (const RadioEvent& event :
          std::initializer_list<RadioEvent>{Noise{farthest, farthest}, HeardFrame{farthest, -1, Bytes(1)},
                                            HeardFrame{farthest, -1, Bytes(240)}}) {
-        const Bytes bytes = encode(Turn{widest, widest, farthest, forever,
+        const Bytes bytes = encode(Turn{widest, widest, farthest, TrueTime::max(),
                                         std::vector(turn_event_bytes_max / event_bytes(event), event)});
         EXPECT_EQ(encode(decode_medium_message(bytes).value()), bytes);
         EXPECT_LE(DatagramCipher(key, LinkEnd::medium).seal(bytes).size(), datagram_bytes_max);

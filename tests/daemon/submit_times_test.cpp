@@ -11,7 +11,7 @@ using testing::FieldsAre;
 using testing::IsEmpty;
 
 constexpr Instant boot{1000s};
-constexpr SubmitTimes::WallTime wall{77s};
+constexpr WallTime wall{77s};
 
 TEST(SubmitTimes, OnlyCommandsSubmittedWhileTheClockStoodAreMovedIntoItsJump) {
     SubmitTimes times{boot, wall};

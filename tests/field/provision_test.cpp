@@ -3,9 +3,9 @@
 #include <cmath>
 #include <numbers>
 
+#include "bundle/private_files.h"
 #include "field/founders.h"
 #include "field/layouts.h"
-#include "field/private_files.h"
 #include "support/refusal.h"
 #include "support/scratch_folder.h"
 

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "bundle/secrets.h"
 #include "core/base/require.h"
-#include "field/secrets.h"
 
 namespace emberline::airlink {
 

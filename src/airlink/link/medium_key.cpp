@@ -4,9 +4,9 @@
 
 #include <boost/algorithm/string/trim.hpp>
 
+#include "bundle/private_files.h"
+#include "bundle/secrets.h"
 #include "core/base/require.h"
-#include "field/private_files.h"
-#include "field/secrets.h"
 
 namespace emberline::airlink {
 

@@ -4,9 +4,10 @@
 #include <variant>
 
 #include "core/transport/transport.h"
-#include "scenario/scenario.h"
 
 namespace emberline::airlink {
+
+using TrueTime = Duration;  // the scenario's, which no node ever sees
 
 // A node's id, or from first_runner_peer up, the runner of one machine's share of a scenario.
 using PeerId = std::uint32_t;

@@ -1,6 +1,6 @@
 #include "airlink/link/peer_link.h"
 
-#include "field/secrets.h"
+#include "bundle/secrets.h"
 
 namespace emberline::airlink {
 

@@ -1,24 +1,9 @@
 // The link's times on the wall clock. None of them changes what happens in mesh time, unless a peer is gone.
 #pragma once
 
-#include <chrono>
-#include <ctime>
+#include "modem/wall_clock.h"
 
 namespace emberline::airlink {
-
-// As std::chrono::steady_clock, which on Linux stands still while the machine is suspended. This one runs on.
-struct WallClock {
-    using duration = std::chrono::nanoseconds;
-    using time_point = std::chrono::time_point<WallClock, duration>;
-
-    static time_point now() {
-        timespec time{};
-        clock_gettime(CLOCK_BOOTTIME, &time);
-        return time_point{std::chrono::seconds{time.tv_sec} + duration{time.tv_nsec}};
-    }
-};
-using WallTime = WallClock::time_point;
-using WallDuration = WallClock::duration;
 
 // A peer with nothing else to say speaks this often, so the medium finds all lost peers in one wait.
 inline constexpr std::chrono::milliseconds keepalive_period{400};

@@ -5,10 +5,10 @@
 #include <boost/algorithm/string/trim.hpp>
 #include <nlohmann/json.hpp>
 
+#include "bundle/private_files.h"
 #include "daemon/client/address_file.h"
 #include "daemon/http/exchange.h"
-#include "field/private_files.h"
-#include "scenario/roster.h"
+#include "table/csv_reader.h"
 
 namespace emberline {
 
@@ -56,7 +56,7 @@ NodeAddress NodeTarget::address() const {
 NodeAddress NodeTarget::address_in_cluster() const {
     CsvReader table{cluster_.value(), {"id", "role", "url", "token"}};
     while (table.next()) {
-        const bool wanted = node_ ? node_id_in(table, table.column("id")) == *node_
+        const bool wanted = node_ ? table.text(table.column("id")) == std::to_string(fmt::underlying(*node_))
                                   : table.text(table.column("role")) == "console";
         if (wanted) {
             return {.url = std::string{table.text(table.column("url"))},

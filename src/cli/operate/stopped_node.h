@@ -1,7 +1,7 @@
 #pragma once
 
-#include "daemon/host/data_folder.h"
-#include "field/handover.h"
+#include "bundle/data_folder.h"
+#include "bundle/handover.h"
 
 namespace emberline {
 

@@ -5,8 +5,8 @@
 #include <map>
 #include <set>
 
-#include "airlink/trace.h"
 #include "daemon/client/api_client.h"
+#include "medium/trace.h"
 
 namespace emberline::cluster {
 

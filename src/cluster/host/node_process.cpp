@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "bundle/private_files.h"
+#include "bundle/secrets.h"
 #include "daemon/client/address_file.h"
-#include "field/private_files.h"
-#include "field/secrets.h"
 
 namespace emberline::cluster {
 

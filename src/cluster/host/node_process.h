@@ -2,9 +2,9 @@
 #pragma once
 
 #include "airlink/medium_port.h"
+#include "bundle/bundle.h"
 #include "cluster/host/child_process.h"
 #include "daemon/client/api_client.h"
-#include "field/bundle.h"
 
 namespace emberline::cluster {
 

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "bundle/secrets.h"
 #include "core/base/require.h"
 #include "daemon/api/guard.h"
 #include "daemon/api/query_options.h"
@@ -11,7 +12,6 @@
 #include "embedded/cluster_html.h"
 #include "embedded/cluster_js.h"
 #include "embedded/map_js.h"
-#include "field/secrets.h"
 #include "scenario/geometry.h"
 
 namespace emberline::cluster {

@@ -31,7 +31,7 @@ private:
     Runner& runner_;
     std::vector<Slot> slots_;
     Station next_ = 0;
-    airlink::WallTime next_due_;
+    WallTime next_due_;
 };
 
 }  // namespace emberline::cluster

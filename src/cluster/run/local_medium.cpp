@@ -6,9 +6,9 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "airlink/medium/medium_server.h"
-#include "airlink/trace.h"
-#include "field/private_files.h"
+#include "bundle/private_files.h"
+#include "medium/medium_server.h"
+#include "medium/trace.h"
 
 namespace emberline::cluster {
 

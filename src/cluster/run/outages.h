@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "airlink/trace.h"
+#include "medium/trace.h"
 
 namespace emberline::cluster {
 

@@ -4,10 +4,10 @@
 
 #include <ranges>
 
-#include "airlink/link/endpoint.h"
 #include "airlink/link/medium_key.h"
-#include "airlink/medium/medium_server.h"
 #include "core/base/require.h"
+#include "medium/medium_server.h"
+#include "modem/endpoint.h"
 #include "table/text.h"
 
 namespace emberline::cluster {

@@ -6,9 +6,9 @@
 #include <boost/asio/signal_set.hpp>
 
 #include "airlink/link/peer_link.h"
-#include "airlink/medium/pace.h"
 #include "cluster/host/fleet.h"
 #include "cluster/run/observer.h"
+#include "medium/pace.h"
 
 namespace emberline::cluster {
 
@@ -49,7 +49,7 @@ private:
     void record_pending(TrueTime time);
     void save_trace();
     void play_script();
-    void answer_once_booted(airlink::WallTime since);
+    void answer_once_booted(WallTime since);
     void check();
     void on_exit(const Member& member, const Exit& exit);
     void show_progress() const;

@@ -134,7 +134,7 @@ void LogRoutes::advance_soon(const ReaderPointer& reader) {
 }
 
 void LogRoutes::advance(const ReaderPointer& reader, Instant now) {
-    reader->clock_read = airlink::WallClock::now();
+    reader->clock_read = WallClock::now();
     send_part(reader, now);
 }
 
@@ -152,7 +152,7 @@ void LogRoutes::send_part(const ReaderPointer& reader, Instant now) {
             reader->exchange->end_stream();
         } else if (stuck || !is_behind(*reader)) {
             reader->busy = false;
-        } else if (airlink::WallClock::now() - reader->clock_read < clock_reuse_max) {
+        } else if (WallClock::now() - reader->clock_read < clock_reuse_max) {
             send_part(reader, now);
         } else {
             advance_soon(reader);

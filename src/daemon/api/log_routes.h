@@ -28,7 +28,7 @@ private:
         bool follows = false;
         bool begun = false;
         bool busy = true;
-        airlink::WallClock::time_point clock_read;
+        WallClock::time_point clock_read;
     };
     using ReaderPointer = std::shared_ptr<Reader>;
     struct Reporter {

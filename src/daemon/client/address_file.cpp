@@ -2,8 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "bundle/private_files.h"
 #include "core/base/require.h"
-#include "field/private_files.h"
 
 namespace emberline {
 

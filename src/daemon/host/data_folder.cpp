@@ -1,4 +1,4 @@
-#include "daemon/host/data_folder.h"
+#include "bundle/data_folder.h"
 
 #include "core/node.h"
 

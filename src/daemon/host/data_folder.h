@@ -1,6 +1,6 @@
 #pragma once
 
-#include "field/bundle.h"
+#include "bundle/bundle.h"
 #include "store/store.h"
 
 namespace emberline {

@@ -3,9 +3,9 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/thread_pool.hpp>
 
-#include "airlink/radio_port.h"
 #include "core/node.h"
 #include "daemon/host/submit_times.h"
+#include "modem/radio_port.h"
 #include "store/store.h"
 
 namespace emberline {

@@ -13,7 +13,7 @@ constexpr std::size_t submits_max = queue_commands_max + queue_urgent_room;  // 
 
 SubmitTimes::SubmitTimes(Instant now, WallTime wall) : reading_(now), lead_reading_(now), lead_wall_(wall) {}
 
-Duration SubmitTimes::on_node_clock(airlink::WallDuration span) const {
+Duration SubmitTimes::on_node_clock(WallDuration span) const {
     return std::chrono::round<Duration>(span * speed_);
 }
 

@@ -2,8 +2,8 @@
 
 #include <deque>
 
-#include "airlink/link/timing.h"
 #include "core/console/command.h"
+#include "modem/wall_clock.h"
 
 namespace emberline {
 
@@ -12,7 +12,6 @@ namespace emberline {
 // the machine's own clock.
 class SubmitTimes {
 public:
-    using WallTime = airlink::WallTime;
     struct Correction {
         Ticket ticket = 0;
         Instant submitted;
@@ -32,7 +31,7 @@ private:
         Instant latest;  // had the node's clock never stood
     };
 
-    [[nodiscard]] Duration on_node_clock(airlink::WallDuration span) const;
+    [[nodiscard]] Duration on_node_clock(WallDuration span) const;
     [[nodiscard]] Instant had_it_never_stood(WallTime wall) const;
 
     Instant reading_;

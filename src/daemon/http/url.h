@@ -1,6 +1,6 @@
 #pragma once
 
-#include "airlink/link/host_port.h"
+#include "modem/host_port.h"
 
 namespace emberline {
 

@@ -1,0 +1,12 @@
+#include "tools/print_report.h"
+
+#include <nlohmann/json.hpp>
+
+namespace emberline {
+
+ExitCode print_report(Output& output, const RunReport& report) {
+    output.result(nlohmann::json::parse(report_json(report)), summary_text(report));
+    return report.passed() ? ExitCode::ok : ExitCode::negative;
+}
+
+}  // namespace emberline

@@ -1,0 +1,109 @@
+#include "field/provision.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/frame/wording.h"
+#include "core/base/names.h"
+#include "field/founders.h"
+#include "tools/commands.h"
+
+namespace emberline {
+namespace {
+
+struct ProvisionOptions {
+    std::filesystem::path roster;
+    std::filesystem::path folder = "bundles";
+    std::vector<NodeId> replace;
+    std::vector<NodeId> not_founders;
+};
+
+std::string describe_founding(const Provisioned& done, const std::string& folder) {
+    return fmt::format(
+        "New mesh {0}, with a fresh key: {1} in {2}.\n"
+        "Founders: {3}. Start these together; the mesh begins once they hear each other.\n"
+        "On each unit: sudo emberline install {2}/ID\n"
+        "Keep {2}/{4} secret and safe: adding or replacing a node needs it.\n",
+        hex_name(done.mesh), counted(done.added.size(), "bundle"), folder, listed(done.founders),
+        register_file);
+}
+
+std::string describe_extension(const Provisioned& done, const std::string& folder) {
+    std::string words =
+        fmt::format("Mesh {} in {} has {}.\n", hex_name(done.mesh), folder, counted(done.registered, "node"));
+    if (!done.added.empty()) {
+        words += fmt::format("Added: {}.\n", listed(done.added));
+    }
+    if (!done.replaced.empty()) {
+        words +=
+            fmt::format("Replacement bundles: {}. The old units must stay off.\n", listed(done.replaced));
+    }
+    if (!done.skipped.empty()) {
+        words += fmt::format(
+            "Skipped, since the mesh has these ids already: {}.\n"
+            "If one of those rows is another unit, give it an unused id: two units must never share a "
+            "bundle.\n",
+            listed(done.skipped));
+    }
+    if (done.added.empty() && done.replaced.empty()) {
+        words += "Every node on the roster has its bundle already. For a new mesh, give a new --out.\n";
+    }
+    return words;
+}
+
+ExitCode run_provision(const ProvisionOptions& options, Output& output) {
+    const Roster roster = read_roster(options.roster);
+    if (!roster.doubt_of_places.empty()) {
+        output.note("The roster's places are not used: " + roster.doubt_of_places + ".");
+    }
+    const std::string folder = printable(options.folder.string());
+    const bool founding = !holds_mesh(options.folder);
+    if (founding && !options.replace.empty()) {
+        throw InputError(fmt::format("--replace needs the mesh's own folder as --out, and {} has no {}",
+                                     folder, register_file));
+    }
+    if (!founding && !options.not_founders.empty()) {
+        throw InputError(fmt::format(
+            "the mesh in {} has its founders; to found again, give a new folder as --out", folder));
+    }
+    if (founding && roster.units.size() > voters_max && !can_spread_founders(roster.units)) {
+        output.note(
+            "Too few relays have places (x_m and y_m, or latitude and longitude) to spread the founders "
+            "over the field, so they are drawn by lot.");
+    }
+    const auto progress = [&output](std::size_t written, std::size_t total) {
+        output.progress(static_cast<double>(written) / static_cast<double>(total), "writing bundles");
+    };
+    const Provisioned done =
+        founding ? found_mesh(draw_mesh(roster, options.not_founders), roster, options.folder, progress)
+                 : extend_mesh(roster, options.replace, options.folder, progress);
+    output.result({{"mesh", hex_name(done.mesh)},
+                   {"folder", options.folder.string()},
+                   {"founded", founding},
+                   {"founders", done.founders},
+                   {"added", done.added},
+                   {"replaced", done.replaced},
+                   {"skipped", done.skipped},
+                   {"nodes", done.registered}},
+                  founding ? describe_founding(done, folder) : describe_extension(done, folder));
+    return ExitCode::ok;
+}
+
+}  // namespace
+
+void add_provision_command(Command program) {
+    Command command =
+        program.subcommand({"provision", "Write each node's bundle, offline. Run it again to add nodes.",
+                            "emberline provision roster.csv --out bundles\n"
+                            "emberline provision roster.csv --out bundles --replace 214"});
+    auto& options = command.state<ProvisionOptions>();
+    command.option("ROSTER", options.roster, "A table of id and role, and places if you have them")
+        .required();
+    command.option("--out", options.folder, "The mesh's folder; a new one makes a new mesh");
+    command.option("--replace", options.replace, "Write these nodes' bundles anew, for replacement units");
+    command.option("--not-founders", options.not_founders, "Nodes that must not found the new mesh");
+    command.on_run([&options](Output& output) { return run_provision(options, output); });
+}
+
+}  // namespace emberline

@@ -1,0 +1,114 @@
+#include <nlohmann/json.hpp>
+
+#include "cli/frame/wording.h"
+#include "cli/operate/log_file.h"
+#include "cli/operate/log_source.h"
+#include "core/base/names.h"
+#include "core/log/transfer.h"
+#include "field/provision.h"
+#include "tools/commands.h"
+
+namespace emberline {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view inherited_log_file = "inherited-log.jsonl";
+
+struct SuccessorOptions {
+    NodeTarget node;
+    fs::path roster;
+    fs::path folder;
+    std::vector<NodeId> not_founders;
+    std::optional<std::string> abandoned;
+};
+
+std::string warning(MeshId old_mesh, LogIndex entries) {
+    return fmt::format(
+        "THIS ABANDONS MESH {0} FOR GOOD. Do it only if its voters are destroyed or wiped.\n"
+        "  - The successor inherits this node's log, which ends at index {1}.\n"
+        "  - ANY LATER COMMAND IS LOST, EVEN IF IT WAS ACCEPTED OR ACTED ON. Choose the node with the "
+        "longest log.\n"
+        "  - Old and new nodes cannot hear each other. Any old node left running keeps obeying the old "
+        "mesh.\n"
+        "  - Every unit needs its new bundle and an empty data folder, and every application a new cursor.\n"
+        "Nothing was done. To go ahead, repeat this with --abandon-mesh {0}",
+        hex_name(old_mesh), entries);
+}
+
+std::string instructions(const Provisioned& done, const Bundle& mesh, const fs::path& folder) {
+    return fmt::format(
+        "Mesh {0} succeeds mesh {1}, and inherits its log through index {2}. Founders: {3}.\n"
+        "On every unit: stop the node, move its data folder aside, and install its bundle from {4}\n"
+        "On the founders at least, before starting: emberline log import {4}/{5} --bundle BUNDLE --data DATA",
+        hex_name(done.mesh), hex_name(mesh.predecessor.value()), mesh.config.inheritance.entries,
+        listed(done.founders), printable(folder.string()), inherited_log_file);
+}
+
+// Copies the chosen node's log, checking it, and makes it `mesh`'s inheritance.
+void inherit_log(const NodeTarget& node, Bundle& mesh, LogExport& copy, Output& output) {
+    std::optional<LogChain> chain;
+    read_log(node, {.from = 1, .stale = true}, output, [&](const LogLine& line, LogIndex newest) {
+        if (!chain) {
+            chain.emplace(line.mesh, mesh.config.mesh);
+            mesh.predecessor = line.mesh;
+        }
+        chain->add(line.entry);
+        copy.add(line, newest);
+    });
+    if (!chain) {
+        throw InputError(
+            "that node's log is empty; for a new mesh with no history, use `emberline provision`");
+    }
+    mesh.config.inheritance = chain->inheritance();
+}
+
+ExitCode start_successor(const SuccessorOptions& options, Output& output) {
+    const Roster roster = read_roster(options.roster);
+    Bundle mesh = draw_mesh(roster, options.not_founders);
+    // The copy waits beside the folder, which must be empty when the mesh is founded.
+    const fs::path copy_path = (fs::weakly_canonical(fs::absolute(options.folder)) / "")
+                                   .parent_path()
+                                   .concat("-")
+                                   .concat(inherited_log_file);
+    LogExport copy{copy_path, output};
+    inherit_log(options.node, mesh, copy, output);
+    if (options.abandoned != hex_name(mesh.predecessor.value())) {
+        throw CommandFailure(ExitCode::negative, warning(*mesh.predecessor, mesh.config.inheritance.entries));
+    }
+    const Provisioned done =
+        found_mesh(mesh, roster, options.folder, [&](std::size_t written, std::size_t total) {
+            output.progress(static_cast<double>(written) / static_cast<double>(total), "writing bundles");
+        });
+    copy.finish();
+    fs::rename(copy_path, options.folder / inherited_log_file);
+    sync_folder(options.folder);
+    output.result({{"mesh", hex_name(done.mesh)},
+                   {"predecessor", hex_name(*mesh.predecessor)},
+                   {"entries", mesh.config.inheritance.entries},
+                   {"founders", done.founders},
+                   {"log", options.folder / inherited_log_file}},
+                  instructions(done, mesh, options.folder));
+    return ExitCode::ok;
+}
+
+}  // namespace
+
+void add_successor_command(Command program) {
+    Command command = program.subcommand(
+        {"successor",
+         "LAST RESORT: abandon a mesh whose voters are lost, and start a new one from one node's log.",
+         "emberline successor survivors.csv --data data/7 --out bundles-2"});
+    auto& options = command.state<SuccessorOptions>();
+    command.option("ROSTER", options.roster, "The units that will form the new mesh").required();
+    command.option("--out", options.folder, "A new folder for their bundles").required();
+    command.option("--not-founders", options.not_founders, "Nodes that must not found the new mesh");
+    command
+        .option("--abandon-mesh", options.abandoned,
+                "The old mesh's id. Without it, this only says what would be lost")
+        .value_name("ID");
+    options.node.add_options_for_stopped_too(command);
+    command.on_run([&options](Output& output) { return start_successor(options, output); });
+}
+
+}  // namespace emberline
