@@ -13,6 +13,8 @@ inline constexpr std::string_view bundle_config_file = "node.json";
 inline constexpr std::string_view bundle_token_file = "api-token";  // the token alone, for clients
 inline constexpr std::string_view bundle_founder_file = "founder-entry";
 
+inline constexpr int slowdown_max = 1000;  // a slot of nine seconds, for 300 bits a second
+
 struct Bundle {
     NodeConfig config;
     std::string api_token;

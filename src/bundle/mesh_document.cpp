@@ -36,6 +36,9 @@ json mesh_to_json(const Bundle& bundle) {
     for (const Founder& founder : bundle.config.founders) {
         document["founders"].push_back({{"node", founder.node}, {"boot", hex_name(founder.boot)}});
     }
+    if (bundle.config.radio.slowdown != 1) {
+        document["slowdown"] = bundle.config.radio.slowdown;
+    }
     if (bundle.predecessor) {
         document["predecessor"] = {{"mesh", hex_name(*bundle.predecessor)},
                                    {"entries", bundle.config.inheritance.entries},
@@ -49,6 +52,7 @@ Bundle mesh_from_json(const json& document) {
     bundle.config.mesh = from_hex<MeshId>(document.at("mesh"));
     bundle.config.key = key_from_hex(document.at("key").get<std::string>());
     bundle.config.nodes_at_founding = document.value("nodes_at_founding", std::size_t{0});
+    bundle.config.radio.slowdown = std::clamp(document.value("slowdown", 1), 1, slowdown_max);
     for (const json& founder : document.at("founders")) {
         bundle.config.founders.push_back(
             {node_from_json(founder.at("node")), from_hex<BootId>(founder.at("boot"))});

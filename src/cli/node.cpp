@@ -3,20 +3,50 @@
 #include "cli/commands.h"
 #include "core/base/names.h"
 #include "daemon/daemon.h"
+#include "modem/kiss_modem.h"
 
 namespace emberline {
+namespace {
+
+void add_radio_options(Command& command, DaemonOptions& options) {
+    ModemOptions& modem = options.modem;
+    const Option radio =
+        command.option("--radio", modem.address, "kiss:DEVICE, kiss:HOST:PORT or udp:GROUP:PORT")
+            .value_name("RADIO");
+    command.option("--interface", modem.interface, "UDP: the network interface; else the routes choose")
+        .value_name("NAME")
+        .needs(radio);
+    command.option("--bit-rate", modem.bit_rate, "KISS: the modem's bits a second on the air").needs(radio);
+    command
+        .option("--key-up", modem.key_up_ms,
+                fmt::format("KISS: milliseconds from keying up to a frame's first bit; {} unless given",
+                            key_up_ms_default))
+        .between(0, key_up_ms_max)
+        .needs(radio);
+    command.option("--baud", modem.baud, "KISS: the speed of a real serial line; not for USB or TCP")
+        .needs(radio);
+    command.option("--callsign", modem.callsign, "KISS: put an AX.25 head from this station on every frame")
+        .needs(radio);
+    // The service names the key file whichever it runs on, so that does not exclude --radio.
+    const Option key = command.option("--medium-key", options.medium.key_file, "The medium's key file");
+    command.option("--medium", options.medium.host_and_port, "The medium that stands in for a radio")
+        .value_name("HOST:PORT")
+        .needs(key)
+        .excludes(radio);
+}
+
+}  // namespace
 
 void add_node_command(Command program) {
     Command command = program.subcommand(
         {"node", "Run one node: its radio, its log and its HTTP API.",
+         "emberline node --bundle bundles/7 --data data/7 --radio udp:239.255.76.1:7400 --interface wlan0\n"
+         "emberline node --bundle bundles/7 --data data/7 --radio kiss:/dev/ttyACM0 --bit-rate 9600\n"
          "emberline node --bundle bundles/7 --data data/7 --medium 127.0.0.1:7500 --medium-key medium.key"});
     auto& options = command.state<DaemonOptions>();
     command.option("--bundle", options.bundle, "This node's folder from `emberline provision`").required();
     command.option("--data", options.data, "Where it keeps its log; made if missing").required();
-    command.option("--medium", options.medium.host_and_port, "The medium that stands in for its radio")
-        .value_name("HOST:PORT")
-        .required();
-    command.option("--medium-key", options.medium.key_file, "The medium's key file").required();
+    add_radio_options(command, options);
     command.option("--listen", options.listen, "The API's address; port 0 takes any free one")
         .value_name("HOST:PORT");
     command
@@ -24,6 +54,9 @@ void add_node_command(Command program) {
                 "A name by which clients may reach the API, besides addresses")
         .value_name("NAME");
     command.on_run([&options](Output& output) {
+        if (options.modem.address.empty() && options.medium.host_and_port.empty()) {
+            throw InputError("a node needs --radio or --medium (see `emberline node --help`)");
+        }
         run_daemon(options, [&](const NodeConfig& config, const std::string& url) {
             output.result({{"node", config.id}, {"mesh", hex_name(config.mesh)}, {"url", url}},
                           fmt::format("Node {} of mesh {} answers at {}", static_cast<unsigned>(config.id),

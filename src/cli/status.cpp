@@ -50,6 +50,18 @@ std::string voter_words(const nlohmann::json& status) {
     return words + (spare < 0 ? "; too few remain" : fmt::format("; {} to spare", spare));
 }
 
+std::string radio_words(const nlohmann::json& radio) {
+    std::string words = "neighbours heard: " + radio.at("neighbours").dump();
+    if (const auto late = radio.find("late_ms"); late != radio.end() && late->is_number()) {
+        words += fmt::format("; frames come {:.1f} ms {}", std::abs(late->get<double>()),
+                             *late < 0 ? "early" : "late");
+    }
+    if (radio.value("slowdown", 1) > 1) {
+        words += "; slow-down " + radio.at("slowdown").dump();
+    }
+    return words;
+}
+
 std::string status_words(const nlohmann::json& status) {
     std::string words = fmt::format("Node {}, a {} in mesh {}\n{}\n", status.at("node").dump(),
                                     printable(status.value("role", "")), printable(status.value("mesh", "")),
@@ -69,9 +81,7 @@ std::string status_words(const nlohmann::json& status) {
     add("log", log_words(status));
     add("voters", voter_words(status));
     add("consoles", id_list(status.at("sources")));
-    add("radio", status.at("cut_off") == true
-                     ? "cut off"
-                     : "neighbours heard: " + status.at("radio").at("neighbours").dump());
+    add("radio", status.at("cut_off") == true ? "cut off" : radio_words(status.at("radio")));
     if (status.at("role") == "console") {
         add("commands",
             fmt::format("{} queued, {} pending", status.at("queued").dump(), status.at("pending").dump()));

@@ -272,15 +272,18 @@ void describe_node(const NodeFacts& facts, NodeStatus& status) {
     status.sources = order.sources;
 
     if (facts.health.evidence) {
-        status.evidence_age = facts.now - *facts.health.evidence;
+        status.evidence_age = (facts.now - *facts.health.evidence) * facts.config.radio.slowdown;
     }
     if (facts.health.voters_evidence) {
-        status.voters_age = facts.now - *facts.health.voters_evidence;
+        status.voters_age = (facts.now - *facts.health.voters_evidence) * facts.config.radio.slowdown;
     }
     status.caught_up = facts.health.caught_up;
     status.twins = facts.health.twins;
     status.cut_off = find_cut(facts, status.transport).has_value();
     status.pause = find_pause(facts, status);
+    if (status.pause) {
+        status.pause->lasted *= facts.config.radio.slowdown;
+    }
     status.disk_failing =
         facts.troubles.disk || (status.pause && status.pause->cause == PauseCause::disk_failing);
     status.alarms = find_alarms(facts, status);

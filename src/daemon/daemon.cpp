@@ -13,6 +13,7 @@
 #include "daemon/host/scrubber.h"
 #include "daemon/host/status_log.h"
 #include "daemon/http/server.h"
+#include "modem/modem_port.h"
 
 namespace emberline {
 namespace {
@@ -24,6 +25,15 @@ void publish_address(const std::filesystem::path& data, NodeId node, const NodeA
     } catch (const std::system_error& error) {
         spdlog::warn("clients will need --url and --token-file: {}", error.what());
     }
+}
+
+std::unique_ptr<RadioPort> open_radio(boost::asio::io_context& loop, const NodeConfig& config,
+                                      const DaemonOptions& options) {
+    if (options.modem.address.empty()) {
+        return open_medium_port(loop, config.id, options.medium);
+    }
+    const int slowdown = config.radio.slowdown;
+    return open_modem_port(loop, open_modem(loop, options.modem, slowdown), slowdown);
 }
 
 void prepare_process() {
@@ -47,7 +57,7 @@ void run_daemon(const DaemonOptions& options, const ListeningHandler& on_listeni
     const NodeConfig& config = folder.bundle.config;
     const HostPort place = parse_url(options.listen);
     HttpServer server{loop, place};
-    const std::unique_ptr<RadioPort> radio = open_medium_port(loop, config.id, options.medium);
+    const std::unique_ptr<RadioPort> radio = open_radio(loop, config, options);
     folder.install();
     if (!folder.store.damage().empty()) {
         spdlog::error("{} is damaged: {}; this node will refill from its neighbours", options.data.string(),

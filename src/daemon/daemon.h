@@ -4,13 +4,15 @@
 #include <vector>
 
 #include "airlink/medium_port.h"
+#include "modem/open_modem.h"
 
 namespace emberline {
 
 struct DaemonOptions {
     std::filesystem::path bundle;
     std::filesystem::path data;
-    MediumAddress medium;
+    ModemOptions modem;
+    MediumAddress medium;  // if the modem has no address
     std::string listen = "127.0.0.1:7600";
     std::vector<std::string> host_names;  // names by which clients may reach it, besides its addresses
 };

@@ -106,7 +106,7 @@ bool holds_mesh(const fs::path& folder) {
     return exists(folder / register_file);
 }
 
-Bundle draw_mesh(const Roster& roster, std::span<const NodeId> not_founders) {
+Bundle draw_mesh(const Roster& roster, std::span<const NodeId> not_founders, int slowdown) {
     require_on_roster(roster, not_founders);
     if (std::ranges::count(roster.units, Role::console, &Unit::role) == 0) {
         throw InputError(
@@ -122,6 +122,7 @@ Bundle draw_mesh(const Roster& roster, std::span<const NodeId> not_founders) {
     return {.config = {.mesh = MeshId{fresh_number()},
                        .key = fresh_key(),
                        .founders = choose_founders(candidates),
+                       .radio = {.slowdown = slowdown},
                        .nodes_at_founding = roster.units.size()}};
 }
 

@@ -27,7 +27,8 @@ struct Provisioned {
 
 // A fresh id, key and founders, as a bundle for no node. For a successor mesh, fill in its predecessor and
 // inheritance before found_mesh().
-[[nodiscard]] Bundle draw_mesh(const Roster& roster, std::span<const NodeId> not_founders = {});
+[[nodiscard]] Bundle draw_mesh(const Roster& roster, std::span<const NodeId> not_founders = {},
+                               int slowdown = 1);
 
 // Writes every unit's bundle into a new or empty folder. Only this ever writes a founder's entry.
 Provisioned found_mesh(const Bundle& mesh, const Roster& roster, const std::filesystem::path& folder,

@@ -1,7 +1,9 @@
-// What a node's program needs of a radio and a clock. docs/radio-port.md says how to put a modem behind it.
+// What a node's program needs of a radio and a clock. docs/radio-port.md says how to put another kind of
+// modem behind it.
 #pragma once
 
 #include <functional>
+#include <string>
 
 #include "core/transport/transport.h"
 
@@ -22,6 +24,14 @@ public:
     [[nodiscard]] virtual RadioSettings radio_settings() const = 0;
 };
 
+// What a port knows of a real modem.
+struct ModemReport {
+    std::string fault;                 // why it does not answer; empty if it does
+    int slowdown_min = 1;              // that lets a full frame fit its slot
+    std::uint64_t frames_dropped = 0;  // too late, or not taken
+    double late_share = 0;             // of the node's latest wakes, those too late to send in
+};
+
 // The port owns the node's clock, so it makes every call into the node. All of it runs on one thread.
 class RadioPort {
 public:
@@ -38,6 +48,7 @@ public:
     [[nodiscard]] virtual double speed_max() const { return 1; }
     // False while the radio does not answer, or now() may have missed a suspend.
     [[nodiscard]] virtual bool working() const = 0;
+    [[nodiscard]] virtual std::optional<ModemReport> report() const { return std::nullopt; }
 
     // Only during RadioClient::on_timer.
     virtual void transmit(const Send& send) = 0;

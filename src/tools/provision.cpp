@@ -17,6 +17,7 @@ struct ProvisionOptions {
     std::filesystem::path folder = "bundles";
     std::vector<NodeId> replace;
     std::vector<NodeId> not_founders;
+    std::optional<int> slowdown;
 };
 
 std::string describe_founding(const Provisioned& done, const std::string& folder) {
@@ -67,6 +68,10 @@ ExitCode run_provision(const ProvisionOptions& options, Output& output) {
         throw InputError(fmt::format(
             "the mesh in {} has its founders; to found again, give a new folder as --out", folder));
     }
+    if (!founding && options.slowdown) {
+        throw InputError(
+            fmt::format("the mesh in {} has its slow-down; for another, give a new folder as --out", folder));
+    }
     if (founding && roster.units.size() > voters_max && !can_spread_founders(roster.units)) {
         output.note(
             "Too few relays have places (x_m and y_m, or latitude and longitude) to spread the founders "
@@ -76,7 +81,8 @@ ExitCode run_provision(const ProvisionOptions& options, Output& output) {
         output.progress(static_cast<double>(written) / static_cast<double>(total), "writing bundles");
     };
     const Provisioned done =
-        founding ? found_mesh(draw_mesh(roster, options.not_founders), roster, options.folder, progress)
+        founding ? found_mesh(draw_mesh(roster, options.not_founders, options.slowdown.value_or(1)), roster,
+                              options.folder, progress)
                  : extend_mesh(roster, options.replace, options.folder, progress);
     output.result({{"mesh", hex_name(done.mesh)},
                    {"folder", options.folder.string()},
@@ -103,6 +109,8 @@ void add_provision_command(Command program) {
     command.option("--out", options.folder, "The mesh's folder; a new one makes a new mesh");
     command.option("--replace", options.replace, "Write these nodes' bundles anew, for replacement units");
     command.option("--not-founders", options.not_founders, "Nodes that must not found the new mesh");
+    command.option("--slowdown", options.slowdown, "Run the new mesh this many times slower, for slow radios")
+        .between(1, slowdown_max);
     command.on_run([&options](Output& output) { return run_provision(options, output); });
 }
 

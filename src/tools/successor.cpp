@@ -20,6 +20,7 @@ struct SuccessorOptions {
     fs::path roster;
     fs::path folder;
     std::vector<NodeId> not_founders;
+    int slowdown = 1;
     std::optional<std::string> abandoned;
 };
 
@@ -65,7 +66,7 @@ void inherit_log(const NodeTarget& node, Bundle& mesh, LogExport& copy, Output& 
 
 ExitCode start_successor(const SuccessorOptions& options, Output& output) {
     const Roster roster = read_roster(options.roster);
-    Bundle mesh = draw_mesh(roster, options.not_founders);
+    Bundle mesh = draw_mesh(roster, options.not_founders, options.slowdown);
     // The copy waits beside the folder, which must be empty when the mesh is founded.
     const fs::path copy_path = (fs::weakly_canonical(fs::absolute(options.folder)) / "")
                                    .parent_path()
@@ -103,6 +104,8 @@ void add_successor_command(Command program) {
     command.option("ROSTER", options.roster, "The units that will form the new mesh").required();
     command.option("--out", options.folder, "A new folder for their bundles").required();
     command.option("--not-founders", options.not_founders, "Nodes that must not found the new mesh");
+    command.option("--slowdown", options.slowdown, "As for `provision`; the old mesh's is in its status")
+        .between(1, slowdown_max);
     command
         .option("--abandon-mesh", options.abandoned,
                 "The old mesh's id. Without it, this only says what would be lost")

@@ -51,6 +51,7 @@ class LiveNode:
         self.data = mesh.folder / "data" / str(node_id)
         self.process = None
         self.url = None
+        self.radio = None  # the options of a real one, in place of the medium
 
     @property
     def token(self):
@@ -62,8 +63,8 @@ class LiveNode:
         return parts.hostname, parts.port
 
     def arguments(self):
-        return ["node", "--bundle", self.bundle, "--data", self.data, "--medium", self.mesh.medium_address,
-                "--medium-key", self.mesh.folder / "medium.key", "--listen", "127.0.0.1:0"]
+        radio = self.radio or ["--medium", self.mesh.medium_address, "--medium-key", self.mesh.folder / "medium.key"]
+        return ["node", "--bundle", self.bundle, "--data", self.data, *radio, "--listen", "127.0.0.1:0"]
 
     def start(self):
         self.process = self.mesh.spawn(*self.arguments(), "--json")
@@ -119,7 +120,7 @@ class LiveNode:
 class LiveMesh:
     """Consoles have the first ids. Every node hears every other, and a tenth of the frames are lost."""
 
-    def __init__(self, program, folder, consoles, relays):
+    def __init__(self, program, folder, consoles, relays, slowdown=None):
         self.program = program
         self.folder = folder
         self.processes = []
@@ -130,7 +131,8 @@ class LiveMesh:
         (folder / "scenario.toml").write_text(
             'seed = 1\nwarmup_s = 10\nduration_s = 3600\n[radio]\nmodel = "disc"\nrange_m = 500\nloss = 0.1\n'
             '[field]\nnodes = "nodes.csv"\n[load]\ncommands = "commands.csv"\n')
-        subprocess.run([program, "provision", "nodes.csv", "--out", "bundles"], cwd=folder, check=True)
+        pace = ["--slowdown", str(slowdown)] if slowdown else []
+        subprocess.run([program, "provision", "nodes.csv", "--out", "bundles", *pace], cwd=folder, check=True)
         self.nodes = [LiveNode(self, place + 1) for place in range(len(roles))]
         self.consoles, self.relays = self.nodes[:consoles], self.nodes[consoles:]
         self.medium_address = "127.0.0.1:0"

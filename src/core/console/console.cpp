@@ -32,11 +32,12 @@ void take_targets_from(const Entry& entry, CommandUpdate& progress) {
 }  // namespace
 
 Console::Console(const Recovered& recovered, const LogState& log, WriteQueue& writes,
-                 const ReceiptBoard& receipts, Seed seed)
+                 const ReceiptBoard& receipts, Seed seed, int slowdown)
     : log_(log),
       receipts_(receipts),
       book_(recovered.records, writes, seed),
-      queue_(book_, {recovered.records, recovered.damaged || book_.has_lost_records(), log, writes}, writes),
+      queue_(book_, {recovered.records, recovered.damaged || book_.has_lost_records(), log, writes}, writes,
+             slowdown),
       retries_(recovered.records, writes) {}
 
 SubmitResult Console::submit(Instant now, Submission submission, std::optional<SubmitResult> obstacle) {

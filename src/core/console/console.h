@@ -10,7 +10,7 @@ namespace emberline {
 class Console {
 public:
     Console(const Recovered& recovered, const LogState& log, WriteQueue& writes, const ReceiptBoard& receipts,
-            Seed seed);
+            Seed seed, int slowdown = 1);
 
     // A retry is answered even when `obstacle` refuses new commands.
     SubmitResult submit(Instant now, Submission submission, std::optional<SubmitResult> obstacle = {});

@@ -18,6 +18,9 @@ inline constexpr Duration timestamp_error_max{20};
 struct RadioTiming {
     Duration turnaround = radio_turnaround;
     Duration timestamp_error = timestamp_error_max;
+    // A slower radio runs the node's clock this many times slower than real time, at every node of the mesh.
+    // Expiries, ages and the durations in a NodeStatus stay real.
+    int slowdown = 1;
 };
 
 constexpr Duration air_time(std::size_t frame_bytes) {

@@ -78,6 +78,7 @@ struct TransportStatus {
     std::uint64_t frames_rejected = 0;      // malformed, replayed, or not under our key
     std::uint64_t frames_other_format = 0;  // under our key, and of another wire version
     std::uint64_t frames_foreign = 0;       // those rejected that are surely not under our key
+    std::optional<Duration> lateness;       // of the neighbours' frames lately, on the node's clock
     bool forwarder = false;
 };
 

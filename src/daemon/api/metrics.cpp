@@ -42,6 +42,8 @@ std::string metrics_text(const NodeStatus& status, const HostCounters& counters)
     add("frames_rejected_total", status.transport.frames_rejected,
         "Frames malformed, replayed or under another key.");
     add("frames_other_format_total", status.transport.frames_other_format, "Frames of another wire format.");
+    add("frames_dropped_total", counters.frames_dropped,
+        "Frames too late for the modem, or not taken by it.");
     add("disk_writes_total", counters.writes, "Synced writes.");
     add("disk_writes_failed_total", counters.writes_failed, "Writes that failed.");
     add("disk_write_seconds_total", counters.write_time.count(), "Time spent writing and syncing.");

@@ -13,6 +13,7 @@ namespace emberline {
 // Counted since this boot.
 struct HostCounters {
     std::array<std::uint64_t, purpose_names.size()> frames_sent{};
+    std::uint64_t frames_dropped = 0;  // of those, by a real radio's port
     std::uint64_t writes = 0;
     std::uint64_t writes_failed = 0;
     std::chrono::duration<double> write_time{};
@@ -50,7 +51,7 @@ public:
     // These two are the node's own, and what only its host knows.
     [[nodiscard]] Freshness freshness(Instant now, const Entry& entry) const;
     [[nodiscard]] NodeStatus status(Instant now) const;
-    [[nodiscard]] const HostCounters& counters() const { return counters_; }
+    [[nodiscard]] HostCounters counters() const;
 
 private:
     void on_frame(Instant now, const Reception& reception) override;

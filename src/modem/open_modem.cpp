@@ -1,0 +1,33 @@
+#include "modem/open_modem.h"
+
+#include <fmt/core.h>
+
+#include "core/base/require.h"
+#include "modem/kiss_modem.h"
+#include "modem/udp_modem.h"
+#include "table/text.h"
+
+namespace emberline {
+
+std::unique_ptr<Modem> open_modem(boost::asio::io_context& loop, const ModemOptions& options, int slowdown) {
+    const std::size_t colon = options.address.find(':');
+    const std::string kind = colon == std::string::npos ? "" : options.address.substr(0, colon);
+    const std::string place = options.address.substr(colon + 1);
+    if (kind == "udp") {
+        if (options.bit_rate || options.key_up_ms || options.baud || !options.callsign.empty()) {
+            throw InputError("--bit-rate, --key-up, --baud and --callsign are for KISS modems");
+        }
+        return open_udp_modem(loop, place, options.interface, slowdown);
+    }
+    if (kind == "kiss") {
+        if (!options.interface.empty()) {
+            throw InputError("--interface is for UDP");
+        }
+        return open_kiss_modem(loop, place, options, slowdown);
+    }
+    throw InputError(
+        fmt::format("{} is not a radio such as kiss:/dev/ttyUSB0, kiss:HOST:PORT or udp:GROUP:PORT",
+                    in_quotes(options.address)));
+}
+
+}  // namespace emberline

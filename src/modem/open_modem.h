@@ -1,0 +1,28 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "modem/modem.h"
+
+namespace boost::asio {
+class io_context;
+}
+
+namespace emberline {
+
+// As `emberline node` takes them.
+struct ModemOptions {
+    std::string address;    // kiss:DEVICE, kiss:HOST:PORT or udp:GROUP:PORT
+    std::string interface;  // for UDP; the rest are for KISS
+    std::optional<unsigned> bit_rate;
+    std::optional<unsigned> key_up_ms;
+    std::optional<unsigned> baud;
+    std::string callsign;
+};
+
+// Throws InputError for wrong options. A modem that is not there is no error: it is waited for.
+[[nodiscard]] std::unique_ptr<Modem> open_modem(boost::asio::io_context& loop, const ModemOptions& options,
+                                                int slowdown);
+
+}  // namespace emberline

@@ -1,0 +1,199 @@
+#include "modem/udp_modem.h"
+
+#include <fmt/core.h>
+#include <linux/sockios.h>
+#include <net/if.h>
+
+#include <boost/algorithm/string/split.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/endian/buffers.hpp>
+#include <random>
+
+#include "core/base/require.h"
+#include "core/port/radio.h"
+#include "modem/endpoint.h"
+#include "table/text.h"
+
+namespace emberline {
+namespace {
+
+using boost::asio::ip::udp;
+using boost::system::error_code;
+
+// On the node's clock. A datagram states its age, so lateness at either end only delays it.
+constexpr Duration patience = 4 * stamp_tick;
+constexpr Duration age_max = 2 * patience + stamp_tick;
+
+struct Datagram {
+    boost::endian::big_uint64_buf_t sender;               // drawn at each start, to know its own echo
+    boost::endian::big_uint32_buf_t age_us;               // since the frame's start
+    std::array<std::uint8_t, frame_bytes_max + 1> frame;  // a byte more shows one that is too long
+};
+constexpr std::size_t head_bytes = offsetof(Datagram, frame);
+
+std::vector<udp::endpoint> resolve_all(const std::string& place) {
+    const std::size_t colon = std::min(place.rfind(':'), place.size());
+    std::vector<std::string> hosts;
+    boost::split(hosts, place.substr(0, colon), [](char each) { return each == ','; });
+    std::vector<udp::endpoint> all;
+    for (const std::string& host : hosts) {
+        all.push_back(resolve_udp(host + place.substr(colon)));
+        if (!all.back().address().is_v4() || all.back().port() == 0) {
+            throw InputError(fmt::format("{} needs IPv4 addresses and a port above 0", in_quotes(place)));
+        }
+    }
+    return all;
+}
+
+class UdpModem final : public Modem {
+public:
+    UdpModem(boost::asio::io_context& loop, const std::string& place, std::string interface, int slowdown)
+        : targets_(resolve_all(place)),
+          interface_(std::move(interface)),
+          slowdown_(slowdown),
+          socket_(loop),
+          reopen_timer_(loop) {
+        std::random_device chance;
+        sender_ = std::uniform_int_distribution<std::uint64_t>{}(chance);
+    }
+
+    void start(FrameHandler on_frame) override {
+        on_frame_ = std::move(on_frame);
+        open();
+    }
+
+    [[nodiscard]] std::string fault() const override { return fault_; }
+    [[nodiscard]] ModemLimits limits() const override { return {.patience = patience * slowdown_}; }
+
+    // The datagram leaves when the frame would have ended.
+    [[nodiscard]] WallTime handover(WallTime start, ByteView frame) const override {
+        return start + air_time(frame.size()) * slowdown_;
+    }
+
+    bool send(WallTime start, ByteView frame) override {
+        if (!socket_.is_open()) {
+            return false;
+        }
+        Datagram datagram{};
+        datagram.sender = sender_;
+        std::ranges::copy(frame, datagram.frame.begin());
+        bool sent = false;
+        error_code error;
+        for (const udp::endpoint& target : targets_) {
+            const auto age = std::chrono::floor<Duration>(WallClock::now() - start);
+            datagram.age_us = static_cast<std::uint32_t>(age.count());
+            sent |= socket_.send_to(boost::asio::buffer(&datagram, head_bytes + frame.size()), target, 0,
+                                    error) > 0;
+        }
+        if (sent) {
+            fault_.clear();  // opening proves nothing: a link that is down lets a socket bind
+        } else if (error != boost::asio::error::would_block) {
+            fail(error);
+        }
+        return sent;
+    }
+
+private:
+    void open() {
+        try {
+            const udp::endpoint& first = targets_.front();
+            const bool one_group = targets_.size() == 1 && first.address().is_multicast();
+            socket_.open(udp::v4());
+            socket_.non_blocking(true);
+            socket_.set_option(udp::socket::reuse_address{true});
+            socket_.set_option(udp::socket::broadcast{true});
+            use_interface();
+            socket_.bind(one_group ? first : udp::endpoint{udp::v4(), first.port()});
+            std::ignore = wait_in_kernel();  // the first question turns the kernel's timestamps on
+        } catch (const boost::system::system_error& error) {
+            return fail(error.code());
+        }
+        receive();
+    }
+
+    void use_interface() {
+        const auto check = [](bool done) {
+            if (!done) {
+                throw boost::system::system_error{errno, boost::system::system_category()};
+            }
+        };
+        int index = 0;
+        if (!interface_.empty()) {
+            index = static_cast<int>(if_nametoindex(interface_.c_str()));
+            check(index != 0);
+            check(setsockopt(socket_.native_handle(), SOL_SOCKET, SO_BINDTODEVICE, interface_.data(),
+                             static_cast<socklen_t>(interface_.size())) == 0);
+        }
+        for (const udp::endpoint& target : targets_) {
+            const ip_mreqn group{.imr_multiaddr = {htonl(target.address().to_v4().to_uint())},
+                                 .imr_ifindex = index};
+            check(!target.address().is_multicast() ||
+                  setsockopt(socket_.native_handle(), IPPROTO_IP, IP_ADD_MEMBERSHIP, &group, sizeof group) ==
+                      0);
+        }
+    }
+
+    // An interface that comes back is a new one to the kernel, and needs a new socket.
+    void fail(error_code error) {
+        fault_ = fmt::format("{}: {}", interface_.empty() ? "UDP" : printable(interface_), error.message());
+        socket_.close(error);
+        reopen_timer_.expires_after(reopen_period);
+        reopen_timer_.async_wait([this](error_code cancelled) {
+            if (!cancelled) {
+                open();
+            }
+        });
+    }
+
+    // How long the last datagram waited for this process. It errs short, so that no frame seems early.
+    [[nodiscard]] WallDuration wait_in_kernel() {
+        timespec came{};
+        if (ioctl(socket_.native_handle(), SIOCGSTAMPNS, &came) != 0) {
+            return {};
+        }
+        const WallDuration waited = std::chrono::system_clock::now().time_since_epoch() -
+                                    std::chrono::seconds{came.tv_sec} - WallDuration{came.tv_nsec};
+        return std::max(waited, WallDuration{});
+    }
+
+    void receive() {
+        socket_.async_receive(
+            boost::asio::buffer(&heard_, sizeof heard_), [this](error_code error, std::size_t bytes) {
+                if (!socket_.is_open()) {
+                    return;
+                }
+                if (error) {
+                    return fail(error);
+                }
+                if (bytes > head_bytes && bytes < sizeof heard_ && heard_.sender.value() != sender_) {
+                    const WallDuration age = wait_in_kernel() + Duration{heard_.age_us.value()};
+                    if (age <= age_max * slowdown_) {
+                        on_frame_(WallClock::now() - age, ByteView{heard_.frame}.first(bytes - head_bytes));
+                    }
+                }
+                if (socket_.is_open()) {  // a send in there may have failed
+                    receive();
+                }
+            });
+    }
+
+    std::vector<udp::endpoint> targets_;
+    std::string interface_;
+    int slowdown_;
+    std::uint64_t sender_ = 0;
+    udp::socket socket_;
+    boost::asio::steady_timer reopen_timer_;
+    FrameHandler on_frame_;
+    std::string fault_;
+    Datagram heard_{};
+};
+
+}  // namespace
+
+std::unique_ptr<Modem> open_udp_modem(boost::asio::io_context& loop, const std::string& place,
+                                      const std::string& interface, int slowdown) {
+    return std::make_unique<UdpModem>(loop, place, interface, slowdown);
+}
+
+}  // namespace emberline
