@@ -3,12 +3,37 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <fstream>
 
 #include "core/base/require.h"
 #include "table/text.h"
 
 namespace emberline {
 namespace {
+
+constexpr std::size_t file_bytes_max = 4'000'000;
+// toml++ bounds the nesting of values but not that of dotted keys, and follows both by recursion.
+constexpr std::size_t key_dots_max = 2000;
+
+// Counts all but decimal points, which leaves at least every other dot of any key.
+std::size_t count_key_dots(std::string_view text) {
+    const auto is_digit = [&](std::size_t at) {
+        return at < text.size() && text[at] >= '0' && text[at] <= '9';
+    };
+    std::size_t dots = 0;
+    bool word_has_dot = false;
+    for (std::size_t at = 0; at < text.size(); ++at) {
+        const auto each = static_cast<unsigned char>(text[at]);
+        if (each == '.') {
+            const bool is_decimal = !word_has_dot && is_digit(at - 1) && is_digit(at + 1);
+            dots += is_decimal ? 0 : 1;
+            word_has_dot = true;
+        } else if (std::isalnum(each) == 0 && each != '_' && each != '-') {
+            word_has_dot = false;
+        }
+    }
+    return dots;
+}
 
 [[noreturn]] void fail_at(const toml::source_region& source, std::string_view why) {
     const std::string line = source.begin ? fmt::format(", line {}", source.begin.line) : "";
@@ -30,8 +55,20 @@ toml::table Settings::parse(const std::filesystem::path& path) {
     if (std::error_code unreadable; !std::filesystem::exists(path, unreadable)) {
         throw InputError{fmt::format("{}: there is no such file", printable(path.string()))};
     }
+    std::ifstream file{path, std::ios::binary};
+    std::string text(file_bytes_max + 1, '\0');
+    text.resize(static_cast<std::size_t>(file.read(text.data(), std::ssize(text)).gcount()));
+    if (!file.is_open() || file.bad() || text.size() > file_bytes_max) {
+        throw InputError{fmt::format("{}: it cannot be read, or is over {} bytes long",
+                                     printable(path.string()), file_bytes_max)};
+    }
+    if (count_key_dots(text) > key_dots_max) {
+        throw InputError{
+            fmt::format("{}: it has over {} dots outside numbers, so its keys may nest too deeply",
+                        printable(path.string()), key_dots_max)};
+    }
     try {
-        toml::table document = toml::parse_file(path.string());
+        toml::table document = toml::parse(text, path.string());
         if (document.empty()) {
             throw InputError{fmt::format("{}: it has no settings", printable(path.string()))};
         }

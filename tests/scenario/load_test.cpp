@@ -97,6 +97,17 @@ TEST_F(Loading, RefusesAnUnknownTargetAndASlowDiskWithoutItsTime) {
                          "must be ids of the scenario's nodes");
 }
 
+TEST_F(Loading, RefusesAKeyOfEndlessDotsAndAnEndlessFile) {
+    for (const std::string part : {"a.", "1.", "1.1 . ", "\"a,\".", "1a1."}) {
+        std::string key;
+        for (int count = 0; count < 200'000; ++count) {
+            key += part;
+        }
+        expect_refusal(key + "z = 1", "nest too deeply");
+    }
+    expect_refusal(std::string(4'000'001, ' '), "bytes long");
+}
+
 TEST_F(Loading, WhatIsLeftOutIsStandard) {
     const Scenario scenario = load("[radio]");
     EXPECT_EQ(std::tuple(scenario.seed, scenario.warmup, scenario.duration), std::tuple(1, 120s, 300s));
