@@ -12,6 +12,7 @@
 #include <nlohmann/json.hpp>
 
 #include "daemon/http/exchange.h"
+#include "daemon/http/keepalive.h"
 #include "daemon/http/url.h"
 
 namespace emberline {
@@ -92,6 +93,7 @@ private:
 
     void write(const Tcp::endpoint& /*peer*/) {
         reply_.connected = true;
+        probe_silent_peer(socket_.native_handle());
         http::async_write(socket_, request_, then(&Call::read));
     }
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "core/base/require.h"
+#include "daemon/http/keepalive.h"
 #include "daemon/http/session.h"
 
 namespace emberline {
@@ -42,6 +43,7 @@ std::string HttpServer::url() const {
 void HttpServer::accept() {
     acceptor_.async_accept([this](error_code error, ip::tcp::socket socket) {
         if (!error) {
+            probe_silent_peer(socket.native_handle());
             serve_connection(std::move(socket), service_);
         }
         if (!error && service_->connections < connections_max) {
