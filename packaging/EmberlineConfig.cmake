@@ -1,9 +1,12 @@
-# find_package(Emberline) gives the target Emberline::core.
+# find_package(Emberline) gives the targets Emberline::core, Emberline::store and Emberline::bundle.
 include(CMakeFindDependencyMacro)
 find_dependency(Boost 1.81)
 find_dependency(fmt)
+find_dependency(nlohmann_json)
 find_dependency(OpenSSL 3)
 find_dependency(PkgConfig)
+find_dependency(spdlog)
+find_dependency(SQLite3)
 pkg_check_modules(ISAL REQUIRED IMPORTED_TARGET libisal)
 pkg_check_modules(XXHASH REQUIRED IMPORTED_TARGET libxxhash)
 

@@ -1,33 +1,38 @@
-// Drives the core with a clock, disk and radio of its own: a console sends one command, and both it and a
-// relay deliver it. Here the clock is a counter, the disk a map and the radio a perfect wire.
-#include <core/node.h>
+// Drives the core with a clock and a radio of its own: here a counter and a perfect wire. A console sends a
+// command, both it and a relay deliver it, and then both restart from their disks and do so again.
+//
+//     printf 'id,role\n1,console\n2,relay\n' > roster.csv
+//     emberline provision roster.csv --out bundles
+//     two_nodes bundles data
+#include <emberline/bundle/data_folder.h>
+#include <emberline/bundle/secrets.h>
+#include <emberline/core/node.h>
 
 #include <iostream>
-#include <map>
-#include <random>
 
 namespace {
 
 using namespace emberline;
 using namespace std::chrono_literals;
+using std::filesystem::path;
 
-constexpr Duration clock_step = 100us;  // finer than the radio's turnaround
+constexpr Duration clock_step = 20us;  // a node that is woken 60 us late gives up its slot
 constexpr Duration patience = 5min;
 
-std::uint64_t random_word() {
-    static std::random_device device;
-    return std::uniform_int_distribution<std::uint64_t>{}(device);
+// A founder's first start moves its entry from the bundle to the disk.
+Recovered recover(DataFolder& folder) {
+    folder.install();
+    return folder.store.recover();
 }
 
-class Device : private LogReader {
+class Device {
 public:
-    // A real device passes what its disk holds, and founding_records() only at its very first start.
-    Device(const NodeConfig& config, Instant now)
-        : id_(config.id),
-          node_(config, {.records = founding_records(config)}, *this, Seed{random_word()}, now) {}
+    Device(const path& bundle, const path& data, Instant now)
+        : folder_(bundle, data),
+          node_(folder_.bundle.config, recover(folder_), folder_.store, Seed{fresh_number()}, now) {}
 
     Node& node() { return node_; }
-    [[nodiscard]] bool has_delivered() const { return has_delivered_; }
+    [[nodiscard]] const std::string& last_delivered() const { return last_delivered_; }
 
     void step(Instant now, Device& neighbour) {
         if (on_air_ && now >= on_air_->at + air_time(on_air_->frame.size())) {
@@ -42,11 +47,6 @@ public:
     }
 
 private:
-    [[nodiscard]] std::optional<Bytes> read_entry(LogIndex index) const override {
-        const auto found = entries_.find(index);
-        return found == entries_.end() ? std::nullopt : std::optional{found->second};
-    }
-
     void carry_out_effects(Instant now) {
         const Effects effects = node_.take_effects();
         if (effects.send) {
@@ -56,10 +56,8 @@ private:
             deliver(*effects.delivered);
         }
         if (effects.write) {
-            // A real disk also saves effects.write->records, and syncs both before it reports.
-            for (const auto& [index, bytes] : effects.write->entries) {
-                entries_[index] = bytes;
-            }
+            // A real device writes on another thread, and tells the node of a failure with on_write_failed().
+            folder_.store.write(*effects.write);
             node_.on_durable(now, effects.write->id);
             carry_out_effects(now);
         }
@@ -68,52 +66,42 @@ private:
     void deliver(IndexRange range) {
         for (LogIndex index = range.first; index <= range.last; ++index) {
             const Bytes payload = node_.entry(index).value().payload;
-            std::cout << "node " << static_cast<unsigned>(id_) << " delivers " << index << ": "
-                      << std::string(payload.begin(), payload.end()) << '\n';
-            has_delivered_ = true;
+            last_delivered_.assign(payload.begin(), payload.end());
+            std::cout << "node " << static_cast<unsigned>(folder_.bundle.config.id) << " delivers " << index
+                      << ": " << last_delivered_ << '\n';
         }
     }
 
-    NodeId id_;
-    std::map<LogIndex, Bytes> entries_;
+    DataFolder folder_;
     Node node_;
     std::optional<Transmission> on_air_;
-    bool has_delivered_ = false;
+    std::string last_delivered_;
 };
 
-// `emberline provision` draws these for a real mesh.
-NodeConfig draw_mesh() {
-    NodeConfig config{.mesh = MeshId{random_word()},
-                      .founders = {{NodeId{1}, BootId{random_word()}}, {NodeId{2}, BootId{random_word()}}}};
-    for (std::uint8_t& byte : config.key) {
-        byte = static_cast<std::uint8_t>(random_word());
-    }
-    return config;
-}
-
-NodeConfig as_node(NodeConfig config, NodeId id, Role role) {
-    config.id = id;
-    config.role = role;
-    return config;
-}
-
-}  // namespace
-
-int main() {
-    const NodeConfig mesh = draw_mesh();
+bool boot_and_send(const path& bundles, const path& data, std::string_view command) {
     const Instant start{};
-    Device console{as_node(mesh, NodeId{1}, Role::console), start};
-    Device relay{as_node(mesh, NodeId{2}, Role::relay), start};
-
-    const std::string_view command = "close gate 7";
+    Device console{bundles / "1", data / "1", start};
+    Device relay{bundles / "2", data / "2", start};
     console.node().submit(start, {.payload = {command.begin(), command.end()}, .expiry = std::nullopt});
     for (Instant now = start; now < start + patience; now += clock_step) {
         console.step(now, relay);
         relay.step(now, console);
-        if (console.has_delivered() && relay.has_delivered()) {
-            return 0;
+        if (console.last_delivered() == command && relay.last_delivered() == command) {
+            return true;
         }
     }
     std::cerr << "the command was not delivered\n";
-    return 1;
+    return false;
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+    if (argc != 3) {
+        std::cerr << "usage: two_nodes BUNDLES DATA\n";
+        return 2;
+    }
+    return boot_and_send(argv[1], argv[2], "close gate 7") && boot_and_send(argv[1], argv[2], "open gate 7")
+               ? 0
+               : 1;
 }

@@ -27,12 +27,11 @@ void add_radio_options(Command& command, DaemonOptions& options) {
         .needs(radio);
     command.option("--callsign", modem.callsign, "KISS: put an AX.25 head from this station on every frame")
         .needs(radio);
-    // The service names the key file whichever it runs on, so that does not exclude --radio.
     const Option key = command.option("--medium-key", options.medium.key_file, "The medium's key file");
-    command.option("--medium", options.medium.host_and_port, "The medium that stands in for a radio")
+    command
+        .option("--medium", options.medium.host_and_port, "The medium that stands in if there is no --radio")
         .value_name("HOST:PORT")
-        .needs(key)
-        .excludes(radio);
+        .needs(key);
 }
 
 }  // namespace

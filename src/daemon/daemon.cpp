@@ -12,6 +12,7 @@
 #include "daemon/client/address_file.h"
 #include "daemon/host/scrubber.h"
 #include "daemon/host/status_log.h"
+#include "daemon/host/watchdog.h"
 #include "daemon/http/server.h"
 #include "modem/modem_port.h"
 
@@ -79,6 +80,7 @@ void run_daemon(const DaemonOptions& options, const ListeningHandler& on_listeni
     });
     publish_address(options.data, config.id, {server.url(), folder.bundle.api_token});
     on_listening(config, server.url());
+    Watchdog watchdog{loop, host};
 
     loop.run();
     std::error_code ignored;

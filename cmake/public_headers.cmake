@@ -1,0 +1,20 @@
+# Part of `cmake --install`. It copies the named headers of `source`, and all that they include, to `folder`.
+# The copies include each other as <emberline/...>, so that no header of an integrator's can take one's place.
+function(install_public_headers source folder)
+  set(waiting ${ARGN})
+  set(done "")
+  while(waiting)
+    list(POP_FRONT waiting header)
+    list(APPEND done ${header})
+    file(READ ${source}/${header} text)
+    string(REGEX MATCHALL "#include \"[^\"]+" included "${text}")
+    list(TRANSFORM included REPLACE "#include \"" "")
+    list(APPEND waiting ${included})
+    list(REMOVE_ITEM waiting ${done})
+
+    get_filename_component(place ${folder}/${header} DIRECTORY)
+    file(INSTALL ${source}/${header} DESTINATION ${place})
+    string(REGEX REPLACE "#include \"([^\"]+)\"" "#include <emberline/\\1>" text "${text}")
+    file(WRITE $ENV{DESTDIR}${folder}/${header} "${text}")
+  endwhile()
+endfunction()
