@@ -187,7 +187,7 @@ bool CommandRoutes::answer(const Waiter& waiter, bool out_of_time) {
 void CommandRoutes::list(const HttpRequest& request, const ExchangePointer& exchange) {
     const QueryOptions options{request, {"follow", "limit"}};
     const std::size_t count =
-        std::min(options.whole_number("limit", 0).value_or(listed_default), changes_max);
+        std::min<std::uint64_t>(options.whole_number("limit", 0).value_or(listed_default), changes_max);
     const auto follower = followers_.add({.exchange = exchange, .follows = options.flag("follow")});
     if (!follower) {
         return;
