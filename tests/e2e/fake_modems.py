@@ -30,9 +30,10 @@ class Channel:
     def carry(self, sender, frame):
         length = len(frame) - 1 - frame.count(b"\xdb") + CHECK_BYTES
         delay_s = sender.settings[TX_DELAY] / 100 + 8 * length / self.bit_rate + self.hidden_delay_s
+        line = FRAME_END + frame + FRAME_END
         for modem in self.modems:
             if modem is not sender:
-                self.loop.call_later(delay_s, modem.give, FRAME_END + frame + FRAME_END)
+                self.loop.call_later(delay_s + len(line) * (sender.byte_time_s + modem.byte_time_s), modem.give, line)
 
     def close(self):
         for modem in self.modems:
@@ -44,6 +45,8 @@ class Channel:
 
 class Modem:
     """It sends nothing until it is set to full duplex, and forgets that when it is unplugged."""
+
+    byte_time_s = 0  # on the line to its node
 
     def __init__(self, channel):
         self.channel = channel
@@ -67,8 +70,9 @@ class Modem:
 
 
 class SerialModem(Modem):
-    def __init__(self, channel, path):
+    def __init__(self, channel, path, baud=None):
         super().__init__(channel)
+        self.byte_time_s = 10 / baud if baud else 0
         self.path = path
         self.address = f"kiss:{path}"
         self.ends = None

@@ -67,8 +67,9 @@ def test_a_mesh_over_multicast_keeps_one_order_through_a_kill(trio):
 
 def test_a_mesh_over_kiss_keeps_one_order_through_a_kill_and_unplugged_modems(trio, channel, tmp_path):
     modems = [channel.add(SerialModem(channel, tmp_path / "modem-1")), channel.add(TcpModem(channel)),
-              channel.add(SerialModem(channel, tmp_path / "modem-3"))]
+              channel.add(SerialModem(channel, tmp_path / "modem-3", baud=460800))]
     use_kiss(trio.nodes, modems, "--callsign", "N0CALL-7")
+    trio.nodes[2].radio += ["--baud", 460800]
     trio.start()
     console, _, relay = trio.nodes
     payloads = ["before", "x" * 500, "after"]
