@@ -200,7 +200,7 @@ void AntiEntropy::compose(Instant now, BitWriter& out) {
 
 void AntiEntropy::hear_inventory(Instant now, NodeId neighbour, BitReader& in) {
     const bool names_us = static_cast<NodeId>(in.bits(node_bits)) == self_;
-    Page page{.count = in.number_up_to(pages_max - 1) + 1};
+    Page page{.count = static_cast<std::size_t>(in.number_up_to(pages_max - 1)) + 1};
     page.number = in.number_up_to(page.count - 1);
     const std::uint64_t salt = in.bits(salt_bits);
     std::set<std::uint64_t> tags;
