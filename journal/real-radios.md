@@ -11,7 +11,7 @@ What can be bought speaks KISS at 1 to 40 kbit/s, or IP. No hardware was at hand
 | --- | --- |
 | a bit rate in the core | about 170 durations are constants, tuned against each other. Not built |
 | a second MAC, without slots | a second transport to tune and to search for faults. Not built |
-| **the node's clock runs K times slower, with K in the bundle** | scales them all, and every result of the simulator still applies |
+| **the node's clock runs K times slower, with K in the bundle** | scales them all, and the simulator's results carry over, but for carrier sense and signal strength |
 
 People's times must stay real. Converting them in the daemon was the plan, but an entry carries its wait and its expiry in whole seconds, under its hash. At K = 32
 those would have come in steps of 32 s. So the core knows K, and uses it in three places: the console's queue, an entry's age, and the status.
@@ -34,7 +34,7 @@ Five nodes behind modelled KISS modems, at K = 4, with a delay that they were no
 | --- | --- | --- | --- |
 | none | 2 ms | 0.73 s | none |
 | 8 ms | 18 ms | 0.73 s | too late |
-HIDDEN
+| 12 ms, or 16 | 27 ms, or 38 | not founded in 200 s | too late |
 | none, but told half the true bit rate | -10 to 12 ms | 2.0 s, and 28% of frames refused | early; too slow |
 
 The port cannot measure lateness, since short frames start late on purpose. The link layer does, and it counts hellos that are refused as old: past the cliff nothing else opens.
@@ -54,14 +54,14 @@ Commands had 200 bytes and came from one console at a time. Each run ended with 
 | the same | 9 | 4 | 13 s | 1.2, 2.6 s | | the same |
 | modelled LoRa, 21,875 bit/s, 115,200 baud | 5 | 16 | 54 s | 3.0, 5.5 s | 1.3 | none |
 | Dire Wolf 1.6, 9,600 bit/s | 3 | 32 | 105 s | 4.5 to 6.4, 9.2 s | | a node and its modem killed and restarted |
-DW2
+| the same | 6 | 32 | 106 s | 6.7 to 10.2, 17.6 s | 0.47 | the same |
 
-`bench/direwolf.py` repeats the last two. The machines' network had neither multicast nor broadcast, so those were tried only on loopback; it is why `udp:` takes a list of hosts.
+`bench/direwolf.py` repeats the last two, in which 3 and 4% of the busy air was collisions. The machines' network had neither multicast nor broadcast, so those were tried only on loopback; it is why `udp:` takes a list of hosts.
 Their leader saw frames 2.6 ms late at K = 1, half way to the cliff.
 
 ## The unit
 
 The unit's program is the whole one less the tools, and hands a tool's subcommand to the whole one if that is installed. A second name, `emberline-node`, would have
-broken every documented command. SIZES
+broken every documented command. Stripped, it is 3.8 MB against 5.6, and needs neither toml++ nor GeographicLib.
 
 Debian 12's `libisal2` has text relocations on arm64, so `MemoryDenyWriteExecute` is off there, and only there. Dropping ISA-L on that processor would have meant a second field arithmetic.
