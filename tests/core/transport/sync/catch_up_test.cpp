@@ -132,7 +132,7 @@ TEST(CatchUp, EntriesOfEveryLengthArriveIntact) {
     RepairMesh mesh(8, 3);
     std::vector<Bytes> entries;
     for (const std::size_t bytes :
-         {1UL, 2UL, 208UL, 209UL, 210UL, 418UL, 419UL, message_bytes_max + packed_entry_overhead}) {
+         std::vector<std::size_t>{1, 2, 208, 209, 210, 418, 419, message_bytes_max + packed_entry_overhead}) {
         entries.push_back(random_bytes(bytes, bytes));
         entries.emplace_back(bytes, 0);
         entries.push_back(random_bytes(bytes, 30));
