@@ -5,6 +5,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 namespace emberline {
@@ -56,7 +57,8 @@ extern "C" ssize_t pread64(int descriptor, void* bytes, size_t count, off64_t of
     if (disk != nullptr && disk->unreadable && disk->unreadable == id_of_file(path_of(descriptor))) {
         return fail_with(EIO);
     }
-    return syscall(SYS_pread64, descriptor, bytes, count, offset);
+    const iovec whole{bytes, count};
+    return preadv64(descriptor, &whole, 1, offset);
 }
 
 extern "C" int open64(const char* path, int flags, ...) {
