@@ -65,3 +65,6 @@ The unit's program is the whole one less the tools, and hands a tool's subcomman
 broken every documented command. Stripped, it is 3.8 MB against 5.6, and needs neither toml++ nor GeographicLib.
 
 Debian 12's `libisal2` has text relocations on arm64, so `MemoryDenyWriteExecute` is off there, and only there. Dropping ISA-L on that processor would have meant a second field arithmetic.
+
+Under QEMU, the core's 402 tests and the store's 17 passed on both arm64 and armhf. An armhf node, an arm64 one and an amd64 one also kept one order over UDP through a kill.
+The service was never started by systemd on such a board.
