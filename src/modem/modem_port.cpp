@@ -41,6 +41,7 @@ public:
     }
 
     [[nodiscard]] Instant now() const override { return now_; }
+    [[nodiscard]] double speed_max() const override { return 1.0 / slowdown_; }
     [[nodiscard]] bool working() const override { return modem_->fault().empty(); }
 
     [[nodiscard]] RadioTiming timing() const override {
