@@ -26,6 +26,7 @@ def test_a_retry_at_a_wiped_console_is_neither_denied_nor_doubled(mesh, cli):
         node.start()
     assert cli("send", "open gate 8", "--retry-key", "b", "--expiry", "never", "--timeout", 180, "--data", console.data,
                "--json")["index"] == 2
+    eventually(lambda: console.command(alone.json)["state"] != "in_doubt")  # a refill may bring entry 2 first
     assert console.command(alone.json)["index"] == 1
     console.send(b"last")
     assert others[-1].texts(3) == ["open gate 7", "open gate 8", "last"]
