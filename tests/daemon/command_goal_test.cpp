@@ -1,0 +1,41 @@
+#include "daemon/api/command_goal.h"
+
+#include <gmock/gmock.h>
+
+namespace emberline {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+using testing::StartsWith;
+
+// At a console that is refilling its log, and so has no verdict yet.
+CommandReport unjudged(ReceiptState receipt) {
+    return {.submission = {.targets = {NodeId{7}}, .if_quiet_since = 3},
+            .progress = {.state = CommandState::accepted, .index = 9, .receipts = {{NodeId{7}, receipt}}}};
+}
+
+TEST(CommandGoal, AConditionThatItsTargetActedOnNeedsNoVerdictFromTheConsole) {
+    const CommandReport report = unjudged(ReceiptState::done);
+    EXPECT_THAT(describe(report), StartsWith("confirmed"));
+    EXPECT_EQ(reach_of(report, Goal::accepted, 0), GoalReach::reached);
+    EXPECT_EQ(reach_of(report, Goal::confirmed, 0), GoalReach::reached);
+}
+
+TEST(CommandGoal, AConditionThatNobodyHasJudgedIsWaitedFor) {
+    const CommandReport report = unjudged(ReceiptState::delivered);
+    EXPECT_THAT(describe(report), Not(HasSubstr("confirmed")));
+    EXPECT_THAT(describe(report), HasSubstr("cannot judge its condition"));
+    EXPECT_EQ(reach_of(report, Goal::accepted, 0), GoalReach::not_yet);
+}
+
+TEST(CommandGoal, AConsoleThatStartedLateIsInDoubtUntilTheTargetHasActed) {
+    CommandReport report = unjudged(ReceiptState::delivered);
+    report.progress.verdict = Verdict::unknown;
+    EXPECT_EQ(reach_of(report, Goal::accepted, 9), GoalReach::in_doubt);
+    report.progress.receipts.front().state = ReceiptState::done;
+    EXPECT_EQ(reach_of(report, Goal::accepted, 9), GoalReach::reached);
+}
+
+}  // namespace
+}  // namespace emberline
