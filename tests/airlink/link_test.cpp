@@ -2,6 +2,7 @@
 
 #include "airlink/link/datagram_cipher.h"
 #include "airlink/link/messages.h"
+#include "airlink/link/peer_link.h"
 #include "core/base/require.h"
 #include "modem/endpoint.h"
 
@@ -52,6 +53,21 @@ TEST(Messages, TheLargestFitOneDatagramAndComeBackWhole) {
 TEST(Messages, AnAnswerThatWouldBreakTheMediumIsDropped) {
     EXPECT_FALSE(decode_peer_message(encode(PeerMessage{.answer = {.settings = {.grid = WakeGrid{}}}})));
     EXPECT_FALSE(decode_peer_message(encode(PeerMessage{.answer = {.sends = {{.purpose = Purpose{99}}}}})));
+}
+
+TEST(PeerLink, APeerTooBusyForKeepalivesStillAsksASilentMediumForAPulse) {
+    boost::asio::io_context loop;
+    boost::asio::ip::udp::socket medium{loop, {boost::asio::ip::address_v4::loopback(), 0}};
+    PeerLink link{loop, medium.local_endpoint(), key, 1};
+    link.start([](const Turn&) {});
+    link.ask_for_turn();
+    DatagramCipher cipher{key, LinkEnd::medium};
+    PeerMessage message;
+    for (Bytes datagram(datagram_bytes_max); !message.wants_turn;) {
+        const std::size_t length = medium.receive(boost::asio::buffer(datagram));
+        message = decode_peer_message(cipher.open(ByteView{datagram}.first(length)).value()).value();
+    }
+    EXPECT_TRUE(message.wants_pulse);
 }
 
 TEST(Endpoint, NeedsAHostAndAPort) {

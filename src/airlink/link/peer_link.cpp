@@ -105,6 +105,10 @@ void PeerLink::keep_alive() {
 void PeerLink::speak() {
     note_own_absence();
     ++state_.count;
+    // Whatever it has to say: a medium that waits for another peer answers nothing else.
+    if (WallClock::now() >= heard_until_ - peer_patience + keepalive_period) {
+        state_.wants_pulse = true;
+    }
     // A datagram that cannot leave is one more lost datagram.
     boost::system::error_code ignored;
     socket_.send_to(boost::asio::buffer(cipher_.seal(encode(state_))), medium_, 0, ignored);
