@@ -6,9 +6,9 @@ The same field was fast on one seed and collapsed on the next. `crowded-strip` g
 
 The guess was that slots are chosen from a map of who should hear whom, and that nothing corrects the map by what arrives.
 
-## The guess was mostly wrong
+## The guess is partly right, but its cure gains nothing
 
-Traces of the bad seeds showed starving nodes that received 40 to 60 frames a second. The frames arrived, but held nothing new. Only one trace showed a sender that the map lacked: on the spur, a link
+Traces of the bad seeds showed starving nodes that received 40 to 60 frames a second. The frames arrived, but held nothing new. Only the spur has senders that the map lacks. Two of its relays jam each other without ever being read, and one link
 delivered 3 frames of 26.
 
 The loop was built all the same. Each listener reported the slots in which far less arrived than its list foretold, and choosers avoided them (1b59ca8, "Trial: report the slots in which nothing arrives").
@@ -19,7 +19,8 @@ The loop was built all the same. Each listener reported the slots in which far l
 | `sinr` incidents | 11.3 s | 11.1 s |
 | scattered fields at a peak | 3.1 s | 3.7 s |
 
-As in [an earlier attempt](weak-links.md#slots), the harm probably just moves to another listener. It was removed.
+As in [an earlier attempt](weak-links.md#slots), the harm probably just moves to another listener. It was removed. Once the causes below were mended, it was tried again on 60 seeds of `weak-spur`:
+6 runs took over 6 s with it, and 4 without.
 
 ## The causes
 
@@ -28,7 +29,21 @@ As in [an earlier attempt](weak-links.md#slots), the harm probably just moves to
 | `weak-spur` | the price stood at its ceiling, so a sole path moved only on NACKs | a sole supplier's frame is worth sending however poor its link: 2.9 to 5.1 s on eight seeds, from 4 to 85 s |
 | `crowded-strip` | false claimants, a hidden gap in the backbone, and guests that never answered | [crowds](crowds.md) |
 | scattered fields | a link into a sparse part had one clean slot or none, at little cost in the game | necks count six times as much |
-| lines | two forwarders shared their only slot, and the gain from moving never passed the inertia | the inertia falls with the cube of the number of neighbours, below six |
+| lines | two forwarders shared their only slot, and the gain from moving never passed the inertia | the inertia falls with the cube of the number of neighbours, below six. On 7,000 seeds of the fault search, recoveries over 120 s fell from 17 to 1 |
+
+## What is left on the spur
+
+About one seed in fifteen still takes 6 to 22 s. On a chain, three relays in a row fill the cycle between them. The next on either side must then use the same slots as the one three hops away, which is harmless unless that
+one jams its listener unheard. Once the order stalls, all send in every slot, and the jam is complete. These were tried (1bdbd17, "Trial: cap a node's slots, or its frames by the load", and fa15390, "Trial: cap the slots of a node with few neighbours"):
+
+| option | spur: runs over 6 s | elsewhere |
+| --- | --- | --- |
+| none | 3 of 32; 4 of 60 | |
+| no more frames than twice the load, plus 8 a second | 2 of 32, and a third slower in the mean | |
+| at most eight slots a node, not twelve | 0 of 32 | three narrow gates at 30 a second: 38, 15 and 18 s, against 34, 9 and 5 s |
+| the same, only with five neighbours or fewer | 4 of 60 | |
+
+Necks are commoner than unheard jammers, so the twelve slots stayed.
 
 ## Rival cures for scattered fields
 

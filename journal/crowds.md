@@ -23,8 +23,17 @@ A node that hears little but collisions while it settles now takes that for a cr
 
 A crowd's lists are partial, so its members assumed that any two forwarders hear each other. In a strip that hid a gap in the backbone. They now assume it only beyond twelve forwarders.
 
-What remained was one marginal link between two forwarders, with dozens of silent guests beside it. On `crowded-strip`, seeds 1 to 16 :
+What remained was one marginal link between two forwarders, with dozens of silent guests beside it. These are `crowded-strip`, seeds 1 to 16 (f542cb8, "Trial: brace a crowd's backbone, let guests answer, and stamp less at posts").
 
+| option | geometric mean of p99 | worst |
+| --- | --- | --- |
+| join the backbone unless a third forwarder braces each link | 6.1 s | 36 s |
+| and far more forwarders for cover | 4.2 s | 47 s |
+| bracing, and guests answer any lack, seldom | 3.6 s | 8.3 s |
+| bracing, and guests answer urgent lacks | 3.2 s | 6.8 s |
+| **guests answer urgent lacks, with no bracing** | 2.6 s | 5.2 s |
+
+With neither, 6 seeds of 17 took over 6 s, and the worst 55 s.
 
 ## Posts
 
@@ -36,4 +45,14 @@ What remained was one marginal link between two forwarders, with dozens of silen
 | guarding a post's way out | 5.8 s |
 | meetings kept for guests; parked consoles keeping silent neighbours | 5.2 s each |
 
-Only the first two rules stayed. In throwaway trials, weighting links by the news that they bring, and repeating a console's fragments until echoed, were both worse.
+Only the first two rules stayed. A console at a post is sure of under two frames a second, so its unsent fragments can hold up the order. Three cures were tried on 12 runs, in the same commit:
+
+| option | geometric mean of p99 |
+| --- | --- |
+| none | 7.8 s |
+| stamp only with nothing unsent; with at most one | 7.3 s; 7.4 s |
+| a higher least weight in the pool | 8.1 s |
+| new fragments before lost ones | 13.9 s |
+
+None gained enough to keep. A post of twelve at a peak remains slow.
+In throwaway trials, weighting links by the news that they bring, and repeating a console's fragments until echoed, were both worse.
