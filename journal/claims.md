@@ -17,7 +17,24 @@ Times are p99 on `hilltop` or fields like it. The first four rows are throwaway 
 | claims of ten slots; three slots for the claimant; hills that throttle admission | no better |
 | **followers with claims** | 2.6 s, against 94.7 s with both switched off |
 
-All claim the same twelve slots, so a node in reach of several hills loses no more. A saved claim outlives a reboot, since under load a node could not find out again that it is swamped.
+All claim the same slots, so a node in reach of several hills loses no more. A saved claim outlives a reboot, since under load a node could not find out again that it is swamped.
+
+## How many slots
+
+A claim must carry the whole load to the hill, and takes its slots from everyone in reach. On a strip, that is the whole width of the field.
+The figures are geometric means of p99 (861603f, "Trial: smaller claims").
+
+| slots | five open fields with three hills, at a peak of 30 | 23 whole incidents with hills |
+| --- | --- | --- |
+| 12 | 5.5 s | 16.9 s, and one unfinished |
+| **10** | 8.0 s | 12.6 s |
+| 8 | 13.8 s | |
+| 6 | 27.8 s | |
+
+Whole incidents decided it, at the price of a slower peak on open fields. Most of them differ little; the gain is in four that collapsed with twelve.
+
+A post of twelve within a claim had eight slots left for all its relays. They now use part of the claim, and the hill loses those frames (5121158, "Trial: let a post ignore part of a claim").
+Keeping eight slots of twelve clear took three such incidents from 20, 141 and 55 s to 7, 16 and 37 s. Single runs of these vary severalfold.
 
 ## What the traces added
 
