@@ -155,6 +155,19 @@ TEST_F(OrderTestimony, TheLeaderWaitsForAConsoleThatReturnsLate) {
     EXPECT_EQ(mesh.witness().events().count("commands stamped again"), 0U);
 }
 
+TEST_F(OrderTestimony, TheLeaderWaitsForTestifiedMessagesThatAreSlowToArrive) {
+    copy_disks();
+    deliver_behind_the_consoles_backs(truck);
+    for (std::size_t node = 0; node < mesh.size(); ++node) {
+        restart(node, node >= relay);
+        mesh[node].deaf = false;
+        mesh[node].uptake.messages = 0;
+    }
+    mesh.run_for(20s);
+    EXPECT_EQ(mesh.status(relay).view, 1U);
+    expect_recovery();
+}
+
 TEST_F(OrderTestimony, OneRelaysLogMakesUpForEveryOtherDiskBeingOld) {
     copy_disks();
     ASSERT_TRUE(mesh.run_until_accepted(mesh.submit(truck), 5s));
