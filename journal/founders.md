@@ -37,3 +37,20 @@ disk duplicates a node.
 
 Founding again is only provisioning into a new folder. Keeping the key and changing just the founders would save nothing, since
 every bundle lists them, and units that missed the change could found a second order under the same key.
+
+## How many
+
+Founding counts as a power cut, so it needs a majority and two more. With a fifth of the relays dead on arrival:
+
+| founders | needed | meshes that never start |
+| --- | --- | --- |
+| 9 | 7 | 26% |
+| 10 | 8 | 32% |
+| 15 | 10 | 6% |
+| 21 | 13 | 1.4% |
+| 31 | 18 | 0.1% |
+
+These are binomial figures. The count is odd, since an even one is worse than the odd one below it, and 31 is the most that a set of voters holds. Only view 0 has so many, and it confirms nothing, so the transport
+still sees nine. Founding 600 nodes takes 10 to 13 s. `duds` delivered everything on seeds 101 to 120.
+
+Founders were at first listed by id, and view 1 took the first nine that answered: so the lowest ids, which tend to be dropped side by side. The list is now in the order of the lots, after the nine chosen by place.
