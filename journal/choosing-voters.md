@@ -46,7 +46,7 @@ picks the best pairs of leaver and mover. Seeds 1 to 14 of the reference field f
 | 5, 10 | 3 or 4 | 3,440 m | 1.82 to 2.08 s | 0.575 to 0.630 |
 | 5, 24 | 3, and 4 on two fields | 3,780 m | 1.86 to 2.14 s | 0.572 to 0.623 |
 
-Five hops at a cost of 16 was chosen. It costs about 0.1 s at ten commands a second, and 0.02 at one. On seeds 101 to 120, `blast`, `fire-quiet` and a blast aimed at most voters all delivered everything; no blast could take more than four.
+Five hops at a cost of 16 was chosen. It costs about 0.1 s at ten commands a second, and 0.02 at one. On seeds 101 to 120, `blast`, `fire-quiet` and a blast aimed at most voters all delivered everything, and no blast could take more than four. With a fifth of the relays dead from the start, one field of 20 was left with five within one blast.
 
 What went wrong on the way:
 

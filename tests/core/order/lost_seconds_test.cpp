@@ -1,5 +1,5 @@
 // Power cuts in which every relay's card loses its last seconds. The consoles' disks are sound.
-#include <gmock/gmock.h>
+#include <gtest/gtest.h>
 
 #include "core/order/mesh.h"
 #include "core/order/records.h"
@@ -7,8 +7,6 @@
 
 namespace emberline::order_test {
 namespace {
-
-using testing::IsEmpty;
 
 class LostSeconds {
 public:
