@@ -145,5 +145,28 @@ TEST_F(AnypathForwarderStory, AnOldUnicastDoesNotSwallowANewOneWithItsSerial) {
     EXPECT_TRUE(anypath_forwarder.take_turn(401).value().frame.unicast);
 }
 
+TEST_F(AnypathForwarderStory, AReceiptIsNotLeftToNoiseAndIsHandedBackIfNobodyTakesIt) {
+    here.meet_at({}, next_hop, {.consoles = {{4}}});
+    const TargetReceipt receipt{.index = 7};
+    anypath_forwarder.start({0, true}, receipt, 10);
+    const Duration late = anypath_forwarder.take_turn(10).value().delay_steps * delay_step;
+    anypath_forwarder.note_air_time(air_time(40));
+    anypath_forwarder.hear_noise(11, late, air_time(40));
+    EXPECT_GT(frames_from(12), 0);
+    EXPECT_EQ(anypath_forwarder.take_given_up(), (std::vector{std::pair{SourceIndex{0}, receipt}}));
+}
+
+TEST_F(AnypathForwarderStory, InJammedAirItsRepeatsGrowRare) {
+    constexpr Slot gap = 50;
+    int frames = 0;
+    for (Slot slot = 0; slot < long_after; ++slot) {
+        if (slot % gap == 0) {
+            anypath_forwarder.start(id.target, load, slot);
+        }
+        frames += anypath_forwarder.take_turn(slot) ? 1 : 0;
+    }
+    EXPECT_LT(frames, 3 * long_after / gap);
+}
+
 }  // namespace
 }  // namespace emberline

@@ -79,5 +79,41 @@ TEST(Routes, OnlyAMuchShorterWayIsWorthAHello) {
     EXPECT_TRUE(is_news(4));
 }
 
+TEST(Routes, FreshNewsOfAConsoleBeatsOldNewsThatItWasNearer) {
+    using namespace std::chrono_literals;
+    const NodeId console{200};
+    Routed here;
+    here.meet_at({}, near, {.consoles = {{3}}});
+    here.meet_at({}, far, {.consoles = {{6}}});
+    EXPECT_EQ(here.routes.to_console(console).next_hops, NextHops{near});
+    const NeighbourIndex fresh = here.meet_at(Instant{2min}, far, {.consoles = {{6}}});
+    EXPECT_EQ(here.routes.to_console(console).next_hops, NextHops{far});
+
+    here.routes.hear_distance(fresh, console, 20);
+    EXPECT_EQ(here.routes.to_console(console).next_hops, NextHops{near});
+}
+
+TEST(Routes, TheFirstWayToAConsoleIsWorthAHello) {
+    Routed here;
+    const NeighbourIndex index = here.meet_at({}, near, {});
+    here.routes.hear(index, {.consoles = {{30}}});
+    EXPECT_TRUE(here.routes.refresh());
+    std::ignore = here.routes.announce();
+    here.routes.hear(index, {.consoles = {{10}}});
+    EXPECT_FALSE(here.routes.refresh());
+}
+
+TEST(Routes, AConsoleHandsItsClockOnlyToOneThatIsNearItAndNearerTheHub) {
+    Routed here;
+    here.node.view.source_indexes[0] = Routed::self;
+    const auto parent_given = [&](Way other) {
+        here.meet_at({}, near, {{{12, 5}}, {{}, other}});
+        return here.routes.parent(0, 0);
+    };
+    EXPECT_EQ(parent_given({4, 8}), (Target{1, true}));
+    EXPECT_EQ(parent_given({4, 20}), Target{0});
+    EXPECT_EQ(parent_given({20, 8}), Target{0});
+}
+
 }  // namespace
 }  // namespace emberline

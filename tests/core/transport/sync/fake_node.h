@@ -41,6 +41,7 @@ public:
     GossipStore notices;
     std::set<LogIndex> damaged;  // which shows only when they are read
     bool refuses_notices = false;
+    std::vector<TargetReceipt> receipts;
     std::vector<Message> released;
     std::vector<Message> heard;
     std::uint64_t waiting = 0;
@@ -122,6 +123,8 @@ public:
             notices.post(notice);
         }
     }
+
+    void hear_receipt(const TargetReceipt& receipt) override { receipts.push_back(receipt); }
 
 private:
     mutable LogIndex prefix_ = 0;

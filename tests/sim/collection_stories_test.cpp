@@ -1,0 +1,72 @@
+// Light load and receipts, on whole nodes over a lossy radio.
+#include "scenario/provisioning.h"
+#include "sim/stories.h"
+
+namespace emberline {
+namespace {
+
+struct Counted {
+    explicit Counted(const Scenario& scenario) : mesh{scenario} {
+        mesh.on_air = [this](const AirRecord& record) { ++frames[record.purpose]; };
+        warm_up(mesh);
+    }
+
+    // Commands from console 1 to each target in turn. Returns how many are confirmed `limit` after the last.
+    std::size_t confirmed(
+        const std::vector<NodeId>& targets, Duration limit, const std::function<void()>& meanwhile = [] {}) {
+        std::vector<Mesh::Label> labels;
+        for (const NodeId target : targets) {
+            labels.push_back(mesh.submit(node(1), Submission{.payload = Bytes(20, 1), .targets = {target}}));
+            mesh.run_for(500ms);
+        }
+        meanwhile();
+        mesh.run_for(limit);
+        return static_cast<std::size_t>(std::ranges::count_if(labels, [&](Mesh::Label label) {
+            return mesh.submitted().at(label).progress.receipts.at(0).state != ReceiptState::unknown;
+        }));
+    }
+
+    Mesh mesh;
+    std::map<Purpose, std::size_t> frames;
+};
+
+TEST(CollectionStory, ThreeCommandsASecondKeepTheCostPromiseWithinFiveSeconds) {
+    Scenario scenario = field(grid_of(400), 6);
+    scenario.warmup = 2min;
+    add_load(scenario, nodes(1, 6), 3, 0s, 60s);
+    const RunReport report = play(scenario, 70s);
+    EXPECT_LE(report.cost.value(), 0.6);
+    EXPECT_LT(report.everywhere.p99, 5);
+}
+
+TEST(CollectionStory, ReceiptsCauseNoFloodAtLightLoadOrAtTenCommandsASecond) {
+    for (const double rate : {1, 10}) {
+        Scenario scenario = field(grid_of(100), 4);
+        add_load(scenario, nodes(2, 4), rate, 0s, 60s);
+        Counted counted{scenario};
+        counted.mesh.run_for(20s);
+        counted.frames.clear();
+        const std::vector<NodeId> targets = nodes(61, 100);
+        EXPECT_EQ(counted.confirmed(targets, 10s), targets.size());
+        EXPECT_LT(counted.frames[Purpose::notice], 100U);
+    }
+}
+
+TEST(CollectionStory, AReceiptThatFindsItsConsoleDeafIsAskedForLater) {
+    Counted counted{field(grid_of(36), 2)};
+    Mesh& mesh = counted.mesh;
+    const NodeId gate = node(36);
+    mesh.crash(gate);
+    EXPECT_EQ(counted.confirmed({gate}, 3min,
+                                [&] {
+                                    mesh.run_for(5s);
+                                    mesh.cut(FaultKind::jam, {node(1)});
+                                    mesh.boot(gate);
+                                    mesh.run_for(12s);
+                                    mesh.heal();
+                                }),
+              1U);
+}
+
+}  // namespace
+}  // namespace emberline
