@@ -20,15 +20,15 @@ public:
     struct Role {
         bool forwarder = false;
         bool sends_data = false;  // so often that a receipt may wait for a ride
-bool is_heavy = false;  // every slot and every bit is needed
+        bool is_heavy = false;    // every slot and every bit is needed
     };
     void set_role(Role role) { role_ = role; }
     // False if there is no way to that console, or no room.
     [[nodiscard]] bool start(NodeId console, const TargetReceipt& receipt, Slot slot);
     void hear(Incoming& frame) override;
 
-    void write(Slot slot, BitWriter& out) const override { write_some(slot, riders_in(slot), out); }
-    void on_ridden(Slot slot) override { note_ridden(slot); }
+    void write(Slot slot, BitWriter& out) const override { write_some(slot, riders_max(), out); }
+    void on_ridden(Slot slot) override { note_sent(slot, riders_max()); }
     // Whether one has waited long enough to need a frame of its own.
     [[nodiscard]] bool is_due(Slot slot) const;
     void compose(Slot slot, BitWriter& out);
@@ -48,8 +48,7 @@ private:
         Slot due = 0;
     };
 
-    [[nodiscard]] std::size_t riders_in(Slot slot) const;
-void note_ridden(Slot slot);
+    [[nodiscard]] std::size_t riders_max() const { return role_.is_heavy ? 1 : 2; }
 
     void hear_item(Slot slot, const ReceiptItem& item);
     [[nodiscard]] Record* find_or_add(NodeId console, const TargetReceipt& receipt, Slot slot);
