@@ -26,11 +26,11 @@ public:
     void meet() { here.meet_at({}, NodeId{2}, {{{12, 5}, {6, 7}, {6, 7}}, {{6, 12}, {4, 8}, {5, 17}}}); }
 
     // Runs `tend` in each slot, and returns the unicasts that left, each acknowledged at once.
-    std::vector<UnicastFrame> run(Slot until, const std::function<void(Alarm&)>& tend) {
+    std::vector<UnicastFrame> run(Slot until, const std::function<void(Reminder&)>& tend) {
         std::vector<UnicastFrame> sent;
         for (; slot < until; ++slot) {
-            Alarm alarm{slot};
-            tend(alarm);
+            Reminder reminder{slot};
+            tend(reminder);
             if (const auto turn = unicasts.take_turn(slot)) {
                 sent.push_back(turn->frame);
                 std::ignore = unicasts.hear({.id = turn->frame.id}, slot, false);
@@ -63,9 +63,9 @@ public:
     }
 
     std::vector<UnicastFrame> run_until(Slot until) {
-        return run(until, [&](Alarm& alarm) {
+        return run(until, [&](Reminder& reminder) {
             here.node.known.sources[0] = {step_at_or_before(slot), count};
-            clocks.tend(alarm, 0, 0);
+            clocks.tend(reminder, 0, 0);
         });
     }
 
@@ -132,8 +132,8 @@ public:
     }
 
     std::vector<UnicastFrame> run_until(Slot until) {
-        return run(until, [&](Alarm& alarm) {
-            if (const auto vote = hub.tend(alarm)) {
+        return run(until, [&](Reminder& reminder) {
+            if (const auto vote = hub.tend(reminder)) {
                 votes.push_back(*vote);
             }
         });
