@@ -30,3 +30,21 @@ Neighbours whose bulletins differ keep talking, so all must drop the same notice
 and mesh time stops in a power cut. The log's tip is the same wherever the mesh has settled, so a notice's version is its author's
 tip, and a node keeps the 256 highest that are within 4,096 entries of its own. A property test offers notices in opposite orders
 and compares the bulletins.
+
+## From floods to unicasts
+
+With receipts counted, a flood for each put nearly every incident over its cost. Hellos now carry routes to consoles, and the notice is left for receipts that a console asks for.
+Figures are from 600 nodes on tuning seeds. Unless a commit is named, the rivals were throwaway trials.
+
+| design | result |
+| --- | --- |
+| each hop keeps the receipt until the next has it, in its own slots, and floods it if stuck (`7d073a8`) | 24 to 30 frames each; confirmed in 6.3 s at three a second and 9.5 s at ten. Under load its retries and floods fed each other: a hilltop incident took 54 s, or never finished |
+| borrowing slots at any load, as clocks do | at ten a second it drowned the data, and cost rose to 1.4 |
+| whoever is nearer carries it on, unacknowledged | lost 3 to 5% |
+| taking carrier of the right shape for an acknowledgement | lost 1.4 to 2%, and each loss waits for the console to ask: 26 s |
+| **borrowed slots in free air, and otherwise riding on data frames, downhill** (`30851bd`) | none of 884 lost; about 5 frames of its own and 85 rides; confirmed in 4.0 to 4.3 s at either load |
+
+Riding is slow where frames are full: at a dense post under peak load, confirming takes tens of seconds.
+
+The benchmark's judge finds a command's targets by its millisecond and console. Where two commands share both, it takes the one without targets for unconfirmed.
+In 26 incidents that explained all 17 such commands.
