@@ -149,9 +149,10 @@ void ModemLine::read() {
 }
 
 void ModemLine::fail(error_code error) {
-    const std::string cause = error == boost::asio::error::operation_aborted ? "timed out"
-                              : error == boost::asio::error::eof             ? "it hung up"
-                                                                             : error.message();
+    if (error == boost::asio::error::operation_aborted) {
+        error = boost::asio::error::timed_out;
+    }
+    const std::string cause = error == boost::asio::error::eof ? "it hung up" : error.message();
     fault_ = fmt::format("{}: {}", printable(place_), cause);
     if (stream_.is_open()) {
         tcflush(stream_.native_handle(), TCOFLUSH);  // or closing would wait for a stuck device
