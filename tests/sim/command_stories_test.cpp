@@ -305,6 +305,15 @@ TEST_F(CommandStory, AConsoleWithAnOldDiskReportsDoubtAndRepeatsNothing) {
     EXPECT_THAT(log_of(gate), ElementsAre("close gate 7", "sound siren"));
 }
 
+TEST_F(CommandStory, ARetryGivenUpOutOfReachIsInDoubtUntilTheVotersHearItsConsoleAgain) {
+    mesh.cut(FaultKind::partition, {truck});
+    const Ticket ticket = send(truck, {.payload = bytes_of("open"), .retry_key = "a", .expiry = 1us});
+    mesh.run_for(5s);
+    EXPECT_EQ(progress(truck, ticket).state, CommandState::in_doubt);
+    mesh.heal();
+    EXPECT_TRUE(reaches(truck, ticket, CommandState::unsent));
+}
+
 TEST_F(CommandStory, AConsoleWithAFullDiskSaysSoAndRecovers) {
     mesh.act(ActionKind::fill_disk, truck);
     const Ticket unsaved = send(truck, lasting("close gate 7"));
