@@ -47,24 +47,24 @@ LIGHT_LOAD_ROW = "steady-3"
 FULL_LOAD_ROW = "steady-30"
 
 # Over all the incidents of a run. The counts are shares of them.
-INCIDENT_TARGETS = {"unfinished": 0, "unconfirmed": 0, "median p99": 5.5, "nine in ten": 14, "median confirm": 8,
-                    "over cost": 0.1}
+INCIDENT_TARGETS = {"unfinished": 0, "unconfirmed": 0, "median p99": 4, "nine in ten": 10, "median confirm": 8,
+                    "over cost": 0.05}
 
 SUITES = {
     "air": [
-        row("steady-1", p99(3, 1.5), COST),
-        row("steady-3", p99(2.5, 1.5), COST),
-        row("steady-10", p99(2, 1), COST),
-        row("steady-20", p99(3, 2), BUSY_COST),
-        row("peak", p99(5, 3), COST),
-        row("steady-30", goodput(25, 30), p99(None, 5), BUSY_COST),
-        row("steady-60", goodput(22), BUSY_COST),
+        row("steady-1", p99(4, 2), COST),
+        row("steady-3", p99(3, 2), COST),
+        row("steady-10", p99(1.8, 1.2), COST),
+        row("steady-20", p99(2.5, 2), BUSY_COST),
+        row("peak", p99(3.5, 2.5), COST),
+        row("steady-30", goodput(29, 30), p99(6), BUSY_COST),
+        row("steady-60", goodput(32, 40), BUSY_COST),
         row("scatter-10", p99(3, 2), COST),
         row("thousand-10", p99(3, 2), COST),
         row("bursty-10", p99(3, 2), COST),
         row("one-console-30", goodput(15, 25), BUSY_COST),
-        row("sinr-5", p99(5, 3), Target("cost", None, 0.6)),
-        row("sinr-30", goodput(10, 15)),
+        row("sinr-5", p99(4, 3), Target("cost", None, 0.6)),
+        row("sinr-30", goodput(12, 18)),
         row("idle", Target("slowest", 3, 1.5), Target("frame_rate", 0.1, 0.05)),
         CONSOLE_DIES,
     ],
@@ -104,8 +104,8 @@ SUITES = {
         row("post-20", p99(5), COST),
         *(row(name, p99(6)) for name in ("camps", "asleep-peak")),
         row("console-loop", p99(6), COST),
-        *(row(name, CATCH_UP, COST) for name in ("churn", "quarter-restarts")),
-        *(row(name, CATCH_UP) for name in ("rolling", "newcomer")),
+        *(row(name, CATCH_UP, COST) for name in ("churn", "quarter-restarts", "rolling")),
+        row("newcomer", CATCH_UP),
         row("cut-at-peak", Target("catch_up", 8), Target("bystanders", 11), COST),
         row("cut-long", Target("catch_up", 45), Target("bystanders", 5)),
         row("power-cuts", Target("resume", 15)),
@@ -115,9 +115,13 @@ SUITES = {
         row("size1024-peak", p99(55)),
         row("targeted-3", Target("confirm", 6), COST),
         row("targeted-10", Target("confirm", 4), COST),
-        row("urgent-1", Target("urgent", None)),
-        *(row(name) for name in ("on-off", "fades-3", "nodes150-1", "post-peak", "weak-spur", "crowded-strip", "duds",
-                                 "fire-quiet", "blast", "slow-card")),
+        row("urgent-1", Target("urgent", 3, 1.5), COST),
+        *(row(name, p99(6, 3)) for name in ("crowded-strip", "weak-spur")),
+        row("post-peak", p99(6), COST),
+        row("slow-card", Target("bystanders", 3), COST),
+        *(row(name, COST) for name in ("on-off", "fades-3")),
+        row("nodes150-1", Target("cost", 0.8, 0.6)),
+        *(row(name) for name in ("duds", "fire-quiet", "blast")),
     ],
     "incidents": [row(f"incident-{number:02}") for number in range(1, 41)],
 }
