@@ -33,3 +33,26 @@ slots everywhere, so an echo adds nothing, and it is capped, so any value stops 
 
 A node passes on its own backlog only while it takes in 6 pieces a second and its frontier is under 7 s old. A slower one catches up from the log. A
 console always heeds its own backlog, which bounds the work in the mesh while the order is stalled.
+
+## Length is not a queue
+
+The backlog above was a count, with the commit point's age added. A strip 50 hops long holds about 140 fragments with no node lagging, so it was held to 12 a second.
+Two throwaway trials had failed to mend that. Allowing for the field's length, by hops or by the age of clocks, took one strip from 46 to 14 s and collapsed fields with a neck.
+A window, measured from each node's intake and least delay, found each field's pace but swung around it: 10.7 s against 4.5 at a steady 30 a second.
+
+The next rivals are in 8644d1c, "Try rival rules for admission and for the choice of watermarks". Figures are geometric means of p99, over peaks on incident fields.
+
+| a node's backlog is | p99 | behind a neck of one node, at 30 a second |
+| --- | --- | --- |
+| the count, or the commit point's age | 6.2 s | |
+| its delay above its own least | 6.2 s | |
+| the rows that it lacks | 5.8 s | |
+| half the count | 5.5 s | goodput 0 |
+| its lateness against its neighbours | | goodput 0.6 to 3.4: the neighbours are as late |
+| **half the count, or its lateness against what is stable** | 5.6 s against 5.9, on 16 other fields | goodput 21 to 23 |
+
+Watermarks outrun the data, so a node knows what the others have delivered. Length delays all alike, and only a queue makes one node late for that. The thresholds were doubled
+instead of halving the count. Two whole incidents on long fields went from 66 to 18 s and from 62 to 23 s, together with the second generation of [batch-choice.md](batch-choice.md).
+
+Shares are now counted in fragments; they had mixed those with messages, so long commands got too much. Totals of 36 to 42 gained nothing, so 33 stands: **the limit of a long
+strip is now its forwarding, not its admission.** Weak links use the same law at half the thresholds, with equal results; a total of 18 there, in place of 12, was worse.

@@ -64,3 +64,25 @@ of four random fields:
 | at first | 14.7 |
 | neighbours of a straggler use every slot, one batch at a time | 4.7 |
 | and a neighbour counts for more the fewer other forwarders it has | 2.9 |
+
+The rule for stragglers went in fe8c0f0, "Let guesses wear out, and drop the rule for stragglers". With sole suppliers valued properly, camps joined by thin roads did as well
+without it: 4.5 to 4.9 s against 4.6 to 5.6.
+
+## A second generation
+
+(A batch is now called a generation.) With admission out of the way, one long strip still carried about 22 fragments a second. A throwaway oracle, which read the neighbours' true rows,
+chose each slot's generation and gained nothing: a peak's p99 was 10.8 s against 9.8. So stale beliefs were not the cause. In a long field the rows that flow east belong to other generations
+than those that flow west, and a frame of one generation serves one side only. An oracle that could mix two took a peak of 180-byte bodies from 9.3 to 5.7 s.
+
+| rule for a second generation | result |
+| --- | --- |
+| the best two, at any size | 7.6 to 5.1 s at 180 bytes, but 15.7 s at 220: the longer coding vector displaced reports and watermarks |
+| only where it fits (0277058, "Mix a second generation, admit by lateness, and drop random access") | a node that lacks both can solve neither: 5.6 to 13 s at a steady 30, against 3.0 to 4.2 |
+| **only where it fits, and scored as each neighbour would use it** | peaks on 16 fields 5.9 to 5.3 s (geometric mean); 3.1 to 3.9 s at a steady 30 |
+
+The gain depends on room. Over the same fields, with bodies of up to 224 bytes it was nil at first; 6 bytes shorter gave 5.1 s, and 12 shorter 4.7.
+
+## Guesses that wear out
+
+A tie in an unsolved generation counts as part of a lack. Three nodes of a line that all lacked the same row therefore sent each other 600 frames apiece, and drowned the one link
+that could bring it. Each symbol sent on a guess now makes the next worth 0.7 as much, and guessing ends after 3 s. Camps cost 0.90 instead of 1.03 (measured at 0.6, which cost up to 1.4 s of p99).

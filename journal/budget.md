@@ -70,3 +70,8 @@ forgets the excess, while the others spent their whole share. So 100 nodes cost 
 A local debt cannot tell a dear spot in a thrifty mesh from a mesh that overspends, so each rule that held the small mesh
 slowed the large one. A shared debt can, for four bits a frame. The price may then rise tenfold further, which replaced a
 separate thrift for loads under eight a second. The middle three options were not committed.
+
+## Loads that come and go
+
+Eight quiet seconds used to forgive the debt, so a load that came in spells never paid for their starts and ends. Forgiveness now begins after 30 s. On seeds 1 to 3 the cost fell from 0.70, 0.74 and 0.70
+to 0.57, 0.58 and 0.58, and p99 rose from 1.9 s to between 2.5 and 3.0. Dropping the news of the commit point at a spell's end was slower (2.7 to 4.8 s against 2.6 to 3.3), so that stays.

@@ -43,3 +43,26 @@ rules were chosen by the cause that the probe showed more than by single figures
 
 The worst nodes under `sinr` receive 12 to 14 frames a second, so 15 commands a second would need another schedule, not another admission. A node that leaps under that load
 refills slowly, and goodput counts the last node. In `clusters`, the far side of a village can still fall several seconds behind before its suppliers get more slots.
+
+## Leaps that starve a neck
+
+Two fields joined by a gate of one to three nodes collapsed at 30 a second, under every admission rule. The far side took its standstill for a cut, in two ways: a burst after six quiet
+seconds showed more messages than it could name, and a congested commit point stood still while rows kept coming. It leapt to a checkpoint, and its refill then took the gate from live traffic.
+A node that rows keep reaching now does not leap until it is 400 messages behind (436586e, "Judge the load once a slot, and let a node that rows reach lag without leaping").
+
+| offered | before | after |
+| --- | --- | --- |
+| 30 a second through a gate of one, goodput | 0 to 3 | 21 to 23 |
+| through a gate of two | 0 to 3 | 25 |
+| through a gate of three, p99 | 25 s | 3.6 s |
+| 60 a second on the reference field, goodput on seeds 1 to 3 | 12.0, 14.1, 14.9 | 30.9, 32.7, 31.1 |
+
+## Rules that went
+
+Once slots were chosen better, calls in random slots and the starving node's silence no longer earned their place: ten cases gave a geometric mean p99 of 8.1 s without them and 8.6 with.
+Both went in 0277058, "Mix a second generation, admit by lateness, and drop random access". A NACK now has one way onto the air, and backs off by the transport's one rule.
+
+## Latency at moderate load
+
+Throwaway trials looked for a p99 of 1 s at 10 a second, and found none. An idealised planner with fixed slots gave 1.1 to 1.2 s. A second timetable, tuned to the flow of news, with central voters, gave
+1.54 s against 1.81 for 500 lines, and faded as consoles drove. Slots staggered by depth, and more slots for forwarders, were worse. None was kept.

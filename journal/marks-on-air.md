@@ -32,3 +32,19 @@ At 10 a second, 215 to 250 bits were left for marks, and source clocks were 45 t
 they were heard. At 30 a second, 165 bits were left and the age was the same, so taking turns costs nothing that we
 could see. In an idle mesh it did: old clocks are long, and they crowded out the spare voters' marks until those
 were given priority.
+
+## With a 225-byte symbol
+
+A full frame now leaves about 100 bits for watermarks ([one-frame.md](one-frame.md)), so only some fit, and which ones matters. Geometric means over peaks on incident fields; the rivals are in
+8644d1c, "Try rival rules for admission and for the choice of watermarks", and 6181949, "Try watermarks in bare frames, arrears, and guesses that wear out".
+
+| which go first | p99 in seconds |
+| --- | --- |
+| the longest unsent | 5.64, with a median of 3.19 |
+| **the longest lead over what was heard around** | 5.59, with a median of 2.89 |
+| those that cross a round boundary, so that all nodes push the same one | 6.0 to 6.7 |
+| votes three times as urgent | 6.6 |
+| clocks in steps of 32, 64 or 128 slots under load | 5.8, 5.8, 6.7, against 5.9 |
+| watermarks in place of the report | no gain; 5.8 to 6.2 against about 5 when preferred |
+
+Giving watermarks more room gained nothing, while giving it to the coding vector did (6.1 and 5.0 s, against 5.6). An earlier throwaway trace agreed: at 10 a second the fragments alone need 1.62 s of the 1.81.
