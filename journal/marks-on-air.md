@@ -40,7 +40,7 @@ A full frame now leaves about 100 bits for watermarks ([one-frame.md](one-frame.
 
 | which go first | p99 in seconds |
 | --- | --- |
-| the longest unsent | 5.64, with a median of 3.19 |
+| the longest lead over what this node last sent | 5.64, with a median of 3.19 |
 | **the longest lead over what was heard around** | 5.59, with a median of 2.89 |
 | those that cross a round boundary, so that all nodes push the same one | 6.0 to 6.7 |
 | votes three times as urgent | 6.6 |
