@@ -56,3 +56,9 @@ instead of halving the count. Two whole incidents on long fields went from 66 to
 
 Shares are now counted in fragments; they had mixed those with messages, so long commands got too much. Totals of 36 to 42 gained nothing, so 33 stands: **the limit of a long
 strip is now its forwarding, not its admission.** Weak links use the same law at half the thresholds, with equal results; a total of 18 there, in place of 12, was worse.
+
+## A console that waits for slots
+
+On one strip, admission had room while the busiest console sent two frames a second for 15 s. It asked for slots by what it stamped, and it stamped only what its one slot could send.
+It now asks for up to four more, by the share of the last second in which commands waited for slots. Five incidents with a peak went from 19.8, 22.3, 10.6, 7.3 and 7.1 s to 16.8, 12.1, 7.3, 6.4
+and 5.8; 24 bare peaks on other fields did not change (a geometric mean of 5.4 s either way). At a post of nine or more consoles the same rule took one incident from 27 to 97 s, so there the pool alone decides.

@@ -73,5 +73,8 @@ separate thrift for loads under eight a second. The middle three options were no
 
 ## Loads that come and go
 
-Eight quiet seconds used to forgive the debt, so a load that came in spells never paid for their starts and ends. Forgiveness now begins after 30 s. On seeds 1 to 3 the cost fell from 0.70, 0.74 and 0.70
-to 0.57, 0.58 and 0.58, and p99 rose from 1.9 s to between 2.5 and 3.0. Dropping the news of the commit point at a spell's end was slower (2.7 to 4.8 s against 2.6 to 3.3), so that stays.
+Eight quiet seconds used to forgive the debt, so a load that came in spells never paid for their starts and ends. A load's debt now stands for 30 s. On seeds 1 to 3 the cost fell from 0.70, 0.74 and 0.70
+to 0.61, 0.62 and 0.63, and p99 rose from 1.9 s to between 2.4 and 3.2. Dropping the news of the commit point at a spell's end was slower (2.7 to 4.8 s against 2.6 to 3.3), so that stays.
+
+**A wrong gain.** Arrears, which remembered what the debt's cap forgets, seemed to take 0.03 off the cost of the incidents (6181949, "Try watermarks in bare frames, arrears, and guesses that wear out").
+They were repaying the hellos of the uncounted warm-up. With those forgiven, as many incidents were over 0.6 with arrears as without, so they went.

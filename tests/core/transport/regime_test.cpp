@@ -47,6 +47,20 @@ TEST_F(RegimeStory, ABusyConsoleAsksForSlotsUnderAnyLoad) {
     EXPECT_GT(under_load(console, 30, true).load.slots_needed, 10);
 }
 
+TEST_F(RegimeStory, AConsoleThatWaitsForSlotsAsksForMoreHoweverLittleItStamps) {
+    stand_among(7, true);
+    RegimeJudge console = judge_of(Role::console);
+    const auto needed_after_three_seconds = [&](bool waits_for_slots) {
+        for (int slot = 0; slot < 340; ++slot) {
+            console.judge(now, {.waits_for_slots = waits_for_slots});
+        }
+        return console.regime().load.slots_needed;
+    };
+    EXPECT_EQ(needed_after_three_seconds(false), 1);
+    EXPECT_GE(needed_after_three_seconds(true), 3);
+    EXPECT_EQ(needed_after_three_seconds(false), 1);
+}
+
 TEST_F(RegimeStory, ConsolesAtOnePostShareTheSpareSlots) {
     stand_among(11, true);
     RegimeJudge console = judge_of(Role::console);
