@@ -62,3 +62,6 @@ strip is now its forwarding, not its admission.** Weak links use the same law at
 On one strip, admission had room while the busiest console sent two frames a second for 15 s. It asked for slots by what it stamped, and it stamped only what its one slot could send.
 It now asks for up to four more, by the share of the last second in which commands waited for slots. Five incidents with a peak went from 19.8, 22.3, 10.6, 7.3 and 7.1 s to 16.8, 12.1, 7.3, 6.4
 and 5.8; 24 bare peaks on other fields did not change (a geometric mean of 5.4 s either way). At a post of nine or more consoles the same rule took one incident from 27 to 97 s, so there the pool alone decides.
+
+One console alone at 30 a second is at the limit of its twelve slots, which also carry its mends: p99 was 2.7 to 11 s over 16 seeds, and in two runs a lost row stalled the order for 3 to 6 s.
+Two throwaway trials mended sooner. Distrusting a report that passes a generation over as solved changed no run, and overruling neighbours that had not reported lately gained nothing.
