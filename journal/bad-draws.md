@@ -69,3 +69,4 @@ One steep game for weak links too would have been simpler. On `sinr` it took p99
 
 Another mesh on the channel was put down to the same guess. But its grid of slots is shifted against ours, so no choice of slots avoids it. In a simulation of two meshes of 16 on one spot, the longest wait was 42 to 62 s on six
 seeds of eight. Sensing the carrier for 10 s after a frame that straddles a slot made it 3.3 to 5.2 s.
+On a later build and 24 seeds, a wait passed 10 s in 16 runs without sensing, and in 4 with it (20 to 25 s). Senders that cannot hear each other are the likely cause; it was not traced.
