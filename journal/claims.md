@@ -41,5 +41,7 @@ Keeping eight slots of twelve clear took three such incidents from 20, 141 and 5
 - **A supplier must hear its claimant.** One at the edge of the hill's reach had neighbours that did not obey the claim, and lost the claimant's reports for 8 s. Suppliers are now ranked by how few
   claimed slots their neighbours use.
 - **After a blackout, repair took every slot,** and hellos that named a supplier waited: 52 s. With a hello sure of one slot in five, and a swamped node's sure of the next, 3.3 to 5 s.
+- **A rebooted supplier drowned its claimant.** It went on serving from its saved schedule, but no longer knew which slot was the claimant's, and heard none of 39 requests in 45 s.
+  It now keeps the claimed slots clear until it hears the claimant again.
 - **Beside a claim, twenty clean slots cannot be had.** Listeners there that want 14 gave a geometric mean of 9.6 s over fields with hills, against 11.6 s for 20 and 10.5 s for 11.
 - **The edge of a crowd looks like a hill.** Its nodes hear far more than their outer neighbours do. A node that hears more than four claimants now claims nothing.

@@ -78,6 +78,7 @@ TEST(Follower, AClaimOutlastsAPowerCutInWhichTheClaimantIsLastToWake) {
     field.members[60].dead = true;
     field.run_for(40s);
     EXPECT_EQ(field.members[0].presence.claims().barred(), claimed_slots);
+    EXPECT_TRUE(users_of_claims(field, hill).empty()) << "the supplier listens for its claimant first";
     field.members[60] = field.booted(60, field.members[60].said);
     field.run_for(5s);
     EXPECT_EQ(field.members[60].said.hearing, Hearing::swamped);
