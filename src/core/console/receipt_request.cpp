@@ -31,9 +31,8 @@ ReceiptRequest ReceiptRequests::look(Instant now, const ReceiptRequest& open) {
     for (const OpenReceipt& receipt : open) {
         const auto seen = before.find(receipt.index);
         // Whatever was sent while this console was down is lost.
-        const Instant since = seen != before.end() ? seen->second
-                              : has_looked_        ? now
-                                                   : now - outcome_patience;
+        const Instant first_seen = has_looked_ ? now : now - outcome_patience;
+        const Instant since = seen != before.end() ? seen->second : first_seen;
         open_since_.emplace(receipt.index, since);
         if (now - since >= (receipt.delivered ? outcome_patience : delivery_patience)) {
             overdue.push_back(receipt);

@@ -36,7 +36,9 @@ VoteSummary pack_votes(const OrderFeed& order, Tally tally) {
 }
 
 void unpack_votes(const VoteSummary& votes, OrderFeed& order) {
-    if (const auto older = votes.without_young()) { order.hear_tally(*older); }
+    if (const auto older = votes.without_young()) {
+        order.hear_tally(*older);
+    }
     if (votes.is_committed) {
         order.hear_commit_point(votes.tally);
     } else {

@@ -176,6 +176,22 @@ TEST_F(HubStory, ItOpensOneVoteOnceAllClocksHaveComeAndAgainOnlyIfThatSeemsLost)
     EXPECT_GT(votes.size(), 1U);
 }
 
+TEST_F(HubStory, ItNamesAnotherHubOnlyIfThatIsClearlyLessRemote) {
+    here.node.known.holding = {stamp + 8, 1};
+    run_until(start + 10);
+    for (const SourceIndex index : {0, 1, 2}) {
+        hear_clock(index);
+    }
+    const auto named_if = [&](float remoteness) {
+        here.meet_at({}, NodeId{2}, {{{12, 5}, {6, remoteness}, {6, 9}}});
+        run_until(slot + 200);
+        return votes.at(votes.size() - 1).next_hub;
+    };
+    const float own = here.routes.way_to(0).remoteness;
+    EXPECT_EQ(named_if(own - 0.5F), 0);
+    EXPECT_EQ(named_if(own / 2), 1);
+}
+
 TEST_F(HubStory, AnUrgentClockStartsACollectionAtOnceButOnlyAFewTimesRunning) {
     buffer = {};
     int hurried = 0;

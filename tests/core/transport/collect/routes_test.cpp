@@ -57,6 +57,18 @@ TEST(Routes, TheHubIsTheLeastRemoteVoterAndAVoteGoesOnToTheNearest) {
     EXPECT_FALSE(here.routes.nearest_outside(0b111));
 }
 
+TEST(Routes, ANamedHubStandsWhileItIsAVoterWithinReach) {
+    Routed here;
+    here.meet(near, {{2, 9}, {12, 5}, {6, 7}});
+    here.routes.refresh();
+    here.routes.name_hub(2);
+    EXPECT_EQ(here.routes.hub(), 2);
+    EXPECT_EQ(here.routes.siting().middle_voter, 1);
+    here.node.view.voter_indexes[2] = NodeId{103};
+    here.routes.refresh();
+    EXPECT_EQ(here.routes.hub(), 1);
+}
+
 TEST(Routes, AWayFollowsItsVoterToAnotherVoterIndexAndANewVoterInheritsNone) {
     Routed here;
     here.meet(near, {{2}, {}, {}});
