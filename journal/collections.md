@@ -23,6 +23,12 @@ fire takes a majority, lengthened the vote from 18 frames and 0.18 s to 33 and 0
 Busy air now earns 0.50 and saves 0.08 (`96c233d`). That costs ten a second about 0.1 s, and buys shorter waits in the quiet spells of an incident.
 Lengthening the wait at the first sign of debt made each such spell the slowest part of its incident, so only a debt that has stood for a minute does.
 
+## Agreeing on the hub
+
+Each node took the least remote voter by its own routes. But a voter's remoteness travels in rare, lossy hellos, and near-ties are common. In traces of twelve incidents of 250
+nodes, five had two or more hubs for minutes, each calling and voting, and three at times had none. Now each outcome names the next hub. On the incidents of one seed, those over cost
+fell from 11 of 25 to 6 of 24, and the median p99 from 6.3 to 6.0 s. Rolling restarts fell from 0.74 to 0.64.
+
 ## What lost
 
 | idea | result |
@@ -46,5 +52,3 @@ allow keeps the promise there.
 - One a second and three a second miss their latency targets of 4 s and 3 s.
 - A load that lasts only a minute does not repay its start. Three a second on a grid then costs 0.65.
 - Fades, rolling restarts and loads that come and go cost more than 0.6, as do many incidents of 250 nodes.
-- Nodes choose the hub from hellos, so for a while they can differ. In one run two voters each seemed to take the other for the hub, and watermarks spread by flooding
-  instead. It did not recur, and the cause is not known.
