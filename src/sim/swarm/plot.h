@@ -36,6 +36,8 @@ struct Plot {
     Traits traits;
     Scenario scenario;  // every fault and journey has ended by its duration, and the field is connected then
     std::vector<NodeId> founders;
+    std::vector<NodeId> first_voters;  // the founders that view 1 seats, if they answer in time
+
     Caps caps;
     Past past;
     std::vector<Spare> spares;

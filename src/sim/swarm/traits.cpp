@@ -65,7 +65,7 @@ void add_long_outage(Random& random, Plot& plot) {
     keep_some_commands(random, scenario, commands_max - count);
     offer_commands(random, scenario, at, length, count);
 
-    std::vector<NodeId> victims = random.chance(0.7) ? plot.founders : nodes_of(scenario, Role::relay);
+    std::vector<NodeId> victims = random.chance(0.7) ? plot.first_voters : nodes_of(scenario, Role::relay);
     shuffle(random, victims);
     victims.resize(victims.empty() ? 0 : draw_count(random, victims.size() / 2 + 1, victims.size()));
     std::ranges::sort(victims);
@@ -161,7 +161,8 @@ void add_retries(Random& random, Plot& plot) {
 void slow_disks_down(Random& random, Plot& plot) {
     Scenario& scenario = plot.scenario;
     for (std::size_t left = draw_count(random, 1, 3); left > 0; --left) {
-        std::vector<NodeId> victims = random.chance(0.5) ? plot.founders : nodes_of(scenario, Role::console);
+        std::vector<NodeId> victims =
+            random.chance(0.5) ? plot.first_voters : nodes_of(scenario, Role::console);
         shuffle(random, victims);
         victims.resize(draw_count(random, 1, victims.size()));
         std::ranges::sort(victims);

@@ -168,6 +168,18 @@ TEST_F(CodingBufferTest, ASourceIndexesNextSourceCanReuseTheNamesOfVoidMessages)
     EXPECT_EQ(std::ranges::count(completed, successor), 1);
 }
 
+// After a restart, ordering holds what its disk had, beyond the commit point, while the buffer is empty.
+TEST_F(CodingBufferTest, ARowTiedToWhatOrderingHoldsAlreadyHidesNoLack) {
+    const std::vector<Term> terms{{FragmentName{generation}.column(), 1},
+                                  {FragmentName{generation + 2}.column(), 1}};
+    ASSERT_TRUE(sink.add(now, terms, Bytes(fragment_bytes, 7), completed));
+    sink.note_holding(generation * generation_stamps);
+    EXPECT_EQ(sink.rank(generation + 2), 1);
+
+    sink.note_holding((generation + 1) * generation_stamps);
+    EXPECT_EQ(sink.rank(generation + 2), 0);
+}
+
 TEST_F(CodingBufferTest, ItHoldsAllThatMayBeUnacceptedAndWhenFullMakesRoomOnceTheCommitPointMoves) {
     constexpr auto window = static_cast<Generation>(Caps{}.unaccepted_fragments);
     for (Generation next = 1; next <= 3 * window; ++next) {
