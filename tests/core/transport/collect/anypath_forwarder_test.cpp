@@ -67,6 +67,15 @@ TEST_F(AnypathForwarderStory, ASecondNextHopGivesWayToABusyCarrier) {
     EXPECT_EQ(frames_from(12), 0);
 }
 
+TEST_F(AnypathForwarderStory, ASkippedSendTakesNoTryFromAnotherCopyOfItsUnicast) {
+    const UnicastId sent = start_and_send().frame.id;
+    anypath_forwarder.clear();
+    std::ignore = anypath_forwarder.hear({sent, 100, {Routed::self}, load}, 10, false);
+    anypath_forwarder.on_send_skipped();
+    EXPECT_TRUE(anypath_forwarder.take_turn(11));
+    EXPECT_EQ(anypath_forwarder.next_slot(), 14);
+}
+
 TEST_F(AnypathForwarderStory, ABystanderAndANextHopThatMissedItsSlotStaySilent) {
     std::ignore = anypath_forwarder.hear(handed_to({rival}), 10, false);
     EXPECT_FALSE(anypath_forwarder.take_turn(11));

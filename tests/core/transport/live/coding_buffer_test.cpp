@@ -125,7 +125,7 @@ TEST_F(CodingBufferTest, ARowThatWaitsForAGenerationThatWasLeaptOverNoLongerCoun
     pass(source, sink, roomy, {generation - 1, generation});
     for (int frame = 0; frame < 20 && sink.rank(generation) < 2; ++frame) {
         pass(source, sink);
-        sink.retire(now, generation * generation_stamps - 1);
+        sink.note_holding(generation * generation_stamps - 1);
     }
     EXPECT_EQ(completed.size(), 2);
 }
@@ -135,7 +135,7 @@ TEST_F(CodingBufferTest, ANodeThatHasLeaptStillSolvesTheMixesThatAreMeantForThos
     fill_up(source, now, generation, 0, 2);
     for (int frame = 0; frame < 10; ++frame) {
         pass(source, sink, roomy, {generation - 1, generation});
-        sink.retire(now, generation * generation_stamps - 1);
+        sink.note_holding(generation * generation_stamps - 1);
     }
     EXPECT_EQ(completed.size(), 5);
     EXPECT_EQ(sink.rank(generation), 2);
@@ -178,6 +178,23 @@ TEST_F(CodingBufferTest, ARowTiedToWhatOrderingHoldsAlreadyHidesNoLack) {
 
     sink.note_holding((generation + 1) * generation_stamps);
     EXPECT_EQ(sink.rank(generation + 2), 0);
+}
+
+TEST_F(CodingBufferTest, AGenerationThatIsSentInVainStarvesNoLaterOne) {
+    fill_up(source, now, generation, 0, 2);
+    fill_up(source, now, generation + 20, 0, 1);
+    Random lots{Seed{1}};
+    const auto later_ones_in = [&](int frames) {
+        int later = 0;
+        for (int frame = 0; frame < frames; ++frame) {
+            const GenerationRange sent = source.unless_futile({generation, generation}, lots);
+            source.note_sent(sent);
+            later += sent.first == generation + 20 ? 1 : 0;
+        }
+        return later;
+    };
+    EXPECT_EQ(later_ones_in(60), 0);
+    EXPECT_NEAR(later_ones_in(120), 50, 25);
 }
 
 TEST_F(CodingBufferTest, ItHoldsAllThatMayBeUnacceptedAndWhenFullMakesRoomOnceTheCommitPointMoves) {
