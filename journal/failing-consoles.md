@@ -12,7 +12,7 @@ In 1.0.0 the forced end that dropped a dead boot admitted the new one, which die
 | a console with nothing to send does not ask for 10 s | built first. In an idle mesh it only puts off the swap, until a command stalls on the dead boot |
 | **it asks, and says that it can wait; the leader leaves it out only if it has just stalled others** | built: one stall, and a p99 of 4.1 to 6.9 s |
 
-The target was 6 s, and three seeds of five miss it. What is left is that one stall. At five commands a second the transport holds clocks back, so the voters freeze only 3.5 to 4.3 s after the death. Freezing as soon as the new boot asks
+The target was 6 s, and three of those five seeds missed it. With later changes to the transport, seeds 101 to 105 gave 4.6 to 5.2 s. What is left is that one stall. At five commands a second the transport holds clocks back, so the voters froze only 3.5 to 4.3 s after the death. Freezing as soon as the new boot asks
 would save about a second. It was not built, since a copy of a running console's disk could then unseat the original.
 
 Penalties also punished consoles for power cuts: after three in a row they waited 15 s. A quorum of restarted voters now pardons them. `power-cuts` resumes in 6 to 10 s, against 73 to 88 s in 1.0.0. That gain is shared with the
