@@ -57,7 +57,7 @@ def test_incidents_are_judged_by_their_distribution(harness):
         figures = [{"calm": p99, "confirm": 1, "cost": p99 / 10} for p99 in p99s]
         return harness("incidents").distributions_of([results.Result(None, contender, [run] * len(p99s), figures)])[0]
 
-    assert distribution([2] * 9 + [99]).misses() == []
+    assert distribution([2] * 19 + [99]).misses() == []
     assert distribution([2] * 8 + [99] * 2).misses() == ["nine in ten", "over cost"]
     assert distribution([7] * 10, radio="sinr").misses() == ["median p99"]
     assert distribution([2], late="command 1 was refused", unconfirmed=1).misses() == ["unfinished", "unconfirmed"]
