@@ -17,7 +17,7 @@ It took one relay to 3.4 to 3.9 s, a quarter to 5.9, and the region to 7 to 8, o
 | a named neighbour answers in any clear slot | 6.8 | 7.9 | 21.2 | no: brief checkpoints name nobody |
 | leap once | 6.7 | 8.2 | 20.1 | yes |
 | book a short gap under load | 4.8 | 9.6 | | yes |
-| refill outbids live symbols | 6.2 | 9.1 | 14.8 | for gaps of up to 140, not 300 |
+| refill outbids live symbols | 6.2 | 9.1 | 14.8 | yes, for gaps of up to 300 |
 
 There, making admission yield gained the region nothing, and leaving all to live forwarding cost 0.69 to 0.90 and left the region behind.
 
@@ -80,5 +80,15 @@ is itself over 8 s. The slowest nodes got 17 to 22 new symbols a second, out of 
 | a node with a gap does not slow admission | 9.6, 20, 5.8, 11 | 19, 13, 13, 10 |
 | both, with one slot in 31 | 8.9, 18, 6.0, 14 | 18, 12, 13, 20 |
 
-Priority gains nothing: a region that neglects live traffic leaps again, and its gap grows as fast as it closes. So refill outbids only for a gap that can close within the promise's 5 s.
-The bystanders' 12 s in the second row are seeds on which consoles were cut off with the region.
+Priority gains nothing: a region that neglects live traffic leaps again, and its gap grows as fast as it closes. The bystanders' 12 s in the second row are seeds on which consoles were cut off with the region.
+
+Outbidding was first kept only for gaps of up to 140, which can close within the promise's 5 s (`edb8245`). On the finished transport, seeds 1 to 3 and 101 to 103 then gave:
+
+| | catch-up | bystanders' p99 |
+| --- | --- | --- |
+| gaps of up to 140 outbid | 15 to 31 | 3.7 to 13 |
+| and longer ones get one slot in three at any load | 13 to 24 | 4.2 to 12 |
+| and longer ones bid at half the weight | 14 to 29 | 3.8 to 14 |
+| **gaps of up to 300 outbid** | 12 to 20 | 6.1 to 17 |
+
+Catch-up is the promise, so the last was chosen. It is slower than in the first table, and the cause was not traced.
