@@ -21,3 +21,6 @@ had it run without a stop until the submit.
 The audit then found a command that expired 0.6 s after its submit, with 5 s to live. Its medium ran at four times real time, and that bound had assumed one:
 three quarters of the stop were still charged. Dropping the bound would have let a command be sent late. So the medium now states its top speed in each turn, and both
 the bound and the wait are counted at that speed. A medium that runs slower than it may overcharges the wait, which is the safe side.
+
+A node that slept while the medium and every other node restarted met a medium whose time began anew, took its sleep for nothing, and gave too small an age. Such a
+medium now says that it is a fresh run, and the node counts its sleep by the machine's clock, at top speed. That may put it ahead of the mesh, as a real suspend during a power cut does.

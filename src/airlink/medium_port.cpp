@@ -88,13 +88,25 @@ private:
     // Each session brings another clock from the medium. Ours runs on across them, and never goes back.
     void set_clock(const Turn& turn) {
         if (turn.session != session_) {
-            const Duration missed =
-                std::max(turn.true_time - true_time_.value_or(TrueTime::max() / 2), Duration{});
-            shift_ = now_ + missed - turn.clock;
+            shift_ = now_ + missed_before(turn) - turn.clock;
+            fresh_run_ = turn.fresh_run;
             session_ = turn.session;
         }
         true_time_ = turn.true_time;
+        turn_came_ = WallClock::now();
         now_ = std::max(now_, turn.clock + shift_);
+    }
+
+    [[nodiscard]] Duration missed_before(const Turn& turn) const {
+        if (!true_time_) {
+            return {};
+        }
+        // This medium's time says nothing of the last one's. The most that can have passed keeps ages true.
+        if (turn.fresh_run != 0 && turn.fresh_run != fresh_run_) {
+            const double speed = std::max<double>(speed_max_, turn.speed_max);
+            return std::chrono::ceil<Duration>((WallClock::now() - turn_came_) * speed);
+        }
+        return std::max(turn.true_time - *true_time_, Duration{});
     }
 
     void hand_over(const RadioEvent& event) {
@@ -190,6 +202,8 @@ private:
     Duration shift_{};  // our clock less the one that the medium keeps for us
     double speed_max_ = 1;
     SessionId session_ = 0;
+    std::uint64_t fresh_run_ = 0;
+    WallTime turn_came_;
     std::optional<TrueTime> true_time_;
 
     bool in_turn_ = false;

@@ -153,6 +153,7 @@ void Switchboard::try_to_start() {
     const bool gathered = wall_ - opened_ >= gathering_time;
     if (!witnessed_) {
         running_ = runners > 0 ? runners_present() == runners : gathered;
+        fresh_run_ = running_ ? fresh_number() : 0;
     } else if (gathered && (runners == 0 || runners_present() > 0)) {
         running_ = true;
         lockstep_.resume_at(*witnessed_);
@@ -168,6 +169,7 @@ void Switchboard::give_turn(Party party, Turn turn) {
     Line& line = lines_[party];
     turn.session = line.session.value_or(0);
     turn.number = ++line.turn_number;
+    turn.fresh_run = fresh_run_;
     turn.speed_max = static_cast<float>(host_.speed_max());
     line.turn = encode(MediumMessage{std::move(turn)});
     line.repeat_after = repeat_delay;

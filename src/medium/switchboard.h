@@ -73,6 +73,7 @@ private:
     std::vector<Line> lines_;
     WallTime wall_;
     WallTime opened_;
+    std::uint64_t fresh_run_ = 0;
     WallTime regrouping_until_;
     WallTime runner_heard_;
     WallTime patient_until_;  // nobody is given up before this

@@ -6,7 +6,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from live_mesh import eventually
+from live_mesh import SPEED, eventually
 
 SLEEP_MESH_S = 20
 
@@ -45,3 +45,16 @@ def test_ages_and_expiries_stay_true_across_a_suspend(make_mesh, tmp_path, monke
     mesh.medium.send_signal(signal.SIGCONT)
     assert sleeper.call("GET", f"/v1/commands/{sent['ticket']}", wait="accepted").status == 200
     assert sleeper.log(1, start=index)[0]["age_s"] > SLEEP_MESH_S
+
+
+def test_a_node_that_slept_through_the_start_of_a_new_medium_counts_its_sleep(lone_console):
+    mesh, sleep_s = lone_console.mesh, 5
+    before = mesh.send_until_live_at(lone_console)
+    lone_console.process.send_signal(signal.SIGSTOP)
+    mesh.medium.kill()
+    mesh.medium.wait()
+    mesh.start_medium()
+    time.sleep(sleep_s)  # it begins with no node to tell it the time
+    lone_console.process.send_signal(signal.SIGCONT)
+    age_s = eventually(lambda: lone_console.log(1, start=before["index"])[0]["age_s"])
+    assert age_s >= sleep_s * SPEED

@@ -54,8 +54,9 @@ struct Turn {
     // Only so that a restarted medium and the peer's clock can carry on. It never reaches the protocol.
     TrueTime true_time{};
     std::vector<RadioEvent> events;
-    Duration sync_time{};  // the least that a write takes, while the scenario slows this node's disk
-    float speed_max = 1;   // the most mesh seconds to a second on the wall
+    Duration sync_time{};         // the least that a write takes, while the scenario slows this node's disk
+    float speed_max = 1;          // the most mesh seconds to a second on the wall
+    std::uint64_t fresh_run = 0;  // names a medium whose true time carries on from no earlier one's; else 0
     std::optional<AirTotals> totals;  // these two for a runner
     std::optional<RunShape> shape;
 };
