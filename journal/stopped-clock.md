@@ -24,3 +24,8 @@ the bound and the wait are counted at that speed. A medium that runs slower than
 
 A node that slept while the medium and every other node restarted met a medium whose time began anew, took its sleep for nothing, and gave too small an age. Such a
 medium now says that it is a fresh run, and the node counts its sleep by the machine's clock, at top speed. That may put it ahead of the mesh, as a real suspend during a power cut does.
+
+## A stamp past the expiry
+
+The audit also found commands with 1 s to live that had waited 3 s: their console had judged its disk slow, and stamped them ahead. Calling them expired at once would be
+early. Holding the queue until they expire would starve a backlog, whose head is always about to. So they are set aside, and expire on time.

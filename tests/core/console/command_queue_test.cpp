@@ -32,6 +32,19 @@ TEST(CommandQueue, TellsEachStateOnlyOnceItIsTrue) {
     EXPECT_THAT(told, testing::ElementsAre(queued, pending, accepted));
 }
 
+TEST(CommandQueue, ACommandThatWouldExpireBeforeItsStampIsPassedOverAndExpiresOnTime) {
+    ConsoleRig console;
+    console.admit();
+    const Ticket brief = console.submit({.payload = bytes_of("open"), .expiry = 1s});
+    console.submit(lasting("close"));
+    const Draft draft = console.stamp({.ahead = 2s}).value();
+    EXPECT_EQ(open_entry(1, {.kind = draft.kind, .body = draft.body}).payload, bytes_of("close"));
+    EXPECT_FALSE(console.queue().has_next());
+    EXPECT_EQ(std::pair(console.state(brief), console.queue().queued()), std::pair(queued, std::size_t{1}));
+    console.queue().on_timer(console.now += 1s);
+    EXPECT_EQ(std::pair(console.state(brief), console.queue().queued()), std::pair(expired, std::size_t{0}));
+}
+
 TEST(CommandQueue, RefusesWhatCannotBeSentAndSaysWhy) {
     ConsoleRig console;
     const std::string longest(command_bytes_max, 'x');
