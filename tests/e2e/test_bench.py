@@ -75,7 +75,7 @@ def test_bench_judges_each_program_and_passes_the_environment_on(repository, emb
         capture_output=True, text=True)
 
     assert result.returncode == 1, result.stderr
-    assert "!goodput >= 25/30" in result.stdout
+    assert "!goodput >= 29/30" in result.stdout
     results = json.loads((tmp_path / "out/results.json").read_text())
     assert [(row["contender"], row["verdict"]) for row in results] == [("small", "MISSED"), ("broken", "FAILED")]
     assert "| steady-30 | small |" in (tmp_path / "out/results.md").read_text()
