@@ -65,3 +65,9 @@ and 5.8; 24 bare peaks on other fields did not change (a geometric mean of 5.4 s
 
 One console alone at 30 a second is at the limit of its twelve slots, which also carry its mends: p99 was 2.7 to 11 s over 16 seeds, and in two runs a lost row stalled the order for 3 to 6 s.
 Two throwaway trials mended sooner. Distrusting a report that passes a generation over as solved changed no run, and overruling neighbours that had not reported lately gained nothing.
+
+## How far from the floor
+
+A throwaway search found the best 32-slot schedule of a field, rated by its least cut. For the four slowest fields with clean links among the 40 incidents of seed 101, those carry 37 to 52 fragments a second,
+and one queue at that rate would add 0.1 s at most. So their floor is the flight alone, about 1 s on the reference field and perhaps 3 s on a strip, and they take 9 to 14 s. The search ignores faults, which
+three of the four have. Where a peak on a strip was traced, nodes took in 15 to 24 fragments a second: under half of what its best schedule carries.
