@@ -26,8 +26,8 @@ Lengthening the wait at the first sign of debt made each such spell the slowest 
 ## Agreeing on the hub
 
 Each node took the least remote voter by its own routes. But a voter's remoteness travels in rare, lossy hellos, and near-ties are common. In traces of twelve incidents of 250
-nodes, five had two or more hubs for minutes, each calling and voting, and three at times had none. Now each outcome names the next hub. On the incidents of one seed, those over cost
-fell from 11 of 25 to 6 of 24, and the median p99 from 6.3 to 6.0 s. Rolling restarts fell from 0.74 to 0.64.
+nodes, about half had two or more hubs for long spells, each calling and voting, and three at times had none. Now each outcome names the next hub. On the incidents of one seed, those over cost
+fell from 13 of 29 to 9, and the median p99 from 6.4 to 6.2 s. Rolling restarts fell from 0.74 to 0.64.
 
 ## What lost
 
@@ -49,6 +49,9 @@ allow keeps the promise there.
 
 ## What remains
 
-- One a second and three a second miss their latency targets of 4 s and 3 s.
+- The wait is still long. On seeds 101 to 103 at worst, one a second takes 6.7 s, three a second 4.0 s, and urgent commands 3.9 s. The targets are 4, 3 and 3 s.
+  Those are less of a gain than the first table shows, because the wait must also pay for hard fields and for voters that stand apart.
 - A load that lasts only a minute does not repay its start. Three a second on a grid then costs 0.65.
 - Fades, rolling restarts and loads that come and go cost more than 0.6, as do many incidents of 250 nodes.
+- A spare voter's `held` reaches the consoles only with the next outcome. After a load's end none comes, which is the likely cause of the floods of notices seen then:
+  a needless roll call. They add about 0.02 to a light incident's cost.

@@ -44,7 +44,8 @@ Figures are from 600 nodes on tuning seeds. Unless a commit is named, the rivals
 | taking carrier of the right shape for an acknowledgement | lost 1.4 to 2%, and each loss waits for the console to ask: 26 s |
 | **borrowed slots in free air, and otherwise riding on data frames, downhill** (`30851bd`) | none of 884 lost; about 5 frames of its own and 85 rides; confirmed in 4.0 to 4.3 s at either load |
 
-Riding is slow where frames are full: at a dense post under peak load, confirming takes tens of seconds.
+Riding is slow where frames are full: at a dense post under peak load, confirming takes tens of seconds. In one of 37 incidents of seed 101, a fire on weak links
+that also slowed the order to 55 s, five commands were still unconfirmed when the run ended.
 
 The benchmark's judge finds a command's targets by its millisecond and console. Where two commands share both, it takes the one without targets for unconfirmed.
-In 26 incidents that explained all 17 such commands.
+In 26 incidents of seed 3 that explained all 17 such commands.
