@@ -33,7 +33,7 @@ As in [an earlier attempt](weak-links.md#slots), the harm probably just moves to
 
 ## What is left on the spur
 
-About one seed in fifteen still takes 6 to 22 s. On a chain, three relays in a row fill the cycle between them. The next on either side must then use the same slots as the one three hops away, which is harmless unless that
+About one seed in fifteen still takes 6 to 22 s, and of the fresh seeds 101 to 108, two took 20 and 24 s. On a chain, three relays in a row fill the cycle between them. The next on either side must then use the same slots as the one three hops away, which is harmless unless that
 one jams its listener unheard. Once the order stalls, all send in every slot, and the jam is complete. These were tried (1bdbd17, "Trial: cap a node's slots, or its frames by the load", and fa15390, "Trial: cap the slots of a node with few neighbours"):
 
 | option | spur: runs over 6 s | elsewhere |

@@ -45,3 +45,8 @@ Keeping eight slots of twelve clear took three such incidents from 20, 141 and 5
   It now keeps the claimed slots clear until it hears the claimant again.
 - **Beside a claim, twenty clean slots cannot be had.** Listeners there that want 14 gave a geometric mean of 9.6 s over fields with hills, against 11.6 s for 20 and 10.5 s for 11.
 - **The edge of a crowd looks like a hill.** Its nodes hear far more than their outer neighbours do. A node that hears more than four claimants now claims nothing.
+
+## What is left
+
+On seeds 101 to 103, `hilltop` takes 2.0 to 2.1 s. The half-deaf relay itself takes 60 to 76 s, and the others 1.8 to 1.9 s.
+A claim across a strip leaves it about 10 commands a second, so a peak or a blackout there still takes 20 to 90 s. A claim holds its slots even when the mesh is idle.

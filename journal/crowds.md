@@ -33,7 +33,7 @@ What remained was one marginal link between two forwarders, with dozens of silen
 | bracing, and guests answer urgent lacks | 3.2 s | 6.8 s |
 | **guests answer urgent lacks, with no bracing** | 2.6 s | 5.2 s |
 
-With neither, 6 seeds of 17 took over 6 s, and the worst 55 s.
+With neither, 6 seeds of 17 took over 6 s, and the worst 55 s. On the fresh seeds 101 to 108, the chosen rule gives 2.4 to 6.8 s.
 
 ## Posts
 
