@@ -68,6 +68,6 @@ Two throwaway trials mended sooner. Distrusting a report that passes a generatio
 
 ## How far from the floor
 
-A throwaway search found the best 32-slot schedule of a field, rated by its least cut. For the four slowest fields with clean links among the 40 incidents of seed 101, those carry 37 to 52 fragments a second,
+A throwaway search found the best 32-slot schedule of a field, rated by its least cut. For four of the five slowest fields with clean links among the 40 incidents of seed 101, those carry 37 to 52 fragments a second,
 and one queue at that rate would add 0.1 s at most. So their floor is the flight alone, about 1 s on the reference field and perhaps 3 s on a strip, and they take 9 to 14 s. The search ignores faults, which
-three of the four have. Where a peak on a strip was traced, nodes took in 15 to 24 fragments a second: under half of what its best schedule carries.
+three of the four have. The slowest, a lake with hilltops and a cut, took 79 s and was not traced. Where a peak on a strip was traced, nodes took in 15 to 24 fragments a second: under half of what its best schedule carries.

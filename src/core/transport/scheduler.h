@@ -10,7 +10,7 @@ namespace emberline {
 class Scheduler {
 public:
     // Of equal offers, the earlier sender's wins.
-    explicit Scheduler(std::initializer_list<Sender*> senders);
+    Scheduler(std::initializer_list<Sender*> senders);
 
     // The first slot in which any sender may have something: `owned`, or one to borrow from `first` on.
     [[nodiscard]] Slot next_slot(Instant now, Slot first, Slot owned) const;
