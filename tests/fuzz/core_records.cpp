@@ -41,13 +41,13 @@ void fuzz_log(const std::string& key, LogIndex index, const Bytes& bytes) {
     node.boot();
     node.append(sent_to({gate}));
     node.sync();
-    node.ledger->jump_to({.index = node.ledger->tip().index + 2});
+    node.log->jump_to({.index = node.log->tip().index + 2});
     for (LogIndex each = 0; each <= entries + 2; ++each) {
-        require(!node.ledger->entry(each) || each <= node.ledger->delivered(), "only the prefix is read");
-        node.ledger->hear_entry(each, bytes);
+        require(!node.log->entry(each) || each <= node.log->delivered(), "only the prefix is read");
+        node.log->hear_entry(each, bytes);
         node.sync();
     }
-    ReceiptWriter writer{gate, *node.ledger, node.disk.records, *node.writes};
+    ReceiptWriter writer{gate, *node.log, node.disk.records, *node.writes};
     writer.report({}, {1, Outcome::done});
     require(writer.take_notice({}).value_or(Notice{}).body.size() <= notice_bytes_max, "a notice is bounded");
 }
