@@ -92,3 +92,8 @@ Outbidding was first kept only for gaps of up to 140, which can close within the
 | **gaps of up to 300 outbid** | 12 to 20 | 6.1 to 17 |
 
 Catch-up is the promise, so the last was chosen. It is slower than in the first table, and the cause was not traced.
+
+## What failed: reporting at each new layer
+
+On one field with hilltops and long commands, a relay took 61 s for 78 commands. A guess was that servers went on with a layer that it had finished. Reporting at once when a block begins a layer
+took that run to 45 s, and over 18 other incidents with faults made four quicker and four slower. It was dropped, and that relay's cause is not known.

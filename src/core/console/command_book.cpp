@@ -32,6 +32,20 @@ bool may_have_reached_all(const BookedCommand& command) {
     return !command.submission.retry_key.empty() && !command.submission.first_try && !command.from_format_1 &&
            command.told != CommandState::accepted && command.told != CommandState::cancelled;
 }
+
+// A restart would take back a receipt that is not saved. But "done" must not stand once it is in dispute.
+ReceiptState told_state(const BookedCommand& command, const Receipt& receipt) {
+    if (receipt.state == ReceiptState::cancelled && command.progress.index) {
+        return receipt.state;  // the log proves it
+    }
+    const auto saved = std::ranges::find(command.saved_receipts, receipt.target, &Receipt::target);
+    if (saved == command.saved_receipts.end() ||
+        (saved->state == ReceiptState::cancelled && receipt.state != saved->state)) {
+        return ReceiptState::unknown;
+    }
+    const bool disputes_done = saved->state == ReceiptState::done && receipt.state == ReceiptState::disputed;
+    return disputes_done ? receipt.state : saved->state;
+}
 }  // namespace
 
 CommandUpdate told_progress(const BookedCommand& command) {
@@ -42,6 +56,9 @@ CommandUpdate told_progress(const BookedCommand& command) {
     }
     if (is_settled(command.progress.state) && !is_settled(command.told)) {
         progress.cancelled_by.reset();
+    }
+    for (Receipt& receipt : progress.receipts) {
+        receipt.state = told_state(command, receipt);
     }
     if (may_have_reached_all(command)) {
         for (Receipt& receipt : progress.receipts) {
@@ -94,6 +111,7 @@ BookedCommand& CommandBook::add(Instant now, Submission submission) {
 BookedCommand& CommandBook::insert(BookedCommand command) {
     const std::uint64_t sequence = command.sequence;
     BookedCommand& kept = commands_.emplace(sequence, std::move(command)).first->second;
+    kept.saved_receipts = kept.progress.receipts;
     by_ticket_[kept.progress.ticket] = &kept;
     kept.tag = retry_tag_of(kept.submission, kept.progress.ticket);
     by_tag_.emplace(kept.tag, &kept);
@@ -142,9 +160,8 @@ void CommandBook::set_state(BookedCommand& command, CommandState state) {
     if (state == CommandState::accepted) {
         command.told = state;
         updates_.push_back(told_progress(command));
-    } else {
-        untold_.push_back({write, command.progress.ticket, state});
     }
+    untold_.push_back({write, command.progress.ticket, state, command.progress.receipts});
 }
 
 void CommandBook::save(BookedCommand& command) {
@@ -153,11 +170,15 @@ void CommandBook::save(BookedCommand& command) {
 
 void CommandBook::on_durable() {
     for (; !untold_.empty() && writes_.is_durable(untold_.front().write); untold_.pop_front()) {
-        const auto command = by_ticket_.find(untold_.front().ticket);
-        if (command != by_ticket_.end() && command->second->told != CommandState::accepted) {
-            command->second->told = untold_.front().state;
-            updates_.push_back(told_progress(*command->second));
+        Untold& untold = untold_.front();
+        BookedCommand* const command = find(untold.ticket);
+        if (command == nullptr ||
+            (command->told == CommandState::accepted && command->saved_receipts == untold.receipts)) {
+            continue;
         }
+        command->told = command->told == CommandState::accepted ? command->told : untold.state;
+        command->saved_receipts = std::move(untold.receipts);
+        updates_.push_back(told_progress(*command));
     }
 }
 

@@ -12,6 +12,7 @@ namespace emberline {
 struct BookedCommand : CommandRecord {
     CommandState told = CommandState::saving;  // what its sender may know: it trails the disk
     std::optional<Instant> submitted;          // nothing if that was in an earlier boot
+    std::vector<Receipt> saved_receipts;
     RetryTag tag = 0;
     std::uint64_t taken_in = 0;  // the admission of this boot during which it was submitted, from 1
     Stamp taken_at = 0;          // this console's clock as a source then
@@ -49,6 +50,7 @@ private:
         WriteId write = 0;
         Ticket ticket = 0;
         CommandState state{};
+        std::vector<Receipt> receipts;
     };
 
     BookedCommand& insert(BookedCommand command);

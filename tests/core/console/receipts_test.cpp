@@ -112,6 +112,8 @@ TEST(Receipts, AConsoleNeverTakesOneBack) {
     const Draft draft = console.stamp().value();
     console.board.offer(receipt_notice(gate, 5 * receipt_versions_per_index, {.through = 5}));
     console.console->on_own_entry(5, {.stamp = console.source.stamp, .kind = draft.kind, .body = draft.body});
+    EXPECT_EQ(console.progress(ticket).receipts.front().state, unknown) << "a restart would lose it";
+    console.sync();
     EXPECT_EQ(console.progress(ticket).receipts,
               (std::vector<Receipt>{{gate, delivered}, {NodeId{8}, unknown}}));
 
