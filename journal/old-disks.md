@@ -58,8 +58,8 @@ so restarted voters accept nothing before the evidence is in.
 - Evidence was first judged on all promises. A named voter that promised and then died would have kept the leader from ever collecting it. It is now judged on the highest round.
 - With no source there seemed to be nobody to wait for. The fault search (seed 925009) forked a mesh whose relays had forgotten the view that admitted its consoles, so they now wait the whole 10 s.
   View 0 does not, since every founding would pay for it.
-- Not built: a console that takes a checkpoint discards its own messages behind it. If the power fails before any other sound disk has them, the gap cannot be filled. Keeping them is not enough, since
-  the voters would also have to refuse that console's checkpoint, and checkpoints are how a longer log reaches them in time.
+- A console that took a checkpoint discarded its own messages behind it, which could leave a gap in every log. Refusing that checkpoint is no cure, since checkpoints are how a longer log reaches
+  the voters in time. The gap is [rebuilt](salvage.md) instead.
 
 ## How it is checked
 

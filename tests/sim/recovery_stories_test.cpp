@@ -65,6 +65,36 @@ TEST(RecoveryStory, EveryRelayLosesItsLastSecondsInAPowerCutAndNothingIsLost) {
     }
 }
 
+TEST(RecoveryStory, TheRelaysLoseTheSecondsThatBothConsolesHadLeaptOverAndNothingIsLost) {
+    std::size_t gaps_in_every_log = 0;
+    for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+        Scenario scenario = field(grid_of(16), 2);
+        scenario.seed = seed;
+        add_load(scenario, nodes(1, 2), 8, 0s, 11s);
+        add_fault(scenario, FaultKind::crash, nodes(1, 2), 10s + 50ms, 10s + 500ms);
+        Mesh rehearsal{scenario};
+        const auto has_gap = [](Mesh& mesh, NodeId id) { return mesh.status(id).entries_missing > 0; };
+        warm_up(rehearsal);
+        rehearsal.run_for(10s + 600ms);
+        while (!has_gap(rehearsal, node(1)) && !has_gap(rehearsal, node(2)) && rehearsal.now() < 14s) {
+            rehearsal.run_for(5ms);
+        }
+
+        const TrueTime cut = rehearsal.now() + 100ms;
+        // Relays that return late find the messages posted already.
+        const TrueTime back = cut + (seed % 2 == 0 ? 5s : 60s);
+        add_fault(scenario, FaultKind::rollback, nodes(3, 16), cut, back, 3s);
+        add_fault(scenario, FaultKind::crash, nodes(1, 2), cut, cut + 5s);
+        Mesh mesh{scenario};
+        warm_up(mesh);
+        mesh.run_for(back + 12s);
+        gaps_in_every_log +=
+            std::ranges::all_of(nodes(1, 16), [&](NodeId id) { return has_gap(mesh, id); }) ? 1 : 0;
+        EXPECT_TRUE(makes_progress(mesh, 60s)) << seed;
+    }
+    EXPECT_GT(gaps_in_every_log, 0U);
+}
+
 TEST(RecoveryStory, AnyNumberOfVotersMayRestartWhileOneIsLost) {
     for (std::ptrdiff_t restarted = 1; restarted <= 8; ++restarted) {
         Mesh mesh{field(yard_of(11), 2)};

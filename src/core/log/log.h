@@ -23,6 +23,9 @@ public:
     void jump_to(LogPosition position) override;
     [[nodiscard]] LogPosition tip() const override { return state().tip; }
     [[nodiscard]] bool is_whole() const override;
+    [[nodiscard]] std::optional<LogIndex> first_missing() const override;
+    [[nodiscard]] Stamp stamp_before(LogIndex index) override;
+    void rebuild(std::span<const SkippedMessage> messages) override;
 
     [[nodiscard]] std::optional<IndexRange> first_gap() const override { return filler_.wanted(); }
     [[nodiscard]] bool has_entry(LogIndex index) const override;
@@ -60,6 +63,7 @@ private:
     };
 
     void append_entry(StoredEntry entry);
+    [[nodiscard]] std::optional<StoredEntry> entry_before(LogIndex index);
     void skip_gaps();
     void spend_late_start_order();
     [[nodiscard]] bool judge_next();
@@ -70,6 +74,7 @@ private:
     EntryStore entry_store_;
     GapFiller filler_;
     Conditions conditions_;
+    LogIndex inherited_;
     bool late_start_ordered_;
     bool has_heard_mesh_ = false;  // in this boot
     LogIndex delivered_;

@@ -81,7 +81,9 @@ std::pair<std::string, Bytes> encode_last_named(NodeId target, LogIndex index) {
 }
 
 std::optional<LogRecords> decode_log_records(const NodeConfig& config, const Records& records) {
-    LogRecords log{.state = blank_state(config), .late_start_ordered = records.contains(log_late_start_key)};
+    LogRecords log{.state = blank_state(config),
+                   .late_start_ordered = records.contains(log_late_start_key),
+                   .inherited = config.inheritance.entries};
     for (const auto& [key, bytes] : records) {
         BitReader in{bytes};
         if (key == log_state_key) {

@@ -36,6 +36,7 @@ struct LogRecords {
     std::map<NodeId, LogIndex> last_named;  // each target's last entry in the judged prefix
     std::optional<LogPosition> copy;
     bool late_start_ordered = false;
+    LogIndex inherited = 0;  // the entries of the mesh that this one succeeds
 };
 
 [[nodiscard]] Bytes encode_log_state(const LogState& state);

@@ -18,7 +18,8 @@ enum class Topic : std::uint8_t {
     volunteer,
     receipt,
     pulse,
-    twin
+    twin,
+    salvage
 };
 
 struct NoticeKey {

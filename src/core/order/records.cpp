@@ -24,16 +24,12 @@ std::string message_key(const Message& message) {
     return fmt::format("{}{}/{}", message_prefix, message.source_index, message.stamp);
 }
 
-[[noreturn]] void refuse(const std::string& key) {
-    throw InputError(fmt::format("the saved record {} is intact, but not in this program's format", key));
-}
-
 template <class T>
 void load(const Records& records, const std::string& key, T& value) {
     if (const auto record = records.find(key); record != records.end()) {
         std::optional<T> decoded = decode<T>(record->second);
         if (!decoded) {
-            refuse(key);
+            refuse_record(key);
         }
         value = std::move(*decoded);
     }
@@ -41,13 +37,17 @@ void load(const Records& records, const std::string& key, T& value) {
 
 }  // namespace
 
+void refuse_record(const std::string& key) {
+    throw InputError(fmt::format("the saved record {} is intact, but not in this program's format", key));
+}
+
 Saved read_records(const Records& records, const NodeConfig& config) {
     Checkpoint views{.committed_state = {.view = founding_view(config)}};
     load(records, views_key, views);
     Saved saved{.committed_state = std::move(views.committed_state), .decision = std::move(views.decision)};
     load(records, commit_point_key, saved.committed_state.commit_point);
     if (!saved.committed_state.is_consistent()) {
-        refuse(commit_point_key);
+        refuse_record(commit_point_key);
     }
     load(records, proposal_key, saved.proposal);
     load(records, boots_key, saved.boots);

@@ -22,6 +22,7 @@ struct Saved {
     bool on_probation = false;
 };
 
+[[noreturn]] void refuse_record(const std::string& key);
 [[nodiscard]] Saved read_records(const Records& records, const NodeConfig& config);
 [[nodiscard]] Records boot_records(const std::vector<BootId>& boots);
 

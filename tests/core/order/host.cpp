@@ -48,6 +48,32 @@ void Host::jump_to(LogPosition position) {
     witness_.count("checkpoints adopted");
 }
 
+std::optional<LogIndex> Host::first_missing() const {
+    const auto missing = std::ranges::find(state_.log, std::optional<Serial>{});
+    return missing == state_.log.end() ? std::nullopt
+                                       : std::optional<LogIndex>{missing - state_.log.begin() + 1};
+}
+
+// The witness's log stands in for the hash at the gap's end: it says only whether the whole filling is right.
+void Host::rebuild(std::span<const SkippedMessage> messages) {
+    const auto first = std::ranges::find(state_.log, std::optional<Serial>{});
+    const auto end = std::find_if(first, state_.log.end(), [](auto entry) { return entry.has_value(); });
+    std::vector<Serial> filling;
+    for (const SkippedMessage& skipped : messages) {
+        const Serial serial = serial_of(skipped.message);
+        if (std::ssize(filling) < end - first && std::find(state_.log.begin(), first, serial) == first) {
+            filling.push_back(serial);
+        }
+    }
+    if (std::ssize(filling) == end - first &&
+        std::equal(filling.begin(), filling.end(), witness_.log().begin() + (first - state_.log.begin()))) {
+        std::ranges::copy(filling, first);
+        gaps_ -= filling.size();
+        witness_.count("gaps rebuilt");
+        touch();
+    }
+}
+
 void Host::accept_first(std::size_t count) {
     for (const QueuedCommand& command : std::span{state_.queue}.first(count)) {
         witness_.accepted(command.serial);

@@ -77,6 +77,9 @@ private:
     void append(NodeId console, const Message& message) override;
     void jump_to(LogPosition position) override;
     [[nodiscard]] LogPosition tip() const override { return {state_.log.size(), 0}; }
+    [[nodiscard]] std::optional<LogIndex> first_missing() const override;
+    [[nodiscard]] Stamp stamp_before(LogIndex /*index*/) override { return 0; }
+    void rebuild(std::span<const SkippedMessage> messages) override;
     void on_admitted(Instant now, std::optional<CommandId> last) override;
     [[nodiscard]] std::size_t queued() const override { return state_.queue.size() - stamped_; }
     [[nodiscard]] bool has_next() const override { return admitted_ && stamped_ < state_.queue.size(); }

@@ -10,8 +10,11 @@ namespace {
 
 class LostSeconds {
 public:
-    explicit LostSeconds(std::uint64_t seed)
-        : shape_(draw_shape(Random{Seed{~seed}})), mesh_(shape_, Seed{seed}), random_(mesh_.random()) {}
+    explicit LostSeconds(std::uint64_t seed, bool consoles_leap = false)
+        : shape_(draw_shape(Random{Seed{~seed}})),
+          mesh_(shape_, Seed{seed}),
+          random_(mesh_.random()),
+          consoles_leap_(consoles_leap) {}
 
     void run() {
         expect(mesh_.run_until_admitted(), "founding failed");
@@ -60,11 +63,15 @@ private:
         for (std::size_t console = 0; console < shape_.consoles; ++console) {
             const double chance = random_.chance(0.5) ? 1 : 0.1;
             mesh_[console].uptake = {.watermarks = chance, .notices = chance, .checkpoint = 0.01};
+            if (consoles_leap_) {
+                mesh_[console].uptake.messages = chance * chance;
+                mesh_[console].uptake.checkpoint = 0.05;
+                mesh_[console].uptake.entries = 0.01;
+            }
         }
         const ViewNumber view = mesh_.witness().newest_view().number;
         const bool soon_after_a_view = random_.chance(0.5);
-        for (std::uint64_t ticks = 5 + random_.below(100); ticks > 0 || !consoles_have_no_gaps();
-             ticks -= ticks > 0 ? 1 : 0) {
+        for (std::uint64_t ticks = 5 + random_.below(100); ticks > 0; --ticks) {
             std::vector<Disk>& disks = past_.emplace_front();
             for (std::size_t node = 0; node < shape_.nodes; ++node) {
                 disks.push_back(mesh_[node].disk);
@@ -78,15 +85,6 @@ private:
                 ticks = std::min<std::uint64_t>(ticks, 1 + random_.below(15));
             }
         }
-    }
-
-    bool consoles_have_no_gaps() {
-        for (std::size_t console = 0; console < shape_.consoles; ++console) {
-            if (std::ranges::count(mesh_[console].disk.state.log, std::optional<Serial>{}) > 0) {
-                return false;
-            }
-        }
-        return true;
     }
 
     ViewNumber view_known_to(std::size_t node) {
@@ -143,11 +141,20 @@ private:
     Shape shape_;
     Mesh mesh_;
     Random& random_;
+    bool consoles_leap_;
     std::deque<std::vector<Disk>> past_;  // the latest first
 };
 
 TEST(OrderLostSeconds, TestimonyRestoresAllThatWasAcceptedOrDelivered) {
     play_seeds<LostSeconds>(300, {"views that every disk forgot"});
+}
+
+struct LostSecondsAfterLeaps : LostSeconds {
+    explicit LostSecondsAfterLeaps(std::uint64_t seed) : LostSeconds(seed, true) {}
+};
+
+TEST(OrderLostSeconds, SalvageRestoresWhatTheConsolesHadLeaptOver) {
+    play_seeds<LostSecondsAfterLeaps>(300, {"gaps rebuilt"});
 }
 
 TEST(OrderLostSeconds, VotersWithNoSourceWaitForTheConsoleThatAForgottenViewAdmitted) {
