@@ -83,6 +83,7 @@ Before the rules of [recovery](../docs/ordering.md) were built, 5 of 200 seeds w
 | A line stands still for minutes | 2 of 49,000 | Two forwarders owned one slot each, the same one. Among three listeners, no move could gain the eight times the usual hardship that a change had to. Of 7,000 line seeds, 17 took over 120 s; with less inertia among few neighbours, 1. |
 | A view change never ends, after a power cut | 1 of 65,000 | A row was tied to a generation that ordering held from its disk, so nobody offered the rest, and the row's rank hid a lack. Leaps had been measured from the commit point, and now are from the holding. |
 | The same, after two consoles were wiped | 1 of 100,800 | A node's rows were tied to fragments that nobody had any more, and too long to describe. It sent that generation for ever, and never the next. After very many symbols of one generation, later ones now get a share. |
+| A view change never ends, with 595 of 600 disks wiped and tight caps (seed 9500101) | 1 of 240 large | With twelve consoles to readmit, promises and the proposal took several frames each. Half-gathered ones pushed each other out of a store of a few, so one voter never got the proposal. One that is still arriving now keeps its place: 10 s. Longer rounds were the first guess, and would not have helped. |
 | A node spins for ever | 2 of 170,000 | A skipped send took a try from another copy of its unicast. The count fell to -1, and the next gap was drawn from 2^64 slots. |
 | A console with a long queue is admitted for only 10 s in every 40 | 2 of 360,000 | Not mended. Behind a neck with 30 to 40% loss, what it stamps takes longer to arrive than the voters wait, so it is dropped again and again. Its queue does drain, but not within the search's 180 s. |
 | Ages are too small after a replay | 2 of 19,600 | Not mended. After a power cut to the whole field, a recorded hello passes for trusted time. Only a challenge from each booting node could tell, so it is a stated limit, and such runs' ages are not judged. |

@@ -1,6 +1,8 @@
 #include <gtest/gtest.h>
 
 #include "core/transport/sync/notice_codec.h"
+#include "core/transport/sync/notice_gossip.h"
+#include "core/transport/sync/packet_kind.h"
 #include "core/transport/sync/repair_mesh.h"
 
 namespace emberline::testing {
@@ -66,6 +68,32 @@ TEST(Notices, EveryLengthArrivesIntact) {
         mesh.node(0).notices.post(view);
         EXPECT_TRUE(mesh.run_until_all(30s, holds(view))) << bytes;
     }
+}
+
+TEST(Notices, LongOnesThatArriveInTurnDoNotPushEachOtherOutOfAFullStore) {
+    constexpr std::uint16_t voters = 9;
+    std::deque<FakeNode> nodes;
+    std::deque<NoticeGossip> senders;
+    for (std::uint16_t voter = 1; voter <= voters; ++voter) {
+        nodes.emplace_back(NodeId{voter}).notices.post(notice(Topic::promise, voter, 600));
+        senders.emplace_back(nodes.back(), Seed{voter}, Caps{}).follow_gossip_store({});
+    }
+    FakeNode listener(NodeId{voters + 1});
+    NoticeGossip gossip(listener, Seed{1}, Caps{.stray_notices = 1});
+    Instant now;
+    for (int turn = 0; turn < 60; ++turn) {
+        for (NoticeGossip& sender : senders) {
+            now += 10ms;
+            sender.resend(now, sender.held().front(), true);
+            BitWriter out;
+            sender.compose(now, out);
+            const Bytes packet = std::move(out).take();
+            BitReader in(packet);
+            in.bits(packet_kind_bits);
+            gossip.hear_symbol(now, in);
+        }
+    }
+    EXPECT_EQ(listener.notices.notices().size(), voters);
 }
 
 TEST(Notices, AGreaterVersionReplacesALesser) {
