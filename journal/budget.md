@@ -78,3 +78,15 @@ to 0.61, 0.62 and 0.63, and p99 rose from 1.9 s to between 2.4 and 3.2. Dropping
 
 **A wrong gain.** Arrears, which remembered what the debt's cap forgets, seemed to take 0.03 off the cost of the incidents (6181949, "Try watermarks in bare frames, arrears, and guesses that wear out").
 They were repaying the hellos of the uncounted warm-up. With those forgiven, as many incidents were over 0.6 with arrears as without, so they went.
+
+## A leaner share, tried last
+
+At d2888cf nearly half of the fresh incidents cost over 0.6, so two smaller allowances were played on 33 tuning incidents. Each pair is the two figures of a share in `budget.cpp`.
+
+| busy; collecting | median p99 | median cost | over 0.6 | `steady-10` | `steady-1` |
+| --- | --- | --- | --- | --- | --- |
+| **0.5, 0.08; 0.56, 0.025** | 5.49 s | 0.572 | 10 | 1.80 to 1.89 s, 0.56 | 5.8 to 6.5 s, up to 0.606 |
+| 0.5, 0.04; 0.56, 0.015 | 5.5 s | 0.566 | 7 | 1.82 to 1.88 s, 0.55 | 6.0 to 7.3 s, up to 0.599 |
+| 0.5, 0.01; 0.56, 0 | 5.6 s | 0.534 | 6 | 2.00 to 2.14 s | 6.7 to 7.5 s |
+
+Even the leanest leaves six over, so the excess is not the budget's to give. The middle row may be a small gain, but it came after the audit and the final measurements had begun, and was not adopted. Neither was committed.

@@ -64,3 +64,17 @@ The idealised prototype of MPL had 7.3 s at a cost of 1.30, and a goodput of 4.
 
 Repair first spoke under MPL as often as it may in owned slots, about 16 times a second. In `small-faults`, 61% of refill frames then collided and a catch-up
 took 39 s. Under carrier sense, refill now waits 400 ms between frames.
+
+## Against later versions
+
+Seed 904, three alternating runs of each pair on an idle machine, as p99 and cost. The first version was timed against 1.0.0, and 1.0.0 against d2888cf.
+
+| | first version (7fc86e6) | 1.0.0 (820d04a) | d2888cf |
+| --- | --- | --- | --- |
+| `steady-3` | 6.15 s, 1.479 | 3.47 s, 0.531 | 4.73 s, 0.559 |
+| `steady-10` | delivered 48 of 1,220 | 1.87 s, 0.552 | 1.79 s, 0.563 |
+| `hilltop` | | 79.9 s, 0.799 | 1.93 s, 0.543 |
+| `size220-10` | | 2.82 s, 0.925 | 1.78 s, 0.575 |
+| simulator's time for `steady-10` | 75 s | 39 s | 63 s |
+
+So the second round bought its wider range with a slower simulator, and on this seed a slower `steady-3`. On 80 incidents, 1.0.0 left 12 unfinished, with a median p99 of 9.5 s and 37 of 58 over the cost bound, and it sent no receipts.
