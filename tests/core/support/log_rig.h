@@ -6,6 +6,7 @@
 #include "core/log/command_body.h"
 #include "core/log/log.h"
 #include "core/log/recovery.h"
+#include "core/order/view.h"
 #include "core/support/memory_disk.h"
 
 namespace emberline {
@@ -33,7 +34,8 @@ public:
 
     void append(const Entry& command) const {
         Draft draft = seal(command);
-        const auto stamp = static_cast<Stamp>(10 * (log->tip().index + 1));
+        // A fuzzed record can set any index, and ordering gives the log no stamp past its bound.
+        const auto stamp = static_cast<Stamp>(10 * (log->tip().index + 1) % ordering::stamp_max);
         log->append(std::max(command.console, NodeId{1}),
                     {.stamp = stamp, .kind = draft.kind, .body = std::move(draft.body)});
     }
