@@ -12,6 +12,7 @@
 #include "core/base/names.h"
 #include "core/base/require.h"
 #include "field/founders.h"
+#include "field/founding_folder.h"
 
 namespace emberline {
 namespace {
@@ -128,12 +129,10 @@ Bundle draw_mesh(const Roster& roster, std::span<const NodeId> not_founders, int
 
 Provisioned found_mesh(const Bundle& mesh, const Roster& roster, const fs::path& folder,
                        const BundleProgress& progress) {
-    if (exists(folder) && !(is_directory(folder) && fs::is_empty(folder))) {
-        throw InputError(
-            fmt::format("{} is not an empty folder, and a new mesh needs one of its own", folder.string()));
-    }
-    create_private_folder(folder);
-    return issue({.mesh = mesh}, roster.units, folder, progress);
+    const FoundingFolder held{folder};
+    Provisioned result = issue({.mesh = mesh}, roster.units, folder, progress);
+    held.finish();
+    return result;
 }
 
 Provisioned extend_mesh(const Roster& roster, std::span<const NodeId> replace, const fs::path& folder,

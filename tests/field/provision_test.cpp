@@ -63,6 +63,29 @@ TEST_F(Provisioning, FoundingAgainSharesNothingAndAvoidsTheMissingFounders) {
                 is_refused_with("not an empty folder"));
 }
 
+TEST_F(Provisioning, AnInterruptedFoundingIsRunAgainAndLeavesNoBundleOfItsOwn) {
+    const fs::path second = scratch / "second";
+    const auto interrupt = [](std::size_t written, std::size_t total) {
+        if (written == total) {
+            throw InputError("interrupted");
+        }
+    };
+    const auto found = [&](const BundleProgress& progress) {
+        return found_mesh(draw_mesh(roster), roster, second, progress);
+    };
+    EXPECT_THAT([&] { found(interrupt); }, is_refused_with("interrupted"));
+    const NodeId dropped = roster.units.back().id;
+    roster.units.pop_back();
+
+    const fs::path notes = scratch.write("second/notes.txt", "somebody's own");
+    EXPECT_THAT([&] { found(ignore_progress); }, is_refused_with("not an empty folder"));
+    fs::remove(notes);
+    const MeshId mesh = found(ignore_progress).mesh;
+    EXPECT_EQ(read_bundle(bundle_folder(second, NodeId{1})).config.mesh, mesh);
+    EXPECT_FALSE(exists(bundle_folder(second, dropped)));
+    EXPECT_FALSE(exists(second / "UNFINISHED"));
+}
+
 TEST_F(Provisioning, ALaterNodeJoinsTheSameMeshAndChangesNoOtherBundle) {
     const Bundle before = bundle_of(founder);
     roster.units.push_back({.id = NodeId{700}});
