@@ -8,7 +8,7 @@ them, within 9 MB of memory.
   commas. The caller names the columns that it needs, and the header is the first row, under any of the three delimiters, that has
   them all.
 - **Quoting is strict.** In libcsv's lenient mode an unclosed quote swallows the rest of the file as one cell, and nodes would
-  vanish from a roster without a word.
+  vanish from a roster without a word. The one exception is a mark after a digit in a cell without quotes, as in `41°12'15"N`: it cannot open a quotation.
 - **Cells past the header are refused.** `7,1,5` under `id,x_m` is an unquoted decimal comma; ignoring the extra cell would read
   1.5 as 1.
 - **Text is not decoded.** A file with NUL bytes, such as UTF-16, is refused with advice on how to save it.

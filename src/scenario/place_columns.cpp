@@ -15,11 +15,26 @@ namespace {
 
 using GeographicLib::DMS;
 
-constexpr std::string_view east_names = "x_m|easting_m|east_m|x|easting";
-constexpr std::string_view east_names_with_unit = "x_m|easting_m|east_m";
-constexpr std::string_view north_names = "y_m|northing_m|north_m|y|northing";
-constexpr std::string_view longitude_names = "longitude|longitude_deg|longitude_wgs84|lon|lon_deg|long|lng";
-constexpr std::string_view latitude_names = "latitude|latitude_deg|latitude_wgs84|lat|lat_deg";
+// Each name with each unit after it, as CsvReader takes them.
+std::string names_with(std::initializer_list<std::string_view> names,
+                       std::initializer_list<std::string_view> units) {
+    std::vector<std::string> all;
+    for (const std::string_view unit : units) {
+        for (const std::string_view name : names) {
+            all.push_back(fmt::format("{}{}", name, unit));
+        }
+    }
+    return fmt::to_string(fmt::join(all, "|"));
+}
+
+std::string in_metres(std::initializer_list<std::string_view> names) {
+    return names_with(names, {"_m", "_metres", "_meters"});
+}
+
+std::string in_degrees(std::initializer_list<std::string_view> names) {
+    return names_with(names, {"", "_deg", "_degrees", "_decimal", "_decimal_degrees", "_dd", "_ddm", "_dms",
+                              "_wgs84", "_wgs84_deg", "_wgs84_dd", "_wgs84_ddm", "_wgs84_dms"});
+}
 
 constexpr double longitude_max = 180;
 constexpr double latitude_max = 90;
@@ -76,8 +91,14 @@ double median(std::vector<double> values) {
 
 }  // namespace
 
-PlaceColumns::PlaceColumns(const CsvReader& table)
-    : in_degrees_(table.find_column(longitude_names) || table.find_column(latitude_names)) {
+PlaceColumns::PlaceColumns(const CsvReader& table) {
+    const std::string longitude_names = in_degrees({"longitude", "lon", "long", "lng"});
+    const std::string latitude_names = in_degrees({"latitude", "lat"});
+    const std::string east_names_with_unit = in_metres({"x", "easting", "east"});
+    const std::string east_names = east_names_with_unit + "|x|easting";
+    const std::string north_names = in_metres({"y", "northing", "north"}) + "|y|northing";
+
+    in_degrees_ = table.find_column(longitude_names) || table.find_column(latitude_names);
     if (in_degrees_) {
         east_ = table.column(longitude_names);
         north_ = table.column(latitude_names);
@@ -163,6 +184,7 @@ void PlaceColumns::convert_to_metres(Roster& roster) const {
             continue;
         }
         const auto [longitude, latitude] = *unit.place;
+        unit.degrees = {.latitude = latitude, .longitude = longitude};
         projection.Forward(middle_latitude, middle_longitude, latitude, longitude, unit.place->x_m,
                            unit.place->y_m);
         if (const double distance = distance_m({}, *unit.place); distance > field_radius_max_m) {

@@ -3,12 +3,15 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
 #include <map>
+#include <ranges>
 
 #include "core/base/names.h"
 #include "core/base/require.h"
 #include "scenario/place_columns.h"
 #include "table/csv_writer.h"
+#include "table/text.h"
 
 namespace emberline {
 namespace {
@@ -16,10 +19,15 @@ namespace {
 constexpr std::string_view id_names = "id|node id|node|unit id|unit";
 constexpr std::string_view role_names = "role|type|kind";
 
-Unit read_unit(const CsvReader& table, CsvColumn id, CsvColumn role) {
-    return {.id = node_id_in(table, id),
-            .role = table.choice(role, {"relay", "console"}) == 0 ? Role::relay : Role::console,
-            .line = table.line()};
+// A column of types says what a unit is for. Whatever is no console is a relay.
+Role read_role(const CsvReader& table, CsvColumn column, Roster& roster) {
+    const std::string_view word = table.text(column);
+    if (table.find_column("role") || word.empty() || boost::iequals(word, "relay") ||
+        boost::icontains(word, "console")) {
+        return table.choice(column, {"relay", "console"}) == 0 ? Role::relay : Role::console;
+    }
+    roster.relay_types.emplace(word);
+    return Role::relay;
 }
 
 }  // namespace
@@ -32,6 +40,17 @@ const Unit* Roster::find(NodeId id) const {
 void Roster::fail(const Unit& unit, std::string_view why) const {
     throw InputError(
         fmt::format("{}, line {}: node {} {}", path.string(), unit.line, fmt::underlying(unit.id), why));
+}
+
+std::string Roster::note_on_types() const {
+    constexpr std::size_t named_max = 12;
+    std::string words;
+    for (const std::string& type : relay_types | std::views::take(named_max)) {
+        words += (words.empty() ? "These types are taken for relays: " : ", ") + in_quotes(type);
+    }
+    return words.empty() ? words
+                         : fmt::format("{}{}. Only the type \"console\" can send commands.", words,
+                                       relay_types.size() > named_max ? " and others" : "");
 }
 
 void Roster::require_trusted_places() const {
@@ -54,7 +73,7 @@ Roster read_roster(const std::filesystem::path& path) {
     std::map<NodeId, std::size_t> lines;
     std::size_t consoles = 0;
     while (table.next()) {
-        Unit unit = read_unit(table, id, role);
+        Unit unit{.id = node_id_in(table, id), .role = read_role(table, role, roster), .line = table.line()};
         unit.place = places.read(table);
         if (const auto [first, is_new] = lines.emplace(unit.id, unit.line); !is_new) {
             roster.fail(unit, fmt::format("is already on line {}", first->second));

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 
 #include "scenario/scenario.h"
 #include "table/csv_reader.h"
@@ -13,11 +14,18 @@ inline constexpr std::int64_t node_id_max = std::numeric_limits<std::underlying_
 // Enough for any map projection's eastings and northings.
 inline constexpr double scenario_metres_max = 1e8;
 
+// WGS 84.
+struct Degrees {
+    double latitude = 0;
+    double longitude = 0;
+};
+
 struct Unit {
     NodeId id{};
     Role role = Role::relay;
     std::optional<Point> place;
-    std::size_t line = 0;  // in its file, for messages
+    std::size_t line = 0;            // in its file, for messages
+    std::optional<Degrees> degrees;  // if the roster gives its place so
 };
 
 struct Roster {
@@ -25,8 +33,12 @@ struct Roster {
     std::vector<Unit> units;  // sorted by id
     // Why the places cannot be trusted, in words; empty if they can. The units then have none.
     std::string doubt_of_places;
+    // The words of a column of types, such as "Gate", that were read as relays.
+    std::set<std::string> relay_types;
 
     [[nodiscard]] const Unit* find(NodeId id) const;
+    // Names `relay_types` in a sentence, since one may be meant for a console. Empty if there are none.
+    [[nodiscard]] std::string note_on_types() const;
     void require_trusted_places() const;                                   // throws InputError
     [[noreturn]] void fail(const Unit& unit, std::string_view why) const;  // throws InputError
 };

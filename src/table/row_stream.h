@@ -46,6 +46,9 @@ private:
 
     void drop_finished_rows();
     void parse_chunk();
+    [[nodiscard]] bool parse(std::string_view text);  // false at a misplaced quotation mark
+    static void cell_ended(void* text, std::size_t length, void* self);
+    static void row_ended(int terminator, void* self);
     void on_cell(std::string_view text);
     void on_row_end(int terminator);
     [[noreturn]] void fail(std::string_view why) const;
@@ -57,6 +60,7 @@ private:
     bool ended_ = false;
     bool misquoted_ = false;
     bool after_return_ = false;
+    bool after_digit_ = false;
 
     std::string text_;
     std::vector<Cell> cells_;

@@ -130,6 +130,9 @@ ExitCode run_plan(const PlanOptions& options, Output& output) {
     }
     const Roster site = read_roster(options.site);
     site.require_trusted_places();
+    if (!site.relay_types.empty()) {
+        output.note(site.note_on_types());
+    }
     const Survey survey = survey_site(site, options.range_m);
     std::string words = describe(survey, site);
     if (options.map) {

@@ -58,6 +58,9 @@ ExitCode run_provision(const ProvisionOptions& options, Output& output) {
     if (!roster.doubt_of_places.empty()) {
         output.note("The roster's places are not used: " + roster.doubt_of_places + ".");
     }
+    if (!roster.relay_types.empty()) {
+        output.note(roster.note_on_types());
+    }
     const std::string folder = printable(options.folder.string());
     const bool founding = !holds_mesh(options.folder);
     if (founding && !options.replace.empty()) {

@@ -35,6 +35,32 @@ TEST(Roster, DegreesBecomeMetresHoweverTheyAreSpelled) {
     }
 }
 
+TEST(Roster, TheManualsNotationNeedsNoQuotesAndHeadersMayNameTheirUnit) {
+    for (const std::string_view header : {"Latitude (WGS84),Longitude (WGS84)", "Lat [DMS],Long [DMS]",
+                                          "Lat (°),Lon (°)", "LatWGS84_DDM,LongWGS84_DDM"}) {
+        const Roster roster = read(fmt::format(
+            "id,role,{}\n1,relay,45°00'00\"N,122°00'00\"W\n2,relay,45°0'36\",-121°59'24\"", header));
+        EXPECT_NEAR(offset_of_second(roster).x_m, 788.4, 0.5) << header;
+        EXPECT_DOUBLE_EQ(roster.units[1].degrees.value().latitude, 45.01);
+        EXPECT_DOUBLE_EQ(roster.units[1].degrees.value().longitude, -121.99);
+    }
+    EXPECT_EQ(read("id,role,Easting (metres),Northing (metres)\n1,relay,3,4").units[0].place, (Point{3, 4}));
+    EXPECT_FALSE(read("id,role,Easting (ft),Northing (ft)\n1,relay,3,4").units[0].place);
+}
+
+TEST(Roster, AnyTypeButConsoleIsARelayAndIsNamed) {
+    const Roster roster = read("id,Type\n1,Console\n2,Gate\n3,Siren\n4,Relay\n");
+    EXPECT_EQ(std::ranges::count(roster.units, Role::relay, &Unit::role), 3);
+    EXPECT_THAT(roster.note_on_types(), testing::HasSubstr(R"(relays: "Gate", "Siren". )"));
+    EXPECT_THAT(reading("id,Type\n1,Truck console\n"), is_refused_with("must be relay or console"));
+    EXPECT_THAT(reading("id,Type\n1,\n"), is_refused_with("Type is empty"));
+}
+
+TEST(Roster, AMapsOwnFileIsRefusedWithTheWayToConvertIt) {
+    EXPECT_THAT(reading("<?xml version=\"1.0\"?>\n<gpx/>"), is_refused_with("gpsbabel"));
+    EXPECT_THAT(reading("PK\3\4"), is_refused_with("is a workbook"));
+}
+
 TEST(Roster, AFieldMayStraddleTheDateLine) {
     const Roster roster = read("id,role,latitude,longitude\n1,relay,0,179.999\n2,relay,0,-179.999\n");
     EXPECT_NEAR(offset_of_second(roster).x_m, 222.6, 0.1);

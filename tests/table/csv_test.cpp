@@ -55,6 +55,7 @@ TEST(CsvReader, AMistakeIsNamedByFileLineAndValue) {
     EXPECT_THAT(reading("id,x_m\n7.5,1\n"), is_refused_with("must be a whole number"));
     EXPECT_THAT(reading("id,x_m\n7,nan\n"), is_refused_with("is not a number"));
     EXPECT_THAT(reading("id,x_m\n7,1\n8,\"2\n9,3\n"), is_refused_with("line 3: a quotation mark"));
+    EXPECT_THAT(reading("id,x_m\n7,1\n8,\"2\n9,3\"4\n"), is_refused_with("line 3: a quotation mark"));
     EXPECT_THAT(reading("id,y_m\n7,1\n"), is_refused_with("the column x_m"));
     EXPECT_THAT(reading("id,x_m,ID\n7,1,8\n"), is_refused_with("two columns are called"));
     EXPECT_THAT(reading(std::string{"i\0d\0", 4}), is_refused_with("not UTF-8"));
