@@ -49,8 +49,6 @@ class History:
         self.index_of = {entry["command"]: index for index, entry in self.log.items()}
         self._by_node = {kind: grouped(self.all(kind), "node") for kind in ("boot", "disk")}
         self.copied = {event["node"] for event in self.all("disk") if event["change"] == "copy"}
-        cuts = grouped((event for event in self.all("fault") if event["fault"] == "power_cut"), "node")
-        self._power_cuts = {node: [event["t"] for event in events] for node, events in cuts.items()}
         self._skew_s = CLOCK_SKEW_S if len({event["clock"] for event in events}) > 1 else 0
         readings = by_time(self.all("entry"))
         self._read_at = [event["t"] for event in readings]
@@ -92,15 +90,6 @@ class History:
             if entry.get("command") in self.asks and self.first_ask(entry["command"])["began"] > since + self._skew_s:
                 return self.least_time_since_s(entry["stamp"], until)
         return 0
-
-    def least_time_seen_s(self, reading: Event) -> float:
-        """The least time since an entry's stamp that its node's clock has counted.
-
-        Only the medium tells a frozen node how long it slept, and after a power cut to all the rest it cannot know.
-        """
-        if any(reading["booted"] < cut < reading["began"] for cut in self._power_cuts.get(reading["node"], [])):
-            return 0
-        return self.least_time_since_s(reading["entry"]["stamp"], reading["began"])
 
     def sent_anew(self, statement: Event) -> bool:
         """Whether a client went on to retry at another disk, which had no way to know of this statement."""

@@ -295,15 +295,6 @@ def test_a_relay_may_deliver_on_evidence_that_is_as_old_as_its_silence():
     assert "delivering has recent evidence" not in story.broken()
 
 
-@pytest.mark.parametrize("fault, booted, caught", [("power_cut", 0, False), ("power_cut", 2, True), ("pause", 0, True)])
-def test_only_a_boot_that_slept_through_a_power_cut_may_miss_time(fault, booted, caught):
-    story = Story()
-    story.add("fault", fault=fault, node=2, t=1)
-    story.entries("close")[1].update(booted=booted)
-    story.entries("close")[1]["entry"].update(age_s=50)
-    assert ("no age is too small" in story.broken()) == caught
-
-
 def test_a_mesh_may_have_31_founders():
     story = Story()
     story.found_with(31)

@@ -42,7 +42,7 @@ def only_a_caught_up_node_answers(history: History) -> Findings:
 def no_age_is_too_small(history: History) -> Findings:
     for event in history.all("entry"):
         entry = event["entry"]
-        least_s = history.least_time_seen_s(event)
+        least_s = history.least_time_since_s(entry["stamp"], event["began"])
         least_s += max(entry["waited_s"] - ROUNDING_S, 0) if entry["targets"] else 0
         if entry["age_s"] is not None and least_s > 0:
             complaint = f"node {event['node']} gave {entry['index']} an age of {entry['age_s']}, after {least_s:.1f} s"
@@ -57,7 +57,7 @@ def a_chosen_expiry_travels(history: History) -> Findings:
             holds = left_s is None and not entry["expired"]
         elif left_s is None or left_s > chosen_s:
             holds = False
-        elif entry["age_s"] is None or history.least_time_seen_s(event) > left_s:
+        elif entry["age_s"] is None or history.least_time_since_s(entry["stamp"], event["began"]) > left_s:
             holds = entry["expired"]
         else:
             holds = not entry["expired"] or entry["age_s"] + ROUNDING_S >= left_s
