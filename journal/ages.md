@@ -43,6 +43,17 @@ So the time is doubted until the second turn after any absence.
 
 The first test of this passed on the old code too, because a fresh turn won the race with the request. It now holds the medium back while it asks.
 
+## Recorded hellos
+
+Any hello with trusted time used to count. So hellos recorded before a power cut, and played back after it, gave a node a trusted time that was hours old: it
+said that it had caught up, and gave old commands small ages. The fault search found this, and for a while spared the case.
+
+| option | why not, or why |
+| --- | --- |
+| trust only after the time has passed the last saved stamp | a recording of the last minute passes it too |
+| a fresh nonce in each hello, answered within 2 s | also bounds a relay that delays, but each hop then needs a question and an answer, where a node can now answer what it heard before it had trust itself. Not built |
+| the hello names the boots that it is for | chosen. It costs about one more hello for each restart, and the search judges every age again |
+
 ## The wait at the console
 
 A command with targets carries its wait, in one byte. A plain 200-byte command must fit one frame, so it carries nothing.

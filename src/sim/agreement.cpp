@@ -86,7 +86,7 @@ void Agreement::delivered(const Entry& entry, Digest digest) {
 
 void Agreement::aged(const Entry& entry, const Freshness& freshness, TrueTime now) const {
     const Duration age = now - births_.at(entry.index - 1);
-    if (freshness.age && *freshness.age < age && !may_mistake_time_) {
+    if (freshness.age && *freshness.age < age) {
         invariant_broken(fmt::format("entry {} is said to be {:.3f} s old, and is {:.3f} s old", entry.index,
                                      to_seconds(*freshness.age), to_seconds(age)));
     }

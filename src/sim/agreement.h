@@ -36,10 +36,6 @@ public:
     // A second copy of this console runs, so one may send what the other calls unsent.
     void note_copy(NodeId console) { copied_.insert(console); }
 
-    // Recorded hellos of a boot that has ended can pass for the present time: a stated limit.
-    void allow_false_time() { may_mistake_time_ = true; }
-    [[nodiscard]] bool may_mistake_time() const { return may_mistake_time_; }
-
     // The log will hold at least this many entries: those delivered somewhere, and those accepted since.
     [[nodiscard]] LogIndex final_count() const { return log_.size() + awaited_.size(); }
     // The longest log that any node has delivered.
@@ -61,7 +57,6 @@ private:
     std::map<std::pair<NodeId, Digest>, std::set<std::string>> keys_tried_;
     std::set<NodeId> copied_;
     SavedCopies copies_;
-    bool may_mistake_time_ = false;
 };
 
 }  // namespace emberline

@@ -147,21 +147,41 @@ TEST_F(LoneConsole, AForkHaltsItWithAnAlarmThatOutlivesARestart) {
     EXPECT_EQ(node->submit(now, lasting("open gate 7")).refusal, Refusal::halted);
 }
 
-TEST_F(LoneConsole, ItOffersItsTimeToANeighbourThatTrustsNoneUnlessThreeOthersDo) {
+Bytes untrusted_rider() {
+    BitWriter rider;
+    rider.flag(false);
+    rider.number(0);
+    rider.number(0);
+    return std::move(rider).take();
+}
+
+TEST_F(LoneConsole, ItOffersItsTimeToANeighbourThatTrustsNoneUnlessTwoOthersDo) {
     node->submit(now, lasting("so that it has no reason to probe"));
     run_for(1s);
     const Stamp time = now.time_since_epoch() / stamp_tick;
-    const Bytes trusted = hellos->rider(now, time);
-    BitWriter untrusted;
-    untrusted.flag(false);
-    untrusted.number(0);
-    untrusted.number(0);
-    hellos->hear_rider(now, time, NodeId{2}, BootId{2}, untrusted.bytes());
-    for (const int other : {3, 4, 5}) {
-        EXPECT_LE(hellos->hello_due().value(), now + 100ms);
-        hellos->hear_rider(now, time, static_cast<NodeId>(other), BootId{3}, trusted);
+    hellos->hear_rider(now, time, NodeId{2}, BootId{2}, untrusted_rider());
+    const Bytes offer = hellos->rider(now, time);
+    hellos->hear_rider(now, time, NodeId{2}, BootId{2}, untrusted_rider());
+    for (const int other : {3, 4}) {
+        EXPECT_LE(hellos->hello_due().value(), now + 600ms);
+        hellos->hear_rider(now, time, static_cast<NodeId>(other), BootId{3}, offer);
     }
-    EXPECT_GT(hellos->hello_due().value(), now + 100ms);
+    EXPECT_GT(hellos->hello_due().value(), now + 600ms);
+}
+
+TEST_F(LoneConsole, ARecordedHelloGivesALaterBootNoTrustedTime) {
+    node->submit(now, lasting("close gate 7"));
+    run_for(1s);
+    const Stamp time = now.time_since_epoch() / stamp_tick;
+    hellos->hear_rider(now, time, NodeId{2}, BootId{2}, untrusted_rider());
+    const Bytes recorded = hellos->rider(now, time);
+    ASSERT_TRUE(BitReader{recorded}.flag());
+    config.founders = {{NodeId{5}, BootId{9}}};  // so that no view names the next boot
+    disk = {};
+    boot();
+    hellos->hear_rider(now, time, NodeId{3}, BootId{3}, recorded);
+    const Bytes own = hellos->rider(now, time);
+    EXPECT_FALSE(BitReader{own}.flag());
 }
 
 TEST_F(LoneConsole, AFounderOfASuccessorSaysThatItLacksTheLog) {

@@ -2,6 +2,7 @@
 
 #include "core/health/contact.h"
 #include "core/health/pulse_request.h"
+#include "core/health/time_offers.h"
 #include "core/health/trusted_time.h"
 #include "core/health/twins.h"
 #include "core/health/voter_evidence.h"
@@ -57,7 +58,7 @@ private:
     [[nodiscard]] std::optional<Stamp> last_stamp_before_boot() const;
     void follow_order(Instant now, Stamp mesh_time);
     void seek_evidence(Instant now, Stamp mesh_time);
-    void offer_time(Instant now);
+    void want_time_hello(Instant now, bool is_wanted);
 
     NodeId self_;
     Order& order_;
@@ -65,6 +66,7 @@ private:
     Random random_;
     Instant booted_;
     TrustedTime time_;
+    TimeOffers offers_;
     PulseRequest pulses_;
     Contact contact_;
     Twins twins_;
@@ -81,11 +83,6 @@ private:
     std::optional<Instant> applicant_since_;
     std::optional<Instant> pulse_wanted_since_;
     Instant pulsed_at_ = Instant::min();
-
-    Instant untrusted_heard_ = Instant::min();
-    Instant time_offered_ = Instant::min();
-    std::optional<Instant> offer_due_;
-    int offers_overheard_ = 0;
 };
 
 }  // namespace emberline

@@ -30,9 +30,8 @@ public:
 class HelloFeed {
 public:
     virtual ~HelloFeed() = default;
-    [[nodiscard]] virtual Bytes rider(Instant /*now*/, Stamp /*mesh_time*/) {
-        return {};
-    }  // 30 bytes at most
+    // 40 bytes at most.
+    [[nodiscard]] virtual Bytes rider(Instant /*now*/, Stamp /*mesh_time*/) { return {}; }
     // Only from a hello that is not from the past, once mesh time has followed it.
     virtual void hear_rider(Instant /*now*/, Stamp /*mesh_time*/, NodeId /*sender*/, BootId /*boot*/,
                             ByteView /*rider*/) {}

@@ -68,12 +68,6 @@ public:
     }
 
 private:
-    struct Recording {
-        Bytes frame;
-        Station sender = 0;
-        std::uint32_t boot = 0;
-    };
-
     void run_to(TrueTime time) { mesh_.run_for(time - mesh_.now()); }
 
     void heal() {
@@ -152,7 +146,7 @@ private:
                 break;
             case TwistKind::replay:
                 watch_.reach(Branch::frame_replayed,
-                             !frames_.empty() && replay(twist.node, draw_one(random_, frames_)));
+                             !frames_.empty() && mesh_.transmit(twist.node, draw_one(random_, frames_)));
                 break;
             case TwistKind::sign_off_or_on:
                 played = host.is_running();
@@ -220,23 +214,13 @@ private:
         return true;
     }
 
-    bool replay(NodeId spare, const Recording& recording) {
-        SimulatedHost& sender = mesh_.simulation().host(recording.sender);
-        if (!sender.is_up() || sender.boots() != recording.boot) {
-            sender.agreement().allow_false_time();
-        }
-        return mesh_.transmit(spare, recording.frame);
-    }
-
     // Keeps an even sample of all frames so far.
     void overhear(const AirRecord& record) {
         watch_.see_frame(record);
         const std::size_t place = random_.below(++frames_seen_);
         if (frames_.size() < frames_kept_max || place < frames_kept_max) {
             (frames_.size() < frames_kept_max ? frames_.emplace_back() : frames_[place]) = {
-                {record.frame.begin(), record.frame.end()},
-                record.sender,
-                mesh_.simulation().host(record.sender).boots()};
+                record.frame.begin(), record.frame.end()};
         }
     }
 
@@ -251,7 +235,7 @@ private:
     std::set<NodeId> to_damage_;
     std::set<NodeId> signed_off_;
     bool past_limits_ = false;
-    std::vector<Recording> frames_;
+    std::vector<Bytes> frames_;
     std::size_t frames_seen_ = 0;
 };
 
