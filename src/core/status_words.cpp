@@ -158,7 +158,8 @@ std::optional<PauseReport> find_pause(const NodeFacts& facts, const NodeStatus& 
     if (order.pause != Pause::none) {
         const bool blames = order.pause != Pause::catching_up && !order.waiting_for.empty();
         return {{cause_of(order.pause),
-                 describe_pause(order) + (blames ? " They are off, or out of this node's reach." : ""),
+                 describe_pause(order) +
+                     (blames ? " They are off, out of this node's reach, or still fetching commands." : ""),
                  order.waiting_for, now - order.paused_since.value_or(now)}};
     }
     if (const Duration lasted = now - facts.troubles.gap_since.value_or(now); lasted >= gap_pause_min) {
