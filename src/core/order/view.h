@@ -16,7 +16,8 @@ constexpr std::uint32_t bit(std::size_t place) {
 }
 
 // Far past any real stamp or count, and far enough from overflow that sums of them are safe.
-inline constexpr Stamp stamp_max = Stamp{1} << 56;
+// A log entry has room for it.
+inline constexpr Stamp stamp_max = (Stamp{1} << 56) - 1;
 
 // A new source stamps nothing this soon (2.3 s) after its view's start. So a join delays nobody while the
 // newcomer's first watermark travels, and no generation holds messages from two sources of one source index.

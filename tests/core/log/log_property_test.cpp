@@ -113,6 +113,12 @@ TEST(Gaps, StayBoundedByGrowingTheLast) {
     EXPECT_EQ(gaps.ranges().back(), (IndexRange{2 * gaps_max, 1000}));
 }
 
+TEST(StoredEntry, HoldsTheLatestStampThatOrderingTakes) {
+    const StoredEntry stored{.console = NodeId{1}, .stamp = ordering::stamp_max, .body = {1}};
+    EXPECT_EQ(unpack(pack(stored)).value().stamp, ordering::stamp_max);
+    EXPECT_EQ(decode_stored(encode_stored(stored)), stored);
+}
+
 RC_GTEST_PROP(StoredEntryProperty, SurvivesTheDiskAndTheAir, (std::uint64_t seed, LogHash previous)) {
     Random random{Seed{seed}};
     Entry entry = draw_command(random, 1 + random.below(log_index_max));
