@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "bundle/credentials_document.h"
 #include "bundle/handover.h"
 #include "bundle/mesh_document.h"
 #include "bundle/private_files.h"
@@ -49,6 +50,9 @@ void write_bundle(const std::filesystem::path& folder, const Bundle& bundle) {
     if (!bundle.config.roster.empty()) {
         document["roster"] = bundle.config.roster;
     }
+    if (bundle.config.credentials) {
+        document["credentials"] = credentials_to_json(*bundle.config.credentials);
+    }
     write_document(folder / bundle_config_file, std::move(document));
 }
 
@@ -59,6 +63,9 @@ Bundle read_bundle(const std::filesystem::path& folder) {
         bundle.config.id = node_from_json(document.at("node"));
         bundle.config.role = role_from_json(document.at("role"));
         bundle.config.roster = document.value("roster", std::vector<NodeId>{});
+        if (document.contains("credentials")) {
+            bundle.config.credentials = credentials_from_json(document.at("credentials"));
+        }
     });
     bundle.api_token = read_token(folder / bundle_token_file);
     bundle.founder_entry = has_founder_entry(folder, bundle.config);

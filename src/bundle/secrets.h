@@ -8,12 +8,24 @@
 
 namespace emberline {
 
-[[nodiscard]] MeshKey fresh_key();
+void fill_fresh(std::span<std::uint8_t> bytes);
+template <typename Key = MeshKey>
+[[nodiscard]] Key fresh_key() {
+    Key key{};
+    fill_fresh(key);
+    return key;
+}
 [[nodiscard]] std::uint64_t fresh_number();  // for mesh ids, boot ids and seeds
 [[nodiscard]] std::string fresh_token();
 
-[[nodiscard]] std::string key_to_hex(const MeshKey& key);
-// Throws InputError.
-[[nodiscard]] MeshKey key_from_hex(std::string_view hex);
+[[nodiscard]] std::string key_to_hex(ByteView key);
+// Both throw InputError.
+void fill_from_hex(std::string_view hex, std::span<std::uint8_t> key);
+template <typename Key = MeshKey>
+[[nodiscard]] Key key_from_hex(std::string_view hex) {
+    Key key{};
+    fill_from_hex(hex, key);
+    return key;
+}
 
 }  // namespace emberline

@@ -6,7 +6,6 @@
 #include <map>
 #include <set>
 
-#include "bundle/mesh_document.h"
 #include "bundle/private_files.h"
 #include "bundle/secrets.h"
 #include "core/base/names.h"
@@ -18,36 +17,6 @@ namespace emberline {
 namespace {
 
 namespace fs = std::filesystem;
-
-// All that is needed to add nodes later.
-struct Register {
-    Bundle mesh;
-    std::map<NodeId, Role> roles;
-};
-
-Register read_register(const fs::path& folder) {
-    Register result;
-    read_document(folder / register_file, [&result](const nlohmann::json& document) {
-        result.mesh = mesh_from_json(document);
-        for (const Role role : {Role::relay, Role::console}) {
-            for (const nlohmann::json& node : document.at("nodes").at(std::string{role_name(role)})) {
-                result.roles[node_from_json(node)] = role;
-            }
-        }
-    });
-    return result;
-}
-
-void write_register(const fs::path& folder, const Register& known) {
-    nlohmann::json document = mesh_to_json(known.mesh);
-    for (const Role role : {Role::relay, Role::console}) {
-        document["nodes"][std::string{role_name(role)}] = nlohmann::json::array();
-    }
-    for (const auto& [id, role] : known.roles) {
-        document["nodes"][std::string{role_name(role)}].push_back(id);
-    }
-    write_document(folder / register_file, std::move(document));
-}
 
 bool contains(std::span<const NodeId> ids, NodeId id) {
     return std::ranges::find(ids, id) != ids.end();
@@ -77,8 +46,17 @@ Provisioned issue(Register known, std::span<const Unit> units, const fs::path& f
     for (const Unit& unit : units) {
         roster.insert(unit.id);
     }
+    std::map<NodeId, Role> roles = known.roles;
+    for (const Unit& unit : units) {
+        roles[unit.id] = unit.role;
+    }
+    const std::optional<CredentialIssuer> issuer =
+        known.authority ? std::optional{CredentialIssuer{*known.authority, roles}} : std::nullopt;
     for (const Unit& unit : units) {
         Bundle bundle = known.mesh;
+        if (issuer) {
+            bundle.config.credentials = issuer->credentials_for(unit.id);
+        }
         if (unit.role == Role::console) {
             bundle.config.roster.assign(roster.begin(), roster.end());
         }
@@ -130,7 +108,8 @@ Bundle draw_mesh(const Roster& roster, std::span<const NodeId> not_founders, int
 Provisioned found_mesh(const Bundle& mesh, const Roster& roster, const fs::path& folder,
                        const BundleProgress& progress) {
     const FoundingFolder held{folder};
-    Provisioned result = issue({.mesh = mesh}, roster.units, folder, progress);
+    Provisioned result = issue({.mesh = mesh, .authority = Authority{fresh_key<AuthoritySecret>()}},
+                               roster.units, folder, progress);
     held.finish();
     return result;
 }

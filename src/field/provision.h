@@ -4,12 +4,10 @@
 
 #include <functional>
 
-#include "bundle/bundle.h"
+#include "field/register.h"
 #include "scenario/roster.h"
 
 namespace emberline {
-
-inline constexpr std::string_view register_file = "mesh.json";
 
 using BundleProgress = std::function<void(std::size_t written, std::size_t total)>;
 
@@ -30,7 +28,8 @@ struct Provisioned {
 [[nodiscard]] Bundle draw_mesh(const Roster& roster, std::span<const NodeId> not_founders = {},
                                int slowdown = 1);
 
-// Writes every unit's bundle into a new or empty folder. Only this ever writes a founder's entry.
+// Draws an authority, and writes every unit's bundle into a new or empty folder. Only this ever writes a
+// founder's entry.
 Provisioned found_mesh(const Bundle& mesh, const Roster& roster, const std::filesystem::path& folder,
                        const BundleProgress& progress);
 

@@ -3,6 +3,7 @@
 
 #include "core/base/random.h"
 #include "core/port/config.h"
+#include "core/proof/authority.h"
 #include "scenario/roster.h"
 
 namespace emberline {
@@ -19,5 +20,9 @@ namespace emberline {
 // Each node's configuration, in the order of scenario.nodes. The key follows from the scenario's seed,
 // so that runs replay: it is no secret, and is never for a real mesh.
 [[nodiscard]] std::vector<NodeConfig> provision_run(const Scenario& scenario);
+// The authority behind those configurations, which is no secret either.
+[[nodiscard]] Authority authority_of(const Scenario& scenario);
+// Gives each of a mesh's nodes its credentials anew.
+void issue_credentials(const Authority& authority, std::span<NodeConfig> configs);
 
 }  // namespace emberline

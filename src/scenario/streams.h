@@ -14,7 +14,8 @@ enum class Stream : std::uint8_t {
     clock = 4,
     link_loss = 5,
     node = 7,
-    disk = 8
+    disk = 8,
+    authority = 9
 };
 
 // Each step mixes fully, so neighbouring seeds and items give unrelated streams.

@@ -4,6 +4,7 @@
 #include <numbers>
 
 #include "bundle/private_files.h"
+#include "bundle/secrets.h"
 #include "field/founders.h"
 #include "field/layouts.h"
 #include "support/refusal.h"
@@ -43,6 +44,16 @@ TEST_F(Provisioning, NodesShareTheMeshButNotTheirTokensAndOnlyFoundersHaveAnEntr
         EXPECT_EQ(bundle.config.founders, first.config.founders);
         EXPECT_EQ(bundle.api_token == first.api_token, unit.id == NodeId{1});
         EXPECT_EQ(bundle.founder_entry, std::ranges::binary_search(founded.founders, unit.id));
+    }
+}
+
+TEST_F(Provisioning, EachBundleHasItsOwnCredentialsAndOnlyTheRegisterHasTheAuthority) {
+    const Register known = read_register(folder);
+    const CredentialIssuer issuer{known.authority.value(), known.roles};
+    for (const Unit& unit : roster.units) {
+        EXPECT_EQ(bundle_of(unit.id).config.credentials, issuer.credentials_for(unit.id));
+        EXPECT_THAT(read_small_file(bundle_folder(folder, unit.id) / bundle_config_file),
+                    testing::Not(testing::HasSubstr(key_to_hex(known.authority.value().secret))));
     }
 }
 

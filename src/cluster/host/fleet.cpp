@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "airlink/link/medium_key.h"
+#include "core/proof/crypto.h"
 #include "scenario/provisioning.h"
 
 namespace emberline::cluster {
@@ -24,10 +25,15 @@ std::vector<NodeConfig> provision(const Scenario& scenario, const MeshKey& mediu
         std::memcpy(config.key.data(), secret.data(), sizeof config.key);
         std::memcpy(&config.mesh, &secret[sizeof config.key], sizeof config.mesh);
     }
+    issue_credentials(cluster_authority(medium_key), configs);
     return configs;
 }
 
 }  // namespace
+
+Authority cluster_authority(const MeshKey& medium_key) {
+    return {derive_key<AuthoritySecret>(medium_key, "cluster authority")};
+}
 
 Member::Member(boost::asio::io_context& loop, const NodeConfig& config, Station place,
                const FleetOptions& options, const trace::RowHandler& on_row)

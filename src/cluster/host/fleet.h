@@ -5,6 +5,7 @@
 
 #include "cluster/host/node_client.h"
 #include "cluster/host/node_process.h"
+#include "core/proof/authority.h"
 #include "radio/script.h"
 
 namespace emberline::cluster {
@@ -16,6 +17,9 @@ struct FleetOptions {
     std::size_t share = 0;
     std::size_t shares = 1;
 };
+
+// The authority of a cluster's mesh, which is the same on every machine.
+[[nodiscard]] Authority cluster_authority(const MeshKey& medium_key);
 
 struct Member {
     NodeProcess process;

@@ -2,6 +2,7 @@
 
 #include "core/base/types.h"
 #include "core/port/caps.h"
+#include "core/port/credentials.h"
 #include "core/port/radio.h"
 
 namespace emberline {
@@ -26,6 +27,7 @@ struct NodeConfig {
     Role role = Role::relay;
     MeshId mesh{};
     MeshKey key{};
+    std::optional<Credentials> credentials;  // none in a bundle of release 1.0.0
     std::vector<Founder> founders;
     Inheritance inheritance;
     RadioTiming radio;

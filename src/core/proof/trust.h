@@ -1,0 +1,31 @@
+#pragma once
+
+#include "core/port/config.h"
+
+namespace emberline {
+
+// Whose proofs count at this node, and which of its pair keys still do.
+class Trust {
+public:
+    explicit Trust(const NodeConfig& config) : credentials_(config.credentials) {}
+
+    // Nothing if that id was no valid console at that index.
+    [[nodiscard]] std::optional<PublicKey> console_key(NodeId console, LogIndex /*index*/) const {
+        return credentials_ ? find(credentials_->consoles, console) : std::nullopt;
+    }
+    // At a console. Nothing if the target has a key that this console's bundle does not know.
+    [[nodiscard]] std::optional<PairKey> pair_key(NodeId target) const {
+        return credentials_ ? find(credentials_->pair_keys, target) : std::nullopt;
+    }
+
+private:
+    template <typename Key>
+    static std::optional<Key> find(const std::map<NodeId, Key>& keys, NodeId id) {
+        const auto key = keys.find(id);
+        return key == keys.end() ? std::nullopt : std::optional{key->second};
+    }
+
+    const std::optional<Credentials>& credentials_;
+};
+
+}  // namespace emberline

@@ -1,0 +1,41 @@
+#include "field/register.h"
+
+#include "bundle/mesh_document.h"
+#include "bundle/secrets.h"
+#include "core/base/names.h"
+
+namespace emberline {
+
+Register read_register(const std::filesystem::path& folder) {
+    Register result;
+    read_document(folder / register_file, [&result](const nlohmann::json& document) {
+        result.mesh = mesh_from_json(document);
+        for (const Role role : {Role::relay, Role::console}) {
+            for (const nlohmann::json& node : document.at("nodes").at(std::string{role_name(role)})) {
+                result.roles[node_from_json(node)] = role;
+            }
+        }
+        if (const auto authority = document.find("authority"); authority != document.end()) {
+            result.authority = {key_from_hex<AuthoritySecret>(authority->at("secret").get<std::string>()),
+                                authority->at("generations").get<std::map<NodeId, std::uint32_t>>()};
+        }
+    });
+    return result;
+}
+
+void write_register(const std::filesystem::path& folder, const Register& known) {
+    nlohmann::json document = mesh_to_json(known.mesh);
+    for (const Role role : {Role::relay, Role::console}) {
+        document["nodes"][std::string{role_name(role)}] = nlohmann::json::array();
+    }
+    for (const auto& [id, role] : known.roles) {
+        document["nodes"][std::string{role_name(role)}].push_back(id);
+    }
+    if (known.authority) {
+        document["authority"] = {{"secret", key_to_hex(known.authority->secret)},
+                                 {"generations", known.authority->generations}};
+    }
+    write_document(folder / register_file, std::move(document));
+}
+
+}  // namespace emberline
