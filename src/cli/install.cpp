@@ -22,22 +22,34 @@ std::optional<NodeConfig> installed_in(const std::filesystem::path& folder) {
     }
 }
 
-ExitCode run_install(const InstallOptions& options, Output& output) {
+// The old node's data folder can be read only with its bundle.
+std::optional<std::filesystem::path> keep_other_bundle(const InstallOptions& options, Output& output) {
+    const NodeConfig next = read_bundle(options.source).config;
     const std::optional<NodeConfig> before = installed_in(options.folder);
+    if (!before || (before->mesh == next.mesh && before->id == next.id) || is_symlink(options.folder)) {
+        return std::nullopt;
+    }
+    const std::filesystem::path kept = fmt::format("{}-{}-{}", canonical(options.folder).string(),
+                                                   hex_name(before->mesh), fmt::underlying(before->id));
+    install_bundle(options.folder, kept);
+    output.note(
+        fmt::format("This unit was node {} of mesh {}. Move that node's data folder aside, or the new one "
+                    "will refuse to start. To export its log, give --bundle {}",
+                    fmt::underlying(before->id), hex_name(before->mesh), printable(kept.string())));
+    return kept;
+}
+
+ExitCode run_install(const InstallOptions& options, Output& output) {
+    const std::optional<std::filesystem::path> kept = keep_other_bundle(options, output);
     const Bundle bundle = install_bundle(options.source, options.folder);
     const NodeConfig& config = bundle.config;
     const std::string mesh = hex_name(config.mesh);
-    if (before && (before->mesh != config.mesh || before->id != config.id)) {
-        output.note(fmt::format(
-            "This unit was node {} of mesh {}. Move that node's data folder aside, or the new one "
-            "will refuse to start.",
-            fmt::underlying(before->id), hex_name(before->mesh)));
-    }
     output.result(
         {{"node", config.id},
          {"role", role_name(config.role)},
          {"mesh", mesh},
          {"founder_entry", bundle.founder_entry},
+         {"previous_bundle", kept ? nlohmann::json(kept->string()) : nlohmann::json{}},
          {"folder", options.folder.string()}},
         fmt::format("This unit is now {} {}{} of mesh {}. Its bundle is in {}.\n"
                     "Start it: sudo systemctl restart emberline",
