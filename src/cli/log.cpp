@@ -49,6 +49,7 @@ void add_show(Command& command) {
     command.option("--format", options.format, "--json means jsonl").one_of({"text", "csv", "jsonl"});
     options.node.add_options_for_stopped_too(command);
     command.on_run([&options](Output& output) {
+        options.range.with_record = options.format == "csv";
         LogWriter writer{std::cout, output.wants_json() ? "jsonl" : options.format};
         read_log(options.node, options.range, output, [&](const LogLine& line, LogIndex /*newest*/) {
             writer.write(line);
@@ -69,9 +70,13 @@ void add_export(Command command) {
     options.node.add_options_for_stopped_too(command);
     command.on_run([&options](Output& output) {
         LogExport file{options.file, output};
+        options.range.with_record = true;
         const LogExtent log = read_log(options.node, options.range, output,
                                        [&](const LogLine& line, LogIndex newest) { file.add(line, newest); });
         const std::uint64_t count = file.finish();
+        if (!log.is_console) {
+            output.note("A relay keeps no times of day and no receipts. For those, export at a console.");
+        }
         const bool lacks_end = log.known >= log.first + count;
         const bool complete = log.first == 1 && !lacks_end;
         output.result({{"entries", count},

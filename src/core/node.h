@@ -25,6 +25,12 @@ struct TakenReport {
     WriteId write = 0;   // it outlives a restart once Node::is_durable() says so
 };
 
+// Mesh time has kept pace with real time from the one stamp to the other.
+struct UnbrokenTime {
+    Stamp since = 0;
+    Stamp present = 0;
+};
+
 // The records that installation writes into a founder's empty data folder; none for other nodes.
 [[nodiscard]] Records founding_records(const NodeConfig& config);
 
@@ -80,6 +86,8 @@ public:
     [[nodiscard]] std::optional<CommandReport> command(Ticket ticket) const;
     [[nodiscard]] std::vector<CommandReport> commands(std::size_t count_max) const;  // newest first
     [[nodiscard]] NodeStatus status(Instant now) const;
+    // Nothing until this boot has a time that it can trust.
+    [[nodiscard]] std::optional<UnbrokenTime> unbroken_time(Instant now) const;
 
 private:
     class Parts;

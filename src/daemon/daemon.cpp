@@ -71,7 +71,8 @@ void run_daemon(const DaemonOptions& options, const ListeningHandler& on_listeni
     NodeHost host{loop, config, folder.store, *radio, Seed{fresh_number()}};
     std::vector<std::string> host_names = options.host_names;
     host_names.push_back(place.host);
-    Api api{host, folder.bundle.api_token, std::move(host_names)};
+    LogbookKeeper logbook{loop, host, options.data};
+    Api api{host, logbook, folder.bundle.api_token, std::move(host_names)};
     Scrubber scrubber{loop, host};
     StatusLog status_log{loop, host};
     host.start(api);

@@ -158,7 +158,9 @@ def test_metrics_are_in_prometheus_format(lone_console):
     samples = {name: float(value) for name, value in (line.split() for line in lines if not line.startswith("#"))}
     assert samples["emberline_delivered_index"] == 1
     assert samples["emberline_disk_writes_total"] > 0
-    assert all(f"# TYPE {name.partition('{')[0]}" in " ".join(lines) for name in samples)
+    declared = {name + suffix for _, _, name, kind in (line.split() for line in lines if line.startswith("# TYPE"))
+                for suffix in (["_bucket", "_sum", "_count"] if kind == "histogram" else [""])}
+    assert {name.partition("{")[0] for name in samples} == declared
 
 
 def test_a_condition_past_the_log_is_refused_unless_the_console_is_merely_behind(mesh):

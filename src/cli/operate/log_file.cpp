@@ -15,8 +15,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::size_t entries_per_write = 4096;    // a few megabytes at most
-constexpr std::size_t line_bytes_max = 16 * 1024;  // over twice the longest entry's
+constexpr std::size_t entries_per_write = 4096;                // a few megabytes at most
+constexpr std::size_t line_bytes_max = std::size_t{1} << 24U;  // a receipt from each of 65,535 units fits
 
 [[noreturn]] void cannot(std::string_view action, const fs::path& path) {
     throw InputError(

@@ -20,6 +20,7 @@ void read_once(const NodeTarget& node, LogRange& range, const std::function<void
     std::string target =
         fmt::format("/v1/log?mesh={}&follow={}", url_encoded(range.mesh.value()), range.follow);
     target += range.stale ? "&stale" : "";
+    target += range.with_record ? "&record" : "";
     target += range.from ? fmt::format("&from={}", *range.from) : "";
     target += range.limit ? fmt::format("&limit={}", *range.limit) : "";
     const ApiReply reply = call_node(node.address(), {.target = target, .patience = answer_patience},
@@ -68,11 +69,12 @@ LogExtent extent_in(const nlohmann::json& status) {
     return {.node = status.at("node"),
             .first = status.at("first_index"),
             .delivered = status.at("delivered"),
-            .known = status.at(status.at("entries_missing") > 0 ? "newest_index" : "delivered")};
+            .known = status.at(status.at("entries_missing") > 0 ? "newest_index" : "delivered"),
+            .is_console = status.at("role") == "console"};
 }
 
-LogExtent extent_of(const SavedLog& log, NodeId node) {
-    return {node, log.first_index(), log.delivered(), log.newest()};
+LogExtent extent_of(const SavedLog& log, const NodeConfig& config) {
+    return {config.id, log.first_index(), log.delivered(), log.newest(), config.role == Role::console};
 }
 
 LogExtent read_saved_log(StoppedNode& folder, const LogRange& range, Output& output,
@@ -88,11 +90,16 @@ LogExtent read_saved_log(StoppedNode& folder, const LogRange& range, Output& out
         throw InputError(
             fmt::format("that node was started at index {}, and has no entry {}", log.first_index(), first));
     }
-    note_what_is_missing(extent_of(log, config.id), range, output);
+    note_what_is_missing(extent_of(log, config), range, output);
+    const Logbook* const logbook = range.with_record ? &folder.logbook() : nullptr;
     for (LogIndex index = first; index <= log.delivered() && index - first != range.limit; ++index) {
-        on_entry({.mesh = config.mesh, .entry = log.entry(index)}, log.delivered());
+        LogLine line{.mesh = config.mesh, .entry = log.entry(index)};
+        if (logbook != nullptr) {
+            line.record = logbook->record_of(line.entry);
+        }
+        on_entry(line, log.delivered());
     }
-    return extent_of(log, config.id);
+    return extent_of(log, config);
 }
 
 std::unique_ptr<StoppedNode> open_used_folder(const std::filesystem::path& bundle,
@@ -112,7 +119,7 @@ LogExtent log_extent(const NodeTarget& node) {
     }
     StoppedNode folder{*node.bundle(), node.data()};
     const NodeConfig& config = folder.bundle.config;
-    return extent_of(SavedLog{config, folder.store.recover(), folder.store}, config.id);
+    return extent_of(SavedLog{config, folder.store.recover(), folder.store}, config);
 }
 
 LogExtent read_log(const NodeTarget& node, LogRange range, Output& output, const EntryHandler& on_entry) {

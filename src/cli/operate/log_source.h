@@ -10,7 +10,8 @@ struct LogRange {
     std::optional<std::uint64_t> limit;
     std::optional<std::string> mesh;  // refuse any other
     bool follow = false;
-    bool stale = false;  // take the log of a node that has not caught up
+    bool stale = false;        // take the log of a node that has not caught up
+    bool with_record = false;  // times of day and receipts
 };
 
 // How much of the log a node has.
@@ -19,6 +20,7 @@ struct LogExtent {
     LogIndex first = 1;
     LogIndex delivered = 0;
     LogIndex known = 0;  // past `delivered` while it refills
+    bool is_console = false;
 };
 
 [[nodiscard]] LogExtent log_extent(const NodeTarget& node);

@@ -31,6 +31,51 @@ std::string in_words(const LogLine& line) {
     return fmt::format("{}: {}\n", words, text_of(entry));
 }
 
+std::string time_source(const EntryRecord& record) {
+    return record.time.empty() ? ""
+                               : fmt::format("clock of console {}{}", fmt::underlying(record.clock),
+                                             record.estimated ? ", estimated" : "");
+}
+
+// As "done: gate-7, 9; failed: gate-8 (jammed)". A spreadsheet's cell holds 32,767 characters.
+std::string receipts_in_words(const Entry& entry, const EntryRecord& record) {
+    constexpr std::size_t group_bytes_max = 5000;
+    if (record.receipts.empty()) {
+        return entry.targets.empty() ? "" : fmt::format("ask console {}", fmt::underlying(entry.console));
+    }
+    struct Group {
+        std::string units;
+        std::size_t more = 0;
+    };
+    std::map<std::string, Group> groups;
+    for (const nlohmann::json& receipt : nlohmann::json::parse(record.receipts)) {
+        Group& group = groups[receipt.at("state")];
+        if (group.units.size() > group_bytes_max) {
+            ++group.more;
+            continue;
+        }
+        const nlohmann::json name = receipt.value("name", nlohmann::json{});
+        const nlohmann::json reason = receipt.value("reason", nlohmann::json{});
+        group.units += group.units.empty() ? "" : ", ";
+        group.units += name.is_string() ? name.get<std::string>() : receipt.at("target").dump();
+        group.units += reason.is_string() ? fmt::format(" ({})", reason.get<std::string>()) : "";
+    }
+    std::string words;
+    for (const auto& [state, group] : groups) {
+        words += fmt::format("{}{}: {}", words.empty() ? "" : "; ", state, group.units);
+        words += group.more > 0 ? fmt::format(" and {} more", group.more) : "";
+    }
+    return printable(words);
+}
+
+Document document_of(const LogLine& line) {
+    Document document = entry_document(line.mesh, line.entry, line.freshness);
+    if (line.record) {
+        add_record(document, *line.record);
+    }
+    return document;
+}
+
 void write_row(CsvWriter& table, const LogLine& line) {
     const Entry& entry = line.entry;
     table.integer(entry.index)
@@ -42,16 +87,19 @@ void write_row(CsvWriter& table, const LogLine& line) {
     line.freshness.age ? table.number(std::chrono::duration<double>{*line.freshness.age}.count(), 1)
                        : table.empty();
     // The prefix keeps a spreadsheet from reading the digits as a number.
-    table.text(fmt::format("0x{:02x}", fmt::join(entry.payload, ""))).end_row();
+    table.text(fmt::format("0x{:02x}", fmt::join(entry.payload, "")));
+    const EntryRecord& record = line.record.value_or(EntryRecord{});
+    table.text(hex_name(line.mesh)).text(record.time).text(time_source(record));
+    table.text(receipts_in_words(entry, record)).end_row();
 }
 
 }  // namespace
 
 LogWriter::LogWriter(std::ostream& out, std::string format) : out_(out), format_(std::move(format)) {
     if (format_ == "csv") {
-        table_.emplace(out_, std::initializer_list<std::string_view>{"index", "console", "text", "targets",
-                                                                     "if_quiet_since", "verdict", "age_s",
-                                                                     "payload_hex"});
+        table_.emplace(out_, std::initializer_list<std::string_view>{
+                                 "index", "console", "text", "targets", "if_quiet_since", "verdict", "age_s",
+                                 "payload_hex", "mesh", "time_utc", "time_from", "receipts"});
     }
 }
 
@@ -59,8 +107,7 @@ void LogWriter::write(const LogLine& line) {
     if (table_) {
         write_row(*table_, line);
     } else {
-        out_ << (format_ == "jsonl" ? to_line(entry_document(line.mesh, line.entry, line.freshness))
-                                    : in_words(line));
+        out_ << (format_ == "jsonl" ? to_line(document_of(line)) : in_words(line));
     }
 }
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "core/base/require.h"
+#include "core/console/command_book.h"
 
 namespace emberline {
 
@@ -17,7 +18,17 @@ StoppedNode::StoppedNode(const fs::path& bundle_folder, const fs::path& data_fol
 }
 
 StoppedNode::StoppedNode(Handover handover, const fs::path& bundle_folder, const fs::path& data_folder)
-    : DataFolder(bundle_folder, data_folder), handover_(std::move(handover)) {}
+    : DataFolder(bundle_folder, data_folder), data_folder_(data_folder), handover_(std::move(handover)) {}
+
+const Logbook& StoppedNode::logbook() {
+    Logbook& logbook = logbook_.emplace(data_folder_, bundle.config);
+    WriteQueue never_saved;
+    const CommandBook book{store.recover().records, never_saved, Seed{}};
+    for (const auto& [sequence, command] : book.by_sequence()) {
+        logbook.recall(told_progress(command));
+    }
+    return logbook;
+}
 
 StoppedNode::~StoppedNode() {
     try {

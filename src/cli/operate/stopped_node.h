@@ -2,6 +2,7 @@
 
 #include "bundle/data_folder.h"
 #include "bundle/handover.h"
+#include "daemon/logbook/logbook.h"
 
 namespace emberline {
 
@@ -14,12 +15,17 @@ public:
     StoppedNode(const StoppedNode&) = delete;
     StoppedNode& operator=(const StoppedNode&) = delete;
 
+    // With the receipts that the node had saved and its logbook had not.
+    [[nodiscard]] const Logbook& logbook();
+
 private:
     // So that the handover begins before the folder is opened.
     StoppedNode(Handover handover, const std::filesystem::path& bundle_folder,
                 const std::filesystem::path& data_folder);
 
+    std::filesystem::path data_folder_;
     Handover handover_;
+    std::optional<Logbook> logbook_;
 };
 
 }  // namespace emberline

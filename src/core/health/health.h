@@ -47,6 +47,7 @@ public:
 
     // Its applications have been given every entry that any node had delivered when this boot began.
     [[nodiscard]] bool is_caught_up() const { return owed_ && log_.delivered() >= *owed_; }
+    [[nodiscard]] const TrustedTime& time() const { return time_; }
     [[nodiscard]] Freshness freshness(Instant now, Stamp mesh_time, const Entry& entry) const;
     // Once it has caught up: no entry that was delivered before this boot has a later stamp.
     [[nodiscard]] std::optional<Stamp> boot_stamp(Instant now, Stamp mesh_time) const;

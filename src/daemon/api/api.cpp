@@ -36,12 +36,13 @@ std::optional<std::uint64_t> match(std::string_view pattern, std::string_view pa
 
 }  // namespace
 
-Api::Api(NodeHost& host, std::string token, std::vector<std::string> host_names)
+Api::Api(NodeHost& host, LogbookKeeper& keeper, std::string token, std::vector<std::string> host_names)
     : host_(host),
+      keeper_(keeper),
       token_(std::move(token)),
       host_names_(std::move(host_names)),
-      commands_(host),
-      log_(host),
+      commands_(host, keeper.logbook()),
+      log_(host, keeper.logbook()),
       routes_(make_routes()) {}
 
 std::vector<Api::Route> Api::make_routes() {
@@ -110,8 +111,8 @@ void Api::answer_status(const Call& call, void (Node::*order)(Instant)) {
 
 void Api::answer_metrics(const Call& call) {
     host_.soon([this, exchange = call.exchange](Node&, Instant now) {
-        exchange->reply(
-            {.content_type = metrics_type, .body = metrics_text(host_.status(now), host_.counters())});
+        exchange->reply({.content_type = metrics_type,
+                         .body = metrics_text(host_.status(now), host_.counters(), commands_.totals())});
     });
 }
 

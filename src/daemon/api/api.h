@@ -2,18 +2,23 @@
 
 #include "daemon/api/command_routes.h"
 #include "daemon/api/log_routes.h"
+#include "daemon/logbook/logbook_keeper.h"
 
 namespace emberline {
 
 // Guards each request, and hands it to its route. docs/api.md is the reference.
 class Api final : public NodeObserver {
 public:
-    Api(NodeHost& host, std::string token, std::vector<std::string> host_names);
+    Api(NodeHost& host, LogbookKeeper& keeper, std::string token, std::vector<std::string> host_names);
 
     void handle(const HttpRequest& request, const ExchangePointer& exchange);
 
-    void on_update(const CommandUpdate& update) override { commands_.on_update(update); }
+    void on_update(const CommandUpdate& update) override {
+        keeper_.on_update(update);
+        commands_.on_update(update);
+    }
     void on_log_changed(Instant now) override {
+        keeper_.read_clocks(now);
         commands_.on_log_changed();
         log_.on_log_changed(now);
     }
@@ -37,6 +42,7 @@ private:
     void answer_metrics(const Call& call);
 
     NodeHost& host_;
+    LogbookKeeper& keeper_;
     std::string token_;
     std::vector<std::string> host_names_;
     CommandRoutes commands_;

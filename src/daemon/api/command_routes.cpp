@@ -6,7 +6,6 @@
 
 #include "core/base/names.h"
 #include "core/base/require.h"
-#include "daemon/api/documents.h"
 #include "daemon/api/log_routes.h"
 #include "daemon/api/query_options.h"
 
@@ -74,6 +73,32 @@ HttpResponse unknown_ticket(Ticket ticket) {
 }
 
 }  // namespace
+
+CommandRoutes::CommandRoutes(NodeHost& host, const Logbook& logbook) : host_(host), logbook_(logbook) {
+    const std::vector<CommandReport> newest_first = host.node().commands(commands_known_max);
+    std::for_each(newest_first.rbegin(), newest_first.rend(),
+                  [&](const CommandReport& report) { stats_.recall(report.progress, WallClock::now()); });
+}
+
+const CommandTotals& CommandRoutes::totals() {
+    stats_.review(WallClock::now(),
+                  [this](Ticket ticket) { return host_.node().command(ticket).has_value(); });
+    return stats_.totals();
+}
+
+Document CommandRoutes::document_of(const CommandReport& report) const {
+    const CommandUpdate& progress = report.progress;
+    std::optional<DayTime> time = stats_.submitted(progress.ticket);
+    if (!time && progress.index && progress.stamp) {
+        const std::optional<DayClock::Date> date = logbook_.date_of(*progress.index, *progress.stamp);
+        time = date && !date->estimated ? std::optional{date->time} : std::nullopt;
+    }
+    const std::optional<Duration> expiry = report.submission.expiry;
+    Document document = command_document(host_.config(), report);
+    document["time"] = time ? Document(utc_text(*time)) : Document{};
+    document["expiry_s"] = expiry ? Document(std::chrono::duration<double>{*expiry}.count()) : Document{};
+    return document;
+}
 
 CommandRoutes::Waiter CommandRoutes::read_wait(const QueryOptions& options, const ExchangePointer& exchange) {
     const std::optional<std::size_t> goal = options.choice("wait", goal_names);
@@ -148,7 +173,7 @@ void CommandRoutes::show(const HttpRequest& request, Ticket ticket, const Exchan
         exchange->reply(std::move(*refusal));
     } else if (!options.text("wait")) {
         const std::optional<CommandReport> report = host_.node().command(ticket);
-        exchange->reply(report ? HttpResponse{.body = to_line(command_document(host_.config(), *report))}
+        exchange->reply(report ? HttpResponse{.body = to_line(document_of(*report))}
                                : unknown_ticket(ticket));
     } else if (const auto waiter = waiters_.add(read_wait(options, exchange))) {
         start_waiting(waiter, ticket);
@@ -175,7 +200,7 @@ bool CommandRoutes::answer(const Waiter& waiter, bool out_of_time) {
     if (reach == GoalReach::not_yet && !out_of_time) {
         return false;
     }
-    Document document = command_document(host_.config(), *report);
+    Document document = document_of(*report);
     if (reach != GoalReach::reached) {
         document["error"] = name_of(reach, reach_names);
         document["message"] = document["summary"];
@@ -185,20 +210,31 @@ bool CommandRoutes::answer(const Waiter& waiter, bool out_of_time) {
 }
 
 void CommandRoutes::list(const HttpRequest& request, const ExchangePointer& exchange) {
-    const QueryOptions options{request, {"follow", "limit"}};
+    const QueryOptions options{request, {"follow", "limit", "open"}};
     const std::size_t count =
         std::min<std::uint64_t>(options.whole_number("limit", 0).value_or(listed_default), changes_max);
     const auto follower = followers_.add({.exchange = exchange, .follows = options.flag("follow")});
     if (!follower) {
         return;
     }
-    const std::vector<CommandReport> newest_first = host_.node().commands(count);
-    std::for_each(newest_first.rbegin(), newest_first.rend(),
-                  [&](const CommandReport& report) { note_change(*follower, report.progress.ticket); });
+    if (options.flag("open")) {
+        for (const Ticket ticket : stats_.newest_open(count)) {
+            note_change(*follower, ticket);
+        }
+    } else {
+        const std::vector<CommandReport> newest_first = host_.node().commands(count);
+        std::for_each(newest_first.rbegin(), newest_first.rend(),
+                      [&](const CommandReport& report) { note_change(*follower, report.progress.ticket); });
+    }
     send_changes(follower);
 }
 
 void CommandRoutes::on_update(const CommandUpdate& update) {
+    stats_.note(update, WallClock::now(),
+                std::chrono::floor<DayTime::duration>(std::chrono::system_clock::now()));
+    if (stats_.size() > 2 * commands_known_max) {
+        std::ignore = totals();
+    }
     for (const auto& waiter : waiters_) {
         if (waiter->ticket == update.ticket) {
             answer(*waiter, false);
@@ -237,7 +273,7 @@ void CommandRoutes::send_changes(const std::shared_ptr<Follower>& follower) {
     for (; !follower->changed.empty() && lines.size() < stream_part_bytes; follower->changed.pop_front()) {
         follower->listed.erase(follower->changed.front());
         if (const std::optional<CommandReport> report = host_.node().command(follower->changed.front())) {
-            lines += to_line(command_document(host_.config(), *report));
+            lines += to_line(document_of(*report));
         }
     }
     follower->busy = true;

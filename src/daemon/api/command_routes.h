@@ -4,8 +4,11 @@
 #include <set>
 
 #include "daemon/api/command_goal.h"
+#include "daemon/api/command_stats.h"
+#include "daemon/api/documents.h"
 #include "daemon/api/held_requests.h"
 #include "daemon/host/node_host.h"
+#include "daemon/logbook/logbook.h"
 
 namespace emberline {
 
@@ -14,13 +17,14 @@ class QueryOptions;
 // /v1/commands.
 class CommandRoutes {
 public:
-    explicit CommandRoutes(NodeHost& host) : host_(host) {}
+    CommandRoutes(NodeHost& host, const Logbook& logbook);
 
     void submit(const HttpRequest& request, const ExchangePointer& exchange);
     void show(const HttpRequest& request, Ticket ticket, const ExchangePointer& exchange);
     void list(const HttpRequest& request, const ExchangePointer& exchange);
     void on_update(const CommandUpdate& update);
     void on_log_changed();
+    [[nodiscard]] const CommandTotals& totals();
 
 private:
     struct Waiter {
@@ -45,10 +49,13 @@ private:
     [[nodiscard]] std::vector<Ticket> awaited_tickets() const;
     void start_waiting(const std::shared_ptr<Waiter>& waiter, Ticket ticket);
     bool answer(const Waiter& waiter, bool out_of_time);
+    [[nodiscard]] Document document_of(const CommandReport& report) const;
     static void note_change(Follower& follower, Ticket ticket);
     void send_changes(const std::shared_ptr<Follower>& follower);
 
     NodeHost& host_;
+    const Logbook& logbook_;
+    CommandStats stats_;
     HeldRequests<Waiter> waiters_{command_waiters_max};
     HeldRequests<Follower> followers_{command_followers_max};
 };

@@ -6,6 +6,7 @@
 #include "core/console/command.h"
 #include "core/port/config.h"
 #include "core/status.h"
+#include "daemon/logbook/entry_record.h"
 
 namespace emberline {
 
@@ -23,6 +24,7 @@ struct LogLine {
     MeshId mesh{};
     Entry entry;
     Freshness freshness;
+    std::optional<EntryRecord> record;
 };
 // Throws InputError.
 [[nodiscard]] LogLine parse_log_line(std::string_view line);

@@ -36,13 +36,14 @@ std::optional<HttpResponse> refusal_until_caught_up(const Node& node, const Quer
 }
 
 void LogRoutes::read(const HttpRequest& request, const ExchangePointer& exchange) {
-    const QueryOptions options{request, {"from", "mesh", "limit", "follow", "stale"}};
+    const QueryOptions options{request, {"from", "mesh", "limit", "follow", "stale", "record"}};
     const bool follows = options.flag("follow");
     Reader wanted{.exchange = exchange,
                   .next = options.whole_number("from", 1),
                   .last = follows ? no_limit : host_.delivered(),
                   .entries_left = options.whole_number("limit", 1).value_or(no_limit),
-                  .follows = follows};
+                  .follows = follows,
+                  .with_record = options.flag("record")};
     if (refuse_other_mesh(options.text("mesh"), *exchange)) {
         return;
     }
@@ -170,7 +171,11 @@ std::string LogRoutes::take_lines(Reader& reader, Instant now) {
         if (!entry) {
             break;
         }
-        lines += to_line(entry_document(host_.config().mesh, *entry, host_.freshness(now, *entry)));
+        Document document = entry_document(host_.config().mesh, *entry, host_.freshness(now, *entry));
+        if (reader.with_record) {
+            add_record(document, logbook_.record_of(*entry));
+        }
+        lines += to_line(document);
         ++*reader.next;
         --reader.entries_left;
     }

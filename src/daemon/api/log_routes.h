@@ -3,6 +3,7 @@
 #include "daemon/api/held_requests.h"
 #include "daemon/api/query_options.h"
 #include "daemon/host/node_host.h"
+#include "daemon/logbook/logbook.h"
 
 namespace emberline {
 
@@ -13,7 +14,7 @@ namespace emberline {
 // /v1/log. A reader is only a cursor into the saved log, so it cannot hold the node up.
 class LogRoutes {
 public:
-    explicit LogRoutes(NodeHost& host) : host_(host) {}
+    LogRoutes(NodeHost& host, const Logbook& logbook) : host_(host), logbook_(logbook) {}
 
     void read(const HttpRequest& request, const ExchangePointer& exchange);
     void report(const HttpRequest& request, LogIndex index, Outcome outcome, const ExchangePointer& exchange);
@@ -26,6 +27,7 @@ private:
         LogIndex last = 0;
         std::uint64_t entries_left = 0;
         bool follows = false;
+        bool with_record = false;
         bool begun = false;
         bool busy = true;
         WallClock::time_point clock_read;
@@ -49,6 +51,7 @@ private:
     [[nodiscard]] bool refuse_other_mesh(const std::optional<std::string>& mesh, Exchange& exchange) const;
 
     NodeHost& host_;
+    const Logbook& logbook_;
     HeldRequests<Reader> readers_{log_readers_max};
     HeldRequests<Reporter> reporters_{reporters_max};
 };

@@ -3,8 +3,24 @@
 #include <fmt/format.h>
 
 namespace emberline {
+namespace {
 
-std::string metrics_text(const NodeStatus& status, const HostCounters& counters) {
+std::string histogram_text(std::string_view name, const LatencyHistogram& histogram, std::string_view help) {
+    std::string text = fmt::format("# HELP emberline_{0} {1}\n# TYPE emberline_{0} histogram\n", name, help);
+    for (std::size_t bound = 0; bound < histogram.within.size(); ++bound) {
+        text += fmt::format("emberline_{}_bucket{{le=\"{}\"}} {}\n", name,
+                            LatencyHistogram::bounds_s.at(bound), histogram.within.at(bound));
+    }
+    return text +
+           fmt::format(
+               "emberline_{0}_bucket{{le=\"+Inf\"}} {1}\nemberline_{0}_sum {2}\nemberline_{0}_count {1}\n",
+               name, histogram.count, histogram.sum_s);
+}
+
+}  // namespace
+
+std::string metrics_text(const NodeStatus& status, const HostCounters& counters,
+                         const CommandTotals& commands) {
     std::string text;
     const auto declare = [&](std::string_view name, std::string_view help) {
         text += fmt::format("# HELP emberline_{0} {1}\n# TYPE emberline_{0} {2}\n", name, help,
@@ -47,6 +63,23 @@ std::string metrics_text(const NodeStatus& status, const HostCounters& counters)
     add("disk_writes_total", counters.writes, "Synced writes.");
     add("disk_writes_failed_total", counters.writes_failed, "Writes that failed.");
     add("disk_write_seconds_total", counters.write_time.count(), "Time spent writing and syncing.");
+
+    add("commands_submitted_total", commands.submitted, "Commands that this console has saved.");
+    add("commands_confirmed_total", commands.confirmed, "Commands that every target reported done.");
+    add("commands_failed_total", commands.failed, "Commands with a failed or disputed receipt.");
+    add("commands_overridden_total", commands.overridden, "Commands whose condition did not hold.");
+    add("commands_unconfirmed_total", commands.unconfirmed,
+        "Commands that a target was slow to report on, or never did.");
+    add("awaiting_commands", commands.awaiting, "Accepted commands that lack a target's report.");
+    text += histogram_text("command_accept_seconds", commands.to_accept, "From queued to accepted.");
+    text += histogram_text("command_confirm_seconds", commands.to_confirm, "From queued to confirmed.");
+    declare("commands_settled_total", "Commands that have reached this state.");
+    for (std::size_t state = 0; state < command_state_names.size(); ++state) {
+        if (is_settled(static_cast<CommandState>(state))) {
+            text += fmt::format("emberline_commands_settled_total{{state=\"{}\"}} {}\n",
+                                command_state_names.at(state), commands.reached.at(state));
+        }
+    }
 
     declare("paused", "1 for the reason that delivery is paused.");
     for (std::size_t cause = 0; cause < pause_cause_names.size(); ++cause) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "daemon/api/command_stats.h"
 #include "daemon/host/node_host.h"
 
 namespace emberline {
@@ -7,6 +8,7 @@ namespace emberline {
 inline constexpr std::string_view metrics_type = "text/plain; version=0.0.4";
 
 // In Prometheus's text format.
-[[nodiscard]] std::string metrics_text(const NodeStatus& status, const HostCounters& counters);
+[[nodiscard]] std::string metrics_text(const NodeStatus& status, const HostCounters& counters,
+                                       const CommandTotals& commands);
 
 }  // namespace emberline

@@ -48,9 +48,12 @@ public:
     [[nodiscard]] bool is_disk_failing() const { return disk_failing_; }
     // Nothing if the disk has lost it; the node then refills it.
     [[nodiscard]] std::optional<Entry> entry(LogIndex index);
-    // These two are the node's own, and what only its host knows.
+    // These three are the node's own, and what only its host knows.
     [[nodiscard]] Freshness freshness(Instant now, const Entry& entry) const;
     [[nodiscard]] NodeStatus status(Instant now) const;
+    [[nodiscard]] std::optional<UnbrokenTime> unbroken_time(Instant now) const;
+    // On the machine's clock. A simulated medium may make it longer.
+    [[nodiscard]] std::chrono::duration<double> stamp_length() const;
     [[nodiscard]] HostCounters counters() const;
 
 private:

@@ -1,0 +1,48 @@
+# Alert rules for Prometheus. docs/monitoring.md says how to scrape a node.
+groups:
+  - name: emberline
+    rules:
+      - alert: EmberlineNodeSilent
+        expr: up{job="emberline"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+      - alert: EmberlinePaused
+        expr: emberline_paused_seconds > 30
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is not delivering; `emberline status` says why"
+      - alert: EmberlineAlarm
+        expr: emberline_alarms > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has an alarm; `emberline status` shows it"
+      - alert: EmberlineNoVoterToSpare
+        expr: emberline_voters_to_spare < 1 and emberline_voters > 2
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Losing one more voter would stop the mesh"
+      - alert: EmberlineCommandNotSent
+        expr: increase(emberline_commands_settled_total{state=~"expired|unsent|in_doubt"}[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A command at {{ $labels.instance }} ended as {{ $labels.state }}"
+      - alert: EmberlineCommandFailed
+        expr: increase(emberline_commands_failed_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A target failed a command from {{ $labels.instance }}"
+      - alert: EmberlineCommandUnconfirmed
+        expr: increase(emberline_commands_unconfirmed_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A target has not reported on a command from {{ $labels.instance }}"
+      - alert: EmberlineCommandsSlow
+        expr: histogram_quantile(0.9, rate(emberline_command_accept_seconds_bucket[5m])) > 10
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "A tenth of the commands at {{ $labels.instance }} take over 10 s to be accepted"

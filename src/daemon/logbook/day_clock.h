@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "core/base/types.h"
+
+namespace emberline {
+
+using DayTime = std::chrono::sys_time<std::chrono::milliseconds>;
+
+// Dates entries by this machine's clock. Stamps follow mesh time, so one pair of readings dates every entry
+// until the two clocks part: the machine's is set, they drift, or mesh time stands with the whole field off.
+class DayClock {
+public:
+    struct Reading {
+        LogIndex delivered = 0;
+        Stamp mesh_time = 0;
+        Stamp unbroken_since = 0;  // mesh time has not stood still after this stamp
+        DayTime day_time;
+        double stamp_s = 0;  // on the machine's clock
+    };
+    // It dates the entries after those of the span before, through `last`.
+    struct Span {
+        LogIndex last = 0;
+        Reading reading;
+    };
+    struct Date {
+        DayTime time;
+        bool estimated = false;  // mesh time may have stood still between the stamp and the reading
+    };
+
+    void restore(const Span& span) { spans_[span.last] = span.reading; }
+    // Gives the span that it began or lengthened, if the log has grown. `reading.delivered` names a span.
+    std::optional<Span> note(const Reading& reading);
+    [[nodiscard]] std::optional<Date> date_of(LogIndex index, Stamp stamp) const;
+
+private:
+    std::map<LogIndex, Reading> spans_;
+};
+
+}  // namespace emberline

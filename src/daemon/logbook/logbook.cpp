@@ -1,0 +1,119 @@
+#include "daemon/logbook/logbook.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "daemon/api/documents.h"
+
+namespace emberline {
+namespace {
+
+Bytes bytes_of(const Document& document) {
+    const std::string text = to_line(document);
+    return {text.begin(), text.end()};
+}
+
+Bytes encode(const DayClock::Span& span) {
+    const DayClock::Reading& reading = span.reading;
+    return bytes_of({{"last", span.last},
+                     {"delivered", reading.delivered},
+                     {"mesh_time", reading.mesh_time},
+                     {"unbroken_since", reading.unbroken_since},
+                     {"unix_ms", reading.day_time.time_since_epoch().count()},
+                     {"stamp_s", reading.stamp_s}});
+}
+
+DayClock::Span decode(const Bytes& bytes) {
+    const auto span = nlohmann::json::parse(bytes);
+    return {.last = span.at("last"),
+            .reading = {.delivered = span.at("delivered"),
+                        .mesh_time = span.at("mesh_time"),
+                        .unbroken_since = span.at("unbroken_since"),
+                        .day_time = DayTime{DayTime::duration{span.at("unix_ms").get<std::int64_t>()}},
+                        .stamp_s = span.at("stamp_s")}};
+}
+
+}  // namespace
+
+Logbook::Logbook(const std::filesystem::path& data, NodeConfig console)
+    : folder_(data / logbook_folder), console_(std::move(console)) {
+    if (exists(folder_)) {
+        for (const auto& [key, bytes] : store().recover().records) {
+            clock_.restore(decode(bytes));
+        }
+    }
+}
+
+void Logbook::note(const DayClock::Reading& reading) {
+    if (const std::optional<DayClock::Span> span = clock_.note(reading)) {
+        unsaved_spans_[fmt::format("clock/{}", span->reading.delivered)] = encode(*span);
+    }
+}
+
+void Logbook::note(const CommandUpdate& progress) {
+    if (progress.index && !progress.receipts.empty()) {
+        unsaved_commands_.insert_or_assign(*progress.index, progress);
+    }
+    if (unsaved_commands_.size() > commands_known_max) {  // only if the logbook cannot be written
+        unsaved_commands_.erase(unsaved_commands_.begin());
+    }
+}
+
+void Logbook::recall(const CommandUpdate& progress) {
+    if (progress.index && !progress.receipts.empty() &&
+        (!store_ || store_->read_entry(*progress.index) != receipts_of(progress))) {
+        note(progress);
+    }
+}
+
+std::optional<DayClock::Date> Logbook::date_of(LogIndex index, Stamp stamp) const {
+    // An inherited entry's stamp is in another mesh's time.
+    return index > console_.inheritance.entries ? clock_.date_of(index, stamp) : std::nullopt;
+}
+
+EntryRecord Logbook::record_of(const Entry& entry) const {
+    EntryRecord record;
+    if (const std::optional<DayClock::Date> date = date_of(entry.index, entry.stamp)) {
+        record = {.time = utc_text(date->time), .clock = console_.id, .estimated = date->estimated};
+    }
+    std::optional<Bytes> receipts;
+    if (const auto unsaved = unsaved_commands_.find(entry.index); unsaved != unsaved_commands_.end()) {
+        receipts = receipts_of(unsaved->second);
+    } else if (store_ && entry.console == console_.id) {
+        receipts = store_->read_entry(entry.index);
+    }
+    if (receipts) {
+        record.receipts.assign(receipts->begin(), receipts->end());
+    }
+    return record;
+}
+
+Bytes Logbook::receipts_of(const CommandUpdate& progress) const {
+    return bytes_of(command_document(console_, {.progress = progress}).at("receipts"));
+}
+
+WriteBatch Logbook::unsaved() const {
+    WriteBatch batch{.records = {unsaved_spans_.begin(), unsaved_spans_.end()}};
+    for (const auto& [index, progress] : unsaved_commands_) {
+        batch.entries[index] = receipts_of(progress);
+    }
+    return batch;
+}
+
+Store& Logbook::store() {
+    return store_ ? *store_ : store_.emplace(folder_, console_.mesh, console_.id);
+}
+
+void Logbook::on_saved(const WriteBatch& batch) {
+    std::erase_if(unsaved_spans_, [&](const auto& span) {
+        const auto saved = batch.records.find(span.first);
+        return saved != batch.records.end() && saved->second == span.second;
+    });
+    std::erase_if(unsaved_commands_, [&](const auto& command) {
+        const auto saved = batch.entries.find(command.first);
+        return saved != batch.entries.end() && saved->second == receipts_of(command.second);
+    });
+}
+
+}  // namespace emberline

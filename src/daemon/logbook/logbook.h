@@ -1,0 +1,41 @@
+#pragma once
+
+#include "core/console/command.h"
+#include "core/port/config.h"
+#include "daemon/logbook/entry_record.h"
+#include "store/store.h"
+
+namespace emberline {
+
+inline constexpr std::string_view logbook_folder = "logbook";  // in a console's data folder
+
+// A console's record of the incident: when each entry was stamped, and the receipts of its own commands,
+// which the node itself forgets after a while. Nothing on the air or in the order depends on it.
+class Logbook {
+public:
+    // Throws as Store does, if the logbook exists.
+    Logbook(const std::filesystem::path& data, NodeConfig console);
+
+    void note(const DayClock::Reading& reading);
+    void note(const CommandUpdate& progress);
+    // Likewise, for a command that the node has kept from an earlier boot.
+    void recall(const CommandUpdate& progress);
+    [[nodiscard]] std::optional<DayClock::Date> date_of(LogIndex index, Stamp stamp) const;
+    [[nodiscard]] EntryRecord record_of(const Entry& entry) const;
+
+    [[nodiscard]] WriteBatch unsaved() const;
+    [[nodiscard]] Store& store();  // made if need be; throws as Store does
+    void on_saved(const WriteBatch& batch);
+
+private:
+    [[nodiscard]] Bytes receipts_of(const CommandUpdate& progress) const;
+
+    std::filesystem::path folder_;
+    NodeConfig console_;
+    std::optional<Store> store_;
+    DayClock clock_;
+    std::map<std::string, Bytes> unsaved_spans_;
+    std::map<LogIndex, CommandUpdate> unsaved_commands_;
+};
+
+}  // namespace emberline
