@@ -57,7 +57,8 @@ so restarted voters accept nothing before the evidence is in.
 
 - Evidence was first judged on all promises. A named voter that promised and then died would have kept the leader from ever collecting it. It is now judged on the highest round.
 - With no source there seemed to be nobody to wait for. The fault search (seed 925009) forked a mesh whose relays had forgotten the view that admitted its consoles, so they now wait the whole 10 s.
-  View 0 does not, since every founding would pay for it.
+  View 0 at first did not, since every founding would have paid for it, so cards that lost the founding itself could fork the log. Since bundles list the consoles, it waits too, unless all of them
+  ask to join view 0. A founder cannot go by its own record of earlier boots, which its card may have lost as well.
 - A console that took a checkpoint discarded its own messages behind it, which could leave a gap in every log. Refusing that checkpoint is no cure, since checkpoints are how a longer log reaches
   the voters in time. The gap is [rebuilt](salvage.md) instead.
 

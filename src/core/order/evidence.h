@@ -19,6 +19,8 @@ public:
 private:
     enum class State : std::uint8_t { unneeded, awaited, complete };
 
+    [[nodiscard]] bool is_first_founding() const;
+
     const Common& common_;
     std::optional<Instant> quorum_since_;  // the first, so that a new round does not start the wait again
     Instant moved_ = Instant::min();       // the commit point, or else this voter's first step

@@ -157,18 +157,17 @@ TEST(OrderLostSeconds, SalvageRestoresWhatTheConsolesHadLeaptOver) {
     play_seeds<LostSecondsAfterLeaps>(300, {"gaps rebuilt"});
 }
 
-TEST(OrderLostSeconds, VotersWithNoSourceWaitForTheConsoleThatAForgottenViewAdmitted) {
-    Mesh mesh{{.nodes = 10, .consoles = 1}, Seed{1}};
-    ASSERT_TRUE(mesh.run_until_admitted());
-    mesh.order(0).sign_off();
-    mesh.run_for(20s);
-    std::vector<Disk> old_disks;
+std::vector<Disk> disks_of(Mesh& mesh) {
+    std::vector<Disk> disks;
     for (std::size_t node = 0; node < mesh.size(); ++node) {
-        old_disks.push_back(mesh[node].disk);
+        disks.push_back(mesh[node].disk);
     }
-    mesh.order(0).sign_on();
-    ASSERT_TRUE(mesh.run_until_accepted(mesh.submit(0), 20s));
+    return disks;
+}
 
+// The one console has a command accepted. Then the power fails, and it is the last to come back.
+void expect_no_loss_when_relays_go_back_to(Mesh& mesh, const std::vector<Disk>& old_disks) {
+    ASSERT_TRUE(mesh.run_until_accepted(mesh.submit(0), 20s));
     for (std::size_t node = 0; node < mesh.size(); ++node) {
         mesh.crash(node);
     }
@@ -180,6 +179,26 @@ TEST(OrderLostSeconds, VotersWithNoSourceWaitForTheConsoleThatAForgottenViewAdmi
     mesh.boot(0);
     EXPECT_TRUE(mesh.run_until_accepted(mesh.submit(0), 60s));
     EXPECT_TRUE(mesh.witness().has_logged_all_accepted());
+}
+
+TEST(OrderLostSeconds, VotersWithNoSourceWaitForTheConsoleThatAForgottenViewAdmitted) {
+    Mesh mesh{{.nodes = 10, .consoles = 1}, Seed{1}};
+    ASSERT_TRUE(mesh.run_until_admitted());
+    mesh.order(0).sign_off();
+    mesh.run_for(20s);
+    const std::vector<Disk> old_disks = disks_of(mesh);
+    mesh.order(0).sign_on();
+    expect_no_loss_when_relays_go_back_to(mesh, old_disks);
+}
+
+TEST(OrderLostSeconds, FoundersWaitForTheConsoleThatRemembersAnEarlierFounding) {
+    Mesh mesh{{.nodes = 10, .consoles = 1}, Seed{1}};
+    mesh.tick();
+    mesh.tick();
+    const std::vector<Disk> unfounded = disks_of(mesh);
+    ASSERT_EQ(mesh.witness().newest_view().number, 0U);
+    ASSERT_TRUE(mesh.run_until_admitted());
+    expect_no_loss_when_relays_go_back_to(mesh, unfounded);
 }
 
 }  // namespace

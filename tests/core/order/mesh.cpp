@@ -11,6 +11,10 @@ Mesh::Mesh(Shape shape, Seed seed) : random_(seed) {
     for (std::size_t node = shape.nodes - shape.founders; node < shape.nodes; ++node) {
         config.founders.push_back({id(node), BootId{random_.next()}});
     }
+    config.credentials.emplace();
+    for (std::size_t console = 0; console < shape.consoles; ++console) {
+        config.credentials->consoles[id(console)] = {};
+    }
     for (std::size_t node = 0; node < shape.nodes; ++node) {
         config.id = id(node);
         config.role = node < shape.consoles ? Role::console : Role::relay;
