@@ -5,7 +5,7 @@
 #include <string>
 
 #include "core/console/command.h"
-#include "core/log/entry.h"
+#include "core/log/entry_search.h"
 #include "core/port/disk.h"
 #include "core/status.h"
 #include "core/transport/transport.h"
@@ -56,8 +56,9 @@ public:
     void sign_off(Instant now);
     void sign_on(Instant now);
     // This node's application has acted on a delivered entry that names it. Nothing if there is no such
-    // entry.
-    std::optional<TakenReport> report_outcome(Instant now, LogIndex index, Outcome outcome);
+    // entry. A failure may have a reason, which is a short text or throws InputError.
+    std::optional<TakenReport> report_outcome(Instant now, LogIndex index, Outcome outcome,
+                                              std::string reason = {});
     // A technician's order: give up the history that this node lacks, and deliver from the present on.
     void start_at_present(Instant now);
 
@@ -78,9 +79,12 @@ public:
     // It has delivered all that any node had when this boot began. Until then its disk may be an old one, so
     // the end of its log, and a ticket that it does not know, prove nothing.
     [[nodiscard]] bool is_caught_up() const;
+    // The present, on the scale of entries' stamps. Nothing until it has caught up.
+    [[nodiscard]] std::optional<Stamp> mesh_time(Instant now) const;
     [[nodiscard]] LogIndex first_index() const;  // above 1 after a late start
     // A delivered entry. If the disk has lost it, nothing, and the node starts to refill it.
     [[nodiscard]] std::optional<Entry> entry(LogIndex index);
+    [[nodiscard]] EntrySearch::Progress advance(EntrySearch& search);
     [[nodiscard]] Freshness freshness(Instant now, const Entry& entry) const;
     // A command of this console's, unless it has left the history.
     [[nodiscard]] std::optional<CommandReport> command(Ticket ticket) const;

@@ -56,6 +56,7 @@ private:
     [[nodiscard]] std::optional<SubmitResult> obstacle_to_commands() const;
 
     NodeConfig config_;
+    UnitLabel label_;
     BootId boot_;
     WriteQueue writes_;
     Log log_;

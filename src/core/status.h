@@ -45,7 +45,8 @@ struct NodeStatus {
     std::vector<std::string> alarms;   // what a technician should look at, in words
     // How long ago the order is last known to have worked. Nothing if not since this node started.
     std::optional<Duration> evidence_age;
-    bool caught_up = false;  // as Node::is_caught_up()
+    bool caught_up = false;          // as Node::is_caught_up()
+    std::optional<Stamp> mesh_time;  // as Node::mesh_time()
     bool cut_off = false;
     bool disk_failing = false;
 

@@ -47,7 +47,7 @@ void fuzz_log(const std::string& key, LogIndex index, const Bytes& bytes) {
         node.log->hear_entry(each, bytes);
         node.sync();
     }
-    ReceiptWriter writer{gate, *node.log, node.disk.records, *node.writes};
+    ReceiptWriter writer{{gate}, *node.log, node.disk.records, *node.writes};
     writer.report({}, {1, Outcome::done});
     require(writer.take_notice({}).value_or(Notice{}).body.size() <= notice_bytes_max, "a notice is bounded");
 }

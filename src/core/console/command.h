@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <string>
 
 #include "core/log/entry.h"
@@ -35,6 +36,9 @@ struct Submission {
     std::optional<LogIndex> if_quiet_since;  // applies only if no later entry named one of its targets
     bool expiry_travels = false;             // readers are told when it has passed
     bool first_try = false;                  // the client has never submitted this retry key before
+    std::string zone;                   // in place of targets, which the console then fills with its members
+    std::string subject;                // a condition is then on this alone
+    std::vector<NameCode> quiet_zones;  // the console fills these in
 };
 
 enum class CommandState : std::uint8_t {
@@ -71,6 +75,9 @@ struct Receipt {
     bool operator==(const Receipt&) const = default;
 };
 
+// So that a zone's receipts do not all meet at its console, they are spread over this long for each member.
+inline constexpr std::chrono::milliseconds zone_receipt_gap{100};
+
 // All that is known of a command's fate. One is issued whenever any of it changes, so "accepted" may repeat.
 struct CommandUpdate {
     Ticket ticket = 0;
@@ -81,6 +88,7 @@ struct CommandUpdate {
     std::optional<Ticket> cancelled_by;  // the urgent command that overtook it, at any target
     std::vector<Receipt> receipts;       // one for each target
     std::vector<Ticket> overtook;        // if it is urgent
+    std::map<NodeId, std::string> reasons;  // of the targets that failed and gave one
     bool operator==(const CommandUpdate&) const = default;
 };
 

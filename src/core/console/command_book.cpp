@@ -38,7 +38,7 @@ ReceiptState told_state(const BookedCommand& command, const Receipt& receipt) {
     if (receipt.state == ReceiptState::cancelled && command.progress.index) {
         return receipt.state;  // the log proves it
     }
-    const auto saved = std::ranges::find(command.saved_receipts, receipt.target, &Receipt::target);
+    const auto saved = std::ranges::lower_bound(command.saved_receipts, receipt.target, {}, &Receipt::target);
     if (saved == command.saved_receipts.end() ||
         (saved->state == ReceiptState::cancelled && receipt.state != saved->state)) {
         return ReceiptState::unknown;
@@ -59,6 +59,9 @@ CommandUpdate told_progress(const BookedCommand& command) {
     }
     for (Receipt& receipt : progress.receipts) {
         receipt.state = told_state(command, receipt);
+        if (receipt.state != ReceiptState::failed) {
+            progress.reasons.erase(receipt.target);
+        }
     }
     if (may_have_reached_all(command)) {
         for (Receipt& receipt : progress.receipts) {

@@ -3,7 +3,8 @@
 #include <fmt/core.h>
 #include <xxhash.h>
 
-#include "core/base/bits.h"
+#include "core/base/short_text.h"
+#include "core/log/address.h"
 #include "core/log/command_body.h"
 
 namespace emberline {
@@ -44,7 +45,7 @@ Submission read_submission(BitReader& in) {
         submission.expiry = Duration{*expiry};
     }
     submission.if_quiet_since = read_optional(in, log_index_max);
-    submission.targets.resize(in.number_up_to(targets_max));
+    submission.targets.resize(in.number_up_to(std::min(units_max, in.bits_left() / node_bits)));
     for (NodeId& target : submission.targets) {
         target = static_cast<NodeId>(in.bits(node_bits));
     }
@@ -79,6 +80,50 @@ CommandUpdate read_progress(BitReader& in, const std::vector<NodeId>& targets) {
     return progress;
 }
 
+// At most. The room that a body has beside the longest payload is kept for the other fields and a proof.
+std::size_t name_bytes_of(const Entry& entry) {
+    const auto with_length = [](std::size_t bytes) { return bytes > 0 ? bytes + 2 : 0; };
+    return with_length(entry.subject.size()) + with_length(entry.quiet_zones.size() * sizeof(NameCode)) +
+           with_length(entry.zone ? entry.zone->name.size() + 2 * sizeof(NodeId) + 1 : 0);
+}
+
+bool has_names(const CommandRecord& record) {
+    const Submission& submission = record.submission;
+    return !submission.zone.empty() || !submission.subject.empty() || !submission.quiet_zones.empty() ||
+           !record.progress.reasons.empty();
+}
+
+Bytes encode_names(const CommandRecord& record) {
+    BitWriter out;
+    write_short_text(out, record.submission.zone);
+    write_short_text(out, record.submission.subject);
+    out.number(record.submission.quiet_zones.size());
+    for (const NameCode zone : record.submission.quiet_zones) {
+        out.number(zone);
+    }
+    out.number(record.progress.reasons.size());
+    for (const auto& [target, reason] : record.progress.reasons) {
+        out.bits(static_cast<std::uint64_t>(target), node_bits);
+        write_short_text(out, reason);
+    }
+    return std::move(out).take();
+}
+
+bool decode_names(ByteView bytes, CommandRecord& record) {
+    BitReader in{bytes};
+    record.submission.zone = read_short_text(in);
+    record.submission.subject = read_short_text(in);
+    record.submission.quiet_zones.resize(in.number_up_to(targets_max * zones_per_unit_max));
+    for (NameCode& zone : record.submission.quiet_zones) {
+        zone = static_cast<NameCode>(in.number_up_to(std::numeric_limits<NameCode>::max()));
+    }
+    for (std::uint64_t left = in.number_up_to(record.submission.targets.size()); left > 0; --left) {
+        const auto target = static_cast<NodeId>(in.bits(node_bits));
+        record.progress.reasons[target] = read_short_text(in);
+    }
+    return in.ok();
+}
+
 // What disk format 2 puts after the fields of format 1, whose receipts have too few bits.
 Bytes encode_additions(const CommandRecord& record) {
     BitWriter out;
@@ -92,6 +137,9 @@ Bytes encode_additions(const CommandRecord& record) {
         out.number(ticket);
     }
     out.flag(record.submission.first_try);
+    if (has_names(record)) {
+        out.raw(encode_names(record));
+    }
     return std::move(out).take();
 }
 
@@ -107,7 +155,8 @@ bool decode_additions(ByteView bytes, CommandRecord& record) {
         ticket = in.number_up_to(ticket_max);
     }
     record.submission.first_try = in.flag();
-    return in.ok();
+    const ByteView names = in.rest();
+    return in.ok() && (names.empty() || decode_names(names, record));
 }
 
 }  // namespace
@@ -151,9 +200,27 @@ std::optional<CommandRecord> decode_command(ByteView bytes) {
 }
 
 Entry entry_of(const Submission& submission) {
-    return {.payload = submission.payload,
-            .targets = submission.targets,
-            .if_quiet_since = submission.if_quiet_since};
+    Entry entry{.payload = submission.payload,
+                .subject = submission.subject,
+                .if_quiet_since = submission.if_quiet_since,
+                .quiet_zones = submission.quiet_zones};
+    if (submission.zone.empty()) {
+        entry.targets = submission.targets;
+    } else {
+        entry.zone = ZoneAddress{submission.zone, static_cast<std::uint16_t>(submission.targets.size())};
+    }
+    return entry;
+}
+
+Entry entry_of(const CommandRecord& record) {
+    Entry entry = entry_of(record.submission);
+    if (entry.zone) {
+        std::ranges::set_difference(record.submission.targets, remaining_targets(record),
+                                    std::back_inserter(entry.zone->except));
+    } else {
+        entry.targets = remaining_targets(record);
+    }
+    return entry;
 }
 
 std::vector<NodeId> remaining_targets(const CommandRecord& record) {
@@ -172,8 +239,12 @@ RetryTag retry_tag_of(const Submission& submission, Ticket ticket) {
     name.blob(Bytes(submission.retry_key.begin(), submission.retry_key.end()));
     name.number(submission.retry_key.empty() ? ticket : 0);
     write_optional(name, submission.if_quiet_since);
-    for (const NodeId target : submission.targets) {
+    for (const NodeId target : entry_of(submission).targets) {
         name.bits(static_cast<std::uint64_t>(target), node_bits);
+    }
+    if (!submission.zone.empty() || !submission.subject.empty()) {
+        write_short_text(name, submission.zone);
+        write_short_text(name, submission.subject);
     }
     const bool is_short = submission.payload.size() >= short_tag_payload_bytes_min;
     return lowest_bits(XXH3_64bits(name.bytes().data(), name.bytes().size()),
@@ -187,7 +258,15 @@ std::optional<std::string> submission_fault(const Submission& submission) {
     if (submission.expiry && (*submission.expiry <= Duration::zero() || *submission.expiry > expiry_max)) {
         return "an expiry is above zero and a year at most";
     }
-    return command_body_fault(entry_of(submission));
+    const Entry entry = entry_of(submission);
+    if (std::optional<std::string> fault = command_body_fault(entry)) {
+        return fault;
+    }
+    if (const std::size_t names = name_bytes_of(entry); entry.payload.size() + names > command_bytes_max) {
+        return fmt::format("with this zone, subject or condition, a command is {} bytes at most",
+                           command_bytes_max - names);
+    }
+    return std::nullopt;
 }
 
 }  // namespace emberline

@@ -24,6 +24,8 @@ struct CommandRecord {
 
 // The entry that a submission would become, less what ordering gives it.
 [[nodiscard]] Entry entry_of(const Submission& submission);
+// The same, without the targets that it has lost.
+[[nodiscard]] Entry entry_of(const CommandRecord& record);
 // Those for which no urgent command has overtaken it.
 [[nodiscard]] std::vector<NodeId> remaining_targets(const CommandRecord& record);
 // Names the command in the log: by its retry key, or by its ticket if it has none.

@@ -9,22 +9,28 @@ namespace emberline {
 namespace {
 
 bool is_same_command(const Submission& first, const Submission& retry) {
-    return entry_of(first) == entry_of(retry) && first.urgent == retry.urgent;
+    // What the roster adds may have changed since.
+    const auto typed = [](const Submission& one) {
+        return std::tie(one.payload, one.zone, one.subject, one.if_quiet_since, one.urgent);
+    };
+    return typed(first) == typed(retry) && (!first.zone.empty() || first.targets == retry.targets);
 }
 
 bool is_entry_of(const BookedCommand& command, const Entry& entry) {
-    return command.submission.payload == entry.payload && remaining_targets(command) == entry.targets &&
-           command.submission.if_quiet_since == entry.if_quiet_since &&
+    const Entry own = entry_of(command);
+    return own.payload == entry.payload && own.targets == entry.targets && own.zone == entry.zone &&
+           own.subject == entry.subject && own.if_quiet_since == entry.if_quiet_since &&
            entry.retry_tag.value_or(command.tag) == command.tag;
 }
 
 // Another try of the command may have been overtaken for other targets than this one was.
 void take_targets_from(const Entry& entry, CommandUpdate& progress) {
     for (Receipt& receipt : progress.receipts) {
-        const bool is_named = std::ranges::count(entry.targets, receipt.target) > 0;
+        const bool is_named = entry.zone ? std::ranges::count(entry.zone->except, receipt.target) == 0
+                                         : std::ranges::count(entry.targets, receipt.target) > 0;
         receipt.state = is_named ? ReceiptState::unknown : ReceiptState::cancelled;
     }
-    if (entry.targets.size() == progress.receipts.size()) {
+    if (std::ranges::count(progress.receipts, ReceiptState::cancelled, &Receipt::state) == 0) {
         progress.cancelled_by.reset();
     }
 }
@@ -121,6 +127,11 @@ void Console::on_own_entry(LogIndex index, const StoredEntry& stored) {
     }
 }
 
+const BookedCommand* Console::command_at(const Entry& entry) const {
+    const BookedCommand* const command = command_of(entry);
+    return command != nullptr && command->progress.index == entry.index ? command : nullptr;
+}
+
 BookedCommand* Console::command_of(const Entry& entry) const {
     const std::vector<BookedCommand*> stamped = book_.find_stamped(entry.stamp);
     for (BookedCommand* command : stamped) {
@@ -157,7 +168,7 @@ void Console::note_entry(BookedCommand& command, const Entry& entry, std::option
     progress.verdict = verdict;
     for (Receipt& receipt : progress.receipts) {
         if (const std::optional<ReceiptSheet> sheet = receipts_.sheet_of(receipt.target)) {
-            raise(receipt, receipt_for(*sheet, entry.index));
+            raise(progress, receipt, *sheet);
         }
     }
     // Ordering tells the queue of its own stamps.
@@ -173,9 +184,12 @@ ReceiptRequest Console::open_receipts() {
     ReceiptRequest open;
     for (const auto& [sequence, command] : book_.by_sequence()) {
         const CommandUpdate& progress = command.progress;
+        const auto spread =
+            zone_receipt_gap * (command.submission.zone.empty() ? 0 : progress.receipts.size());
         for (const Receipt& receipt : progress.receipts) {
             if (progress.index && receipt.state < ReceiptState::done) {
-                open.push_back({receipt.target, *progress.index, receipt.state == ReceiptState::delivered});
+                open.push_back(
+                    {receipt.target, *progress.index, receipt.state == ReceiptState::delivered, spread});
             }
         }
     }
@@ -183,12 +197,16 @@ ReceiptRequest Console::open_receipts() {
 }
 
 // A receipt only moves forward, so that a target that was wiped cannot take back its "done".
-bool Console::raise(Receipt& receipt, ReceiptState heard) const {
+bool Console::raise(CommandUpdate& progress, Receipt& receipt, const ReceiptSheet& sheet) const {
+    const ReceiptState heard = receipt_for(sheet, progress.index.value());
     if (receipt.state >= ReceiptState::done || heard <= receipt.state) {
         return false;
     }
     const bool is_disputed = heard == ReceiptState::done && std::ranges::count(twins_, receipt.target) > 0;
     receipt.state = is_disputed ? ReceiptState::disputed : heard;
+    if (std::string reason = reason_for(sheet, *progress.index); !reason.empty()) {
+        progress.reasons[receipt.target] = std::move(reason);
+    }
     return true;
 }
 
@@ -210,11 +228,11 @@ void Console::set_twins(std::vector<NodeId> twins, Stamp since) {
 
 void Console::on_receipts(NodeId target, const ReceiptSheet& sheet) {
     for (auto& [sequence, command] : book_.by_sequence()) {
-        const std::optional<LogIndex> index = command.progress.index;
-        for (Receipt& receipt : command.progress.receipts) {
-            if (index && receipt.target == target && raise(receipt, receipt_for(sheet, *index))) {
-                book_.save(command);
-            }
+        CommandUpdate& progress = command.progress;
+        const auto receipt = std::ranges::lower_bound(progress.receipts, target, {}, &Receipt::target);
+        if (progress.index && receipt != progress.receipts.end() && receipt->target == target &&
+            raise(progress, *receipt, sheet)) {
+            book_.save(command);
         }
     }
 }

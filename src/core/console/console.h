@@ -15,6 +15,8 @@ public:
     // A retry is answered even when `obstacle` refuses new commands.
     SubmitResult submit(Instant now, Submission submission, std::optional<SubmitResult> obstacle = {});
     [[nodiscard]] std::optional<CommandReport> report(Ticket ticket) const;
+    // Of its own command that became this entry; nothing once that is forgotten.
+    [[nodiscard]] const BookedCommand* command_at(const Entry& entry) const;
     [[nodiscard]] std::vector<CommandReport> newest(std::size_t count_max) const;
 
     [[nodiscard]] CommandQueue& queue() { return queue_; }
@@ -36,7 +38,8 @@ private:
     [[nodiscard]] std::optional<SubmitResult> check_condition(const Submission& submission) const;
     [[nodiscard]] BookedCommand* command_of(const Entry& entry) const;
     void note_entry(BookedCommand& command, const Entry& entry, std::optional<Verdict> verdict);
-    bool raise(Receipt& receipt, ReceiptState heard) const;
+    // False if the sheet is no news.
+    bool raise(CommandUpdate& progress, Receipt& receipt, const ReceiptSheet& sheet) const;
     [[nodiscard]] CommandReport report_of(const BookedCommand& command) const;
 
     const LogState& log_;

@@ -39,7 +39,7 @@ std::optional<ReceiptSheet> read_receipt_notice(const Notice& notice) {
     BitReader in{notice.body};
     ReceiptSheet sheet = read_sheet(in, ceiling, sheet_outcomes_max);
     sheet.boot = static_cast<BootTag>(in.bits_left() < boot_tag_bits ? 0 : in.bits(boot_tag_bits));
-    if (!in.ok() || !in.rest().empty() || ceiling > log_index_max ||
+    if (!read_reasons(in.rest(), sheet) || !in.ok() || ceiling > log_index_max ||
         notice.key != key_of(notice.key.author)) {
         return std::nullopt;
     }
@@ -50,6 +50,7 @@ Notice receipt_notice(NodeId target, std::uint64_t version, const ReceiptSheet& 
     BitWriter out;
     write_sheet(out, sheet, version / receipt_versions_per_index);
     out.bits(static_cast<std::uint64_t>(sheet.boot), boot_tag_bits);
+    out.raw(encode_reasons(sheet));
     return {key_of(target), version, std::move(out).take()};
 }
 
@@ -115,6 +116,14 @@ void ReceiptBoard::trim() {
 std::optional<ReceiptSheet> ReceiptBoard::sheet_of(NodeId target) const {
     const auto notice = gossip_store_.notices().find(key_of(target));
     return notice == gossip_store_.notices().end() ? std::nullopt : read_receipt_notice(notice->second);
+}
+
+std::size_t ReceiptBoard::reasons_for(LogIndex index) const {
+    return static_cast<std::size_t>(std::ranges::count_if(by_version_, [&](const auto& posted) {
+        const std::optional<ReceiptSheet> sheet =
+            read_receipt_notice(gossip_store_.notices().at(posted.second));
+        return sheet && !reason_for(*sheet, index).empty();
+    }));
 }
 
 }  // namespace emberline

@@ -21,6 +21,7 @@ struct OpenReceipt {
     NodeId target{};
     LogIndex index = 0;
     bool delivered = false;  // only the outcome is lacking
+    Duration spread{};       // how long its target may hold it back. Not on the air
     bool operator==(const OpenReceipt&) const = default;
 };
 using ReceiptRequest = std::vector<OpenReceipt>;
@@ -43,6 +44,8 @@ public:
     void post_request(NodeId console, const ReceiptRequest& request);
     void retire_outdated(LogIndex tip);
     [[nodiscard]] std::optional<ReceiptSheet> sheet_of(NodeId target) const;
+    // The targets whose notices say why that entry failed.
+    [[nodiscard]] std::size_t reasons_for(LogIndex index) const;
 
 private:
     // False if it is no news.

@@ -14,12 +14,12 @@ std::vector<std::pair<NodeId, ReceiptSheet>> ReceiptInbox::take(Log& log) {
     std::vector<std::pair<NodeId, ReceiptSheet>> sheets;
     for (const auto& [index, place, word, boot] : waiting_) {
         const std::optional<Entry> entry = index <= log.delivered() ? log.entry(index) : std::nullopt;
-        if (entry && place < entry->targets.size()) {
+        if (entry && (entry->zone || place < entry->targets.size())) {
             ReceiptSheet sheet{.first = index, .through = index, .boot = boot};
             if (word != delivered) {
                 sheet.outcomes = {{index, word == done ? Outcome::done : Outcome::failed}};
             }
-            sheets.emplace_back(entry->targets[place], std::move(sheet));
+            sheets.emplace_back(entry->zone ? NodeId{place} : entry->targets[place], std::move(sheet));
         }
     }
     std::erase_if(waiting_, [&](const TargetReceipt& receipt) { return receipt.index <= log.delivered(); });

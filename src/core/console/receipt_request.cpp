@@ -34,7 +34,7 @@ ReceiptRequest ReceiptRequests::look(Instant now, const ReceiptRequest& open) {
         const Instant first_seen = has_looked_ ? now : now - outcome_patience;
         const Instant since = seen != before.end() ? seen->second : first_seen;
         open_since_.emplace(receipt.index, since);
-        if (now - since >= (receipt.delivered ? outcome_patience : delivery_patience)) {
+        if (now - since - receipt.spread >= (receipt.delivered ? outcome_patience : delivery_patience)) {
             overdue.push_back(receipt);
         }
     }

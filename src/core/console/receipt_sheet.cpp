@@ -1,5 +1,6 @@
 #include "core/console/receipt_sheet.h"
 
+#include "core/base/short_text.h"
 #include "core/log/command_body.h"
 
 namespace emberline {
@@ -14,6 +15,11 @@ ReceiptState receipt_for(const ReceiptSheet& sheet, LogIndex index) {
         return reported->outcome == Outcome::done ? ReceiptState::done : ReceiptState::failed;
     }
     return index >= sheet.first && index <= sheet.through ? ReceiptState::delivered : ReceiptState::unknown;
+}
+
+std::string reason_for(const ReceiptSheet& sheet, LogIndex index) {
+    const auto reported = std::ranges::find(sheet.outcomes, index, &EntryOutcome::index);
+    return reported == sheet.outcomes.end() ? std::string{} : reported->reason;
 }
 
 void write_sheet(BitWriter& out, const ReceiptSheet& sheet, LogIndex ceiling) {
@@ -35,6 +41,29 @@ ReceiptSheet read_sheet(BitReader& in, LogIndex ceiling, std::size_t outcomes_ma
         reported.outcome = in.flag() ? Outcome::failed : Outcome::done;
     }
     return sheet;
+}
+
+Bytes encode_reasons(const ReceiptSheet& sheet) {
+    if (std::ranges::all_of(sheet.outcomes, &std::string::empty, &EntryOutcome::reason)) {
+        return {};
+    }
+    BitWriter out;
+    for (const EntryOutcome& reported : sheet.outcomes) {
+        if (reported.outcome == Outcome::failed) {
+            write_short_text(out, reported.reason);
+        }
+    }
+    return std::move(out).take();
+}
+
+bool read_reasons(ByteView bytes, ReceiptSheet& sheet) {
+    BitReader in{bytes};
+    for (EntryOutcome& reported : sheet.outcomes) {
+        if (!bytes.empty() && reported.outcome == Outcome::failed) {
+            reported.reason = read_short_text(in);
+        }
+    }
+    return in.ok() && in.rest().empty();
 }
 
 }  // namespace emberline

@@ -10,6 +10,7 @@ inline constexpr std::size_t sheet_outcomes_max = 16;  // some 30 bytes
 struct EntryOutcome {
     LogIndex index = 0;
     Outcome outcome{};
+    std::string reason;  // a short text, if it failed
     bool operator==(const EntryOutcome&) const = default;
 };
 
@@ -24,9 +25,13 @@ struct ReceiptSheet {
 };
 
 [[nodiscard]] ReceiptState receipt_for(const ReceiptSheet& sheet, LogIndex index);
+[[nodiscard]] std::string reason_for(const ReceiptSheet& sheet, LogIndex index);
 
 // Indexes are written as distances below `ceiling`, which the notice's version gives.
 void write_sheet(BitWriter& out, const ReceiptSheet& sheet, LogIndex ceiling);
 [[nodiscard]] ReceiptSheet read_sheet(BitReader& in, LogIndex ceiling, std::size_t outcomes_max);
+// Reasons end a notice or a record, and take no byte if there are none. False if they are malformed.
+[[nodiscard]] Bytes encode_reasons(const ReceiptSheet& sheet);
+[[nodiscard]] bool read_reasons(ByteView bytes, ReceiptSheet& sheet);
 
 }  // namespace emberline

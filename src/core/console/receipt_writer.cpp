@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "core/base/random.h"
 #include "core/log/command_body.h"
 #include "core/order/watermarks.h"
 
@@ -18,11 +19,14 @@ constexpr std::chrono::milliseconds unicast_interval{500};
 constexpr LogIndex scan_entries_max = 256;
 // Past this many the oldest is never posted, and its command stays "delivered".
 constexpr std::size_t outcomes_kept_max = 256;
+// A reason is a flood. When a whole zone fails, so many say why.
+constexpr std::size_t reasons_flooded_max = 16;
 constexpr std::uint64_t version_max = log_index_max * receipt_versions_per_index;
 }  // namespace
 
-ReceiptWriter::ReceiptWriter(NodeId self, Log& log, const Records& records, WriteQueue& writes, BootTag boot)
-    : self_(self), boot_(boot), log_(log), writes_(writes) {
+ReceiptWriter::ReceiptWriter(UnitLabel self, Log& log, const Records& records, WriteQueue& writes,
+                             BootTag boot)
+    : self_(std::move(self)), keys_(keys_of(self_)), boot_(boot), log_(log), writes_(writes) {
     if (const auto record = records.find(receipts_key); record != records.end()) {
         recover(record->second);
     }
@@ -36,7 +40,7 @@ void ReceiptWriter::recover(ByteView record) {
     const bool has_news = in.flag();
     const std::uint64_t version = in.number_up_to(version_max);
     const ByteView body = in.blob();
-    if (!in.ok()) {
+    if (!read_reasons(in.rest(), known) || !in.ok()) {
         return;  // a lost receipt reads as unknown, which is safe
     }
     known_ = std::move(known);
@@ -44,7 +48,7 @@ void ReceiptWriter::recover(ByteView record) {
     has_news_ = must_flood_ = has_news;  // whom it was for is not saved
     version_ = version;
     if (!body.empty()) {
-        last_ = Notice{{Topic::receipt, self_}, version, {body.begin(), body.end()}};
+        last_ = Notice{{Topic::receipt, self_.id}, version, {body.begin(), body.end()}};
     }
 }
 
@@ -56,38 +60,52 @@ void ReceiptWriter::save() {
     out.flag(has_news_);
     out.number(last_ ? last_->version : 0);
     out.blob(last_ ? ByteView{last_->body} : ByteView{});
+    out.raw(encode_reasons(known_));
     writes_.put(receipts_key, std::move(out).take());
 }
 
-void ReceiptWriter::note(LogIndex index, TargetReceipt::Word word) {
+Duration ReceiptWriter::note(LogIndex index, TargetReceipt::Word word) {
     const std::optional<Entry> entry = log_.entry(index);
-    if (const auto place = entry ? place_in<std::uint8_t>(entry->targets, self_) : std::nullopt) {
-        unsent_[index] = {entry->console, {index, *place, word, boot_}};
+    if (!entry || !is_target(*entry, self_)) {
+        return {};
     }
+    const auto id = static_cast<std::uint16_t>(self_.id);
+    const std::uint16_t place = entry->zone ? id : place_in<std::uint16_t>(entry->targets, self_.id).value();
+    unsent_[index] = {entry->console, {index, place, word, boot_}};
     if (unsent_.size() > scan_entries_max) {
         unsent_.erase(unsent_.begin());
     }
+    return entry->zone ? Random{Seed{entry->hash + id}}.between({}, zone_receipt_gap * entry->zone->size)
+                       : Duration{};
 }
 
 void ReceiptWriter::on_log_changed(Instant now) {
-    const LogIndex named = log_.last_named(self_);
-    if (named > known_.through && named <= log_.delivered()) {
+    LogIndex named = 0;
+    for (const NameKey key : keys_) {
+        named = std::max(named, log_.last_named(key));
+    }
+    Duration turn{};
+    const bool is_named = named > known_.through && named <= log_.delivered();
+    if (is_named) {
         for (LogIndex index =
                  std::max({scanned_, known_.through, named - std::min(named, scan_entries_max)}) + 1;
              index <= named; ++index) {
-            note(index, TargetReceipt::Word::delivered);
+            turn = note(index, TargetReceipt::Word::delivered);
         }
         known_.through = named;
         has_news_ = true;
         save();
     }
     scanned_ = named <= log_.delivered() ? log_.delivered() : scanned_;
-    if (has_news_ && !due_) {
-        schedule(now + outcome_wait);
+    if (turn > Duration{}) {
+        zone_turn_ = now + outcome_wait + turn;
+    }
+    if (has_news_ && (!due_ || is_named)) {
+        schedule(now + outcome_wait + turn);
     }
 }
 
-Outcome ReceiptWriter::report(Instant now, EntryOutcome outcome) {
+Outcome ReceiptWriter::report(Instant now, const EntryOutcome& outcome) {
     std::vector<EntryOutcome>& outcomes = known_.outcomes;
     if (const auto first = std::ranges::find(outcomes, outcome.index, &EntryOutcome::index);
         first != outcomes.end()) {
@@ -97,13 +115,14 @@ Outcome ReceiptWriter::report(Instant now, EntryOutcome outcome) {
         outcomes.erase(outcomes.begin());
     }
     outcomes.push_back(outcome);
-    note(outcome.index,
-         outcome.outcome == Outcome::done ? TargetReceipt::Word::done : TargetReceipt::Word::failed);
+    const Duration turn = note(outcome.index, outcome.outcome == Outcome::done ? TargetReceipt::Word::done
+                                                                               : TargetReceipt::Word::failed);
     unposted_ = std::min(unposted_ + 1, outcomes.size());
     known_.through = std::max(known_.through, outcome.index);
     has_news_ = true;
     save();
-    schedule(now);
+    // Members that take equally long to act would all report at once.
+    schedule(turn > Duration{} && zone_turn_ > now ? *zone_turn_ : now + turn);
     return outcome.outcome;
 }
 
@@ -122,7 +141,7 @@ void ReceiptWriter::hear_request(Instant now, const ReceiptRequest& request, con
     for (const OpenReceipt& open : request) {
         const ReceiptState told = std::max(receipt_for(flooded, open.index),
                                            open.delivered ? ReceiptState::delivered : ReceiptState::unknown);
-        if (open.target != self_ || receipt_for(known_, open.index) <= told) {
+        if (open.target != self_.id || receipt_for(known_, open.index) <= told) {
             continue;
         }
         const auto posted_end = outcomes.end() - static_cast<std::ptrdiff_t>(unposted_);
@@ -151,10 +170,11 @@ Notice ReceiptWriter::notice_of(std::size_t first_outcome) {
     std::ranges::copy(outcomes.first(std::min(outcomes.size(), sheet_outcomes_max)),
                       std::back_inserter(sheet.outcomes));
     version_ = std::max(version_ + 1, std::max(log_.tip().index, sheet.through) * receipt_versions_per_index);
-    return receipt_notice(self_, version_, sheet);
+    return receipt_notice(self_.id, version_, sheet);
 }
 
-std::optional<Notice> ReceiptWriter::take_notice(Instant now, const Unicaster& unicast) {
+std::optional<Notice> ReceiptWriter::take_notice(Instant now, const Unicaster& unicast,
+                                                 const ReceiptBoard* board) {
     if (!due_ || *due_ > now) {
         return std::nullopt;
     }
@@ -162,7 +182,12 @@ std::optional<Notice> ReceiptWriter::take_notice(Instant now, const Unicaster& u
     const auto is_sent = [&](const auto& unsent) {
         return unicast(unsent.second.first, unsent.second.second);
     };
-    const bool floods = must_flood_ || !unicast || !std::ranges::all_of(unsent_, is_sent);
+    const auto owes_reason = [&](const auto& unsent) {
+        return !reason_for(known_, unsent.first).empty() &&
+               (board == nullptr || board->reasons_for(unsent.first) < reasons_flooded_max);
+    };
+    const bool floods = must_flood_ || !unicast || std::ranges::any_of(unsent_, owes_reason) ||
+                        !std::ranges::all_of(unsent_, is_sent);
     if (floods) {
         // Room that new outcomes leave goes to recent ones, for a console that missed their notice.
         last_ = notice_of(count - std::min(count, std::max(unposted_, sheet_outcomes_max)));

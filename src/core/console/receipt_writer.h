@@ -11,15 +11,15 @@ namespace emberline {
 inline constexpr const char* receipts_key = "receipts";
 
 // A target's side of receipts. News goes by unicast to the consoles that it concerns. It is flooded only
-// where no route is known, or when a console asks for it.
+// where no route is known, when a console asks for it, or to say why a command failed.
 class ReceiptWriter {
 public:
-    ReceiptWriter(NodeId self, Log& log, const Records& records, WriteQueue& writes, BootTag boot = {});
+    ReceiptWriter(UnitLabel self, Log& log, const Records& records, WriteQueue& writes, BootTag boot = {});
 
     // Looks for newly delivered entries that name this node.
     void on_log_changed(Instant now);
     // Gives the outcome that stands: the first one reported.
-    Outcome report(Instant now, EntryOutcome outcome);
+    Outcome report(Instant now, const EntryOutcome& outcome);
     // The mesh remembers a notice that this node's disk may have forgotten.
     void hear_own(Instant now, const Notice& notice);
 
@@ -30,7 +30,9 @@ public:
     // False if it has no way to that console.
     using Unicaster = std::function<bool(NodeId console, const TargetReceipt&)>;
     // Sends the news that is due, and returns the notice to flood, if there is one.
-    [[nodiscard]] std::optional<Notice> take_notice(Instant now, const Unicaster& unicast = {});
+    [[nodiscard]] std::optional<Notice> take_notice(Instant now, const Unicaster& unicast = {},
+                                                    const ReceiptBoard* board = nullptr);
+    [[nodiscard]] const ReceiptSheet& known() const { return known_; }
     // The last flooded notice, which a power cut may have stopped from spreading.
     [[nodiscard]] const std::optional<Notice>& last_notice() const { return last_; }
 
@@ -38,10 +40,12 @@ private:
     void recover(ByteView record);
     void save();
     void schedule(Instant soonest);
-    void note(LogIndex index, TargetReceipt::Word word);
+    // Gives how long it should wait, as one of a zone.
+    Duration note(LogIndex index, TargetReceipt::Word word);
     [[nodiscard]] Notice notice_of(std::size_t first_outcome);
 
-    NodeId self_;
+    UnitLabel self_;
+    std::vector<NameKey> keys_;
     BootTag boot_;
     Log& log_;
     WriteQueue& writes_;
@@ -55,6 +59,7 @@ private:
     std::uint64_t version_ = 0;
     std::optional<Notice> last_;
     std::optional<Instant> quiet_until_;
+    std::optional<Instant> zone_turn_;  // when it may answer the last command to one of its zones
     std::optional<Instant> due_;
 };
 

@@ -4,7 +4,8 @@
 
 #include <algorithm>
 
-#include "core/base/bits.h"
+#include "core/base/short_text.h"
+#include "core/log/address.h"
 
 namespace emberline {
 
@@ -16,13 +17,14 @@ constexpr unsigned waited_bits = 8;
 constexpr unsigned index_order = 11;
 static_assert(targets_max == 1U << target_count_bits);
 
-// The fields of an extended body. The head's other four bits are kept for a zone, a named condition and the
-// kind of proof.
+// The fields of an extended body. The head's other two bits are kept for the kind of proof.
 constexpr unsigned tag_field = 1;
 constexpr unsigned address_field = 2;
 constexpr unsigned expiry_field = 4;
+constexpr unsigned zones_field = 8;
+constexpr unsigned subject_field = 16;
 constexpr unsigned field_bits = 7;
-constexpr unsigned known_fields = tag_field | address_field | expiry_field;
+constexpr unsigned known_fields = tag_field | address_field | expiry_field | zones_field | subject_field;
 
 // An expiry is a binary floating-point number: exact to 127 s, and at most 1.6% short beyond.
 constexpr unsigned expiry_digit_bits = 7;
@@ -31,12 +33,17 @@ constexpr unsigned expiry_shift_bits = 5;
 // The address also carries the seconds waited. A command that has those but no target is addressed to
 // no_node.
 bool has_address(const Entry& entry) {
-    return !entry.targets.empty() || entry.waited_s > 0;
+    return !entry.targets.empty() || entry.waited_s > 0 || entry.zone || !entry.subject.empty();
+}
+
+bool has_zones(const Entry& entry) {
+    return entry.zone || !entry.quiet_zones.empty();
 }
 
 unsigned fields_of(const Entry& entry) {
     return (entry.retry_tag ? tag_field : 0U) | (has_address(entry) ? address_field : 0U) |
-           (entry.expires_after_s ? expiry_field : 0U);
+           (entry.expires_after_s ? expiry_field : 0U) | (has_zones(entry) ? zones_field : 0U) |
+           (entry.subject.empty() ? 0U : subject_field);
 }
 
 void write_tag(BitWriter& out, RetryTag tag) {
@@ -61,7 +68,8 @@ std::uint32_t read_expiry(BitReader& in) {
 }
 
 void write_address(BitWriter& out, const Entry& entry) {
-    const auto targets = entry.targets.empty() ? std::span{&no_node, 1} : std::span{entry.targets};
+    const auto targets =
+        entry.targets.empty() || entry.zone ? std::span{&no_node, 1} : std::span{entry.targets};
     out.bits(targets.size() - 1, target_count_bits);
     for (const NodeId target : targets) {
         out.bits(static_cast<std::uint64_t>(target), target_bits);
@@ -119,8 +127,8 @@ std::optional<std::string> command_body_fault(const Entry& entry) {
     if (std::ranges::count(targets, no_node) > 0) {
         return "a target is a node's id, from 1 to 65535";
     }
-    if (entry.if_quiet_since && targets.empty()) {
-        return "a condition needs a target";
+    if (std::optional<std::string> fault = address_fault(entry)) {
+        return fault;
     }
     if (entry.if_quiet_since > log_index_max) {
         return "the condition's index is past any log";
@@ -147,6 +155,12 @@ Draft seal(const Entry& entry) {
     if (entry.expires_after_s) {
         write_expiry(out, *entry.expires_after_s);
     }
+    if (has_zones(entry)) {
+        write_zones(out, entry);
+    }
+    if (!entry.subject.empty()) {
+        write_short_text(out, entry.subject);
+    }
     out.raw(entry.payload);
     return {kind, std::move(out).take()};
 }
@@ -169,6 +183,12 @@ Entry open_entry(LogIndex index, const StoredEntry& stored) {
     if ((fields & expiry_field) != 0) {
         entry.expires_after_s = read_expiry(in);
     }
+    if ((fields & zones_field) != 0) {
+        read_zones(in, entry);
+    }
+    if ((fields & subject_field) != 0) {
+        entry.subject = read_short_text(in);
+    }
     const ByteView payload = in.rest();
     if (!in.ok()) {
         // No console seals such a body. Were one ordered, every node would hand over the same empty entry.
@@ -181,10 +201,6 @@ Entry open_entry(LogIndex index, const StoredEntry& stored) {
 bool may_have_targets(const StoredEntry& stored) {
     BitReader in{stored.body};
     return (read_head(in, stored.kind) & address_field) != 0;
-}
-
-bool share_a_target(const std::vector<NodeId>& some, const std::vector<NodeId>& others) {
-    return std::ranges::find_first_of(some, others) != some.end();
 }
 
 }  // namespace emberline

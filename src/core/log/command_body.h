@@ -23,6 +23,5 @@ inline constexpr unsigned retry_tag_bits_max = 46;
 [[nodiscard]] Entry open_entry(LogIndex index, const StoredEntry& stored);
 // Far cheaper than open_entry().
 [[nodiscard]] bool may_have_targets(const StoredEntry& stored);
-[[nodiscard]] bool share_a_target(const std::vector<NodeId>& some, const std::vector<NodeId>& others);
 
 }  // namespace emberline

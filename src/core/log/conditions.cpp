@@ -1,33 +1,38 @@
 #include "core/log/conditions.h"
 
+#include <utility>
+
 #include "core/log/command_body.h"
 
 namespace emberline {
 
-Conditions::Conditions(EntryStore& entry_store, WriteQueue& writes, std::map<NodeId, LogIndex> last_named)
+Conditions::Conditions(EntryStore& entry_store, WriteQueue& writes, std::map<NameKey, LogIndex> last_named)
     : entry_store_(entry_store), writes_(writes), last_named_(std::move(last_named)) {}
 
-std::optional<Verdict> Conditions::judge_next(const Entry& entry) {
-    LogIndex latest = 0;
-    for (const NodeId target : entry.targets) {
-        latest = std::max(latest, last_named(target));
+void Conditions::judge_next(LogIndex index, StoredEntry& stored) {
+    const Entry entry = open_entry(index, stored);
+    stored.verdict.reset();
+    if (const std::optional<LogIndex> since = entry.if_quiet_since) {
+        const bool is_overridden =
+            std::ranges::any_of(keys_watched(entry), [&](NameKey key) { return last_named(key) > *since; });
+        stored.verdict = is_overridden ? Verdict::overridden : verdict_if_none_named(*since);
     }
-    for (const NodeId target : entry.targets) {
-        last_named_[target] = entry.index;
-        auto [key, value] = encode_last_named(target, entry.index);
-        writes_.put(std::move(key), std::move(value));
+    stored.links.clear();
+    for (const NameKey key : keys_named(entry)) {
+        stored.links.push_back(index - std::min(index, std::exchange(last_named_[key], index)));
+        auto [record, value] = encode_last_named(key, index);
+        writes_.put(std::move(record), std::move(value));
     }
-    if (!entry.if_quiet_since) {
-        return std::nullopt;
+    if (stored.verdict || !stored.links.empty()) {
+        entry_store_.put(index, stored);
     }
-    return latest > *entry.if_quiet_since ? Verdict::overridden
-                                          : verdict_if_none_named(*entry.if_quiet_since);
 }
 
 std::optional<Verdict> Conditions::judge_again(const Entry& entry) {
     const LogIndex since = entry.if_quiet_since.value();
     const LogIndex floor = std::max(since, entry_store_.state().base.index);
     LogIndex& next = unfinished_.try_emplace(entry.index, entry.index - 1).first->second;
+    const std::vector<NameKey> watched = keys_watched(entry);
     Verdict verdict = verdict_if_none_named(since);
     for (LogIndex reads = 0; next > floor && verdict != Verdict::overridden; --next) {
         if (++reads > entries_read_at_once_max) {
@@ -38,7 +43,7 @@ std::optional<Verdict> Conditions::judge_again(const Entry& entry) {
         if (!earlier) {
             return std::nullopt;
         }
-        if (share_a_target(open_entry(next, *earlier).targets, entry.targets)) {
+        if (std::ranges::find_first_of(watched, keys_named(open_entry(next, *earlier))) != watched.end()) {
             verdict = Verdict::overridden;
         }
     }
@@ -62,9 +67,19 @@ void Conditions::resume() {
     }
 }
 
-LogIndex Conditions::last_named(NodeId target) const {
-    const auto named = last_named_.find(target);
+LogIndex Conditions::last_named(NameKey key) const {
+    const auto named = last_named_.find(key);
     return named == last_named_.end() ? 0 : named->second;
+}
+
+std::vector<NodeId> Conditions::units_named() const {
+    std::vector<NodeId> units;
+    for (const auto& [key, index] : last_named_) {
+        if (static_cast<std::size_t>(key) <= units_max) {
+            units.push_back(static_cast<NodeId>(key));
+        }
+    }
+    return units;
 }
 
 Verdict Conditions::verdict_if_none_named(LogIndex since) const {

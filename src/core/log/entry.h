@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 #include <string_view>
 
 #include "core/base/types.h"
@@ -22,14 +23,29 @@ inline constexpr std::uint8_t waited_unknown = 255;
 // A hash that names a command across its console's disks, so that the log can prove a retry.
 using RetryTag = std::uint64_t;
 
+// A hash of a zone's or a subject's name. Names with one code count as one in conditions, so there are
+// only so many to remember.
+using NameCode = std::uint16_t;
+
+// Each unit knows its own zones, so the members do not travel.
+struct ZoneAddress {
+    std::string name;
+    std::uint16_t size = 0;      // by its sender's roster; the members space their receipts by it
+    std::vector<NodeId> except;  // members that an urgent command took away
+    bool operator==(const ZoneAddress&) const = default;
+};
+
 struct Entry {
     LogIndex index = 0;
     NodeId console{};
     Stamp stamp = 0;
     Bytes payload;
     LogHash hash = 0;
-    std::vector<NodeId> targets;  // rising
+    std::vector<NodeId> targets;  // rising. With a zone: only the node that hands it over, if it is a member
+    std::optional<ZoneAddress> zone;
+    std::string subject;  // what it is about, such as "sector-3"; empty for nothing
     std::optional<LogIndex> if_quiet_since;
+    std::vector<NameCode> quiet_zones;  // its targets' zones, which a condition on them also covers
     // Seconds at its console before it was stamped, or waited_unknown. Only commands with targets carry it.
     std::uint8_t waited_s = 0;
     std::optional<RetryTag> retry_tag;

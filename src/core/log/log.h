@@ -51,7 +51,8 @@ public:
     [[nodiscard]] bool is_halted() const { return state().fork.has_value(); }
     // Entries from this index on were all ordered here, in this boot.
     [[nodiscard]] LogIndex first_live() const { return first_live_; }
-    [[nodiscard]] LogIndex last_named(NodeId target) const { return conditions_.last_named(target); }
+    [[nodiscard]] LogIndex last_named(NameKey key) const { return conditions_.last_named(key); }
+    [[nodiscard]] std::vector<NodeId> units_named() const { return conditions_.units_named(); }
     [[nodiscard]] EntryStore& entry_store() { return entry_store_; }
     [[nodiscard]] const EntryStore& entry_store() const { return entry_store_; }
     [[nodiscard]] const GapFiller& filler() const { return filler_; }

@@ -9,6 +9,8 @@ namespace emberline {
 
 namespace {
 
+constexpr unsigned name_key_bits = 8 * sizeof(NameKey);
+
 void write_position(BitWriter& out, LogPosition position) {
     out.number(position.index);
     out.bits(position.hash, hash_bits);
@@ -73,11 +75,14 @@ Bytes encode_position(LogPosition position) {
     return std::move(out).take();
 }
 
-std::pair<std::string, Bytes> encode_last_named(NodeId target, LogIndex index) {
+std::pair<std::string, Bytes> encode_last_named(NameKey key, LogIndex index) {
+    const auto number = static_cast<std::uint32_t>(key);
+    const bool is_unit = number <= units_max;
     BitWriter out;
-    out.bits(static_cast<std::uint64_t>(target), node_bits);
+    out.bits(number, is_unit ? node_bits : name_key_bits);
     out.number(index);
-    return {fmt::format("{}{}", log_target_prefix, static_cast<unsigned>(target)), std::move(out).take()};
+    return {fmt::format("{}{}", is_unit ? log_target_prefix : log_name_prefix, number),
+            std::move(out).take()};
 }
 
 std::optional<LogRecords> decode_log_records(const NodeConfig& config, const Records& records) {
@@ -90,9 +95,10 @@ std::optional<LogRecords> decode_log_records(const NodeConfig& config, const Rec
             log.state = read_state(in);
         } else if (key == log_copy_key) {
             log.copy = read_position(in);
-        } else if (key.starts_with(log_target_prefix)) {
-            const auto target = static_cast<NodeId>(in.bits(node_bits));
-            log.last_named[target] = in.number_up_to(log_index_max);
+        } else if (key.starts_with(log_target_prefix) || key.starts_with(log_name_prefix)) {
+            const auto named =
+                static_cast<NameKey>(in.bits(key.starts_with(log_name_prefix) ? name_key_bits : node_bits));
+            log.last_named[named] = in.number_up_to(log_index_max);
         }
         if (!in.ok()) {
             return std::nullopt;

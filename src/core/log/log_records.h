@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "core/log/address.h"
 #include "core/log/gaps.h"
 #include "core/port/config.h"
 #include "core/port/disk.h"
@@ -13,6 +14,7 @@ inline constexpr const char* log_state_key = "log/state";
 inline constexpr const char* log_copy_key = "log/copy";              // the end of an unverified copy
 inline constexpr const char* log_late_start_key = "log/late-start";  // present until the order is spent
 inline constexpr std::string_view log_target_prefix = "log/target/";
+inline constexpr std::string_view log_name_prefix = "log/name/";  // zones and subjects
 
 // Evidence that two logs of one mesh differ.
 struct Fork {
@@ -33,7 +35,7 @@ struct LogState {
 // All of the log's records, decoded.
 struct LogRecords {
     LogState state;
-    std::map<NodeId, LogIndex> last_named;  // each target's last entry in the judged prefix
+    std::map<NameKey, LogIndex> last_named;  // each key's last entry in the judged prefix
     std::optional<LogPosition> copy;
     bool late_start_ordered = false;
     LogIndex inherited = 0;  // the entries of the mesh that this one succeeds
@@ -41,7 +43,7 @@ struct LogRecords {
 
 [[nodiscard]] Bytes encode_log_state(const LogState& state);
 [[nodiscard]] Bytes encode_position(LogPosition position);
-[[nodiscard]] std::pair<std::string, Bytes> encode_last_named(NodeId target, LogIndex index);
+[[nodiscard]] std::pair<std::string, Bytes> encode_last_named(NameKey key, LogIndex index);
 // Nothing if any is malformed.
 [[nodiscard]] std::optional<LogRecords> decode_log_records(const NodeConfig& config, const Records& records);
 

@@ -4,6 +4,7 @@
 
 #include "core/base/bits.h"
 #include "core/base/require.h"
+#include "core/log/address.h"
 #include "core/log/log_feed.h"
 
 namespace emberline {
@@ -16,6 +17,8 @@ constexpr unsigned kind_bits = 2;
 static_assert(node_bits + kind_bits + stamp_width_bits + packed_stamp_bits_max == packed_entry_overhead * 8);
 // On disk the kind has one bit, so a stamp's width that cannot occur announces the third.
 constexpr unsigned extended_mark = (1U << stamp_width_bits) - 1;
+constexpr unsigned links_mark = extended_mark - 1;
+constexpr unsigned link_order = 8;
 
 unsigned stamp_width(Stamp stamp) {
     return static_cast<unsigned>(std::bit_width(static_cast<std::uint64_t>(stamp)));
@@ -67,6 +70,13 @@ Bytes encode_stored(const StoredEntry& entry) {
     if (entry.kind == MessageKind::extended) {
         out.bits(extended_mark, stamp_width_bits);
     }
+    if (!entry.links.empty()) {
+        out.bits(links_mark, stamp_width_bits);
+        out.number(entry.links.size() - 1);
+        for (const LogIndex link : entry.links) {
+            out.number(link, link_order);
+        }
+    }
     write_stamp(out, entry.stamp);
     out.bits(entry.verdict ? static_cast<std::uint64_t>(*entry.verdict) + 1 : 0, verdict_bits);
     out.bits(entry.hash, hash_bits);
@@ -81,6 +91,13 @@ std::optional<StoredEntry> decode_stored(ByteView bytes) {
     std::uint64_t width = in.bits(stamp_width_bits);
     if (width == extended_mark) {
         entry.kind = MessageKind::extended;
+        width = in.bits(stamp_width_bits);
+    }
+    if (width == links_mark) {
+        entry.links.resize(in.number_up_to(entry_keys_max - 1) + 1);
+        for (LogIndex& link : entry.links) {
+            link = in.number(link_order);
+        }
         width = in.bits(stamp_width_bits);
     }
     entry.stamp = read_stamp(in, width);

@@ -13,6 +13,8 @@ struct StoredEntry {
     Bytes body;
     LogHash hash = 0;
     std::optional<Verdict> verdict;  // of its condition, once judged
+    // For each key that it names, how far back the last entry with that key is. Only on disk, once judged.
+    std::vector<LogIndex> links;
     bool operator==(const StoredEntry&) const = default;
 };
 

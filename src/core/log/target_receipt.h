@@ -9,7 +9,7 @@ struct TargetReceipt {
     enum class Word : std::uint8_t { done, delivered, failed };
 
     LogIndex index = 0;
-    std::uint8_t place = 0;  // of its writer among the entry's targets
+    std::uint16_t place = 0;  // of its writer among the entry's targets; in a zone, its id
     Word word{};
     BootTag boot{};  // of its writer, so that twins show
     bool operator==(const TargetReceipt&) const = default;

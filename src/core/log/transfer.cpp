@@ -26,7 +26,7 @@ StoredEntry stored_form(const Entry& entry) {
 }  // namespace
 
 SavedLog::SavedLog(const NodeConfig& config, const Recovered& recovered, const LogReader& reader)
-    : unsaved_(std::make_unique<WriteQueue>()) {
+    : label_(config.directory.label_of(config.id)), unsaved_(std::make_unique<WriteQueue>()) {
     check_identity(config, recovered.records);
     std::optional<LogRecords> records = decode_log_records(config, recovered.records);
     if (!records || recovered.damaged) {
@@ -58,7 +58,18 @@ Entry SavedLog::entry(LogIndex index) {
     if (!entry) {
         throw InputError(fmt::format("entry {} is missing or damaged here: use another node's log", index));
     }
+    list_as_member(*entry, label_);
     return std::move(*entry);
+}
+
+void SavedLog::finish(EntrySearch& search) {
+    auto progress = EntrySearch::Progress::unfinished;
+    while (progress == EntrySearch::Progress::unfinished) {
+        progress = search.advance(*log_);
+    }
+    if (progress == EntrySearch::Progress::damaged) {
+        throw InputError("an entry is missing or damaged here: use another node's log");
+    }
 }
 
 LogChain::LogChain(MeshId source, MeshId heir)

@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "core/log/entry.h"
+#include "core/log/entry_search.h"
 #include "core/port/config.h"
 #include "core/port/disk.h"
 
@@ -25,9 +25,11 @@ public:
     [[nodiscard]] LogIndex newest() const;  // past delivered() while the log has a gap
     // Throws if the entry is damaged.
     [[nodiscard]] Entry entry(LogIndex index);
+    void finish(EntrySearch& search);  // likewise
 
 private:
     friend class LogImport;
+    UnitLabel label_;
     std::unique_ptr<WriteQueue> unsaved_;
     std::unique_ptr<Log> log_;
 };

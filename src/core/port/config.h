@@ -3,6 +3,7 @@
 #include "core/base/types.h"
 #include "core/port/caps.h"
 #include "core/port/credentials.h"
+#include "core/port/directory.h"
 #include "core/port/radio.h"
 
 namespace emberline {
@@ -33,6 +34,7 @@ struct NodeConfig {
     RadioTiming radio;
     std::size_t nodes_at_founding = 0;  // the same in every bundle, however the mesh grows
     Caps caps;
+    Directory directory;
     std::vector<NodeId> roster;  // at a console: all that were provisioned when it was, rising; else empty
 };
 

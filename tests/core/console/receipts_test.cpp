@@ -25,7 +25,7 @@ struct Target {
 
     void boot() {
         log.boot();
-        writer = std::make_unique<ReceiptWriter>(gate, *log.log, log.disk.records, *log.writes);
+        writer = std::make_unique<ReceiptWriter>(UnitLabel{gate}, *log.log, log.disk.records, *log.writes);
         writer->on_log_changed(now);
     }
 

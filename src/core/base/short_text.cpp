@@ -1,0 +1,65 @@
+#include "core/base/short_text.h"
+
+#include <fmt/core.h>
+
+#include <boost/locale/utf.hpp>
+#include <utility>
+
+namespace emberline {
+
+namespace {
+constexpr unsigned length_order = 3;
+constexpr unsigned letter_bits = 8;
+}  // namespace
+
+std::optional<std::string> short_text_fault(std::string_view text) {
+    namespace utf = boost::locale::utf;
+    if (text.size() > short_text_bytes_max) {
+        return fmt::format("is over {} bytes long", short_text_bytes_max);
+    }
+    for (const auto* next = text.begin(); next != text.end();) {
+        const utf::code_point point = utf::utf_traits<char>::decode(next, text.end());
+        if (point == utf::illegal || point == utf::incomplete || point < U' ') {
+            return "has a control character, or is not UTF-8";
+        }
+    }
+    return std::nullopt;
+}
+
+std::string plain_name(std::string_view name) {
+    constexpr std::string_view no_break_space = "\u00a0";
+    std::string plain;
+    bool is_apart = false;
+    while (!name.empty()) {
+        const char letter = name.starts_with(no_break_space) ? ' ' : name.front();
+        name.remove_prefix(name.starts_with(no_break_space) ? no_break_space.size() : 1);
+        if (std::string_view{" \t\r\n_-"}.find(letter) != std::string_view::npos) {
+            is_apart = !plain.empty();
+        } else {
+            plain += std::exchange(is_apart, false) ? "-" : "";
+            plain += letter >= 'A' && letter <= 'Z' ? static_cast<char>(letter - 'A' + 'a') : letter;
+        }
+    }
+    return plain;
+}
+
+void write_short_text(BitWriter& out, std::string_view text) {
+    out.number(text.size(), length_order);
+    for (const char letter : text) {
+        out.bits(static_cast<std::uint8_t>(letter), letter_bits);
+    }
+}
+
+std::string read_short_text(BitReader& in) {
+    std::string text(in.number_up_to(short_text_bytes_max, length_order), '\0');
+    for (char& letter : text) {
+        letter = static_cast<char>(in.bits(letter_bits));
+    }
+    if (short_text_fault(text)) {
+        in.fail();
+        return {};
+    }
+    return text;
+}
+
+}  // namespace emberline

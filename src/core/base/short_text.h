@@ -1,0 +1,23 @@
+// The few words that travel beside commands and receipts: names, reasons and states.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "core/base/bits.h"
+
+namespace emberline {
+
+inline constexpr std::size_t short_text_bytes_max = 32;
+
+// Why `text` cannot travel, as the end of a sentence about it; nothing if it can.
+[[nodiscard]] std::optional<std::string> short_text_fault(std::string_view text);
+// One spelling for "Gate 7", "gate_7" and "GATE-7": gate-7.
+[[nodiscard]] std::string plain_name(std::string_view name);
+
+void write_short_text(BitWriter& out, std::string_view text);
+// Fails the reader on any text that has a fault.
+[[nodiscard]] std::string read_short_text(BitReader& in);
+
+}  // namespace emberline

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "core/console/command.h"
+#include "core/port/directory.h"
+
+namespace emberline {
+
+// Adds what the roster knows: a zone's members, or the zones that a condition must cover. Gives the reason,
+// in words, if it cannot.
+[[nodiscard]] std::optional<std::string> complete_address(Submission& submission, const Directory& directory);
+
+}  // namespace emberline

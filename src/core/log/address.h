@@ -1,0 +1,38 @@
+// Whom and what an entry names: units, a zone, a subject. docs/disk.md has the layout of those fields.
+#pragma once
+
+#include "core/base/bits.h"
+#include "core/log/entry.h"
+#include "core/port/directory.h"
+
+namespace emberline {
+
+// Anything that an entry can name. A unit's key is its id.
+enum class NameKey : std::uint32_t {};
+
+constexpr NameKey unit_key(NodeId unit) {
+    return NameKey{static_cast<std::uint32_t>(unit)};
+}
+[[nodiscard]] NameKey zone_key(NameCode zone);
+[[nodiscard]] NameKey subject_key(NameCode subject);
+[[nodiscard]] NameCode code_of(std::string_view name);
+
+inline constexpr std::size_t entry_keys_max = targets_max + 1;
+
+[[nodiscard]] std::vector<NameKey> keys_named(const Entry& entry);
+// Those that no entry may have named since its condition's index.
+[[nodiscard]] std::vector<NameKey> keys_watched(const Entry& entry);
+// Those by which an entry can reach that unit.
+[[nodiscard]] std::vector<NameKey> keys_of(const UnitLabel& unit);
+[[nodiscard]] bool is_target(const Entry& entry, const UnitLabel& unit);
+// A zone's members are not on the air, so each lists itself as the target.
+void list_as_member(Entry& entry, const UnitLabel& self);
+
+// Why its zone, subject or condition cannot travel, in words; nothing if they can.
+[[nodiscard]] std::optional<std::string> address_fault(const Entry& entry);
+
+// The zone of an entry that has no targets, or the quiet zones of one that has.
+void write_zones(BitWriter& out, const Entry& entry);
+void read_zones(BitReader& in, Entry& entry);
+
+}  // namespace emberline

@@ -1,0 +1,49 @@
+// Finds the entries that name a unit, a zone or a subject. Each saved entry links to the last before it with
+// the same name, so a search reads little more than what it finds.
+#pragma once
+
+#include <map>
+
+#include "core/log/entry.h"
+#include "core/port/directory.h"
+
+namespace emberline {
+
+class Log;
+enum class NameKey : std::uint32_t;
+
+// An entry must match every part that is given.
+struct EntryFilter {
+    std::optional<UnitLabel> unit;  // by its id, or by one of its zones
+    std::string zone;
+    std::string subject;
+
+    [[nodiscard]] bool is_empty() const { return !unit && zone.empty() && subject.empty(); }
+    [[nodiscard]] bool matches(const Entry& entry) const;
+};
+
+class EntrySearch {
+public:
+    enum class Progress : std::uint8_t {
+        finished,
+        unfinished,
+        damaged,  // it waits for an entry that is being refilled
+    };
+
+    // Seeks the newest `count_max` entries from `first` to `last`. The filter is not empty.
+    EntrySearch(EntryFilter filter, LogIndex first, LogIndex last, std::uint64_t count_max);
+
+    // Reads a few milliseconds' worth.
+    [[nodiscard]] Progress advance(Log& log);
+    [[nodiscard]] std::vector<LogIndex>& found() { return found_; }  // newest first
+
+private:
+    EntryFilter filter_;
+    LogIndex first_;
+    LogIndex last_;
+    std::uint64_t count_max_;
+    std::map<NameKey, LogIndex> next_;  // no later entry with that key is still unread
+    std::vector<LogIndex> found_;
+};
+
+}  // namespace emberline

@@ -1,0 +1,48 @@
+#include "core/port/directory.h"
+
+#include <fmt/format.h>
+
+#include "core/base/short_text.h"
+
+namespace emberline {
+
+UnitLabel Directory::label_of(NodeId id) const {
+    const auto found = std::ranges::lower_bound(units, id, {}, &UnitLabel::id);
+    return found != units.end() && found->id == id ? *found : UnitLabel{id};
+}
+
+std::string Directory::name_of(NodeId id) const {
+    const std::string name = label_of(id).name;
+    return name.empty() ? fmt::format("node {}", fmt::underlying(id)) : name;
+}
+
+std::vector<NodeId> Directory::called(std::string_view name) const {
+    const std::string wanted = plain_name(name);
+    std::vector<NodeId> ids;
+    for (const UnitLabel& unit : units) {
+        if (!wanted.empty() && plain_name(unit.name) == wanted) {
+            ids.push_back(unit.id);
+        }
+    }
+    return ids;
+}
+
+std::vector<NodeId> Directory::members_of(std::string_view zone) const {
+    std::vector<NodeId> ids;
+    for (const UnitLabel& unit : units) {
+        if (std::ranges::find(unit.zones, zone) != unit.zones.end()) {
+            ids.push_back(unit.id);
+        }
+    }
+    return ids;
+}
+
+Directory Directory::share_of(NodeId id, Role role) const {
+    if (role == Role::console) {
+        return *this;
+    }
+    const UnitLabel own = label_of(id);
+    return own == UnitLabel{id} ? Directory{} : Directory{{own}};
+}
+
+}  // namespace emberline

@@ -1,0 +1,36 @@
+// Units' names and zones, from the roster.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "core/base/types.h"
+
+namespace emberline {
+
+inline constexpr std::size_t zones_per_unit_max = 8;
+
+struct UnitLabel {
+    NodeId id{};
+    std::string name;                // as the roster spells it; empty if it has none
+    std::vector<std::string> zones;  // as plain_name() spells them, rising
+    bool operator==(const UnitLabel&) const = default;
+};
+
+// A console's has every unit with a name or a zone, and a relay's only itself.
+struct Directory {
+    std::vector<UnitLabel> units;  // by rising id
+
+    // A unit that is not listed has no name and no zone.
+    [[nodiscard]] UnitLabel label_of(NodeId id) const;
+    // Its name, or else "node 7".
+    [[nodiscard]] std::string name_of(NodeId id) const;
+    // Both are rising. A roster may give several units one name.
+    [[nodiscard]] std::vector<NodeId> called(std::string_view name) const;
+    [[nodiscard]] std::vector<NodeId> members_of(std::string_view zone) const;
+    // What that node is told.
+    [[nodiscard]] Directory share_of(NodeId id, Role role) const;
+    bool operator==(const Directory&) const = default;
+};
+
+}  // namespace emberline
