@@ -7,6 +7,7 @@
 #include "bundle/credentials_document.h"
 #include "bundle/handover.h"
 #include "bundle/mesh_document.h"
+#include "bundle/names_file.h"
 #include "bundle/private_files.h"
 #include "core/base/names.h"
 #include "core/base/require.h"
@@ -44,6 +45,7 @@ void write_bundle(const std::filesystem::path& folder, const Bundle& bundle) {
         spend_founder_entry(folder);
     }
     write_private_file(folder / bundle_token_file, bundle.api_token + '\n');
+    write_names(folder, bundle.config.mesh, bundle.config.directory);
     nlohmann::json document = mesh_to_json(bundle);
     document["node"] = bundle.config.id;
     document["role"] = role_name(bundle.config.role);
@@ -67,6 +69,7 @@ Bundle read_bundle(const std::filesystem::path& folder) {
             bundle.config.credentials = credentials_from_json(document.at("credentials"));
         }
     });
+    bundle.config.directory = read_names(folder, bundle.config.mesh);
     bundle.api_token = read_token(folder / bundle_token_file);
     bundle.founder_entry = has_founder_entry(folder, bundle.config);
     return bundle;

@@ -43,6 +43,10 @@ void add_show(Command& command) {
     auto& options = command.state<ShowOptions>();
     command.option("--from", options.range.from, "The first index to show").value_name("INDEX");
     command.option("--limit", options.range.limit, "Stop after this many entries");
+    command.option("--tail", options.range.tail, "Begin with the last so many");
+    command.option("--to", options.range.target, "Only commands to this unit, or to this zone")
+        .value_name("UNIT|zone:NAME");
+    command.option("--subject", options.range.subject, "Only commands about this").value_name("NAME");
     command.flag("-f,--follow", options.range.follow, "Wait for more, across the node's restarts");
     command.option("--mesh", options.range.mesh, "Refuse any other mesh's log").value_name("ID");
     add_stale_flag(command, options.range);
@@ -145,8 +149,9 @@ void add_start_at_present(Command command) {
 }  // namespace
 
 void add_log_command(Command program) {
-    Command command = program.subcommand(
-        {"log", "Show, follow, export or import the ordered log.", "emberline log --data data/7 --follow"});
+    Command command =
+        program.subcommand({"log", "Show, follow, export or import the ordered log.",
+                            "emberline log --data data/7 --follow\nemberline log --to gate-7 --tail 5"});
     add_show(command);
     add_export(command.subcommand(
         {"export", "Write a node's whole log to a file.", "emberline log export log.jsonl --data data/7"}));

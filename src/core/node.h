@@ -79,8 +79,6 @@ public:
     // It has delivered all that any node had when this boot began. Until then its disk may be an old one, so
     // the end of its log, and a ticket that it does not know, prove nothing.
     [[nodiscard]] bool is_caught_up() const;
-    // The present, on the scale of entries' stamps. Nothing until it has caught up.
-    [[nodiscard]] std::optional<Stamp> mesh_time(Instant now) const;
     [[nodiscard]] LogIndex first_index() const;  // above 1 after a late start
     // A delivered entry. If the disk has lost it, nothing, and the node starts to refill it.
     [[nodiscard]] std::optional<Entry> entry(LogIndex index);

@@ -46,7 +46,7 @@ struct NodeStatus {
     // How long ago the order is last known to have worked. Nothing if not since this node started.
     std::optional<Duration> evidence_age;
     bool caught_up = false;          // as Node::is_caught_up()
-    std::optional<Stamp> mesh_time;  // as Node::mesh_time()
+    std::optional<Stamp> mesh_time;  // the present, while the node can trust it
     bool cut_off = false;
     bool disk_failing = false;
 

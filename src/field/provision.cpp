@@ -72,6 +72,7 @@ Provisioned issue(Register known, std::span<const Unit> units, const fs::path& f
     }
     write_register(folder, known);
     result.registered = known.roles.size();
+    result.roles = known.roles;
     return result;
 }
 

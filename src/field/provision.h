@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "field/register.h"
 #include "scenario/roster.h"
@@ -16,8 +17,9 @@ struct Provisioned {
     std::vector<NodeId> founders;
     std::vector<NodeId> added;
     std::vector<NodeId> replaced;
-    std::vector<NodeId> skipped;  // on the roster, with ids that the mesh had already
-    std::size_t registered = 0;   // all the nodes that the mesh now has
+    std::vector<NodeId> skipped;   // on the roster, with ids that the mesh had already
+    std::size_t registered = 0;    // all the nodes that the mesh now has
+    std::map<NodeId, Role> roles;  // of those
 };
 
 [[nodiscard]] std::filesystem::path bundle_folder(const std::filesystem::path& folder, NodeId id);

@@ -9,6 +9,7 @@
 
 #include "core/base/names.h"
 #include "core/base/require.h"
+#include "scenario/label_columns.h"
 #include "scenario/place_columns.h"
 #include "table/csv_writer.h"
 #include "table/text.h"
@@ -70,11 +71,13 @@ Roster read_roster(const std::filesystem::path& path) {
     const PlaceColumns places{table};
 
     Roster roster{.path = path};
+    const LabelColumns labels{table, roster};
     std::map<NodeId, std::size_t> lines;
     std::size_t consoles = 0;
     while (table.next()) {
         Unit unit{.id = node_id_in(table, id), .role = read_role(table, role, roster), .line = table.line()};
         unit.place = places.read(table);
+        unit.label = labels.read(table, unit.id);
         if (const auto [first, is_new] = lines.emplace(unit.id, unit.line); !is_new) {
             roster.fail(unit, fmt::format("is already on line {}", first->second));
         }

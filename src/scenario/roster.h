@@ -26,6 +26,7 @@ struct Unit {
     std::optional<Point> place;
     std::size_t line = 0;            // in its file, for messages
     std::optional<Degrees> degrees;  // if the roster gives its place so
+    UnitLabel label;
 };
 
 struct Roster {
@@ -35,6 +36,9 @@ struct Roster {
     std::string doubt_of_places;
     // The words of a column of types, such as "Gate", that were read as relays.
     std::set<std::string> relay_types;
+    bool has_names = false;  // a column of them
+    bool has_zones = false;
+    std::vector<std::size_t> lines_of_unfit_names;
 
     [[nodiscard]] const Unit* find(NodeId id) const;
     // Names `relay_types` in a sentence, since one may be meant for a console. Empty if there are none.
@@ -45,7 +49,8 @@ struct Roster {
 
 [[nodiscard]] NodeId node_id_in(const CsvReader& table, CsvColumn column);
 
-// Columns: id and role; and, if you like, x_m and y_m, or latitude and longitude. Throws InputError.
+// Columns: id and role; and, if you like, name, zone, and x_m and y_m, or latitude and longitude. Throws
+// InputError.
 [[nodiscard]] Roster read_roster(const std::filesystem::path& path);
 // Every unit needs a place.
 void write_site_plan(const Roster& roster);

@@ -5,8 +5,8 @@
 #include <optional>
 #include <string_view>
 
-#include "core/base/types.h"
 #include "core/console/command.h"
+#include "core/port/directory.h"
 #include "core/port/radio.h"
 
 namespace emberline {
@@ -43,6 +43,7 @@ struct ScenarioNode {
     Role role = Role::relay;
     Point place;                  // until time 0
     std::vector<Waypoint> moves;  // in time order, none before time 0
+    UnitLabel label;
 };
 
 struct ListedLink {

@@ -7,6 +7,7 @@
 #include "cli/frame/wording.h"
 #include "core/base/names.h"
 #include "field/founders.h"
+#include "field/naming.h"
 #include "tools/commands.h"
 
 namespace emberline {
@@ -18,6 +19,7 @@ struct ProvisionOptions {
     std::vector<NodeId> replace;
     std::vector<NodeId> not_founders;
     std::optional<int> slowdown;
+    bool rename = false;
 };
 
 std::string describe_founding(const Provisioned& done, const std::string& folder) {
@@ -49,6 +51,30 @@ std::string describe_extension(const Provisioned& done, const std::string& folde
     }
     if (done.added.empty() && done.replaced.empty()) {
         words += "Every node on the roster has its bundle already. For a new mesh, give a new --out.\n";
+    }
+    return words;
+}
+
+std::string describe_naming(const Naming& naming, const Roster& roster) {
+    std::string words;
+    if (const auto& lines = roster.lines_of_unfit_names; !lines.empty()) {
+        words += fmt::format(
+            "Left out: {}, the first on line {}. A name is no number, has no comma, and is 64 bytes at "
+            "most.\n",
+            counted(lines.size(), "name"), lines.front());
+    }
+    if (!naming.shared.empty()) {
+        words += fmt::format("Several units share a name, such as {}. Commands to those need their ids.\n",
+                             in_quotes(naming.shared.front()));
+    }
+    if (!naming.kept.empty()) {
+        words += fmt::format("The roster has other names or zones for: {}. To take them, add --rename.\n",
+                             listed(naming.kept));
+    }
+    if (!naming.to_install.empty()) {
+        words += fmt::format(
+            "Names or zones have changed in these bundles: {}. Install each again, and restart its node.\n",
+            listed(naming.to_install));
     }
     return words;
 }
@@ -87,6 +113,7 @@ ExitCode run_provision(const ProvisionOptions& options, Output& output) {
         founding ? found_mesh(draw_mesh(roster, options.not_founders, options.slowdown.value_or(1)), roster,
                               options.folder, progress)
                  : extend_mesh(roster, options.replace, options.folder, progress);
+    const Naming naming = name_units(roster, done, options.rename, options.folder);
     output.result({{"mesh", hex_name(done.mesh)},
                    {"folder", options.folder.string()},
                    {"founded", founding},
@@ -94,8 +121,10 @@ ExitCode run_provision(const ProvisionOptions& options, Output& output) {
                    {"added", done.added},
                    {"replaced", done.replaced},
                    {"skipped", done.skipped},
+                   {"to_install_again", naming.to_install},
                    {"nodes", done.registered}},
-                  founding ? describe_founding(done, folder) : describe_extension(done, folder));
+                  (founding ? describe_founding(done, folder) : describe_extension(done, folder)) +
+                      describe_naming(naming, roster));
     return ExitCode::ok;
 }
 
@@ -107,10 +136,14 @@ void add_provision_command(Command program) {
                             "emberline provision roster.csv --out bundles\n"
                             "emberline provision roster.csv --out bundles --replace 214"});
     auto& options = command.state<ProvisionOptions>();
-    command.option("ROSTER", options.roster, "A table of id and role, and places if you have them")
+    command
+        .option("ROSTER", options.roster,
+                "A table of id and role, and names, zones and places if you have them")
         .required();
     command.option("--out", options.folder, "The mesh's folder; a new one makes a new mesh");
     command.option("--replace", options.replace, "Write these nodes' bundles anew, for replacement units");
+    command.flag("--rename", options.rename,
+                 "Take the roster's names and zones for nodes that have bundles already");
     command.option("--not-founders", options.not_founders, "Nodes that must not found the new mesh");
     command.option("--slowdown", options.slowdown, "Run the new mesh this many times slower, for slow radios")
         .between(1, slowdown_max);

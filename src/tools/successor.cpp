@@ -5,7 +5,7 @@
 #include "cli/operate/log_source.h"
 #include "core/base/names.h"
 #include "core/log/transfer.h"
-#include "field/provision.h"
+#include "field/naming.h"
 #include "tools/commands.h"
 
 namespace emberline {
@@ -81,6 +81,7 @@ ExitCode start_successor(const SuccessorOptions& options, Output& output) {
         found_mesh(mesh, roster, options.folder, [&](std::size_t written, std::size_t total) {
             output.progress(static_cast<double>(written) / static_cast<double>(total), "writing bundles");
         });
+    name_units(roster, done, false, options.folder);
     copy.finish();
     fs::rename(copy_path, options.folder / inherited_log_file);
     sync_folder(options.folder);

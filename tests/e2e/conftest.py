@@ -12,8 +12,8 @@ def make_mesh(emberline, tmp_path):
     """Provisions a mesh and starts its medium. Its nodes wait for start()."""
     meshes = []
 
-    def make(consoles, relays):
-        meshes.append(LiveMesh(emberline, tmp_path, consoles, relays))
+    def make(consoles, relays, labels=None):
+        meshes.append(LiveMesh(emberline, tmp_path, consoles, relays, labels=labels))
         meshes[-1].start_medium()
         return meshes[-1]
 
@@ -26,6 +26,15 @@ def make_mesh(emberline, tmp_path):
 def mesh(make_mesh):
     """Two consoles and five relays, running and ready for commands."""
     made = make_mesh(consoles=2, relays=5)
+    made.start()
+    return made
+
+
+@pytest.fixture
+def named_mesh(make_mesh):
+    """The same, with names and zones."""
+    made = make_mesh(consoles=2, relays=5, labels={1: "base,", 3: "Gate 3,North;gates", 4: "siren-4,north",
+                                                   5: "siren-5,north", 6: "gate-6,gates"})
     made.start()
     return made
 

@@ -120,13 +120,15 @@ class LiveNode:
 class LiveMesh:
     """Consoles have the first ids. Every node hears every other, and a tenth of the frames are lost."""
 
-    def __init__(self, program, folder, consoles, relays, slowdown=None):
+    def __init__(self, program, folder, consoles, relays, slowdown=None, labels=None):
+        """`labels` has the name and the zones of some ids, as a roster's two cells."""
         self.program = program
         self.folder = folder
         self.processes = []
         roles = ["console"] * consoles + ["relay"] * relays
-        rows = "".join(f"{place + 1},{role},{20 * place},0\n" for place, role in enumerate(roles))
-        (folder / "nodes.csv").write_text("id,role,x_m,y_m\n" + rows)
+        rows = "".join(f"{place + 1},{role},{20 * place},0,{(labels or {}).get(place + 1, ',')}\n"
+                       for place, role in enumerate(roles))
+        (folder / "nodes.csv").write_text("id,role,x_m,y_m,name,zone\n" + rows)
         (folder / "commands.csv").write_text("t_s,console,bytes\n")
         (folder / "scenario.toml").write_text(
             'seed = 1\nwarmup_s = 10\nduration_s = 3600\n[radio]\nmodel = "disc"\nrange_m = 500\nloss = 0.1\n'

@@ -1,11 +1,13 @@
 #include "cli/operate/log_source.h"
 
 #include <nlohmann/json.hpp>
+#include <ranges>
 #include <thread>
 
 #include "cli/operate/stopped_node.h"
 #include "core/base/names.h"
 #include "core/log/transfer.h"
+#include "daemon/api/target_words.h"
 #include "daemon/http/url.h"
 
 namespace emberline {
@@ -23,11 +25,15 @@ void read_once(const NodeTarget& node, LogRange& range, const std::function<void
     target += range.with_record ? "&record" : "";
     target += range.from ? fmt::format("&from={}", *range.from) : "";
     target += range.limit ? fmt::format("&limit={}", *range.limit) : "";
+    target += range.tail ? fmt::format("&tail={}", *range.tail) : "";
+    target += range.target ? "&target=" + url_encoded(*range.target) : "";
+    target += range.subject ? "&subject=" + url_encoded(*range.subject) : "";
     const ApiReply reply = call_node(node.address(), {.target = target, .patience = answer_patience},
                                      [&](std::string_view text) {
                                          const LogLine line = parse_log_line(text);
                                          on_entry(line);
                                          range.from = line.entry.index + 1;
+                                         range.tail.reset();
                                          return !range.limit || --*range.limit > 0;
                                      });
     if (reply.body.find(R"("catching_up")") != std::string::npos) {
@@ -92,12 +98,25 @@ LogExtent read_saved_log(StoppedNode& folder, const LogRange& range, Output& out
     }
     note_what_is_missing(extent_of(log, config), range, output);
     const Logbook* const logbook = range.with_record ? &folder.logbook() : nullptr;
-    for (LogIndex index = first; index <= log.delivered() && index - first != range.limit; ++index) {
-        LogLine line{.mesh = config.mesh, .entry = log.entry(index)};
-        if (logbook != nullptr) {
-            line.record = logbook->record_of(line.entry);
+    const LogIndex last = log.delivered();
+    const auto hand_over = [&](const auto& indexes) {
+        for (const LogIndex index : indexes | std::views::take(static_cast<std::int64_t>(
+                                                  std::min(range.limit.value_or(last), last)))) {
+            LogLine line{.mesh = config.mesh, .entry = log.entry(index)};
+            if (logbook != nullptr) {
+                line.record = logbook->record_of(line.entry);
+            }
+            on_entry(line, last);
         }
-        on_entry(line, log.delivered());
+    };
+    const std::uint64_t count = std::min(range.tail.value_or(last), last);
+    if (const EntryFilter filter = parse_filter(range.target, range.subject, config.directory);
+        filter.is_empty()) {
+        hand_over(std::views::iota(std::clamp(first, last + 1 - count, last + 1), last + 1));
+    } else {
+        EntrySearch search{filter, first, last, count};
+        log.finish(search);
+        hand_over(search.found() | std::views::reverse);
     }
     return extent_of(log, config);
 }
@@ -129,8 +148,8 @@ LogExtent read_log(const NodeTarget& node, LogRange range, Output& output, const
         }
         return read_saved_log(*open_used_folder(*node.bundle(), node.data()), range, output, on_entry);
     }
-    const nlohmann::json status =
-        range.follow || range.stale ? node.ask("GET", "/v1/status") : await_catch_up(node, output);
+    const nlohmann::json status = (range.follow && !range.tail) || range.stale ? node.ask("GET", "/v1/status")
+                                                                               : await_catch_up(node, output);
     const LogExtent extent = extent_in(status);
     note_what_is_missing(extent, range, output);
     range.mesh = range.mesh.value_or(status.at("mesh").get<std::string>());
@@ -144,6 +163,9 @@ LogExtent read_log(const NodeTarget& node, LogRange range, Output& output, const
         } catch (const CommandFailure& failure) {
             if (!range.follow || failure.code() != ExitCode::unreachable) {
                 throw;
+            }
+            if (std::exchange(range.tail, std::nullopt)) {
+                range.from = extent.delivered + 1;  // what comes meanwhile must not be cut to a tail
             }
             if (!std::exchange(told, true)) {
                 output.note(printable(failure.what()) + "; waiting for the node to come back");

@@ -10,8 +10,11 @@ struct LogRange {
     std::optional<std::uint64_t> limit;
     std::optional<std::string> mesh;  // refuse any other
     bool follow = false;
-    bool stale = false;        // take the log of a node that has not caught up
-    bool with_record = false;  // times of day and receipts
+    bool stale = false;                 // take the log of a node that has not caught up
+    bool with_record = false;           // times of day and receipts
+    std::optional<std::uint64_t> tail;  // begin with the last so many that match
+    std::optional<std::string> target;
+    std::optional<std::string> subject;
 };
 
 // How much of the log a node has.

@@ -15,12 +15,23 @@ std::string text_of(const Entry& entry) {
     return printable(std::string{entry.payload.begin(), entry.payload.end()});
 }
 
+std::string targets_of(const Entry& entry) {
+    if (!entry.zone) {
+        return joined(entry.targets, " ");
+    }
+    return fmt::format("{}{}{}{}", zone_prefix, printable(entry.zone->name),
+                       entry.zone->except.empty() ? "" : " except ", joined(entry.zone->except, " "));
+}
+
 // The command's own text comes last, so that it cannot pose as a remark.
 std::string in_words(const LogLine& line) {
     const Entry& entry = line.entry;
     std::string words = fmt::format("{:>6}  console {}", entry.index, fmt::underlying(entry.console));
-    if (!entry.targets.empty()) {
-        words += " to " + joined(entry.targets, " ");
+    if (entry.zone || !entry.targets.empty()) {
+        words += " to " + targets_of(entry);
+    }
+    if (!entry.subject.empty()) {
+        words += " about " + in_quotes(entry.subject);
     }
     if (entry.verdict != Verdict::applies) {
         words += entry.verdict == Verdict::overridden ? " (overridden)" : " (condition not judged)";
@@ -81,7 +92,7 @@ void write_row(CsvWriter& table, const LogLine& line) {
     table.integer(entry.index)
         .integer(fmt::underlying(entry.console))
         .text(text_of(entry))
-        .text(joined(entry.targets, " "));
+        .text(targets_of(entry));
     entry.if_quiet_since ? table.integer(*entry.if_quiet_since) : table.empty();
     table.text(name_of(entry.verdict, verdict_names));
     line.freshness.age ? table.number(std::chrono::duration<double>{*line.freshness.age}.count(), 1)

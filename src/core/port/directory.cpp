@@ -6,6 +6,12 @@
 
 namespace emberline {
 
+void Directory::add(UnitLabel unit) {
+    if (!unit.name.empty() || !unit.zones.empty()) {
+        units.push_back(std::move(unit));
+    }
+}
+
 UnitLabel Directory::label_of(NodeId id) const {
     const auto found = std::ranges::lower_bound(units, id, {}, &UnitLabel::id);
     return found != units.end() && found->id == id ? *found : UnitLabel{id};
@@ -41,8 +47,9 @@ Directory Directory::share_of(NodeId id, Role role) const {
     if (role == Role::console) {
         return *this;
     }
-    const UnitLabel own = label_of(id);
-    return own == UnitLabel{id} ? Directory{} : Directory{{own}};
+    Directory own;
+    own.add(label_of(id));
+    return own;
 }
 
 }  // namespace emberline

@@ -9,6 +9,7 @@
 namespace emberline {
 
 inline constexpr std::size_t zones_per_unit_max = 8;
+inline constexpr std::string_view zone_prefix = "zone:";  // where a target may be a unit or a zone
 
 struct UnitLabel {
     NodeId id{};
@@ -21,6 +22,8 @@ struct UnitLabel {
 struct Directory {
     std::vector<UnitLabel> units;  // by rising id
 
+    // Takes units by rising id, and skips one with no name and no zone.
+    void add(UnitLabel unit);
     // A unit that is not listed has no name and no zone.
     [[nodiscard]] UnitLabel label_of(NodeId id) const;
     // Its name, or else "node 7".

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "core/console/command.h"
+#include "core/port/directory.h"
 
 namespace emberline {
 
@@ -32,9 +33,11 @@ inline constexpr std::array<std::string_view, 9> reach_names{"timed_out",  "reac
                                                              "cancelled",  "in_doubt", "unsent",
                                                              "overridden", "failed",   "overtaken"};
 
-// `delivered` is the end of this console's saved log.
-[[nodiscard]] GoalReach reach_of(const CommandReport& report, Goal goal, LogIndex delivered);
+// `delivered` is the end of this console's saved log. A zone's other members are waited for after one has
+// failed, until the wait is `out_of_time`.
+[[nodiscard]] GoalReach reach_of(const CommandReport& report, Goal goal, LogIndex delivered,
+                                 bool out_of_time = false);
 // For an operator.
-[[nodiscard]] std::string describe(const CommandReport& report);
+[[nodiscard]] std::string describe(const CommandReport& report, const Directory& directory = {});
 
 }  // namespace emberline

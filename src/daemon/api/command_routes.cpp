@@ -8,6 +8,7 @@
 #include "core/base/require.h"
 #include "daemon/api/log_routes.h"
 #include "daemon/api/query_options.h"
+#include "daemon/api/target_words.h"
 
 namespace emberline {
 namespace {
@@ -18,14 +19,21 @@ constexpr std::chrono::seconds condition_patience{5};
 // A follower further behind has missed commands that the console has forgotten, and is cut off.
 constexpr std::size_t changes_max = commands_known_max;
 
-Submission read_submission(const QueryOptions& options, const std::string& body) {
+Submission read_submission(const QueryOptions& options, const std::string& body, const Directory& directory) {
+    const std::optional<std::string> list = options.text("targets");
+    const Targets targets = list ? parse_targets(*list, directory) : Targets{};
     Submission submission{.payload = {body.begin(), body.end()},
                           .retry_key = options.text("retry_key").value_or(""),
                           .urgent = options.flag("urgent"),
-                          .targets = options.nodes("targets"),
+                          .targets = targets.units,
                           .if_quiet_since = options.whole_number("if_quiet_since", 0),
                           .expiry_travels = options.text("expiry_s").has_value(),
-                          .first_try = options.flag("first_try")};
+                          .first_try = options.flag("first_try"),
+                          .zone = targets.zone,
+                          .subject = options.text("subject").value_or("")};
+    if (options.text("subject") == "") {
+        throw InputError("the subject is empty; give one, or leave it out");
+    }
     if (options.text("retry_key") == "") {
         throw InputError("the retry key is empty, and would protect nothing; give one, or leave it out");
     }
@@ -108,12 +116,12 @@ CommandRoutes::Waiter CommandRoutes::read_wait(const QueryOptions& options, cons
 }
 
 void CommandRoutes::submit(const HttpRequest& request, const ExchangePointer& exchange) {
-    const QueryOptions options{
-        request,
-        {"retry_key", "first_try", "expiry_s", "urgent", "targets", "if_quiet_since", "wait", "timeout_s"}};
-    Submission submission = read_submission(options, request.body);
+    const QueryOptions options{request,
+                               {"retry_key", "first_try", "expiry_s", "urgent", "targets", "subject",
+                                "if_quiet_since", "wait", "timeout_s"}};
+    Submission submission = read_submission(options, request.body, host_.config().directory);
     Waiter wanted = read_wait(options, exchange);
-    if (wanted.goal == Goal::confirmed && submission.targets.empty()) {
+    if (wanted.goal == Goal::confirmed && submission.targets.empty() && submission.zone.empty()) {
         throw InputError("only a command with targets can be confirmed");
     }
     // The place is taken first, so that a refusal for want of one means that nothing was submitted.
@@ -196,7 +204,7 @@ bool CommandRoutes::answer(const Waiter& waiter, bool out_of_time) {
         waiter.exchange->reply(unknown_ticket(ticket));
         return true;
     }
-    const GoalReach reach = reach_of(*report, waiter.goal, host_.delivered());
+    const GoalReach reach = reach_of(*report, waiter.goal, host_.delivered(), out_of_time);
     if (reach == GoalReach::not_yet && !out_of_time) {
         return false;
     }

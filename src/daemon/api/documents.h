@@ -15,6 +15,10 @@ using Document = nlohmann::ordered_json;
 // One line, in ASCII, so that no terminal acts on any of it.
 [[nodiscard]] std::string to_line(const Document& document);
 
+[[nodiscard]] Document text_or_null(const std::string& text);
+// Rounded up to a tenth.
+[[nodiscard]] Document seconds_or_null(std::optional<Duration> duration);
+
 [[nodiscard]] Document entry_document(MeshId mesh, const Entry& entry, const Freshness& freshness);
 [[nodiscard]] Document command_document(const NodeConfig& console, const CommandReport& report);
 [[nodiscard]] Document status_document(const NodeConfig& config, const NodeStatus& status, Instant now);

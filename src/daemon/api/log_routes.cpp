@@ -6,7 +6,10 @@
 #include <nlohmann/json.hpp>
 
 #include "core/base/names.h"
+#include "core/base/require.h"
+#include "core/base/short_text.h"
 #include "daemon/api/documents.h"
+#include "daemon/api/target_words.h"
 #include "table/text.h"
 
 namespace emberline {
@@ -15,6 +18,8 @@ namespace {
 constexpr std::uint64_t no_limit = std::numeric_limits<std::uint64_t>::max();
 // A fresh reading of the radio's clock can take milliseconds. Ages are rounded up by far more than this.
 constexpr std::chrono::milliseconds clock_reuse_max{100};
+
+constexpr int reads_at_once_max = 256;  // of which a filter may pass none
 
 // Longer than a busy memory card takes for a write.
 constexpr std::chrono::seconds report_patience{10};
@@ -36,32 +41,76 @@ std::optional<HttpResponse> refusal_until_caught_up(const Node& node, const Quer
 }
 
 void LogRoutes::read(const HttpRequest& request, const ExchangePointer& exchange) {
-    const QueryOptions options{request, {"from", "mesh", "limit", "follow", "stale", "record"}};
+    const QueryOptions options{
+        request, {"from", "mesh", "limit", "follow", "stale", "record", "tail", "target", "subject"}};
+    const std::optional<std::uint64_t> tail = options.whole_number("tail", 0);
     const bool follows = options.flag("follow");
-    Reader wanted{.exchange = exchange,
-                  .next = options.whole_number("from", 1),
-                  .last = follows ? no_limit : host_.delivered(),
-                  .entries_left = options.whole_number("limit", 1).value_or(no_limit),
-                  .follows = follows,
-                  .with_record = options.flag("record")};
+    Reader wanted{
+        .exchange = exchange,
+        .next = options.whole_number("from", 1),
+        .last = follows ? no_limit : host_.delivered(),
+        .entries_left = options.whole_number("limit", 1).value_or(no_limit),
+        .follows = follows,
+        .with_record = options.flag("record"),
+        .filter = parse_filter(options.text("target"), options.text("subject"), host_.config().directory)};
     if (refuse_other_mesh(options.text("mesh"), *exchange)) {
         return;
     }
     // Entries are final, so only an answer that ends with the log can be wrong.
-    const bool is_all_here =
-        wanted.next && *wanted.next <= wanted.last && wanted.entries_left <= wanted.last - *wanted.next + 1;
+    const bool is_all_here = wanted.filter.is_empty() && !tail && wanted.next &&
+                             *wanted.next <= wanted.last &&
+                             wanted.entries_left <= wanted.last - *wanted.next + 1;
     const bool is_given_up = wanted.next && *wanted.next < host_.node().first_index();
     if (auto refusal = refusal_until_caught_up(host_.node(), options);
-        refusal && !follows && !is_all_here && !is_given_up) {
+        refusal && (!follows || tail) && !is_all_here && !is_given_up) {
         exchange->reply(std::move(*refusal));
     } else if (const ReaderPointer reader = readers_.add(std::move(wanted))) {
+        choose_start(*reader, tail);
         advance_soon(reader);
     }
 }
 
+void LogRoutes::choose_start(Reader& reader, std::optional<std::uint64_t> tail) const {
+    const LogIndex first = reader.next.value_or(host_.node().first_index());
+    const LogIndex last = host_.delivered();
+    if (!reader.filter.is_empty() && first >= host_.node().first_index() && first <= last) {
+        reader.search.emplace(reader.filter, first, last, tail.value_or(no_limit));
+        reader.searched_through = last;
+        reader.next = first;
+    } else if (tail) {
+        reader.next = std::max(first, last + 1 - std::min(*tail, last));
+    }
+}
+
+bool LogRoutes::skip_to_match(Reader& reader) {
+    if (reader.search) {
+        const EntrySearch::Progress progress = host_.advance(*reader.search);
+        reader.stuck = progress == EntrySearch::Progress::damaged;
+        if (progress != EntrySearch::Progress::finished) {
+            return false;
+        }
+        std::vector<LogIndex>& found = reader.search->found();
+        if (!found.empty() && found.back() < reader.next) {
+            found.pop_back();
+        }
+        reader.next = found.empty() ? reader.searched_through + 1 : found.back();
+        if (found.empty()) {
+            reader.search.reset();
+        }
+    }
+    return true;
+}
+
 void LogRoutes::report(const HttpRequest& request, LogIndex index, Outcome outcome,
                        const ExchangePointer& exchange) {
-    const QueryOptions options{request, {"mesh", "stale"}};
+    const QueryOptions options{request, {"mesh", "stale", "reason"}};
+    const std::string reason = options.text("reason").value_or("");
+    if (const std::optional<std::string> fault = short_text_fault(reason)) {
+        throw InputError("the reason " + *fault);
+    }
+    if (!reason.empty() && outcome == Outcome::done) {
+        throw InputError("only a failure has a reason");
+    }
     if (refuse_other_mesh(options.text("mesh"), *exchange)) {
         return;
     }
@@ -69,13 +118,13 @@ void LogRoutes::report(const HttpRequest& request, LogIndex index, Outcome outco
         exchange->reply(refusal.value_or(report_not_saved()));
         return;
     }
-    const auto reporter = reporters_.add({exchange, index, outcome});
+    const auto reporter = reporters_.add({exchange, index, outcome, reason});
     if (!reporter) {
         return;
     }
     exchange->after(report_patience, [reporter] { reporter->exchange->reply(report_not_saved()); });
     host_.soon([this, reporter](Node& node, Instant now) {
-        reporter->taken = node.report_outcome(now, reporter->index, reporter->outcome);
+        reporter->taken = node.report_outcome(now, reporter->index, reporter->outcome, reporter->reason);
         if (reporter->taken) {
             answer_once_saved(*reporter);
         } else {
@@ -141,7 +190,7 @@ void LogRoutes::advance(const ReaderPointer& reader, Instant now) {
 
 void LogRoutes::send_part(const ReaderPointer& reader, Instant now) {
     std::string lines = take_lines(*reader, now);
-    const bool stuck = lines.empty() && is_behind(*reader);
+    const bool stuck = lines.empty() && reader->stuck;
     if (const std::optional<HttpResponse> refusal = stuck ? obstacle(*reader) : std::nullopt) {
         reader->begun ? reader->exchange->abort() : reader->exchange->reply(*refusal);
         return;
@@ -166,18 +215,24 @@ std::string LogRoutes::take_lines(Reader& reader, Instant now) {
         reader.next = host_.node().first_index();
     }
     std::string lines;
-    while (reader.next && is_behind(reader) && lines.size() < stream_part_bytes) {
+    reader.stuck = false;
+    for (int reads = 0; reads < reads_at_once_max && lines.size() < stream_part_bytes &&
+                        skip_to_match(reader) && reader.next && is_behind(reader);
+         ++reads) {
         const std::optional<Entry> entry = host_.entry(*reader.next);
         if (!entry) {
+            reader.stuck = true;
             break;
         }
-        Document document = entry_document(host_.config().mesh, *entry, host_.freshness(now, *entry));
-        if (reader.with_record) {
-            add_record(document, logbook_.record_of(*entry));
+        if (reader.filter.matches(*entry)) {
+            Document document = entry_document(host_.config().mesh, *entry, host_.freshness(now, *entry));
+            if (reader.with_record) {
+                add_record(document, logbook_.record_of(*entry));
+            }
+            lines += to_line(document);
+            --reader.entries_left;
         }
-        lines += to_line(document);
         ++*reader.next;
-        --reader.entries_left;
     }
     return lines;
 }
@@ -193,9 +248,9 @@ std::optional<HttpResponse> LogRoutes::obstacle(const Reader& reader) const {
     if (reader.follows) {
         return std::nullopt;
     }
-    return error_response(
-        HttpStatus::unavailable, "refilling",
-        fmt::format("entry {} is damaged, and this node is refilling it from its neighbours", wanted));
+    return error_response(HttpStatus::unavailable, "refilling",
+                          fmt::format("{} is damaged, and this node is refilling it from its neighbours",
+                                      reader.search ? "an entry" : fmt::format("entry {}", wanted)));
 }
 
 }  // namespace emberline

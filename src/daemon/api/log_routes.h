@@ -31,17 +31,26 @@ private:
         bool begun = false;
         bool busy = true;
         WallClock::time_point clock_read;
+        // What the log had when a filtered reading began is searched. Later entries are read one by one.
+        EntryFilter filter;
+        std::optional<EntrySearch> search;
+        LogIndex searched_through = 0;
+        bool stuck = false;  // at an entry that it cannot read
     };
     using ReaderPointer = std::shared_ptr<Reader>;
     struct Reporter {
         ExchangePointer exchange;
         LogIndex index = 0;
         Outcome outcome{};
+        std::string reason;
         std::optional<TakenReport> taken;
     };
 
     void answer_once_saved(const Reporter& reporter) const;
 
+    void choose_start(Reader& reader, std::optional<std::uint64_t> tail) const;
+    // False until the search is finished.
+    [[nodiscard]] bool skip_to_match(Reader& reader);
     void advance_soon(const ReaderPointer& reader);
     void advance(const ReaderPointer& reader, Instant now);
     void send_part(const ReaderPointer& reader, Instant now);

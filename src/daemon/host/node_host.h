@@ -48,6 +48,7 @@ public:
     [[nodiscard]] bool is_disk_failing() const { return disk_failing_; }
     // Nothing if the disk has lost it; the node then refills it.
     [[nodiscard]] std::optional<Entry> entry(LogIndex index);
+    [[nodiscard]] EntrySearch::Progress advance(EntrySearch& search);  // likewise
     // These three are the node's own, and what only its host knows.
     [[nodiscard]] Freshness freshness(Instant now, const Entry& entry) const;
     [[nodiscard]] NodeStatus status(Instant now) const;

@@ -1,0 +1,39 @@
+#include "bundle/names_file.h"
+
+#include "bundle/mesh_document.h"
+#include "bundle/private_files.h"
+#include "core/base/names.h"
+
+namespace emberline {
+
+void write_names(const std::filesystem::path& folder, MeshId mesh, const Directory& directory) {
+    if (directory.units.empty()) {
+        if (exists(folder / names_file)) {
+            remove_for_good(folder / names_file);
+        }
+        return;
+    }
+    nlohmann::json units;
+    for (const UnitLabel& unit : directory.units) {
+        units.push_back({{"node", unit.id}, {"name", unit.name}, {"zones", unit.zones}});
+    }
+    write_document(folder / names_file, {{"mesh", hex_name(mesh)}, {"units", std::move(units)}});
+}
+
+Directory read_names(const std::filesystem::path& folder, MeshId mesh) {
+    Directory directory;
+    if (exists(folder / names_file)) {
+        read_document(folder / names_file, [&](const nlohmann::json& document) {
+            if (document.at("mesh") != hex_name(mesh)) {
+                return;
+            }
+            for (const nlohmann::json& unit : document.at("units")) {
+                directory.units.push_back(
+                    {node_from_json(unit.at("node")), unit.at("name"), unit.at("zones")});
+            }
+        });
+    }
+    return directory;
+}
+
+}  // namespace emberline

@@ -1,0 +1,114 @@
+#include "daemon/api/target_words.h"
+
+#include <fmt/format.h>
+
+#include <boost/algorithm/string/split.hpp>
+
+#include "core/base/names.h"
+#include "core/base/require.h"
+#include "core/base/short_text.h"
+#include "table/text.h"
+
+namespace emberline {
+namespace {
+
+constexpr std::size_t named_max = 12;  // in one sentence
+
+NodeId parse_unit(std::string_view word, const Directory& directory) {
+    if (word.empty() || parse_number<std::int64_t>(word)) {
+        const NodeId id{parse_number<std::uint16_t>(word).value_or(0)};
+        return id != no_node ? id : throw InputError(in_quotes(word) + " is not a node id from 1 to 65535");
+    }
+    const std::vector<NodeId> ids = directory.called(word);
+    if (ids.empty()) {
+        throw InputError(
+            fmt::format("this node knows no unit called {}{}", in_quotes(word),
+                        directory.members_of(plain_name(word)).empty()
+                            ? ""
+                            : fmt::format("; for the zone, write {}{}", zone_prefix, plain_name(word))));
+    }
+    if (ids.size() > 1) {
+        throw InputError(fmt::format("nodes {} and {} are both called {}; give an id",
+                                     fmt::underlying(ids[0]), fmt::underlying(ids[1]), in_quotes(word)));
+    }
+    return ids.front();
+}
+
+std::string with_reason(std::string words, const CommandUpdate& progress, NodeId target) {
+    const auto reason = progress.reasons.find(target);
+    return reason == progress.reasons.end() ? std::move(words)
+                                            : fmt::format("{} ({})", words, printable(reason->second));
+}
+
+std::string list_of(ReceiptState state, const CommandUpdate& progress, const Directory& directory) {
+    std::vector<std::string> names;
+    std::size_t count = 0;
+    for (const Receipt& receipt : progress.receipts) {
+        if (receipt.state == state && ++count <= named_max) {
+            names.push_back(with_reason(directory.name_of(receipt.target), progress, receipt.target));
+        }
+    }
+    return fmt::format("{}{}", fmt::join(names, ", "),
+                       count > named_max ? fmt::format(" and {} more", count - named_max) : "");
+}
+
+}  // namespace
+
+Targets parse_targets(std::string_view list, const Directory& directory) {
+    std::vector<std::string> words;
+    boost::split(words, list, [](char letter) { return letter == ','; });
+    Targets targets;
+    for (const std::string& word : words) {
+        if (const std::string plain = plain_name(word); !plain.starts_with(zone_prefix)) {
+            targets.units.push_back(parse_unit(trimmed(word), directory));
+        } else if (words.size() > 1) {
+            throw InputError("give units or one zone, and not both");
+        } else if (targets.zone = plain_name(plain.substr(zone_prefix.size())); targets.zone.empty()) {
+            throw InputError("give the zone's name, as in zone:north");
+        }
+    }
+    return targets;
+}
+
+EntryFilter parse_filter(const std::optional<std::string>& target, const std::optional<std::string>& subject,
+                         const Directory& directory) {
+    EntryFilter filter{.subject = plain_name(subject.value_or(""))};
+    if (subject && filter.subject.empty()) {
+        throw InputError("the subject is empty");
+    }
+    if (target) {
+        Targets targets = parse_targets(*target, directory);
+        if (targets.units.size() > 1) {
+            throw InputError("give one unit or one zone");
+        }
+        filter.zone = std::move(targets.zone);
+        filter.unit =
+            targets.units.empty() ? std::nullopt : std::optional{directory.label_of(targets.units.front())};
+    }
+    return filter;
+}
+
+std::string describe_receipts(const CommandUpdate& progress, const Directory& directory) {
+    using enum ReceiptState;
+    const std::vector<Receipt>& receipts = progress.receipts;
+    if (receipts.size() == 1) {
+        const auto [target, state] = receipts.front();
+        return with_reason(
+            fmt::format("{}: {}{}", directory.name_of(target), name_of(state, receipt_state_names),
+                        state == disputed ? ", since two units run under that id" : ""),
+            progress, target);
+    }
+    std::string words =
+        fmt::format("{} of {} done", std::ranges::count(receipts, done, &Receipt::state), receipts.size());
+    for (const auto& [state, lead] : {std::pair{failed, "failed at"},
+                                      {disputed, "disputed, since two units run under one id, at"},
+                                      {delivered, "delivered to"},
+                                      {unknown, "no word from"}}) {
+        if (const std::string names = list_of(state, progress, directory); !names.empty()) {
+            words += fmt::format("; {} {}", lead, names);
+        }
+    }
+    return words;
+}
+
+}  // namespace emberline

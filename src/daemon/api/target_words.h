@@ -1,0 +1,23 @@
+// Targets as people type and read them: 7, gate-7, zone:north.
+#pragma once
+
+#include "core/console/command.h"
+#include "core/log/entry_search.h"
+
+namespace emberline {
+
+struct Targets {
+    std::vector<NodeId> units;
+    std::string zone;
+};
+
+// Both throw InputError for a name that the directory lacks, or gives to several units.
+[[nodiscard]] Targets parse_targets(std::string_view list, const Directory& directory);
+[[nodiscard]] EntryFilter parse_filter(const std::optional<std::string>& target,
+                                       const std::optional<std::string>& subject, const Directory& directory);
+
+// "gate-7: done", or "18 of 20 done; no word from siren-4, siren-9". It leaves out targets that were
+// cancelled.
+[[nodiscard]] std::string describe_receipts(const CommandUpdate& progress, const Directory& directory);
+
+}  // namespace emberline

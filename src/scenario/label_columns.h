@@ -1,0 +1,22 @@
+#pragma once
+
+#include "scenario/roster.h"
+
+namespace emberline {
+
+// A roster's columns of names and zones. Both may be left out.
+class LabelColumns {
+public:
+    LabelColumns(const CsvReader& table, Roster& roster);
+    // A name that `--to` could not take is left out, and its line noted in the roster.
+    [[nodiscard]] UnitLabel read(const CsvReader& table, NodeId id) const;
+
+private:
+    [[nodiscard]] std::vector<std::string> read_zones(const CsvReader& table) const;
+
+    Roster& roster_;
+    std::optional<CsvColumn> name_;
+    std::optional<CsvColumn> zones_;
+};
+
+}  // namespace emberline
