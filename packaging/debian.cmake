@@ -62,7 +62,7 @@ if(CMAKE_CROSSCOMPILING)
   set(CPACK_DEBIAN_PACKAGE_ARCHITECTURE ${EMBERLINE_ARCHITECTURE})
   set(CPACK_DEBIAN_UNIT_PACKAGE_SHLIBDEPS OFF)
   string(APPEND CPACK_DEBIAN_UNIT_PACKAGE_DEPENDS ", libc6 (>= 2.36), libcsv3, libfmt9, libgcc-s1, libisal2, "
-         "libspdlog1.10-fmt9, libsqlite3-0, libssl3, libstdc++6 (>= 12), libsystemd0, libxxhash0")
+         "libmosquitto1, libspdlog1.10-fmt9, libsqlite3-0, libssl3, libstdc++6 (>= 12), libsystemd0, libxxhash0")
 endif()
 
 include(CPack)

@@ -11,6 +11,7 @@ void add_send_command(Command program);
 void add_status_command(Command program);
 void add_log_command(Command program);
 void add_sign_off_command(Command program);
+void add_bridge_command(Command program);
 
 // All of the above, in the order in which --help lists them.
 inline void add_unit_commands(Command program) {
@@ -20,6 +21,7 @@ inline void add_unit_commands(Command program) {
     add_status_command(program);
     add_log_command(program);
     add_sign_off_command(program);
+    add_bridge_command(program);
 }
 
 inline constexpr const char* program_summary = "Totally ordered, durable broadcast for a lossy radio mesh.";

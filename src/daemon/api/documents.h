@@ -23,6 +23,9 @@ using Document = nlohmann::ordered_json;
 [[nodiscard]] Document command_document(const NodeConfig& console, const CommandReport& report);
 [[nodiscard]] Document status_document(const NodeConfig& config, const NodeStatus& status, Instant now);
 
+// Throws InputError unless it is a command's bytes.
+[[nodiscard]] Bytes from_base64(const std::string& text);
+
 // What entry_document() was made from.
 struct LogLine {
     MeshId mesh{};

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <boost/asio/posix/stream_descriptor.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <deque>
+#include <filesystem>
+#include <functional>
+#include <map>
+
+#include "modem/host_port.h"
+
+struct mosquitto;
+
+namespace emberline {
+
+struct Broker {
+    HostPort place;
+    std::optional<std::string> user;
+    std::optional<std::string> password;
+    std::optional<std::filesystem::path> authorities;  // with it, the connection is TLS
+};
+
+// One connection to a broker, in MQTT 5: earlier versions acknowledge a message that they have refused.
+// It throws CommandFailure, also out of the loop: `unreachable` if another connection may do better.
+class MqttClient {
+public:
+    using Done = std::function<void()>;
+    struct Session {
+        std::string client_id;
+        bool resumes = false;
+        std::chrono::seconds kept_for{};  // by the broker, once the connection has ended
+        std::string will_topic;
+        std::string will;  // retained
+        Done on_connected;
+        // The broker is not told that a message has arrived until this returns, so if it throws, or the
+        // process dies, the session keeps the message.
+        std::function<void(const std::string& topic, const std::string& payload)> on_message;
+    };
+    enum class Retain : bool { no, yes };
+
+    MqttClient(boost::asio::io_context& loop, const Broker& broker, Session session);
+    MqttClient(const MqttClient&) = delete;
+    MqttClient& operator=(const MqttClient&) = delete;
+    ~MqttClient() = default;
+
+    // All are at least once, and `done` runs when the broker has agreed.
+    void publish(const std::string& topic, std::string_view payload, Retain retain, Done done = {});
+    // To what is published from now on. A retained message would come again at every connection.
+    void subscribe(const std::string& topic, Done done);
+    // The topic's retained message, if it has one, goes to on_message before `done` runs.
+    void fetch_retained(const std::string& topic, Done done);
+
+    [[nodiscard]] std::size_t unanswered() const { return requests_.size(); }
+
+private:
+    struct Request {
+        std::string what;
+        Done done;
+    };
+
+    void set_callbacks();
+    void connect(const Broker& broker);
+    void await_answer(int result, const int& id, Request request);
+    void on_answer(int id, int reason);
+    void check(int result) const;
+    void check_reason(int reason, std::string_view what) const;
+    void read();
+    void write();
+    void keep_alive();
+
+    std::string name_;
+    Session session_;
+    std::unique_ptr<mosquitto, void (*)(mosquitto*)> client_;
+    boost::asio::posix::stream_descriptor socket_;
+    boost::asio::steady_timer timer_;
+    std::map<int, Request> requests_;
+    std::deque<Done> events_;  // an exception must not pass through the library's callbacks
+    bool writing_ = false;
+};
+
+}  // namespace emberline

@@ -1,0 +1,220 @@
+"""`emberline bridge`, between a real node and a real broker."""
+
+import json
+import os
+import signal
+import subprocess
+import time
+
+import pytest
+from broker import Broker
+from live_mesh import eventually
+
+LOG, COMMANDS, ANSWERS = (f"emberline/1/{name}" for name in ("log", "commands", "answers"))
+
+
+@pytest.fixture
+def broker(tmp_path):
+    made = Broker(tmp_path)
+    yield made
+    made.close()
+
+
+def arguments(node, broker, *more):
+    return ["bridge", broker.address, "--cursor", "cursor.json", "--data", node.data, *more]
+
+
+def start_bridge(node, broker, *more):
+    bridge = node.mesh.spawn(*arguments(node, broker, *more), "--json")
+    bridge.first_index = next_session(bridge)
+    return bridge
+
+
+def next_session(bridge):
+    return json.loads(bridge.stdout.readline())["from"]
+
+
+def end(process):
+    process.kill()
+    process.wait()
+
+
+def saved_index(node):
+    return json.loads((node.mesh.folder / "cursor.json").read_text())["index"]
+
+
+def send(node, count):
+    for _ in range(count - 1):
+        node.send(b"x", wait="queued")
+    return node.send(b"x", wait="delivered")["index"]
+
+
+def await_log(client, last):
+    """Entries may come twice, but none may come before all earlier ones have."""
+    eventually(lambda: any(entry["index"] == last for entry in client.documents(LOG)))
+    assert list(dict.fromkeys(entry["index"] for entry in client.documents(LOG))) == list(range(1, last + 1))
+
+
+def await_answer(client, key, **fields):
+    return eventually(lambda: next((answer for answer in client.documents(ANSWERS)
+                                    if answer.get("retry_key") == key and fields.items() <= answer.items()), None))
+
+
+def whole_log(node):
+    return node.texts(node.send(b"end", wait="delivered")["index"])[:-1]
+
+
+def test_the_log_has_no_gap_through_restarts_of_the_bridge_the_broker_and_the_node(lone_console, broker):
+    broker.start()
+    client = broker.client()
+    send(lone_console, 600)
+    bridge = start_bridge(lone_console, broker)
+    await_log(client, 600)
+    eventually(lambda: client.documents("emberline/1/cursor")[-1]["index"] == saved_index(lone_console) == 600)
+
+    end(bridge)
+    eventually(lambda: client.texts("emberline/1/status") == ["online", "offline"])
+    send(lone_console, 5)
+    bridge = start_bridge(lone_console, broker)
+    assert bridge.first_index == 601
+    await_log(client, 605)
+
+    broker.end()
+    send(lone_console, 5)
+    broker.start()
+    await_log(client, 610)
+
+    lone_console.kill()
+    lone_console.start()
+    await_log(client, send(lone_console, 5))
+    client.publish(COMMANDS, {"retry_key": "a", "text": "commands are not switched on"})
+    assert set(whole_log(lone_console)) == {"x"}
+
+
+def test_what_a_crashed_broker_had_acknowledged_and_lost_is_published_again(lone_console, broker):
+    broker.start()
+    broker.client().close()
+    bridge = start_bridge(lone_console, broker)
+    broker.end()
+    broker.start()
+    next_session(bridge)
+    send(lone_console, 5)
+    eventually(lambda: saved_index(lone_console) == 5)
+    broker.end(signal.SIGKILL)
+    broker.start()
+    client = broker.client()
+    await_log(client, send(lone_console, 1))
+
+
+def test_a_command_is_submitted_once_however_often_it_comes(lone_console, broker):
+    broker.start()
+    client = broker.client()
+    client.publish(COMMANDS, {"retry_key": "old", "text": "retained long ago"}, retain=True)
+    bridge = start_bridge(lone_console, broker, "--commands")
+    close = {"retry_key": "a&b", "text": "close é", "targets": [1], "urgent": True, "expiry_s": "never"}
+    client.publish(COMMANDS, close)
+    client.publish(COMMANDS, close)
+    assert await_answer(client, "a&b", index=1)["urgent"]
+    eventually(lambda: lone_console.call("POST", "/v1/log/1/done").status == 200)
+    await_answer(client, "a&b", confirmed=True)
+
+    end(bridge)
+    client.publish(COMMANDS, close)
+    client.publish(COMMANDS, {"retry_key": "b", "payload_base64": "AP8=", "expiry_s": "never"})
+    broker.end()
+    broker.start()
+    start_bridge(lone_console, broker, "--commands")
+    await_answer(client, "b", state="accepted")
+    assert whole_log(lone_console) == ["close é", "\\x00\\xff"]
+
+
+def unread_bytes_at(node):
+    listing = subprocess.run(["ss", "-Htn", f"sport = :{node.address[1]}"], capture_output=True, text=True, check=True)
+    return sum(int(line.split()[1]) for line in listing.stdout.splitlines())
+
+
+@pytest.mark.parametrize("node_took_it", [False, True])
+def test_a_command_outlives_a_bridge_that_dies_while_submitting_it(lone_console, broker, node_took_it):
+    broker.start()
+    client = broker.client()
+    bridge = start_bridge(lone_console, broker, "--commands")
+    await_log(client, send(lone_console, 1))
+    await_answer(client, "", state="accepted")
+    lone_console.process.send_signal(signal.SIGSTOP)
+    client.publish(COMMANDS, {"retry_key": "a", "text": "close", "expiry_s": "never"})
+    eventually(lambda: unread_bytes_at(lone_console))
+    if node_took_it:
+        bridge.send_signal(signal.SIGSTOP)
+        lone_console.process.send_signal(signal.SIGCONT)
+        lone_console.log(2)
+    end(bridge)
+    lone_console.kill()
+    lone_console.start()
+    start_bridge(lone_console, broker, "--commands")
+    client.publish(COMMANDS, {"retry_key": "b", "text": "next", "expiry_s": "never"})
+    await_answer(client, "b", state="accepted")
+    assert whole_log(lone_console) == ["x", "close", "next"]
+
+
+@pytest.mark.parametrize("suspended", [False, True])
+def test_a_command_that_waited_long_for_the_bridge_is_dropped(lone_console, broker, suspended):
+    broker.start()
+    client = broker.client()
+    bridge = start_bridge(lone_console, broker, "--commands")
+    if suspended:
+        bridge.send_signal(signal.SIGSTOP)
+        os.waitpid(bridge.pid, os.WUNTRACED)
+    else:
+        end(bridge)
+    client.publish(COMMANDS, {"retry_key": "a", "text": "an hour old", "expiry_s": "never"})
+    os.utime(lone_console.mesh.folder / "cursor.json", (time.time() - 3600,) * 2)
+    if suspended:
+        bridge.send_signal(signal.SIGCONT)
+        next_session(bridge)
+    else:
+        start_bridge(lone_console, broker, "--commands")
+    client.publish(COMMANDS, {"retry_key": "b", "text": "fresh", "expiry_s": "never"})
+    await_answer(client, "b", state="accepted")
+    assert whole_log(lone_console) == ["fresh"]
+
+
+def test_a_bad_message_is_answered_and_submits_nothing(lone_console, broker):
+    broker.start()
+    client = broker.client()
+    start_bridge(lone_console, broker, "--commands")
+    good = {"retry_key": "a", "text": "close"}
+    cases = [(b"close gate 7", "JSON object"), (b"", "JSON object"), (b"[" * 100_000, "8192 bytes"),
+             ({"text": "close"}, "needs a retry_key"), ({**good, "payload_base64": "AA=="}, "either text or"),
+             ({**good, "expiry": 5}, "expiry"), ({**good, "first_try": True}, "cannot set first_try"),
+             ({**good, "text": "x" * 1025}, "1024"), ({**good, "targets": [1] * 2000}, "too long"),
+             ({**good, "if_quiet_since": None}, "if_quiet_since")]
+    for message, _ in cases:
+        client.publish(COMMANDS, message)
+    eventually(lambda: len(client.texts(ANSWERS)) == len(cases))
+    for answer, (_, words) in zip(client.documents(ANSWERS), cases):
+        assert words in answer["message"] and answer["error"]
+    assert client.documents(ANSWERS)[-1]["retry_key"] == "a"
+    assert whole_log(lone_console) == []
+
+
+def test_tls_and_a_password_work_and_a_refused_entry_does_not_count_as_published(lone_console, broker, cli, tmp_path):
+    subprocess.run(["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-keyout", "key.pem", "-out", "ca.pem",
+                    "-subj", "/CN=broker", "-addext", f"subjectAltName=IP:{broker.host}"], cwd=tmp_path, check=True)
+    subprocess.run(["mosquitto_passwd", "-c", "-b", tmp_path / "users", "crew", "two words"], check=True)
+    (tmp_path / "password").write_text("two words\n")
+    (tmp_path / "rights").write_text("user crew\ntopic emberline/#\ntopic other/1/cursor\ntopic other/1/status\n")
+    broker.start("\n".join(f"{name} {tmp_path / file}" for name, file in [
+        ("certfile", "ca.pem"), ("keyfile", "key.pem"), ("password_file", "users"), ("acl_file", "rights")]))
+    send(lone_console, 300)
+    secure = ("--ca-file", "ca.pem", "--user", "crew", "--password-file", "password")
+
+    assert "refused this client" in cli(*arguments(lone_console, broker, *secure[:4]), code=1).stderr
+    assert "refused a message to other/1/log" in cli(
+        *arguments(lone_console, broker, *secure, "--topic", "other"), code=1).stderr
+    assert saved_index(lone_console) == 0
+    bridge = start_bridge(lone_console, broker, *secure)
+    eventually(lambda: saved_index(lone_console) == 300)
+    end(bridge)
+
+    (tmp_path / "cursor.json").write_text('{"mesh": "0123456789abcdef", "index": 3}')
+    assert "is for mesh 0123456789abcdef" in cli(*arguments(lone_console, broker), code=2).stderr
