@@ -26,6 +26,24 @@ std::vector<Seating> first_seating(const ViewChangeState& view_change) {
     return seated;
 }
 
+VoterSet barred_voter_indexes(const ViewChangeState& view_change) {
+    VoterSet barred = 0;
+    for (const NodeId node : view_change.barred().nodes) {
+        const std::optional<VoterIndex> voter_index = view_change.view().voter_index_of(node);
+        barred |= voter_index ? bit(*voter_index) : 0;
+    }
+    return barred;
+}
+
+SourceSet barred_source_indexes(const ViewChangeState& view_change) {
+    SourceSet barred = 0;
+    for (const NodeId node : view_change.barred().nodes) {
+        const std::optional<SourceIndex> source_index = view_change.view().source_index_of(node);
+        barred |= source_index ? bit(*source_index) : 0;
+    }
+    return barred;
+}
+
 // A lost voter keeps its voter index until there is a volunteer: fewer voter indexes would tolerate fewer
 // stale disks.
 std::vector<Seating> next_seating(const ViewChangeState& view_change) {
@@ -35,16 +53,21 @@ std::vector<Seating> next_seating(const ViewChangeState& view_change) {
     }
     const auto spare = view_change.ranked_volunteers();
     const VoterSet silent = silent_voter_indexes(view_change);
+    const VoterSet barred = barred_voter_indexes(view_change);
+    std::size_t seats = view.voters.size();
     auto next_spare = spare.begin();
     std::vector<Seating> seated;
     for (VoterIndex voter_index = 0; voter_index < voters_max; ++voter_index) {
         const auto promise = view_change.promises().find(voter_index);
-        if (promise != view_change.promises().end() && promise->second.memory != Memory::named) {
-            seated.push_back({voter_index, {view.voters[voter_index].node, promise->second.boot}});
-        } else if ((voter_index >= view.voters.size() || (silent & bit(voter_index)) != 0) &&
-                   next_spare != spare.end()) {
+        if ((voter_index >= view.voters.size() || ((silent | barred) & bit(voter_index)) != 0) &&
+            next_spare != spare.end()) {
             seated.push_back({voter_index, {next_spare->first, next_spare->second.boot}});
             ++next_spare;
+        } else if ((barred & bit(voter_index)) != 0 && view_change.barred().removes_seats && seats > 1) {
+            seated.push_back({voter_index, {}});
+            --seats;
+        } else if (promise != view_change.promises().end() && promise->second.memory != Memory::named) {
+            seated.push_back({voter_index, {view.voters[voter_index].node, promise->second.boot}});
         }
     }
     return seated.empty() ? choose_moves(view_change).seated : seated;
@@ -79,7 +102,8 @@ VoterSet silent_voter_indexes(const ViewChangeState& view_change) {
 }
 
 bool wants_volunteers(const ViewChangeState& view_change) {
-    const std::size_t open = static_cast<std::size_t>(std::popcount(silent_voter_indexes(view_change))) +
+    const std::size_t open = static_cast<std::size_t>(std::popcount(silent_voter_indexes(view_change) |
+                                                                    barred_voter_indexes(view_change))) +
                              voters_max - std::min(voters_max, view_change.view().voters.size());
     return open > 0 && open > view_change.ranked_volunteers().size();
 }
@@ -97,6 +121,7 @@ SourceSet contested_source_indexes(const ViewChangeState& view_change) {
 
 Change next_change(const ViewChangeState& view_change, SourceSet dropped, SourceSet stalled_others) {
     const View& view = view_change.view();
+    dropped |= barred_source_indexes(view_change);
     const SourceSet swapped = dropped & contested_source_indexes(view_change);
     const std::size_t source_indexes_free =
         consoles_max - view.source_count() + static_cast<std::size_t>(std::popcount(dropped));
@@ -105,7 +130,7 @@ Change next_change(const ViewChangeState& view_change, SourceSet dropped, Source
         const std::optional<SourceIndex> source_index = view.source_index_of(console);
         const SourceSet swappable = request.can_wait ? swapped & ~stalled_others : swapped;
         if ((!source_index || (swappable & bit(*source_index)) != 0) &&
-            change.joined.size() < source_indexes_free) {
+            change.joined.size() < source_indexes_free && !view_change.barred().nodes.contains(console)) {
             change.joined.push_back({console, request.boot});
         }
     }
@@ -132,7 +157,7 @@ bool is_change_due(const ViewChangeState& view_change) {
         return true;
     }
     const Change change = next_change(view_change, 0);
-    return !change.joined.empty() || !change.seated.empty();
+    return change.dropped != 0 || !change.joined.empty() || !change.seated.empty();
 }
 
 }  // namespace emberline::ordering

@@ -80,7 +80,7 @@ struct View {
 
 struct Seating {
     VoterIndex voter_index = 0;  // one past the last adds a voter index
-    Member member;
+    Member member;               // no_node removes it, and the later ones move up
 };
 
 struct Change {

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <set>
+
+#include "core/base/types.h"
+
+namespace emberline {
+
+// Revoked nodes, which the next view leaves out. Nodes may differ on this for a while: it only steers what
+// they propose.
+struct Barred {
+    std::set<NodeId> nodes;
+    bool removes_seats = false;  // volunteers have had their time, so a seat goes even without one
+    bool operator==(const Barred&) const = default;
+};
+
+}  // namespace emberline
