@@ -19,8 +19,11 @@ enum class Topic : std::uint8_t {
     receipt,
     pulse,
     twin,
-    salvage
+    salvage,
+    unit_order,
+    key_page
 };
+inline constexpr Topic topic_max = Topic::key_page;
 
 struct NoticeKey {
     Topic topic{};

@@ -4,6 +4,7 @@
 #include "core/port/caps.h"
 #include "core/port/credentials.h"
 #include "core/port/directory.h"
+#include "core/port/mesh_keys.h"
 #include "core/port/radio.h"
 
 namespace emberline {
@@ -33,6 +34,7 @@ struct NodeConfig {
     Inheritance inheritance;
     RadioTiming radio;
     std::size_t nodes_at_founding = 0;  // the same in every bundle, however the mesh grows
+    OrdersAtIssue orders;
     Caps caps;
     Directory directory;
     std::vector<NodeId> roster;  // at a console: all that were provisioned when it was, rising; else empty

@@ -12,6 +12,7 @@
 #include "core/order/order_feed.h"
 #include "core/port/config.h"
 #include "core/port/radio.h"
+#include "core/transport/key_feed.h"
 
 namespace emberline {
 
@@ -57,7 +58,8 @@ struct TransportContext {
     ByteView kept{};  // valid only while the transport is being made
     std::function<void(Bytes)> keep = [](const Bytes&) {};
     HelloFeed& hellos = HelloFeed::none();
-    Stamp newest_stamp = 0;  // of all that this node has saved; mesh time must start past it
+    Stamp newest_stamp = 0;   // of all that this node has saved; mesh time must start past it
+    KeyFeed* keys = nullptr;  // null: only the bundle's
 };
 
 // Why a frame was sent: for accounts of airtime only.

@@ -18,7 +18,7 @@ static_assert(wire_format_version < tiny_version);
 constexpr unsigned node_hash_bits = 5;
 constexpr unsigned view_low_bits = 4;
 constexpr unsigned slot_bits = std::countr_zero(static_cast<std::uint64_t>(slot_limit));
-constexpr std::size_t label_bytes_max = 24;
+constexpr std::size_t label_bytes_max = 32;
 
 Bytes write_label(const Origin& origin, LabelForm form) {
     BitWriter out;
@@ -35,6 +35,7 @@ Bytes write_label(const Origin& origin, LabelForm form) {
         out.bits(static_cast<std::uint64_t>(origin.boot), boot_bits);
         out.bits(static_cast<std::uint64_t>(origin.slot), slot_bits);
         out.number(origin.view >> view_low_bits);
+        out.number(origin.key);
     }
     return std::move(out).take();
 }
@@ -75,6 +76,9 @@ std::optional<Label> read_label(ByteView frame) {
         label.origin.boot = BootId{in.bits(boot_bits)};
         label.origin.slot = static_cast<Slot>(in.bits(slot_bits));
         label.origin.view |= in.number_up_to(~ViewNumber{0} >> view_low_bits) << view_low_bits;
+        if (label.version == wire_format_version) {
+            label.origin.key = in.number_up_to(~KeyNumber{0});
+        }
     }
     label.bytes = frame.size() - in.bits_left() / 8;
     return in.ok() && label.origin.node != no_node ? std::optional{label} : std::nullopt;

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "core/port/mesh_keys.h"
 #include "core/wire/cipher.h"
 
 namespace emberline {
@@ -11,13 +12,14 @@ using Slot = Stamp;                                 // mesh time, in ticks
 inline constexpr Slot slot_limit = Slot{1} << 40U;  // three centuries
 
 // Who sent a frame, and when. The boot and slot are its nonce: a boot sends once in a slot at most, and no
-// disk is involved. All four are authenticated in full, even when the label leaves them out, so a frame
+// disk is involved. All are authenticated in full, even when the label leaves them out, so a frame
 // whose numbers were guessed wrongly, such as a replay, does not open.
 struct Origin {
     NodeId node{};
     BootId boot{};
     Slot slot = 0;
     ViewNumber view = 0;
+    KeyNumber key = 0;  // only a full label shows it
 };
 
 // A brief label holds only the node and the view's low bits. A tiny one, for data frames, is one byte: a

@@ -37,7 +37,7 @@ Notice read_notice(BitReader& in) {
         {static_cast<Topic>(in.bits(topic_bits)), read_sized<NodeId>(in), read_sized<std::uint64_t>(in)},
         read_sized<std::uint64_t>(in)};
     const ByteView body = in.blob();
-    if (notice.key.topic > Topic::salvage || body.size() > notice_bytes_max) {
+    if (notice.key.topic > topic_max || body.size() > notice_bytes_max) {
         in.fail();
     }
     notice.body.assign(body.begin(), body.end());

@@ -1,0 +1,25 @@
+// A mesh's key changes whenever a unit is revoked. docs/revocation.md tells how.
+#pragma once
+
+#include <map>
+
+#include "core/base/types.h"
+
+namespace emberline {
+
+using OrderNumber = std::uint32_t;  // the authority's first order is 1
+using KeyNumber = OrderNumber;      // that of the order which made the key; 0 for a mesh's first
+
+using MeshKeys = std::map<KeyNumber, MeshKey>;
+using KeyWrap = std::array<std::uint8_t, 24>;  // a mesh key that only one node can read
+
+// How far the authority's orders had come when a bundle was written.
+struct OrdersAtIssue {
+    OrderNumber count = 0;
+    KeyNumber key_number = 0;  // of the bundle's key, which the mesh is known to have reached
+    MeshKeys later_keys;       // that it may have reached too
+    std::vector<Bytes> open;   // at a console: the orders that may not be in the log yet
+    bool operator==(const OrdersAtIssue&) const = default;
+};
+
+}  // namespace emberline

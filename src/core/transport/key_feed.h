@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+
+#include "core/port/config.h"
+
+namespace emberline {
+
+// The mesh's keys, as a transport sees them. This one has only those of the bundle.
+class KeyFeed {
+public:
+    explicit KeyFeed(const NodeConfig& config) : keys_(config.orders.later_keys) {
+        keys_[config.orders.key_number] = config.key;
+    }
+    virtual ~KeyFeed() = default;
+
+    // Frames are sealed under the first, and opened under any. They change only before an on_change().
+    [[nodiscard]] const MeshKeys& keys() const { return keys_; }
+    [[nodiscard]] KeyNumber number() const { return keys_.begin()->first; }
+
+    // A frame opened under this later key, so the mesh has moved on to it.
+    virtual void hear_key(Instant /*now*/, KeyNumber later) { forget_before(later); }
+    // A label names a key past this node's. It came in the clear, so it may be another mesh's, or a lie.
+    virtual void hear_of_later_key(Instant /*now*/) {}
+    // It is addressed to this node, and came in the clear too.
+    virtual void hear_wrap(Instant /*now*/, KeyNumber /*number*/, const KeyWrap& /*wrap*/) {}
+    // The key in use, for that node. Nothing for a revoked one.
+    [[nodiscard]] virtual std::optional<KeyWrap> wrap_for(NodeId /*node*/) const { return std::nullopt; }
+
+protected:
+    void add_key(KeyNumber number, const MeshKey& key) { keys_.emplace(number, key); }
+    void forget_before(KeyNumber number) { keys_.erase(keys_.begin(), keys_.lower_bound(number)); }
+
+private:
+    MeshKeys keys_;
+};
+
+}  // namespace emberline

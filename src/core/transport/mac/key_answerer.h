@@ -1,0 +1,55 @@
+#pragma once
+
+#include "core/transport/mac/link_layer.h"
+#include "core/transport/mac/presence.h"
+#include "core/transport/sender.h"
+#include "core/wire/key_answer.h"
+
+namespace emberline {
+
+// Brings a node that missed a change of key back. Its hellos show the old number, and a neighbour answers
+// with its wrap. All that it goes by is in the clear, so whatever it sends is held to a falling rate.
+class KeyAnswerer final : public Sender {
+public:
+    KeyAnswerer(const TransportContext& context, LinkLayer& link, Presence& presence);
+
+    void hear_unopened(Instant now, ByteView frame);
+    void hear_opened(NodeId sender) { askers_.erase(sender); }
+
+    [[nodiscard]] std::optional<Slot> borrows_at(Instant now, Slot first) const override;
+    [[nodiscard]] std::optional<Bid> offer(const Turn& turn) override;
+
+private:
+    // Lets something happen at once, and then ever more rarely.
+    class Pace {
+    public:
+        [[nodiscard]] Instant next() const { return next_; }
+        void spend(Instant now);
+
+    private:
+        Instant next_ = Instant::min();
+        int times_ = 0;
+    };
+
+    struct Asker {
+        Instant heard;
+        std::optional<Instant> answer_at;
+        Pace pace;
+    };
+
+    void hear_older(Instant now, NodeId sender);
+    void hear_answer(Instant now, const KeyAnswer& answer);
+    [[nodiscard]] bool is_owed(Instant now, const std::pair<const NodeId, Asker>& asker) const;
+    [[nodiscard]] Send answer(const Turn& turn);
+
+    NodeId self_;
+    LinkLayer& link_;
+    KeyFeed& keys_;
+    Presence& presence_;
+    Random random_;
+    std::map<NodeId, Asker> askers_;
+    Instant next_answer_ = Instant::min();
+    Pace asking_;
+};
+
+}  // namespace emberline

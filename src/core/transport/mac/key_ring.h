@@ -1,0 +1,31 @@
+#pragma once
+
+#include <memory>
+
+#include "core/transport/transport.h"
+#include "core/wire/frame_cipher.h"
+
+namespace emberline {
+
+// A frame cipher for each key that a node holds. Nearly always there is one.
+class KeyRing {
+public:
+    explicit KeyRing(const TransportContext& context);
+
+    [[nodiscard]] KeyFeed& feed() { return feed_; }
+    [[nodiscard]] KeyNumber number() const { return feed_.number(); }
+    [[nodiscard]] Bytes seal(const Origin& origin, LabelForm form, ByteView body) {
+        return cipher_of(*feed_.keys().begin()).seal(origin, form, body);
+    }
+    // As FrameCipher's. A frame that opens under a later key ends the use of those before it.
+    [[nodiscard]] bool open(const Reception& reception, const Label& label, Bytes& body);
+
+private:
+    [[nodiscard]] FrameCipher& cipher_of(const MeshKeys::value_type& key);
+
+    std::unique_ptr<KeyFeed> of_bundle_;
+    KeyFeed& feed_;
+    std::map<MeshKey, FrameCipher> ciphers_;
+};
+
+}  // namespace emberline
