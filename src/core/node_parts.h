@@ -9,6 +9,8 @@
 #include "core/log/installation.h"
 #include "core/node.h"
 #include "core/order/order.h"
+#include "core/proof/trust.h"
+#include "core/revocation/revocation.h"
 #include "core/status_words.h"
 
 namespace emberline {
@@ -33,7 +35,7 @@ private:
         if (now >= next_look_) {
             look_at_health(now);
         }
-        if (order_.step(now) || log_.needs_step()) {
+        if (order_.step(now) || log_.needs_step() || revocation_.has_news()) {
             spread_changes(now);
         }
     }
@@ -59,6 +61,7 @@ private:
     UnitLabel label_;
     BootId boot_;
     WriteQueue writes_;
+    Trust trust_;
     Log log_;
     GossipStore gossip_store_;
     ReceiptBoard receipt_board_;
@@ -67,6 +70,7 @@ private:
     ReceiptInbox receipt_inbox_;
     // Every event touches these, so they lie together: a simulator meets each node with a cold cache.
     std::unique_ptr<Console> console_;  // null at a relay
+    Revocation revocation_;
     Order order_;
     Health health_;
     std::unique_ptr<Transport> transport_;

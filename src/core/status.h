@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "core/revocation/revocation_status.h"
 #include "core/transport/transport.h"
 
 namespace emberline {
@@ -39,6 +40,7 @@ struct NodeStatus {
     bool source = false;
     bool halted = false;
     TransportStatus transport;
+    RevocationStatus revocation;
 
     std::string summary;               // a few sentences
     std::optional<PauseReport> pause;  // nothing only with recent evidence that the order works

@@ -177,6 +177,13 @@ std::vector<std::string> find_alarms(const NodeFacts& facts, const NodeStatus& s
     const Log& log = facts.log;
     const Troubles& troubles = facts.troubles;
     std::vector<std::string> alarms;
+    if (status.revocation.is_revoked) {
+        alarms.emplace_back("This unit has been revoked. It needs a new bundle, from `provision --replace`.");
+    } else if (status.revocation.is_left_behind && status.cut_off) {
+        alarms.emplace_back(
+            "The units in range use a later key, and have not passed it on. If that lasts, this unit was "
+            "revoked or is another mesh's, and needs a new bundle.");
+    }
     if (log.state().fork) {
         alarms.push_back(describe_fork(*log.state().fork));
     }

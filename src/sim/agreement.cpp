@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "core/base/require.h"
+#include "core/revocation/signed_order.h"
 
 namespace emberline {
 namespace {
@@ -97,7 +98,8 @@ void Agreement::extend(const Command& command, const Entry& entry) {
     if (!log_.empty() && place_of(command) < place_of(log_.back())) {
         invariant_broken(fmt::format("{} follows {}", describe(command), describe(log_.back())));
     }
-    if (!take_submission(command.console, command.digest)) {
+    // A console sends the authority's orders unasked, and a repeat of one does nothing.
+    if (!has_order_mark(entry.payload) && !take_submission(command.console, command.digest)) {
         invariant_broken(fmt::format("{} is a repeat, is void or was never submitted", describe(command)));
     }
     awaited_.erase(command);

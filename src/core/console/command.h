@@ -114,10 +114,11 @@ enum class Refusal : std::uint8_t {
     halted,
     signed_off,
     past_log,  // its condition names an index that this console has not reached
+    revoked,
 };
-inline constexpr std::array<std::string_view, 8> refusal_names{"not_a_console", "invalid",    "queue_full",
+inline constexpr std::array<std::string_view, 9> refusal_names{"not_a_console", "invalid",    "queue_full",
                                                                "disk_failing",  "key_reused", "halted",
-                                                               "signed_off",    "past_log"};
+                                                               "signed_off",    "past_log",   "revoked"};
 
 struct SubmitResult {
     std::optional<Refusal> refusal;

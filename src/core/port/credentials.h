@@ -17,7 +17,7 @@ using PairKey = std::array<std::uint8_t, 16>;  // known to one console and one t
 struct Credentials {
     PublicKey authority{};
     NodeKey own{};
-    std::map<NodeId, PublicKey> consoles;  // the valid ones, when the bundle was written
+    std::map<NodeId, PublicKey> consoles;  // the valid ones, before any order
     std::optional<SigningKey> signing;     // at a console
     std::map<NodeId, PairKey> pair_keys;   // at a console, by target
     bool operator==(const Credentials&) const = default;

@@ -1,20 +1,31 @@
 #pragma once
 
 #include "core/port/config.h"
+#include "core/revocation/order_chain.h"
 
 namespace emberline {
 
 // Whose proofs count at this node, and which of its pair keys still do.
 class Trust {
 public:
-    explicit Trust(const NodeConfig& config) : credentials_(config.credentials) {}
+    explicit Trust(const NodeConfig& config)
+        : credentials_(config.credentials), orders_at_issue_(config.orders.count) {}
+
+    // Until then it goes by the bundle alone.
+    void follow(const OrderChain& orders) { orders_ = &orders; }
 
     // Nothing if that id was no valid console at that index.
-    [[nodiscard]] std::optional<PublicKey> console_key(NodeId console, LogIndex /*index*/) const {
+    [[nodiscard]] std::optional<PublicKey> console_key(NodeId console, LogIndex index) const {
+        if (orders_ != nullptr) {
+            return orders_->console_key(console, index);
+        }
         return credentials_ ? find(credentials_->consoles, console) : std::nullopt;
     }
     // At a console. Nothing if the target has a key that this console's bundle does not know.
     [[nodiscard]] std::optional<PairKey> pair_key(NodeId target) const {
+        if (orders_ != nullptr && orders_->voided(orders_at_issue_).contains(target)) {
+            return std::nullopt;
+        }
         return credentials_ ? find(credentials_->pair_keys, target) : std::nullopt;
     }
 
@@ -26,6 +37,8 @@ private:
     }
 
     const std::optional<Credentials>& credentials_;
+    OrderNumber orders_at_issue_;
+    const OrderChain* orders_ = nullptr;
 };
 
 }  // namespace emberline

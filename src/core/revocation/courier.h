@@ -1,0 +1,40 @@
+#pragma once
+
+#include "core/console/console.h"
+#include "core/revocation/key_store.h"
+
+namespace emberline {
+
+// Puts signed orders in the log, as commands of its console, until each has taken effect. It saves nothing:
+// whoever gave them gives them again after a restart.
+class Courier {
+public:
+    Courier(Console& console, OrderChain& chain, const KeyStore& keys)
+        : console_(console), chain_(chain), keys_(keys) {}
+
+    // They must be well formed. It passes over those that it has already.
+    void add(std::span<const Bytes> signed_orders);
+    [[nodiscard]] bool is_busy() const { return !parcels_.empty(); }
+    // A console that is `locked_out` of the view, as by a rival with its id, leaves the unit orders to the
+    // others.
+    void step(Instant now, bool locked_out);
+    void give_up() { parcels_.clear(); }
+
+private:
+    struct Parcel {
+        Bytes bytes;
+        SignedOrder order;
+        std::optional<Ticket> ticket;
+    };
+
+    [[nodiscard]] bool is_spent(const Parcel& parcel) const;
+    [[nodiscard]] bool is_under_way(const Parcel& parcel) const;
+    void send(Instant now, Parcel& parcel, bool urgent);
+
+    Console& console_;
+    OrderChain& chain_;
+    const KeyStore& keys_;
+    std::vector<Parcel> parcels_;
+};
+
+}  // namespace emberline

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "core/revocation/order_chain.h"
+#include "core/transport/key_feed.h"
+
+namespace emberline {
+
+// The key that a node uses, which never goes back, and every node's wrap of it. The wraps come in the log,
+// and are held as notices once their key is in use, for the nodes that missed them.
+class KeyStore final : public KeyFeed {
+public:
+    KeyStore(const NodeConfig& config, const Records& records, WriteQueue& writes, GossipStore& gossip_store);
+
+    // Takes a page from the log, if its order is in force.
+    void add_page(const KeyPage& page, ByteView signed_page);
+    void hear(const Notice& notice);
+    [[nodiscard]] bool lacks(const KeyPage& page) const;
+    // The newest later key of which all pages are here.
+    [[nodiscard]] std::optional<KeyNumber> next() const { return next_; }
+    // Does nothing at a node that was given no wrap.
+    void switch_to_next();
+    [[nodiscard]] std::optional<Instant> heard_of_later_key() const { return heard_of_later_key_; }
+    [[nodiscard]] bool take_news() { return std::exchange(news_, false); }
+    [[nodiscard]] bool has_news() const { return news_; }
+
+    void hear_key(Instant now, KeyNumber later) override;
+    void hear_of_later_key(Instant now) override { heard_of_later_key_ = now; }
+    void hear_wrap(Instant now, KeyNumber later, const KeyWrap& wrap) override;
+    [[nodiscard]] std::optional<KeyWrap> wrap_for(NodeId node) const override;
+
+private:
+    struct Pages {
+        std::map<std::size_t, Bytes> signed_pages;
+        std::map<NodeId, KeyWrap> wraps;
+    };
+
+    void load_key(const Records& records);
+    [[nodiscard]] bool keep(const KeyPage& page, ByteView signed_page);
+    bool unwrap(KeyNumber later, const KeyWrap& wrap);
+    void switch_to(KeyNumber later);
+
+    const NodeConfig& config_;
+    WriteQueue& writes_;
+    GossipStore& gossip_store_;
+    std::map<KeyNumber, Pages> pages_;  // of the key in use, and later ones
+    std::optional<KeyNumber> next_;
+    std::optional<Instant> heard_of_later_key_;
+    bool news_ = false;
+};
+
+}  // namespace emberline

@@ -1,0 +1,14 @@
+// AES key wrap (RFC 3394). The wrapping key derives from the node's own and the mesh key's number, so that a
+// recorded wrap of an old key cannot pass for a newer one.
+#pragma once
+
+#include "core/port/credentials.h"
+#include "core/port/mesh_keys.h"
+
+namespace emberline {
+
+[[nodiscard]] KeyWrap wrap_key(const NodeKey& holder, KeyNumber number, const MeshKey& key);
+// Nothing if it was made for another holder or number.
+[[nodiscard]] std::optional<MeshKey> unwrap_key(const NodeKey& holder, KeyNumber number, const KeyWrap& wrap);
+
+}  // namespace emberline

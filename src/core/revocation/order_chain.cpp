@@ -1,0 +1,138 @@
+#include "core/revocation/order_chain.h"
+
+#include <fmt/core.h>
+
+#include "core/base/bits.h"
+#include "core/log/command_body.h"
+
+namespace emberline {
+
+namespace {
+
+constexpr std::string_view record_prefix = "authority/order/";
+
+// The greater notice wins, so the earliest index does. Version 0 is an order that is in no log yet.
+constexpr std::uint64_t version_of(LogIndex index) {
+    return log_index_max + 1 - index;
+}
+
+NoticeKey key_of(OrderNumber number) {
+    return {.topic = Topic::unit_order, .detail = number};
+}
+
+}  // namespace
+
+OrderChain::OrderChain(const std::optional<Credentials>& credentials, const Records& records,
+                       WriteQueue& writes, GossipStore& gossip_store)
+    : credentials_(credentials), writes_(writes), gossip_store_(gossip_store) {
+    for (auto record = records.lower_bound(std::string{record_prefix});
+         credentials && record != records.end() && record->first.starts_with(record_prefix); ++record) {
+        BitReader in{record->second};
+        const std::uint64_t version = in.number_up_to(log_index_max);
+        const ByteView body = in.rest();
+        if (const auto order = read_order_as<UnitOrder>(body);
+            order && is_order_of(credentials->authority, body)) {
+            gossip_store_.post({key_of(order->number), version, {body.begin(), body.end()}});
+        }
+    }
+    link_up();
+}
+
+void OrderChain::on_entry(LogIndex index, const UnitOrder& order, ByteView signed_order) {
+    const OrderNumber before = order.number - 1;
+    if (before <= count() && order.previous == name_of(before) &&
+        (before == 0 || links_[before - 1].index < index)) {
+        hear({key_of(order.number), version_of(index), {signed_order.begin(), signed_order.end()}});
+    }
+}
+
+void OrderChain::hand_on(const UnitOrder& order, ByteView signed_order) {
+    hear({key_of(order.number), 0, {signed_order.begin(), signed_order.end()}});
+}
+
+void OrderChain::hear(const Notice& notice) {
+    const std::optional<UnitOrder> order = read_order_as<UnitOrder>(notice.body);
+    if (!credentials_ || !order || notice.key != key_of(order->number) || notice.version > log_index_max) {
+        return;
+    }
+    const Notice* const held = find(order->number);
+    if ((held != nullptr && *held >= notice) || !is_order_of(credentials_->authority, notice.body)) {
+        return;
+    }
+    gossip_store_.post(notice);
+    BitWriter record;
+    record.number(notice.version);
+    record.raw(notice.body);
+    writes_.put(fmt::format("{}{}", record_prefix, order->number), std::move(record).take());
+    links_.resize(std::min(count(), order->number - 1));
+    link_up();
+    news_ = true;
+}
+
+const Notice* OrderChain::find(OrderNumber number) const {
+    const auto held = gossip_store_.notices().find(key_of(number));
+    return held == gossip_store_.notices().end() ? nullptr : &held->second;
+}
+
+void OrderChain::link_up() {
+    for (const Notice* next = find(count() + 1); next != nullptr && next->version > 0;
+         next = find(count() + 1)) {
+        UnitOrder order = read_order_as<UnitOrder>(next->body).value();
+        if (order.previous != name_of(count())) {
+            return;
+        }
+        links_.push_back({std::move(order), name_of_order(next->body), version_of(next->version)});
+    }
+}
+
+OrderName OrderChain::name_of(OrderNumber number) const {
+    return number >= 1 && number <= count() ? links_[number - 1].name : OrderName{};
+}
+
+const Bytes* OrderChain::handed_on() const {
+    const Notice* const next = find(count() + 1);
+    return next != nullptr && next->version == 0 ? &next->body : nullptr;
+}
+
+std::set<NodeId> OrderChain::voided(OrderNumber after, OrderNumber through) const {
+    std::set<NodeId> nodes;
+    for (OrderNumber place = after; place < std::min(count(), through); ++place) {
+        nodes.insert(links_[place].order.voided.begin(), links_[place].order.voided.end());
+    }
+    return nodes;
+}
+
+std::optional<PublicKey> OrderChain::console_key(NodeId console, LogIndex index) const {
+    for (auto link = links_.rbegin(); link != links_.rend(); ++link) {
+        if (link->index > index) {
+            continue;
+        }
+        if (const auto key = link->order.consoles.find(console); key != link->order.consoles.end()) {
+            return key->second;
+        }
+        if (std::ranges::count(link->order.voided, console) > 0) {
+            return std::nullopt;
+        }
+    }
+    if (!credentials_ || !credentials_->consoles.contains(console)) {
+        return std::nullopt;
+    }
+    return credentials_->consoles.at(console);
+}
+
+std::set<NodeId> OrderChain::former_consoles() const {
+    std::set<NodeId> nodes = voided(0);
+    std::erase_if(nodes, [&](NodeId node) {
+        const auto grants_it = [&](const Link& link) { return link.order.consoles.contains(node); };
+        return console_key(node, log_index_max) ||
+               !(console_key(node, 0) || std::ranges::any_of(links_, grants_it));
+    });
+    // One that comes back may be the only console there is to carry its order.
+    for (OrderNumber number = count() + 1; find(number) != nullptr; ++number) {
+        const UnitOrder order = read_order_as<UnitOrder>(find(number)->body).value();
+        std::erase_if(nodes, [&](NodeId node) { return order.consoles.contains(node); });
+    }
+    return nodes;
+}
+
+}  // namespace emberline

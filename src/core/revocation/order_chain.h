@@ -1,0 +1,59 @@
+#pragma once
+
+#include <set>
+#include <utility>
+
+#include "core/disk/write_queue.h"
+#include "core/order/gossip_store.h"
+#include "core/revocation/signed_order.h"
+
+namespace emberline {
+
+// The authority's orders that are in force, each from its index in the log. They are also held as notices, so
+// a node knows them all although its log has a gap, or started late.
+class OrderChain {
+public:
+    struct Link {
+        UnitOrder order;
+        OrderName name{};
+        LogIndex index = 0;
+    };
+
+    // Without credentials it stays empty.
+    OrderChain(const std::optional<Credentials>& credentials, const Records& records, WriteQueue& writes,
+               GossipStore& gossip_store);
+
+    // Takes the orders of the log's gapless prefix, in turn.
+    void on_entry(LogIndex index, const UnitOrder& order, ByteView signed_order);
+    void hear(const Notice& notice);
+    // Asks the other consoles to put an order in the log.
+    void hand_on(const UnitOrder& order, ByteView signed_order);
+
+    [[nodiscard]] const std::vector<Link>& links() const { return links_; }
+    [[nodiscard]] OrderNumber count() const { return static_cast<OrderNumber>(links_.size()); }
+    // All zeros if there is no such order yet.
+    [[nodiscard]] OrderName name_of(OrderNumber number) const;
+    // The next order, if another console has handed it on.
+    [[nodiscard]] const Bytes* handed_on() const;
+    // The ids whose bundles were voided by the orders after `after`, up to `through`.
+    [[nodiscard]] std::set<NodeId> voided(OrderNumber after, OrderNumber through = ~OrderNumber{0}) const;
+    // Nothing if that id was no valid console at that index.
+    [[nodiscard]] std::optional<PublicKey> console_key(NodeId console, LogIndex index) const;
+    // Those that were consoles once, and are none now, nor about to be.
+    [[nodiscard]] std::set<NodeId> former_consoles() const;
+    // Whether the notices have changed since the last call.
+    [[nodiscard]] bool take_news() { return std::exchange(news_, false); }
+    [[nodiscard]] bool has_news() const { return news_; }
+
+private:
+    [[nodiscard]] const Notice* find(OrderNumber number) const;
+    void link_up();
+
+    const std::optional<Credentials>& credentials_;
+    WriteQueue& writes_;
+    GossipStore& gossip_store_;
+    std::vector<Link> links_;
+    bool news_ = true;
+};
+
+}  // namespace emberline

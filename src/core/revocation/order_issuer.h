@@ -1,0 +1,42 @@
+// The authority's side of revocation. It runs where the register is, and never on a unit.
+#pragma once
+
+#include <set>
+
+#include "core/port/config.h"
+#include "core/proof/authority.h"
+#include "core/revocation/signed_order.h"
+
+namespace emberline {
+
+// What the authority has ordered so far.
+struct OrderHistory {
+    std::map<NodeId, PublicKey> first_consoles;  // before any order; every bundle starts from these
+    std::vector<Bytes> orders;                   // signed, by number
+    OrderNumber confirmed = 0;                   // so many are known to have taken effect
+    MeshKeys keys;                               // made by orders: the last confirmed one, and any later
+    std::vector<Bytes> pages;                    // of the newest key, until it is confirmed
+    std::set<NodeId> revoked;                    // and not given a new bundle since
+    bool operator==(const OrderHistory&) const = default;
+};
+
+struct UnitChange {
+    std::vector<NodeId> revoked;   // their bundles are void
+    std::vector<NodeId> replaced;  // likewise, and they get new ones
+    std::map<NodeId, Role> added;  // also replaced or once revoked ids, in the role that they will have
+};
+
+// Signs the orders that bring a change about, and applies it to the authority, the roles and the history.
+// If it voids any bundle they come with a new key. Adding relays needs no order.
+void order_change(const UnitChange& change, Authority& authority, std::map<NodeId, Role>& roles,
+                  OrderHistory& history);
+// The orders and pages that are not confirmed, in the order in which to send them.
+[[nodiscard]] std::vector<Bytes> open_orders(const OrderHistory& history);
+// 0 if no order has made one.
+[[nodiscard]] KeyNumber newest_key(const OrderHistory& history);
+// The mesh has been seen with all the orders, and on the newest key.
+void confirm_orders(OrderHistory& history);
+// Brings a new bundle, which has the mesh's first key and its credentials, up to the history.
+void apply_history(const OrderHistory& history, NodeConfig& config);
+
+}  // namespace emberline

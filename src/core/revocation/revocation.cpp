@@ -1,0 +1,131 @@
+#include "core/revocation/revocation.h"
+
+#include "core/base/deadline.h"
+#include "core/log/command_body.h"
+
+namespace emberline {
+
+using namespace std::chrono_literals;
+
+namespace {
+
+// By then nearly every node has delivered the last page, and can follow the first that switches.
+constexpr Duration switch_delay = 5s;
+// Most volunteers offer sooner. An empty seat is filled later all the same.
+constexpr Duration volunteers_awaited = 10s;
+constexpr Duration courier_gap = 1s;
+constexpr Duration later_key_remembered = 2min;
+
+}  // namespace
+
+Revocation::Revocation(const NodeConfig& config, const Records& records, WriteQueue& writes,
+                       GossipStore& gossip_store, Console* console)
+    : config_(config),
+      chain_(config.credentials, records, writes, gossip_store),
+      keys_(config, records, writes, gossip_store) {
+    if (console != nullptr) {
+        courier_.emplace(*console, chain_, keys_).add(config.orders.open);
+    }
+}
+
+void Revocation::on_entry(LogIndex index, const StoredEntry& entry) {
+    if (!config_.credentials || index <= config_.inheritance.entries || !may_hold_order(entry.body)) {
+        return;
+    }
+    const Bytes payload = open_entry(index, entry).payload;
+    if (const auto order = read_order_as<UnitOrder>(payload)) {
+        chain_.on_entry(index, *order, payload);
+    } else if (const auto page = read_order_as<KeyPage>(payload);
+               page && page->order == chain_.name_of(page->number)) {
+        keys_.add_page(*page, payload);
+    }
+}
+
+void Revocation::hear_notice(const Notice& notice) {
+    notice.key.topic == Topic::unit_order ? chain_.hear(notice) : keys_.hear(notice);
+}
+
+std::optional<std::string> Revocation::carry(std::span<const Bytes> signed_orders) {
+    if (!courier_) {
+        return "only a console can put orders in the log";
+    }
+    if (!config_.credentials) {
+        return "this console's bundle has no authority key";
+    }
+    for (const Bytes& bytes : signed_orders) {
+        const std::optional<SignedOrder> order = read_order(bytes);
+        if (!order || !is_order_of(config_.credentials->authority, bytes)) {
+            return "that is no order of this mesh's authority";
+        }
+        const auto* const of_units = std::get_if<UnitOrder>(&*order);
+        if (is_revoked_ || (of_units != nullptr && of_units->number > config_.orders.count &&
+                            std::ranges::count(of_units->voided, config_.id) > 0)) {
+            return "this console is among the revoked, so another must carry the order";
+        }
+    }
+    courier_->add(signed_orders);
+    return std::nullopt;
+}
+
+void Revocation::step(Instant now, Order& order) {
+    if (has_news()) {
+        follow_news(now, order);
+    }
+    deadline_.reset();
+    if (next_key_since_) {
+        step_key_change(now, order);
+    }
+    if (courier_ && courier_->is_busy()) {
+        courier_->step(now, order.roles().outbid || barred_.nodes.contains(config_.id));
+        deadline_ = earliest({deadline_, now + courier_gap});
+    }
+}
+
+void Revocation::follow_news(Instant now, Order& order) {
+    std::ignore = chain_.take_news();
+    std::ignore = keys_.take_news();
+    is_revoked_ = chain_.voided(config_.orders.count).contains(config_.id);
+    if (courier_ && is_revoked_) {
+        courier_->give_up();
+        order.sign_off();
+    } else if (const Bytes* const handed_on = chain_.handed_on(); courier_ && handed_on != nullptr) {
+        courier_->add({handed_on, 1});
+    }
+    // Not before the wraps are in: a replacement has the old unit's id, and may be the one that carries them.
+    leaving_ = chain_.voided(keys_.number(), keys_.next().value_or(0));
+    next_key_since_ = keys_.next() ? std::optional{next_key_since_.value_or(now)} : std::nullopt;
+    barred_ = {chain_.former_consoles()};
+    barred_.nodes.insert(leaving_.begin(), leaving_.end());
+    order.set_barred(barred_);
+}
+
+// The revoked leave the view first. The change of key silences them, which would otherwise stall the order,
+// or take its quorum.
+void Revocation::step_key_change(Instant now, Order& order) {
+    const Instant since = next_key_since_.value();
+    if (!barred_.removes_seats && now >= since + volunteers_awaited) {
+        barred_.removes_seats = true;
+        order.set_barred(barred_);
+    }
+    const Membership& view = order.membership();
+    const auto is_leaving = [&](NodeId node) { return leaving_.contains(node); };
+    if (now >= since + switch_delay && order.watermarks().commit_point.through >= view.start &&
+        std::ranges::none_of(view.source_indexes, is_leaving) &&
+        std::ranges::none_of(view.voter_indexes, is_leaving)) {
+        keys_.switch_to_next();
+    }
+    deadline_ = earliest({if_after(now, since + switch_delay), if_after(now, since + volunteers_awaited)});
+}
+
+RevocationStatus Revocation::status(Instant now) const {
+    const std::optional<Instant> heard = keys_.heard_of_later_key();
+    return {.orders = chain_.count(),
+            .last_order = chain_.name_of(chain_.count()),
+            .key = keys_.number(),
+            .next_key = keys_.next(),
+            .is_revoked = is_revoked_,
+            .is_left_behind = heard && now < *heard + later_key_remembered,
+            .is_carrying = courier_ && courier_->is_busy()};
+}
+
+}  // namespace emberline

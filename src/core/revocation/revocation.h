@@ -1,0 +1,48 @@
+// One node's part in the authority's orders: docs/revocation.md.
+#pragma once
+
+#include "core/log/stored_entry.h"
+#include "core/order/order.h"
+#include "core/revocation/courier.h"
+#include "core/revocation/revocation_status.h"
+
+namespace emberline {
+
+class Revocation {
+public:
+    // The references outlive it. `console` is null at a relay.
+    Revocation(const NodeConfig& config, const Records& records, WriteQueue& writes,
+               GossipStore& gossip_store, Console* console);
+
+    // Takes each entry as it joins the log's gapless prefix.
+    void on_entry(LogIndex index, const StoredEntry& entry);
+    void hear_notice(const Notice& notice);
+    // Why this node does not take them, in words; nothing if it does.
+    [[nodiscard]] std::optional<std::string> carry(std::span<const Bytes> signed_orders);
+
+    [[nodiscard]] bool has_news() const { return chain_.has_news() || keys_.has_news(); }
+    // Call this after every change above the transport.
+    void step(Instant now, Order& order);
+    [[nodiscard]] std::optional<Instant> next_deadline() const { return deadline_; }
+
+    [[nodiscard]] const OrderChain& chain() const { return chain_; }
+    [[nodiscard]] KeyFeed& keys() { return keys_; }
+    [[nodiscard]] bool is_revoked() const { return is_revoked_; }
+    [[nodiscard]] RevocationStatus status(Instant now) const;
+
+private:
+    void follow_news(Instant now, Order& order);
+    void step_key_change(Instant now, Order& order);
+
+    const NodeConfig& config_;
+    OrderChain chain_;
+    KeyStore keys_;
+    std::optional<Courier> courier_;
+    std::set<NodeId> leaving_;  // voided by the orders that the next key follows
+    Barred barred_;
+    std::optional<Instant> next_key_since_;
+    std::optional<Instant> deadline_;
+    bool is_revoked_ = false;
+};
+
+}  // namespace emberline

@@ -1,0 +1,135 @@
+#include "core/revocation/signed_order.h"
+
+#include "core/base/bits.h"
+#include "core/base/require.h"
+#include "core/proof/crypto.h"
+
+namespace emberline {
+
+namespace {
+
+// Not text in any encoding, and too long to come about by chance.
+constexpr std::array<std::uint8_t, 8> order_mark{0xff, 0x00, 'o', 'r', 'd', 'e', 'r', 0xe7};
+
+template <std::size_t size>
+void read_bytes(BitReader& in, std::array<std::uint8_t, size>& bytes) {
+    std::ranges::copy(in.raw(size), bytes.begin());
+}
+
+void write_node(BitWriter& out, NodeId node) {
+    out.bits(static_cast<std::uint64_t>(node), node_bits);
+}
+
+NodeId read_node(BitReader& in) {
+    const auto node = static_cast<NodeId>(in.bits(node_bits));
+    return node != no_node ? node : static_cast<NodeId>(in.fail());
+}
+
+template <typename Key>
+void write_keys(BitWriter& out, const std::map<NodeId, Key>& keys) {
+    out.number(keys.size());
+    for (const auto& [node, key] : keys) {
+        write_node(out, node);
+        out.raw(key);
+    }
+}
+
+template <typename Key>
+void read_keys(BitReader& in, std::map<NodeId, Key>& keys, std::size_t count_max) {
+    for (std::uint64_t left = in.number_up_to(count_max); left > 0; --left) {
+        read_bytes(in, keys[read_node(in)]);
+    }
+}
+
+OrderNumber read_number(BitReader& in) {
+    return static_cast<OrderNumber>(in.number_up_to(~OrderNumber{0} - 1) + 1);
+}
+
+void write_fields(BitWriter& out, const UnitOrder& order) {
+    out.number(order.number - 1);
+    out.raw(order.previous);
+    out.number(order.voided.size());
+    for (const NodeId node : order.voided) {
+        write_node(out, node);
+    }
+    write_keys(out, order.consoles);
+}
+
+UnitOrder read_unit_order(BitReader& in) {
+    UnitOrder order{.number = read_number(in)};
+    read_bytes(in, order.previous);
+    order.voided.resize(in.number_up_to(order_voided_max));
+    std::ranges::generate(order.voided, [&] { return read_node(in); });
+    read_keys(in, order.consoles, order_consoles_max);
+    return order;
+}
+
+void write_fields(BitWriter& out, const KeyPage& page) {
+    out.number(page.number - 1);
+    out.raw(page.order);
+    out.number(page.pages - 1);
+    out.number(page.page);
+    write_keys(out, page.wraps);
+}
+
+KeyPage read_key_page(BitReader& in) {
+    KeyPage page{.number = read_number(in)};
+    read_bytes(in, page.order);
+    page.pages = in.number_up_to(key_pages_max - 1) + 1;
+    page.page = in.number_up_to(page.pages - 1);
+    read_keys(in, page.wraps, page_wraps_max);
+    return page;
+}
+
+}  // namespace
+
+bool has_order_mark(ByteView payload) {
+    return payload.size() >= order_mark.size() &&
+           std::ranges::equal(payload.first(order_mark.size()), order_mark);
+}
+
+bool may_hold_order(ByteView body) {
+    constexpr std::size_t fields_bytes_max = message_bytes_max - command_bytes_max;
+    return !std::ranges::search(body.first(std::min(body.size(), fields_bytes_max + order_mark.size())),
+                                order_mark)
+                .empty();
+}
+
+OrderName name_of_order(ByteView signed_order) {
+    OrderName name{};
+    std::copy_n(hmac_sha256(order_mark, signed_order).begin(), name.size(), name.begin());
+    return name;
+}
+
+Bytes sign_order(const SigningKey& authority, const SignedOrder& order) {
+    BitWriter out;
+    out.raw(order_mark);
+    out.number(order.index());
+    std::visit([&](const auto& kind) { write_fields(out, kind); }, order);
+    out.raw(sign(authority, out.bytes()));
+    require(out.bytes().size() <= command_bytes_max, "an order fits a command");
+    return std::move(out).take();
+}
+
+std::optional<SignedOrder> read_order(ByteView signed_order) {
+    if (!has_order_mark(signed_order) || signed_order.size() > command_bytes_max) {
+        return std::nullopt;
+    }
+    BitReader in{signed_order.subspan(order_mark.size())};
+    SignedOrder order;
+    if (in.number_up_to(std::variant_size_v<SignedOrder> - 1) == 0) {
+        order = read_unit_order(in);
+    } else {
+        order = read_key_page(in);
+    }
+    in.raw(signature_bytes);
+    return in.ok() && in.bits_left() == 0 ? std::optional{std::move(order)} : std::nullopt;
+}
+
+bool is_order_of(const PublicKey& authority, ByteView signed_order) {
+    return signed_order.size() > signature_bytes &&
+           is_signed_by(authority, signed_order.first(signed_order.size() - signature_bytes),
+                        signed_order.last(signature_bytes));
+}
+
+}  // namespace emberline

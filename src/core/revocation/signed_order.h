@@ -1,0 +1,58 @@
+// What the authority signs. Each travels as the payload of an ordinary command, which any console may send.
+#pragma once
+
+#include <variant>
+
+#include "core/port/credentials.h"
+#include "core/port/mesh_keys.h"
+
+namespace emberline {
+
+using OrderName = std::array<std::uint8_t, 16>;  // a hash of a signed order; all zeros before the first
+
+// As many as fit a command's payload.
+inline constexpr std::size_t order_voided_max = 200;
+inline constexpr std::size_t order_consoles_max = 12;
+inline constexpr std::size_t page_wraps_max = 35;
+inline constexpr std::size_t key_pages_max = 65535 / page_wraps_max + 1;
+
+// A change to who belongs to the mesh. It counts only if it follows the last one that did.
+struct UnitOrder {
+    OrderNumber number = 0;
+    OrderName previous{};
+    std::vector<NodeId> voided;            // the bundles that these have had so far count no more
+    std::map<NodeId, PublicKey> consoles;  // and then these count
+    bool operator==(const UnitOrder&) const = default;
+};
+
+// Part of the key that an order brings, wrapped for each node that remains.
+struct KeyPage {
+    KeyNumber number = 0;
+    OrderName order{};
+    std::size_t page = 0;  // from 0
+    std::size_t pages = 1;
+    std::map<NodeId, KeyWrap> wraps;
+    bool operator==(const KeyPage&) const = default;
+};
+
+using SignedOrder = std::variant<UnitOrder, KeyPage>;
+
+// Whether a payload starts as orders do. If so, it is for no application, whoever signed it.
+[[nodiscard]] bool has_order_mark(ByteView payload);
+// Whether the mark is anywhere near the start of a command's body. Far cheaper than opening that.
+[[nodiscard]] bool may_hold_order(ByteView body);
+[[nodiscard]] OrderName name_of_order(ByteView signed_order);
+
+[[nodiscard]] Bytes sign_order(const SigningKey& authority, const SignedOrder& order);
+// Nothing if it is malformed. This does not check the signature, which costs far more.
+[[nodiscard]] std::optional<SignedOrder> read_order(ByteView signed_order);
+[[nodiscard]] bool is_order_of(const PublicKey& authority, ByteView signed_order);
+
+template <typename Kind>
+[[nodiscard]] std::optional<Kind> read_order_as(ByteView signed_order) {
+    std::optional<SignedOrder> order = read_order(signed_order);
+    Kind* const of_kind = order ? std::get_if<Kind>(&*order) : nullptr;
+    return of_kind != nullptr ? std::optional{std::move(*of_kind)} : std::nullopt;
+}
+
+}  // namespace emberline

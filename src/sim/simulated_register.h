@@ -1,0 +1,33 @@
+#pragma once
+
+#include "core/revocation/order_issuer.h"
+#include "sim/mesh.h"
+
+namespace emberline {
+
+// The register of a simulated mesh, and the operator who revokes units with it.
+class SimulatedRegister {
+public:
+    // The mesh has the configurations of provision_run(scenario).
+    SimulatedRegister(const Scenario& scenario, Mesh& mesh);
+
+    void sign(const UnitChange& change);
+    // Gives the open orders to a running console. False if it refuses them.
+    bool hand_to(NodeId console);
+    // Whether a running node has every order, and uses the newest key.
+    [[nodiscard]] bool has_taken_effect(NodeId node);
+    void confirm() { confirm_orders(history_); }
+    // The bundle that this id would be given now.
+    [[nodiscard]] NodeConfig bundle_for(NodeId node) const;
+
+    [[nodiscard]] const OrderHistory& history() const { return history_; }
+
+private:
+    Mesh& mesh_;
+    NodeConfig first_;
+    Authority authority_;
+    std::map<NodeId, Role> roles_;
+    OrderHistory history_;
+};
+
+}  // namespace emberline

@@ -1,0 +1,257 @@
+// Units are revoked, and the mesh's key changes, while it runs.
+#include "core/wire/frame_cipher.h"
+#include "core/wire/key_answer.h"
+#include "sim/simulated_register.h"
+#include "sim/stories.h"
+
+namespace emberline {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::Not;
+using testing::SizeIs;
+
+class Story {
+public:
+    explicit Story(const Scenario& scenario, MeshOptions options = {})
+        : mesh(scenario, std::move(options)), office(scenario, mesh) {
+        warm_up(mesh);
+        mesh.run_for(5s);
+    }
+
+    bool all_follow(const std::vector<NodeId>& some, Duration limit) {
+        return mesh.run_until(
+            [&] {
+                return std::ranges::all_of(some, [&](NodeId one) { return office.has_taken_effect(one); });
+            },
+            limit);
+    }
+
+    void revoke(const std::vector<NodeId>& units, NodeId carrier = node(1)) {
+        office.sign({.revoked = units});
+        ASSERT_TRUE(office.hand_to(carrier));
+        ASSERT_TRUE(all_follow({carrier}, 40s));
+        office.confirm();
+    }
+
+    // Every node but these comes to the newest key and the whole log.
+    testing::AssertionResult goes_on_without(const std::vector<NodeId>& out, Duration limit = 30s) {
+        std::vector<NodeId> rest = mesh.nodes();
+        std::erase_if(rest, [&](NodeId one) { return std::ranges::count(out, one) > 0; });
+        if (const auto problem = demand_progress(mesh, rest, limit, {rest.begin(), rest.end()})) {
+            return testing::AssertionFailure() << *problem;
+        }
+        return testing::AssertionResult{all_follow(rest, limit)} << "some node lacks an order or the key";
+    }
+
+    void replace(NodeId unit, NodeId place, Role role) {
+        office.sign({.replaced = {unit}, .added = {{unit, role}}});
+        mesh.host(place).install(office.bundle_for(unit));
+        mesh.act(ActionKind::wipe_disk, place);
+        mesh.boot(place);
+    }
+
+    [[nodiscard]] KeyNumber key_of(NodeId one) { return mesh.status(one).revocation.key; }
+
+    Mesh mesh;
+    SimulatedRegister office;
+};
+
+TEST(RevocationStory, AConsoleAndAVoterLeaveUnderLoadAndHearNoMore) {
+    Scenario scenario = incident_field();
+    add_load(scenario, nodes(1, 11), 5, 0s, 60s);
+    Story story{scenario};
+    Mesh& mesh = story.mesh;
+    const NodeId voter = mesh.status(node(1)).voters.front();
+    story.revoke({node(12), voter});
+    mesh.run_for(2s);  // the new key can cross the field before the view does
+    EXPECT_THAT(mesh.status(node(1)).sources, testing::AllOf(SizeIs(11), Not(Contains(node(12)))));
+    EXPECT_THAT(mesh.status(node(1)).voters, Not(Contains(voter)));
+    const LogIndex last_read = mesh.delivered_count(node(12));
+    mesh.run_for(70s - mesh.now());
+
+    EXPECT_TRUE(story.goes_on_without({node(12), voter}));
+    for (const auto& [label, command] : mesh.submitted()) {
+        ASSERT_TRUE(command.accepted_at);
+        EXPECT_LT(*command.accepted_at - command.at, 5s);
+    }
+    EXPECT_THAT(mesh.status(node(1)).voters, SizeIs(voters_max));
+    EXPECT_EQ(mesh.delivered_count(node(12)), last_read);
+    EXPECT_EQ(story.key_of(node(12)), 0);
+    EXPECT_EQ(story.key_of(voter), 0);
+    EXPECT_THAT(mesh.status(voter).alarms, Contains(HasSubstr("has been revoked")));
+    EXPECT_EQ(mesh.submitted().at(mesh.submit(node(12), "open")).refusal, Refusal::revoked);
+}
+
+TEST(RevocationStory, NodesThatMissedTwoChangesRejoinWithAnyDiskAndTheRevokedDoNot) {
+    Story story{field(grid_of(25), 3)};
+    Mesh& mesh = story.mesh;
+    mesh.act(ActionKind::copy_disk, node(20));
+    for (const NodeId away : {node(3), node(21), node(22)}) {
+        mesh.crash(away);
+    }
+    story.revoke({node(3)});
+    story.revoke({node(25)});
+    mesh.run_for(5s);
+    ASSERT_EQ(story.key_of(node(20)), 2);
+    mesh.crash(node(20));
+    mesh.act(ActionKind::restore_disk, node(20));
+    mesh.act(ActionKind::wipe_disk, node(22));
+    for (const NodeId away : {node(3), node(20), node(21), node(22)}) {
+        mesh.boot(away);
+    }
+    EXPECT_TRUE(story.goes_on_without({node(3), node(25)}));
+    mesh.run_for(1min);
+    EXPECT_EQ(story.key_of(node(3)), 0);
+    EXPECT_EQ(mesh.delivered_count(node(3)), 0);
+    EXPECT_THAT(mesh.status(node(3)).alarms, Contains(HasSubstr("use a later key")));
+}
+
+// Its far end gets the key long before the nodes on the way have refilled their logs as far as the wraps.
+TEST(RevocationStory, ACutOffRegionRejoinsHopByHop) {
+    Scenario scenario = field(line_of(30), 2);
+    add_load(scenario, {node(1)}, 3, 70s, 270s);
+    Story story{scenario};
+    Mesh& mesh = story.mesh;
+    const std::vector<NodeId> region = nodes(24, 30);
+    mesh.cut(FaultKind::partition, region);
+    mesh.run_for(270s);
+    story.revoke({node(2)}, node(1));
+    mesh.heal();
+    ASSERT_TRUE(story.all_follow(region, 60s));
+    EXPECT_GT(mesh.status(node(29)).entries_missing, 0);
+}
+
+TEST(RevocationStory, ANodeNeverGoesBackToAnOlderKey) {
+    Story story{field(yard_of(6), 2), {.spares = {{node(6), {0, 0}}}}};
+    Mesh& mesh = story.mesh;
+    mesh.crash(node(4));
+    story.revoke({node(5)});
+    std::optional<KeyAnswer> recorded;
+    mesh.on_air = [&](const AirRecord& air) { recorded = recorded ? recorded : read_key_answer(air.frame); };
+    mesh.boot(node(4));
+    ASSERT_TRUE(story.all_follow({node(4)}, 20s));
+    ASSERT_TRUE(recorded);
+    story.revoke({node(6)});
+    ASSERT_TRUE(story.all_follow({node(4)}, 20s));
+    mesh.run_for(1s);
+
+    for (const NodeId other : {node(1), node(2), node(3), node(4), node(5), node(6)}) {
+        mesh.crash(other);
+    }
+    mesh.boot(node(4));
+    EXPECT_EQ(story.key_of(node(4)), 2);
+    for (KeyNumber number = 1; number < 40; ++number) {
+        mesh.transmit(spare_node(0), write_key_answer({1 + number % 4, recorded->wraps}));
+        mesh.run_for(50ms);
+    }
+    EXPECT_EQ(story.key_of(node(4)), 2);
+    EXPECT_GT(mesh.status(node(4)).transport.frames_rejected, 0);
+}
+
+TEST(RevocationStory, HellosUnderAnOldKeyAreAnsweredEverMoreRarely) {
+    Story story{field(yard_of(6), 2), {.spares = {{node(6), {0, 0}}}}};
+    Mesh& mesh = story.mesh;
+    mesh.crash(node(4));
+    story.revoke({node(6)});
+    std::size_t answers = 0;
+    mesh.on_air = [&](const AirRecord& air) { answers += read_key_answer(air.frame) ? 1 : 0; };
+    FrameCipher stranger{MeshKey{7}};
+    for (Slot slot = 0; slot < 3000; ++slot) {
+        mesh.transmit(spare_node(0), stranger.seal({node(4), BootId{1}, slot}, LabelForm::full, Bytes(4)));
+        mesh.run_for(200ms);
+    }
+    // Each of four nodes may answer 38 times in those ten minutes, if it overhears none of the others.
+    EXPECT_THAT(answers, testing::AllOf(testing::Gt(10), testing::Le(4 * 38)));
+}
+
+TEST(RevocationStory, ASmallMeshGivesUpTheSeatsOfMostOfItsVotersAndThenSurvivesAPowerCut) {
+    Story story{field(yard_of(5), 1)};
+    Mesh& mesh = story.mesh;
+    story.revoke(nodes(3, 5));
+    EXPECT_THAT(mesh.status(node(1)).voters, testing::UnorderedElementsAre(node(1), node(2)));
+    mesh.run_for(2s);
+    for (const NodeId one : nodes(1, 2)) {
+        mesh.crash(one);
+        mesh.boot(one);
+    }
+    EXPECT_TRUE(story.goes_on_without(nodes(3, 5), 60s));
+}
+
+TEST(RevocationStory, AnotherConsoleFinishesWhatWasInterrupted) {
+    Story story{incident_field()};
+    Mesh& mesh = story.mesh;
+    story.office.sign({.revoked = {node(12)}});
+    ASSERT_TRUE(story.office.hand_to(node(1)));
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.delivered_count(node(2)) >= 2; }, 20s));
+    mesh.crash(node(1));
+    mesh.run_for(40s);
+    ASSERT_GE(mesh.delivered_count(node(2)), 2);  // some pages, and not all
+    ASSERT_EQ(story.key_of(node(2)), 0);
+
+    // It holds the new key already, and must not lead the nodes that have their wraps away from the rest.
+    story.office.sign({.added = {{node(13), Role::relay}}});
+    mesh.crash(node(13));
+    mesh.host(node(13)).install(story.office.bundle_for(node(13)));
+    mesh.boot(node(13));
+    mesh.run_for(20s);
+    ASSERT_EQ(story.key_of(node(13)), 0);
+    ASSERT_TRUE(story.office.hand_to(node(2)));
+    mesh.boot(node(1));
+    EXPECT_TRUE(story.goes_on_without({node(12)}));
+    EXPECT_EQ(story.key_of(node(13)), 1);
+}
+
+TEST(RevocationStory, TheReplacementOfAMeshsOnlyConsoleCarriesItsOwnOrder) {
+    Story story{field(yard_of(6), 1)};
+    story.mesh.crash(node(1));
+    story.replace(node(1), node(1), Role::console);
+    const Mesh::Label first = story.mesh.submit(node(1), "close");
+    ASSERT_TRUE(story.all_follow(nodes(1, 6), 60s));
+    EXPECT_TRUE(story.goes_on_without({}));
+    EXPECT_TRUE(story.mesh.submitted().at(first).accepted_at);
+    EXPECT_EQ(story.mesh.delivered(node(2)).front(), "?");  // the order comes before the command
+}
+
+TEST(RevocationStory, AReplacementShutsOutAStolenConsoleThatIsStillRunning) {
+    Story story{field(yard_of(8), 2), {.spares = {{node(2), {0, 0}}}}};
+    Mesh& mesh = story.mesh;
+    story.replace(node(2), spare_node(0), Role::console);
+    ASSERT_TRUE(story.all_follow({node(1), node(8), spare_node(0)}, 90s));
+    EXPECT_TRUE(mesh.run_until([&] { return mesh.status(spare_node(0)).source; }, 60s));
+    EXPECT_TRUE(mesh.status(node(2)).revocation.is_revoked);
+    EXPECT_EQ(story.key_of(node(2)), 0);
+}
+
+TEST(RevocationStory, ARevokedIdComesBackWithANewBundle) {
+    Story story{field(yard_of(8), 2)};
+    Mesh& mesh = story.mesh;
+    story.revoke({node(2), node(8)});
+    for (const NodeId one : {node(1), node(2), node(8)}) {
+        mesh.crash(one);
+    }
+    story.replace(node(8), node(8), Role::relay);
+    story.replace(node(2), node(2), Role::console);
+    EXPECT_TRUE(story.goes_on_without({node(1)}, 90s));
+}
+
+TEST(RevocationStory, ANodeThatStartsLateKnowsTheOrdersAndPassesTheKeyOn) {
+    Story story{field(yard_of(12), 2)};
+    Mesh& mesh = story.mesh;
+    mesh.crash(node(11));
+    mesh.crash(node(12));
+    story.revoke({node(2)});
+    mesh.act(ActionKind::wipe_disk, node(11));
+    mesh.boot(node(11));
+    mesh.call(node(11), [](Node& late, Instant now) { late.start_at_present(now); });
+    ASSERT_TRUE(story.all_follow({node(11)}, 30s));
+    mesh.run_for(10s);
+    ASSERT_GT(mesh.status(node(11)).first_index, 1);
+    mesh.cut(FaultKind::partition, {node(11), node(12)});
+    mesh.boot(node(12));
+    EXPECT_TRUE(story.all_follow({node(12)}, 30s));
+}
+
+}  // namespace
+}  // namespace emberline
