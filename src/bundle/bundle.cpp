@@ -8,6 +8,7 @@
 #include "bundle/handover.h"
 #include "bundle/mesh_document.h"
 #include "bundle/names_file.h"
+#include "bundle/orders_document.h"
 #include "bundle/private_files.h"
 #include "core/base/names.h"
 #include "core/base/require.h"
@@ -55,6 +56,9 @@ void write_bundle(const std::filesystem::path& folder, const Bundle& bundle) {
     if (bundle.config.credentials) {
         document["credentials"] = credentials_to_json(*bundle.config.credentials);
     }
+    if (bundle.config.orders.count > 0) {
+        document["orders"] = orders_to_json(bundle.config.orders);
+    }
     write_document(folder / bundle_config_file, std::move(document));
 }
 
@@ -65,6 +69,9 @@ Bundle read_bundle(const std::filesystem::path& folder) {
         bundle.config.id = node_from_json(document.at("node"));
         bundle.config.role = role_from_json(document.at("role"));
         bundle.config.roster = document.value("roster", std::vector<NodeId>{});
+        if (document.contains("orders")) {
+            bundle.config.orders = orders_from_json(document.at("orders"));
+        }
         if (document.contains("credentials")) {
             bundle.config.credentials = credentials_from_json(document.at("credentials"));
         }

@@ -30,6 +30,21 @@ void require_on_roster(const Roster& roster, std::span<const NodeId> ids) {
     }
 }
 
+// A console may have been stolen, so its replacement always voids it. A relay has no way to bring an order to
+// the mesh, so its replacement gets the same keys unless `emberline revoke` has voided them.
+UnitChange change_for(const Register& known, std::span<const Unit> units) {
+    UnitChange change;
+    for (const Unit& unit : units) {
+        change.added[unit.id] = unit.role;
+        if (const auto before = known.roles.find(unit.id);
+            before != known.roles.end() && !known.history.revoked.contains(unit.id) &&
+            (before->second == Role::console || unit.role == Role::console)) {
+            change.replaced.push_back(unit.id);
+        }
+    }
+    return change;
+}
+
 // The register comes last, so an interrupted run registers nothing, and can be run again.
 Provisioned issue(Register known, std::span<const Unit> units, const fs::path& folder,
                   const BundleProgress& progress) {
@@ -47,6 +62,12 @@ Provisioned issue(Register known, std::span<const Unit> units, const fs::path& f
         roster.insert(unit.id);
     }
     std::map<NodeId, Role> roles = known.roles;
+    const std::set<NodeId> revoked = known.history.revoked;
+    if (known.authority && !founding) {
+        const UnitChange change = change_for(known, units);
+        result.voided = change.replaced;
+        order_change(change, *known.authority, roles, known.history);
+    }
     for (const Unit& unit : units) {
         roles[unit.id] = unit.role;
     }
@@ -62,12 +83,16 @@ Provisioned issue(Register known, std::span<const Unit> units, const fs::path& f
         }
         bundle.config.id = unit.id;
         bundle.config.role = unit.role;
+        apply_history(known.history, bundle.config);
         bundle.api_token = fresh_token();
         bundle.founder_entry = founding && contains(result.founders, unit.id);
         write_bundle(bundle_folder(folder, unit.id), bundle);
 
         const bool is_new = known.roles.insert_or_assign(unit.id, unit.role).second;
         (is_new ? result.added : result.replaced).push_back(unit.id);
+        if (!is_new && !revoked.contains(unit.id) && !contains(result.voided, unit.id)) {
+            result.still_valid.push_back(unit.id);
+        }
         progress(result.added.size() + result.replaced.size(), units.size());
     }
     write_register(folder, known);

@@ -17,9 +17,11 @@ struct Provisioned {
     std::vector<NodeId> founders;
     std::vector<NodeId> added;
     std::vector<NodeId> replaced;
-    std::vector<NodeId> skipped;   // on the roster, with ids that the mesh had already
-    std::size_t registered = 0;    // all the nodes that the mesh now has
-    std::map<NodeId, Role> roles;  // of those
+    std::vector<NodeId> voided;       // of the replaced: an order shuts their old bundles out
+    std::vector<NodeId> still_valid;  // and those whose old bundles still work
+    std::vector<NodeId> skipped;      // on the roster, with ids that the mesh had already
+    std::size_t registered = 0;       // all the nodes that the mesh now has
+    std::map<NodeId, Role> roles;     // of those
 };
 
 [[nodiscard]] std::filesystem::path bundle_folder(const std::filesystem::path& folder, NodeId id);

@@ -1,6 +1,7 @@
 #include "field/register.h"
 
 #include "bundle/mesh_document.h"
+#include "bundle/orders_document.h"
 #include "bundle/secrets.h"
 #include "core/base/names.h"
 
@@ -14,6 +15,9 @@ Register read_register(const std::filesystem::path& folder) {
             for (const nlohmann::json& node : document.at("nodes").at(std::string{role_name(role)})) {
                 result.roles[node_from_json(node)] = role;
             }
+        }
+        if (document.contains("orders")) {
+            result.history = history_from_json(document.at("orders"));
         }
         if (const auto authority = document.find("authority"); authority != document.end()) {
             result.authority = {key_from_hex<AuthoritySecret>(authority->at("secret").get<std::string>()),
@@ -34,6 +38,9 @@ void write_register(const std::filesystem::path& folder, const Register& known) 
     if (known.authority) {
         document["authority"] = {{"secret", key_to_hex(known.authority->secret)},
                                  {"generations", known.authority->generations}};
+    }
+    if (!known.history.orders.empty()) {
+        document["orders"] = history_to_json(known.history);
     }
     write_document(folder / register_file, std::move(document));
 }

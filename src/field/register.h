@@ -2,7 +2,7 @@
 #pragma once
 
 #include "bundle/bundle.h"
-#include "core/proof/authority.h"
+#include "core/revocation/order_issuer.h"
 
 namespace emberline {
 
@@ -12,6 +12,7 @@ struct Register {
     Bundle mesh;  // for no node
     std::map<NodeId, Role> roles;
     std::optional<Authority> authority;  // a mesh of release 1.0.0 has none until it is given one
+    OrderHistory history;
 };
 
 // Throws InputError if it is missing or damaged.

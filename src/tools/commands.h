@@ -8,6 +8,7 @@ namespace emberline {
 // Deploy
 void add_plan_command(Command program);
 void add_provision_command(Command program);
+void add_revoke_command(Command program);
 void add_successor_command(Command program);
 
 // Simulate

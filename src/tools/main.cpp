@@ -9,6 +9,7 @@ void add_commands(Command program) {
     add_plan_command(program);
     add_provision_command(program);
     add_unit_commands(program);
+    add_revoke_command(program);
     add_successor_command(program);
     add_sim_command(program);
     add_swarm_command(program);

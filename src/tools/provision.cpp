@@ -39,8 +39,21 @@ std::string describe_extension(const Provisioned& done, const std::string& folde
         words += fmt::format("Added: {}.\n", listed(done.added));
     }
     if (!done.replaced.empty()) {
-        words +=
-            fmt::format("Replacement bundles: {}. The old units must stay off.\n", listed(done.replaced));
+        words += fmt::format("Replacement bundles: {}.\n", listed(done.replaced));
+    }
+    if (!done.voided.empty()) {
+        words += fmt::format(
+            "The old bundles of {} stop working, and the mesh changes its key, once a new console is on the "
+            "air.\n"
+            "If one was stolen, do not wait for that: at another console, run `emberline revoke --register "
+            "{}`.\n",
+            listed(done.voided), folder);
+    }
+    if (!done.still_valid.empty()) {
+        words += fmt::format(
+            "The old bundles of {} still work, so those units must stay off.\n"
+            "If one was lost or stolen, run `emberline revoke ID --register {}`, and then this again.\n",
+            listed(done.still_valid), folder);
     }
     if (!done.skipped.empty()) {
         words += fmt::format(
@@ -120,6 +133,7 @@ ExitCode run_provision(const ProvisionOptions& options, Output& output) {
                    {"founders", done.founders},
                    {"added", done.added},
                    {"replaced", done.replaced},
+                   {"voided", done.voided},
                    {"skipped", done.skipped},
                    {"to_install_again", naming.to_install},
                    {"nodes", done.registered}},

@@ -66,6 +66,7 @@ std::vector<Api::Route> Api::make_routes() {
         {"POST", "/v1/sign-off", status_after(&Node::sign_off)},
         {"POST", "/v1/sign-on", status_after(&Node::sign_on)},
         {"POST", "/v1/start-at-present", status_after(&Node::start_at_present)},
+        {"POST", "/v1/orders", [this](const Call& call) { carry_order(call); }},
         {"GET", "/metrics", [this](const Call& call) { answer_metrics(call); }},
     };
 }
@@ -106,6 +107,17 @@ void Api::answer_status(const Call& call, void (Node::*order)(Instant)) {
             std::invoke(order, node, now);
         }
         exchange->reply({.body = to_line(status_document(host_.config(), host_.status(now), now))});
+    });
+}
+
+void Api::carry_order(const Call& call) {
+    const QueryOptions none{call.request, {}};
+    const Bytes order(call.request.body.begin(), call.request.body.end());
+    host_.soon([this, order, exchange = call.exchange](Node& node, Instant now) {
+        const std::optional<std::string> refusal = node.carry_orders(now, {&order, 1});
+        exchange->reply(
+            refusal ? error_response(HttpStatus::conflict, "order_refused", *refusal)
+                    : HttpResponse{.body = to_line(status_document(host_.config(), host_.status(now), now))});
     });
 }
 

@@ -1,0 +1,58 @@
+#include "bundle/orders_document.h"
+
+#include "bundle/keys_document.h"
+
+namespace emberline {
+namespace {
+
+using nlohmann::json;
+
+json signed_to_json(const std::vector<Bytes>& orders) {
+    json document = json::array();
+    std::ranges::transform(orders, std::back_inserter(document), key_to_hex);
+    return document;
+}
+
+std::vector<Bytes> signed_from_json(const json& document) {
+    std::vector<Bytes> orders;
+    for (const std::string& hex : document.get<std::vector<std::string>>()) {
+        fill_from_hex(hex, orders.emplace_back(hex.size() / 2));
+    }
+    return orders;
+}
+
+}  // namespace
+
+json orders_to_json(const OrdersAtIssue& orders) {
+    return {{"count", orders.count},
+            {"key_number", orders.key_number},
+            {"later_keys", keys_to_json(orders.later_keys)},
+            {"open", signed_to_json(orders.open)}};
+}
+
+OrdersAtIssue orders_from_json(const json& document) {
+    return {.count = document.at("count"),
+            .key_number = document.at("key_number"),
+            .later_keys = keys_from_json<MeshKey, KeyNumber>(document.at("later_keys")),
+            .open = signed_from_json(document.at("open"))};
+}
+
+json history_to_json(const OrderHistory& history) {
+    return {{"first_consoles", keys_to_json(history.first_consoles)},
+            {"signed", signed_to_json(history.orders)},
+            {"confirmed", history.confirmed},
+            {"keys", keys_to_json(history.keys)},
+            {"pages", signed_to_json(history.pages)},
+            {"revoked", history.revoked}};
+}
+
+OrderHistory history_from_json(const json& document) {
+    return {.first_consoles = keys_from_json<PublicKey>(document.at("first_consoles")),
+            .orders = signed_from_json(document.at("signed")),
+            .confirmed = document.at("confirmed"),
+            .keys = keys_from_json<MeshKey, KeyNumber>(document.at("keys")),
+            .pages = signed_from_json(document.at("pages")),
+            .revoked = document.at("revoked").get<std::set<NodeId>>()};
+}
+
+}  // namespace emberline

@@ -1,0 +1,37 @@
+// Where the register meets the running mesh: through the API of one console.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "cli/operate/node_target.h"
+#include "field/register.h"
+
+namespace emberline {
+
+struct OrderDeskOptions {
+    std::filesystem::path folder = "bundles";
+    NodeTarget node;
+    double timeout_s = 120;
+
+    void add_options(Command& command);
+};
+
+class OrderDesk {
+public:
+    // Throws InputError unless the register has an authority, and the node is of its mesh.
+    explicit OrderDesk(const OrderDeskOptions& options);
+
+    [[nodiscard]] Register& known() { return known_; }
+    // The node's, as last seen.
+    [[nodiscard]] const nlohmann::json& status() const { return status_; }
+    void hand_over(const Bytes& signed_order);
+    // Calls `step` a few times a second with a fresh status, until it gives true. False if time runs out.
+    bool wait_until(const std::function<bool()>& step, Output& output);
+
+private:
+    const OrderDeskOptions& options_;
+    Register known_;
+    nlohmann::json status_;
+};
+
+}  // namespace emberline

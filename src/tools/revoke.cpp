@@ -1,0 +1,130 @@
+#include <fmt/format.h>
+
+#include "bundle/secrets.h"
+#include "cli/frame/wording.h"
+#include "tools/commands.h"
+#include "tools/order_desk.h"
+
+namespace emberline {
+namespace {
+
+struct RevokeOptions {
+    std::vector<NodeId> nodes;
+    OrderDeskOptions desk;
+};
+
+// A second register that signs on from an earlier order would leave its change out of force for good.
+void require_current_register(const OrderHistory& history, const nlohmann::json& orders) {
+    const auto count = orders.at("count").get<std::size_t>();
+    if (count > history.orders.size() ||
+        (count > 0 && orders.at("last") != key_to_hex(name_of_order(history.orders[count - 1])))) {
+        throw InputError(
+            fmt::format("the mesh's order {} is not in this register, which must be an old copy: use the {} "
+                        "that signed it",
+                        count, register_file));
+    }
+}
+
+void require_carrier(const RevokeOptions& options, const Register& known, const nlohmann::json& status) {
+    for (const NodeId node : options.nodes) {
+        if (!known.roles.contains(node)) {
+            throw InputError(fmt::format("this mesh has no node {}", fmt::underlying(node)));
+        }
+    }
+    const auto carrier = status.at("node").get<NodeId>();
+    if (status.at("role") != "console") {
+        throw InputError(fmt::format("node {} is a relay, and only a console can carry an order",
+                                     fmt::underlying(carrier)));
+    }
+    if (std::ranges::count(options.nodes, carrier) > 0 || known.history.revoked.contains(carrier)) {
+        throw InputError(fmt::format("console {} cannot carry its own revocation: use another console",
+                                     fmt::underlying(carrier)));
+    }
+}
+
+// `provision` may have written the register meanwhile.
+void confirm_in_register(const std::filesystem::path& folder, const OrderHistory& done) {
+    if (Register known = read_register(folder); known.history.orders == done.orders) {
+        confirm_orders(known.history);
+        write_register(folder, known);
+    }
+}
+
+std::string describe_done(const RevokeOptions& options, const OrderHistory& history) {
+    if (history.orders.empty()) {
+        return "Nothing to do: no unit has been revoked. Name the ids of those to take out.";
+    }
+    const std::vector<NodeId> revoked(history.revoked.begin(), history.revoked.end());
+    return fmt::format(
+        "{}The mesh has taken {}, and uses key {}. Units that are off or out of reach follow when they "
+        "return.\n"
+        "Back up {} again: an older copy can sign no more orders.",
+        revoked.empty()
+            ? ""
+            : fmt::format("Revoked: {}. To use an id again, write its bundle with `provision --replace`.\n",
+                          listed(revoked)),
+        counted(history.orders.size(), "order"), newest_key(history),
+        printable((options.desk.folder / register_file).string()));
+}
+
+std::string describe_unfinished(const OrderHistory& history, const nlohmann::json& status) {
+    const bool is_in_force = status.at("orders").at("count") == history.orders.size();
+    return fmt::format(
+        "{} {}\nThis console goes on with it. Run this again to see it through, here or at any other "
+        "console.",
+        is_in_force ? "The revoked can no longer command, but the key has not changed yet."
+                    : "The order is signed, but not yet in force.",
+        printable(status.value("summary", "")));
+}
+
+ExitCode revoke(const RevokeOptions& options, Output& output) {
+    OrderDesk desk{options.desk};
+    Register& known = desk.known();
+    const OrderHistory& history = known.history;
+    require_carrier(options, known, desk.status());
+    require_current_register(history, desk.status().at("orders"));
+    // Saved before it is sent, so that a second run sends the same order.
+    order_change({.revoked = options.nodes}, known.authority.value(), known.roles, known.history);
+    write_register(options.desk.folder, known);
+
+    bool has_handed_over = false;
+    const auto has_taken_effect = [&] {
+        const nlohmann::json& orders = desk.status().at("orders");
+        require_current_register(history, orders);
+        if (orders.at("count") == history.orders.size() && orders.at("key") >= newest_key(history)) {
+            return true;
+        }
+        // A console forgets them when it restarts.
+        if (!std::exchange(has_handed_over, true) ||
+            (orders.at("carrying") == false && orders.at("next_key").is_null())) {
+            std::ranges::for_each(open_orders(history), [&](const Bytes& order) { desk.hand_over(order); });
+        }
+        return false;
+    };
+    const bool done = desk.wait_until(has_taken_effect, output);
+    if (done) {
+        confirm_in_register(options.desk.folder, history);
+    }
+    output.result({{"done", done},
+                   {"revoked", history.revoked},
+                   {"orders", history.orders.size()},
+                   {"orders_in_force", desk.status().at("orders").at("count")},
+                   {"key", desk.status().at("orders").at("key")}},
+                  done ? describe_done(options, history) : describe_unfinished(history, desk.status()));
+    return done ? ExitCode::ok : ExitCode::undecided;
+}
+
+}  // namespace
+
+void add_revoke_command(Command program) {
+    Command command = program.subcommand(
+        {"revoke", "Shut lost or stolen units out over the air, and change the mesh's key.",
+         "emberline revoke 214 --register bundles --data data/3"});
+    auto& options = command.state<RevokeOptions>();
+    command.option("ID", options.nodes,
+                   "The units to take out; with none, it sends the orders that are still open");
+    options.desk.add_options(command);
+    command.on_run([&options](Output& output) { return revoke(options, output); });
+}
+
+}  // namespace emberline
