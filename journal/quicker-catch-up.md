@@ -97,3 +97,19 @@ Catch-up is the promise, so the last was chosen. It is slower than in the first 
 
 On one field with hilltops and long commands, a relay took 61 s for 78 commands. A guess was that servers went on with a layer that it had finished. Reporting at once when a block begins a layer
 took that run to 45 s, and over 18 other incidents with faults made four quicker and four slower. It was dropped, and that relay's cause is not known.
+
+## Layers without a round trip
+
+Traces of ten incidents with a cut or a mass restart showed nodes that heard twice as many refill frames as they lacked entries, and still waited. A block's next layer could begin only
+once the last was solved and reported, and nearly every block of 180 to 220-byte commands has two. Each layer now has its own decoder, and a server moves on when its own estimate runs out.
+The other rows are throwaway trials on top of that. Figures are geometric means of the catch-up time.
+
+| | ten incidents | `quarter-restarts`, six seeds |
+| --- | --- | --- |
+| a layer at a time | 4.51 s | 4.53 s |
+| **servers move on unasked** | 4.11 s | the same: its commands have one layer |
+| and a node with a short gap reports every 0.3 s, whatever rides | 4.83 s | 4.48 s |
+| and an overheard symbol counts as 0.6 | 4.98 s | 4.53 s |
+| or refill bids three times as high | 4.84 s | 4.62 s |
+
+The guess that servers fall silent for want of reports was wrong. More reports and more symbols both lose, so what limits a mass catch-up is the air itself.
