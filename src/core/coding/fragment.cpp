@@ -1,7 +1,6 @@
 #include "core/coding/fragment.h"
 
 #include <algorithm>
-#include "core/base/knob.h"
 
 namespace emberline {
 
@@ -16,7 +15,7 @@ constexpr unsigned shape_flag = 0x40;
 constexpr unsigned last_flag = 0x20;
 constexpr unsigned kind_span = 4;
 constexpr unsigned position_span = last_flag / kind_span;
-static_assert(generation_stamps <= usual_flag && fragment_count_max <= position_span);
+static_assert(generation_stamps == usual_flag && fragment_count_max <= position_span);
 
 struct FragmentContent {
     Stamp offset = 0;  // in its generation
@@ -43,7 +42,7 @@ std::optional<FragmentContent> read_fragment(const Bytes* solution) {
     if (symbol.size() <= tail_bytes || symbol.size() > fragment_bytes + tail_bytes) {
         return std::nullopt;
     }
-    FragmentContent content{.offset = symbol[symbol.size() - tail_bytes] % 128,
+    FragmentContent content{.offset = symbol[symbol.size() - tail_bytes] % generation_stamps,
                             .bytes = symbol.first(symbol.size() - tail_bytes)};
     if (const unsigned shape = symbol.back(); shape < usual_flag) {
         content.kind = static_cast<MessageKind>(shape % kind_span);
@@ -55,11 +54,6 @@ std::optional<FragmentContent> read_fragment(const Bytes* solution) {
 
 }  // namespace
 
-bool is_long(std::size_t body_bytes) {
-    const std::size_t count = fragment_count(body_bytes);
-    return float((body_bytes + count - 1) / count) > KNOB(CLASS, 999);
-}
-
 ByteView trimmed(ByteView symbol) {
     const auto last =
         std::find_if(symbol.rbegin(), symbol.rend(), [](std::uint8_t byte) { return byte != 0; });
@@ -69,7 +63,7 @@ ByteView trimmed(ByteView symbol) {
 std::vector<Fragment> split_message(const Message& message) {
     std::vector<Fragment> fragments;
     const Column first =
-        FragmentName{generation_of(message.stamp) + is_long(message.body.size()), message.source_index, message.place}.column();
+        FragmentName{generation_of(message.stamp), message.source_index, message.place}.column();
     ByteView rest = message.body;
     // A mix is as long as its longest fragment, so a long body is cut evenly.
     for (std::size_t left = fragment_count(rest.size()); left > 0; --left) {
@@ -89,7 +83,7 @@ std::optional<Message> join_message(const Decoder& decoder, Column column) {
         return std::nullopt;
     }
     Message message{.source_index = name.source_index,
-                    .stamp = first_stamp_of(name.generation) + solved->offset,
+                    .stamp = name.generation * generation_stamps + solved->offset,
                     .place = static_cast<std::uint16_t>(name.place - solved->position),
                     .kind = solved->kind};
     for (Column next = column - solved->position;; ++next) {

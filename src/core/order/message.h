@@ -15,23 +15,16 @@ inline constexpr MessageKind message_kind_max = MessageKind::extended;
 // Stamps fall into generations, and bodies into fragments, so that a fragment has a short name that every
 // node agrees on: its generation, its source index and its place.
 inline constexpr Stamp generation_stamps = 128;
-inline constexpr std::size_t fragment_bytes = 231;
+inline constexpr std::size_t fragment_bytes = 225;
 
 constexpr std::int64_t generation_of(Stamp stamp) {
-    return stamp / generation_stamps * 2;
-}
-constexpr std::int64_t last_generation_of(Stamp stamp) {
-    return generation_of(stamp) + 1;
-}
-constexpr Stamp first_stamp_of(std::int64_t generation) {
-    return generation / 2 * generation_stamps;
+    return stamp / generation_stamps;
 }
 
 constexpr std::size_t fragment_count(std::size_t body_bytes) {
     return (body_bytes + fragment_bytes - 1) / fragment_bytes;
 }
 
-bool is_long(std::size_t body_bytes);
 // Something stamped. Stamps rise within a source, and a source index's next source starts in a generation
 // after the cut that dropped the last one, so in a given view the source index and stamp name one message.
 struct Message {
