@@ -22,5 +22,14 @@ TEST(KeptPlot, ASpurBehindOneWeakLinkRefillsALongLog) {
     EXPECT_TRUE(makes_progress(mesh, 180s, {node(6)}));
 }
 
+// Nearly every disk on a line is full for minutes. The one console that could save its commands then sends
+// them all through another console.
+TEST(KeptPlot, ALongQueueDrainsAlongALossyLine) {
+    const Scenario scenario = kept_plot("long-queue");
+    Mesh mesh{scenario};
+    mesh.run_for(scenario.duration - mesh.now());
+    EXPECT_TRUE(makes_progress(mesh, 180s));
+}
+
 }  // namespace
 }  // namespace emberline
