@@ -8,7 +8,10 @@ import urllib.request
 
 import pytest
 from live_mesh import eventually
+from pages import await_post, await_text, hold_posts, release_post, text_of
 from selenium.webdriver import ActionChains
+from selenium.webdriver.common.actions.action_builder import ActionBuilder
+from selenium.webdriver.common.actions.pointer_input import PointerInput
 from selenium.webdriver.common.by import By
 from small_cluster import NODES, Background, processes_naming, rows_of, write_scenario
 
@@ -83,7 +86,6 @@ def test_a_click_kills_a_node_and_a_loop_cuts_nodes_off(cluster, browser):
 
     browser.get(cluster.access["url"])
     shows("problem", "it holds the token")
-    browser.get("about:blank")
     browser.get(cluster.access["page"])
     shows("up", "12 of 12")
     browser.find_element(By.CSS_SELECTOR, "#send button").click()
@@ -96,6 +98,7 @@ def test_a_click_kills_a_node_and_a_loop_cuts_nodes_off(cluster, browser):
     east = canvas.size["width"] / 2 - 28
     pointer_at(east, 0, ActionChains(browser)).click().perform()
     shows("up", "11 of 12")
+    shows("tip", "down")
     shows("tip", "Node 5")
     eventually(lambda: cluster.pid_of(5) == "")
     browser.find_element(By.ID, "boot").click()
@@ -109,8 +112,54 @@ def test_a_click_kills_a_node_and_a_loop_cuts_nodes_off(cluster, browser):
     browser.find_element(By.CSS_SELECTOR, "#send button").click()
     eventually(lambda: cluster.each("index") == {node: 1 if node in (5, 11) else 2 for node in NODES})
     shows("lag", "0, 1")
+    hold_posts(browser)
+    pointer_at(-60, -200, ActionChains(browser)).click_and_hold().move_by_offset(20, 0).release().perform()
+    pointer_at(east, 0, ActionChains(browser)).context_click().perform()
     browser.find_element(By.ID, "heal").click()
     shows("lag", "0, 0")
+    await_post(browser, 0)
+    assert browser.execute_script("return window.held.length") == 1, "a small drag or a right click did something"
+
+
+def test_a_tap_finds_a_console_under_a_relay_and_asks_before_it_kills(cluster, browser):
+    browser.get(cluster.access["page"])
+    await_text(browser, "#up", "12 of 12")
+    picked = browser.execute_async_script("""import("./map.js").then(({ FieldMap }) => {
+        const map = new FieldMap(document.querySelector("#map").cloneNode(), { onPoint() {} });
+        const unit = { x_m: 0, y_m: 0, up: true, index: 0 };
+        map.show({ nodes: [{ ...unit, id: 1, console: false }, { ...unit, id: 2, console: true }] }, 0);
+        arguments[0](map.nodeAt(0, 0).id);
+      })""")
+    assert picked == 2
+
+    size = browser.find_element(By.ID, "map").size
+    tap = ActionBuilder(browser, mouse=PointerInput("touch", "finger"))
+    tap.pointer_action.move_to_location(size["width"] - 28, size["height"] // 2).pointer_down().pointer_up()
+    hold_posts(browser)
+    tap.perform()
+    await_text(browser, "#tip", "Node 5")
+    assert text_of(browser, "#toggle") == "Kill"
+    browser.find_element(By.ID, "toggle").click()
+    await_text(browser, "#toggle", "Boot")
+    await_post(browser, 0)
+    assert browser.execute_script("return window.held.length") == 1
+
+
+def test_the_result_is_the_newest_commands_and_a_stopped_order_is_announced(cluster, browser):
+    browser.get(cluster.access["page"])
+    await_text(browser, "#up", "12 of 12")
+    hold_posts(browser)
+    browser.find_element(By.ID, "text").send_keys(" slowly\n")
+    await_post(browser, 0)
+    browser.find_element(By.ID, "text").send_keys(" and again\n")
+    release_post(browser, 1)
+    await_text(browser, "#outcome", "again”: accepted")
+    release_post(browser, 0)
+    eventually(lambda: not text_of(browser, "#stopped"))
+
+    cluster.call("/v1/kill", b"3,4,5,6,9,10,11,12")
+    await_text(browser, "#stopped", "No console is delivering. Console 1: ")
+    assert "again”: accepted" in text_of(browser, "#outcome")
 
 
 def test_a_double_click_on_send_makes_one_command(cluster, browser):

@@ -130,6 +130,7 @@ std::string PageServer::state() const {
         row["voter"] = glance.voter;
         row["forwarder"] = glance.forwarder;
         row["summary"] = glance.summary;
+        row["pause"] = glance.pause;
     }
     return nlohmann::json{{"t_s", to_seconds(runner_.now())},
                           {"speed", runner_.speed_in_words()},

@@ -35,7 +35,8 @@ void StatusPoller::ask(const Member& member) {
             slot.asking = false;
             if (reply.ok()) {
                 const auto status = nlohmann::json::parse(reply.body);
-                slot.glance = {status.at("voter"), status.at("radio").at("forwarder"), status.at("summary")};
+                slot.glance = {status.at("voter"), status.at("radio").at("forwarder"), status.at("summary"),
+                               status.at("pause").is_null() ? "" : status.at("pause").at("reason")};
             }
         });
 }

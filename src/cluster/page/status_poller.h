@@ -10,6 +10,7 @@ struct NodeGlance {
     bool voter = false;
     bool forwarder = false;
     std::string summary;
+    std::string pause;  // its reason; empty if there is none
 };
 
 class StatusPoller {

@@ -4,13 +4,15 @@ const POLL_MS = 100; // a command crosses the mesh in about a second, so this sh
 const RATE_SPAN_S = 2;
 
 const element = (id) => document.getElementById(id);
-const token = new URLSearchParams(location.hash.slice(1)).get("token");
+// Read each time, since opening a link that differs only after its # loads nothing.
+const token = () => encodeURIComponent(new URLSearchParams(location.hash.slice(1)).get("token"));
 let nodes = [];
 const recent = []; // the states of the last RATE_SPAN_S, oldest first
-const underWay = new Set(); // the commands that await an answer, oldest first
+const underWay = new Set(); // the commands that await an answer
+let newestSent = null;
 
 async function call(method, path, body) {
-  const response = await fetch(path, { method, body, headers: { Authorization: `Bearer ${token}` } });
+  const response = await fetch(path, { method, body, headers: { Authorization: `Bearer ${token()}` } });
   const answer = await response.json();
   if (response.status === 401) {
     throw new Error("Open the whole link that `emberline cluster up` printed: it holds the token.");
@@ -27,17 +29,21 @@ function strike(action, struck) {
   });
 }
 
-function describe(node) {
+const toggle = (node) => strike(node.up ? "kill" : "boot", [node]);
+
+function describe(node, byTouch) {
   element("tip").hidden = !node;
   if (node) {
     const roles = ["console", "voter", "forwarder"].filter((role) => node[role]);
-    element("tip").textContent = `${[`Node ${node.id}`, ...roles].join(", ")}: ${node.up ? node.summary : "down"}`;
+    element("tip-words").textContent = `${[`Node ${node.id}`, ...roles].join(", ")}: ${node.up ? node.summary : "down"}`;
+    element("toggle").hidden = !byTouch;
+    element("toggle").textContent = node.up ? "Kill" : "Boot";
   }
 }
 
 const map = new FieldMap(element("map"), {
-  onHover: describe,
-  onClick: (node) => strike(node.up ? "kill" : "boot", [node]),
+  onPoint: describe,
+  onClick: toggle,
   onLoop: (inside) => strike("partition", inside),
 });
 
@@ -51,6 +57,16 @@ function showRates(state, nodesUp) {
   element("frames").textContent = rate("frames").toFixed(1);
   element("load").textContent = `${Math.round(100 * rate("heard_s"))}%`;
   element("load-meter").value = Math.min(1, rate("heard_s"));
+}
+
+// The reason, unlike a summary, has no ages in it, so a screen reader says it once.
+function showStop(consoles) {
+  const stopped = consoles.every((node) => node.pause);
+  const teller = consoles.find((node) => !node.partitioned) || consoles[0];
+  const words = stopped ? `No console is delivering. ${teller ? `Console ${teller.id}: ${teller.pause}` : "All are down."}` : "";
+  if (element("stopped").textContent !== words) {
+    element("stopped").textContent = words;
+  }
 }
 
 function show(state) {
@@ -70,6 +86,7 @@ function show(state) {
   element("heal").disabled = !nodes.some((node) => node.partitioned);
   element("boot").disabled = up.length === nodes.length;
   showRates(state, up.length);
+  showStop(up.filter((node) => node.console));
   map.show(state, newest);
 }
 
@@ -89,14 +106,18 @@ async function send(event) {
   event.preventDefault();
   const [path, text] = [`/v1/send?console=${element("console").value}`, element("text").value];
   const name = `${path} ${text}`;
+  const tell = (words) => {
+    element("outcome").textContent = `“${text}”: ${words}`;
+  };
+  newestSent = name;
+  tell("waiting for a majority of voters…");
   if (underWay.has(name)) {
     return;
   }
   underWay.add(name);
-  element("outcome").textContent = "Waiting for a majority of voters…";
   const words = await call("POST", path, text).then((command) => command.summary, (error) => error.message);
-  if ([...underWay].pop() === name) {
-    element("outcome").textContent = words;
+  if (newestSent === name) {
+    tell(words);
   }
   underWay.delete(name);
 }
@@ -124,6 +145,7 @@ addKey("down", { up: false });
 element("send").addEventListener("submit", send);
 // A small mesh answers between the two clicks of a double click.
 element("send").addEventListener("click", (event) => event.detail > 1 && event.preventDefault());
+element("toggle").addEventListener("click", () => toggle(map.pointed));
 element("heal").addEventListener("click", () => strike("partition", []));
 element("boot").addEventListener("click", () => strike("boot", nodes.filter((node) => !node.up)));
 poll();

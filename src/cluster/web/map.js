@@ -2,6 +2,7 @@
 
 const MARGIN_PX = 28;
 const CLICK_PX = 12; // a press that moves less than this is a click, and reaches a node this near
+const CONSOLE_SCALE = 1.4; // consoles are larger, and lie on top
 const FLASH_MS = 450;
 const LINK_COLOUR = "#26323e";
 const CUT_COLOUR = "#c084fc";
@@ -25,7 +26,7 @@ function outline(pen, node, radius, colour) {
 
 // Around the pen's origin. `flash` falls from 1 to 0 after a delivery.
 export function drawNode(pen, node, size, lag, flash) {
-  const radius = size * (node.console ? 1.4 : 1);
+  const radius = size * (node.console ? CONSOLE_SCALE : 1);
   pen.lineWidth = 1.8;
   if (node.partitioned) {
     shape(pen, node, radius + 6);
@@ -55,22 +56,52 @@ export function drawNode(pen, node, size, lag, flash) {
 }
 
 export class FieldMap {
-  constructor(canvas, { onHover, onClick, onLoop }) {
+  constructor(canvas, { onPoint, onClick, onLoop }) {
     this.canvas = canvas;
+    this.onPoint = onPoint;
+    this.pointedId = null;
     this.nodes = [];
     this.flashedAt = new Map();
     this.stroke = null;
     canvas.addEventListener("pointerdown", (event) => {
-      this.stroke = [[event.offsetX, event.offsetY]];
+      // With Ctrl held, a Mac's one button is its right one.
+      const isPlain = event.button === 0 && event.isPrimary && !event.ctrlKey;
+      this.stroke = isPlain ? [[event.offsetX, event.offsetY]] : null;
       canvas.setPointerCapture(event.pointerId);
+      this.pointAt(event);
     });
     canvas.addEventListener("pointermove", (event) => {
       if (this.stroke) {
         this.stroke.push([event.offsetX, event.offsetY]);
       }
-      onHover(this.nodeAt(event.offsetX, event.offsetY));
+      this.pointAt(event);
     });
-    canvas.addEventListener("pointerup", () => this.finishStroke(onClick, onLoop));
+    // A finger cannot hover, so its tap only points.
+    canvas.addEventListener("pointerup", (event) => this.finishStroke(event.pointerType === "mouse" ? onClick : () => {}, onLoop));
+    canvas.addEventListener("pointercancel", () => {
+      this.stroke = null;
+    });
+    canvas.addEventListener("pointerleave", (event) => {
+      if (event.pointerType === "mouse") {
+        this.pointedId = null;
+        this.tellPointed();
+      }
+    });
+  }
+
+  pointAt(event) {
+    const node = this.nodeAt(event.offsetX, event.offsetY);
+    this.pointedId = node ? node.id : null;
+    this.byTouch = event.pointerType !== "mouse";
+    this.tellPointed();
+  }
+
+  get pointed() {
+    return this.nodes.find((node) => node.id === this.pointedId);
+  }
+
+  tellPointed() {
+    this.onPoint(this.pointed, this.byTouch);
   }
 
   show(state, newest) {
@@ -83,6 +114,7 @@ export class FieldMap {
     this.newest = newest;
     this.rangeM = state.range_m;
     this.draw();
+    this.tellPointed();
   }
 
   // The frame only grows, so that a driving console does not shake the map.
@@ -107,7 +139,7 @@ export class FieldMap {
     const pen = this.canvas.getContext("2d");
     pen.scale(devicePixelRatio, devicePixelRatio);
     this.drawLinks(pen);
-    for (const node of this.nodes) {
+    for (const node of [...this.nodes].sort((one, other) => one.console - other.console)) {
       const age = performance.now() - (this.flashedAt.get(node.id) || -Infinity);
       pen.save();
       pen.translate(...this.placeOf(node));
@@ -138,7 +170,8 @@ export class FieldMap {
 
   nodeAt(x, y) {
     const distance = (node) => Math.hypot(this.placeOf(node)[0] - x, this.placeOf(node)[1] - y);
-    return this.nodes.filter((node) => distance(node) <= CLICK_PX).sort((one, other) => distance(one) - distance(other))[0];
+    const near = this.nodes.filter((node) => distance(node) <= CLICK_PX).sort((one, other) => distance(one) - distance(other));
+    return near.find((node) => node.console && distance(node) <= CONSOLE_SCALE * this.size) || near[0];
   }
 
   strokePath() {
@@ -153,7 +186,10 @@ export class FieldMap {
     if (this.stroke.some(([x, y]) => Math.hypot(x - startX, y - startY) > CLICK_PX)) {
       const loop = this.strokePath();
       const unscaled = document.createElement("canvas").getContext("2d");
-      onLoop(this.nodes.filter((node) => unscaled.isPointInPath(loop, ...this.placeOf(node))));
+      const inside = this.nodes.filter((node) => unscaled.isPointInPath(loop, ...this.placeOf(node)));
+      if (inside.length > 0) {
+        onLoop(inside);
+      }
     } else if (this.nodeAt(startX, startY)) {
       onClick(this.nodeAt(startX, startY));
     }
