@@ -101,7 +101,8 @@ void save_scenario(const Scenario& scenario, const fs::path& folder) {
     for (const Fault& fault : scenario.faults) {
         faults.push_back(fault_table(fault));
     }
-    const toml::table document{{"seed", static_cast<std::int64_t>(scenario.seed)},
+    const toml::table document{{"name", scenario.name},
+                               {"seed", static_cast<std::int64_t>(scenario.seed)},
                                {"warmup_s", to_seconds(scenario.warmup)},
                                {"duration_s", to_seconds(scenario.duration)},
                                {"radio", radio_table(scenario.radio)},

@@ -109,6 +109,7 @@ struct Fault {
 };
 
 struct Scenario {
+    std::string name;  // for reports
     std::uint64_t seed = 1;
     Duration warmup = std::chrono::seconds{120};
     Duration duration = std::chrono::seconds{300};

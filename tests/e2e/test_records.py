@@ -5,7 +5,9 @@ import json
 import math
 
 import pytest
+from pages import is_wider_than_phone, text_of, use_phone
 from selenium.webdriver.common.by import By
+from small_cluster import write_scenario
 
 
 def rows_of(path):
@@ -59,3 +61,20 @@ def test_the_page_stands_alone_and_shows_verdicts_and_plots(cli, record, browser
     for plot in plots:
         assert max(mark.size["width"] for mark in plot.find_elements(By.CSS_SELECTOR, ".dots, .line, polygon")) > 100
     assert browser.execute_script("return performance.getEntriesByType('resource').length") == 0
+
+
+def test_the_page_names_its_scenario_and_the_cause_of_a_failure_that_broke_no_promise(cli, tmp_path, browser):
+    voters_lost = {"at_s": 5, "kind": "crash", "nodes": [3, 4, 5, 6, 9, 10, 11, 12]}
+    cli("sim", write_scenario(tmp_path / "<i>cliff", [voters_lost]), "--out", "run", code=1)
+    cli("report", "run")
+    counts = json.loads((tmp_path / "run/report.json").read_text())["commands"]
+    use_phone(browser)
+    browser.get((tmp_path / "run/report.html").as_uri())
+
+    assert "<i>cliff" in text_of(browser, "h1") and "crash (1)" in text_of(browser, "#scenario")
+    assert "broken" not in text_of(browser, "#promises")
+    assert f"{counts['late']} of 40 commands never reached" in text_of(browser, "#causes")
+    assert "Transmissions for each node" in text_of(browser, "#figures") and not is_wider_than_phone(browser)
+    stamped, accepted = browser.execute_script(
+        "return [...document.querySelectorAll('svg')[1].querySelectorAll('.line')].map(line => line.getBBox().height)")[:2]
+    assert counts["accepted"] < 15 and accepted < stamped / 2

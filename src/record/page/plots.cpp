@@ -37,8 +37,8 @@ Points shares_within(const RunReport& report, std::optional<double> CommandTimin
     const std::vector<double> waits = sorted_waits(report.timings, step);
     Points points;
     for (std::size_t rank = 0; rank < waits.size() && waits[rank] != never; ++rank) {
-        points.push_back(
-            {waits[rank], 100.0 * static_cast<double>(rank + 1) / static_cast<double>(waits.size())});
+        points.push_back({waits[rank], 100.0 * static_cast<double>(rank + 1) /
+                                           static_cast<double>(report.timings.size())});
     }
     return points;
 }
@@ -93,7 +93,7 @@ std::string waiting_plot(const RunReport& report) {
         const Points& curve = curves.emplace_back(shares_within(report, step.wait));
         longest = std::max(longest, curve.empty() ? 0 : curve.back().x);
     }
-    Chart chart{{"time since submit, s", 0, headroom * longest}, {"commands, %", 0, 100}};
+    Chart chart{{"time since submit, s", 0, headroom * longest}, {"submitted commands, %", 0, 100}};
     for (std::size_t step = 0; step < curves.size(); ++step) {
         chart.line(curves[step], {waiting_steps[step].name, colours[curves.size() - 1 - step]});
     }
