@@ -59,6 +59,7 @@ class Controller:
         self.state = State(**json.loads(options.state.read_text())) if options.state.exists() else State()
         self.opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         self.settled_since: float | None = None
+        self.warned_of = 0
 
     def call(self, method: str, path: str) -> Iterator[Document]:
         address = json.loads((self.options.data / "api.json").read_text())
@@ -114,8 +115,14 @@ class Controller:
         settled = self.has_settled(status)
         last = newest = None
         for last in self.call("GET", f"/v1/log?mesh={self.state.mesh}&from={self.state.index + 1}"):
-            if status["node"] in last["targets"] and position_in(last) and last["verdict"] != "overridden":
+            if status["node"] not in last["targets"] or not position_in(last) or last["verdict"] == "overridden":
+                continue
+            if last["authenticated"]:
                 newest = last
+            elif last["index"] > self.warned_of:
+                self.warned_of = last["index"]
+                cause = "it is forged" if last["verdict"] == "forged" else "the mesh had no authority key"
+                logging.warning("entry %d: ignored, since %s", last["index"], cause)
         if newest and self.state.new and newest["before_installation"]:
             newest = None
         if last is None or last["index"] < status["delivered"]:

@@ -46,6 +46,11 @@ void write_bundle(const std::filesystem::path& folder, const Bundle& bundle) {
         spend_founder_entry(folder);
     }
     write_private_file(folder / bundle_token_file, bundle.api_token + '\n');
+    if (bundle.read_token.empty()) {
+        remove_for_good(folder / bundle_read_token_file);
+    } else {
+        write_private_file(folder / bundle_read_token_file, bundle.read_token + '\n');
+    }
     write_names(folder, bundle.config.mesh, bundle.config.directory);
     nlohmann::json document = mesh_to_json(bundle);
     document["node"] = bundle.config.id;
@@ -78,6 +83,9 @@ Bundle read_bundle(const std::filesystem::path& folder) {
     });
     bundle.config.directory = read_names(folder, bundle.config.mesh);
     bundle.api_token = read_token(folder / bundle_token_file);
+    if (exists(folder / bundle_read_token_file)) {
+        bundle.read_token = read_token(folder / bundle_read_token_file);
+    }
     bundle.founder_entry = has_founder_entry(folder, bundle.config);
     return bundle;
 }

@@ -11,6 +11,7 @@ namespace emberline {
 
 inline constexpr std::string_view bundle_config_file = "node.json";
 inline constexpr std::string_view bundle_token_file = "api-token";  // the token alone, for clients
+inline constexpr std::string_view bundle_read_token_file = "read-token";
 inline constexpr std::string_view bundle_founder_file = "founder-entry";
 
 inline constexpr int slowdown_max = 1000;  // a slot of nine seconds, for 300 bits a second
@@ -18,6 +19,7 @@ inline constexpr int slowdown_max = 1000;  // a slot of nine seconds, for 300 bi
 struct Bundle {
     NodeConfig config;
     std::string api_token;
+    std::string read_token;             // only reads; a bundle of release 1.0.0 has none
     bool founder_entry = false;         // only in a founder's first bundle, until spend_founder_entry()
     std::optional<MeshId> predecessor;  // the mesh whose log is config.inheritance
 };

@@ -6,8 +6,17 @@ namespace emberline {
 
 using nlohmann::json;
 
+json policy_to_json(ProofPolicy policy) {
+    return {{"demands_proof", policy.demands_proof}, {"added_later", policy.added_later}};
+}
+
+ProofPolicy policy_from_json(const json& document) {
+    return {document.at("demands_proof"), document.at("added_later")};
+}
+
 json credentials_to_json(const Credentials& credentials) {
     json document{{"authority", key_to_hex(credentials.authority)},
+                  {"policy", policy_to_json(credentials.policy)},
                   {"own", key_to_hex(credentials.own)},
                   {"consoles", keys_to_json(credentials.consoles)}};
     if (credentials.signing) {
@@ -21,6 +30,7 @@ Credentials credentials_from_json(const json& document) {
     Credentials credentials{.authority = key_from_json<PublicKey>(document.at("authority")),
                             .own = key_from_json<NodeKey>(document.at("own")),
                             .consoles = keys_from_json<PublicKey>(document.at("consoles"))};
+    credentials.policy = policy_from_json(document.at("policy"));
     if (document.contains("signing")) {
         credentials.signing = key_from_json<SigningKey>(document.at("signing"));
         credentials.pair_keys = keys_from_json<PairKey>(document.at("pairs"));

@@ -7,6 +7,7 @@
 #include "core/console/command.h"
 #include "core/log/entry_search.h"
 #include "core/port/disk.h"
+#include "core/proof/proof_check.h"
 #include "core/status.h"
 #include "core/transport/transport.h"
 
@@ -84,6 +85,9 @@ public:
     [[nodiscard]] LogIndex first_index() const;  // above 1 after a late start
     // A delivered entry. If the disk has lost it, nothing, and the node starts to refill it.
     [[nodiscard]] std::optional<Entry> entry(LogIndex index);
+    // What proves that entry here. Until its host runs this, an entry is neither authenticated nor forged.
+    // Nothing if the disk has lost another of its pack, or a refill has yet to bring it.
+    [[nodiscard]] std::optional<ProofCheck> proof_check(const Entry& entry);
     [[nodiscard]] EntrySearch::Progress advance(EntrySearch& search);
     [[nodiscard]] Freshness freshness(Instant now, const Entry& entry) const;
     // A command of this console's, unless it has left the history.

@@ -9,7 +9,7 @@
 #include "core/log/installation.h"
 #include "core/node.h"
 #include "core/order/order.h"
-#include "core/proof/trust.h"
+#include "core/proof/verifier.h"
 #include "core/revocation/revocation.h"
 #include "core/status_words.h"
 
@@ -62,6 +62,7 @@ private:
     BootId boot_;
     WriteQueue writes_;
     Trust trust_;
+    Verifier verifier_;
     Log log_;
     GossipStore gossip_store_;
     ReceiptBoard receipt_board_;

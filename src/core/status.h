@@ -64,6 +64,8 @@ struct NodeStatus {
     std::uint64_t entries_refilled = 0;  // in this boot
     std::uint64_t backlog = 0;           // commands known to be on their way
 
+    std::optional<LogIndex> newest_forged;  // of the entries that its host has checked in this boot
+
     std::size_t queued = 0;    // this console's commands not yet stamped
     std::size_t pending = 0;   // and those stamped, but not yet accepted
     bool signing_off = false;  // asked to; it is safe to switch off once `source` is false

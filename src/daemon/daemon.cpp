@@ -72,7 +72,7 @@ void run_daemon(const DaemonOptions& options, const ListeningHandler& on_listeni
     std::vector<std::string> host_names = options.host_names;
     host_names.push_back(place.host);
     LogbookKeeper logbook{loop, host, options.data};
-    Api api{host, logbook, folder.bundle.api_token, std::move(host_names)};
+    Api api{host, logbook, {folder.bundle.api_token, folder.bundle.read_token}, std::move(host_names)};
     Scrubber scrubber{loop, host};
     StatusLog status_log{loop, host};
     host.start(api);

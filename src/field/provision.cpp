@@ -85,6 +85,7 @@ Provisioned issue(Register known, std::span<const Unit> units, const fs::path& f
         bundle.config.role = unit.role;
         apply_history(known.history, bundle.config);
         bundle.api_token = fresh_token();
+        bundle.read_token = fresh_token();
         bundle.founder_entry = founding && contains(result.founders, unit.id);
         write_bundle(bundle_folder(folder, unit.id), bundle);
 
@@ -132,10 +133,11 @@ Bundle draw_mesh(const Roster& roster, std::span<const NodeId> not_founders, int
 }
 
 Provisioned found_mesh(const Bundle& mesh, const Roster& roster, const fs::path& folder,
-                       const BundleProgress& progress) {
+                       const BundleProgress& progress, ProofPolicy policy) {
     const FoundingFolder held{folder};
-    Provisioned result = issue({.mesh = mesh, .authority = Authority{fresh_key<AuthoritySecret>()}},
-                               roster.units, folder, progress);
+    Provisioned result = issue(
+        {.mesh = mesh, .authority = Authority{.secret = fresh_key<AuthoritySecret>(), .policy = policy}},
+        roster.units, folder, progress);
     held.finish();
     return result;
 }

@@ -35,7 +35,7 @@ struct Provisioned {
 // Draws an authority, and writes every unit's bundle into a new or empty folder. Only this ever writes a
 // founder's entry.
 Provisioned found_mesh(const Bundle& mesh, const Roster& roster, const std::filesystem::path& folder,
-                       const BundleProgress& progress);
+                       const BundleProgress& progress, ProofPolicy policy = {});
 
 // Writes bundles for the roster's units that the folder's mesh does not have yet, and anew for `replace`.
 Provisioned extend_mesh(const Roster& roster, std::span<const NodeId> replace,

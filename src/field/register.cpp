@@ -1,5 +1,6 @@
 #include "field/register.h"
 
+#include "bundle/credentials_document.h"
 #include "bundle/mesh_document.h"
 #include "bundle/orders_document.h"
 #include "bundle/secrets.h"
@@ -21,7 +22,8 @@ Register read_register(const std::filesystem::path& folder) {
         }
         if (const auto authority = document.find("authority"); authority != document.end()) {
             result.authority = {key_from_hex<AuthoritySecret>(authority->at("secret").get<std::string>()),
-                                authority->at("generations").get<std::map<NodeId, std::uint32_t>>()};
+                                authority->at("generations").get<std::map<NodeId, std::uint32_t>>(),
+                                policy_from_json(authority->at("policy"))};
         }
     });
     return result;
@@ -37,6 +39,7 @@ void write_register(const std::filesystem::path& folder, const Register& known) 
     }
     if (known.authority) {
         document["authority"] = {{"secret", key_to_hex(known.authority->secret)},
+                                 {"policy", policy_to_json(known.authority->policy)},
                                  {"generations", known.authority->generations}};
     }
     if (!known.history.orders.empty()) {

@@ -6,6 +6,7 @@
 
 #include "cli/frame/wording.h"
 #include "core/base/names.h"
+#include "field/add_authority.h"
 #include "field/founders.h"
 #include "field/naming.h"
 #include "tools/commands.h"
@@ -19,6 +20,8 @@ struct ProvisionOptions {
     std::vector<NodeId> replace;
     std::vector<NodeId> not_founders;
     std::optional<int> slowdown;
+    bool adds_authority = false;
+    bool demands_proof = false;
     bool rename = false;
 };
 
@@ -92,6 +95,22 @@ std::string describe_naming(const Naming& naming, const Roster& roster) {
     return words;
 }
 
+ExitCode run_add_authority(const ProvisionOptions& options, const BundleProgress& progress, Output& output) {
+    const std::vector<NodeId> missing = add_authority(options.folder, options.demands_proof, progress);
+    const std::string folder = printable(options.folder.string());
+    std::string words = fmt::format(
+        "The mesh in {0} has an authority key now, and each bundle there has its node's keys.\n"
+        "On each unit, consoles first: sudo emberline install {0}/ID, and restart it. Its data folder "
+        "stays.\n",
+        folder);
+    if (!missing.empty()) {
+        words +=
+            fmt::format("The folder has no bundle for {}. Write those with --replace.\n", listed(missing));
+    }
+    output.result({{"folder", options.folder.string()}, {"missing", missing}}, words);
+    return ExitCode::ok;
+}
+
 ExitCode run_provision(const ProvisionOptions& options, Output& output) {
     const Roster roster = read_roster(options.roster);
     if (!roster.doubt_of_places.empty()) {
@@ -114,6 +133,9 @@ ExitCode run_provision(const ProvisionOptions& options, Output& output) {
         throw InputError(
             fmt::format("the mesh in {} has its slow-down; for another, give a new folder as --out", folder));
     }
+    if (!founding && options.demands_proof && !options.adds_authority) {
+        throw InputError("--require-proof goes with a new mesh, or with --add-authority");
+    }
     if (founding && roster.units.size() > voters_max && !can_spread_founders(roster.units)) {
         output.note(
             "Too few relays have places (x_m and y_m, or latitude and longitude) to spread the founders "
@@ -122,9 +144,12 @@ ExitCode run_provision(const ProvisionOptions& options, Output& output) {
     const auto progress = [&output](std::size_t written, std::size_t total) {
         output.progress(static_cast<double>(written) / static_cast<double>(total), "writing bundles");
     };
+    if (options.adds_authority) {
+        return run_add_authority(options, progress, output);
+    }
     const Provisioned done =
         founding ? found_mesh(draw_mesh(roster, options.not_founders, options.slowdown.value_or(1)), roster,
-                              options.folder, progress)
+                              options.folder, progress, {options.demands_proof})
                  : extend_mesh(roster, options.replace, options.folder, progress);
     const Naming naming = name_units(roster, done, options.rename, options.folder);
     output.result({{"mesh", hex_name(done.mesh)},
@@ -155,12 +180,18 @@ void add_provision_command(Command program) {
                 "A table of id and role, and names, zones and places if you have them")
         .required();
     command.option("--out", options.folder, "The mesh's folder; a new one makes a new mesh");
-    command.option("--replace", options.replace, "Write these nodes' bundles anew, for replacement units");
-    command.flag("--rename", options.rename,
-                 "Take the roster's names and zones for nodes that have bundles already");
+    const Option replace = command.option("--replace", options.replace,
+                                          "Write these nodes' bundles anew, for replacement units");
+    const Option rename = command.flag(
+        "--rename", options.rename, "Take the roster's names and zones for nodes that have bundles already");
     command.option("--not-founders", options.not_founders, "Nodes that must not found the new mesh");
     command.option("--slowdown", options.slowdown, "Run the new mesh this many times slower, for slow radios")
         .between(1, slowdown_max);
+    command.flag("--require-proof", options.demands_proof,
+                 "Have the new mesh sign every broadcast, even one that then takes a second frame");
+    command.flag("--add-authority", options.adds_authority, "Give a mesh of release 1.0.0 its authority key")
+        .excludes(replace)
+        .excludes(rename);
     command.on_run([&options](Output& output) { return run_provision(options, output); });
 }
 

@@ -33,7 +33,9 @@ std::string in_words(const LogLine& line) {
     if (!entry.subject.empty()) {
         words += " about " + in_quotes(entry.subject);
     }
-    if (entry.verdict != Verdict::applies) {
+    if (entry.verdict == Verdict::forged) {
+        words += " (FORGED)";
+    } else if (entry.verdict != Verdict::applies) {
         words += entry.verdict == Verdict::overridden ? " (overridden)" : " (condition not judged)";
     }
     if (has_expired(entry, line.freshness)) {
@@ -101,16 +103,17 @@ void write_row(CsvWriter& table, const LogLine& line) {
     table.text(fmt::format("0x{:02x}", fmt::join(entry.payload, "")));
     const EntryRecord& record = line.record.value_or(EntryRecord{});
     table.text(hex_name(line.mesh)).text(record.time).text(time_source(record));
-    table.text(receipts_in_words(entry, record)).end_row();
+    table.text(receipts_in_words(entry, record)).text(entry.authenticated ? "true" : "false").end_row();
 }
 
 }  // namespace
 
 LogWriter::LogWriter(std::ostream& out, std::string format) : out_(out), format_(std::move(format)) {
     if (format_ == "csv") {
-        table_.emplace(out_, std::initializer_list<std::string_view>{
-                                 "index", "console", "text", "targets", "if_quiet_since", "verdict", "age_s",
-                                 "payload_hex", "mesh", "time_utc", "time_from", "receipts"});
+        table_.emplace(out_,
+                       std::initializer_list<std::string_view>{
+                           "index", "console", "text", "targets", "if_quiet_since", "verdict", "age_s",
+                           "payload_hex", "mesh", "time_utc", "time_from", "receipts", "authenticated"});
     }
 }
 

@@ -14,7 +14,7 @@ namespace emberline::cluster {
 namespace fs = std::filesystem;
 
 NodeProcess::NodeProcess(NodeConfig config, fs::path folder, MediumAddress medium)
-    : bundle_{.config = std::move(config), .api_token = fresh_token()},
+    : bundle_{.config = std::move(config), .api_token = fresh_token(), .read_token = fresh_token()},
       folder_(std::move(folder)),
       medium_(std::move(medium)),
       address_{.url = "127.0.0.1:0"} {

@@ -50,7 +50,7 @@ PageServer::PageServer(const Scenario& scenario, Runner& runner, const HostPort&
 }
 
 void PageServer::handle(const HttpRequest& request, const ExchangePointer& exchange) {
-    if (auto answer = guard_request(request, {host_name_}, token_, page_files)) {
+    if (auto answer = guard_request(request, {host_name_}, {token_}, page_files)) {
         exchange->reply(std::move(*answer));
     } else if (request.method == "POST" && request.path == "/v1/send") {
         send(request, exchange);

@@ -44,6 +44,7 @@ inline constexpr std::size_t consoles_max = 32;
 inline constexpr std::size_t voters_max = 9;
 // With a fifth of the units dead on arrival, so many lack a quorum once in a thousand meshes.
 inline constexpr std::size_t founders_max = 31;
+inline constexpr std::size_t signature_bytes = 64;
 inline constexpr std::size_t command_bytes_max = 1024;  // its payload
 inline constexpr std::size_t message_bytes_max = 1125;  // a payload and all that travels with it
 

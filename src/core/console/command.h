@@ -36,6 +36,7 @@ struct Submission {
     std::optional<LogIndex> if_quiet_since;  // applies only if no later entry named one of its targets
     bool expiry_travels = false;             // readers are told when it has passed
     bool first_try = false;                  // the client has never submitted this retry key before
+    bool demands_proof = false;         // a long broadcast is signed too, though it then takes two frames
     std::string zone;                   // in place of targets, which the console then fills with its members
     std::string subject;                // a condition is then on this alone
     std::vector<NameCode> quiet_zones;  // the console fills these in
@@ -85,6 +86,7 @@ struct CommandUpdate {
     std::optional<Stamp> stamp;          // its entry's, which commands packed with it share
     std::optional<LogIndex> index;       // once this console's log has it
     std::optional<Verdict> verdict;      // of its condition, if it has one, once this console has judged it
+    std::optional<ProofKind> proof;      // that it was last stamped with
     std::optional<Ticket> cancelled_by;  // the urgent command that overtook it, at any target
     std::vector<Receipt> receipts;       // one for each target
     std::vector<Ticket> overtook;        // if it is urgent

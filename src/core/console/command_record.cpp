@@ -137,6 +137,8 @@ Bytes encode_additions(const CommandRecord& record) {
         out.number(ticket);
     }
     out.flag(record.submission.first_try);
+    out.flag(record.submission.demands_proof);
+    write_optional(out, record.progress.proof);
     if (has_names(record)) {
         out.raw(encode_names(record));
     }
@@ -155,6 +157,8 @@ bool decode_additions(ByteView bytes, CommandRecord& record) {
         ticket = in.number_up_to(ticket_max);
     }
     record.submission.first_try = in.flag();
+    record.submission.demands_proof = in.flag();
+    record.progress.proof = read_optional(in, ProofKind::in_pack);
     const ByteView names = in.rest();
     return in.ok() && (names.empty() || decode_names(names, record));
 }

@@ -38,12 +38,13 @@ void take_targets_from(const Entry& entry, CommandUpdate& progress) {
 }  // namespace
 
 Console::Console(const Recovered& recovered, const LogState& log, WriteQueue& writes,
-                 const ReceiptBoard& receipts, Seed seed, int slowdown)
+                 const ReceiptBoard& receipts, Prover prover, Seed seed, int slowdown)
     : log_(log),
       receipts_(receipts),
+      can_sign_(prover.can_sign()),
       book_(recovered.records, writes, seed),
       queue_(book_, {recovered.records, recovered.damaged || book_.has_lost_records(), log, writes}, writes,
-             slowdown),
+             prover, slowdown),
       retries_(recovered.records, writes) {}
 
 SubmitResult Console::submit(Instant now, Submission submission, std::optional<SubmitResult> obstacle) {
@@ -52,6 +53,9 @@ SubmitResult Console::submit(Instant now, Submission submission, std::optional<S
     targets.erase(std::unique(targets.begin(), targets.end()), targets.end());
     if (std::optional<std::string> fault = submission_fault(submission)) {
         return refused(Refusal::invalid, std::move(*fault));
+    }
+    if (submission.demands_proof && !can_sign_) {
+        return refused(Refusal::invalid, "this console cannot sign, since its mesh has no authority key yet");
     }
     queue_.expire(now);
     std::optional<SubmitResult> answer = answer_retry(now, submission);
@@ -166,6 +170,7 @@ void Console::note_entry(BookedCommand& command, const Entry& entry, std::option
     }
     progress.index = entry.index;
     progress.verdict = verdict;
+    progress.proof = entry.proof.kind == ProofKind::in_pack ? ProofKind::signature : entry.proof.kind;
     for (Receipt& receipt : progress.receipts) {
         if (const std::optional<ReceiptSheet> sheet = receipts_.sheet_of(receipt.target)) {
             raise(progress, receipt, *sheet);

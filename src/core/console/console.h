@@ -10,7 +10,7 @@ namespace emberline {
 class Console {
 public:
     Console(const Recovered& recovered, const LogState& log, WriteQueue& writes, const ReceiptBoard& receipts,
-            Seed seed, int slowdown = 1);
+            Prover prover, Seed seed, int slowdown = 1);
 
     // A retry is answered even when `obstacle` refuses new commands.
     SubmitResult submit(Instant now, Submission submission, std::optional<SubmitResult> obstacle = {});
@@ -44,6 +44,7 @@ private:
 
     const LogState& log_;
     const ReceiptBoard& receipts_;
+    bool can_sign_;
 
     std::vector<NodeId> twins_;
     CommandBook book_;

@@ -17,14 +17,29 @@ constexpr unsigned waited_bits = 8;
 constexpr unsigned index_order = 11;
 static_assert(targets_max == 1U << target_count_bits);
 
-// The fields of an extended body. The head's other two bits are kept for the kind of proof.
+// The fields of an extended body. The head's last two bits are the kind of proof.
 constexpr unsigned tag_field = 1;
 constexpr unsigned address_field = 2;
 constexpr unsigned expiry_field = 4;
 constexpr unsigned zones_field = 8;
 constexpr unsigned subject_field = 16;
 constexpr unsigned field_bits = 7;
-constexpr unsigned known_fields = tag_field | address_field | expiry_field | zones_field | subject_field;
+constexpr unsigned proof_shift = 5;
+
+// The two usual commands are the ones nearest to filling a frame, so each has a brief form: a head of two
+// bits, a short tag, and for the second one target and its wait.
+constexpr unsigned brief_broadcast = tag_field;
+constexpr unsigned brief_targeted =
+    tag_field | address_field | static_cast<unsigned>(ProofKind::macs) << proof_shift;
+constexpr unsigned brief_target_order = 10;
+constexpr unsigned brief_waited_order = 1;
+
+struct Head {
+    unsigned fields = 0;
+    bool is_brief = false;
+
+    [[nodiscard]] ProofKind proof() const { return static_cast<ProofKind>(fields >> proof_shift); }
+};
 
 // An expiry is a binary floating-point number: exact to 127 s, and at most 1.6% short beyond.
 constexpr unsigned expiry_digit_bits = 7;
@@ -43,7 +58,15 @@ bool has_zones(const Entry& entry) {
 unsigned fields_of(const Entry& entry) {
     return (entry.retry_tag ? tag_field : 0U) | (has_address(entry) ? address_field : 0U) |
            (entry.expires_after_s ? expiry_field : 0U) | (has_zones(entry) ? zones_field : 0U) |
-           (entry.subject.empty() ? 0U : subject_field);
+           (entry.subject.empty() ? 0U : subject_field) |
+           static_cast<unsigned>(entry.proof.kind) << proof_shift;
+}
+
+Head head_of(const Entry& entry) {
+    const unsigned fields = fields_of(entry);
+    const bool is_usual = fields == brief_broadcast ||
+                          (fields == brief_targeted && entry.targets.size() == 1 && !entry.if_quiet_since);
+    return {fields, is_usual && entry.retry_tag.value() >> retry_tag_bits_min == 0};
 }
 
 void write_tag(BitWriter& out, RetryTag tag) {
@@ -93,27 +116,87 @@ void read_address(BitReader& in, Entry& entry) {
     }
 }
 
-// A tag alone is the usual case, and the one nearest to filling a frame, so its head is a single bit.
-MessageKind write_head(BitWriter& out, unsigned fields) {
-    if (fields == 0 || fields == address_field) {
-        return fields == 0 ? MessageKind::plain : MessageKind::addressed;
+MessageKind write_head(BitWriter& out, Head head) {
+    if (head.fields == 0 || head.fields == address_field) {
+        return head.fields == 0 ? MessageKind::plain : MessageKind::addressed;
     }
-    out.flag(fields != tag_field);
-    if (fields != tag_field) {
-        out.bits(fields, field_bits);
-    }
+    out.flag(!head.is_brief);
+    head.is_brief ? out.flag(head.fields == brief_targeted) : out.bits(head.fields, field_bits);
     return MessageKind::extended;
 }
 
-std::uint64_t read_head(BitReader& in, MessageKind kind) {
+Head read_head(BitReader& in, MessageKind kind) {
     if (kind != MessageKind::extended) {
-        return kind == MessageKind::addressed ? address_field : 0U;
+        return {kind == MessageKind::addressed ? address_field : 0U};
     }
-    const std::uint64_t fields = in.flag() ? in.bits(field_bits) : std::uint64_t{tag_field};
-    return fields != 0 && fields <= known_fields ? fields : in.fail();
+    if (!in.flag()) {
+        return {in.flag() ? brief_targeted : brief_broadcast, true};
+    }
+    const std::uint64_t fields = in.bits(field_bits);
+    return {static_cast<unsigned>(fields != 0 ? fields : in.fail())};
+}
+
+void write_brief_fields(BitWriter& out, const Entry& entry) {
+    out.bits(entry.retry_tag.value(), retry_tag_bits_min);
+    if (!entry.targets.empty()) {
+        out.number(static_cast<std::uint64_t>(entry.targets.front()), brief_target_order);
+        out.number(entry.waited_s, brief_waited_order);
+    }
+}
+
+void read_brief_fields(BitReader& in, unsigned fields, Entry& entry) {
+    entry.retry_tag = in.bits(retry_tag_bits_min);
+    if (fields == brief_targeted) {
+        entry.targets = {static_cast<NodeId>(in.number_up_to((1U << target_bits) - 1, brief_target_order))};
+        std::erase(entry.targets, no_node);
+        entry.waited_s = static_cast<std::uint8_t>(in.number_up_to(waited_unknown, brief_waited_order));
+    }
+}
+
+void write_fields(BitWriter& out, const Entry& entry) {
+    if (entry.retry_tag) {
+        write_tag(out, *entry.retry_tag);
+    }
+    if (has_address(entry)) {
+        write_address(out, entry);
+    }
+    if (entry.expires_after_s) {
+        write_expiry(out, *entry.expires_after_s);
+    }
+    if (has_zones(entry)) {
+        write_zones(out, entry);
+    }
+    if (!entry.subject.empty()) {
+        write_short_text(out, entry.subject);
+    }
+}
+
+void read_fields(BitReader& in, unsigned fields, Entry& entry) {
+    if ((fields & tag_field) != 0) {
+        entry.retry_tag = read_tag(in);
+    }
+    if ((fields & address_field) != 0) {
+        read_address(in, entry);
+    }
+    if ((fields & expiry_field) != 0) {
+        entry.expires_after_s = read_expiry(in);
+    }
+    if ((fields & zones_field) != 0) {
+        read_zones(in, entry);
+    }
+    if ((fields & subject_field) != 0) {
+        entry.subject = read_short_text(in);
+    }
 }
 
 }  // namespace
+
+std::size_t proof_bytes(ProofKind kind, std::size_t targets) {
+    if (kind == ProofKind::macs) {
+        return targets * mac_bytes;
+    }
+    return kind == ProofKind::signature ? signature_bytes : 0;
+}
 
 std::optional<std::string> command_body_fault(const Entry& entry) {
     const std::vector<NodeId>& targets = entry.targets;
@@ -140,28 +223,19 @@ std::optional<std::string> command_body_fault(const Entry& entry) {
     if (entry.retry_tag.value_or(0) >> retry_tag_bits_max != 0) {
         return "the retry tag is too long";
     }
+    if (entry.proof.bytes.size() != proof_bytes(entry.proof.kind, targets.size())) {
+        return "the proof has the wrong length";
+    }
     return std::nullopt;
 }
 
 Draft seal(const Entry& entry) {
     BitWriter out;
-    const MessageKind kind = write_head(out, fields_of(entry));
-    if (entry.retry_tag) {
-        write_tag(out, *entry.retry_tag);
-    }
-    if (has_address(entry)) {
-        write_address(out, entry);
-    }
-    if (entry.expires_after_s) {
-        write_expiry(out, *entry.expires_after_s);
-    }
-    if (has_zones(entry)) {
-        write_zones(out, entry);
-    }
-    if (!entry.subject.empty()) {
-        write_short_text(out, entry.subject);
-    }
+    const Head head = head_of(entry);
+    const MessageKind kind = write_head(out, head);
+    head.is_brief ? write_brief_fields(out, entry) : write_fields(out, entry);
     out.raw(entry.payload);
+    out.raw(entry.proof.bytes);
     return {kind, std::move(out).take()};
 }
 
@@ -173,34 +247,28 @@ Entry open_entry(LogIndex index, const StoredEntry& stored) {
                 .verdict = stored.verdict.value_or(Verdict::applies)};
     Entry entry = empty;
     BitReader in{stored.body};
-    const std::uint64_t fields = read_head(in, stored.kind);
-    if ((fields & tag_field) != 0) {
-        entry.retry_tag = read_tag(in);
-    }
-    if ((fields & address_field) != 0) {
-        read_address(in, entry);
-    }
-    if ((fields & expiry_field) != 0) {
-        entry.expires_after_s = read_expiry(in);
-    }
-    if ((fields & zones_field) != 0) {
-        read_zones(in, entry);
-    }
-    if ((fields & subject_field) != 0) {
-        entry.subject = read_short_text(in);
-    }
-    const ByteView payload = in.rest();
-    if (!in.ok()) {
+    const Head head = read_head(in, stored.kind);
+    head.is_brief ? read_brief_fields(in, head.fields, entry) : read_fields(in, head.fields, entry);
+    const ByteView rest = in.rest();
+    const std::size_t proof_length = proof_bytes(head.proof(), entry.targets.size());
+    if (!in.ok() || rest.size() <= proof_length) {
         // No console seals such a body. Were one ordered, every node would hand over the same empty entry.
         return empty;
     }
-    entry.payload.assign(payload.begin(), payload.end());
+    const ByteView proof = rest.last(proof_length);
+    entry.payload.assign(rest.begin(), proof.begin());
+    entry.proof = {head.proof(), {proof.begin(), proof.end()}};
     return entry;
+}
+
+ProofKind proof_kind_of(const StoredEntry& stored) {
+    BitReader in{stored.body};
+    return read_head(in, stored.kind).proof();
 }
 
 bool may_have_targets(const StoredEntry& stored) {
     BitReader in{stored.body};
-    return (read_head(in, stored.kind) & address_field) != 0;
+    return (read_head(in, stored.kind).fields & address_field) != 0;
 }
 
 }  // namespace emberline

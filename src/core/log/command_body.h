@@ -15,13 +15,18 @@ inline constexpr LogIndex log_index_max = LogIndex{1} << 53U;
 inline constexpr unsigned retry_tag_bits_min = 30;
 inline constexpr unsigned retry_tag_bits_max = 46;
 
+inline const std::size_t mac_bytes = getenv("EM_MAC") ? atoi(getenv("EM_MAC")) : 8;
+
+[[nodiscard]] std::size_t proof_bytes(ProofKind kind, std::size_t targets);
+
 // Why this cannot be a command, in words; nothing if it can.
 [[nodiscard]] std::optional<std::string> command_body_fault(const Entry& entry);
 // The shortest body that holds the entry, which must have no command_body_fault(). An entry has just one, so
 // an exported log can be hashed again.
 [[nodiscard]] Draft seal(const Entry& entry);
 [[nodiscard]] Entry open_entry(LogIndex index, const StoredEntry& stored);
-// Far cheaper than open_entry().
+// Both are far cheaper than open_entry().
+[[nodiscard]] ProofKind proof_kind_of(const StoredEntry& stored);
 [[nodiscard]] bool may_have_targets(const StoredEntry& stored);
 
 }  // namespace emberline

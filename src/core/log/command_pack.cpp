@@ -1,6 +1,7 @@
 #include "core/log/command_pack.h"
 
 #include "core/base/bits.h"
+#include "core/log/command_body.h"
 
 namespace emberline {
 
@@ -48,6 +49,12 @@ Draft pack_commands(std::span<const Draft> commands) {
         out.raw(command.body);
     }
     return {MessageKind::extended, std::move(out).take(), commands.size()};
+}
+
+Draft seal_message(std::span<const Entry> commands) {
+    std::vector<Draft> drafts;
+    std::ranges::transform(commands, std::back_inserter(drafts), seal);
+    return pack_commands(drafts);
 }
 
 std::vector<Draft> commands_in(const Message& message) {

@@ -14,8 +14,24 @@ enum class Verdict : std::uint8_t {
     applies,     // it has no condition, or its condition holds
     overridden,  // another entry named one of its targets first: nobody may act on it
     unknown,     // this node started late, and lacks the history to tell
+    forged,      // its proof is wrong or missing: nobody may act on it. Only a check of the proof gives this
 };
-inline constexpr std::array<std::string_view, 3> verdict_names{"applies", "overridden", "unknown"};
+inline constexpr std::array<std::string_view, 4> verdict_names{"applies", "overridden", "unknown", "forged"};
+
+// How a command shows that its console gave it.
+enum class ProofKind : std::uint8_t {
+    none,
+    signature,  // Ed25519, over this entry and those of its pack before it
+    macs,       // one for each target, which only that target can check
+    in_pack,    // a later entry of its pack has the signature
+};
+inline constexpr std::array<std::string_view, 4> proof_kind_names{"none", "signature", "macs", "in_pack"};
+
+struct Proof {
+    ProofKind kind = ProofKind::none;
+    Bytes bytes;
+    bool operator==(const Proof&) const = default;
+};
 
 inline constexpr std::size_t targets_max = 8;  // each sends a receipt
 inline constexpr std::uint8_t waited_unknown = 255;
@@ -51,7 +67,10 @@ struct Entry {
     std::optional<RetryTag> retry_tag;
     // What was left, when it was stamped, of an expiry that its sender chose. Rounded down.
     std::optional<std::uint32_t> expires_after_s;
-    Verdict verdict = Verdict::applies;  // the hash covers every field but this one
+    Proof proof;
+    // The hash covers every field but these two.
+    Verdict verdict = Verdict::applies;
+    bool authenticated = false;  // this node has checked the proof, and it holds
     bool operator==(const Entry&) const = default;
 };
 

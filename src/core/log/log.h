@@ -63,11 +63,18 @@ private:
         LogIndex judged = 0;
     };
 
+    struct Place {
+        LogIndex index = 0;
+        std::pair<Stamp, NodeId> order;
+        bool ends_message = false;  // as its proof shows
+    };
+
     void append_entry(StoredEntry entry);
     [[nodiscard]] std::optional<StoredEntry> entry_before(LogIndex index);
     void skip_gaps();
     void spend_late_start_order();
     [[nodiscard]] bool judge_next();
+    [[nodiscard]] bool take_in_order(LogIndex index, const StoredEntry& entry);
     void announce(LogIndex index, const StoredEntry& entry) const;
 
     WriteQueue& writes_;
@@ -81,7 +88,8 @@ private:
     LogIndex delivered_;
     LogIndex reported_;
     LogIndex first_live_;
-    std::deque<Unsaved> unsaved_;  // one for each batch not yet durable
+    std::optional<Place> last_judged_;  // spares reading it again
+    std::deque<Unsaved> unsaved_;       // one for each batch not yet durable
 };
 
 }  // namespace emberline

@@ -14,12 +14,20 @@ using PublicKey = std::array<std::uint8_t, 32>;
 using NodeKey = std::array<std::uint8_t, 16>;  // known to one node and the authority
 using PairKey = std::array<std::uint8_t, 16>;  // known to one console and one target
 
+// The same in all of a mesh's bundles.
+struct ProofPolicy {
+    bool demands_proof = false;  // of every command, though a long broadcast then takes two frames
+    bool added_later = false;    // the mesh ran without an authority first
+    bool operator==(const ProofPolicy&) const = default;
+};
+
 struct Credentials {
     PublicKey authority{};
     NodeKey own{};
     std::map<NodeId, PublicKey> consoles;  // the valid ones, before any order
     std::optional<SigningKey> signing;     // at a console
     std::map<NodeId, PairKey> pair_keys;   // at a console, by target
+    ProofPolicy policy;
     bool operator==(const Credentials&) const = default;
 };
 

@@ -36,7 +36,8 @@ SigningKey Authority::console_key(NodeId id) const {
 }
 
 CredentialIssuer::CredentialIssuer(Authority authority, const std::map<NodeId, Role>& roles)
-    : authority_(std::move(authority)), shared_{.authority = authority_.public_key()} {
+    : authority_(std::move(authority)),
+      shared_{.authority = authority_.public_key(), .policy = authority_.policy} {
     for (const auto& [id, role] : roles) {
         node_keys_[id] = authority_.node_key(id);
         if (role == Role::console) {

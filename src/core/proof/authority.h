@@ -12,6 +12,7 @@ struct Authority {
     AuthoritySecret secret{};
     // How often each id has been revoked, if ever. Each generation of an id has keys of its own.
     std::map<NodeId, std::uint32_t> generations;
+    ProofPolicy policy;
 
     [[nodiscard]] SigningKey signing_key() const;  // for orders
     [[nodiscard]] PublicKey public_key() const;

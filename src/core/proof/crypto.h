@@ -7,7 +7,6 @@
 
 namespace emberline {
 
-inline constexpr std::size_t signature_bytes = 64;
 using Signature = std::array<std::uint8_t, signature_bytes>;
 
 // Ed25519 (RFC 8032). A signature draws no chance, so a seed still replays a run.

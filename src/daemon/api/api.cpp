@@ -6,7 +6,6 @@
 
 #include "core/base/require.h"
 #include "daemon/api/documents.h"
-#include "daemon/api/guard.h"
 #include "daemon/api/metrics.h"
 #include "daemon/api/query_options.h"
 #include "embedded/console_css.h"
@@ -36,10 +35,10 @@ std::optional<std::uint64_t> match(std::string_view pattern, std::string_view pa
 
 }  // namespace
 
-Api::Api(NodeHost& host, LogbookKeeper& keeper, std::string token, std::vector<std::string> host_names)
+Api::Api(NodeHost& host, LogbookKeeper& keeper, ApiTokens tokens, std::vector<std::string> host_names)
     : host_(host),
       keeper_(keeper),
-      token_(std::move(token)),
+      tokens_(std::move(tokens)),
       host_names_(std::move(host_names)),
       commands_(host, keeper.logbook()),
       log_(host, keeper.logbook()),
@@ -73,7 +72,7 @@ std::vector<Api::Route> Api::make_routes() {
 
 void Api::handle(const HttpRequest& request, const ExchangePointer& exchange) {
     try {
-        std::optional<HttpResponse> answer = guard_request(request, host_names_, token_, page_files);
+        std::optional<HttpResponse> answer = guard_request(request, host_names_, tokens_, page_files);
         answer ? exchange->reply(std::move(*answer)) : route(request, exchange);
     } catch (const InputError& error) {
         exchange->reply(error_response(HttpStatus::bad_request, "invalid", error.what()));

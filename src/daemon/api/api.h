@@ -1,7 +1,9 @@
 #pragma once
 
 #include "daemon/api/command_routes.h"
+#include "daemon/api/guard.h"
 #include "daemon/api/log_routes.h"
+#include "daemon/host/proof_watch.h"
 #include "daemon/logbook/logbook_keeper.h"
 
 namespace emberline {
@@ -9,7 +11,7 @@ namespace emberline {
 // Guards each request, and hands it to its route. docs/api.md is the reference.
 class Api final : public NodeObserver {
 public:
-    Api(NodeHost& host, LogbookKeeper& keeper, std::string token, std::vector<std::string> host_names);
+    Api(NodeHost& host, LogbookKeeper& keeper, ApiTokens tokens, std::vector<std::string> host_names);
 
     void handle(const HttpRequest& request, const ExchangePointer& exchange);
 
@@ -21,6 +23,7 @@ public:
         keeper_.read_clocks(now);
         commands_.on_log_changed();
         log_.on_log_changed(now);
+        proof_watch_.on_log_changed();
     }
 
 private:
@@ -44,10 +47,11 @@ private:
 
     NodeHost& host_;
     LogbookKeeper& keeper_;
-    std::string token_;
+    ApiTokens tokens_;
     std::vector<std::string> host_names_;
     CommandRoutes commands_;
     LogRoutes log_;
+    ProofWatch proof_watch_{host_};
     std::vector<Route> routes_;
 };
 

@@ -29,6 +29,7 @@ Submission read_submission(const QueryOptions& options, const std::string& body,
                           .if_quiet_since = options.whole_number("if_quiet_since", 0),
                           .expiry_travels = options.text("expiry_s").has_value(),
                           .first_try = options.flag("first_try"),
+                          .demands_proof = options.flag("require_proof"),
                           .zone = targets.zone,
                           .subject = options.text("subject").value_or("")};
     if (options.text("subject") == "") {
@@ -117,8 +118,8 @@ CommandRoutes::Waiter CommandRoutes::read_wait(const QueryOptions& options, cons
 
 void CommandRoutes::submit(const HttpRequest& request, const ExchangePointer& exchange) {
     const QueryOptions options{request,
-                               {"retry_key", "first_try", "expiry_s", "urgent", "targets", "subject",
-                                "if_quiet_since", "wait", "timeout_s"}};
+                               {"retry_key", "first_try", "require_proof", "expiry_s", "urgent", "targets",
+                                "subject", "if_quiet_since", "wait", "timeout_s"}};
     Submission submission = read_submission(options, request.body, host_.config().directory);
     Waiter wanted = read_wait(options, exchange);
     if (wanted.goal == Goal::confirmed && submission.targets.empty() && submission.zone.empty()) {

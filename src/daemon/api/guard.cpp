@@ -38,7 +38,7 @@ std::optional<HttpResponse> check_site(const HttpRequest& request,
     return std::nullopt;
 }
 
-std::optional<HttpResponse> check_token(const HttpRequest& request, std::string_view token) {
+std::optional<HttpResponse> check_token(const HttpRequest& request, const ApiTokens& tokens) {
     constexpr std::string_view scheme = "Bearer ";
     if (!boost::istarts_with(request.authorization, scheme)) {
         return error_response(
@@ -46,8 +46,19 @@ std::optional<HttpResponse> check_token(const HttpRequest& request, std::string_
             "send the header 'Authorization: Bearer TOKEN', with the api-token of this node's bundle");
     }
     const std::string_view given = trimmed(std::string_view{request.authorization}.substr(scheme.size()));
-    if (given.size() != token.size() || CRYPTO_memcmp(given.data(), token.data(), token.size()) != 0) {
+    const auto is_given = [given](std::string_view token) {
+        return !token.empty() && given.size() == token.size() &&
+               CRYPTO_memcmp(given.data(), token.data(), token.size()) == 0;
+    };
+    if (is_given(tokens.full)) {
+        return std::nullopt;
+    }
+    if (!is_given(tokens.read_only)) {
         return error_response(HttpStatus::unauthorized, "wrong_token", "that is not this node's token");
+    }
+    if (request.method != "GET") {
+        return error_response(HttpStatus::forbidden, "read_only",
+                              "this token only reads; that needs the api-token");
     }
     return std::nullopt;
 }
@@ -55,7 +66,7 @@ std::optional<HttpResponse> check_token(const HttpRequest& request, std::string_
 }  // namespace
 
 std::optional<HttpResponse> guard_request(const HttpRequest& request,
-                                          const std::vector<std::string>& host_names, std::string_view token,
+                                          const std::vector<std::string>& host_names, const ApiTokens& tokens,
                                           std::span<const PageFile> page) {
     if (auto refusal = check_site(request, host_names)) {
         return refusal;
@@ -66,7 +77,7 @@ std::optional<HttpResponse> guard_request(const HttpRequest& request,
                    ? HttpResponse{.content_type = file->content_type, .body = std::string{file->content}}
                    : wrong_method_response(request.path, {"GET"});
     }
-    return check_token(request, token);
+    return check_token(request, tokens);
 }
 
 }  // namespace emberline

@@ -20,11 +20,16 @@ struct PageFile {
     std::string_view content;
 };
 
-// Gives a refusal or one of the page's files; nothing if the request has the token, and may go on.
+struct ApiTokens {
+    std::string full;
+    std::string read_only;  // empty for none
+};
+
+// Gives a refusal or one of the page's files; nothing if the request has a token for it, and may go on.
 // Addresses, "localhost" and `host_names` are ours.
 [[nodiscard]] std::optional<HttpResponse> guard_request(const HttpRequest& request,
                                                         const std::vector<std::string>& host_names,
-                                                        std::string_view token,
+                                                        const ApiTokens& tokens,
                                                         std::span<const PageFile> page);
 
 }  // namespace emberline

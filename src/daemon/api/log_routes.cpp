@@ -19,7 +19,8 @@ constexpr std::uint64_t no_limit = std::numeric_limits<std::uint64_t>::max();
 // A fresh reading of the radio's clock can take milliseconds. Ages are rounded up by far more than this.
 constexpr std::chrono::milliseconds clock_reuse_max{100};
 
-constexpr int reads_at_once_max = 256;  // of which a filter may pass none
+constexpr std::size_t line_bytes_min = 400;  // roughly, beside the payload in its two forms
+constexpr int reads_at_once_max = 256;       // of which a filter may pass none
 
 // Longer than a busy memory card takes for a write.
 constexpr std::chrono::seconds report_patience{10};
@@ -189,50 +190,79 @@ void LogRoutes::advance(const ReaderPointer& reader, Instant now) {
 }
 
 void LogRoutes::send_part(const ReaderPointer& reader, Instant now) {
-    std::string lines = take_lines(*reader, now);
-    const bool stuck = lines.empty() && reader->stuck;
+    std::vector<UncheckedEntry> entries = take_entries(*reader);
+    const bool stuck = entries.empty() && reader->stuck;
     if (const std::optional<HttpResponse> refusal = stuck ? obstacle(*reader) : std::nullopt) {
         reader->begun ? reader->exchange->abort() : reader->exchange->reply(*refusal);
         return;
     }
     reader->begun = true;
     reader->busy = true;
+    host_.checker().check(std::move(entries), [this, reader, stuck, now](std::vector<Entry> checked) {
+        with_clock(reader, now, [this, reader, stuck, checked = std::move(checked)](Instant later) {
+            stream_part(reader, lines_of(*reader, checked, later), stuck, later);
+        });
+    });
+}
+
+void LogRoutes::with_clock(const ReaderPointer& reader, Instant last_read,
+                           std::function<void(Instant)> task) {
+    if (WallClock::now() - reader->clock_read < clock_reuse_max) {
+        task(last_read);
+        return;
+    }
+    host_.soon([reader, task = std::move(task)](Node&, Instant now) {
+        reader->clock_read = WallClock::now();
+        task(now);
+    });
+}
+
+void LogRoutes::stream_part(const ReaderPointer& reader, std::string lines, bool stuck, Instant now) {
     reader->exchange->stream(std::move(lines), [this, reader, stuck, now] {
         if (reader->entries_left == 0 || reader->next.value_or(1) > reader->last) {
             reader->exchange->end_stream();
         } else if (stuck || !is_behind(*reader)) {
             reader->busy = false;
-        } else if (WallClock::now() - reader->clock_read < clock_reuse_max) {
-            send_part(reader, now);
         } else {
-            advance_soon(reader);
+            with_clock(reader, now, [this, reader](Instant later) { send_part(reader, later); });
         }
     });
 }
 
-std::string LogRoutes::take_lines(Reader& reader, Instant now) {
+std::vector<UncheckedEntry> LogRoutes::take_entries(Reader& reader) {
     if (!reader.next && is_behind(reader)) {
         reader.next = host_.node().first_index();
     }
-    std::string lines;
+    std::vector<UncheckedEntry> entries;
+    std::size_t bytes = 0;
     reader.stuck = false;
-    for (int reads = 0; reads < reads_at_once_max && lines.size() < stream_part_bytes &&
-                        skip_to_match(reader) && reader.next && is_behind(reader);
+    for (int reads = 0; reads < reads_at_once_max && bytes < stream_part_bytes && skip_to_match(reader) &&
+                        reader.next && is_behind(reader);
          ++reads) {
-        const std::optional<Entry> entry = host_.entry(*reader.next);
-        if (!entry) {
-            reader.stuck = true;
-            break;
-        }
-        if (reader.filter.matches(*entry)) {
-            Document document = entry_document(host_.config().mesh, *entry, host_.freshness(now, *entry));
-            if (reader.with_record) {
-                add_record(document, logbook_.record_of(*entry));
+        std::optional<Entry> entry = host_.entry(*reader.next);
+        if (!entry || reader.filter.matches(*entry)) {
+            std::optional<UncheckedEntry> next = entry ? host_.with_check(std::move(*entry)) : std::nullopt;
+            if (!next) {
+                reader.stuck = true;
+                break;
             }
-            lines += to_line(document);
+            bytes += line_bytes_min + 2 * next->entry.payload.size();
+            entries.push_back(std::move(*next));
             --reader.entries_left;
         }
         ++*reader.next;
+    }
+    return entries;
+}
+
+std::string LogRoutes::lines_of(const Reader& reader, const std::vector<Entry>& entries, Instant now) const {
+    std::string lines;
+    for (const Entry& entry : entries) {
+        Document document = entry_document(host_.config().mesh, entry, host_.freshness(now, entry));
+        if (reader.with_record) {
+            add_record(document, logbook_.record_of(entry));
+        }
+        lines += to_line(document);
     }
     return lines;
 }

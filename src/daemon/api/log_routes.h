@@ -54,7 +54,12 @@ private:
     void advance_soon(const ReaderPointer& reader);
     void advance(const ReaderPointer& reader, Instant now);
     void send_part(const ReaderPointer& reader, Instant now);
-    [[nodiscard]] std::string take_lines(Reader& reader, Instant now);
+    void stream_part(const ReaderPointer& reader, std::string lines, bool stuck, Instant now);
+    // Runs `task` with the reader's last reading of the clock, or with a new one if that is stale.
+    void with_clock(const ReaderPointer& reader, Instant last_read, std::function<void(Instant)> task);
+    [[nodiscard]] std::vector<UncheckedEntry> take_entries(Reader& reader);
+    [[nodiscard]] std::string lines_of(const Reader& reader, const std::vector<Entry>& entries,
+                                       Instant now) const;
     [[nodiscard]] std::optional<HttpResponse> obstacle(const Reader& reader) const;
     [[nodiscard]] bool is_behind(const Reader& reader) const;
     [[nodiscard]] bool refuse_other_mesh(const std::optional<std::string>& mesh, Exchange& exchange) const;

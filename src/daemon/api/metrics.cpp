@@ -47,6 +47,7 @@ std::string metrics_text(const NodeStatus& status, const HostCounters& counters,
     add("caught_up", status.caught_up, "1 once this node has caught up since it started.");
     add("cut_off", status.cut_off, "1 if this node does not hear the mesh.");
     add("alarms", status.alarms.size(), "Things that a technician should look at.");
+    add("newest_forged_index", status.newest_forged.value_or(0), "The newest forged entry seen; 0 if none.");
     add("view", status.view, "The number of the newest view.");
     add("voter", status.voter, "1 if this node votes.");
     add("voters", status.voters.size(), "Voters in the newest view.");

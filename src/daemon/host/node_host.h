@@ -4,6 +4,7 @@
 #include <boost/asio/thread_pool.hpp>
 
 #include "core/node.h"
+#include "daemon/host/proof_checker.h"
 #include "daemon/host/submit_times.h"
 #include "modem/radio_port.h"
 #include "store/store.h"
@@ -48,7 +49,9 @@ public:
     [[nodiscard]] bool is_disk_failing() const { return disk_failing_; }
     // Nothing if the disk has lost it; the node then refills it.
     [[nodiscard]] std::optional<Entry> entry(LogIndex index);
-    [[nodiscard]] EntrySearch::Progress advance(EntrySearch& search);  // likewise
+    [[nodiscard]] EntrySearch::Progress advance(EntrySearch& search);     // likewise
+    [[nodiscard]] std::optional<UncheckedEntry> with_check(Entry entry);  // likewise
+    [[nodiscard]] ProofChecker& checker() { return checker_; }
     // These three are the node's own, and what only its host knows.
     [[nodiscard]] Freshness freshness(Instant now, const Entry& entry) const;
     [[nodiscard]] NodeStatus status(Instant now) const;
@@ -81,6 +84,7 @@ private:
     SubmitTimes submit_times_;
     bool disk_failing_ = false;
     HostCounters counters_;
+    ProofChecker checker_{loop_};
     boost::asio::thread_pool disk_thread_{1};
 };
 

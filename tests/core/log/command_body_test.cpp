@@ -2,6 +2,7 @@
 #include <rapidcheck/gtest.h>
 
 #include "core/base/random.h"
+#include "core/proof/proof.h"
 #include "core/support/log_rig.h"
 
 namespace emberline {
@@ -26,7 +27,7 @@ TEST(CommandBody, KeepsToItsByteBudget) {
     const std::vector<NodeId> gate{NodeId{65535}};
     EXPECT_EQ(overhead({}), 0U);
     EXPECT_EQ(overhead({.retry_tag = short_tag}), 4U);
-    EXPECT_EQ(overhead({.retry_tag = long_tag}), 6U);
+    EXPECT_EQ(overhead({.retry_tag = long_tag}), 7U);
     EXPECT_EQ(overhead({.targets = gate}), 4U);
     EXPECT_EQ(overhead({.targets = gate, .retry_tag = short_tag}), 9U);
     EXPECT_EQ(overhead({.targets = gate,
@@ -36,8 +37,16 @@ TEST(CommandBody, KeepsToItsByteBudget) {
               14U);
 }
 
+TEST(CommandBody, TheUsualTargetedCommandOf216BytesTakesOneFrameWithItsMac) {
+    Entry entry{.payload = Bytes(216), .targets = {NodeId{1023}}, .waited_s = 5, .retry_tag = short_tag};
+    set_blank_proof(entry, weakest_proof(entry));
+    EXPECT_EQ(entry.proof.kind, ProofKind::macs);
+    EXPECT_EQ(overhead(entry), 6 + mac_bytes);
+    entry.waited_s = 61;
+    EXPECT_LE(seal(entry).body.size(), fragment_bytes);
+}
+
 TEST(CommandBody, TheLongestLeavesRoomForASignature) {
-    constexpr std::size_t signature_bytes = 64;
     const Entry longest{.payload = Bytes(command_bytes_max, 7),
                         .targets = std::vector(targets_max, NodeId{65535}),
                         .if_quiet_since = log_index_max,
@@ -64,7 +73,10 @@ RC_GTEST_PROP(CommandBody, EveryFieldComesBackFromTheDiskAndTheAir, (std::uint64
     if (random.chance(0.5)) {
         entry.expires_after_s = random.below(128);
     }
+    const ProofKind proof = static_cast<ProofKind>(random.below(proof_kind_names.size()));
+    entry.proof = {proof, Bytes(proof_bytes(proof, entry.targets.size()), 5)};
     const StoredEntry stored = stored_form(entry);
+    RC_ASSERT(proof_kind_of(stored) == proof);
     RC_ASSERT(open_entry(1, decode_stored(encode_stored(stored)).value()) == entry);
     RC_ASSERT(open_entry(1, unpack(pack(stored)).value()) == entry);
     RC_ASSERT(may_have_targets(stored) == !entry.targets.empty());
@@ -80,9 +92,10 @@ TEST(CommandBody, ALongExpiryIsRoundedDownByLittleAndOnlyOnce) {
     }
 }
 
-TEST(CommandBody, AFieldThatThisVersionDoesNotKnowGivesAnEmptyEntry) {
-    StoredEntry stored = stored_form({.payload = {1}, .targets = {NodeId{7}}, .retry_tag = 5});
-    stored.body.front() |= 0x80U;
+TEST(CommandBody, OneTooShortForItsProofGivesAnEmptyEntry) {
+    StoredEntry stored =
+        stored_form({.payload = {1}, .proof = {ProofKind::signature, Bytes(signature_bytes)}});
+    stored.body.pop_back();
     EXPECT_EQ(open_entry(1, stored), Entry{.index = 1});
 }
 

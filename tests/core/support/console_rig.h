@@ -22,8 +22,8 @@ public:
             disk.entries.clear();  // a damaged node verifies its log again from the start
         }
         log.judged.index = log.tip.index = disk.entries.size();
-        console =
-            std::make_unique<Console>(Recovered{disk.records, damaged}, log, *writes, board, Seed{boots});
+        console = std::make_unique<Console>(Recovered{disk.records, damaged}, log, *writes, board,
+                                            Prover{config, trust}, Seed{boots});
     }
 
     void sync() {
@@ -84,6 +84,8 @@ public:
         return progress(ticket).state;
     }
 
+    NodeConfig config;
+    Trust trust{config};
     Instant now;
     std::uint64_t boots = 0;
     CommandId source;

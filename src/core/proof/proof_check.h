@@ -1,0 +1,36 @@
+#pragma once
+
+#include <variant>
+
+#include "core/log/entry.h"
+#include "core/port/credentials.h"
+
+namespace emberline {
+
+enum class Finding : std::uint8_t {
+    unproven,  // it needs no proof, or has one that is not for this node to check
+    authentic,
+    forged,
+};
+
+struct SignatureCheck {
+    PublicKey key{};
+    Bytes text;
+    Bytes signature;
+    auto operator<=>(const SignatureCheck&) const = default;
+};
+
+struct MacCheck {
+    PairKey key{};
+    Bytes text;
+    Bytes mac;
+};
+
+// All that it takes to judge one entry's proof. It refers to nothing, so any thread can do the arithmetic.
+using ProofCheck = std::variant<Finding, SignatureCheck, MacCheck>;
+
+[[nodiscard]] Finding run_check(const ProofCheck& check);
+// Sets `authenticated`, and the verdict if it is forged.
+void apply_finding(Finding finding, Entry& entry);
+
+}  // namespace emberline

@@ -1,0 +1,58 @@
+#include "daemon/host/proof_checker.h"
+
+#include <algorithm>
+#include <boost/asio/post.hpp>
+
+namespace emberline {
+
+void ProofChecker::check(std::vector<UncheckedEntry> entries, Done done) {
+    const auto is_settled = [](const UncheckedEntry& one) {
+        return std::holds_alternative<Finding>(one.check);
+    };
+    if (std::ranges::all_of(entries, is_settled)) {
+        finish(std::move(entries), done);
+        return;
+    }
+    if (!thread_) {
+        thread_.emplace(1);
+    }
+    // `done` may hold a connection, so it goes back to the loop's thread to end there too.
+    boost::asio::post(*thread_, [this, entries = std::move(entries), done = std::move(done)]() mutable {
+        for (UncheckedEntry& one : entries) {
+            one.check = recall_or_run(one.check);
+        }
+        boost::asio::post(loop_, [this, entries = std::move(entries), done = std::move(done)]() mutable {
+            finish(std::move(entries), done);
+        });
+    });
+}
+
+Finding ProofChecker::recall_or_run(const ProofCheck& check) {
+    const auto* const signature = std::get_if<SignatureCheck>(&check);
+    if (signature == nullptr) {
+        return run_check(check);
+    }
+    if (const auto known = remembered_.find(*signature); known != remembered_.end()) {
+        return known->second;
+    }
+    if (oldest_first_.size() == remembered_max) {
+        remembered_.erase(oldest_first_.front());
+        oldest_first_.pop_front();
+    }
+    return oldest_first_.emplace_back(remembered_.emplace(*signature, run_check(check)).first)->second;
+}
+
+void ProofChecker::finish(std::vector<UncheckedEntry> settled, const Done& done) {
+    std::vector<Entry> entries;
+    entries.reserve(settled.size());
+    for (auto& [entry, check] : settled) {
+        apply_finding(std::get<Finding>(check), entry);
+        if (entry.verdict == Verdict::forged && (!newest_forged_ || entry.index > newest_forged_->index)) {
+            newest_forged_ = entry;
+        }
+        entries.push_back(std::move(entry));
+    }
+    done(std::move(entries));
+}
+
+}  // namespace emberline
