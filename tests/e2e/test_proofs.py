@@ -24,7 +24,6 @@ def edit_document(path, edit):
 
 
 def start(mesh):
-    mesh.start_medium()
     mesh.start()
     return mesh
 

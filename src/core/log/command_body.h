@@ -15,7 +15,9 @@ inline constexpr LogIndex log_index_max = LogIndex{1} << 53U;
 inline constexpr unsigned retry_tag_bits_min = 30;
 inline constexpr unsigned retry_tag_bits_max = 46;
 
-inline const std::size_t mac_bytes = getenv("EM_MAC") ? atoi(getenv("EM_MAC")) : 8;
+// A forger can only guess, and each guess takes a frame: at the channel's 113 a second, one succeeds in 300
+// years. Longer ones slow every command; journal/proofs.md has the figures.
+inline constexpr std::size_t mac_bytes = 5;
 
 [[nodiscard]] std::size_t proof_bytes(ProofKind kind, std::size_t targets);
 

@@ -8,7 +8,7 @@
 namespace emberline {
 
 // A pack could fill a fragment, but the channel's capacity falls over a frame's last bytes.
-inline const std::size_t pack_bytes_max = getenv("EM_PACK") ? atoi(getenv("EM_PACK")) : 220;
+inline constexpr std::size_t pack_bytes_max = 220;
 
 inline constexpr std::size_t pack_commands_max = 256;  // more than the shortest commands come to
 

@@ -15,7 +15,7 @@ inline constexpr MessageKind message_kind_max = MessageKind::extended;
 // Stamps fall into generations, and bodies into fragments, so that a fragment has a short name that every
 // node agrees on: its generation, its source index and its place.
 inline constexpr Stamp generation_stamps = 128;
-inline constexpr std::size_t fragment_bytes = 231;
+inline constexpr std::size_t fragment_bytes = 228;
 
 constexpr std::int64_t generation_of(Stamp stamp) {
     return stamp / generation_stamps;

@@ -10,7 +10,8 @@ namespace {
 // Every mix is as long as its longest fragment, so only a MAC may take a frame's last, dearest bytes.
 constexpr std::size_t signed_body_bytes_max = 224;
 constexpr std::size_t unproven_body_bytes_max = 225;
-const std::size_t maced_body_bytes_max = getenv("EM_BODY") ? atoi(getenv("EM_BODY")) : fragment_bytes;
+constexpr std::size_t maced_body_bytes_max = 228;
+static_assert(maced_body_bytes_max <= fragment_bytes);
 
 constexpr std::string_view proof_purpose = "emberline command";
 

@@ -21,7 +21,7 @@ ProofKind Prover::proof_alone(const Entry& command, bool is_demanded) const {
 }
 
 void Prover::choose_proofs(std::span<Entry> commands, bool is_demanded) const {
-    if (!can_sign() || getenv("EM_OFF")) {
+    if (!can_sign()) {
         return;
     }
     for (Entry& command : commands) {
