@@ -82,7 +82,7 @@ def test_a_relays_own_bundle_cannot_move_the_gate(make_mesh, repository, cli, ma
     eventually(lambda: console.status()["newest_forged"])
     assert any("is forged" in alarm for alarm in console.status()["alarms"])
     assert findings(gate.node, 2, first) == [("forged", False)] * 2
-    assert cli("log", "--data", gate.node.data).count("(FORGED)") == 2
+    assert cli("log", "--data", gate.node.data).stdout.count("(FORGED)") == 2
 
     # A forgery neither moves the gate, nor hides the true command before it.
     closing = gate.order(b"close")
@@ -144,4 +144,4 @@ def test_one_step_gives_a_released_mesh_its_authority(make_mesh, cli):
     assert findings(console, 4) == [("applies", False), ("applies", False), ("applies", False), ("applies", True)]
     assert (console.status()["alarms"], console.token) == ([], token)
     assert (console.bundle / "read-token").exists()
-    assert "already" in cli(*step, expect=2)
+    assert "already" in cli(*step, code=2).stderr

@@ -33,6 +33,9 @@ std::string in_words(const LogLine& line) {
     if (!entry.subject.empty()) {
         words += " about " + in_quotes(entry.subject);
     }
+    if (entry.verdict == Verdict::order) {
+        return words + " (an order of the mesh's authority)\n";
+    }
     if (entry.verdict == Verdict::forged) {
         words += " (FORGED)";
     } else if (entry.verdict != Verdict::applies) {

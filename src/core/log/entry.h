@@ -15,8 +15,10 @@ enum class Verdict : std::uint8_t {
     overridden,  // another entry named one of its targets first: nobody may act on it
     unknown,     // this node started late, and lacks the history to tell
     forged,      // its proof is wrong or missing: nobody may act on it. Only a check of the proof gives this
+    order,       // it is for the mesh itself, and no application; likewise
 };
-inline constexpr std::array<std::string_view, 4> verdict_names{"applies", "overridden", "unknown", "forged"};
+inline constexpr std::array<std::string_view, 5> verdict_names{"applies", "overridden", "unknown", "forged",
+                                                               "order"};
 
 // How a command shows that its console gave it.
 enum class ProofKind : std::uint8_t {

@@ -22,6 +22,8 @@ void apply_finding(Finding finding, Entry& entry) {
     entry.authenticated = finding == Finding::authentic;
     if (finding == Finding::forged) {
         entry.verdict = Verdict::forged;
+    } else if (finding == Finding::order) {
+        entry.verdict = Verdict::order;
     }
 }
 

@@ -11,6 +11,7 @@ enum class Finding : std::uint8_t {
     unproven,  // it needs no proof, or has one that is not for this node to check
     authentic,
     forged,
+    order,  // the authority's own signature decides whether it counts
 };
 
 struct SignatureCheck {
@@ -30,7 +31,7 @@ struct MacCheck {
 using ProofCheck = std::variant<Finding, SignatureCheck, MacCheck>;
 
 [[nodiscard]] Finding run_check(const ProofCheck& check);
-// Sets `authenticated`, and the verdict if it is forged.
+// Sets `authenticated`, and the verdict if it is forged or an order.
 void apply_finding(Finding finding, Entry& entry);
 
 }  // namespace emberline

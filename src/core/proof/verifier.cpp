@@ -7,6 +7,7 @@
 #include "core/log/command_pack.h"
 #include "core/proof/crypto.h"
 #include "core/proof/proof.h"
+#include "core/revocation/signed_order.h"
 
 namespace emberline {
 
@@ -103,6 +104,9 @@ bool Verifier::is_strong_enough(const Entry& entry) const {
 }
 
 std::optional<ProofCheck> Verifier::check_of(const Entry& entry, Log& log) const {
+    if (has_order_mark(entry.payload)) {
+        return Finding::order;
+    }
     if (!config_.credentials || entry.index <= config_.inheritance.entries) {
         return Finding::unproven;
     }
