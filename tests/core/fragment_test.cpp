@@ -38,14 +38,14 @@ TEST(Fragment, AMessageOfAnyLengthComesBackFromAnyOfItsFragments) {
     }
 }
 
-TEST(Fragment, ABodyOf225BytesIsOneFragmentAndALongerOneIsCutEvenly) {
+TEST(Fragment, ABodyOf228BytesIsOneFragmentAndALongerOneIsCutEvenly) {
     const auto keyed = [](std::size_t length) {
         return split_message({.kind = MessageKind::extended, .body = Bytes(length, 1)});
     };
-    ASSERT_EQ(keyed(225).size(), 1);
-    EXPECT_EQ(keyed(225).front().symbol.size(), 226);
-    ASSERT_EQ(keyed(226).size(), 2);
-    EXPECT_EQ(keyed(226).front().symbol.size(), keyed(226).back().symbol.size());
+    ASSERT_EQ(keyed(228).size(), 1);
+    EXPECT_EQ(keyed(228).front().symbol.size(), 229);
+    ASSERT_EQ(keyed(229).size(), 2);
+    EXPECT_EQ(keyed(229).front().symbol.size(), keyed(229).back().symbol.size());
 }
 
 TEST(Fragment, ZerosAtTheEndOfABodyAreNotTakenForPadding) {

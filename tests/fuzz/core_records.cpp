@@ -4,6 +4,8 @@
 #include "core/base/require.h"
 #include "core/console/receipt_writer.h"
 #include "core/log/command_pack.h"
+#include "core/proof/authority.h"
+#include "core/proof/verifier.h"
 #include "core/support/console_rig.h"
 #include "core/support/log_rig.h"
 
@@ -13,10 +15,28 @@ namespace {
 constexpr NodeId gate{7};
 constexpr LogIndex entries = 6;
 
+// Without a console's keys, no body is authentic.
+void fuzz_proofs(const StoredEntry& stored) {
+    static const NodeConfig config{
+        .id = gate,
+        .credentials =
+            CredentialIssuer{{}, {{NodeId{1}, Role::console}, {gate, Role::relay}}}.credentials_for(gate)};
+    LogRig node;
+    node.log->append(NodeId{1}, {.stamp = 1, .kind = stored.kind, .body = stored.body});
+    node.sync();
+    const Trust trust{config};
+    const Verifier verifier{config, trust, {{"proof/first/1", stored.body}}, *node.writes};
+    for (const Entry& entry : node.delivered()) {
+        require(run_check(verifier.check_of(entry, *node.log).value()) != Finding::authentic,
+                "no proof is guessed");
+    }
+}
+
 void fuzz_decoders(const Bytes& bytes) {
     if (const std::optional<StoredEntry> stored = decode_stored(bytes)) {
         require(decode_stored(encode_stored(*stored)) == stored, "a stored entry comes back");
         require(open_entry(1, *stored).targets.size() <= targets_max, "targets are bounded");
+        fuzz_proofs(*stored);
     }
     if (const std::optional<StoredEntry> unpacked = unpack(bytes)) {
         require(pack(*unpacked) == bytes, "an entry has one form on air");
