@@ -88,7 +88,7 @@ TEST(LongStory, ASourcesWindowCountsFragments) {
     warm_up(mesh);
     crash_most_voters(mesh);
     for (std::size_t left = window; left > 0; --left) {
-        submit_routine(mesh, node(1), 2 * fragment_bytes);
+        submit_routine(mesh, node(1), fragment_bytes + 1);
     }
     mesh.run_for(15s);
     EXPECT_EQ(mesh.status(node(1)).pending, window / 2);
