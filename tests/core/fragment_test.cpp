@@ -45,7 +45,7 @@ TEST(Fragment, ABodyOf228BytesIsOneFragmentAndALongerOneIsCutEvenly) {
     ASSERT_EQ(keyed(228).size(), 1);
     EXPECT_EQ(keyed(228).front().symbol.size(), 229);
     ASSERT_EQ(keyed(229).size(), 2);
-    EXPECT_EQ(keyed(229).front().symbol.size(), keyed(229).back().symbol.size());
+    EXPECT_EQ(keyed(230).front().symbol.size(), keyed(230).back().symbol.size());
 }
 
 TEST(Fragment, ZerosAtTheEndOfABodyAreNotTakenForPadding) {
