@@ -63,7 +63,7 @@ def costs(before: dict[str, float], after: dict[str, float]) -> dict[str, float]
 
     loop, disk = (100 * per_command(name) * COMMANDS_PER_SECOND for name in ("loop_s", "disk_s"))
     return {f"% of a core at {COMMANDS_PER_SECOND} commands a second": loop + disk,
-            "  of which the disk's thread": disk,
+            "  of which the threads for the disk and for proofs": disk,
             "own memory, MB": (after["Private_Clean"] + after["Private_Dirty"]) / 1000,
             "synced writes a command": per_command("emberline_disk_writes_total"),
             "kB written a command": per_command("write_bytes") / 1000}

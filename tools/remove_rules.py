@@ -33,6 +33,7 @@ RULE_LISTS = (
     ("ordering_rules.toml", "src/core/order", Suite("core_tests", "Order*:Vote*")),
     ("node_rules.toml", "src/core", Suite("sim_tests", "*")),
     ("command_rules.toml", "src/core", Suite("core_tests", "*")),
+    ("proof_rules.toml", "src/core", Suite("core_tests", "Proofs.*")),
     ("health_rules.toml", "src/core", Suite("sim_tests", "*")),
 )
 

@@ -22,6 +22,7 @@ struct SuccessorOptions {
     std::vector<NodeId> not_founders;
     int slowdown = 1;
     std::optional<std::string> abandoned;
+    bool demands_proof = false;
 };
 
 std::string warning(MeshId old_mesh, LogIndex entries) {
@@ -77,10 +78,12 @@ ExitCode start_successor(const SuccessorOptions& options, Output& output) {
     if (options.abandoned != hex_name(mesh.predecessor.value())) {
         throw CommandFailure(ExitCode::negative, warning(*mesh.predecessor, mesh.config.inheritance.entries));
     }
-    const Provisioned done =
-        found_mesh(mesh, roster, options.folder, [&](std::size_t written, std::size_t total) {
+    const Provisioned done = found_mesh(
+        mesh, roster, options.folder,
+        [&](std::size_t written, std::size_t total) {
             output.progress(static_cast<double>(written) / static_cast<double>(total), "writing bundles");
-        });
+        },
+        {options.demands_proof});
     name_units(roster, done, false, options.folder);
     copy.finish();
     fs::rename(copy_path, options.folder / inherited_log_file);
@@ -111,6 +114,7 @@ void add_successor_command(Command program) {
         .option("--abandon-mesh", options.abandoned,
                 "The old mesh's id. Without it, this only says what would be lost")
         .value_name("ID");
+    command.flag("--require-proof", options.demands_proof, "As `provision` takes it");
     options.node.add_options_for_stopped_too(command);
     command.on_run([&options](Output& output) { return start_successor(options, output); });
 }

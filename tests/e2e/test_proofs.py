@@ -93,6 +93,8 @@ def test_a_relays_own_bundle_cannot_move_the_gate(make_mesh, repository, cli, ma
     mesh.send_until_live_at(gate.node)
     assert gate.order(b"close", wait="confirmed").status == 200
     assert gate.moves() == ["close", "close"]
+    gate.node.stop()
+    assert cli("log", "--bundle", gate.node.bundle, "--data", gate.node.data).stdout.count("(FORGED)") == 4
 
 
 def test_a_mesh_can_demand_a_proof_of_every_command(make_mesh, cli):

@@ -6,7 +6,7 @@
 
 #include "cli/operate/stopped_node.h"
 #include "core/base/names.h"
-#include "core/log/transfer.h"
+#include "core/proof/saved_proofs.h"
 #include "daemon/api/target_words.h"
 #include "daemon/http/url.h"
 
@@ -90,7 +90,9 @@ LogExtent read_saved_log(StoppedNode& folder, const LogRange& range, Output& out
         throw InputError(
             fmt::format("that log is of mesh {}, not {}", hex_name(config.mesh), in_quotes(*range.mesh)));
     }
-    SavedLog log{config, folder.store.recover(), folder.store};
+    const Recovered recovered = folder.store.recover();
+    SavedLog log{config, recovered, folder.store};
+    SavedProofs proofs{config, recovered.records, log};
     const LogIndex first = range.from.value_or(log.first_index());
     if (first < log.first_index()) {
         throw InputError(
@@ -102,7 +104,7 @@ LogExtent read_saved_log(StoppedNode& folder, const LogRange& range, Output& out
     const auto hand_over = [&](const auto& indexes) {
         for (const LogIndex index : indexes | std::views::take(static_cast<std::int64_t>(
                                                   std::min(range.limit.value_or(last), last)))) {
-            LogLine line{.mesh = config.mesh, .entry = log.entry(index)};
+            LogLine line{.mesh = config.mesh, .entry = proofs.checked_entry(index)};
             if (logbook != nullptr) {
                 line.record = logbook->record_of(line.entry);
             }

@@ -29,6 +29,7 @@ public:
 
 private:
     friend class LogImport;
+    friend class SavedProofs;
     UnitLabel label_;
     std::unique_ptr<WriteQueue> unsaved_;
     std::unique_ptr<Log> log_;

@@ -139,6 +139,20 @@ TEST_F(Proofs, NoChangedBitOfABodyIsAuthentic) {
     }
 }
 
+TEST_F(Proofs, ASignedBroadcastCannotBeGivenATargetOrAnotherKind) {
+    const Message message = stamp({lasting("open")});
+    const Entry signed_broadcast = open_entry(0, {.kind = message.kind, .body = message.body});
+    Entry addressed = signed_broadcast;
+    addressed.targets = {gate};
+    for (const Entry& changed : {addressed, Entry{.payload = message.body}}) {
+        const Draft draft = seal(changed);
+        LogRig fresh;
+        fresh.log->append(sender, {.stamp = message.stamp, .kind = draft.kind, .body = draft.body});
+        fresh.sync();
+        EXPECT_EQ(run_check(check_at(config_of(gate), fresh, 1).value()), forged);
+    }
+}
+
 TEST_F(Proofs, HoldOnlyForTheirStampConsoleAndMesh) {
     for (const std::size_t bytes : {5, 200}) {
         Message message = stamp({of_length(bytes, {gate})});

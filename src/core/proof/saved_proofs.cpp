@@ -1,0 +1,28 @@
+#include "core/proof/saved_proofs.h"
+
+#include <fmt/core.h>
+
+#include "core/base/require.h"
+
+namespace emberline {
+
+SavedProofs::SavedProofs(const NodeConfig& config, const Records& records, SavedLog& log)
+    : log_(log),
+      orders_(config.credentials, records, unsaved_, gossip_store_),
+      trust_(config),
+      verifier_(config, trust_, records, unsaved_) {
+    trust_.follow(orders_);
+}
+
+Entry SavedProofs::checked_entry(LogIndex index) {
+    Entry entry = log_.entry(index);
+    const std::optional<ProofCheck> check = verifier_.check_of(entry, *log_.log_);
+    if (!check) {
+        throw InputError(fmt::format(
+            "an entry beside entry {} is missing or damaged here: use another node's log", index));
+    }
+    apply_finding(run_check(*check), entry);
+    return entry;
+}
+
+}  // namespace emberline

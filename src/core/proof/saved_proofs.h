@@ -1,0 +1,25 @@
+#pragma once
+
+#include "core/log/transfer.h"
+#include "core/proof/verifier.h"
+
+namespace emberline {
+
+// Checks the entries of a stopped node's log, as that node would.
+class SavedProofs {
+public:
+    SavedProofs(const NodeConfig& config, const Records& records, SavedLog& log);
+
+    // Throws InputError if the entry, or another that its proof covers, is damaged.
+    [[nodiscard]] Entry checked_entry(LogIndex index);
+
+private:
+    SavedLog& log_;
+    WriteQueue unsaved_;
+    GossipStore gossip_store_;
+    OrderChain orders_;
+    Trust trust_;
+    Verifier verifier_;
+};
+
+}  // namespace emberline
