@@ -113,3 +113,21 @@ The other rows are throwaway trials on top of that. Figures are geometric means 
 | or refill bids three times as high | 4.84 s | 4.62 s |
 
 The guess that servers fall silent for want of reports was wrong. More reports and more symbols both lose, so what limits a mass catch-up is the air itself.
+
+## Each mechanism taken out
+
+One at a time, in throwaway trials at `7cdb287`: geometric means over seeds 2 to 4 of `churn`, `quarter-restarts`, `quarter-replaced`, `heal-region`, `cut-at-peak` and `cut-long`. A row names only the cases that moved by more than their noise.
+
+| taken out | catch-up, with and without it | outcome |
+| --- | --- | --- |
+| booking | `churn` 3.4 and 5.4 s | kept. It costs the others 1.5 s of p99 |
+| clients that lead count for less | `cut-long` 39 and 54 s; two seeds of `quarter-replaced` never finish | kept |
+| a long wait for messages counts as a cut | `cut-at-peak` 15.7 and 20.0 s, but `heal-region` 2.8 and 2.0 s | kept |
+| who else owns this slot at the listener | `churn` 3.4 and 3.8 s; `cut-at-peak` 15.7 and 17.1 s | kept |
+| no live frames while asking for a checkpoint | `churn` 3.4 and 3.7 s; `quarter-restarts` 4.6 and 4.8 s | kept |
+| short gaps go first where there is room | `heal-region` 2.8 and 3.1 s | kept |
+| the price of shared refill | none; `quarter-replaced` costs 0.786 and 0.806 | kept |
+| waiting for a neighbour that wants the same | none | kept: without it a quiet region sends too many requests, which a test shows |
+| a weaker claim in the first 30 s after a boot | none | deleted |
+| luck in a server's choice of block | none | deleted |
+| a leap 2 s after a short silence | none, nor in `asleep-peak`, `fades-3` or nine incidents with a cut | deleted |

@@ -1,10 +1,12 @@
 #include "core/transport/sync/wants.h"
 
+#include "core/wire/ranged.h"
+
 namespace emberline {
 
 namespace {
 
-constexpr unsigned claim_bits = 2;
+constexpr std::size_t claims = static_cast<std::size_t>(Claim::brief) + 1;
 constexpr unsigned distance_order = 5;
 constexpr unsigned span_bits = std::bit_width(wanted_blocks_max * block_entries - 1);
 constexpr unsigned deficit_bits = std::bit_width(block_entries - 1);
@@ -26,7 +28,7 @@ void write_wants(BitWriter& out, const Wants& wants, LogIndex base) {
     if (wants.blocks.empty()) {
         return;
     }
-    out.bits(static_cast<std::uint64_t>(wants.claim), claim_bits);
+    write_choice(out, static_cast<std::size_t>(wants.claim), claims);
     out.signed_number(static_cast<std::int64_t>(wants.range.first - base), distance_order);
     out.bits(wants.range.last - wants.range.first, span_bits);
     for (BlockNumber block = wants.first_block(); const BlockWant& want : wants.blocks) {
@@ -46,7 +48,7 @@ Wants read_wants(BitReader& in, LogIndex base) {
     if (!in.flag()) {
         return wants;
     }
-    wants.claim = static_cast<Claim>(in.bits(claim_bits));
+    wants.claim = static_cast<Claim>(read_choice(in, claims));
     wants.range.first = base + static_cast<LogIndex>(in.signed_number(distance_order));
     wants.range.last = wants.range.first + in.bits(span_bits);
     if (wants.range.first > refill_index_max) {

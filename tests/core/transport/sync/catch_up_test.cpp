@@ -319,16 +319,6 @@ TEST(CatchUp, ANodeThatBootsBehindDoesNotWaitForLiveTraffic) {
     EXPECT_LT(time_to_ask(repair, Instant{500ms}, 4), 500ms);
 }
 
-TEST(CatchUp, LiveTrafficGetsTwoSecondsToMendAShortPause) {
-    FakeNode node(NodeId{1});
-    Repair repair(node.context(Instant{}));
-    node.advance_to(1);
-    repair.hear_summary(Instant{10s}, NodeId{2}, {});
-    const Duration waited = time_to_ask(repair, Instant{13s}, 50);
-    EXPECT_GE(waited, 2s);
-    EXPECT_LT(waited, 2500ms);
-}
-
 // A node that has stood at its commit point for 10 s, among neighbours that stood there too.
 struct LaggingNode {
     LaggingNode() {

@@ -22,7 +22,7 @@ protected:
     std::vector<RefillSymbol> answer_one_report() {
         const SlicedLog slices{full, packet_bytes};
         const Airspace airspace{nullptr};
-        const RefillFetcher fetcher{now, slices, airspace, Seed{1}};
+        const RefillFetcher fetcher{slices, airspace, Seed{1}};
         RefillServer server{slices, fetcher, airspace, Seed{2}};
         server.hear_wants(now, NodeId{2}, {{block_entries, 2 * block_entries - 1}, {{0, block_entries}}});
         std::vector<RefillSymbol> symbols;
