@@ -10,83 +10,113 @@ using namespace std::chrono_literals;
 // With the sender, ten nodes share each frame.
 constexpr std::size_t neighbours = 9;
 
-float price_after(Budget& budget, int fragments, unsigned frames_of_ten_nodes) {
-    for (; fragments > 0; --fragments) {
-        budget.earn(Instant{}, 1);
-        budget.pay(frames_of_ten_nodes, neighbours);
+class BudgetTest : public testing::Test {
+protected:
+    void run(int messages, Duration gap, unsigned frames_of_ten_nodes) {
+        for (; messages > 0; --messages) {
+            wait(gap);
+            budget_.earn(1);
+            budget_.pay(frames_of_ten_nodes, neighbours);
+        }
     }
-    return budget.price();
+    void wait(Duration span) { budget_.age(now_ += span); }
+
+    Instant now_;
+    Budget budget_{now_, false};
+};
+
+TEST_F(BudgetTest, TheBalanceRisesWellWithinThePromiseAndFallsAtIt) {
+    run(100, 100ms, 5);
+    const float saved = budget_.balance();
+    EXPECT_GT(saved, 5);
+    run(100, 100ms, 6);
+    EXPECT_LT(budget_.balance(), saved - 1);
 }
 
-TEST(Budget, FramesStayCheapWellWithinThePromiseAndGrowDearAtIt) {
-    Budget budget{Instant{}};
-    const float thrifty = price_after(budget, 1000, 4);
-    EXPECT_EQ(thrifty, price_after(budget, 1000, 4));
-    EXPECT_GT(price_after(budget, 1000, 6), 2 * thrifty);
+TEST_F(BudgetTest, WhatAFaultCostAtOneCommandASecondIsPaidBackInFull) {
+    run(60, 1s, 6);
+    const float before = budget_.balance();
+    budget_.pay(300, neighbours);
+    EXPECT_NEAR(budget_.balance(), before - 30, 0.01);
+    run(100, 1s, 3);
+    EXPECT_LT(budget_.balance(), 0);
+    run(25, 1s, 3);
+    EXPECT_GT(budget_.balance(), 0);
 }
 
-TEST(Budget, ThePriceHasACeilingAndAFaultIsPaidOffInTheEnd) {
-    Budget budget{Instant{}};
-    const float usual = price_after(budget, 10, 3);
-    const float dearest = price_after(budget, 100, 100);
-    EXPECT_EQ(price_after(budget, 10'000, 100), dearest);
-    EXPECT_GT(price_after(budget, 2, 3), usual);
-    EXPECT_FLOAT_EQ(price_after(budget, 1000, 3), usual);
+TEST_F(BudgetTest, NeitherSavingsNorDebtsGrowWithoutEnd) {
+    run(1000, 100ms, 0);
+    const float most = budget_.balance();
+    run(100'000, 100ms, 0);
+    EXPECT_EQ(budget_.balance(), most);
+    run(1000, 100ms, 100);
+    const float least = budget_.balance();
+    run(100'000, 100ms, 100);
+    EXPECT_EQ(budget_.balance(), least);
 }
 
-TEST(Budget, ALongThriftBuysNoLongSpree) {
-    Budget saver{Instant{}};
-    Budget fresh{Instant{}};
-    price_after(saver, 10'000, 0);
-    EXPECT_EQ(price_after(saver, 5, 10), price_after(fresh, 5, 10));
+TEST_F(BudgetTest, ADebtOutlastsAShortLullAndAQuietMinuteForgivesTheDeepest) {
+    run(1000, 100ms, 100);
+    wait(15s);
+    EXPECT_LT(budget_.balance(), -30);
+    wait(45s);
+    EXPECT_EQ(budget_.balance(), 0);
 }
 
-TEST(Budget, ANodeThatSpendsLittlePaysForANeighbourThatMustSpendMuch) {
+TEST_F(BudgetTest, SavingsOutlastALull) {
+    run(100, 100ms, 3);
+    const float saved = budget_.balance();
+    wait(1h);
+    EXPECT_EQ(budget_.balance(), saved);
+}
+
+TEST_F(BudgetTest, SettlingAndLoneCommandsLeaveNoDebt) {
+    budget_.pay(1000, neighbours);
+    EXPECT_EQ(budget_.balance(), 0);
+    run(100, 10s, 20);
+    wait(3s);
+    EXPECT_EQ(budget_.balance(), 0);
+}
+
+TEST_F(BudgetTest, ANodeThatSpendsLittlePaysForANeighbourThatMustSpendMuch) {
     Random random{Seed{1}};
-    Budget busy{Instant{}};
-    Budget quiet{Instant{}};
-    const float cheapest = quiet.price();
+    Budget busy{now_, true};
+    Budget quiet{now_, true};
+    const auto exchange_reports = [&] {
+        for (int report = 0; report < 30; ++report) {
+            const int busys = busy.reported(random);
+            busy.hear(quiet.reported(random));
+            quiet.hear(busys);
+        }
+    };
+    exchange_reports();
     busy.pay(100, neighbours);
-    for (int report = 0; report < 100; ++report) {
-        const int busy_debt = busy.reported_debt(random);
-        busy.hear_debt(quiet.reported_debt(random));
-        quiet.hear_debt(busy_debt);
+    exchange_reports();
+    EXPECT_NEAR(busy.balance(), -5, 1.5);
+    EXPECT_NEAR(quiet.balance(), -5, 1.5);
+}
+
+TEST_F(BudgetTest, ARebootedNodeTakesUpItsNeighboursDebt) {
+    Random random{Seed{1}};
+    run(1000, 100ms, 100);
+    Budget rebooted{now_, true};
+    rebooted.hear(budget_.reported(random));
+    EXPECT_EQ(rebooted.balance(), budget_.balance());
+}
+
+TEST_F(BudgetTest, ReportsCarryAnyBalanceExactlyInTheMean) {
+    Random random{Seed{1}};
+    run(1000, 100ms, 0);
+    for (int step = 0; step < 30; ++step, budget_.pay(61, neighbours)) {
+        constexpr int reports = 2000;
+        float sum = 0;
+        for (int report = 0; report < reports; ++report) {
+            Budget hearer{now_, true};
+            hearer.hear(budget_.reported(random));
+            sum += hearer.balance();
+        }
+        EXPECT_NEAR(sum / reports, budget_.balance(), 0.5);
     }
-    EXPECT_GT(quiet.price(), 2 * cheapest);
-    EXPECT_NEAR(quiet.price() / busy.price(), 1, 0.2);
-}
-
-TEST(Budget, OnlyALongQuietSpellForgivesTheHellos) {
-    Budget budget{Instant{}};
-    const float cheapest = budget.price();
-    budget.earn(Instant{}, 20);
-    budget.pay(100, neighbours);
-    budget.forgive_if_idle(Instant{15s});
-    EXPECT_GT(budget.price(), cheapest);
-    budget.forgive_if_idle(Instant{3min});
-    EXPECT_EQ(budget.price(), cheapest);
-}
-
-TEST(Budget, ALoneCommandAfterAMeshHasSettledLeavesNoDebt) {
-    Budget budget{Instant{}};
-    budget.pay(300, neighbours);
-    budget.earn(Instant{1s}, 1);
-    budget.forgive_if_idle(Instant{10s});
-    EXPECT_GE(budget.balance(), 0);
-}
-
-TEST(Budget, WhatABusySpellLeavesUnspentPaysForCollectionsUpToALimit) {
-    Budget budget{Instant{}};
-    const float cheapest = budget.price();
-    price_after(budget, 100'000, 4);
-    const float saved = budget.balance();
-    EXPECT_GT(saved, 10);
-    EXPECT_LT(saved, 100);
-    budget.pay(100, neighbours);
-    EXPECT_GT(budget.price(), cheapest);
-    budget.set_collecting(true);
-    EXPECT_EQ(budget.price(), cheapest);
-    EXPECT_FLOAT_EQ(budget.balance(), saved - 10);
 }
 
 }  // namespace

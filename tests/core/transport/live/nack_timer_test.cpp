@@ -95,6 +95,21 @@ TEST_F(NackTimerStory, MessagesThatStayUnstableAreAskedAfterOnceTheyAreOverdue) 
     EXPECT_FALSE(nack_timer.next_nack());
 }
 
+TEST_F(NackTimerStory, WhileAllWaitForADeadConsoleOnlyANodeThatLacksAMessageNacks) {
+    fill_up(buffer, now, 0, 0, 2);
+    const auto nacks_in_ten_seconds = [&](std::uint64_t backlog) {
+        int nacks = 0;
+        for (const Instant end = now + 10s; now < end; now += 400ms) {
+            update(backlog);
+            nacks += nack_timer.send_nack(now) > 0 ? 1 : 0;
+            nack_timer.hear_report(now, {}, buffer, watermarks);
+        }
+        return nacks;
+    };
+    EXPECT_EQ(nacks_in_ten_seconds(1), 0);
+    EXPECT_GT(nacks_in_ten_seconds(2), 3);
+}
+
 TEST_F(NackTimerStory, NoiseHintsAtAMissedFloodUntilItHasMisledTooOften) {
     int nacks = 0;
     for (int burst = 0; burst < 20; ++burst) {
