@@ -18,6 +18,15 @@ TEST(LoadStory, TheLongestCommandOfOneFrameIsCarriedAtThePeakRate) {
     EXPECT_LE(report.cost, 0.6);
 }
 
+// Every hop of a line is a neck, and a load's last watermarks have nothing to ride on.
+TEST(LoadStory, TheLastCommandOfEachSpellCrossesALongLineAsPromptlyAsTheRest) {
+    Scenario scenario = field(line_of(30), 2);
+    for (Duration start = 10s; start < 200s; start += 35s) {
+        add_load(scenario, {node(1)}, 3, start, start + 10s);
+    }
+    EXPECT_LE(play(scenario, 230s).everywhere.max, 8);
+}
+
 // A tail of four relays in single file, which cannot pass on the load.
 TEST(LoadStory, NodesBehindANeckSlowTheConsolesAndNeverLeap) {
     std::vector<Point> places = grid_of(25);

@@ -16,6 +16,9 @@ constexpr float commit_point_value = 0.2F;
 constexpr float useful_lead_max = 24;
 // Longer leads still decide which watermarks go first.
 constexpr float lead_max = 100;
+// When a load ends, no later frame makes up for a lost one. So a watermark that has passed the newest message
+// stays news until the mean lag shows that at most this share of the neighbours can be short of that message.
+constexpr float unaware_share_max = 0.03F;
 
 }  // namespace
 
@@ -32,7 +35,7 @@ float WatermarkLead::Around::lead_of(Stamp mine) const {
 }
 
 float WatermarkLead::Around::useful_lead_of(Stamp mine, Stamp newest_message) const {
-    const bool is_past_all = static_cast<float>(newest_ - newest_message) >= lag_;
+    const bool is_past_all = unaware_share_max * static_cast<float>(newest_ - newest_message) >= lag_;
     return is_past_all ? 0 : std::min(lead_of(mine), useful_lead_max);
 }
 
