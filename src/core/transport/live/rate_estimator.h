@@ -20,7 +20,6 @@ public:
     [[nodiscard]] bool is_running(Instant now) const;
     // Whether a second fragment has followed a lull, and it is too soon to tell what load is coming.
     [[nodiscard]] bool is_starting(Instant now) const;
-    [[nodiscard]] Duration lull_so_far(Instant now) const { return now - counted_; }
 
 private:
     Instant began_;

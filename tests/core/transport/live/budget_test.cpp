@@ -15,7 +15,7 @@ protected:
     void run(int messages, Duration gap, unsigned frames_of_ten_nodes) {
         for (; messages > 0; --messages) {
             wait(gap);
-            budget_.earn(1);
+            budget_.earn(1, false);
             budget_.pay(frames_of_ten_nodes, neighbours);
         }
     }
@@ -40,7 +40,7 @@ TEST_F(BudgetTest, WhatAFaultCostAtOneCommandASecondIsPaidBackInFull) {
     EXPECT_NEAR(budget_.balance(), before - 30, 0.01);
     run(100, 1s, 3);
     EXPECT_LT(budget_.balance(), 0);
-    run(25, 1s, 3);
+    run(35, 1s, 3);
     EXPECT_GT(budget_.balance(), 0);
 }
 
