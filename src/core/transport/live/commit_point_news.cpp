@@ -41,11 +41,13 @@ void CommitPointNews::expect_mine_heard(const Neighbours& neighbours, std::uint6
     }
 }
 
-float CommitPointNews::value(const Neighbours& neighbours, std::uint64_t commit_point) {
+float CommitPointNews::value(const Neighbours& neighbours, std::uint64_t commit_point, float neck_factor) {
     follow(commit_point);
     float value = 0;
     for (NeighbourIndex listener = 0; listener < neighbours.table().size(); ++listener) {
-        const float weight = neighbours.table()[listener].is_forwarder() ? unaware_forwarder_weight : 1;
+        const float factor = neighbours.reach().missed_without_me[listener] == 1 ? neck_factor : 1;
+        const float weight =
+            neighbours.table()[listener].is_forwarder() ? factor * unaware_forwarder_weight : 1;
         value += weight * neighbours.reach().from_me[listener] * unaware_[listener];
     }
     return value;
