@@ -32,6 +32,7 @@ constexpr Backoff urgent_retry{.first = retry.first, .quick_tries = retry.quick_
 constexpr Duration urgent_for = 60s;
 // A neighbour that is behind in the order is told so this often, unless it answers.
 constexpr unsigned tells_max = 3;
+constexpr int resends_per_age = 12;
 // Besides the one that an inventory names, about two neighbours answer it.
 constexpr double volunteer_chance = 0.25;
 
@@ -58,6 +59,7 @@ void AntiEntropy::follow(Instant now, const PeerSummary& ours) {
     if (ours.committed_messages != ours_.committed_messages) {
         commit_point_moved_ = now;
     }
+    view_entered_ = ours.view != ours_.view ? now : view_entered_;
     if (ours.view != ours_.view || !gossip_.holds_votes()) {
         votes_since_.reset();
     }
@@ -86,6 +88,13 @@ void AntiEntropy::hear_summary(Instant now, NodeId neighbour, const PeerSummary&
         });
         suspect_clash(now, neighbour);
         return;
+    }
+    // Until it has the decision, a neighbour that is the only way on cuts the mesh in two, however many of
+    // its other frames arrive.
+    if (const Duration age = now - view_entered_;
+        difference.views == 1 && age > flood_passes && now - decisions_resent_ > age / resends_per_age) {
+        decisions_resent_ = now;
+        gossip_.resend_decisions(now);
     }
     const bool they_lag =
         difference.views > 0 ||

@@ -53,6 +53,8 @@ private:
     Random random_;
     std::size_t disputes_max_;
     PeerSummary ours_;
+    Instant view_entered_;
+    Instant decisions_resent_;
     Instant notices_changed_;
     std::optional<Instant> votes_since_;  // in this view
     Instant commit_point_moved_;
