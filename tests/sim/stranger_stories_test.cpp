@@ -85,15 +85,13 @@ TEST(StrangerStory, TwoMeshesShareTheAirAndNeverMix) {
     EXPECT_GT(mesh.status(node(11)).transport.frames_rejected, 0);
 }
 
-// Hidden senders still stall about one run in six. Without carrier sense, two in three stall.
 TEST(StrangerStory, ABusyMeshOnTheSameChannelSlowsOursButDoesNotStopIt) {
     std::vector<Point> places;
     for (const Point place : grid_of(16)) {
         places.push_back({1.3 * place.x_m, 1.3 * place.y_m});
         places.push_back({1.3 * place.x_m + 0.1, 1.3 * place.y_m + 0.1});
     }
-    int stalled_runs = 0;
-    for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    for (std::uint64_t seed = 1; seed <= 4; ++seed) {
         Scenario scenario = field(places, 0);
         scenario.seed = seed;
         Mesh mesh{scenario, in_two_meshes(scenario)};
@@ -102,15 +100,11 @@ TEST(StrangerStory, ABusyMeshOnTheSameChannelSlowsOursButDoesNotStopIt) {
             mesh.submit(node(turn % 6 == 0 ? 1 : 2), std::string(190, 'x') + std::to_string(turn));
             mesh.run_for(83ms);
         }
-        mesh.run_for(40s);
-        bool stalled = false;
+        mesh.run_for(8s);
         for (const auto& [label, command] : mesh.submitted()) {
-            ASSERT_TRUE(command.accepted_at) << seed;
-            stalled = stalled || command.accepted_at > command.at + 10s;
+            ASSERT_LE(command.accepted_at.value_or(TrueTime::max()) - 8s, command.at) << seed;
         }
-        stalled_runs += stalled ? 1 : 0;
     }
-    EXPECT_LE(stalled_runs, 5);
 }
 
 TEST(StrangerStory, ANodeSaysWhileAnotherMeshIsBusyOnItsChannel) {

@@ -22,6 +22,6 @@ struct LinkProfile {
 inline constexpr LinkProfile clean_links{
     .is_weak = false, .pace_max = 33, .backlog_weight = 1, .rate_memory_s = 1, .rows_per_hunger = 4};
 inline constexpr LinkProfile weak_links{
-    .is_weak = true, .pace_max = 12, .backlog_weight = 2, .rate_memory_s = 3, .rows_per_hunger = 2};
+    .is_weak = true, .pace_max = 14, .backlog_weight = 2, .rate_memory_s = 3, .rows_per_hunger = 2};
 
 }  // namespace emberline

@@ -85,10 +85,6 @@ Link Neighbours::link_from(const Neighbour& neighbour) const {
 
 int Neighbours::common_with(const Neighbour& neighbour) const {
     const Hello& hello = *neighbour.hello;
-    // Nothing comes from a relay at a dead end, so its link is no neck.
-    if (hello.links.size() <= 1 && !hello.mobile && !mobile_) {
-        return common_unknown;
-    }
     if (neighbour.reviews_as_supplier > 0 && neighbour.slots() != 0) {
         return 0;
     }

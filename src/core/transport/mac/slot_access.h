@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/transport/mac/link_layer.h"
 #include "core/transport/mac/presence.h"
 #include "core/transport/sender.h"
 
@@ -10,8 +11,8 @@ class Live;
 // The TDMA rules that say whose each slot is: owners' schedules, and the reservations that override them.
 class SlotAccess {
 public:
-    SlotAccess(const TransportContext& context, const Neighbours& neighbours, const Presence& presence,
-               Live& live, Seed seed);
+    SlotAccess(const TransportContext& context, const LinkLayer& link, const Presence& presence, Live& live,
+               Seed seed);
 
     // The first slot from `first` on that may be this node's own.
     [[nodiscard]] Slot next_own(Slot first) const;
@@ -24,6 +25,7 @@ private:
 
     const OrderFeed& order_;
     const Neighbours& neighbours_;
+    const Coexistence& coexistence_;
     const Presence& presence_;
     Live& live_;
     bool console_;

@@ -4,7 +4,6 @@
 
 #include "core/transport/mac/listener.h"
 #include "core/transport/mac/reserved_slots.h"
-#include "core/transport/mac/slot_rules.h"
 
 namespace emberline {
 
@@ -13,7 +12,7 @@ namespace {
 constexpr int tries = 48;
 constexpr int slots_max = 12;
 // A relay with one neighbour has only reports for it, which would pass for a good supply of fragments.
-constexpr int dead_end_slots_max = 3;
+constexpr int dead_end_slots_max = 1;
 // A console keeps driving into collisions that nobody knows of yet, so it needs clean slots to spare.
 constexpr float mobile_weight = 3;
 // More together would take the slots of the relays that carry their commands away.
@@ -22,6 +21,8 @@ constexpr int post_consoles = 3;
 // post's links or weak ones would otherwise take all slots.
 constexpr int console_common = 1;
 constexpr int mild_console_common = 3;
+// At moderate load only forwarders send, and listeners should do well then too.
+constexpr float backbone_weight = 0.1F;
 // A node that few can hear cannot say what it lacks, and starves however much it receives.
 constexpr float unheard_price = 300;
 constexpr float slot_price = 0.3F;  // so that a slot that helps nobody is given up
@@ -48,7 +49,7 @@ class SlotGame {
 public:
     SlotGame(const Neighbours& neighbours, const Hello& own, float haste, SlotSet fixed)
         : neighbours_(neighbours),
-          rules_(slot_rules(neighbours)),
+          steep_(!neighbours.has_weak_links()),
           own_(own),
           consoles_(neighbours.mobile_count() + (own.mobile ? 1 : 0)),
           fixed_(fixed),
@@ -86,7 +87,7 @@ public:
     // Slots that reach somebody. One that is already jammed for all harms nobody further, so without this
     // test every node of a tight cluster would pile into it.
     [[nodiscard]] SlotSet useful() const { return useful_; }
-    [[nodiscard]] bool is_steep() const { return rules_.steep; }
+    [[nodiscard]] bool is_steep() const { return steep_; }
     [[nodiscard]] float usual_hardship() const { return usual_; }
 
 private:
@@ -111,27 +112,27 @@ private:
 
     void add(Hello hello, SlotSet deaf) {
         const int common_max =
-            rules_.steep && consoles_ < post_neighbours_min ? console_common : mild_console_common;
+            steep_ && consoles_ < post_neighbours_min ? console_common : mild_console_common;
         for (Link& link : hello.links) {
             if (consoles_ > 0 && !hello.mobile && is_console(link.from)) {
                 link.common = std::min(link.common, common_max);
             }
         }
         const float weight = (hello.mobile && consoles_ <= post_consoles ? mobile_weight : 1) +
-                             rules_.hunger_weight * static_cast<float>(hello.hunger);
-        listeners_.emplace_back(hello, deaf, neighbours_.self(), weight, rules_.steep)
-            .change(own_.schedule.slots);
+                             static_cast<float>(hello.hunger);
+        listeners_.emplace_back(hello, deaf, neighbours_.self(), weight, steep_).change(own_.schedule.slots);
         usual_ += listeners_.back().hardship();
         if (own_.schedule.forwarder) {
             std::erase_if(hello.links, [](const Link& link) { return !link.schedule.forwarder; });
             deaf = hello.schedule.forwarder ? deaf : 0;
-            listeners_.emplace_back(hello, deaf, neighbours_.self(), rules_.backbone_weight, false)
+            listeners_.emplace_back(hello, deaf, neighbours_.self(), backbone_weight, false)
                 .change(own_.schedule.slots);
         }
     }
 
     const Neighbours& neighbours_;
-    const SlotRules& rules_;
+    // Weak links carry further than they can be read, so a steep game would only move the harm to strangers.
+    bool steep_;
     const Hello& own_;
     std::ptrdiff_t consoles_;  // the chooser and its neighbours
     SlotSet fixed_;
@@ -230,8 +231,10 @@ SlotSet choose_slots(const Neighbours& neighbours, const Hello& own, SlotWishes 
     while (std::popcount(best) > ration) {
         best &= ~one_of(best, random);
     }
-    if (wishes.haste > 0 && count_min == 1 && (best & useful) == 0) {
-        return useful != 0 ? one_of(useful, random) : seized(neighbours, best, allowed, random);
+    if (wishes.haste > 0 && (best & useful) == 0) {
+        const SlotSet taken =
+            useful != 0 ? one_of(useful, random) : seized(neighbours, best, allowed, random);
+        return (best & taken) != 0 ? best : (best & ~one_of(best, random)) | taken;
     }
     // Growing slowly keeps nodes that choose at the same moment from all taking the same free slots.
     const Bounds bounds{allowed, count_min, std::min(ration, std::popcount(best) + 2)};
