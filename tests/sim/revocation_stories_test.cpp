@@ -128,6 +128,7 @@ TEST(RevocationStory, ANodeNeverGoesBackToAnOlderKey) {
     Mesh& mesh = story.mesh;
     mesh.crash(node(4));
     story.revoke({node(5)});
+    ASSERT_TRUE(story.all_follow({node(2), node(3), node(6)}, 20s));  // or node 4 could ask under the old key
     std::optional<KeyAnswer> recorded;
     mesh.on_air = [&](const AirRecord& air) { recorded = recorded ? recorded : read_key_answer(air.frame); };
     mesh.boot(node(4));
