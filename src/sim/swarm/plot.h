@@ -17,11 +17,15 @@ enum class TwistKind : std::uint8_t {
     rich_command,    // one with targets, an expiry, urgency or a condition
     sign_off_or_on,  // whichever the console did not do last
     keyed_command,
-    retry,  // of one of that console's keyed commands
+    retry,            // of one of that console's keyed commands
+    revoke,           // the order is signed, and goes to a console if one is running
+    resend_orders,    // to that console
+    replace_console,  // at its next boot, which has a new bundle and an empty disk
 };
-inline constexpr std::array<std::string_view, 10> twist_names{
-    "blank_twin", "copied_twin",  "twin_stops",     "damage_entry",  "damage_record",
-    "replay",     "rich_command", "sign_off_or_on", "keyed_command", "retry"};
+inline constexpr std::array<std::string_view, 13> twist_names{
+    "blank_twin", "copied_twin",   "twin_stops",     "damage_entry",  "damage_record",
+    "replay",     "rich_command",  "sign_off_or_on", "keyed_command", "retry",
+    "revoke",     "resend_orders", "replace_console"};
 
 struct Twist {
     TrueTime at{};

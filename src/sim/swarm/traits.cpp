@@ -4,6 +4,7 @@
 
 #include "sim/swarm/draw.h"
 #include "sim/swarm/plot.h"
+#include "sim/swarm/revocations.h"
 
 // The odds and ranges here are a test's workload, not design constants.
 namespace emberline {
@@ -11,7 +12,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::array<double, trait_names.size()> trait_odds{0.03, 0.06, 0.2, 0.12, 0.08, 0.25, 0.4, 0.15};
+constexpr std::array<double, trait_names.size()> trait_odds{0.03, 0.06, 0.2,  0.12, 0.08,
+                                                            0.25, 0.4,  0.15, 0.25};
 
 std::vector<NodeId> nodes_of(const Scenario& scenario, Role role) {
     std::vector<NodeId> ids;
@@ -235,6 +237,9 @@ void apply_traits(Random& random, Plot& plot) {
     }
     if (plot.traits.has(Trait::any_size)) {
         vary_sizes(random, scenario);
+    }
+    if (plot.traits.has(Trait::revocations)) {
+        add_revocations(random, plot);
     }
     if (plot.traits.has(Trait::old_counters)) {
         plot.past = draw_past(random, scenario);

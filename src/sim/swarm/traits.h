@@ -19,10 +19,11 @@ enum class Trait : std::uint8_t {
     retries,       // clients send keyed commands again, whatever has happened to the console
     any_size,      // payloads of every length, most of them near a frame's limit
     slow_disks,    // syncs take up to seconds
+    revocations,   // units are revoked and consoles replaced, so the key changes amid the faults
 };
-inline constexpr std::array<std::string_view, 8> trait_names{"collections", "long_outage",  "old_counters",
+inline constexpr std::array<std::string_view, 9> trait_names{"collections", "long_outage",  "old_counters",
                                                              "tight_caps",  "lost_seconds", "retries",
-                                                             "any_size",    "slow_disks"};
+                                                             "any_size",    "slow_disks",   "revocations"};
 
 class Traits {
 public:

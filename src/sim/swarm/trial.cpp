@@ -4,7 +4,7 @@
 
 #include "sim/progress.h"
 #include "sim/swarm/draw.h"
-#include "sim/swarm/watch.h"
+#include "sim/swarm/revocations.h"
 
 namespace emberline {
 namespace {
@@ -43,6 +43,7 @@ public:
                  plot_.spares}),
           budget_(restarting_in(plot_)),
           watch_(mesh_, options, budget_, result),
+          revocations_(plot_, mesh_, watch_),
           result_(result) {
         mesh_.on_action = [this](const Action& action) { return allows(action); };
         mesh_.on_air = [this](const AirRecord& record) { overhear(record); };
@@ -80,7 +81,10 @@ private:
             sign_off_or_on(*signed_off_.begin());
         }
         const TrueTime healed = mesh_.now();
-        const auto problem = demand_progress(mesh_, mesh_.nodes(), recovery_limit, forgetful_);
+        auto problem = revocations_.see_through(recovery_limit);
+        problem =
+            problem ? problem : demand_progress(mesh_, revocations_.remaining(), recovery_limit, forgetful_);
+        revocations_.check_keys();
         if (problem && budget_.is_overdrawn([this](NodeId node) { return mesh_.status(node).voter; })) {
             watch_.reach(Branch::too_many_wipes);
             return;
@@ -103,6 +107,12 @@ private:
             watch_.say(node, "a record is damaged");
             watch_.reach(Branch::records_damaged, mesh_.host(node).disk().damage_record());
         }
+        if (action.kind == ActionKind::boot && to_replace_.erase(node) > 0 &&
+            !revocations_.is_revoked(node) && afford(node, Staleness::wiped)) {
+            watch_.say(node, "gets a new bundle");
+            revocations_.replace(node);
+        }
+        revocations_.check_keys();
         watch_.see_action(action);
         return true;
     }
@@ -167,6 +177,16 @@ private:
             case TwistKind::retry:
                 played = host.is_running() && retry_at(twist.node);
                 break;
+            case TwistKind::revoke:
+                revocations_.revoke(twist.node);
+                played = true;
+                break;
+            case TwistKind::resend_orders:
+                revocations_.resend_at(twist.node);
+                break;
+            case TwistKind::replace_console:
+                to_replace_.insert(twist.node);
+                break;
         }
         if (played) {
             watch_.say(host.config().id, twist_names.at(static_cast<std::size_t>(twist.kind)));
@@ -229,10 +249,12 @@ private:
     Mesh mesh_;
     VoterBudget budget_;
     Watch watch_;
+    Revocations revocations_;
     TrialResult& result_;
     std::set<NodeId> forgetful_;
     std::map<NodeId, std::vector<Mesh::Label>> keyed_;
     std::set<NodeId> to_damage_;
+    std::set<NodeId> to_replace_;
     std::set<NodeId> signed_off_;
     bool past_limits_ = false;
     std::vector<Bytes> frames_;

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/wire/key_answer.h"
+
 namespace emberline {
 namespace {
 
@@ -79,6 +81,7 @@ void Watch::tell_command(const Mesh::Submitted& command) const {
 void Watch::see_frame(const AirRecord& record) {
     const auto salt = result_.fingerprint + static_cast<std::uint64_t>(record.started.count());
     result_.fingerprint = XXH3_64bits_withSeed(record.frame.data(), record.frame.size(), salt);
+    reach(Branch::key_answered, read_key_answer(record.frame).has_value());
     // Receipts travel by unicast too, but not before some command has had targets.
     const auto may_have_targets = [](const auto& labelled) { return labelled.second.may_lapse; };
     if (record.purpose == Purpose::unicast &&
