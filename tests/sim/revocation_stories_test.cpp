@@ -225,6 +225,14 @@ TEST(RevocationStory, AReplacementShutsOutAStolenConsoleThatIsStillRunning) {
     EXPECT_EQ(story.key_of(node(2)), 0);
 }
 
+TEST(RevocationStory, AReplacementTakesOverWhenEveryOtherUnitIsRevoked) {
+    Story story{field(yard_of(3), 1)};
+    story.office.sign({.revoked = nodes(2, 3)});
+    story.mesh.crash(node(1));
+    story.replace(node(1), node(1), Role::console);
+    EXPECT_TRUE(story.goes_on_without(nodes(2, 3), 90s));
+}
+
 TEST(RevocationStory, ARevokedIdComesBackWithANewBundle) {
     Story story{field(yard_of(8), 2)};
     Mesh& mesh = story.mesh;

@@ -34,10 +34,10 @@ struct NodeConfig {
     Inheritance inheritance;
     RadioTiming radio;
     std::size_t nodes_at_founding = 0;  // the same in every bundle, however the mesh grows
-    OrdersAtIssue orders;
     Caps caps;
     Directory directory;
     std::vector<NodeId> roster;  // at a console: all that were provisioned when it was, rising; else empty
+    OrdersAtIssue orders;
 };
 
 }  // namespace emberline

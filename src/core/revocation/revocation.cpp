@@ -76,7 +76,7 @@ void Revocation::step(Instant now, Order& order) {
         step_key_change(now, order);
     }
     if (courier_ && courier_->is_busy()) {
-        courier_->step(now, order.roles().outbid || barred_.nodes.contains(config_.id));
+        courier_->step(now, order.roles().outbid || is_barred_by_others_);
         deadline_ = earliest({deadline_, now + courier_gap});
     }
 }
@@ -96,6 +96,7 @@ void Revocation::follow_news(Instant now, Order& order) {
     next_key_since_ = keys_.next() ? std::optional{next_key_since_.value_or(now)} : std::nullopt;
     barred_ = {chain_.former_consoles()};
     barred_.nodes.insert(leaving_.begin(), leaving_.end());
+    is_barred_by_others_ = !is_revoked_ && barred_.nodes.erase(config_.id) > 0;
     order.set_barred(barred_);
 }
 
@@ -108,9 +109,14 @@ void Revocation::step_key_change(Instant now, Order& order) {
         order.set_barred(barred_);
     }
     const Membership& view = order.membership();
-    const auto is_leaving = [&](NodeId node) { return leaving_.contains(node); };
+    // Only a replacement can tell that a member with its id is not the old unit.
+    const auto is_leaving = [&](NodeId node) { return leaving_.contains(node) && node != config_.id; };
+    const OrderRoles roles = order.roles();
+    const bool has_old_self = leaving_.contains(config_.id) &&
+                              ((!roles.voter && std::ranges::count(view.voter_indexes, config_.id) > 0) ||
+                               (!roles.source && std::ranges::count(view.source_indexes, config_.id) > 0));
     if (now >= since + switch_delay && order.watermarks().commit_point.through >= view.start &&
-        std::ranges::none_of(view.source_indexes, is_leaving) &&
+        !has_old_self && std::ranges::none_of(view.source_indexes, is_leaving) &&
         std::ranges::none_of(view.voter_indexes, is_leaving)) {
         keys_.switch_to_next();
     }

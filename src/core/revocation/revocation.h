@@ -43,6 +43,7 @@ private:
     std::optional<Instant> next_key_since_;
     std::optional<Instant> deadline_;
     bool is_revoked_ = false;
+    bool is_barred_by_others_ = false;  // it replaces a unit whose id they keep out
 };
 
 }  // namespace emberline
