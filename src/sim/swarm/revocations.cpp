@@ -18,6 +18,7 @@ bool holds_together_without(Scenario scenario, std::vector<NodeId> gone) {
     std::ranges::sort(gone);
     scenario.faults = {{0s, forever, FaultKind::crash, gone}};
     scenario.duration += 1s;
+    scenario.radio.links.reset();  // they add only one-way links to those within range
     const Connectivity connectivity{scenario};
     bool has_console = false;
     for (std::size_t place = 0; place < scenario.nodes.size(); ++place) {
@@ -46,8 +47,10 @@ TrueTime near_a_fault(Random& random, const Scenario& scenario) {
 void add_revocations(Random& random, Plot& plot) {
     const Scenario& scenario = plot.scenario;
     std::vector<NodeId> gone;
-    for (std::size_t left = draw_count(random, 1, 4); left > 0; --left) {
-        const TrueTime at = near_a_fault(random, scenario);
+    std::vector<TrueTime> times(draw_count(random, 1, 4));
+    std::ranges::generate(times, [&] { return near_a_fault(random, scenario); });
+    std::ranges::sort(times);
+    for (const TrueTime at : times) {
         const ScenarioNode& unit = draw_one(random, scenario.nodes);
         if (unit.role == Role::console && random.chance(0.4) && !plot.traits.has(Trait::lost_seconds)) {
             plot.twists.push_back({at, TwistKind::replace_console, unit.id});

@@ -85,7 +85,8 @@ private:
         problem =
             problem ? problem : demand_progress(mesh_, revocations_.remaining(), recovery_limit, forgetful_);
         revocations_.check_keys();
-        if (problem && budget_.is_overdrawn([this](NodeId node) { return mesh_.status(node).voter; })) {
+        if (problem && (has_revoked_all_sound_logs() ||
+                        budget_.is_overdrawn([this](NodeId node) { return mesh_.status(node).voter; }))) {
             watch_.reach(Branch::too_many_wipes);
             return;
         }
@@ -93,6 +94,12 @@ private:
             result_.failure = fmt::format("{} s after the heal, {}", recovery_limit / 1s, *problem);
         }
         result_.recovery = mesh_.now() - healed;
+    }
+
+    // Damage may lie unnoticed until the last whole copy of that entry has been shut out.
+    [[nodiscard]] bool has_revoked_all_sound_logs() const {
+        const std::vector<NodeId> remaining = revocations_.remaining();
+        return remaining.size() < mesh_.nodes().size() && std::ranges::includes(damaged_, remaining);
     }
 
     // A wipe or rollback that the voters cannot bear is struck out, which leaves a plain crash.
@@ -150,6 +157,9 @@ private:
                 // It may be one of the few copies, as on a wiped disk.
                 played = afford(twist.node, Staleness::wiped) && host.disk().damage_entry();
                 watch_.reach(Branch::entry_damaged, played);
+                if (played) {
+                    damaged_.insert(twist.node);
+                }
                 break;
             case TwistKind::damage_record:
                 to_damage_.insert(twist.node);
@@ -254,6 +264,7 @@ private:
     std::set<NodeId> forgetful_;
     std::map<NodeId, std::vector<Mesh::Label>> keyed_;
     std::set<NodeId> to_damage_;
+    std::set<NodeId> damaged_;  // in an entry
     std::set<NodeId> to_replace_;
     std::set<NodeId> signed_off_;
     bool past_limits_ = false;
