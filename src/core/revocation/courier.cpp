@@ -4,8 +4,6 @@ namespace emberline {
 
 namespace {
 
-// A page is five frames long, and the console's own commands queue behind these.
-constexpr std::size_t pages_under_way_max = 2;
 // Having an expiry, it is not sent by a later boot, which may know it to be spent.
 constexpr Duration order_expiry = std::chrono::hours{1};
 
@@ -29,11 +27,10 @@ bool Courier::is_spent(const Parcel& parcel) const {
            (page.number <= chain_.count() && chain_.name_of(page.number) != page.order);
 }
 
-// One that is accepted stays so, and is never sent again if it turns out not to count.
-bool Courier::is_under_way(const Parcel& parcel) const {
+std::optional<CommandState> Courier::state_of(const Parcel& parcel) const {
     const std::optional<CommandReport> report =
         parcel.ticket ? console_.report(*parcel.ticket) : std::nullopt;
-    return report && report->progress.state <= CommandState::accepted;
+    return report ? std::optional{report->progress.state} : std::nullopt;
 }
 
 void Courier::send(Instant now, Parcel& parcel, bool urgent) {
@@ -44,19 +41,22 @@ void Courier::send(Instant now, Parcel& parcel, bool urgent) {
 
 void Courier::step(Instant now, bool locked_out) {
     std::erase_if(parcels_, [&](const Parcel& parcel) { return is_spent(parcel); });
-    std::size_t pages = 0;
     for (Parcel& parcel : parcels_) {
         const auto* const order = std::get_if<UnitOrder>(&parcel.order);
-        if (order == nullptr &&
-            (std::get<KeyPage>(parcel.order).number > chain_.count() || ++pages > pages_under_way_max)) {
+        if (order == nullptr && std::get<KeyPage>(parcel.order).number > chain_.count()) {
             continue;
         }
-        // A new console's own commands count only after the order that names it.
-        if (!is_under_way(parcel)) {
+        // One that is accepted is never sent again, even if it turns out not to count.
+        if (state_of(parcel).value_or(CommandState::expired) > CommandState::accepted) {
+            // A new console's own commands count only after the order that names it.
             send(now, parcel, order != nullptr);
         }
         if (order != nullptr && locked_out) {
             chain_.hand_on(*order, parcel.bytes);
+        }
+        // Admission sets the pace, and a command waits behind one page at most.
+        if (order == nullptr && state_of(parcel) < CommandState::pending) {
+            return;
         }
     }
 }
