@@ -62,7 +62,8 @@ public:
                                               std::string reason = {});
     // A technician's order: give up the history that this node lacks, and deliver from the present on.
     void start_at_present(Instant now);
-    // This console puts the authority's orders in the log, unless it restarts first. If not, why, in words.
+    // This console puts the authority's orders in the log, unless it restarts first. Any node takes an order
+    // to go on. Gives the reason for a refusal.
     [[nodiscard]] std::optional<std::string> carry_orders(Instant now, std::span<const Bytes> signed_orders);
 
     void on_frame(Instant now, const Reception& reception);

@@ -36,6 +36,7 @@ struct NodeStatus {
     LogIndex first_index = 1;  // above 1 after a late start
     LogIndex delivered = 0;
     ViewNumber view = 0;
+    std::uint32_t view_name = 0;  // a hash of all views so far
     bool voter = false;
     bool source = false;
     bool halted = false;

@@ -271,6 +271,7 @@ void describe_node(const NodeFacts& facts, NodeStatus& status) {
     status.entries_missing = log.state().gaps.entries();
     status.entries_refilled = log.filler().entries_refilled();
 
+    status.view_name = facts.order.view_name;
     status.view = order.view;
     status.voter = order.voter;
     status.source = order.admission == SourceState::admitted || order.admission == SourceState::signing_off;

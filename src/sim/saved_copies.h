@@ -14,6 +14,8 @@ namespace emberline {
 class SavedCopies {
 public:
     void see_view(const Membership& membership);
+    // After an order to go on, all of these voters stand in for a majority.
+    void see_survivors(std::set<NodeId> voters) { survivors_.insert(std::move(voters)); }
     // A source with a slow disk stamps ahead, and keeps the message until that time comes. For such a node,
     // `time_zero` is when its mesh time was 0.
     void see_write(NodeId node, const WriteBatch& batch, TrueTime now,
@@ -34,6 +36,7 @@ private:
 
     std::map<std::pair<Stamp, Digest>, Copies> copies_;
     std::map<std::vector<NodeId>, Stamp> voters_since_;
+    std::set<std::set<NodeId>> survivors_;
 };
 
 }  // namespace emberline

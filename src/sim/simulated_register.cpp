@@ -1,5 +1,6 @@
 #include "sim/simulated_register.h"
 
+#include "core/base/require.h"
 #include "scenario/provisioning.h"
 
 namespace emberline {
@@ -13,6 +14,11 @@ SimulatedRegister::SimulatedRegister(const Scenario& scenario, Mesh& mesh)
 
 void SimulatedRegister::sign(const UnitChange& change) {
     order_change(change, authority_, roles_, history_);
+    for (const auto& nodes : {change.revoked, change.replaced}) {
+        for (const NodeId node : nodes) {
+            mesh_.host(node).agreement().note_voided(node, static_cast<OrderNumber>(history_.orders.size()));
+        }
+    }
 }
 
 bool SimulatedRegister::hand_to(NodeId console) {
@@ -20,6 +26,19 @@ bool SimulatedRegister::hand_to(NodeId console) {
     mesh_.call(console,
                [&](Node& node, Instant now) { taken = !node.carry_orders(now, open_orders(history_)); });
     return taken;
+}
+
+void SimulatedRegister::order_to_go_on(NodeId node, std::vector<NodeId> gone) {
+    const NodeStatus status = mesh_.status(node);
+    std::set<NodeId> survivors(status.voters.begin(), status.voters.end());
+    std::ranges::for_each(gone, [&](NodeId voter) { survivors.erase(voter); });
+    mesh_.host(node).agreement().copies().see_survivors(survivors.empty() ? std::set{node} : survivors);
+    const Bytes order =
+        sign_order(authority_.signing_key(),
+                   GoOnOrder{status.view, status.view_name, ++go_on_serial_, std::move(gone), node});
+    mesh_.call(node, [&](Node& taker, Instant now) {
+        require(!taker.carry_orders(now, {&order, 1}), "any node takes an order to go on");
+    });
 }
 
 bool SimulatedRegister::has_taken_effect(NodeId node) {

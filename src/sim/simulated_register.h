@@ -14,6 +14,8 @@ public:
     void sign(const UnitChange& change);
     // Gives the open orders to a running console. False if it refuses them.
     bool hand_to(NodeId console);
+    // Gives a running node an order to go on from its view, which names it as the stand-in.
+    void order_to_go_on(NodeId node, std::vector<NodeId> gone);
     // Whether a running node has every order, and uses the newest key.
     [[nodiscard]] bool has_taken_effect(NodeId node);
     void confirm() { confirm_orders(history_); }
@@ -28,6 +30,7 @@ private:
     Authority authority_;
     std::map<NodeId, Role> roles_;
     OrderHistory history_;
+    std::uint64_t go_on_serial_ = 0;
 };
 
 }  // namespace emberline

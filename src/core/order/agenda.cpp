@@ -6,6 +6,10 @@ namespace emberline::ordering {
 
 namespace {
 
+VoterSet gone_voter_indexes(const ViewChangeState& view_change) {
+    return view_change.go_on().value_or(GoOn{}).gone;
+}
+
 // The first nine founders that have answered. A quorum of fewer than twelve may lack one, which keeps its
 // place.
 std::vector<Seating> first_seating(const ViewChangeState& view_change) {
@@ -15,19 +19,20 @@ std::vector<Seating> first_seating(const ViewChangeState& view_change) {
         members.push_back({view.voters[voter_index].node, promise.boot});
     }
     for (VoterIndex voter_index = 0; voter_index < view.voter_index_count(); ++voter_index) {
-        if (!view_change.promises().contains(voter_index)) {
+        if (!view_change.promises().contains(voter_index) &&
+            (gone_voter_indexes(view_change) & bit(voter_index)) == 0) {
             members.push_back(view.voters[voter_index]);
         }
     }
     std::vector<Seating> seated;
-    for (VoterIndex voter_index = 0; voter_index < voters_max; ++voter_index) {
+    for (VoterIndex voter_index = 0; voter_index < std::min(members.size(), voters_max); ++voter_index) {
         seated.push_back({voter_index, members[voter_index]});
     }
     return seated;
 }
 
 VoterSet barred_voter_indexes(const ViewChangeState& view_change) {
-    VoterSet barred = 0;
+    VoterSet barred = gone_voter_indexes(view_change);
     for (const NodeId node : view_change.barred().nodes) {
         const std::optional<VoterIndex> voter_index = view_change.view().voter_index_of(node);
         barred |= voter_index ? bit(*voter_index) : 0;
@@ -44,10 +49,25 @@ SourceSet barred_source_indexes(const ViewChangeState& view_change) {
     return barred;
 }
 
+// It takes the first seat, and volunteers take the others in a later view.
+std::vector<Seating> stand_in_seating(const ViewChangeState& view_change, Member stand_in) {
+    const View& view = view_change.view();
+    std::vector<Seating> seated{{0, stand_in}};
+    for (VoterIndex voter_index = 1; !view.has_spare_founders() && voter_index < view.voter_index_count();
+         ++voter_index) {
+        seated.push_back({voter_index, {}});
+    }
+    return seated;
+}
+
 // A lost voter keeps its voter index until there is a volunteer: fewer voter indexes would tolerate fewer
 // stale disks.
 std::vector<Seating> next_seating(const ViewChangeState& view_change) {
     const View& view = view_change.view();
+    if (const NodeId stand_in = view_change.go_on().value_or(GoOn{}).stand_in;
+        stand_in != no_node && view_change.promises().contains(0)) {
+        return stand_in_seating(view_change, {stand_in, view_change.promises().at(0).boot});
+    }
     if (view.has_spare_founders()) {
         return first_seating(view_change);
     }
@@ -63,7 +83,8 @@ std::vector<Seating> next_seating(const ViewChangeState& view_change) {
             next_spare != spare.end()) {
             seated.push_back({voter_index, {next_spare->first, next_spare->second.boot}});
             ++next_spare;
-        } else if ((barred & bit(voter_index)) != 0 && view_change.barred().removes_seats && seats > 1) {
+        } else if ((barred & bit(voter_index)) != 0 &&
+                   (view_change.barred().removes_seats || view_change.go_on()) && seats > 1) {
             seated.push_back({voter_index, {}});
             --seats;
         } else if (promise != view_change.promises().end() && promise->second.memory != Memory::named) {

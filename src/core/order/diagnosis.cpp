@@ -56,7 +56,7 @@ void Diagnosis::explain_pause(OrderStatus& status) const {
 OrderStatus Diagnosis::status(Instant now, SourceState admission) const {
     const View& view = common_.view();
     OrderStatus status{.view = view.number,
-
+                       .view_name = view.name,
                        .voter = std::ranges::count(view.voters, common_.self) > 0,
                        .admission = admission};
     std::ranges::transform(view.voters, std::back_inserter(status.voters), &Member::node);

@@ -21,9 +21,15 @@ enum class Topic : std::uint8_t {
     twin,
     salvage,
     unit_order,
-    key_page
+    key_page,
+    go_on
 };
-inline constexpr Topic topic_max = Topic::key_page;
+inline constexpr Topic topic_max = Topic::go_on;
+
+// Such a notice's detail is the number of its view.
+constexpr bool is_of_a_view(Topic topic) {
+    return topic < Topic::receipt || topic == Topic::go_on;
+}
 
 struct NoticeKey {
     Topic topic{};

@@ -36,6 +36,7 @@ struct OrderRoles {
 
 struct OrderStatus {
     ViewNumber view = 0;
+    std::uint32_t view_name = 0;
     std::vector<NodeId> sources;
     std::vector<NodeId> voters;
     bool voter = false;  // named in this boot

@@ -10,12 +10,17 @@ class Quorum {
 public:
     explicit Quorum(std::size_t voters) : voters_(voters) {}
     void add(Memory memory);
+    // An order to go on says that these answers are all that there will be.
+    void waive() { is_waived_ = true; }
 
-    [[nodiscard]] bool is_reached() const { return lacking() == 0; }
+    [[nodiscard]] bool is_reached() const { return is_waived_ || lacking() == 0; }
     // How many of these voters could be lost, whichever they are. Below zero, how many more must answer.
     [[nodiscard]] int spare() const;
-    // Some have restarted, and too few others have answered to vouch for all that was ever stable.
-    [[nodiscard]] bool rests_on_disks() const { return restarted_ > 0 && !has_named_majority(); }
+    // Some have restarted or are gone, and too few others have answered to vouch for all that was ever
+    // stable.
+    [[nodiscard]] bool rests_on_disks() const {
+        return (restarted_ > 0 || is_waived_) && !has_named_majority();
+    }
     [[nodiscard]] bool has_named_majority() const { return answers_ - restarted_ >= majority(); }
     [[nodiscard]] bool is_everyone() const { return answers_ == voters_; }
 
@@ -27,6 +32,7 @@ private:
     std::size_t answers_ = 0;
     std::size_t restarted_ = 0;  // the blank ones included
     std::size_t blank_ = 0;
+    bool is_waived_ = false;
 };
 
 }  // namespace emberline::ordering

@@ -12,7 +12,8 @@ constexpr Duration order_expiry = std::chrono::hours{1};
 void Courier::add(std::span<const Bytes> signed_orders) {
     for (const Bytes& bytes : signed_orders) {
         const std::optional<SignedOrder> order = read_order(bytes);
-        if (order && std::ranges::count(parcels_, bytes, &Parcel::bytes) == 0) {
+        if (order && !std::holds_alternative<GoOnOrder>(*order) &&
+            std::ranges::count(parcels_, bytes, &Parcel::bytes) == 0) {
             parcels_.push_back({bytes, *order});
         }
     }

@@ -12,7 +12,7 @@ public:
     Courier(Console& console, OrderChain& chain, const KeyStore& keys)
         : console_(console), chain_(chain), keys_(keys) {}
 
-    // They must be well formed. It passes over those that it has already.
+    // It passes over those that it has already, and any that is not for the log.
     void add(std::span<const Bytes> signed_orders);
     [[nodiscard]] bool is_busy() const { return !parcels_.empty(); }
     // A console that is `locked_out` of the view, as by a rival with its id, leaves the unit orders to the

@@ -45,17 +45,22 @@ void Revocation::hear_notice(const Notice& notice) {
     notice.key.topic == Topic::unit_order ? chain_.hear(notice) : keys_.hear(notice);
 }
 
-std::optional<std::string> Revocation::carry(std::span<const Bytes> signed_orders) {
-    if (!courier_) {
-        return "only a console can put orders in the log";
-    }
+std::optional<std::string> Revocation::carry(Instant now, std::span<const Bytes> signed_orders,
+                                             Order& ordering) {
     if (!config_.credentials) {
-        return "this console's bundle has no authority key";
+        return "this node's bundle has no authority key";
     }
     for (const Bytes& bytes : signed_orders) {
         const std::optional<SignedOrder> order = read_order(bytes);
         if (!order || !is_order_of(config_.credentials->authority, bytes)) {
             return "that is no order of this mesh's authority";
+        }
+        if (const auto* const go_on = std::get_if<GoOnOrder>(&*order)) {
+            ordering.hear_notice(now, {{Topic::go_on, no_node, go_on->view}, go_on->serial, bytes});
+            continue;
+        }
+        if (!courier_) {
+            return "only a console can put orders in the log";
         }
         const auto* const of_units = std::get_if<UnitOrder>(&*order);
         if (is_revoked_ || (of_units != nullptr && of_units->number > config_.orders.count &&
@@ -63,7 +68,9 @@ std::optional<std::string> Revocation::carry(std::span<const Bytes> signed_order
             return "this console is among the revoked, so another must carry the order";
         }
     }
-    courier_->add(signed_orders);
+    if (courier_) {
+        courier_->add(signed_orders);
+    }
     return std::nullopt;
 }
 

@@ -18,7 +18,8 @@ public:
     void on_entry(LogIndex index, const StoredEntry& entry);
     void hear_notice(const Notice& notice);
     // Why this node does not take them, in words; nothing if it does.
-    [[nodiscard]] std::optional<std::string> carry(std::span<const Bytes> signed_orders);
+    [[nodiscard]] std::optional<std::string> carry(Instant now, std::span<const Bytes> signed_orders,
+                                                   Order& ordering);
 
     [[nodiscard]] bool has_news() const { return chain_.has_news() || keys_.has_news(); }
     // Call this after every change above the transport.

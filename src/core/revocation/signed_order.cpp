@@ -25,6 +25,19 @@ NodeId read_node(BitReader& in) {
     return node != no_node ? node : static_cast<NodeId>(in.fail());
 }
 
+void write_nodes(BitWriter& out, const std::vector<NodeId>& nodes) {
+    out.number(nodes.size());
+    for (const NodeId node : nodes) {
+        write_node(out, node);
+    }
+}
+
+std::vector<NodeId> read_nodes(BitReader& in, std::size_t count_max) {
+    std::vector<NodeId> nodes(in.number_up_to(count_max));
+    std::ranges::generate(nodes, [&] { return read_node(in); });
+    return nodes;
+}
+
 template <typename Key>
 void write_keys(BitWriter& out, const std::map<NodeId, Key>& keys) {
     out.number(keys.size());
@@ -48,18 +61,14 @@ OrderNumber read_number(BitReader& in) {
 void write_fields(BitWriter& out, const UnitOrder& order) {
     out.number(order.number - 1);
     out.raw(order.previous);
-    out.number(order.voided.size());
-    for (const NodeId node : order.voided) {
-        write_node(out, node);
-    }
+    write_nodes(out, order.voided);
     write_keys(out, order.consoles);
 }
 
 UnitOrder read_unit_order(BitReader& in) {
     UnitOrder order{.number = read_number(in)};
     read_bytes(in, order.previous);
-    order.voided.resize(in.number_up_to(order_voided_max));
-    std::ranges::generate(order.voided, [&] { return read_node(in); });
+    order.voided = read_nodes(in, order_voided_max);
     read_keys(in, order.consoles, order_consoles_max);
     return order;
 }
@@ -79,6 +88,22 @@ KeyPage read_key_page(BitReader& in) {
     page.page = in.number_up_to(page.pages - 1);
     read_keys(in, page.wraps, page_wraps_max);
     return page;
+}
+
+void write_fields(BitWriter& out, const GoOnOrder& order) {
+    out.number(order.view);
+    out.number(order.view_name);
+    out.number(order.serial);
+    write_nodes(out, order.gone);
+    write_node(out, order.stand_in);
+}
+
+GoOnOrder read_go_on_order(BitReader& in) {
+    return {.view = static_cast<ViewNumber>(in.number_up_to(~ViewNumber{0})),
+            .view_name = static_cast<std::uint32_t>(in.number_up_to(~std::uint32_t{0})),
+            .serial = in.number_up_to(go_on_serial_max),
+            .gone = read_nodes(in, founders_max),
+            .stand_in = read_node(in)};
 }
 
 }  // namespace
@@ -117,10 +142,12 @@ std::optional<SignedOrder> read_order(ByteView signed_order) {
     }
     BitReader in{signed_order.subspan(order_mark.size())};
     SignedOrder order;
-    if (in.number_up_to(std::variant_size_v<SignedOrder> - 1) == 0) {
+    if (const std::uint64_t kind = in.number_up_to(std::variant_size_v<SignedOrder> - 1); kind == 0) {
         order = read_unit_order(in);
-    } else {
+    } else if (kind == 1) {
         order = read_key_page(in);
+    } else {
+        order = read_go_on_order(in);
     }
     in.raw(signature_bytes);
     return in.ok() && in.bits_left() == 0 ? std::optional{std::move(order)} : std::nullopt;

@@ -1,4 +1,5 @@
-// What the authority signs. Each travels as the payload of an ordinary command, which any console may send.
+// What the authority signs. All but one travel as the payload of an ordinary command, which any console may
+// send.
 #pragma once
 
 #include <variant>
@@ -35,7 +36,19 @@ struct KeyPage {
     bool operator==(const KeyPage&) const = default;
 };
 
-using SignedOrder = std::variant<UnitOrder, KeyPage>;
+// The last resort of a view that has lost its quorum: all its voters but these now make one. It travels as a
+// notice, since the log stands still.
+struct GoOnOrder {
+    ViewNumber view = 0;
+    std::uint32_t view_name = 0;
+    std::uint64_t serial = 0;  // of two for one view, the greater counts
+    std::vector<NodeId> gone;
+    NodeId stand_in{};  // votes alone, if all are gone
+    bool operator==(const GoOnOrder&) const = default;
+};
+inline constexpr std::uint64_t go_on_serial_max = std::uint64_t{1} << 48U;
+
+using SignedOrder = std::variant<UnitOrder, KeyPage, GoOnOrder>;
 
 // Whether a payload starts as orders do. If so, it is for no application, whoever signed it.
 [[nodiscard]] bool has_order_mark(ByteView payload);

@@ -1,0 +1,153 @@
+// A mesh has lost its quorum, and the authority orders it to go on.
+#include <fmt/core.h>
+
+#include "scenario/provisioning.h"
+#include "sim/simulated_register.h"
+#include "sim/stories.h"
+
+namespace emberline {
+namespace {
+
+using testing::SizeIs;
+
+// Commands flow until the voters are struck, at 10 s.
+class GoOnStory : public testing::Test {
+protected:
+    static Scenario busy_field() {
+        Scenario scenario = field(yard_of(24), 2);
+        add_load(scenario, nodes(1, 2), 5, 0s, 10s);
+        return scenario;
+    }
+
+    void SetUp() override {
+        mesh.run_for(10s - mesh.now());
+        voters = mesh.status(node(1)).voters;
+        view = mesh.status(node(1)).view;
+    }
+
+    std::vector<NodeId> destroy(std::size_t count) {
+        std::vector<NodeId> gone(voters.begin(), voters.begin() + static_cast<std::ptrdiff_t>(count));
+        std::ranges::for_each(gone, [&](NodeId voter) { mesh.crash(voter); });
+        return gone;
+    }
+
+    void cut_power() {
+        const std::vector<NodeId> running = mesh.running();
+        std::ranges::for_each(running, [&](NodeId one) { mesh.crash(one); });
+        std::ranges::for_each(running, [&](NodeId one) { mesh.boot(one); });
+    }
+
+    bool stands_still() {
+        const Mesh::Label probe = mesh.submit(node(1), fmt::format("probe at {}", mesh.now().count()));
+        mesh.run_for(90s);
+        return !mesh.submitted().at(probe).accepted_at && mesh.status(node(1)).view == view;
+    }
+
+    void expect_whole_again() {
+        EXPECT_TRUE(makes_progress(mesh, 90s));
+        mesh.run_for(30s);
+        EXPECT_THAT(mesh.status(node(1)).voters, SizeIs(voters_max));
+        EXPECT_THAT(mesh.status(node(1)).voters, testing::IsSubsetOf(mesh.running()));
+    }
+
+    const Scenario scenario = busy_field();
+    Mesh mesh{scenario};
+    SimulatedRegister office{scenario, mesh};
+    std::vector<NodeId> voters;
+    ViewNumber view = 0;
+};
+
+TEST_F(GoOnStory, AfterAPowerCutThatThreeVotersDoNotSurvive) {
+    const std::vector<NodeId> gone = destroy(3);
+    cut_power();
+    ASSERT_TRUE(stands_still());
+    office.order_to_go_on(node(1), gone);
+    expect_whole_again();
+}
+
+TEST_F(GoOnStory, WithTwoVotersLeft) {
+    const std::vector<NodeId> gone = destroy(7);
+    ASSERT_TRUE(stands_still());
+    office.order_to_go_on(node(2), gone);
+    expect_whole_again();
+}
+
+TEST_F(GoOnStory, WithAStandInThatRestartsOnTheWay) {
+    const std::vector<NodeId> gone = destroy(voters_max);
+    ASSERT_TRUE(stands_still());
+    const NodeId stand_in = mesh.running().back();
+    office.order_to_go_on(stand_in, gone);
+    mesh.run_for(2s);
+    mesh.crash(stand_in);
+    mesh.boot(stand_in);
+    expect_whole_again();
+}
+
+TEST_F(GoOnStory, OnlyOnceEveryOtherVoterAnswersAndASecondOrderMayNameMore) {
+    const std::vector<NodeId> gone = destroy(6);
+    office.order_to_go_on(node(1), {gone.begin(), gone.end() - 1});
+    ASSERT_TRUE(stands_still());
+    office.order_to_go_on(node(1), gone);
+    expect_whole_again();
+}
+
+TEST_F(GoOnStory, VotersThatWereOnlyHiddenComeBackToOneLog) {
+    const std::vector<NodeId> hidden(voters.begin(), voters.begin() + 4);
+    mesh.cut(FaultKind::partition, hidden);
+    cut_power();
+    ASSERT_TRUE(stands_still());
+    office.order_to_go_on(node(1), hidden);
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(node(1)).view > view; }, 60s));
+    mesh.heal();
+    expect_whole_again();
+}
+
+// The survivors were deaf while the rest made a command final. Only its console can tell them of it.
+TEST_F(GoOnStory, ACommandThatOnlyTheGoneHeldKeepsItsPlace) {
+    mesh.run_for(5s);
+    mesh.cut(FaultKind::jam, {voters[7], voters[8]});
+    const Mesh::Label last = mesh.submit(node(2), "close");
+    while (!mesh.submitted().at(last).accepted_at) {
+        mesh.run_for(1ms);
+    }
+    const std::vector<NodeId> gone = destroy(7);
+    mesh.heal();
+    office.order_to_go_on(node(1), gone);
+    expect_whole_again();
+}
+
+TEST_F(GoOnStory, NotByAnotherKeysOrderOrOneForAnotherView) {
+    const std::vector<NodeId> gone = destroy(7);
+    const std::uint32_t name = mesh.status(node(1)).view_name;
+    const SigningKey key = authority_of(scenario).signing_key();
+    const auto post = [&](const SigningKey& signer, ViewNumber number, std::uint32_t view_name) {
+        const Bytes order = sign_order(signer, GoOnOrder{number, view_name, 1, gone, node(1)});
+        mesh.host(node(1)).hear_notice({{Topic::go_on, no_node, view}, 1, order});
+    };
+    post(SigningKey{1}, view, name);
+    post(key, view - 1, name);
+    post(key, view, name + 1);
+    EXPECT_TRUE(stands_still());
+    office.order_to_go_on(node(1), gone);
+    expect_whole_again();
+}
+
+TEST(GoOnFounding, WithFiveOfManyFounders) {
+    const Scenario scenario = field(yard_of(16), 1);
+    Mesh mesh{scenario};
+    SimulatedRegister office{scenario, mesh};
+    std::vector<NodeId> gone;
+    for (const Founder& founder : std::span{mesh.host(node(1)).config().founders}.subspan(5)) {
+        gone.push_back(founder.node);
+    }
+    mesh.on_action = [&](const Action& action) {
+        return std::ranges::count(gone, mesh.nodes()[action.station]) == 0;
+    };
+    warm_up(mesh);
+    ASSERT_EQ(mesh.status(node(1)).view, 0);
+    office.order_to_go_on(node(1), gone);
+    EXPECT_TRUE(makes_progress(mesh, 60s));
+}
+
+}  // namespace
+}  // namespace emberline
