@@ -1,6 +1,5 @@
 #include "core/revocation/revocation.h"
 
-#include "core/base/deadline.h"
 #include "core/log/command_body.h"
 
 namespace emberline {
@@ -13,7 +12,7 @@ namespace {
 constexpr Duration switch_delay = 5s;
 // Most volunteers offer sooner. An empty seat is filled later all the same.
 constexpr Duration volunteers_awaited = 10s;
-constexpr Duration courier_gap = 1s;
+constexpr Duration look_gap = 1s;
 constexpr Duration later_key_remembered = 2min;
 
 }  // namespace
@@ -78,14 +77,18 @@ void Revocation::step(Instant now, Order& order) {
     if (has_news()) {
         follow_news(now, order);
     }
-    deadline_.reset();
-    if (next_key_since_) {
+    // Damage may have taken the order, which says who must leave first.
+    const bool changes_key = next_key_since_ && keys_.next() <= chain_.count();
+    if (changes_key) {
         step_key_change(now, order);
     }
-    if (courier_ && courier_->is_busy()) {
+    const bool carries = courier_ && courier_->is_busy();
+    if (carries) {
         courier_->step(now, order.roles().outbid || is_barred_by_others_);
-        deadline_ = earliest({deadline_, now + courier_gap});
     }
+    deadline_ = (changes_key && !(is_revoked_ && barred_.removes_seats)) || carries
+                    ? std::optional{now + look_gap}
+                    : std::nullopt;
 }
 
 void Revocation::follow_news(Instant now, Order& order) {
@@ -107,27 +110,39 @@ void Revocation::follow_news(Instant now, Order& order) {
     order.set_barred(barred_);
 }
 
-// The revoked leave the view first. The change of key silences them, which would otherwise stall the order,
-// or take its quorum.
+// Only a replacement can tell that a member with its id is not the old unit.
+bool Revocation::have_all_left(const Order& order) const {
+    const auto has_leaving = [&](const std::vector<NodeId>& members, bool is_own_boot) {
+        return std::ranges::any_of(members, [&](NodeId node) {
+            return leaving_.contains(node) && !(node == config_.id && is_own_boot);
+        });
+    };
+    return !has_leaving(order.membership().source_indexes, order.roles().source) &&
+           !has_leaving(order.membership().voter_indexes, order.roles().voter);
+}
+
+// The change of key silences the revoked. If they were still in the view, that would stall the order or take
+// its quorum. And until the next view has made something stable, too few of its voters may have the log.
 void Revocation::step_key_change(Instant now, Order& order) {
-    const Instant since = next_key_since_.value();
-    if (!barred_.removes_seats && now >= since + volunteers_awaited) {
+    const Duration waited = now - next_key_since_.value();
+    if (!barred_.removes_seats && waited >= volunteers_awaited) {
         barred_.removes_seats = true;
         order.set_barred(barred_);
     }
-    const Membership& view = order.membership();
-    // Only a replacement can tell that a member with its id is not the old unit.
-    const auto is_leaving = [&](NodeId node) { return leaving_.contains(node) && node != config_.id; };
-    const OrderRoles roles = order.roles();
-    const bool has_old_self = leaving_.contains(config_.id) &&
-                              ((!roles.voter && std::ranges::count(view.voter_indexes, config_.id) > 0) ||
-                               (!roles.source && std::ranges::count(view.source_indexes, config_.id) > 0));
-    if (now >= since + switch_delay && order.watermarks().commit_point.through >= view.start &&
-        !has_old_self && std::ranges::none_of(view.source_indexes, is_leaving) &&
-        std::ranges::none_of(view.voter_indexes, is_leaving)) {
-        keys_.switch_to_next();
+    if (waited < switch_delay || !have_all_left(order)) {
+        return;
     }
-    deadline_ = earliest({if_after(now, since + switch_delay), if_after(now, since + volunteers_awaited)});
+    const Membership& view = order.membership();
+    if (order.watermarks().commit_point.through > view.start) {
+        keys_.switch_to_next();
+    } else if (std::exchange(pulsed_view_, view.number) != view.number) {
+        order.await_pulse(view.start + 1);
+        const auto first =
+            std::ranges::find_if(view.source_indexes, [](NodeId node) { return node != no_node; });
+        if (first != view.source_indexes.end() && *first == config_.id) {
+            order.pulse();
+        }
+    }
 }
 
 RevocationStatus Revocation::status(Instant now) const {

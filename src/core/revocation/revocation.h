@@ -33,6 +33,7 @@ public:
 
 private:
     void follow_news(Instant now, Order& order);
+    [[nodiscard]] bool have_all_left(const Order& order) const;
     void step_key_change(Instant now, Order& order);
 
     const NodeConfig& config_;
@@ -43,6 +44,7 @@ private:
     Barred barred_;
     std::optional<Instant> next_key_since_;
     std::optional<Instant> deadline_;
+    std::optional<ViewNumber> pulsed_view_;
     bool is_revoked_ = false;
     bool is_barred_by_others_ = false;  // it replaces a unit whose id they keep out
 };
