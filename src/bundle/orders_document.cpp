@@ -25,6 +25,7 @@ std::vector<Bytes> signed_from_json(const json& document) {
 
 json orders_to_json(const OrdersAtIssue& orders) {
     return {{"count", orders.count},
+            {"own_since", orders.own_since},
             {"key_number", orders.key_number},
             {"later_keys", keys_to_json(orders.later_keys)},
             {"open", signed_to_json(orders.open)}};
@@ -32,6 +33,7 @@ json orders_to_json(const OrdersAtIssue& orders) {
 
 OrdersAtIssue orders_from_json(const json& document) {
     return {.count = document.at("count"),
+            .own_since = document.at("own_since"),
             .key_number = document.at("key_number"),
             .later_keys = keys_from_json<MeshKey, KeyNumber>(document.at("later_keys")),
             .open = signed_from_json(document.at("open"))};

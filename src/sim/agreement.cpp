@@ -49,6 +49,13 @@ void Agreement::unsent(NodeId console, Digest digest) const {
             "a command that was delivered is never reported as unsent");
 }
 
+bool Agreement::may_be_void(const Entry& entry, NodeId reader) const {
+    const auto bundle = bundles_.find({entry.console, digest_of(entry.payload)});
+    const auto sender = voided_.find(entry.console);
+    return (entry.proof.kind == ProofKind::macs && voided_.contains(reader)) ||
+           (sender != voided_.end() && (bundle == bundles_.end() ? 0 : bundle->second) < sender->second);
+}
+
 void Agreement::require_majority(const Command& command) const {
     if (!copies_.has_majority(command.stamp, command.digest)) {
         invariant_broken(

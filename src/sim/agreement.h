@@ -4,6 +4,7 @@
 #include <set>
 
 #include "core/log/entry.h"
+#include "core/port/mesh_keys.h"
 #include "sim/saved_copies.h"
 
 namespace emberline {
@@ -34,6 +35,15 @@ public:
     // Hosts tell it of every view and every write.
     [[nodiscard]] SavedCopies& copies() { return copies_; }
     // A second copy of this console runs, so one may send what the other calls unsent.
+    // The bundles of this id from before that order are void.
+    void note_voided(NodeId node, OrderNumber order) { voided_[node] = order; }
+    // A console whose bundle has followed so many orders took this command.
+    void note_bundle(NodeId console, Digest digest, OrderNumber orders) {
+        bundles_[{console, digest}] = orders;
+    }
+    // Whether its sender's or its reader's keys have changed since, so that a true command may count as
+    // forged.
+    [[nodiscard]] bool may_be_void(const Entry& entry, NodeId reader) const;
     void note_copy(NodeId console) { copied_.insert(console); }
 
     // The log will hold at least this many entries: those delivered somewhere, and those accepted since.
@@ -57,6 +67,8 @@ private:
     std::map<std::pair<NodeId, Digest>, std::set<std::string>> keys_tried_;
     std::set<NodeId> copied_;
     SavedCopies copies_;
+    std::map<NodeId, OrderNumber> voided_;
+    std::map<std::pair<NodeId, Digest>, OrderNumber> bundles_;
 };
 
 }  // namespace emberline

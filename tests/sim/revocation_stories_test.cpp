@@ -52,6 +52,21 @@ public:
         mesh.boot(place);
     }
 
+    // What a node makes of the proof of a command, once it has that.
+    Finding finding_at(NodeId reader, Mesh::Label label) {
+        const auto& sent = mesh.submitted().at(label);
+        const auto& log = mesh.host(reader).agreement().log();
+        const auto index = [&]() -> LogIndex {
+            return std::ranges::find(log, sent.digest, &Agreement::Command::digest) - log.begin() + 1;
+        };
+        EXPECT_TRUE(mesh.run_until([&] { return mesh.delivered_count(reader) >= index(); }, 60s));
+        Finding finding{};
+        mesh.call(reader, [&](Node& one, Instant) {
+            finding = run_check(one.proof_check(one.entry(index()).value()).value());
+        });
+        return finding;
+    }
+
     [[nodiscard]] KeyNumber key_of(NodeId one) { return mesh.status(one).revocation.key; }
 
     Mesh mesh;
@@ -111,7 +126,7 @@ TEST(RevocationStory, NodesThatMissedTwoChangesRejoinWithAnyDiskAndTheRevokedDoN
 // Its far end gets the key long before the nodes on the way have refilled their logs as far as the wraps.
 TEST(RevocationStory, ACutOffRegionRejoinsHopByHop) {
     Scenario scenario = field(line_of(30), 2);
-    add_load(scenario, {node(1)}, 3, 70s, 270s);
+    add_load(scenario, {node(1)}, 8, 70s, 270s);
     Story story{scenario};
     Mesh& mesh = story.mesh;
     const std::vector<NodeId> region = nodes(24, 30);
@@ -184,11 +199,14 @@ TEST(RevocationStory, AnotherConsoleFinishesWhatWasInterrupted) {
     Story story{incident_field()};
     Mesh& mesh = story.mesh;
     story.office.sign({.revoked = {node(12)}});
-    ASSERT_TRUE(story.office.hand_to(node(1)));
-    ASSERT_TRUE(mesh.run_until([&] { return mesh.delivered_count(node(2)) >= 2; }, 20s));
+    const std::vector<Bytes> orders = open_orders(story.office.history());
+    mesh.call(node(1), [&](Node& console, Instant now) {
+        std::ignore = console.carry_orders(now, std::span{orders}.first(orders.size() - 1));
+    });
+    mesh.run_for(10s);
     mesh.crash(node(1));
     mesh.run_for(40s);
-    ASSERT_GE(mesh.delivered_count(node(2)), 2);  // some pages, and not all
+    ASSERT_EQ(mesh.delivered_count(node(2)), 3);  // the order, and two pages of three
     ASSERT_EQ(story.key_of(node(2)), 0);
 
     // It holds the new key already, and must not lead the nodes that have their wraps away from the rest.
@@ -205,11 +223,11 @@ TEST(RevocationStory, AnotherConsoleFinishesWhatWasInterrupted) {
 }
 
 TEST(RevocationStory, TheReplacementOfAMeshsOnlyConsoleCarriesItsOwnOrder) {
-    Story story{field(yard_of(6), 1)};
+    Story story{field(grid_of(64), 1)};
     story.mesh.crash(node(1));
     story.replace(node(1), node(1), Role::console);
     const Mesh::Label first = story.mesh.submit(node(1), "close");
-    ASSERT_TRUE(story.all_follow(nodes(1, 6), 60s));
+    ASSERT_TRUE(story.all_follow(nodes(1, 64), 60s));
     EXPECT_TRUE(story.goes_on_without({}));
     EXPECT_TRUE(story.mesh.submitted().at(first).accepted_at);
     EXPECT_EQ(story.mesh.delivered(node(2)).front(), "?");  // the order comes before the command
@@ -231,6 +249,85 @@ TEST(RevocationStory, AReplacementTakesOverWhenEveryOtherUnitIsRevoked) {
     story.mesh.crash(node(1));
     story.replace(node(1), node(1), Role::console);
     EXPECT_TRUE(story.goes_on_without(nodes(2, 3), 90s));
+}
+
+TEST(RevocationStory, ARevokedConsolesCommandsCountUpToTheOrdersIndexAndNoFurther) {
+    Story story{field(yard_of(6), 2)};
+    Mesh& mesh = story.mesh;
+    std::vector<Mesh::Label> sent;
+    for (int number = 0; number < 200; ++number) {
+        sent.push_back(mesh.submit(node(2), std::to_string(number) + std::string(100, '.')));
+    }
+    mesh.run_for(1s);
+    story.revoke({node(2)});
+    const auto accepted = [&](Mesh::Label label) {
+        return mesh.submitted().at(label).accepted_at.has_value();
+    };
+    const std::vector<std::string> log = mesh.delivered(node(3));
+    const auto before = std::ranges::find(log, "?") - log.begin();
+    ASSERT_GT(before, 0);
+    ASSERT_TRUE(accepted(sent.at(before)));
+    EXPECT_EQ(story.finding_at(node(3), sent.at(before - 1)), Finding::authentic);
+    EXPECT_EQ(story.finding_at(node(3), sent.at(before)), Finding::forged);
+}
+
+TEST(RevocationStory, ANewUnitCallsNoCommandForTheOldOneForgedAndChecksItsOwn) {
+    Story story{field(yard_of(6), 1)};
+    Mesh& mesh = story.mesh;
+    const auto for_the_gate = [&](std::uint8_t filling) {
+        return mesh.submit(node(1), {.payload = Bytes(200, filling), .targets = {node(6)}});
+    };
+    const Mesh::Label old = for_the_gate(1);
+    ASSERT_EQ(story.finding_at(node(6), old), Finding::authentic);
+    story.revoke({node(6)});
+    mesh.crash(node(6));
+    story.replace(node(6), node(6), Role::relay);
+    EXPECT_EQ(story.finding_at(node(6), old), Finding::unproven);
+    EXPECT_EQ(story.finding_at(node(6), for_the_gate(2)), Finding::authentic);
+}
+
+TEST(RevocationStory, AnAddedConsolesOrderGoesBeforeEvenAnUrgentCommandOfAnEarlierBoot) {
+    Story story{field(yard_of(6), 1)};
+    Mesh& mesh = story.mesh;
+    mesh.crash(node(6));
+    mesh.cut(FaultKind::partition, {node(6)});
+    story.replace(node(6), node(6), Role::console);
+    const Mesh::Label first = mesh.submit(node(6), {.payload = {1}, .expiry = std::nullopt, .urgent = true});
+    mesh.run_for(1s);
+    mesh.crash(node(6));
+    mesh.boot(node(6));
+    mesh.heal();
+    EXPECT_EQ(story.finding_at(node(1), first), Finding::authentic);
+}
+
+// Were the key to change first, one disk would be left with the commands that node 2 has missed.
+TEST(RevocationStory, TheKeyWaitsUntilTheVotersThatRemainHaveTheLog) {
+    Story story{field(yard_of(3), 1)};
+    Mesh& mesh = story.mesh;
+    mesh.crash(node(2));
+    story.office.sign({.revoked = {node(3)}});
+    ASSERT_TRUE(story.office.hand_to(node(1)));
+    mesh.run_for(40s);
+    ASSERT_THAT(mesh.status(node(1)).voters, Not(Contains(node(3))));
+    EXPECT_EQ(story.key_of(node(1)), 0);
+    mesh.boot(node(2));
+    EXPECT_TRUE(story.goes_on_without({node(3)}, 90s));
+}
+
+TEST(RevocationStory, ANodeThatHasLostTheOrderButNotTheKeyDoesNotSwitchAlone) {
+    Story story{field(yard_of(3), 1)};
+    Mesh& mesh = story.mesh;
+    story.office.sign({.revoked = {node(3)}});
+    ASSERT_TRUE(story.office.hand_to(node(1)));
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.delivered_count(node(2)) == 2; }, 20s));
+    mesh.cut(FaultKind::partition, {node(2)});
+    mesh.crash(node(2));
+    ASSERT_EQ(mesh.host(node(2)).disk().folder.records.erase("authority/order/1"), 1);
+    mesh.boot(node(2));
+    mesh.run_for(7s);
+    EXPECT_EQ(story.key_of(node(2)), 0);
+    mesh.heal();
+    EXPECT_TRUE(story.goes_on_without({node(3)}, 90s));
 }
 
 TEST(RevocationStory, ARevokedIdComesBackWithANewBundle) {

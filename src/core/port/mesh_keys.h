@@ -16,9 +16,10 @@ using KeyWrap = std::array<std::uint8_t, 24>;  // a mesh key that only one node 
 // How far the authority's orders had come when a bundle was written.
 struct OrdersAtIssue {
     OrderNumber count = 0;
-    KeyNumber key_number = 0;  // of the bundle's key, which the mesh is known to have reached
-    MeshKeys later_keys;       // that it may have reached too
-    std::vector<Bytes> open;   // at a console: the orders that may not be in the log yet
+    OrderNumber own_since = 0;  // the last one that voided this id, and so began this bundle's keys
+    KeyNumber key_number = 0;   // of the bundle's key, which the mesh is known to have reached
+    MeshKeys later_keys;        // that it may have reached too
+    std::vector<Bytes> open;    // at a console: the orders that may not be in the log yet
     bool operator==(const OrdersAtIssue&) const = default;
 };
 

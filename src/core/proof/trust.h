@@ -8,8 +8,7 @@ namespace emberline {
 // Whose proofs count at this node, and which of its pair keys still do.
 class Trust {
 public:
-    explicit Trust(const NodeConfig& config)
-        : credentials_(config.credentials), orders_at_issue_(config.orders.count) {}
+    explicit Trust(const NodeConfig& config) : credentials_(config.credentials), at_issue_(config.orders) {}
 
     // Until then it goes by the bundle alone.
     void follow(const OrderChain& orders) { orders_ = &orders; }
@@ -23,10 +22,16 @@ public:
     }
     // At a console. Nothing if the target has a key that this console's bundle does not know.
     [[nodiscard]] std::optional<PairKey> pair_key(NodeId target) const {
-        if (orders_ != nullptr && orders_->voided(orders_at_issue_).contains(target)) {
+        if (orders_ != nullptr && orders_->voided(at_issue_.count).contains(target)) {
             return std::nullopt;
         }
         return credentials_ ? find(credentials_->pair_keys, target) : std::nullopt;
+    }
+    // False if a MAC at that index was made for an earlier unit with this id.
+    [[nodiscard]] bool has_own_key_at(LogIndex index) const {
+        const OrderNumber since = at_issue_.own_since;
+        return since == 0 ||
+               (orders_ != nullptr && since <= orders_->count() && orders_->links()[since - 1].index < index);
     }
 
 private:
@@ -37,7 +42,7 @@ private:
     }
 
     const std::optional<Credentials>& credentials_;
-    OrderNumber orders_at_issue_;
+    const OrdersAtIssue& at_issue_;
     const OrderChain* orders_ = nullptr;
 };
 

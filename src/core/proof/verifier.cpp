@@ -119,7 +119,8 @@ std::optional<ProofCheck> Verifier::check_of(const Entry& entry, Log& log) const
     }
     const auto place = std::ranges::find(entry.targets, config_.id);
     const bool has_macs = entry.proof.kind == ProofKind::macs;
-    if (entry.proof.kind == ProofKind::none || (has_macs && place == entry.targets.end())) {
+    if (entry.proof.kind == ProofKind::none ||
+        (has_macs && (place == entry.targets.end() || !trust_.has_own_key_at(entry.index)))) {
         return Finding::unproven;
     }
     const std::optional<std::vector<Entry>> message =

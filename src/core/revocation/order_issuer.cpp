@@ -104,6 +104,12 @@ void apply_history(const OrderHistory& history, NodeConfig& config) {
     }
     config.credentials.value().consoles = history.first_consoles;
     config.orders = {.count = static_cast<OrderNumber>(history.orders.size())};
+    for (const Bytes& bytes : history.orders) {
+        if (const UnitOrder order = read_order_as<UnitOrder>(bytes).value();
+            std::ranges::count(order.voided, config.id) > 0) {
+            config.orders.own_since = order.number;
+        }
+    }
     for (const auto& [number, key] : history.keys) {
         if (number <= history.confirmed) {
             config.key = key;

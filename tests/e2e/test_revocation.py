@@ -1,0 +1,157 @@
+"""Taking units out of a running mesh, putting others in, and ordering it to go on."""
+
+import shutil
+import threading
+
+import pytest
+from live_mesh import PATIENCE_S, eventually
+from test_gate import Gate
+
+
+@pytest.fixture
+def order(cli):
+    """Runs `revoke` or `go-on` through a node."""
+    def run(command, node, *arguments, code=0, timeout=PATIENCE_S):
+        return cli(command, *arguments, "--data", node.data, "--timeout", timeout, code=code)
+
+    return run
+
+
+def key_of(node):
+    return node.status()["orders"]["key"]
+
+
+def follow_key(nodes, number):
+    eventually(lambda: all(key_of(node) == number for node in nodes))
+
+
+def whole_log(node, source):
+    return node.log(source.send(b"last", wait="delivered")["index"])
+
+
+def start_afresh(node):
+    shutil.rmtree(node.data, ignore_errors=True)
+    node.start()
+
+
+def test_a_revoked_console_neither_commands_nor_reads_and_no_accepted_command_is_lost(make_mesh, order, repository):
+    mesh = make_mesh(consoles=3, relays=6)
+    mesh.start()
+    (base, busy, stolen), away = mesh.consoles, mesh.relays[-1]
+    gate = Gate(mesh, repository / "examples/gate/gate.py")
+    mesh.send_until_live_at(gate.node)
+    gate.start("--open-within", 3600)
+    accepted = [stolen.send(b"close", targets=gate.node.id, wait="confirmed")["text"]]
+    away.stop()
+
+    done = threading.Event()
+
+    def keep_sending():
+        while not done.is_set():
+            accepted.append(busy.send(f"load {len(accepted)}")["text"])
+
+    load = threading.Thread(target=keep_sending)
+    load.start()
+    try:
+        answer = order("revoke", base, stolen.id, "--json")
+        sent = len(accepted)
+        eventually(lambda: len(accepted) > sent + 3)
+    finally:
+        done.set()
+        load.join()
+    assert answer == {"done": True, "revoked": [stolen.id], "orders": 1, "orders_in_force": 1, "key": 1}
+    assert stolen.submit(b"open", targets=gate.node.id).refusal == (409, "revoked")
+    assert stolen.id not in base.status()["sources"] + base.status()["voters"]
+
+    # With its disk emptied it no longer knows that it is revoked, and tries its best.
+    stolen.stop()
+    start_afresh(stolen)
+    attempt = stolen.send(b"open", targets=gate.node.id, wait="queued")
+    away.start()
+    log = whole_log(away, base)
+    assert [entry["text"] for entry in log if entry["text"] in accepted and entry["authenticated"]] == accepted
+    assert {entry["verdict"] for entry in log} == {"applies", "order"}
+    eventually(lambda: any("use a later key" in alarm for alarm in stolen.status()["alarms"]))
+    assert (stolen.status()["delivered"], key_of(stolen), stolen.command(attempt)["state"]) == (0, 0, "queued")
+    assert gate.moves() == ["close"]
+
+
+def test_replacing_a_console_is_enough_to_shut_the_old_one_out(mesh, cli):
+    base, old = mesh.consoles
+    old.stop()
+    shutil.copytree(old.bundle, mesh.folder / "stolen")
+    words = cli("provision", "nodes.csv", "--replace", f"{old.id},{mesh.relays[0].id}").stdout
+    assert "The old bundles of 2 stop working" in words and "The old bundles of 3 still work" in words
+    start_afresh(old)
+    index = old.send(b"close", wait="delivered")["index"]
+    assert base.log(1, index)[0]["authenticated"]
+    follow_key(mesh.consoles, 1)
+
+    old.stop()
+    old.bundle = mesh.folder / "stolen"
+    start_afresh(old)
+    eventually(lambda: any("use a later key" in alarm for alarm in old.status()["alarms"]))
+    assert old.status()["delivered"] == 0
+
+
+def test_a_console_that_is_added_after_a_revocation_commands_at_once(make_mesh, order, cli):
+    mesh = make_mesh(consoles=2, relays=4)
+    base, late = mesh.consoles
+    rows = (mesh.folder / "nodes.csv").read_text().splitlines(keepends=True)
+    (mesh.folder / "first.csv").write_text("".join(rows[:2] + rows[3:]))
+    shutil.rmtree(mesh.folder / "bundles")
+    cli("provision", "first.csv")
+    for node in [base, *mesh.relays]:
+        node.start()
+    order("revoke", base, mesh.relays[-1].id)
+    assert cli("provision", "nodes.csv", "--json")["added"] == [late.id]
+    late.start()
+    index = late.send(b"close", targets=mesh.relays[0].id, wait="delivered")["index"]
+    assert mesh.relays[0].log(1, index)[0]["authenticated"]
+    assert (base.status()["orders"]["count"], key_of(base), base.status()["newest_forged"]) == (2, 1, None)
+
+
+def test_an_interrupted_revocation_is_finished_at_another_console(mesh, order):
+    (first, second), lost = mesh.consoles, mesh.relays[-1]
+    for relay in mesh.relays:
+        relay.stop()
+    assert "not yet in force" in order("revoke", first, lost.id, code=4, timeout=1).stdout
+    first.kill()
+    for relay in mesh.relays:
+        relay.start()
+    first.start()
+    assert order("revoke", second, lost.id, "--json")["orders"] == 1
+    follow_key(mesh.nodes[:-1], 1)
+    assert order("revoke", first, "--json")["done"]
+
+
+def test_a_wrong_revocation_is_refused_before_anything_is_signed(mesh, order):
+    console, relay = mesh.consoles[0], mesh.relays[0]
+    register = mesh.folder / "bundles/mesh.json"
+    before = register.read_text()
+    assert "has no node 99" in order("revoke", console, 99, code=2).stderr
+    assert "its own revocation" in order("revoke", console, console.id, code=2).stderr
+    assert "is a relay" in order("revoke", relay, 7, code=2).stderr
+    assert "has no mesh.json" in order("revoke", console, 7, "--register", "data", code=2).stderr
+    assert register.read_text() == before
+    for body in (b"", b"revoke 7", b"\xff\x00order\xe7" + bytes(90)):
+        assert console.call("POST", "/v1/orders", body).refusal == (409, "order_refused")
+
+
+def test_a_mesh_that_has_lost_most_of_its_voters_goes_on_by_order(mesh, order):
+    console = mesh.consoles[0]
+    assert "is not paused" in order("go-on", console, code=2).stderr
+    console.send(b"before")
+    gone = mesh.relays[1:]
+    for relay in gone:
+        relay.kill()
+    console.send(b"during", wait="queued")
+    ids = [relay.id for relay in gone]
+    eventually(lambda: sorted((console.status()["pause"] or {}).get("waiting_for", [])) == ids)
+    advice = order("go-on", console, "--json", code=1)
+    assert (sorted(advice["gone"]), advice["can_fork"]) == (ids, True)
+    assert "not a missing voter" in order("go-on", console, "--view", advice["view"], "--gone", 1, code=2).stderr
+    answer = order("go-on", console, "--view", advice["view"], "--gone", ",".join(map(str, ids)), "--json")
+    assert sorted(answer["voters"]) == [1, 2, 3]
+    console.send(b"after")
+    assert mesh.relays[0].texts(3) == ["before", "during", "after"]
