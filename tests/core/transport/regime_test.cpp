@@ -4,6 +4,7 @@
 
 #include "core/transport/live/hearing.h"
 #include "core/transport/sync/fake_node.h"
+#include "core/wire/frame_head.h"
 
 namespace emberline {
 namespace {
@@ -73,6 +74,22 @@ TEST_F(RegimeStory, FramesHaveALeastPriceOnlyInADenseSpot) {
     EXPECT_EQ(under_load(relay, 0).price_min, 0);
     stand_among(24, false);
     EXPECT_GT(under_load(relay, 0).price_min, 0);
+}
+
+TEST_F(RegimeStory, OnWeakLinksAFrameCostsTheMoreTheBusierTheAirIs) {
+    RegimeJudge relay = judge_of(Role::relay);
+    EXPECT_FALSE(under_load(relay, 1).air_price);
+    unsigned counter = 0;
+    const auto price_at = [&](int frames_a_second) {
+        for (int frame = 0; frame < frames_a_second; ++frame) {
+            neighbours.hear(now, {.node = NodeId{2}}, counter++ % counter_span, 8);
+        }
+        neighbours.measure_frame_rate(1s);
+        std::ignore = neighbours.review(now);
+        return under_load(relay, 1).air_price.value_or(0);
+    };
+    EXPECT_LT(price_at(1), 0.5);
+    EXPECT_GT(price_at(5), 3);
 }
 
 TEST_F(RegimeStory, ASharpRiseCountsAsHeavyUntilItLevelsOff) {

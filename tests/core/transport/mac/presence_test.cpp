@@ -153,6 +153,70 @@ TEST(Presence, EndlessReplaysEarnEverFewerHellos) {
     EXPECT_LE(field.members[0].hellos - before, 60);
 }
 
+TEST(Presence, TheHubOfAStarLeavesNearlyEveryDeadEndASlotOfItsOwn) {
+    constexpr int leaves = 20;
+    Field field{1 + leaves, [](int sender, int listener) { return sender == 0 || listener == 0; }};
+    field.run_for(settling);
+    SlotSet taken = 0;
+    SlotSet spoilt = 0;
+    for (const Schedule schedule : field.schedules()) {
+        spoilt |= taken & schedule.slots;
+        taken |= schedule.slots;
+    }
+    EXPECT_GE(
+        std::ranges::count_if(field.schedules(), [&](Schedule one) { return (one.slots & ~spoilt) != 0; }),
+        leaves - 1);
+}
+
+TEST(Presence, AStarvingNodeAndAStalledConsoleAttendMeetingsAtAnyLoad) {
+    const auto attends = [](bool mobile, Load load) {
+        Neighbours neighbours{NodeId{1}, mobile};
+        Presence presence{Instant{}, mobile, Seed{1}};
+        presence.tend(Instant{}, neighbours, Membership{}, load);
+        return presence.attends_meetings();
+    };
+    EXPECT_TRUE(attends(false, {.starved = true}));
+    EXPECT_TRUE(attends(true, {.stalled = true}));
+    EXPECT_FALSE(attends(false, {.stalled = true}));
+    EXPECT_FALSE(attends(true, {}));
+}
+
+TEST(Presence, ADinMeansACrowdOnlyWhereLinksAreStrong) {
+    const auto finds_a_crowd = [](float signal_db) {
+        Neighbours neighbours{NodeId{1}, false};
+        Presence presence{Instant{}, false, Seed{1}};
+        for (Instant now; now < Instant{20s}; now += stamp_tick) {
+            neighbours.hear(now, {.node = NodeId{2}}, 0, signal_db);
+            if (now > Instant{6s}) {
+                presence.on_noise();
+            }
+            presence.tend(now, neighbours, Membership{}, {});
+        }
+        return neighbours.is_crowded();
+    };
+    EXPECT_TRUE(finds_a_crowd(30));
+    EXPECT_FALSE(finds_a_crowd(8));
+}
+
+TEST(Presence, ANodeThatAllHearAndThatHearsFewIsGreetedOnlyNowAndThen) {
+    Field field{3, in_a_line};
+    field.run_for(settling);
+    Member& member = field.members[0];
+    int greetings = 0;
+    for (int hello = 0; hello < 80; ++hello) {
+        const Hello hills{.schedule = {.slots = 1}, .links = {strong_link(NodeId{3}, {})}};
+        const auto heard = member.neighbours.hear(field.now, {.node = NodeId{9}}, hello % counter_span, 30);
+        member.presence.hear_hello(member.neighbours, heard.index, hills);
+        member.neighbours.hear_hello(heard.index, hills);
+        if (member.presence.hello_due() < field.now + 5s) {
+            ++greetings;
+            std::ignore = member.presence.say_hello(field.now, member.neighbours);
+        }
+    }
+    EXPECT_GE(greetings, 20);
+    EXPECT_LE(greetings, 30);
+}
+
 TEST(Presence, InADenseYardEveryoneOwnsASlot) {
     Field field{25, in_a_yard};
     field.run_for(settling);

@@ -118,9 +118,24 @@ TEST(SlotChoice, ABridgeBetweenTwoGroupsGetsMoreThanAnEvenShareBothWays) {
 TEST(SlotChoice, ADeadEndLeavesTheAirToTheLinksThatFeedIt) {
     Game game{4, [](int one, int other) { return other == one + 1; }};
     game.play(25);
-    EXPECT_LE(std::popcount(game.slots[0]), 3);
+    EXPECT_EQ(std::popcount(game.slots[0]), 1);
     EXPECT_GE(std::popcount(game.clean_at(0)), 10);
     EXPECT_GE(std::popcount(game.clean_at(1) & game.slots[2]), 10);
+}
+
+TEST(SlotChoice, AConsoleWhoseSlotsAllCollideTakesOneOfItsNeighbours) {
+    constexpr NodeId console{1};
+    constexpr SlotSet hubs = 0xFF;
+    const Hello own{.schedule = {.slots = 0x700}, .mobile = true};
+    Neighbours neighbours{console, true};
+    hear_hello_from(
+        neighbours, NodeId{2},
+        {.schedule = {.slots = hubs},
+         .links = {strong_link(console, own.schedule), strong_link(NodeId{3}, {.slots = ~hubs})}});
+    Random random{Seed{1}};
+    const SlotSet chosen = choose_slots(neighbours, own, {.count_min = 3, .haste = 60, .inertia = 1}, random);
+    EXPECT_EQ(std::popcount(chosen), 3);
+    EXPECT_EQ(std::popcount(chosen & hubs), 1);
 }
 
 TEST(SlotChoice, ABusyConsoleGetsTheSlotsThatItNeedsAtOnce) {

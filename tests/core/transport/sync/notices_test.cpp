@@ -188,6 +188,23 @@ TEST(Notices, MinutesOfFailedTriesDoNotHoldAVoteBack) {
     }
 }
 
+TEST(Notices, ANewViewsDecisionIsRepeatedOftenWhileANeighbourIsHeardInTheOldOne) {
+    RepairMesh mesh(2, 1);
+    mesh.set_hello_interval(100ms);
+    mesh.run_for(100s);
+    mesh.set_deaf(1, true);
+    mesh.node(0).notices.post(notice(Topic::view, 0, 40));
+    ++mesh.node(0).view.number;
+    mesh.run_for(2s);
+    mesh.take_count(Purpose::notice);
+    mesh.run_for(4s);
+    EXPECT_GE(mesh.take_count(Purpose::notice), 12);
+    mesh.run_for(10min);
+    mesh.take_count(Purpose::notice);
+    mesh.run_for(60s);
+    EXPECT_LE(mesh.take_count(Purpose::notice), 4);
+}
+
 // Every node also sends five other frames a second, each of which shows the difference again.
 std::size_t frames_in_a_late_minute(RepairMesh& mesh) {
     mesh.set_hello_interval(200ms);
