@@ -21,11 +21,12 @@ enum class TwistKind : std::uint8_t {
     revoke,           // the order is signed, and goes to a console if one is running
     resend_orders,    // to that console
     replace_console,  // at its next boot, which has a new bundle and an empty disk
+    go_on,            // at that node, without a minority of its voters
 };
-inline constexpr std::array<std::string_view, 13> twist_names{
-    "blank_twin", "copied_twin",   "twin_stops",     "damage_entry",  "damage_record",
-    "replay",     "rich_command",  "sign_off_or_on", "keyed_command", "retry",
-    "revoke",     "resend_orders", "replace_console"};
+inline constexpr std::array<std::string_view, 14> twist_names{
+    "blank_twin", "copied_twin",   "twin_stops",      "damage_entry",  "damage_record",
+    "replay",     "rich_command",  "sign_off_or_on",  "keyed_command", "retry",
+    "revoke",     "resend_orders", "replace_console", "go_on"};
 
 struct Twist {
     TrueTime at{};

@@ -2,6 +2,7 @@
 
 #include <numbers>
 
+#include "record/connectivity.h"
 #include "scenario/geometry.h"
 #include "sim/layouts.h"
 #include "sim/swarm/draw.h"
@@ -75,6 +76,26 @@ std::vector<Point> places_of(std::string_view layout, std::size_t nodes) {
 }
 
 }  // namespace
+
+bool holds_together_without(Scenario scenario, std::vector<NodeId> gone) {
+    using namespace std::chrono_literals;
+    std::ranges::sort(gone);
+    scenario.faults = {{0s, forever, FaultKind::crash, gone}};
+    scenario.duration += 1s;
+    scenario.radio.links.reset();  // they add only one-way links to those within range
+    const Connectivity connectivity{scenario};
+    bool has_console = false;
+    for (std::size_t place = 0; place < scenario.nodes.size(); ++place) {
+        if (std::ranges::binary_search(gone, scenario.nodes[place].id)) {
+            continue;
+        }
+        has_console = has_console || scenario.nodes[place].role == Role::console;
+        if (connectivity.connected_for_good(place) == forever) {
+            return false;
+        }
+    }
+    return has_console;
+}
 
 Plot draw_field(Random& random, std::size_t nodes, bool is_ribbon, Duration duration) {
     constexpr std::array<std::string_view, 7> layouts{"grid",    "line", "yard",   "bridge",

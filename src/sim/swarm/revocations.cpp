@@ -5,33 +5,14 @@
 #include <utility>
 
 #include "core/base/require.h"
-#include "record/connectivity.h"
 #include "sim/swarm/draw.h"
+#include "sim/swarm/plot_field.h"
 
 // The odds and ranges here are a test's workload, not design constants.
 namespace emberline {
 namespace {
 
 using namespace std::chrono_literals;
-
-bool holds_together_without(Scenario scenario, std::vector<NodeId> gone) {
-    std::ranges::sort(gone);
-    scenario.faults = {{0s, forever, FaultKind::crash, gone}};
-    scenario.duration += 1s;
-    scenario.radio.links.reset();  // they add only one-way links to those within range
-    const Connectivity connectivity{scenario};
-    bool has_console = false;
-    for (std::size_t place = 0; place < scenario.nodes.size(); ++place) {
-        if (std::ranges::binary_search(gone, scenario.nodes[place].id)) {
-            continue;
-        }
-        has_console = has_console || scenario.nodes[place].role == Role::console;
-        if (connectivity.connected_for_good(place) == forever) {
-            return false;
-        }
-    }
-    return has_console;
-}
 
 // A change of key takes some ten seconds, and should meet the faults at every stage.
 TrueTime near_a_fault(Random& random, const Scenario& scenario) {
@@ -130,10 +111,12 @@ void Revocations::check_keys() {
 }
 
 std::optional<std::string> Revocations::see_through(Duration limit) {
+    if (office_.history().orders.empty()) {
+        return std::nullopt;
+    }
     const std::vector<NodeId> nodes = remaining();
     const auto lags = [&](NodeId node) { return !office_.has_taken_effect(node); };
-    if (const std::optional<NodeId> console = running_console();
-        console && !office_.history().orders.empty()) {
+    if (const std::optional<NodeId> console = running_console()) {
         resend_at(*console);
     }
     if (mesh_.run_until([&] { return std::ranges::none_of(nodes, lags); }, limit)) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sim/swarm/draw.h"
+#include "sim/swarm/go_on.h"
 #include "sim/swarm/plot.h"
 #include "sim/swarm/revocations.h"
 
@@ -13,7 +14,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::array<double, trait_names.size()> trait_odds{0.03, 0.06, 0.2,  0.12, 0.08,
-                                                            0.25, 0.4,  0.15, 0.25};
+                                                            0.25, 0.4,  0.15, 0.25, 0.05};
 
 std::vector<NodeId> nodes_of(const Scenario& scenario, Role role) {
     std::vector<NodeId> ids;
@@ -238,7 +239,9 @@ void apply_traits(Random& random, Plot& plot) {
     if (plot.traits.has(Trait::any_size)) {
         vary_sizes(random, scenario);
     }
-    if (plot.traits.has(Trait::revocations)) {
+    if (plot.traits.has(Trait::go_on)) {
+        add_orders_to_go_on(random, plot);
+    } else if (plot.traits.has(Trait::revocations)) {
         add_revocations(random, plot);
     }
     if (plot.traits.has(Trait::old_counters)) {

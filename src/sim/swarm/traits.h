@@ -20,10 +20,11 @@ enum class Trait : std::uint8_t {
     any_size,      // payloads of every length, most of them near a frame's limit
     slow_disks,    // syncs take up to seconds
     revocations,   // units are revoked and consoles replaced, so the key changes amid the faults
+    go_on,  // disks are sound; voters are called gone that are only hidden, and in the end some are destroyed
 };
-inline constexpr std::array<std::string_view, 9> trait_names{"collections", "long_outage",  "old_counters",
-                                                             "tight_caps",  "lost_seconds", "retries",
-                                                             "any_size",    "slow_disks",   "revocations"};
+inline constexpr std::array<std::string_view, 10> trait_names{
+    "collections", "long_outage", "old_counters", "tight_caps",  "lost_seconds",
+    "retries",     "any_size",    "slow_disks",   "revocations", "go_on"};
 
 class Traits {
 public:

@@ -4,6 +4,7 @@
 
 #include "sim/progress.h"
 #include "sim/swarm/draw.h"
+#include "sim/swarm/go_on.h"
 #include "sim/swarm/revocations.h"
 
 namespace emberline {
@@ -44,6 +45,7 @@ public:
           budget_(restarting_in(plot_)),
           watch_(mesh_, options, budget_, result),
           revocations_(plot_, mesh_, watch_),
+          go_on_(plot_, mesh_, watch_, Seed{seed}),
           result_(result) {
         mesh_.on_action = [this](const Action& action) { return allows(action); };
         mesh_.on_air = [this](const AirRecord& record) { overhear(record); };
@@ -80,10 +82,11 @@ private:
         while (!signed_off_.empty()) {
             sign_off_or_on(*signed_off_.begin());
         }
+        const std::vector<NodeId> remaining =
+            plot_.traits.has(Trait::go_on) ? go_on_.destroy_voters(recovery_limit) : revocations_.remaining();
         const TrueTime healed = mesh_.now();
         auto problem = revocations_.see_through(recovery_limit);
-        problem =
-            problem ? problem : demand_progress(mesh_, revocations_.remaining(), recovery_limit, forgetful_);
+        problem = problem ? problem : demand_progress(mesh_, remaining, recovery_limit, forgetful_);
         revocations_.check_keys();
         if (problem && (has_revoked_all_sound_logs() ||
                         budget_.is_overdrawn([this](NodeId node) { return mesh_.status(node).voter; }))) {
@@ -191,6 +194,12 @@ private:
                 revocations_.revoke(twist.node);
                 played = true;
                 break;
+            case TwistKind::go_on:
+                played = host.is_running();
+                if (played) {
+                    go_on_.misjudge_at(twist.node);
+                }
+                break;
             case TwistKind::resend_orders:
                 revocations_.resend_at(twist.node);
                 break;
@@ -260,6 +269,7 @@ private:
     VoterBudget budget_;
     Watch watch_;
     Revocations revocations_;
+    GoOnOperator go_on_;
     TrialResult& result_;
     std::set<NodeId> forgetful_;
     std::map<NodeId, std::vector<Mesh::Label>> keyed_;

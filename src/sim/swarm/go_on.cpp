@@ -1,0 +1,68 @@
+#include "sim/swarm/go_on.h"
+
+#include <fmt/format.h>
+
+#include "sim/swarm/draw.h"
+#include "sim/swarm/plot_field.h"
+
+// The odds and ranges here are a test's workload, not design constants.
+namespace emberline {
+
+using namespace std::chrono_literals;
+
+void add_orders_to_go_on(Random& random, Plot& plot) {
+    Scenario& scenario = plot.scenario;
+    for (Fault& fault : scenario.faults) {
+        fault.kind = fault.cuts_power() ? FaultKind::crash : fault.kind;
+    }
+    std::erase_if(plot.twists, [](const Twist& twist) { return twist.kind < TwistKind::replay; });
+    plot.reckless = false;
+    for (std::size_t left = draw_count(random, 0, 5); left > 0; --left) {
+        const TrueTime at = random.between(0s, scenario.duration);
+        plot.twists.push_back({at, TwistKind::go_on, draw_one(random, scenario.nodes).id});
+    }
+}
+
+void GoOnOperator::misjudge_at(NodeId node) {
+    std::vector<NodeId> gone = mesh_.status(node).voters;
+    const std::size_t minority = (gone.size() - 1) / 2;
+    std::erase(gone, node);
+    shuffle(random_, gone);
+    gone.resize(draw_count(random_, 0, minority));
+    office_.order_to_go_on(node, gone);
+}
+
+std::vector<NodeId> GoOnOperator::destroy_voters(Duration limit) {
+    const NodeId console = mesh_.nodes().front();
+    std::vector<NodeId> voters = mesh_.status(console).voters;
+    shuffle(random_, voters);
+    voters.resize(random_.chance(0.3) ? voters.size() : draw_count(random_, 1, voters.size()));
+    std::vector<NodeId> gone;
+    for (const NodeId voter : voters) {
+        gone.push_back(voter);
+        if (mesh_.host(voter).config().role == Role::console ||
+            !holds_together_without(plot_.scenario, gone)) {
+            gone.pop_back();
+            continue;
+        }
+        watch_.say(voter, "is destroyed");
+        mesh_.crash(voter);
+    }
+    const auto is_gone = [&](NodeId node) { return std::ranges::count(gone, node) > 0; };
+    // Nobody is quicker to walk the field, and by then the survivors agree on their view.
+    constexpr Duration look_gap = 30s;
+    for (const TrueTime end = mesh_.now() + limit; !gone.empty() && mesh_.now() < end;) {
+        mesh_.run_for(look_gap);
+        const NodeStatus status = mesh_.status(console);
+        if (std::ranges::none_of(status.voters, is_gone)) {
+            break;
+        }
+        watch_.say(console, fmt::format("is told to go on from view {}", status.view));
+        watch_.reach(Branch::voters_destroyed,
+                     2 * std::ranges::count_if(status.voters, is_gone) >= std::ssize(status.voters));
+        office_.order_to_go_on(console, gone);
+    }
+    return mesh_.running();
+}
+
+}  // namespace emberline

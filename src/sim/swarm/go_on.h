@@ -1,0 +1,30 @@
+// The fault search's orders to go on. They keep to what docs/guarantees.md calls safe.
+#pragma once
+
+#include "sim/simulated_register.h"
+#include "sim/swarm/watch.h"
+
+namespace emberline {
+
+// Also takes every old, wiped or damaged disk out of the plot.
+void add_orders_to_go_on(Random& random, Plot& plot);
+
+class GoOnOperator {
+public:
+    GoOnOperator(const Plot& plot, Mesh& mesh, Watch& watch, Seed seed)
+        : plot_(plot), mesh_(mesh), watch_(watch), office_(plot.scenario, mesh), random_(seed) {}
+
+    // Calls some of a running node's voters gone, though they are not.
+    void misjudge_at(NodeId node);
+    // Destroys relays that vote, and gives orders until the view has none of them. Returns the other nodes.
+    [[nodiscard]] std::vector<NodeId> destroy_voters(Duration limit);
+
+private:
+    const Plot& plot_;
+    Mesh& mesh_;
+    Watch& watch_;
+    SimulatedRegister office_;
+    Random random_;
+};
+
+}  // namespace emberline
