@@ -43,6 +43,18 @@ protected:
         return !mesh.submitted().at(probe).accepted_at && mesh.status(node(1)).view == view;
     }
 
+    // As `emberline go-on` does, it signs again if the survivors first had to finish a plan that seats the
+    // gone.
+    void go_on(NodeId at, const std::vector<NodeId>& gone) {
+        for (int orders = 0; orders < 2; ++orders) {
+            const NodeStatus before = mesh.status(at);
+            if (std::ranges::find_first_of(before.voters, gone) != before.voters.end()) {
+                office.order_to_go_on(at, gone);
+                ASSERT_TRUE(mesh.run_until([&] { return mesh.status(at).view > before.view; }, 60s));
+            }
+        }
+    }
+
     void expect_whole_again() {
         EXPECT_TRUE(makes_progress(mesh, 90s));
         mesh.run_for(30s);
@@ -61,14 +73,14 @@ TEST_F(GoOnStory, AfterAPowerCutThatThreeVotersDoNotSurvive) {
     const std::vector<NodeId> gone = destroy(3);
     cut_power();
     ASSERT_TRUE(stands_still());
-    office.order_to_go_on(node(1), gone);
+    go_on(node(1), gone);
     expect_whole_again();
 }
 
 TEST_F(GoOnStory, WithTwoVotersLeft) {
     const std::vector<NodeId> gone = destroy(7);
     ASSERT_TRUE(stands_still());
-    office.order_to_go_on(node(2), gone);
+    go_on(node(2), gone);
     expect_whole_again();
 }
 
@@ -80,6 +92,8 @@ TEST_F(GoOnStory, WithAStandInThatRestartsOnTheWay) {
     mesh.run_for(2s);
     mesh.crash(stand_in);
     mesh.boot(stand_in);
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(stand_in).view > view; }, 60s));
+    go_on(stand_in, gone);
     expect_whole_again();
 }
 
@@ -87,7 +101,7 @@ TEST_F(GoOnStory, OnlyOnceEveryOtherVoterAnswersAndASecondOrderMayNameMore) {
     const std::vector<NodeId> gone = destroy(6);
     office.order_to_go_on(node(1), {gone.begin(), gone.end() - 1});
     ASSERT_TRUE(stands_still());
-    office.order_to_go_on(node(1), gone);
+    go_on(node(1), gone);
     expect_whole_again();
 }
 
@@ -96,8 +110,7 @@ TEST_F(GoOnStory, VotersThatWereOnlyHiddenComeBackToOneLog) {
     mesh.cut(FaultKind::partition, hidden);
     cut_power();
     ASSERT_TRUE(stands_still());
-    office.order_to_go_on(node(1), hidden);
-    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(node(1)).view > view; }, 60s));
+    go_on(node(1), hidden);
     mesh.heal();
     expect_whole_again();
 }
@@ -112,7 +125,7 @@ TEST_F(GoOnStory, ACommandThatOnlyTheGoneHeldKeepsItsPlace) {
     }
     const std::vector<NodeId> gone = destroy(7);
     mesh.heal();
-    office.order_to_go_on(node(1), gone);
+    go_on(node(1), gone);
     expect_whole_again();
 }
 
@@ -128,7 +141,7 @@ TEST_F(GoOnStory, NotByAnotherKeysOrderOrOneForAnotherView) {
     post(key, view - 1, name);
     post(key, view, name + 1);
     EXPECT_TRUE(stands_still());
-    office.order_to_go_on(node(1), gone);
+    go_on(node(1), gone);
     expect_whole_again();
 }
 
