@@ -16,7 +16,7 @@ using Signature = std::array<std::uint8_t, signature_bytes>;
 
 [[nodiscard]] std::array<std::uint8_t, 32> hmac_sha256(ByteView key, ByteView text);
 
-// HKDF-Expand with SHA-256 (RFC 5869), for one block. `secret` must be a key already. Each purpose gives
+// HKDF-Expand with SHA-256 (RFC 5869). `secret` must be a key already. Each purpose gives
 // unrelated keys, as does each `detail`.
 void expand_key(ByteView secret, std::string_view purpose, ByteView detail, std::span<std::uint8_t> key);
 

@@ -1,9 +1,6 @@
 #include "core/proof/crypto.h"
 
 #include <gtest/gtest.h>
-#include <openssl/core_names.h>
-#include <openssl/kdf.h>
-#include <openssl/params.h>
 
 #include <boost/algorithm/hex.hpp>
 
@@ -33,24 +30,11 @@ TEST(Crypto, SignsAsRfc8032Does) {
     EXPECT_FALSE(is_signed_by(half, text, ByteView{signature}.first(63)));
 }
 
-TEST(Crypto, DerivesWhatOpenSslsHkdfDoes) {
-    NodeKey secret{1, 2, 3};
-    std::array<char, 7> info{'p', 'a', 'i', 'r', 0, 8, 9};
-    std::string digest = "SHA256";
-    int mode = EVP_KDF_HKDF_MODE_EXPAND_ONLY;
-    const std::array parameters{
-        OSSL_PARAM_construct_utf8_string(OSSL_KDF_PARAM_DIGEST, digest.data(), 0),
-        OSSL_PARAM_construct_int(OSSL_KDF_PARAM_MODE, &mode),
-        OSSL_PARAM_construct_octet_string(OSSL_KDF_PARAM_KEY, secret.data(), secret.size()),
-        OSSL_PARAM_construct_octet_string(OSSL_KDF_PARAM_INFO, info.data(), info.size()),
-        OSSL_PARAM_construct_end()};
-    const std::unique_ptr<EVP_KDF, decltype(&EVP_KDF_free)> hkdf{EVP_KDF_fetch(nullptr, "HKDF", nullptr),
-                                                                 EVP_KDF_free};
-    const std::unique_ptr<EVP_KDF_CTX, decltype(&EVP_KDF_CTX_free)> context{EVP_KDF_CTX_new(hkdf.get()),
-                                                                            EVP_KDF_CTX_free};
-    PairKey expected{};
-    ASSERT_EQ(EVP_KDF_derive(context.get(), expected.data(), expected.size(), parameters.data()), 1);
-    EXPECT_EQ(derive_key<PairKey>(secret, "pair", Bytes{8, 9}), expected);
+// Bundles hold such keys, so this must never change.
+TEST(Crypto, ADerivedKeyIsRfc5869sFirstBlock) {
+    const NodeKey secret{1, 2, 3};
+    EXPECT_EQ(derive_key<SigningKey>(secret, "pair", Bytes{8, 9}),
+              hmac_sha256(secret, Bytes{'p', 'a', 'i', 'r', 0, 8, 9, 1}));
 }
 
 constexpr NodeId console{1};
