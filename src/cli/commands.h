@@ -9,6 +9,7 @@ void add_install_command(Command program);
 void add_node_command(Command program);
 void add_send_command(Command program);
 void add_status_command(Command program);
+void add_nodes_command(Command program);
 void add_log_command(Command program);
 void add_sign_off_command(Command program);
 void add_bridge_command(Command program);
@@ -19,6 +20,7 @@ inline void add_unit_commands(Command program) {
     add_node_command(program);
     add_send_command(program);
     add_status_command(program);
+    add_nodes_command(program);
     add_log_command(program);
     add_sign_off_command(program);
     add_bridge_command(program);

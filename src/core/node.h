@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "core/census/unit_status.h"
 #include "core/console/command.h"
 #include "core/log/entry_search.h"
 #include "core/port/disk.h"
@@ -60,6 +61,11 @@ public:
     // entry. A failure may have a reason, which is a short text or throws InputError.
     std::optional<TakenReport> report_outcome(Instant now, LogIndex index, Outcome outcome,
                                               std::string reason = {});
+    // What its application says of this unit, until it says more or the node restarts. Throws InputError.
+    void report_state(UnitState state);
+    // Somebody looks at this console's table of units. One who is `eager` waits for the census, and wants a
+    // newer one.
+    void want_census(Instant now, bool eager);
     // A technician's order: give up the history that this node lacks, and deliver from the present on.
     void start_at_present(Instant now);
     // This console puts the authority's orders in the log, unless it restarts first. Any node takes an order
@@ -94,6 +100,10 @@ public:
     // A command of this console's, unless it has left the history.
     [[nodiscard]] std::optional<CommandReport> command(Ticket ticket) const;
     [[nodiscard]] std::vector<CommandReport> commands(std::size_t count_max) const;  // newest first
+    [[nodiscard]] bool awaits_census() const;
+    // At a console: those on its roster, in its log or in a census, rising.
+    [[nodiscard]] std::vector<NodeId> units() const;
+    [[nodiscard]] UnitStatus unit(Instant now, NodeId id);
     [[nodiscard]] NodeStatus status(Instant now) const;
     // Nothing until this boot has a time that it can trust.
     [[nodiscard]] std::optional<UnbrokenTime> unbroken_time(Instant now) const;

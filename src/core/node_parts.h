@@ -1,6 +1,7 @@
 // The inside of a Node: its parts, and what passes between them.
 #pragma once
 
+#include "core/census/census.h"
 #include "core/console/console.h"
 #include "core/console/receipt_inbox.h"
 #include "core/console/receipt_request.h"
@@ -53,6 +54,8 @@ private:
     void take_receipts(NodeId target, const ReceiptSheet& sheet);
     void tend_receipts(Instant now);
     void empty_receipt_inbox();
+    [[nodiscard]] UnitReport own_report() const;
+    [[nodiscard]] LastCommand fate_of(Entry entry, NodeId unit) const;
     void on_durable(Instant now, WriteId write);
     void on_write_failed(Instant now, WriteId write, std::string cause);
     [[nodiscard]] std::optional<SubmitResult> obstacle_to_commands() const;
@@ -69,6 +72,8 @@ private:
     ReceiptWriter receipt_writer_;
     ReceiptRequests receipt_requests_;
     ReceiptInbox receipt_inbox_;
+    UnitState state_;
+    Census census_;
     // Every event touches these, so they lie together: a simulator meets each node with a cold cache.
     std::unique_ptr<Console> console_;  // null at a relay
     Revocation revocation_;

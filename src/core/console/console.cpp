@@ -131,9 +131,18 @@ void Console::on_own_entry(LogIndex index, const StoredEntry& stored) {
     }
 }
 
-const BookedCommand* Console::command_at(const Entry& entry) const {
+std::pair<ReceiptState, std::string> Console::receipt_of(const Entry& entry, NodeId target) const {
     const BookedCommand* const command = command_of(entry);
-    return command != nullptr && command->progress.index == entry.index ? command : nullptr;
+    if (command == nullptr || command->progress.index != entry.index) {
+        return {};
+    }
+    const CommandUpdate& progress = command->progress;
+    const auto receipt = std::ranges::lower_bound(progress.receipts, target, {}, &Receipt::target);
+    if (receipt == progress.receipts.end() || receipt->target != target) {
+        return {};
+    }
+    const auto reason = progress.reasons.find(target);
+    return {receipt->state, reason == progress.reasons.end() ? "" : reason->second};
 }
 
 BookedCommand* Console::command_of(const Entry& entry) const {

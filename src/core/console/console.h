@@ -15,8 +15,8 @@ public:
     // A retry is answered even when `obstacle` refuses new commands.
     SubmitResult submit(Instant now, Submission submission, std::optional<SubmitResult> obstacle = {});
     [[nodiscard]] std::optional<CommandReport> report(Ticket ticket) const;
-    // Of its own command that became this entry; nothing once that is forgotten.
-    [[nodiscard]] const BookedCommand* command_at(const Entry& entry) const;
+    // With its reason, on its own command that became this entry. Unknown once that is forgotten.
+    [[nodiscard]] std::pair<ReceiptState, std::string> receipt_of(const Entry& entry, NodeId target) const;
     [[nodiscard]] std::vector<CommandReport> newest(std::size_t count_max) const;
 
     [[nodiscard]] CommandQueue& queue() { return queue_; }

@@ -28,8 +28,9 @@ struct HealthReport {
 // and how old an entry is. Nothing in the order depends on it. docs/health.md has the rules.
 class Health final : public HelloFeed {
 public:
-    // The references outlive it.
-    Health(NodeId self, BootId boot, Order& order, const Log& log, GossipStore& gossip, Instant now);
+    // The references outlive it. What `passenger` has to say follows its own rider.
+    Health(NodeId self, BootId boot, Order& order, const Log& log, GossipStore& gossip, HelloFeed& passenger,
+           Instant now);
 
     [[nodiscard]] bool has_news() const {
         return order_.watermarks().commit_point.through != commit_point_ ||
@@ -64,6 +65,7 @@ private:
     NodeId self_;
     Order& order_;
     const Log& log_;
+    HelloFeed& passenger_;
     Random random_;
     Instant booted_;
     TrustedTime time_;

@@ -19,6 +19,7 @@ enum class Topic : std::uint8_t {
     receipt,
     pulse,
     twin,
+    census,
     salvage,
     unit_order,
     key_page,

@@ -42,6 +42,7 @@ Api::Api(NodeHost& host, LogbookKeeper& keeper, ApiTokens tokens, std::vector<st
       host_names_(std::move(host_names)),
       commands_(host, keeper.logbook()),
       log_(host, keeper.logbook()),
+      units_(host),
       routes_(make_routes()) {}
 
 std::vector<Api::Route> Api::make_routes() {
@@ -61,6 +62,9 @@ std::vector<Api::Route> Api::make_routes() {
         {"GET", "/v1/log", [this](const Call& call) { log_.read(call.request, call.exchange); }},
         {"POST", "/v1/log/#/done", report(Outcome::done)},
         {"POST", "/v1/log/#/failed", report(Outcome::failed)},
+        {"GET", "/v1/nodes", [this](const Call& call) { units_.list_nodes(call.request, call.exchange); }},
+        {"GET", "/v1/roster", [this](const Call& call) { units_.list_roster(call.request, call.exchange); }},
+        {"POST", "/v1/state", [this](const Call& call) { units_.report_state(call.request, call.exchange); }},
         {"GET", "/v1/status", status_after(nullptr)},
         {"POST", "/v1/sign-off", status_after(&Node::sign_off)},
         {"POST", "/v1/sign-on", status_after(&Node::sign_on)},

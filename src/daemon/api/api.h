@@ -3,6 +3,7 @@
 #include "daemon/api/command_routes.h"
 #include "daemon/api/guard.h"
 #include "daemon/api/log_routes.h"
+#include "daemon/api/unit_routes.h"
 #include "daemon/host/proof_watch.h"
 #include "daemon/logbook/logbook_keeper.h"
 
@@ -51,6 +52,7 @@ private:
     std::vector<std::string> host_names_;
     CommandRoutes commands_;
     LogRoutes log_;
+    UnitRoutes units_;
     ProofWatch proof_watch_{host_};
     std::vector<Route> routes_;
 };

@@ -8,6 +8,7 @@ namespace emberline {
 
 // How long a request waits for its goal.
 inline constexpr std::chrono::seconds patience_default = 2 * expiry_default;  // long enough to hear "expired"
+inline constexpr std::chrono::seconds census_patience{180};  // another console's census may come first
 inline constexpr std::chrono::seconds patience_max{3600};
 
 enum class Goal : std::uint8_t {

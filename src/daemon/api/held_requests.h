@@ -13,7 +13,9 @@ inline constexpr std::size_t log_readers_max = 384;
 inline constexpr std::size_t command_waiters_max = 448;
 inline constexpr std::size_t command_followers_max = 64;
 inline constexpr std::size_t reporters_max = 32;
-static_assert(reporters_max + log_readers_max + command_waiters_max + command_followers_max <
+inline constexpr std::size_t unit_readers_max = 16;
+static_assert(unit_readers_max + reporters_max + log_readers_max + command_waiters_max +
+                  command_followers_max <
               connections_max);
 
 // All that a slow reader costs: the next part is made only once this one has gone.

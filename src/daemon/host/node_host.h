@@ -51,6 +51,7 @@ public:
     [[nodiscard]] std::optional<Entry> entry(LogIndex index);
     [[nodiscard]] EntrySearch::Progress advance(EntrySearch& search);     // likewise
     [[nodiscard]] std::optional<UncheckedEntry> with_check(Entry entry);  // likewise
+    [[nodiscard]] UnitStatus unit(Instant now, NodeId id);                // only from a task
     [[nodiscard]] ProofChecker& checker() { return checker_; }
     // These three are the node's own, and what only its host knows.
     [[nodiscard]] Freshness freshness(Instant now, const Entry& entry) const;

@@ -1,0 +1,142 @@
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.h"
+#include "cli/frame/wording.h"
+#include "cli/operate/node_target.h"
+#include "daemon/api/command_goal.h"
+#include "daemon/http/url.h"
+
+namespace emberline {
+namespace {
+
+using nlohmann::json;
+using Row = std::array<std::string, 6>;
+
+struct NodesOptions {
+    NodeTarget node;
+    std::optional<std::string> target;
+    bool no_wait = false;
+    bool stale = false;
+    double timeout_s = census_patience.count();
+};
+
+std::string text_in(const json& value) {
+    return value.is_string() ? printable(value.get<std::string>()) : "";
+}
+
+std::string ago(const json& age_s) {
+    constexpr int minute = 60;
+    const int seconds = age_s.get<int>();
+    return seconds < 2 * minute ? fmt::format("{} s ago", seconds)
+                                : fmt::format("{} min ago", seconds / minute);
+}
+
+std::string heard_words(const json& unit) {
+    const json& age = unit.at("heard_age_s");
+    if (unit.at("heard") == true) {
+        return ago(age);
+    }
+    return (unit.at("heard") == false ? "SILENT" : "unknown") + (age.is_null() ? "" : ", last " + ago(age));
+}
+
+// The command's own text comes last, so that it cannot pose as a remark.
+std::string command_words(const json& unit) {
+    const json& last = unit.at("last_command");
+    if (last.is_null()) {
+        return unit.at("last_command_known") == true ? "none" : "unknown";
+    }
+    std::string fate = text_in(last.at("verdict") == "applies" ? last.at("receipt") : last.at("verdict"));
+    fate = fate == "unknown" ? "outcome unknown" : fate;
+    if (!last.at("reason").is_null()) {
+        fate += " " + in_quotes(last.at("reason").get<std::string>());
+    }
+    return fmt::format("{}, {}: {}", last.at("index").dump(), fate,
+                       in_quotes(last.at("text").get<std::string>()));
+}
+
+Row row_of(const json& unit) {
+    return {unit.at("node").dump(),    text_in(unit.at("name")),
+            heard_words(unit),         unit.at("battery").is_null() ? "" : unit.at("battery").dump() + "%",
+            text_in(unit.at("state")), command_words(unit)};
+}
+
+std::string table_of(const std::vector<json>& units) {
+    std::vector<Row> rows{{"NODE", "NAME", "HEARD", "BATTERY", "STATE", "LAST COMMAND"}};
+    std::ranges::transform(units, std::back_inserter(rows), row_of);
+    std::array<std::size_t, std::tuple_size_v<Row>> widths{};
+    for (const Row& row : rows) {
+        std::ranges::transform(row, widths, widths.begin(), [](const std::string& cell, std::size_t width) {
+            return std::max(cell.size(), width);
+        });
+    }
+    std::string words;
+    for (const Row& row : rows) {
+        for (std::size_t column = 0; column + 1 < row.size(); ++column) {
+            words += fmt::format("{:{}}  ", row.at(column), widths.at(column));
+        }
+        words += row.back() + '\n';
+    }
+    return words;
+}
+
+std::vector<json> read_units(const NodesOptions& options) {
+    std::string target = fmt::format("/v1/nodes?wait={}&stale={}&timeout_s={}", !options.no_wait,
+                                     options.stale, options.timeout_s);
+    target += options.target ? "&target=" + url_encoded(*options.target) : "";
+    const auto patience =
+        std::chrono::ceil<std::chrono::seconds>(std::chrono::duration<double>{options.timeout_s});
+    std::vector<json> units;
+    const ApiReply reply =
+        call_node(options.node.address(), {.target = target, .patience = patience + answer_patience},
+                  [&](std::string_view line) {
+                      units.push_back(json::parse(line));
+                      return true;
+                  });
+    if (!reply.ok()) {
+        fail_with(reply);
+    }
+    return units;
+}
+
+ExitCode show_nodes(const NodesOptions& options, Output& output) {
+    if (!options.no_wait) {
+        output.progress(0, "asking the units, which takes about half a minute");
+    }
+    const std::vector<json> units = read_units(options);
+    const auto count_of = [&](const json& heard) {
+        return std::ranges::count_if(units, [&](const json& unit) { return unit.at("heard") == heard; });
+    };
+    const auto silent = count_of(false);
+    const auto unknown = count_of(nullptr);
+    output.result({{"nodes", units}}, fmt::format("{}{}: {} heard, {} silent{}.", table_of(units),
+                                                  counted(units.size(), "unit"), count_of(true), silent,
+                                                  unknown > 0 ? fmt::format(", {} unknown", unknown) : ""));
+    if (silent > 0) {
+        return ExitCode::negative;
+    }
+    return unknown > 0 ? ExitCode::undecided : ExitCode::ok;
+}
+
+}  // namespace
+
+void add_nodes_command(Command program) {
+    Command command = program.subcommand(
+        {"nodes",
+         "Show which units answer, their states and their last commands. Exits with 1 if any is silent.",
+         "emberline nodes\n"
+         "emberline nodes zone:north"});
+    auto& options = command.state<NodesOptions>();
+    command.option("TARGET", options.target, "Only this unit, by id or name, or zone:NAME");
+    command.flag("--no-wait", options.no_wait, "Show what the console knows now, while it asks");
+    command.flag("--stale", options.stale,
+                 "Ask a console that has not caught up, though it may lack commands");
+    command.option("--timeout", options.timeout_s, "The longest wait")
+        .value_name("SECONDS")
+        .between(0, patience_max.count());
+    options.node.add_options(command);
+    command.on_run([&options](Output& output) { return show_nodes(options, output); });
+}
+
+}  // namespace emberline

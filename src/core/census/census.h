@@ -1,0 +1,60 @@
+#pragma once
+
+#include "core/census/census_round.h"
+#include "core/census/census_table.h"
+#include "core/transport/transport.h"
+
+namespace emberline {
+
+// Finds out which units answer, and what has changed at each. A console calls one only while somebody looks,
+// so a mesh that nobody watches pays nothing. docs/units.md has the rules.
+class Census final : public HelloFeed {
+public:
+    struct Host {
+        const NodeConfig& config;
+        GossipStore& gossip;
+        std::function<UnitReport()> own_report;
+        std::function<std::size_t(Instant)> neighbours;
+    };
+
+    // The references outlive it.
+    Census(Host host, Seed seed) : host_(std::move(host)), random_(seed) {}
+
+    // Calls a census as soon as the air is free of others, unless the last one is recent.
+    void want(Instant now, Stamp mesh_time, bool eager);
+    [[nodiscard]] bool is_wanted() const { return wanted_since_.has_value(); }
+    // Call it about once a second.
+    void look(Instant now, Stamp mesh_time);
+    void hear_notice(Stamp mesh_time, const Notice& notice);
+
+    [[nodiscard]] Bytes rider(Instant now, Stamp mesh_time) override;
+    void hear_rider(Instant now, Stamp mesh_time, NodeId sender, BootId boot, ByteView bytes) override;
+    [[nodiscard]] std::optional<Instant> hello_due() const override {
+        return round_ ? round_->due() : std::nullopt;
+    }
+
+    [[nodiscard]] const CensusTable& table() const { return table_; }
+    // All but its last command.
+    [[nodiscard]] UnitStatus status_of(NodeId unit, Stamp mesh_time) const;
+
+private:
+    void join(Instant now, Stamp mesh_time, const CensusCall& call, int level);
+    [[nodiscard]] std::optional<UnitReport> answer_to(const CensusCall& call);
+    void gather(Instant now, const Answers& answers);
+    void finish();
+
+    Host host_;
+    Random random_;
+    std::optional<CensusRound> round_;
+    CensusCall latest_;  // that this node has answered
+    std::optional<UnitReport> told_;
+    Stamp changed_ = 0;  // the call at which it first told that
+
+    CensusTable table_;
+    Stamp own_finished_ = 0;
+    std::optional<Stamp> wanted_since_;  // a census must be this recent
+    std::optional<Answers> gathered_;    // while its own call is being answered
+    Instant last_answer_;
+};
+
+}  // namespace emberline

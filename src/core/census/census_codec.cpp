@@ -1,0 +1,140 @@
+#include "core/census/census_codec.h"
+
+#include "core/base/short_text.h"
+#include "core/log/command_body.h"
+
+namespace emberline {
+
+namespace {
+
+constexpr NoticeKey result_key{.topic = Topic::census};
+constexpr std::uint64_t stamp_max = (std::uint64_t{1} << packed_stamp_bits_max) - 1;
+constexpr unsigned stamp_order = 20;
+constexpr unsigned since_order = 13;
+constexpr unsigned level_order = 3;
+constexpr unsigned count_order = 3;
+constexpr unsigned index_order = 11;
+constexpr unsigned battery_bits = 7;
+constexpr unsigned gap_order_bits = 4;
+
+void write_call(BitWriter& out, const CensusCall& call) {
+    out.number(static_cast<std::uint64_t>(call.at), stamp_order);
+    out.bits(static_cast<std::uint64_t>(call.caller), node_bits);
+    out.flag(call.since > 0);
+    if (call.since > 0) {
+        out.number(static_cast<std::uint64_t>(call.at - call.since), since_order);
+    }
+}
+
+CensusCall read_call(BitReader& in) {
+    const std::uint64_t at = in.number_up_to(stamp_max, stamp_order);
+    return {static_cast<Stamp>(at), static_cast<NodeId>(in.bits(node_bits)),
+            static_cast<Stamp>(in.flag() ? at - in.number_up_to(at, since_order) : 0)};
+}
+
+void write_report(BitWriter& out, const UnitReport& report) {
+    out.flag(report.state.battery_percent.has_value());
+    if (report.state.battery_percent) {
+        out.bits(*report.state.battery_percent, battery_bits);
+    }
+    write_short_text(out, report.state.text);
+    out.number(report.index, index_order);
+    out.flag(report.receipt != ReceiptState::delivered);
+    if (report.receipt != ReceiptState::delivered) {
+        out.flag(report.receipt == ReceiptState::failed);
+    }
+    if (report.receipt == ReceiptState::failed) {
+        write_short_text(out, report.reason);
+    }
+}
+
+UnitReport read_report(BitReader& in) {
+    UnitReport report;
+    if (in.flag()) {
+        const std::uint64_t percent = in.bits(battery_bits);
+        report.state.battery_percent = percent <= battery_percent_max ? percent : in.fail();
+    }
+    report.state.text = read_short_text(in);
+    report.index = in.number_up_to(log_index_max, index_order);
+    if (in.flag()) {
+        report.receipt = in.flag() ? ReceiptState::failed : ReceiptState::done;
+    }
+    if (report.receipt == ReceiptState::failed) {
+        report.reason = read_short_text(in);
+    }
+    return report;
+}
+
+// Ids go as the gaps between them, in a code that suits the mean gap. A whole mesh takes a bit for each.
+void write_answers(BitWriter& out, const Answers& answers) {
+    out.number(answers.size(), count_order);
+    if (answers.empty()) {
+        return;
+    }
+    const std::size_t gap = static_cast<std::size_t>(answers.rbegin()->first) / answers.size();
+    const auto order = static_cast<unsigned>(std::bit_width(gap / 2));
+    const bool has_reports =
+        std::ranges::any_of(answers, [](const auto& one) { return one.second.has_value(); });
+    out.bits(order, gap_order_bits);
+    out.flag(has_reports);
+    std::uint64_t last = 0;
+    for (const auto& [id, report] : answers) {
+        out.number(static_cast<std::uint64_t>(id) - last - 1, order);
+        last = static_cast<std::uint64_t>(id);
+        if (has_reports) {
+            out.flag(report.has_value());
+        }
+        if (report) {
+            write_report(out, *report);
+        }
+    }
+}
+
+Answers read_answers(BitReader& in) {
+    Answers answers;
+    std::uint64_t left = in.number_up_to(units_max, count_order);
+    const auto order = static_cast<unsigned>(left > 0 ? in.bits(gap_order_bits) : 0);
+    const bool has_reports = left > 0 && in.flag();
+    for (std::uint64_t id = 0; left > 0 && in.ok(); --left) {
+        id += id < units_max ? in.number_up_to(units_max - id - 1, order) + 1 : in.fail();
+        answers[static_cast<NodeId>(id)] =
+            has_reports && in.flag() ? std::optional{read_report(in)} : std::nullopt;
+    }
+    return answers;
+}
+
+}  // namespace
+
+Bytes encode_rider(const CensusRider& rider) {
+    BitWriter out;
+    write_call(out, rider.call);
+    out.number(static_cast<std::uint64_t>(rider.level), level_order);
+    out.flag(rider.is_repeat);
+    write_answers(out, rider.answers);
+    return std::move(out).take();
+}
+
+std::optional<CensusRider> decode_rider(ByteView bytes) {
+    BitReader in{bytes};
+    CensusRider rider{read_call(in), static_cast<int>(in.number_up_to(census_level_max, level_order)),
+                      in.flag(), read_answers(in)};
+    return in.ok() && in.rest().empty() ? std::optional{std::move(rider)} : std::nullopt;
+}
+
+Notice census_notice(const CensusResult& result) {
+    BitWriter out;
+    write_call(out, result.call);
+    out.flag(result.has_reports);
+    write_answers(out, result.answers);
+    return {result_key, static_cast<std::uint64_t>(result.call.at), std::move(out).take()};
+}
+
+std::optional<CensusResult> read_census_notice(const Notice& notice) {
+    BitReader in{notice.body};
+    CensusResult result{read_call(in), in.flag(), read_answers(in)};
+    const bool is_sound = in.ok() && in.rest().empty() && notice.key == result_key &&
+                          notice.version == static_cast<std::uint64_t>(result.call.at);
+    return is_sound ? std::optional{std::move(result)} : std::nullopt;
+}
+
+}  // namespace emberline

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "core/census/census_codec.h"
+
+namespace emberline {
+
+// What censuses have told a console since it started. Times are those of their calls.
+class CensusTable {
+public:
+    struct Row {
+        Stamp heard = 0;
+        Stamp reported = 0;  // `report` is what it would have said then; 0 if it is not known
+        UnitReport report;
+    };
+
+    // Answers of a census, which may be under way.
+    void take(const CensusCall& call, const Answers& answers, bool has_reports = true);
+    void finish(const CensusCall& call) { finished_ = std::max(finished_, call.at); }
+
+    [[nodiscard]] const std::map<NodeId, Row>& rows() const { return rows_; }
+    [[nodiscard]] Stamp finished() const { return finished_; }  // 0 if none has
+    // Through when it has the reports of all who answered the last census.
+    [[nodiscard]] Stamp reported() const;
+
+private:
+    std::map<NodeId, Row> rows_;
+    Stamp finished_ = 0;
+};
+
+}  // namespace emberline

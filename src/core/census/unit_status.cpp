@@ -1,0 +1,25 @@
+#include "core/census/unit_status.h"
+
+#include "core/base/short_text.h"
+
+namespace emberline {
+
+std::optional<std::string> state_fault(const UnitState& state) {
+    if (const std::optional<std::string> fault = short_text_fault(state.text)) {
+        return "the state " + *fault;
+    }
+    if (state.battery_percent > battery_percent_max) {
+        return "a battery's level is a percentage, from 0 to 100";
+    }
+    return std::nullopt;
+}
+
+std::vector<NodeId> units_on_roster(const NodeConfig& config) {
+    std::vector<NodeId> named;
+    std::ranges::transform(config.directory.units, std::back_inserter(named), &UnitLabel::id);
+    std::vector<NodeId> units;
+    std::ranges::set_union(config.roster, named, std::back_inserter(units));
+    return units;
+}
+
+}  // namespace emberline

@@ -1,0 +1,40 @@
+// What a console knows of one unit.
+#pragma once
+
+#include "core/console/command.h"
+#include "core/port/config.h"
+
+namespace emberline {
+
+inline constexpr std::uint8_t battery_percent_max = 100;
+
+// What a unit's application says of it.
+struct UnitState {
+    std::optional<std::uint8_t> battery_percent;
+    std::string text;  // a short text, such as "closed"
+    bool operator==(const UnitState&) const = default;
+};
+
+// Why it cannot travel, in words; nothing if it can.
+[[nodiscard]] std::optional<std::string> state_fault(const UnitState& state);
+
+struct LastCommand {
+    Entry entry;
+    ReceiptState receipt = ReceiptState::unknown;
+    std::string reason;
+};
+
+struct UnitStatus {
+    // Whether it answered a census in the last two minutes. Nothing if none was finished in that time.
+    std::optional<bool> heard;
+    std::optional<Duration> heard_age;  // of its last answer
+    UnitState state;
+    std::optional<Duration> state_age;  // when the unit last stood by that state
+    std::optional<LastCommand> last_command;
+    bool knows_last_command = true;  // false if it may lie in a part of the log that this console lacks
+};
+
+// Rising. Names may have been installed later than the list of ids.
+[[nodiscard]] std::vector<NodeId> units_on_roster(const NodeConfig& config);
+
+}  // namespace emberline

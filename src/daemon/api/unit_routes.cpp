@@ -1,0 +1,135 @@
+#include "daemon/api/unit_routes.h"
+
+#include <nlohmann/json.hpp>
+
+#include "core/base/names.h"
+#include "core/base/require.h"
+#include "daemon/api/command_goal.h"
+#include "daemon/api/log_routes.h"
+#include "daemon/api/target_words.h"
+#include "table/text.h"
+
+namespace emberline {
+namespace {
+
+constexpr std::chrono::milliseconds census_poll_gap{200};
+
+Document label_document(const UnitLabel& label) {
+    Document document;
+    document["node"] = label.id;
+    document["name"] = text_or_null(label.name);
+    document["zones"] = label.zones;
+    return document;
+}
+
+Document last_command_document(const LastCommand& last) {
+    const Entry& entry = last.entry;
+    Document document;
+    document["index"] = entry.index;
+    document["console"] = entry.console;
+    document["text"] = printable(std::string{entry.payload.begin(), entry.payload.end()});
+    document["zone"] = entry.zone ? Document(entry.zone->name) : Document{};
+    document["verdict"] = name_of(entry.verdict, verdict_names);
+    document["receipt"] = name_of(last.receipt, receipt_state_names);
+    document["reason"] = text_or_null(printable(last.reason));
+    return document;
+}
+
+void add_status(Document& document, const UnitStatus& status) {
+    const std::optional<std::uint8_t> battery = status.state.battery_percent;
+    document["heard"] = status.heard ? Document(*status.heard) : Document{};
+    document["heard_age_s"] = seconds_or_null(status.heard_age);
+    document["battery"] = battery ? Document(*battery) : Document{};
+    document["state"] = text_or_null(printable(status.state.text));
+    document["state_age_s"] = seconds_or_null(status.state_age);
+    document["last_command"] = status.last_command ? last_command_document(*status.last_command) : Document{};
+    document["last_command_known"] = status.knows_last_command;
+}
+
+}  // namespace
+
+void UnitRoutes::list_nodes(const HttpRequest& request, const ExchangePointer& exchange) {
+    const QueryOptions options{request, {"target", "wait", "timeout_s", "stale"}};
+    const bool waits = options.flag("wait");
+    const Duration patience = options.seconds("timeout_s", patience_max).value_or(census_patience);
+    Reader wanted{.exchange = exchange,
+                  .filter = parse_filter(options.text("target"), {}, host_.config().directory),
+                  .waits_until = WallClock::now() + (waits ? patience : Duration{})};
+    if (host_.config().role != Role::console) {
+        exchange->reply(
+            error_response(HttpStatus::conflict, "not_a_console", "only a console knows the other units"));
+    } else if (!wanted.filter.zone.empty() && units_in(wanted.filter).empty()) {
+        throw InputError("this console's roster has no such zone");
+    } else if (auto refusal = refusal_until_caught_up(host_.node(), options)) {
+        exchange->reply(std::move(*refusal));
+    } else if (const ReaderPointer reader = readers_.add(std::move(wanted))) {
+        host_.soon([this, reader, waits](Node& node, Instant now) {
+            node.want_census(now, waits);
+            begin_after_census(reader);
+        });
+    }
+}
+
+void UnitRoutes::list_roster(const HttpRequest& request, const ExchangePointer& exchange) {
+    const QueryOptions none{request, {}};
+    if (const ReaderPointer reader = readers_.add({.exchange = exchange, .labels_only = true})) {
+        begin_after_census(reader);
+    }
+}
+
+void UnitRoutes::begin_after_census(const ReaderPointer& reader) {
+    if (host_.node().awaits_census() && WallClock::now() < reader->waits_until) {
+        reader->exchange->after(census_poll_gap, [this, reader] { begin_after_census(reader); });
+        return;
+    }
+    reader->units = reader->labels_only ? units_on_roster(host_.config()) : units_in(reader->filter);
+    std::ranges::reverse(reader->units);
+    host_.soon([this, reader](Node&, Instant now) { send_part(reader, now); });
+}
+
+std::vector<NodeId> UnitRoutes::units_in(const EntryFilter& filter) const {
+    if (filter.unit) {
+        return {filter.unit->id};
+    }
+    return filter.zone.empty() ? host_.node().units() : host_.config().directory.members_of(filter.zone);
+}
+
+void UnitRoutes::send_part(const ReaderPointer& reader, Instant now) {
+    std::string lines;
+    for (; !reader->units.empty() && lines.size() < stream_part_bytes; reader->units.pop_back()) {
+        const NodeId id = reader->units.back();
+        Document document = label_document(host_.config().directory.label_of(id));
+        if (!reader->labels_only) {
+            add_status(document, host_.unit(now, id));
+        }
+        lines += to_line(document);
+    }
+    reader->exchange->stream(std::move(lines), [this, reader] {
+        if (reader->units.empty()) {
+            reader->exchange->end_stream();
+        } else {
+            host_.soon([this, reader](Node&, Instant later) { send_part(reader, later); });
+        }
+    });
+}
+
+void UnitRoutes::report_state(const HttpRequest& request, const ExchangePointer& exchange) {
+    const QueryOptions options{request, {"battery", "state"}};
+    const std::optional<std::uint64_t> battery = options.whole_number("battery", 0);
+    UnitState state{.text = options.text("state").value_or("")};
+    if (battery) {
+        state.battery_percent = std::min<std::uint64_t>(*battery, battery_percent_max + 1);
+    }
+    if (!request.body.empty()) {
+        throw InputError("give battery and state as options, and no body");
+    }
+    if (const std::optional<std::string> fault = state_fault(state)) {
+        throw InputError(*fault);
+    }
+    host_.soon([exchange, state](Node& node, Instant) {
+        node.report_state(state);
+        exchange->reply({.body = to_line({{"reported", true}})});
+    });
+}
+
+}  // namespace emberline

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "daemon/api/documents.h"
+#include "daemon/api/held_requests.h"
+#include "daemon/host/node_host.h"
+
+namespace emberline {
+
+// /v1/nodes, /v1/roster and /v1/state.
+class UnitRoutes {
+public:
+    explicit UnitRoutes(NodeHost& host) : host_(host) {}
+
+    void list_nodes(const HttpRequest& request, const ExchangePointer& exchange);
+    void list_roster(const HttpRequest& request, const ExchangePointer& exchange);
+    void report_state(const HttpRequest& request, const ExchangePointer& exchange);
+
+private:
+    struct Reader {
+        ExchangePointer exchange;
+        EntryFilter filter;
+        bool labels_only = false;
+        WallClock::time_point waits_until;
+        std::vector<NodeId> units;  // still to send, falling
+    };
+    using ReaderPointer = std::shared_ptr<Reader>;
+
+    void begin_after_census(const ReaderPointer& reader);
+    void send_part(const ReaderPointer& reader, Instant now);
+    [[nodiscard]] std::vector<NodeId> units_in(const EntryFilter& filter) const;
+
+    NodeHost& host_;
+    HeldRequests<Reader> readers_{unit_readers_max};
+};
+
+}  // namespace emberline
