@@ -16,11 +16,15 @@ constexpr Stamp stamps_in(Duration time) {
 // A unit that dies just after it has answered misses the next census, which ends within the time that a
 // result holds.
 constexpr Stamp result_life = stamps_in(120s);
-constexpr Stamp watch_gap = stamps_in(80s);
+constexpr Stamp watch_gap = stamps_in(84s);
 constexpr Stamp eager_gap = stamps_in(40s);
+constexpr Stamp turn_gap = stamps_in(3s);
+constexpr Stamp turns = 4;
 // A census ends once no new answer has come for this long.
-constexpr Duration quiet_end = 8s;
-constexpr Stamp round_life = result_life;
+constexpr Duration quiet_end = 6s;
+constexpr Stamp round_life = stamps_in(10min);
+// What a unit's report may add to a census.
+constexpr Duration report_time = 50ms;
 // Its caller's time has come along with it, so a call from further ahead is malformed.
 constexpr Stamp lead_max = stamps_in(2s);
 // A level that wavers is no news.
@@ -38,45 +42,61 @@ bool is_news(const UnitReport& told, UnitReport present) {
 }  // namespace
 
 void Census::want(Instant now, Stamp mesh_time, bool eager) {
-    wanted_since_ =
-        std::max({wanted_since_.value_or(0), mesh_time - (eager ? eager_gap : watch_gap), Stamp{1}});
+    // Consoles that all watch would all call at once, so the last caller goes first and the others by their
+    // ids.
+    const Stamp turn =
+        latest_.caller == host_.config.id ? 0 : turn_gap * (1 + static_cast<Stamp>(host_.config.id) % turns);
+    const Stamp gap = eager ? eager_gap : watch_gap + turn;
+    looked_at_ = now;
+    wanted_since_ = std::max({wanted_since_.value_or(0), mesh_time - gap, Stamp{1}});
     look(now, mesh_time);
 }
 
 void Census::look(Instant now, Stamp mesh_time) {
-    if (round_ && gathered_ &&
-        (now > std::max(round_->planned_end(), last_answer_) + quiet_end ||
-         mesh_time > latest_.at + round_life)) {
-        finish();
-    }
     if (round_ && mesh_time > latest_.at + round_life) {
         round_.reset();
+        gathered_.reset();
+    }
+    if (round_ && gathered_ && now > std::max(round_->planned_end(), last_answer_) + quiet_end) {
+        finish();
     }
     if (!wanted_since_ || gathered_) {
         return;
     }
-    // A caller that has died never sends its result.
+    // A caller that has died sends no result, nor does one that did not know that it was wanted.
     const bool is_under_way =
-        round_ && table_.finished() < latest_.at && now < round_->planned_end() + 3 * quiet_end;
+        round_ && table_.finished() < latest_.at &&
+        now < round_->planned_end() + 2 * quiet_end + static_cast<int>(nodes()) * report_time;
     if (const Stamp reported = table_.reported(); std::max(reported, own_finished_) >= *wanted_since_) {
         wanted_since_.reset();
     } else if (!is_under_way && mesh_time > latest_.at) {
-        join(now, mesh_time, {mesh_time, host_.config.id, reported}, 0);
+        join(now, mesh_time, {mesh_time, host_.config.id, reported});
     }
 }
 
-void Census::join(Instant now, Stamp mesh_time, const CensusCall& call, int level) {
+std::size_t Census::nodes() const {
+    return std::max(host_.config.nodes_at_founding, host_.config.roster.size());
+}
+
+void Census::join(Instant now, Stamp mesh_time, const CensusCall& call) {
     latest_ = call;
-    const Answers own{{host_.config.id, answer_to(call)}};
-    round_.emplace(now,
-                   CensusRound::Setting{call, now - (mesh_time - call.at) * stamp_tick,
-                                        std::max(host_.config.nodes_at_founding, host_.config.roster.size()),
-                                        host_.neighbours(now)},
-                   level, own, random_.split());
+    const NodeId self = host_.config.id;
+    const TransportStatus radio = host_.radio(now);
+    const CensusRound::Setting setting{
+        .call = call,
+        .called = now - (mesh_time - call.at) * stamp_tick,
+        .self = self,
+        .report = answer_to(call),
+        .forwarder = radio.forwarder,
+        .moves = host_.config.role == Role::console,
+        .wants_result = call.caller != self && (is_wanted() || now < looked_at_ + watch_gap * stamp_tick),
+        .nodes = nodes(),
+        .neighbours = radio.neighbours};
+    round_.emplace(now, setting, random_.split());
     gathered_.reset();
-    if (level == 0) {
+    if (call.caller == self) {
         gathered_.emplace();
-        gather(now, own);
+        gather(now, {{self, setting.report}});
     }
 }
 
@@ -97,10 +117,17 @@ void Census::gather(Instant now, const Answers& answers) {
 }
 
 void Census::finish() {
+    round_->stop_calling();
     table_.finish(latest_);
     own_finished_ = latest_.at;
     wanted_since_.reset();
-    CensusResult result{latest_, true, std::exchange(gathered_, std::nullopt).value()};
+    Answers answers = std::exchange(gathered_, std::nullopt).value();
+    if (round_->is_result_wanted()) {
+        share({latest_, true, std::move(answers)});
+    }
+}
+
+void Census::share(CensusResult result) {
     if (census_notice(result).body.size() > notice_bytes_max) {
         result.has_reports = false;
         for (auto& [id, report] : result.answers) {
@@ -122,20 +149,30 @@ void Census::hear_notice(Stamp mesh_time, const Notice& notice) {
 }
 
 Bytes Census::rider(Instant now, Stamp /*mesh_time*/) {
-    const std::optional<CensusRider> said = round_ ? round_->say(now) : std::nullopt;
-    return said ? encode_rider(*said) : Bytes{};
+    if (!std::exchange(must_say_again_, false)) {
+        const std::optional<CensusRider> said = round_ ? round_->say(now) : std::nullopt;
+        said_ = said ? encode_rider(*said) : Bytes{};
+    }
+    said_at_ = now;
+    return said_;
 }
 
-void Census::hear_rider(Instant now, Stamp mesh_time, NodeId /*sender*/, BootId /*boot*/, ByteView bytes) {
+// The transport tries a skipped hello again by itself.
+void Census::on_send_skipped(Instant now) {
+    must_say_again_ = must_say_again_ || (!said_.empty() && now < said_at_ + stamp_tick);
+}
+
+void Census::hear_rider(Instant now, Stamp mesh_time, NodeId sender, BootId /*boot*/, ByteView bytes) {
     const std::optional<CensusRider> heard = bytes.empty() ? std::nullopt : decode_rider(bytes);
     if (!heard || heard->call.at > mesh_time + lead_max || heard->call.at + round_life < mesh_time) {
         return;
     }
-    if (heard->call > latest_) {
-        join(now, mesh_time, heard->call, std::min(heard->level + 1, census_level_max));
+    // A call under its own id is an earlier boot's, or a twin's.
+    if (heard->call > latest_ && heard->call.caller != host_.config.id) {
+        join(now, mesh_time, heard->call);
     }
     if (round_ && heard->call == latest_) {
-        round_->hear(now, *heard);
+        round_->hear(now, sender, *heard);
         if (gathered_) {
             gather(now, heard->answers);
         } else if (host_.config.role == Role::console) {

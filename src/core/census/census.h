@@ -14,7 +14,7 @@ public:
         const NodeConfig& config;
         GossipStore& gossip;
         std::function<UnitReport()> own_report;
-        std::function<std::size_t(Instant)> neighbours;
+        std::function<TransportStatus(Instant)> radio;
     };
 
     // The references outlive it.
@@ -29,8 +29,10 @@ public:
 
     [[nodiscard]] Bytes rider(Instant now, Stamp mesh_time) override;
     void hear_rider(Instant now, Stamp mesh_time, NodeId sender, BootId boot, ByteView bytes) override;
+    // The carrier was busy, so the frame that this node last made was not sent.
+    void on_send_skipped(Instant now);
     [[nodiscard]] std::optional<Instant> hello_due() const override {
-        return round_ ? round_->due() : std::nullopt;
+        return must_say_again_ ? said_at_ + stamp_tick : round_ ? round_->due() : std::nullopt;
     }
 
     [[nodiscard]] const CensusTable& table() const { return table_; }
@@ -38,19 +40,25 @@ public:
     [[nodiscard]] UnitStatus status_of(NodeId unit, Stamp mesh_time) const;
 
 private:
-    void join(Instant now, Stamp mesh_time, const CensusCall& call, int level);
+    void join(Instant now, Stamp mesh_time, const CensusCall& call);
     [[nodiscard]] std::optional<UnitReport> answer_to(const CensusCall& call);
     void gather(Instant now, const Answers& answers);
     void finish();
+    void share(CensusResult result);
+    [[nodiscard]] std::size_t nodes() const;
 
     Host host_;
     Random random_;
     std::optional<CensusRound> round_;
+    Bytes said_;
+    Instant said_at_ = Instant::min();
+    bool must_say_again_ = false;
     CensusCall latest_;  // that this node has answered
     std::optional<UnitReport> told_;
     Stamp changed_ = 0;  // the call at which it first told that
 
     CensusTable table_;
+    Instant looked_at_ = Instant::min();
     Stamp own_finished_ = 0;
     std::optional<Stamp> wanted_since_;  // a census must be this recent
     std::optional<Answers> gathered_;    // while its own call is being answered

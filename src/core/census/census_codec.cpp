@@ -15,6 +15,7 @@ constexpr unsigned level_order = 3;
 constexpr unsigned count_order = 3;
 constexpr unsigned index_order = 11;
 constexpr unsigned battery_bits = 7;
+constexpr unsigned serial_bits = 8;
 constexpr unsigned gap_order_bits = 4;
 
 void write_call(BitWriter& out, const CensusCall& call) {
@@ -108,16 +109,35 @@ Answers read_answers(BitReader& in) {
 Bytes encode_rider(const CensusRider& rider) {
     BitWriter out;
     write_call(out, rider.call);
-    out.number(static_cast<std::uint64_t>(rider.level), level_order);
-    out.flag(rider.is_repeat);
+    out.number(static_cast<std::uint64_t>(rider.place.recalls));
+    out.number(static_cast<std::uint64_t>(rider.place.level), level_order);
+    out.flag(rider.forwarder);
+    out.flag(rider.wants_result);
+    out.bits(static_cast<std::uint64_t>(rider.parent), node_bits);
+    out.bits(rider.serial, serial_bits);
     write_answers(out, rider.answers);
+    out.number(rider.acknowledgements.size());
+    for (const auto& [sender, serial] : rider.acknowledgements) {
+        out.bits(static_cast<std::uint64_t>(sender), node_bits);
+        out.bits(serial, serial_bits);
+    }
     return std::move(out).take();
 }
 
 std::optional<CensusRider> decode_rider(ByteView bytes) {
     BitReader in{bytes};
-    CensusRider rider{read_call(in), static_cast<int>(in.number_up_to(census_level_max, level_order)),
-                      in.flag(), read_answers(in)};
+    CensusRider rider{.call = read_call(in),
+                      .place = {static_cast<int>(in.number_up_to(census_level_max)),
+                                static_cast<int>(in.number_up_to(census_level_max, level_order))},
+                      .forwarder = in.flag(),
+                      .wants_result = in.flag(),
+                      .parent = static_cast<NodeId>(in.bits(node_bits)),
+                      .serial = static_cast<std::uint8_t>(in.bits(serial_bits)),
+                      .answers = read_answers(in)};
+    for (std::uint64_t left = in.number_up_to(census_acknowledgements_max); left > 0; --left) {
+        const auto sender = static_cast<NodeId>(in.bits(node_bits));
+        rider.acknowledgements[sender] = static_cast<std::uint8_t>(in.bits(serial_bits));
+    }
     return in.ok() && in.rest().empty() ? std::optional{std::move(rider)} : std::nullopt;
 }
 

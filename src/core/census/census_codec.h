@@ -29,12 +29,28 @@ struct UnitReport {
 using Answers = std::map<NodeId, std::optional<UnitReport>>;
 
 inline constexpr int census_level_max = 1023;
+inline constexpr std::size_t census_acknowledgements_max = 12;
+
+// Answers flow to ever nearer places.
+struct CensusPlace {
+    int recalls = 0;  // how often the caller had called again, when it was `level` hops away
+    int level = 0;
+
+    [[nodiscard]] bool is_nearer_than(CensusPlace other) const {
+        return recalls != other.recalls ? recalls > other.recalls : level < other.level;
+    }
+    bool operator==(const CensusPlace&) const = default;
+};
 
 struct CensusRider {
     CensusCall call;
-    int level = 0;           // its sender's hops from the caller
-    bool is_repeat = false;  // its sender has not heard these go on
+    CensusPlace place;
+    bool forwarder = false;
+    bool wants_result = false;
+    NodeId parent = no_node;  // that is to take the answers over, and acknowledge them
+    std::uint8_t serial = 0;
     Answers answers;
+    std::map<NodeId, std::uint8_t> acknowledgements;  // of senders' serials
     bool operator==(const CensusRider&) const = default;
 };
 

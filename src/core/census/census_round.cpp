@@ -12,124 +12,204 @@ namespace {
 
 using namespace std::chrono_literals;
 
-Duration knob(const char* name, int usual) {
-    const char* v = std::getenv(name);
-    return std::chrono::milliseconds{v ? std::atoi(v) : usual};
-}
-const Duration outward_hop = knob("K_OUT", 200);
-const Duration inward_hop = knob("K_IN", 600);
-const Duration window_per_neighbour = knob("K_WIN", 40);
-const int tries_max = knob("K_TRIES", 6).count() / 1000;
-// A node that is not heard by those nearer claims to be further away, so that others take over.
-const int tries_per_level = knob("K_LEVEL", 3).count() / 1000;
+constexpr Duration outward_hop = 100ms;
+// Time for three tries, so that few answers miss their parent's turn and travel alone.
+constexpr Duration inward_hop = 900ms;
+constexpr Duration window_per_neighbour = 40ms;
+constexpr Duration retry_gap = 100ms;
+constexpr int tries_per_parent = 3;
+constexpr int turns_before_detour = 3;
+constexpr int tries_max = 40;
+constexpr int detours_max = 8;
+constexpr int recall_hops = 3;
+constexpr Duration recall_gap = 10s;
+// A console that relays may be gone before its turn, so it claims to be further out.
+constexpr int moving_hop = 3;
 // The hello keeps room for the links of twenty neighbours.
-const std::size_t rider_bytes_max = knob("K_BYTES", 64).count() / 1000;
+constexpr std::size_t rider_bytes_max = 64;
+
+// A node with a full table stands in a crowd, which may be the whole mesh.
+Duration window_for(const CensusRound::Setting& setting) {
+    constexpr std::size_t rivals_min = 4;
+    const std::size_t rivals =
+        std::max({setting.neighbours, rivals_min, setting.neighbours >= neighbours_max ? setting.nodes : 0});
+    return window_per_neighbour * static_cast<int>(rivals);
+}
+
+// Moves over as many as fit, and one at least.
+void fill(CensusRider& rider, Answers& from) {
+    while (!from.empty()) {
+        const auto last = rider.answers.insert(rider.answers.end(), from.extract(from.begin()));
+        if (rider.answers.size() > 1 && encode_rider(rider).size() > rider_bytes_max) {
+            from.insert(rider.answers.extract(last));
+            return;
+        }
+    }
+}
 
 }  // namespace
 
-// A field is seldom more hops wide than this. Where it is, the outer levels do not wait for each other.
-CensusRound::CensusRound(Instant now, const Setting& setting, int level, Answers own, Seed seed)
+// A field is seldom more hops wide than the root of its nodes. Where it is, the outer levels do not wait for
+// each other.
+CensusRound::CensusRound(Instant now, const Setting& setting, Seed seed)
     : call_(setting.call),
+      self_(setting.self),
+      forwarder_(setting.forwarder && !setting.moves),
+      moves_(setting.moves),
+      result_wanted_(setting.wants_result),
       random_(seed),
       depth_(static_cast<int>(std::sqrt(static_cast<double>(setting.nodes)))),
+      window_(window_for(setting)),
       inward_(setting.called + depth_ * outward_hop),
-      // A node with a full table stands in a crowd, which may be the whole mesh.
-      window_(window_per_neighbour * static_cast<int>(setting.neighbours >= neighbours_max
-                                                          ? std::max(setting.nodes, neighbours_max)
-                                                          : std::max<std::size_t>(setting.neighbours, 4))),
-      level_(level),
-      call_due_(level == 0 ? now : soon_after(now)) {
-    for (auto& [id, report] : own) {
-        carried_[id] = {.report = std::move(report), .due = call_due_};
+      place_{.level = is_caller() ? 0 : census_level_max},
+      call_due_(is_caller() ? now : now + random_.between({}, window_)) {
+    if (!is_caller()) {
+        (setting.report || result_wanted_ ? waiting_ : spare_)[self_] = setting.report;
     }
-    plan();
 }
 
 Instant CensusRound::turn_of(int level) const {
     return inward_ + (depth_ - level) * inward_hop;
 }
 
-Instant CensusRound::soon_after(Instant moment) {
-    return moment + random_.between({}, window_);
+Instant CensusRound::planned_end() const {
+    return turn_of(0) + 2 * window_;
 }
 
-Instant CensusRound::next_try(Instant now) {
-    return soon_after(std::max(now, turn_of(level_ - 1)) + window_ + inward_hop);
+std::optional<Instant> CensusRound::due() const {
+    return earliest({call_due_, batch_due_, acknowledgement_due_});
 }
 
-void CensusRound::hear(Instant now, const CensusRider& rider) {
-    if (may_come_nearer_) {
-        level_ = std::min(level_, rider.level + 1);
+void CensusRound::hear(Instant now, NodeId sender, const CensusRider& rider) {
+    follow(now, sender, rider);
+    if (const auto mine = rider.acknowledgements.find(self_);
+        mine != rider.acknowledgements.end() && mine->second == serial_ && !batch_.empty()) {
+        batch_.clear();
+        tries_ = peers_.at(sender).failures = 0;
+        batch_due_ = now;
     }
-    const Instant soon = soon_after(level_ == 0 ? now : std::max(now, turn_of(level_)));
-    for (const Answers::value_type& answer : rider.answers) {
-        hear_answer(now, rider, answer, soon);
+    if (!is_caller()) {
+        hear_answers(sender, rider);
     }
-    plan();
-}
-
-void CensusRound::hear_answer(Instant now, const CensusRider& rider, const Answers::value_type& answer,
-                              Instant soon) {
-    const auto [place, is_new] = carried_.try_emplace(answer.first, Carried{answer.second});
-    Carried& carried = place->second;
-    if (rider.level < level_) {
-        carried.has_gone_on = true;
-        carried.due.reset();
-    } else if (rider.level == level_) {
-        if (carried.due && !call_due_) {
-            carried.due =
-                carried.has_gone_on ? std::nullopt : std::optional{std::max(*carried.due, next_try(now))};
+    if (rider.parent == self_ || (is_caller() && rider.parent != no_node)) {
+        result_wanted_ = result_wanted_ || rider.wants_result;
+        acknowledgement_due_ = now;
+        if (acknowledgements_.size() < census_acknowledgements_max) {
+            acknowledgements_[sender] = rider.serial;
         }
-    } else if (!carried.due && (rider.is_repeat || (!carried.has_gone_on && carried.tries == 0))) {
-        carried.has_gone_on = carried.has_gone_on || level_ == 0;
-        carried.due = soon;
+    }
+    plan_batch(now);
+}
+
+// A place is fixed once it has been announced, so that no answer goes round in a circle.
+void CensusRound::follow(Instant now, NodeId sender, const CensusRider& rider) {
+    if (Peer& peer = peers_[sender]; peer.place != rider.place || peer.forwarder != rider.forwarder) {
+        peer = {rider.place, rider.forwarder};
+    }
+    const CensusPlace next{rider.place.recalls,
+                           std::min(rider.place.level + (moves_ ? moving_hop : 1), census_level_max)};
+    const bool is_recalled = next.recalls > place_.recalls && next.level <= recall_hops;
+    if (is_caller() && call_due_ && place_.recalls == 0) {
+        call_due_ = turn_of(recall_hops + 1);
+    }
+    if (!is_caller() && next.is_nearer_than(place_) && (call_due_ || is_recalled)) {
+        place_ = next;
+        if (!call_due_ && forwarder_) {
+            call_due_ = now + random_.between({}, window_);
+        }
+    }
+}
+
+void CensusRound::hear_answers(NodeId sender, const CensusRider& rider) {
+    // A node that cannot reach any nearer one may hand back what it got from here.
+    const bool is_detour =
+        rider.parent == self_ && !place_.is_nearer_than(rider.place) && ++detours_ <= detours_max;
+    peers_.at(sender).failures += is_detour ? tries_max : 0;
+    for (const auto& [id, report] : rider.answers) {
+        if (rider.parent == self_) {
+            if (seen_.insert(id).second || is_detour) {
+                waiting_[id] = report;
+            }
+        } else if (id != sender || rider.parent != no_node) {
+            spare_.erase(id);
+        } else if (forwarder_ && !seen_.contains(id)) {
+            spare_[id] = report;
+        }
+    }
+}
+
+void CensusRound::plan_batch(Instant now) {
+    if (spare_.empty() && waiting_.empty() && batch_.empty()) {
+        batch_due_.reset();
+    } else if (!batch_due_ && !call_due_ && tries_ < tries_max) {
+        batch_due_ = std::max(now, moves_ ? now : turn_of(place_.level)) + random_.between({}, window_ / 2);
     }
 }
 
 std::optional<CensusRider> CensusRound::say(Instant now) {
-    if (!is_due(now, due_)) {
+    CensusRider rider{.call = call_, .forwarder = forwarder_ || is_caller(), .wants_result = result_wanted_};
+    if (is_due(now, acknowledgement_due_)) {
+        rider.acknowledgements = std::exchange(acknowledgements_, {});
+        acknowledgement_due_.reset();
+    } else if (is_due(now, call_due_)) {
+        repeat_call(now, rider);
+    } else if (is_due(now, batch_due_)) {
+        send_batch(now, rider);
+    } else {
         return std::nullopt;
     }
-    const bool is_call = std::exchange(call_due_, std::nullopt).has_value();
-    std::vector<std::pair<Instant, NodeId>> queue;
-    for (const auto& [id, carried] : carried_) {
-        if (carried.due && (is_call ? is_due(now, carried.due) : *carried.due <= now + window_)) {
-            queue.emplace_back(*carried.due, id);
-        }
-    }
-    std::ranges::sort(queue);
-    CensusRider rider{call_, level_};
-    const Instant again = next_try(now);
-    int most_tries = 0;
-    for (const auto& [due, id] : queue) {
-        Carried& carried = carried_.at(id);
-        rider.answers[id] = carried.report;
-        if (rider.answers.size() > 1 && encode_rider(rider).size() > rider_bytes_max) {
-            rider.answers.erase(id);
-            break;
-        }
-        if (!carried.has_gone_on) {
-            most_tries = std::max(most_tries, ++carried.tries);
-        }
-        carried.due = carried.has_gone_on || carried.tries >= tries_max ? std::nullopt : std::optional{again};
-    }
-    rider.is_repeat = most_tries > 1;
-    may_come_nearer_ = may_come_nearer_ && is_call;
-    if (level_ > 0 && most_tries > 0 && most_tries % tries_per_level == 0) {
-        level_ = std::min(level_ + 1, census_level_max);
-    }
-    plan();
-    if (is_due(now, due_)) {
-        due_ = soon_after(now);  // neighbours may say the rest
-    }
+    rider.place = place_;
     return rider;
 }
 
-void CensusRound::plan() {
-    due_ = call_due_;
-    for (const auto& [id, carried] : carried_) {
-        due_ = earliest({due_, carried.due});
+void CensusRound::repeat_call(Instant now, CensusRider& rider) {
+    if (is_caller()) {
+        place_.recalls = std::min(place_.recalls + (peers_.empty() ? 0 : 1), census_level_max);
+        // Only the first hop has no second sender to make up for a loss.
+        call_due_ = now + (peers_.empty() ? window_ + inward_hop : recall_gap);
+        return;
     }
+    call_due_.reset();
+    Answers named = spare_;
+    fill(rider, named);
+    for (const auto& [id, report] : rider.answers) {
+        if (id != self_) {
+            waiting_.insert(spare_.extract(id));
+            seen_.insert(id);
+        }
+    }
+    plan_batch(now + 2 * window_);
+}
+
+void CensusRound::send_batch(Instant now, CensusRider& rider) {
+    rider.parent = choose_parent();
+    ++peers_.at(rider.parent).failures;
+    if (batch_.empty()) {
+        for (const auto& [id, report] : std::exchange(spare_, {})) {
+            waiting_.emplace(id, report);
+            seen_.insert(id);
+        }
+        fill(rider, waiting_);
+        batch_ = rider.answers;
+        ++serial_;
+    }
+    rider.answers = batch_;
+    rider.serial = serial_;
+    batch_due_ = now + retry_gap + random_.between({}, window_ * std::min(tries_, 2 * tries_per_parent) / 4);
+    if (++tries_ >= tries_max) {
+        batch_due_.reset();
+    }
+}
+
+// A link may work one way only, so the nearer ones take turns, and in the end the others too.
+NodeId CensusRound::choose_parent() const {
+    const auto rank = [&](const auto& one) {
+        const Peer& peer = one.second;
+        return std::tuple{
+            peer.failures / tries_per_parent + (peer.place.is_nearer_than(place_) ? 0 : turns_before_detour),
+            -peer.place.recalls, !peer.forwarder, peer.place.level};
+    };
+    return std::ranges::min_element(peers_, {}, rank)->first;
 }
 
 }  // namespace emberline

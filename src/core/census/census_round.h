@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "core/base/random.h"
 #include "core/census/census_codec.h"
 
@@ -7,55 +9,80 @@ namespace emberline {
 
 // One node's part in one census: a convergecast that rides on hellos.
 //
-// The call spreads as every node repeats it once, which gives each a level: its hops from the caller. Then
-// the levels speak in turn from the outside in, as in TAG (Madden et al., 2002). Whoever is nearer and hears
-// an answer carries it on, as in synopsis diffusion (Nath et al., 2004), and hearing it from there is the
-// acknowledgement.
+// The call spreads as every node repeats it once, which gives each a level: its hops from the caller. A node
+// with nothing to report has answered by that, if a forwarder takes its id on. Then the levels speak in turn
+// from the outside in, as in TAG (Madden et al., 2002). Each node hands what it has to one nearer neighbour,
+// by stop-and-wait.
+// A caller may drive off meanwhile, so it calls again, and that goes a few hops.
 class CensusRound {
 public:
     struct Setting {
         CensusCall call;
         Instant called;
+        NodeId self{};
+        std::optional<UnitReport> report;
+        bool forwarder = false;
+        bool moves = false;
+        bool wants_result = false;
         std::size_t nodes = 0;       // in the mesh, roughly
         std::size_t neighbours = 0;  // of this node
     };
 
-    // Level 0 is the caller's.
-    CensusRound(Instant now, const Setting& setting, int level, Answers own, Seed seed);
+    CensusRound(Instant now, const Setting& setting, Seed seed);
 
-    void hear(Instant now, const CensusRider& rider);
+    void hear(Instant now, NodeId sender, const CensusRider& rider);
     // Nothing if it has nothing to say yet.
     [[nodiscard]] std::optional<CensusRider> say(Instant now);
-    [[nodiscard]] std::optional<Instant> due() const { return due_; }
+    [[nodiscard]] std::optional<Instant> due() const;
 
-    [[nodiscard]] const CensusCall& call() const { return call_; }
+    // The caller has all that it will get.
+    void stop_calling() { call_due_.reset(); }
+
     // By then the nearest level has had its turn.
-    [[nodiscard]] Instant planned_end() const { return turn_of(0); }
+    [[nodiscard]] Instant planned_end() const;
+    // By this node, or by one whose answer has come through it.
+    [[nodiscard]] bool is_result_wanted() const { return result_wanted_; }
 
 private:
-    struct Carried {
-        std::optional<UnitReport> report;
-        int tries = 0;
-        bool has_gone_on = false;    // it has been heard from nearer
-        std::optional<Instant> due;  // nothing once it need not be said
+    struct Peer {
+        CensusPlace place;
+        bool forwarder = false;
+        int failures = 0;
     };
 
-    void hear_answer(Instant now, const CensusRider& rider, const Answers::value_type& answer, Instant soon);
+    [[nodiscard]] bool is_caller() const { return call_.caller == self_; }
+    void follow(Instant now, NodeId sender, const CensusRider& rider);
+    void hear_answers(NodeId sender, const CensusRider& rider);
+    void repeat_call(Instant now, CensusRider& rider);
+    void send_batch(Instant now, CensusRider& rider);
+    [[nodiscard]] NodeId choose_parent() const;
     [[nodiscard]] Instant turn_of(int level) const;
-    [[nodiscard]] Instant soon_after(Instant moment);
-    [[nodiscard]] Instant next_try(Instant now);
-    void plan();
+    void plan_batch(Instant now);
 
     CensusCall call_;
+    NodeId self_;
+    bool forwarder_;
+    bool moves_;
+    bool result_wanted_;
     Random random_;
     int depth_;
-    Instant inward_;   // when the outermost level speaks
     Duration window_;  // over which neighbours spread what they all have to say
-    int level_;
-    bool may_come_nearer_ = true;
+    Instant inward_;   // when the outermost level speaks
+    CensusPlace place_;
+    std::map<NodeId, Peer> peers_;
+
+    std::set<NodeId> seen_;
+    Answers spare_;    // overheard; whoever names one first must carry it
+    Answers waiting_;  // this node must carry these
+    Answers batch_;    // not yet acknowledged
+    std::uint8_t serial_ = 0;
+    int tries_ = 0;
+    int detours_ = 0;
+    std::map<NodeId, std::uint8_t> acknowledgements_;
+
     std::optional<Instant> call_due_;
-    std::map<NodeId, Carried> carried_;
-    std::optional<Instant> due_;
+    std::optional<Instant> batch_due_;
+    std::optional<Instant> acknowledgement_due_;
 };
 
 }  // namespace emberline
