@@ -28,7 +28,8 @@ struct Tally {
     std::uint64_t wrongly_silent = 0;
     std::uint64_t wrong_states = 0;  // at the end
     std::optional<Duration> first_answer;
-    Duration dead_shown_alive{};  // the longest
+    std::set<std::pair<NodeId, NodeId>> shown;  // a console, and a death that it has shown
+    Duration longest_unshown{};
 };
 
 UnitState state_of(NodeId id) {
@@ -50,8 +51,10 @@ void look(Mesh& mesh, NodeId console, const std::map<NodeId, TrueTime>& dead, Ta
             tally.wrongly_silent += node.unit(now, id).heard == false ? 1 : 0;
         }
         for (const auto& [id, died] : dead) {
-            if (node.unit(now, id).heard != false) {
-                tally.dead_shown_alive = std::max<Duration>(tally.dead_shown_alive, mesh.now() - died);
+            if (node.unit(now, id).heard == false) {
+                tally.shown.emplace(console, id);
+            } else if (!tally.shown.contains({console, id})) {
+                tally.longest_unshown = std::max<Duration>(tally.longest_unshown, mesh.now() - died);
             }
         }
     });
@@ -106,7 +109,7 @@ ExitCode run(const Options& options, Output& output) {
              static_cast<double>(std::max<std::uint64_t>(tally.looks_at_living, 1))},
         {"states_lacking", tally.wrong_states},
         {"first_answer_s", Seconds{tally.first_answer.value_or(Duration{})}.count()},
-        {"death_shown_after_s", Seconds{tally.dead_shown_alive + look_gap}.count()}};
+        {"death_shown_after_s", Seconds{tally.longest_unshown + look_gap}.count()}};
     output.result(figures, figures.dump());
     return ExitCode::ok;
 }

@@ -3,6 +3,8 @@
 #include <cstdlib>
 #include <utility>
 
+#include "core/base/deadline.h"
+
 namespace emberline {
 
 namespace {
@@ -22,6 +24,10 @@ constexpr Stamp turn_gap = stamps_in(3s);
 constexpr Stamp turns = 4;
 // A census ends once no new answer has come for this long.
 constexpr Duration quiet_end = 6s;
+constexpr Duration long_quiet_end = 20s;
+constexpr std::size_t lacking_few = 2;
+// A guest in a crowd owns no slot.
+const Duration own_slot_patience = std::chrono::milliseconds{getenv("K_PAT") ? atoi(getenv("K_PAT")) : 1500};
 constexpr Stamp round_life = stamps_in(10min);
 // What a unit's report may add to a census.
 constexpr Duration report_time = 50ms;
@@ -57,7 +63,7 @@ void Census::look(Instant now, Stamp mesh_time) {
         round_.reset();
         gathered_.reset();
     }
-    if (round_ && gathered_ && now > std::max(round_->planned_end(), last_answer_) + quiet_end) {
+    if (round_ && gathered_ && now > std::max(round_->planned_end(), last_answer_) + quiet_needed()) {
         finish();
     }
     if (!wanted_since_ || gathered_) {
@@ -66,7 +72,7 @@ void Census::look(Instant now, Stamp mesh_time) {
     // A caller that has died sends no result, nor does one that did not know that it was wanted.
     const bool is_under_way =
         round_ && table_.finished() < latest_.at &&
-        now < round_->planned_end() + 2 * quiet_end + static_cast<int>(nodes()) * report_time;
+        now < round_->planned_end() + long_quiet_end + static_cast<int>(nodes()) * report_time;
     if (const Stamp reported = table_.reported(); std::max(reported, own_finished_) >= *wanted_since_) {
         wanted_since_.reset();
     } else if (!is_under_way && mesh_time > latest_.at) {
@@ -116,6 +122,16 @@ void Census::gather(Instant now, const Answers& answers) {
     table_.take(latest_, answers);
 }
 
+// Many answers that lack together are more likely held up at one node than never given.
+Duration Census::quiet_needed() const {
+    const auto answered_before = [&](const auto& row) { return row.second.heard >= table_.finished(); };
+    const std::size_t expected =
+        table_.finished() > 0
+            ? static_cast<std::size_t>(std::ranges::count_if(table_.rows(), answered_before))
+            : nodes();
+    return gathered_->size() + lacking_few >= expected ? quiet_end : long_quiet_end;
+}
+
 void Census::finish() {
     round_->stop_calling();
     table_.finish(latest_);
@@ -148,6 +164,22 @@ void Census::hear_notice(Stamp mesh_time, const Notice& notice) {
     }
 }
 
+std::optional<Instant> Census::due() const {
+    if (must_say_again_) {
+        return said_at_;
+    }
+    return round_ ? round_->due() : std::nullopt;
+}
+
+bool Census::wants_own_slot(Instant now) const {
+    return is_due(now, due());
+}
+
+std::optional<Instant> Census::hello_due() const {
+    const std::optional<Instant> wanted = due();
+    return wanted ? std::optional{*wanted + own_slot_patience} : std::nullopt;
+}
+
 Bytes Census::rider(Instant now, Stamp /*mesh_time*/) {
     if (!std::exchange(must_say_again_, false)) {
         const std::optional<CensusRider> said = round_ ? round_->say(now) : std::nullopt;
@@ -157,7 +189,6 @@ Bytes Census::rider(Instant now, Stamp /*mesh_time*/) {
     return said_;
 }
 
-// The transport tries a skipped hello again by itself.
 void Census::on_send_skipped(Instant now) {
     must_say_again_ = must_say_again_ || (!said_.empty() && now < said_at_ + stamp_tick);
 }

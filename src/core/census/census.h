@@ -31,9 +31,8 @@ public:
     void hear_rider(Instant now, Stamp mesh_time, NodeId sender, BootId boot, ByteView bytes) override;
     // The carrier was busy, so the frame that this node last made was not sent.
     void on_send_skipped(Instant now);
-    [[nodiscard]] std::optional<Instant> hello_due() const override {
-        return must_say_again_ ? said_at_ + stamp_tick : round_ ? round_->due() : std::nullopt;
-    }
+    [[nodiscard]] std::optional<Instant> hello_due() const override;
+    [[nodiscard]] bool wants_own_slot(Instant now) const override;
 
     [[nodiscard]] const CensusTable& table() const { return table_; }
     // All but its last command.
@@ -43,6 +42,8 @@ private:
     void join(Instant now, Stamp mesh_time, const CensusCall& call);
     [[nodiscard]] std::optional<UnitReport> answer_to(const CensusCall& call);
     void gather(Instant now, const Answers& answers);
+    [[nodiscard]] std::optional<Instant> due() const;
+    [[nodiscard]] Duration quiet_needed() const;
     void finish();
     void share(CensusResult result);
     [[nodiscard]] std::size_t nodes() const;

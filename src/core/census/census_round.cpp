@@ -14,13 +14,16 @@ using namespace std::chrono_literals;
 
 constexpr Duration outward_hop = 100ms;
 // Time for three tries, so that few answers miss their parent's turn and travel alone.
-constexpr Duration inward_hop = 900ms;
+const Duration inward_hop = std::chrono::milliseconds{getenv("K_IN") ? atoi(getenv("K_IN")) : 1000};
 constexpr Duration window_per_neighbour = 40ms;
-constexpr Duration retry_gap = 100ms;
+const Duration retry_gap = std::chrono::milliseconds{getenv("K_RETRY") ? atoi(getenv("K_RETRY")) : 300};
 constexpr int tries_per_parent = 3;
 constexpr int turns_before_detour = 3;
 constexpr int tries_max = 40;
 constexpr int detours_max = 8;
+// With fewer neighbours, one lost call could leave all beyond them unasked.
+constexpr std::size_t sparse_neighbours = 6;
+constexpr int sparse_calls_max = 4;
 constexpr int recall_hops = 3;
 constexpr Duration recall_gap = 10s;
 // A console that relays may be gone before its turn, so it claims to be further out.
@@ -31,8 +34,8 @@ constexpr std::size_t rider_bytes_max = 64;
 // A node with a full table stands in a crowd, which may be the whole mesh.
 Duration window_for(const CensusRound::Setting& setting) {
     constexpr std::size_t rivals_min = 4;
-    const std::size_t rivals =
-        std::max({setting.neighbours, rivals_min, setting.neighbours >= neighbours_max ? setting.nodes : 0});
+    const std::size_t rivals = std::max(
+        {setting.neighbours, rivals_min, setting.neighbours >= neighbours_max ? setting.nodes / 2 : 0});
     return window_per_neighbour * static_cast<int>(rivals);
 }
 
@@ -57,6 +60,7 @@ CensusRound::CensusRound(Instant now, const Setting& setting, Seed seed)
       forwarder_(setting.forwarder && !setting.moves),
       moves_(setting.moves),
       result_wanted_(setting.wants_result),
+      neighbours_(setting.neighbours),
       random_(seed),
       depth_(static_cast<int>(std::sqrt(static_cast<double>(setting.nodes)))),
       window_(window_for(setting)),
@@ -112,7 +116,7 @@ void CensusRound::follow(Instant now, NodeId sender, const CensusRider& rider) {
     if (is_caller() && call_due_ && place_.recalls == 0) {
         call_due_ = turn_of(recall_hops + 1);
     }
-    if (!is_caller() && next.is_nearer_than(place_) && (call_due_ || is_recalled)) {
+    if (!is_caller() && next.is_nearer_than(place_) && (!has_called_ || is_recalled)) {
         place_ = next;
         if (!call_due_ && forwarder_) {
             call_due_ = now + random_.between({}, window_);
@@ -141,7 +145,7 @@ void CensusRound::hear_answers(NodeId sender, const CensusRider& rider) {
 void CensusRound::plan_batch(Instant now) {
     if (spare_.empty() && waiting_.empty() && batch_.empty()) {
         batch_due_.reset();
-    } else if (!batch_due_ && !call_due_ && tries_ < tries_max) {
+    } else if (!batch_due_ && has_called_ && tries_ < tries_max) {
         batch_due_ = std::max(now, moves_ ? now : turn_of(place_.level)) + random_.between({}, window_ / 2);
     }
 }
@@ -170,6 +174,7 @@ void CensusRound::repeat_call(Instant now, CensusRider& rider) {
         return;
     }
     call_due_.reset();
+    has_called_ = true;
     Answers named = spare_;
     fill(rider, named);
     for (const auto& [id, report] : rider.answers) {
@@ -179,6 +184,9 @@ void CensusRound::repeat_call(Instant now, CensusRider& rider) {
         }
     }
     plan_batch(now + 2 * window_);
+    if (neighbours_ < sparse_neighbours && peers_.size() < neighbours_ && ++calls_ < sparse_calls_max) {
+        call_due_ = now + inward_hop;
+    }
 }
 
 void CensusRound::send_batch(Instant now, CensusRider& rider) {

@@ -64,6 +64,7 @@ private:
     bool forwarder_;
     bool moves_;
     bool result_wanted_;
+    std::size_t neighbours_;
     Random random_;
     int depth_;
     Duration window_;  // over which neighbours spread what they all have to say
@@ -76,6 +77,8 @@ private:
     Answers waiting_;  // this node must carry these
     Answers batch_;    // not yet acknowledged
     std::uint8_t serial_ = 0;
+    bool has_called_ = false;
+    int calls_ = 0;
     int tries_ = 0;
     int detours_ = 0;
     std::map<NodeId, std::uint8_t> acknowledgements_;

@@ -45,6 +45,7 @@ public:
     [[nodiscard]] Bytes rider(Instant now, Stamp mesh_time) override;
     void hear_rider(Instant now, Stamp mesh_time, NodeId sender, BootId boot, ByteView rider) override;
     [[nodiscard]] std::optional<Instant> hello_due() const override;
+    [[nodiscard]] bool wants_own_slot(Instant now) const override { return passenger_.wants_own_slot(now); }
 
     // Its applications have been given every entry that any node had delivered when this boot began.
     [[nodiscard]] bool is_caught_up() const { return owed_ && log_.delivered() >= *owed_; }

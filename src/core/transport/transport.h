@@ -39,6 +39,9 @@ public:
     // When it wants a hello said. on_change() comes by then.
     [[nodiscard]] virtual std::optional<Instant> hello_due() const { return std::nullopt; }
 
+    // It wants one in the node's next own slot, which disturbs nobody.
+    [[nodiscard]] virtual bool wants_own_slot(Instant /*now*/) const { return false; }
+
     [[nodiscard]] static HelloFeed& none() {
         static HelloFeed feed;
         return feed;

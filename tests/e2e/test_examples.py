@@ -1,0 +1,128 @@
+"""The examples of a hand-off and of a sequence, on a running cluster, through cuts and restarts."""
+
+import json
+import subprocess
+import sys
+import urllib.request
+
+import pytest
+from live_mesh import eventually
+from small_cluster import NODES, Background, rows_of, write_scenario
+from test_cluster_up import Cluster
+
+SIRENS = [4, 5, 9]
+
+
+class Field(Cluster):
+    def row(self, node):
+        return next(row for row in rows_of(self.access["addresses"]) if row["id"] == str(node))
+
+    def ask(self, node, path):
+        row = self.row(node)
+        with urllib.request.urlopen(urllib.request.Request(
+                row["url"] + path, headers={"Authorization": f"Bearer {row['token']}"})) as answer:
+            return [json.loads(line) for line in answer]
+
+    def cut_off(self, *nodes):
+        assert self.call("/v1/partition", ",".join(map(str, nodes)).encode())[0] == 200
+
+    def restart(self, node):
+        before = self.pid_of(node)
+        self.call("/v1/kill", b"%d" % node)
+        eventually(lambda: self.pid_of(node) == "")
+        self.call("/v1/boot", b"%d" % node)
+        eventually(lambda: self.pid_of(node) not in ("", before) and self.row(node)["url"])
+        self.await_caught_up(node)
+
+    def await_caught_up(self, node):
+        def probe():
+            try:
+                return self.ask(node, "/v1/status")[0]["caught_up"]
+            except OSError:
+                return False
+
+        eventually(probe)
+
+
+@pytest.fixture
+def field(emberline, tmp_path):
+    scenario = write_scenario(tmp_path / "scenario")
+    header, *rows = (scenario / "nodes.csv").read_text().splitlines()
+    labels = [f"siren-{node},sirens" if node in SIRENS else "," for node in NODES]
+    (scenario / "nodes.csv").write_text(
+        f"{header},name,zone\n" + "".join(f"{row},{label}\n" for row, label in zip(rows, labels)))
+    with Background(emberline, tmp_path) as start:
+        made = Field(start("cluster", "up", scenario, "--out", tmp_path / "mesh", "--speed", 5))
+        for node in NODES:
+            made.await_caught_up(node)
+        yield made
+
+
+def test_two_consoles_never_both_take_a_sector(field, repository):
+    def start(console, verb, *options):
+        return subprocess.Popen([sys.executable, repository / "examples/handoff/handoff.py", "--data",
+                                 field.row(console)["data"], *options, verb, "sector-3"], stdout=subprocess.PIPE,
+                                text=True)
+
+    def outcome(process):
+        return process.communicate()[0].strip(), process.returncode
+
+    # Each has seen it free, and has its command on the way.
+    field.cut_off(2)
+    assert outcome(start(2, "take", "--timeout", "1")) == ("", 4)
+    assert outcome(start(1, "take")) == ("sector-3 is held by console 1", 0)
+    rival = start(2, "take")
+    eventually(lambda: len(field.ask(2, "/v1/commands")) == 2)
+    field.cut_off()
+    assert outcome(rival) == ("sector-3 is held by console 1", 1)
+    assert "overridden" in [entry["verdict"] for entry in field.ask(2, "/v1/log?subject=sector-3")]
+
+    field.restart(1)
+    assert outcome(start(1, "who")) == ("sector-3 is held by console 1", 0)
+    assert outcome(start(1, "release")) == ("sector-3 is free", 0)
+    eventually(lambda: outcome(start(2, "who"))[0] == "sector-3 is free")
+    assert sorted(outcome(racer)[1] for racer in [start(1, "take"), start(2, "take")]) == [0, 1]
+
+
+def test_sirens_keep_their_turns_or_stay_silent(field, repository, cli, tmp_path):
+    sounds = tmp_path / "sounds"
+    sounds.touch()
+    console = ["--data", field.row(1)["data"]]
+
+    def start(node):
+        return subprocess.Popen([sys.executable, repository / "examples/sequence/siren.py", "--data",
+                                 field.row(node)["data"], "--state", tmp_path / f"{node}.json", "--within", "10", "--",
+                                 "sh", "-c", f"echo {node} >> {sounds}"])
+
+    def await_summary(sent, words):
+        eventually(lambda: field.ask(1, f"/v1/commands/{sent['ticket']}")[0]["summary"].endswith(words))
+
+    def send(text):
+        return cli("send", text, "--to", "zone:sirens", *console, "--json")
+
+    def seconds_since(sent):
+        [status] = field.ask(1, "/v1/status")
+        return (status["mesh_time"] - sent["stamp"]) * status["stamp_s"]
+
+    sirens = {node: start(node) for node in SIRENS}
+    try:
+        # A siren that is killed while it waits keeps its turn.
+        sent = send("sound siren-4=45 siren-5=15 siren-9=30")
+        sirens[4].kill()
+        sirens[4].wait()
+        sirens[4] = start(4)
+        eventually(lambda: "4" in sounds.read_text())
+        assert seconds_since(sent) > 44.5 and sounds.read_text().split() == ["5", "9", "4"]
+        await_summary(sent, "3 of 3 done")
+
+        field.cut_off(9)
+        sent = send("sound siren-4=15 siren-5=600 siren-9=1")
+        field.restart(5)
+        await_summary(sent, "1 of 3 done; failed at siren-5 (time unknown); no word from siren-9")
+        field.cut_off()
+        await_summary(sent, "1 of 3 done; failed at siren-5 (time unknown), siren-9 (too late)")
+        assert sounds.read_text().split() == ["5", "9", "4", "4"]
+    finally:
+        for siren in sirens.values():
+            siren.kill()
+            siren.wait()
