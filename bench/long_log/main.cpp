@@ -4,8 +4,10 @@
 
 #include <nlohmann/json.hpp>
 
+#include "bundle/bundle.h"
 #include "cli/frame/command.h"
 #include "core/base/require.h"
+#include "core/log/command_body.h"
 #include "core/log/log.h"
 #include "core/log/recovery.h"
 #include "core/node.h"
@@ -25,10 +27,24 @@ constexpr int reads = 10'000;
 struct Options {
     std::filesystem::path folder;
     LogIndex entries = incident_entries;
+    std::optional<std::filesystem::path> bundle;
 };
 
 NodeConfig relay_config() {
     return {.id = NodeId{2}, .mesh = MeshId{1}, .founders = {{NodeId{1}, BootId{1}}}};
+}
+
+// One in four goes to a unit, and one in a thousand each to a zone or is about one of a hundred subjects.
+void address(Entry& entry, const Directory& directory, Random& random) {
+    constexpr std::uint64_t subjects = 100;
+    const UnitLabel& unit = directory.units[random.below(directory.units.size())];
+    if (const std::uint64_t lot = random.below(1000); lot < 250) {
+        entry.targets = {unit.id};
+    } else if (lot == 250 && !unit.zones.empty()) {
+        entry.zone = ZoneAddress{unit.zones.front(), 1};
+    } else if (lot == 251) {
+        entry.subject = fmt::format("sector-{}", random.below(subjects));
+    }
 }
 
 double milliseconds_since(Clock::time_point start) {
@@ -43,16 +59,22 @@ void save(Log& log, WriteQueue& writes, Store& store) {
 }
 
 ExitCode fill(const Options& options, Output& output) {
-    const NodeConfig config = relay_config();
+    const NodeConfig config = options.bundle ? read_bundle(*options.bundle).config : relay_config();
     Store store{options.folder, config.mesh, config.id};
     Recovered recovered = store.recover();
     WriteQueue writes;
     Log log{recover_log(config, recovered, store, writes), store, writes};
     Random random{Seed{1}};
     for (LogIndex index = log.tip().index + 1; index <= options.entries; ++index) {
-        Message message{.stamp = static_cast<Stamp>(index) * stamps_per_entry, .body = Bytes(payload_bytes)};
-        std::ranges::generate(message.body, [&] { return static_cast<std::uint8_t>(random.next()); });
-        log.append(NodeId{1}, message);
+        Entry entry{.payload = Bytes(payload_bytes)};
+        std::ranges::generate(entry.payload, [&] { return static_cast<std::uint8_t>(random.next()); });
+        if (!config.directory.units.empty()) {
+            address(entry, config.directory, random);
+        }
+        Draft draft = seal(entry);
+        log.append(NodeId{1}, {.stamp = static_cast<Stamp>(index) * stamps_per_entry,
+                               .kind = draft.kind,
+                               .body = std::move(draft.body)});
         if (index % entries_per_write == 0) {
             save(log, writes, store);
             output.progress(static_cast<double>(index) / static_cast<double>(options.entries), "writing");
@@ -104,6 +126,8 @@ void add_commands(Command program) {
         {"fill", "Grow a relay's log.", "emberline-long-log fill out/long-log --entries 260000"});
     filler.option("DIR", options.folder, "The data folder").required();
     filler.option("--entries", options.entries, "The log's length");
+    filler.option("--bundle", options.bundle,
+                  "Fill this console's log instead, with commands to its named units");
     filler.on_run([&options](Output& output) { return fill(options, output); });
 
     Command restarter = program.subcommand(

@@ -4,6 +4,7 @@
 #include "core/base/require.h"
 #include "core/console/receipt_writer.h"
 #include "core/log/command_pack.h"
+#include "core/log/entry_search.h"
 #include "core/proof/authority.h"
 #include "core/proof/verifier.h"
 #include "core/support/console_rig.h"
@@ -36,6 +37,7 @@ void fuzz_decoders(const Bytes& bytes) {
     if (const std::optional<StoredEntry> stored = decode_stored(bytes)) {
         require(decode_stored(encode_stored(*stored)) == stored, "a stored entry comes back");
         require(open_entry(1, *stored).targets.size() <= targets_max, "targets are bounded");
+        require(keys_named(open_entry(1, *stored)).size() <= entry_keys_max, "names are bounded");
         fuzz_proofs(*stored);
     }
     if (const std::optional<StoredEntry> unpacked = unpack(bytes)) {
@@ -67,6 +69,8 @@ void fuzz_log(const std::string& key, LogIndex index, const Bytes& bytes) {
         node.log->hear_entry(each, bytes);
         node.sync();
     }
+    EntrySearch search{{.unit = UnitLabel{gate}}, 1, entries, entries};
+    std::ignore = search.advance(*node.log);
     ReceiptWriter writer{{gate}, *node.log, node.disk.records, *node.writes};
     writer.report({}, {1, Outcome::done});
     require(writer.take_notice({}).value_or(Notice{}).body.size() <= notice_bytes_max, "a notice is bounded");
@@ -95,7 +99,8 @@ void fuzz_console(std::uint64_t version, const Bytes& bytes) {
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
     using namespace emberline;
     FuzzedDataProvider input{data, size};
-    const char* key = input.PickValueInArray({log_state_key, log_copy_key, "log/target/7", receipts_key});
+    const char* key =
+        input.PickValueInArray({log_state_key, log_copy_key, "log/target/7", "log/name/65536", receipts_key});
     const auto index = input.ConsumeIntegralInRange<LogIndex>(0, entries);
     const auto version = input.ConsumeIntegral<std::uint64_t>();
     const Bytes bytes = input.ConsumeRemainingBytes<std::uint8_t>();

@@ -96,5 +96,21 @@ TEST(Roster, TheConsolePastTheLimitIsNamed) {
     EXPECT_THAT(reading(content + "99,console\n"), is_refused_with("node 99 is one console too many"));
 }
 
+TEST(Roster, NamesAndZonesAreReadHoweverTheyAreListed) {
+    const Roster roster = read(
+        "ID,Role,Unit name,Zones\n7,relay,Gate 7,\"North Ridge, gates;GATES|\"\n8,relay,-,-\n"
+        "9,relay,12,\n10,relay,\"a,b\",\n11,relay,Zone:x,\n");
+    EXPECT_EQ(roster.units[0].label, (UnitLabel{NodeId{7}, "Gate 7", {"gates", "north-ridge"}}));
+    for (const Unit& unit : std::span{roster.units}.subspan(1)) {
+        EXPECT_EQ(unit.label, UnitLabel{unit.id});
+    }
+    EXPECT_EQ(roster.lines_of_unfit_names, (std::vector<std::size_t>{4, 5, 6}));
+}
+
+TEST(Roster, AZoneThatCannotTravelIsRefusedWithItsLine) {
+    EXPECT_THAT(reading("id,role,zone\n7,relay," + std::string(33, 'z')), is_refused_with("line 2"));
+    EXPECT_THAT(reading("id,role,zone\n7,relay,a|b|c|d|e|f|g|h|i"), is_refused_with("over 8 zones"));
+}
+
 }  // namespace
 }  // namespace emberline

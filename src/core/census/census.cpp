@@ -27,10 +27,11 @@ constexpr Duration quiet_end = 6s;
 constexpr Duration long_quiet_end = 20s;
 constexpr std::size_t lacking_few = 2;
 // A guest in a crowd owns no slot.
-const Duration own_slot_patience = std::chrono::milliseconds{getenv("K_PAT") ? atoi(getenv("K_PAT")) : 1500};
+constexpr Duration own_slot_patience = 1500ms;
 constexpr Stamp round_life = stamps_in(10min);
-// What a unit's report may add to a census.
-constexpr Duration report_time = 50ms;
+// What a unit may add to a census, with a report and without.
+constexpr Duration report_time = 250ms;
+constexpr Duration answer_time = 20ms;
 // Its caller's time has come along with it, so a call from further ahead is malformed.
 constexpr Stamp lead_max = stamps_in(2s);
 // A level that wavers is no news.
@@ -69,15 +70,20 @@ void Census::look(Instant now, Stamp mesh_time) {
     if (!wanted_since_ || gathered_) {
         return;
     }
-    // A caller that has died sends no result, nor does one that did not know that it was wanted.
-    const bool is_under_way =
-        round_ && table_.finished() < latest_.at &&
-        now < round_->planned_end() + long_quiet_end + static_cast<int>(nodes()) * report_time;
     if (const Stamp reported = table_.reported(); std::max(reported, own_finished_) >= *wanted_since_) {
         wanted_since_.reset();
-    } else if (!is_under_way && mesh_time > latest_.at) {
+    } else if (!is_anothers_under_way(now) && mesh_time > latest_.at) {
         join(now, mesh_time, {mesh_time, host_.config.id, reported});
     }
+}
+
+// A caller that has died sends no result, nor does one that did not know that it was wanted.
+bool Census::is_anothers_under_way(Instant now) const {
+    if (!round_ || table_.finished() >= latest_.at) {
+        return false;
+    }
+    const Duration for_each = round_->is_result_wanted() && latest_.since == 0 ? report_time : answer_time;
+    return now < round_->planned_end() + long_quiet_end + static_cast<int>(nodes()) * for_each;
 }
 
 std::size_t Census::nodes() const {
@@ -97,7 +103,8 @@ void Census::join(Instant now, Stamp mesh_time, const CensusCall& call) {
         .moves = host_.config.role == Role::console,
         .wants_result = call.caller != self && (is_wanted() || now < looked_at_ + watch_gap * stamp_tick),
         .nodes = nodes(),
-        .neighbours = radio.neighbours};
+        .neighbours = radio.neighbours,
+        .necks = host_.necks(now)};
     round_.emplace(now, setting, random_.split());
     gathered_.reset();
     if (call.caller == self) {

@@ -15,6 +15,7 @@ public:
         GossipStore& gossip;
         std::function<UnitReport()> own_report;
         std::function<TransportStatus(Instant)> radio;
+        std::function<std::vector<NodeId>(Instant)> necks = [](Instant) { return std::vector<NodeId>{}; };
     };
 
     // The references outlive it.
@@ -44,6 +45,7 @@ private:
     void gather(Instant now, const Answers& answers);
     [[nodiscard]] std::optional<Instant> due() const;
     [[nodiscard]] Duration quiet_needed() const;
+    [[nodiscard]] bool is_anothers_under_way(Instant now) const;
     void finish();
     void share(CensusResult result);
     [[nodiscard]] std::size_t nodes() const;

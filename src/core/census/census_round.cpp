@@ -14,16 +14,15 @@ using namespace std::chrono_literals;
 
 constexpr Duration outward_hop = 100ms;
 // Time for three tries, so that few answers miss their parent's turn and travel alone.
-const Duration inward_hop = std::chrono::milliseconds{getenv("K_IN") ? atoi(getenv("K_IN")) : 1000};
+constexpr Duration inward_hop = 1000ms;
 constexpr Duration window_per_neighbour = 40ms;
-const Duration retry_gap = std::chrono::milliseconds{getenv("K_RETRY") ? atoi(getenv("K_RETRY")) : 300};
+constexpr Duration retry_gap = 300ms;
 constexpr int tries_per_parent = 3;
 constexpr int turns_before_detour = 3;
 constexpr int tries_max = 40;
-constexpr int detours_max = 8;
-// With fewer neighbours, one lost call could leave all beyond them unasked.
-constexpr std::size_t sparse_neighbours = 6;
-constexpr int sparse_calls_max = 4;
+constexpr int detours_max = 16;
+// At a neck, one lost call would leave all beyond it unasked.
+constexpr int neck_calls_max = 8;
 constexpr int recall_hops = 3;
 constexpr Duration recall_gap = 10s;
 // A console that relays may be gone before its turn, so it claims to be further out.
@@ -60,7 +59,7 @@ CensusRound::CensusRound(Instant now, const Setting& setting, Seed seed)
       forwarder_(setting.forwarder && !setting.moves),
       moves_(setting.moves),
       result_wanted_(setting.wants_result),
-      neighbours_(setting.neighbours),
+      necks_(setting.necks),
       random_(seed),
       depth_(static_cast<int>(std::sqrt(static_cast<double>(setting.nodes)))),
       window_(window_for(setting)),
@@ -89,8 +88,11 @@ void CensusRound::hear(Instant now, NodeId sender, const CensusRider& rider) {
     if (const auto mine = rider.acknowledgements.find(self_);
         mine != rider.acknowledgements.end() && mine->second == serial_ && !batch_.empty()) {
         batch_.clear();
-        tries_ = peers_.at(sender).failures = 0;
-        batch_due_ = now;
+        peers_.at(sender).failures = 0;
+        // Answers that have no way out would be handed back and forth.
+        detours_ += rider.place.is_nearer_than(place_) ? 0 : 1;
+        tries_ = detours_ < detours_max ? 0 : tries_max;
+        batch_due_ = tries_ == 0 ? std::optional{now} : std::nullopt;
     }
     if (!is_caller()) {
         hear_answers(sender, rider);
@@ -108,7 +110,10 @@ void CensusRound::hear(Instant now, NodeId sender, const CensusRider& rider) {
 // A place is fixed once it has been announced, so that no answer goes round in a circle.
 void CensusRound::follow(Instant now, NodeId sender, const CensusRider& rider) {
     if (Peer& peer = peers_[sender]; peer.place != rider.place || peer.forwarder != rider.forwarder) {
-        peer = {rider.place, rider.forwarder};
+        peer = {.place = rider.place, .forwarder = rider.forwarder, .serial = peer.serial};
+    }
+    if (std::erase(necks_, sender) > 0 && necks_.empty() && has_called_) {
+        call_due_.reset();
     }
     const CensusPlace next{rider.place.recalls,
                            std::min(rider.place.level + (moves_ ? moving_hop : 1), census_level_max)};
@@ -125,18 +130,18 @@ void CensusRound::follow(Instant now, NodeId sender, const CensusRider& rider) {
 }
 
 void CensusRound::hear_answers(NodeId sender, const CensusRider& rider) {
-    // A node that cannot reach any nearer one may hand back what it got from here.
-    const bool is_detour =
-        rider.parent == self_ && !place_.is_nearer_than(rider.place) && ++detours_ <= detours_max;
-    peers_.at(sender).failures += is_detour ? tries_max : 0;
+    if (rider.parent == self_) {
+        Peer& child = peers_.at(sender);
+        if (std::exchange(child.serial, rider.serial) != rider.serial) {
+            waiting_.insert(rider.answers.begin(), rider.answers.end());
+        }
+        // It could reach no nearer node, so it is no way on.
+        child.failures = place_.is_nearer_than(rider.place) ? child.failures : tries_max;
+    }
     for (const auto& [id, report] : rider.answers) {
-        if (rider.parent == self_) {
-            if (seen_.insert(id).second || is_detour) {
-                waiting_[id] = report;
-            }
-        } else if (id != sender || rider.parent != no_node) {
+        if (id != sender || rider.parent != no_node) {
             spare_.erase(id);
-        } else if (forwarder_ && !seen_.contains(id)) {
+        } else if (forwarder_) {
             spare_[id] = report;
         }
     }
@@ -180,12 +185,11 @@ void CensusRound::repeat_call(Instant now, CensusRider& rider) {
     for (const auto& [id, report] : rider.answers) {
         if (id != self_) {
             waiting_.insert(spare_.extract(id));
-            seen_.insert(id);
         }
     }
     plan_batch(now + 2 * window_);
-    if (neighbours_ < sparse_neighbours && peers_.size() < neighbours_ && ++calls_ < sparse_calls_max) {
-        call_due_ = now + inward_hop;
+    if (!necks_.empty() && ++calls_ < neck_calls_max) {
+        call_due_ = now + window_ + inward_hop;
     }
 }
 
@@ -193,10 +197,7 @@ void CensusRound::send_batch(Instant now, CensusRider& rider) {
     rider.parent = choose_parent();
     ++peers_.at(rider.parent).failures;
     if (batch_.empty()) {
-        for (const auto& [id, report] : std::exchange(spare_, {})) {
-            waiting_.emplace(id, report);
-            seen_.insert(id);
-        }
+        waiting_.merge(std::exchange(spare_, {}));
         fill(rider, waiting_);
         batch_ = rider.answers;
         ++serial_;

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <set>
-
 #include "core/base/random.h"
 #include "core/census/census_codec.h"
 
@@ -26,6 +24,7 @@ public:
         bool wants_result = false;
         std::size_t nodes = 0;       // in the mesh, roughly
         std::size_t neighbours = 0;  // of this node
+        std::vector<NodeId> necks;   // those of them that may hear the call from nobody else
     };
 
     CensusRound(Instant now, const Setting& setting, Seed seed);
@@ -48,6 +47,7 @@ private:
         CensusPlace place;
         bool forwarder = false;
         int failures = 0;
+        std::optional<std::uint8_t> serial;  // of the last batch that it sent here
     };
 
     [[nodiscard]] bool is_caller() const { return call_.caller == self_; }
@@ -64,7 +64,7 @@ private:
     bool forwarder_;
     bool moves_;
     bool result_wanted_;
-    std::size_t neighbours_;
+    std::vector<NodeId> necks_;
     Random random_;
     int depth_;
     Duration window_;  // over which neighbours spread what they all have to say
@@ -72,7 +72,6 @@ private:
     CensusPlace place_;
     std::map<NodeId, Peer> peers_;
 
-    std::set<NodeId> seen_;
     Answers spare_;    // overheard; whoever names one first must carry it
     Answers waiting_;  // this node must carry these
     Answers batch_;    // not yet acknowledged

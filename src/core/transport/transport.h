@@ -31,7 +31,7 @@ public:
 class HelloFeed {
 public:
     virtual ~HelloFeed() = default;
-    // 40 bytes at most, and 90 more during a census.
+    // 40 bytes at most, and 100 more during a census.
     [[nodiscard]] virtual Bytes rider(Instant /*now*/, Stamp /*mesh_time*/) { return {}; }
     // Only from a hello that is not from the past, once mesh time has followed it.
     virtual void hear_rider(Instant /*now*/, Stamp /*mesh_time*/, NodeId /*sender*/, BootId /*boot*/,
@@ -110,6 +110,8 @@ public:
     [[nodiscard]] virtual RadioSettings radio_settings() const = 0;
     [[nodiscard]] virtual Stamp mesh_time(Instant now) const = 0;
     [[nodiscard]] virtual TransportStatus status(Instant now) const = 0;
+    // Neighbours that few or none of the others hear.
+    [[nodiscard]] virtual std::vector<NodeId> necks(Instant /*now*/) const { return {}; }
 };
 
 using TransportFactory = std::function<std::unique_ptr<Transport>(const TransportContext&)>;

@@ -13,6 +13,12 @@ namespace emberline {
 namespace {
 
 constexpr std::chrono::milliseconds census_poll_gap{200};
+constexpr std::size_t rows_at_once_max = 32;  // the same thread serves the radio
+
+struct Row {
+    NodeId id{};
+    UnitStatus status;
+};
 
 Document label_document(const UnitLabel& label) {
     Document document;
@@ -94,16 +100,44 @@ std::vector<NodeId> UnitRoutes::units_in(const EntryFilter& filter) const {
     return filter.zone.empty() ? host_.node().units() : host_.config().directory.members_of(filter.zone);
 }
 
+// A forged command must not pass for a unit's last true one, so proofs are checked first.
 void UnitRoutes::send_part(const ReaderPointer& reader, Instant now) {
-    std::string lines;
-    for (; !reader->units.empty() && lines.size() < stream_part_bytes; reader->units.pop_back()) {
-        const NodeId id = reader->units.back();
-        Document document = label_document(host_.config().directory.label_of(id));
+    std::vector<Row> rows;
+    std::vector<UncheckedEntry> entries;
+    for (; !reader->units.empty() && rows.size() < rows_at_once_max; reader->units.pop_back()) {
+        Row& row = rows.emplace_back(Row{reader->units.back()});
         if (!reader->labels_only) {
-            add_status(document, host_.unit(now, id));
+            row.status = host_.unit(now, row.id);
         }
-        lines += to_line(document);
+        std::optional<LastCommand>& last = row.status.last_command;
+        if (!last) {
+            continue;
+        }
+        if (std::optional<UncheckedEntry> entry = host_.with_check(last->entry)) {
+            entries.push_back(std::move(*entry));
+        } else {
+            last.reset();
+            row.status.knows_last_command = false;
+        }
     }
+    host_.checker().check(std::move(entries), [this, reader, rows](std::vector<Entry> checked) mutable {
+        auto next = checked.begin();
+        std::string lines;
+        for (Row& row : rows) {
+            Document document = label_document(host_.config().directory.label_of(row.id));
+            if (row.status.last_command) {
+                row.status.last_command->entry = std::move(*next++);
+            }
+            if (!reader->labels_only) {
+                add_status(document, row.status);
+            }
+            lines += to_line(document);
+        }
+        stream_part(reader, std::move(lines));
+    });
+}
+
+void UnitRoutes::stream_part(const ReaderPointer& reader, std::string lines) {
     reader->exchange->stream(std::move(lines), [this, reader] {
         if (reader->units.empty()) {
             reader->exchange->end_stream();

@@ -27,6 +27,7 @@ private:
 
     void begin_after_census(const ReaderPointer& reader);
     void send_part(const ReaderPointer& reader, Instant now);
+    void stream_part(const ReaderPointer& reader, std::string lines);
     [[nodiscard]] std::vector<NodeId> units_in(const EntryFilter& filter) const;
 
     NodeHost& host_;

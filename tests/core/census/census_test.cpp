@@ -1,0 +1,167 @@
+#include "core/census/census.h"
+
+#include <gmock/gmock.h>
+#include <rapidcheck/gtest.h>
+
+namespace emberline {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr NodeId console{1};
+constexpr NodeId gate{7};
+
+UnitReport closed_at(std::uint8_t battery) {
+    return {.state = {battery, "closed"}};
+}
+
+// One node's census, with the test in the place of its neighbours.
+class CensusRig {
+public:
+    CensusRig(NodeId id, Role role) : config{.id = id, .role = role, .nodes_at_founding = 4} {}
+
+    void hear(NodeId sender, const CensusRider& rider) {
+        census.hear_rider(now, time(), sender, {}, encode_rider(rider));
+    }
+
+    // All that it says meanwhile.
+    std::vector<CensusRider> run_for(Duration length) {
+        std::vector<CensusRider> said;
+        for (const Instant end = now + length; now < end; now += 50ms) {
+            census.look(now, time());
+            if (census.wants_own_slot(now)) {
+                said.push_back(decode_rider(census.rider(now, time())).value());
+            }
+        }
+        return said;
+    }
+
+    // Its last word on itself, when nobody acknowledges it.
+    std::optional<UnitReport> answer(Stamp since) {
+        hear(console, {.call = {time(), console, since}});
+        return run_for(100s).back().answers.at(config.id);
+    }
+
+    [[nodiscard]] Stamp time() const { return now.time_since_epoch() / stamp_tick; }
+
+    NodeConfig config;
+    GossipStore gossip;
+    UnitReport own;
+    Instant now{10s};
+    Census census{
+        {config, gossip, [this] { return own; }, [](Instant) { return TransportStatus{.neighbours = 9}; }},
+        Seed{1}};
+};
+
+RC_GTEST_PROP(CensusCodec, EveryFieldComesBack, (std::uint64_t seed)) {
+    Random random{Seed{seed}};
+    CensusRider rider{.call = {90'000, console, random.chance(0.5) ? 0 : 80'000},
+                      .place = {2, census_level_max},
+                      .forwarder = random.chance(0.5),
+                      .wants_result = random.chance(0.5),
+                      .parent = gate,
+                      .serial = static_cast<std::uint8_t>(seed),
+                      .acknowledgements = {{NodeId{65535}, 255}}};
+    const std::array<std::optional<UnitReport>, 4> reports{std::nullopt, closed_at(100),
+                                                           UnitReport{{}, 9, ReceiptState::done},
+                                                           UnitReport{{}, 9, ReceiptState::failed, "jammed"}};
+    for (std::uint64_t left = random.below(40); left > 0; --left) {
+        rider.answers[static_cast<NodeId>(1 + random.below(units_max))] =
+            reports.at(random.below(reports.size()));
+    }
+    RC_ASSERT(decode_rider(encode_rider(rider)) == rider);
+    const CensusResult result{rider.call, true, rider.answers};
+    RC_ASSERT(read_census_notice(census_notice(result)) == result);
+}
+
+TEST(Census, AUnitReportsOnlyWhatItsCallerLacks) {
+    CensusRig unit{gate, Role::relay};
+    unit.own = closed_at(80);
+    const Stamp first = unit.time();
+    EXPECT_EQ(unit.answer(0), closed_at(80));
+    unit.own = closed_at(76);
+    EXPECT_EQ(unit.answer(first), std::nullopt);
+    unit.own = closed_at(75);
+    const Stamp third = unit.time();
+    EXPECT_EQ(unit.answer(first), closed_at(75));
+    EXPECT_EQ(unit.answer(first), closed_at(75)) << "the last one may have been lost";
+    EXPECT_EQ(unit.answer(third), std::nullopt);
+}
+
+TEST(Census, AUnitThatNobodyAcknowledgesGivesUp) {
+    CensusRig unit{gate, Role::relay};
+    std::ignore = unit.answer(0);
+    EXPECT_THAT(unit.run_for(100s), testing::IsEmpty());
+}
+
+TEST(Census, ACallFromTheFutureOrFromLongAgoIsIgnored) {
+    CensusRig unit{gate, Role::relay};
+    unit.now += 1h;
+    unit.hear(console, {.call = {unit.time() + 1000, console}});
+    unit.hear(console, {.call = {1, console}});
+    EXPECT_THAT(unit.run_for(10s), testing::IsEmpty());
+}
+
+TEST(Census, ASkippedHelloIsSaidAgain) {
+    CensusRig caller{console, Role::console};
+    caller.census.want(caller.now, caller.time(), false);
+    const Bytes call = caller.census.rider(caller.now, caller.time());
+    caller.census.on_send_skipped(caller.now + 1ms);
+    EXPECT_EQ(caller.census.rider(caller.now + 20ms, caller.time()), call);
+}
+
+TEST(Census, NoChangeSaysNothingToAConsoleThatMissedTheChange) {
+    CensusTable table;
+    table.take({100, console, 0}, {{gate, closed_at(80)}});
+    table.take({300, console, 200}, {{gate, std::nullopt}});
+    table.finish({300});
+    EXPECT_EQ(table.rows().at(gate).heard, 300);
+    EXPECT_EQ(table.rows().at(gate).reported, 100);
+    EXPECT_EQ(table.reported(), 100) << "so its own call reaches back that far";
+    table.take({400, console, 100}, {{gate, std::nullopt}});
+    EXPECT_EQ(table.rows().at(gate).reported, 400);
+    table.take({500, console, 0}, {{gate, std::nullopt}});
+    EXPECT_EQ(table.rows().at(gate).report, UnitReport{}) << "it has restarted, and has no state";
+}
+
+TEST(Census, NothingIsKnownBeforeACensusHasEndedNorTwoMinutesAfterItsCall) {
+    CensusRig caller{console, Role::console};
+    const auto heard = [&](NodeId unit) { return caller.census.status_of(unit, caller.time()).heard; };
+    caller.census.want(caller.now, caller.time(), false);
+    caller.hear(
+        gate, {.call = caller.run_for(1s).front().call, .place = {0, 1}, .answers = {{gate, std::nullopt}}});
+    EXPECT_EQ(heard(gate), true);
+    EXPECT_EQ(heard(NodeId{8}), std::nullopt);
+    caller.run_for(118s);
+    EXPECT_EQ(heard(gate), true);
+    EXPECT_EQ(heard(NodeId{8}), false);
+    EXPECT_TRUE(caller.gossip.notices().empty()) << "no other console wanted the result";
+    caller.run_for(2s);
+    EXPECT_EQ(heard(gate), std::nullopt);
+    EXPECT_EQ(heard(NodeId{8}), std::nullopt);
+}
+
+TEST(Census, AResultThatOutgrowsANoticeLosesItsReportsAndThenIsNotShared) {
+    for (const std::size_t units : {20U, 600U, 9000U}) {
+        CensusRig caller{console, Role::console};
+        caller.census.want(caller.now, caller.time(), false);
+        CensusRider rider{.call = caller.run_for(1s).front().call,
+                          .place = {0, 1},
+                          .wants_result = true,
+                          .parent = console};
+        for (std::size_t id = 2; id <= units; ++id) {
+            rider.answers[static_cast<NodeId>(id)] = closed_at(80);
+        }
+        caller.hear(gate, rider);
+        caller.run_for(40s);
+        ASSERT_EQ(caller.gossip.notices().size(), units < 9000 ? 1U : 0U);
+        for (const auto& [key, notice] : caller.gossip.notices()) {
+            const CensusResult result = read_census_notice(notice).value();
+            EXPECT_EQ(result.answers.size(), units);
+            EXPECT_EQ(result.has_reports, units == 20);
+        }
+    }
+}
+
+}  // namespace
+}  // namespace emberline

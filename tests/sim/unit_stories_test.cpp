@@ -1,0 +1,130 @@
+// Zones and the census, on a field of 100 nodes.
+#include "sim/stories.h"
+
+namespace emberline {
+namespace {
+
+constexpr NodeId gate = node(50);
+
+Scenario zoned_field() {
+    Scenario scenario = incident_field();
+    for (ScenarioNode& unit : scenario.nodes) {
+        unit.label.zones =
+            unit.role == Role::relay ? std::vector<std::string>{"all"} : std::vector<std::string>{};
+    }
+    return scenario;
+}
+
+UnitStatus look_at(Mesh& mesh, NodeId console, NodeId unit) {
+    UnitStatus status;
+    mesh.call(console, [&](Node& at, Instant now) {
+        at.want_census(now, false);
+        status = at.unit(now, unit);
+    });
+    return status;
+}
+
+std::vector<NodeId> not_heard(Mesh& mesh, NodeId console) {
+    std::vector<NodeId> units = mesh.nodes();
+    std::erase_if(units, [&](NodeId unit) { return look_at(mesh, console, unit).heard == true; });
+    return units;
+}
+
+CommandUpdate only_command(Mesh& mesh) {
+    CommandUpdate progress;
+    mesh.call(node(1), [&](Node& at, Instant) { progress = at.commands(1).at(0).progress; });
+    return progress;
+}
+
+std::size_t frames_in(Mesh& mesh, Purpose purpose, const std::function<void()>& spell) {
+    std::size_t frames = 0;
+    mesh.on_air = [&](const AirRecord& record) { frames += record.purpose == purpose ? 1 : 0; };
+    spell();
+    mesh.on_air = {};
+    return frames;
+}
+
+TEST(UnitStory, AZoneConfirmsWithoutAFloodForEachMember) {
+    Mesh mesh{zoned_field(), {.simulation = {.targets_report_done = true}}};
+    warm_up(mesh);
+    mesh.submit(node(1), {.payload = {1}, .zone = "all"});
+    const auto is_done = [&] { return is_confirmed(only_command(mesh)); };
+    // One flood is some 60 frames.
+    EXPECT_LT(frames_in(mesh, Purpose::notice, [&] { EXPECT_TRUE(mesh.run_until(is_done, 25s)); }), 600U);
+    EXPECT_EQ(only_command(mesh).receipts.size(), 88U);
+}
+
+TEST(UnitStory, WhenAWholeZoneFailsAllSaySoAndOnlySomeSayWhy) {
+    Mesh mesh{zoned_field()};
+    warm_up(mesh);
+    mesh.submit(node(1), {.payload = {1}, .zone = "all"});
+    mesh.run_for(20s);
+    for (const NodeId member : nodes(13, 100)) {
+        mesh.call(member, [](Node& at, Instant now) {
+            EXPECT_TRUE(at.report_outcome(now, 1, Outcome::failed, "iced"));
+        });
+    }
+    EXPECT_TRUE(mesh.run_until(
+        [&] {
+            return std::ranges::count(only_command(mesh).receipts, ReceiptState::failed, &Receipt::state) ==
+                   88;
+        },
+        30s));
+    EXPECT_THAT(only_command(mesh).reasons.size(), testing::AllOf(testing::Ge(16U), testing::Le(44U)));
+}
+
+TEST(UnitStory, ADeadGateShowsWithinTwoMinutesAtEveryConsoleThatWatches) {
+    Mesh mesh{incident_field()};
+    warm_up(mesh);
+    ASSERT_TRUE(mesh.run_until([&] { return look_at(mesh, node(1), gate).heard == true; }, 60s));
+    mesh.crash(gate);
+    const auto all_see_it = [&] {
+        return std::ranges::count_if(nodes(1, 3),
+                                     [&](NodeId at) { return look_at(mesh, at, gate).heard == false; }) == 3;
+    };
+    EXPECT_TRUE(mesh.run_until(all_see_it, 120s));
+    for (const NodeId console : nodes(1, 3)) {
+        EXPECT_THAT(not_heard(mesh, console), ElementsAre(gate));
+    }
+}
+
+TEST(UnitStory, ARegionThatIsCutOffIsSilentToItsMiddleAndItsNewsComesAfterTheHeal) {
+    const Scenario scenario = incident_field();
+    std::vector<NodeId> region = relays_near(scenario, {}, 20);
+    const NodeId corner = region.front();
+    region.push_back(node(5));  // the console in their midst
+    std::ranges::sort(region);
+    Mesh mesh{scenario};
+    warm_up(mesh);
+    const NodeId console = node(1);
+    ASSERT_TRUE(mesh.run_until([&] { return not_heard(mesh, console).empty(); }, 60s));
+    mesh.cut(FaultKind::partition, region);
+    mesh.call(corner, [](Node& at, Instant) { at.report_state({12, "open"}); });
+    ASSERT_TRUE(mesh.run_until([&] { return look_at(mesh, console, corner).heard == false; }, 130s));
+    EXPECT_EQ(not_heard(mesh, console), region);
+    mesh.heal();
+    EXPECT_TRUE(mesh.run_until(
+        [&] {
+            return look_at(mesh, console, corner).state == UnitState{12, "open"};
+        },
+        120s));
+}
+
+TEST(UnitStory, ACensusFollowsACallerThatDrivesOff) {
+    Scenario scenario = field(grid_of(400), 1);
+    const Point start = scenario.nodes.front().place;
+    scenario.nodes.front().moves = {{TrueTime{3s}, start},
+                                    {TrueTime{18s}, {start.x_m + 100, start.y_m + 100}}};
+    Mesh mesh{scenario};
+    warm_up(mesh);
+    EXPECT_TRUE(mesh.run_until([&] { return not_heard(mesh, node(1)).empty(); }, 60s));
+}
+
+TEST(UnitStory, ACensusReachesTheEndOfALine) {
+    Mesh mesh{field(line_of(30), 1)};
+    warm_up(mesh);
+    EXPECT_TRUE(mesh.run_until([&] { return not_heard(mesh, node(1)).empty(); }, 80s));
+}
+
+}  // namespace
+}  // namespace emberline
