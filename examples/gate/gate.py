@@ -18,6 +18,7 @@ import subprocess
 import sys
 import time
 import urllib.error
+import urllib.parse
 import urllib.request
 from collections.abc import Iterator
 from pathlib import Path
@@ -40,6 +41,7 @@ class State:
     index: int = 0  # every entry through this one has been dealt with
     new: bool = False  # it has dealt with no command yet
     owed: str | None = None  # the path of a report that the node has not yet taken
+    position: str = "unknown"  # where its last move left the gate
 
     def save(self, path: Path) -> None:
         draft = path.with_name(path.name + ".new")
@@ -77,25 +79,32 @@ class Controller:
         self.settled_since = self.settled_since or time.monotonic()
         return time.monotonic() - self.settled_since >= SETTLE_S
 
-    def obey(self, entry: Document) -> bool:
+    def obey(self, entry: Document) -> str:
+        """Gives the reason for a failure, or nothing."""
         position = position_in(entry)
         stale = entry["age_s"] is None or entry["age_s"] > self.options.open_within
         if entry["verdict"] != "applies" or entry["expired"] or (position == "open" and stale):
             logging.warning("entry %d: refused, as too old or with a condition not judged here", entry["index"])
-            return False
+            return "too old" if entry["verdict"] == "applies" else "condition not judged"
+        self.state.position = "unknown"
         logging.info("entry %d: %s", entry["index"], position)
         # In a group of its own, so that giving up also ends whatever it has started.
         with subprocess.Popen([*self.options.actuator, position], start_new_session=True) as move:
             try:
-                return move.wait(self.options.move_within) == 0
+                if code := move.wait(self.options.move_within):
+                    return f"actuator ended with {code}"
+                self.state.position = position
+                return ""
             except subprocess.TimeoutExpired:
                 logging.warning("entry %d: given up after %g s", entry["index"], self.options.move_within)
-                return False
+                return "stuck"
             finally:
                 if move.poll() is None:
                     os.killpg(move.pid, signal.SIGKILL)
 
     def pay_report(self) -> None:
+        # Every time, since a node forgets it when it restarts. Only a change goes on the air.
+        list(self.call("POST", f"/v1/state?state={self.state.position}"))
         if self.state.owed:
             try:
                 list(self.call("POST", self.state.owed))
@@ -133,9 +142,10 @@ class Controller:
         # While the log ends in a catch-up entry, one that supersedes this command may still be on its way.
         if last["catch_up"] and not (settled and last["index"] == status["delivered"]):
             return
-        outcome = "done" if self.obey(newest) else "failed"
+        reason = self.obey(newest)
+        report = f"failed?reason={urllib.parse.quote(reason)}&" if reason else "done?"
         self.state.index, self.state.new = last["index"], False
-        self.state.owed = f"/v1/log/{newest['index']}/{outcome}?mesh={self.state.mesh}"
+        self.state.owed = f"/v1/log/{newest['index']}/{report}mesh={self.state.mesh}"
         self.state.save(self.options.state)
         self.pay_report()
 

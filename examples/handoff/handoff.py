@@ -19,9 +19,10 @@ from typing import Any, NoReturn
 Document = dict[str, Any]
 
 UNDECIDED = 4
+TRIES = 5
 
 
-def call(data: Path, path: str, body: bytes | None = None, **query: object) -> list[Document]:
+def call(data: Path, path: str, body: bytes | None = None, /, **query: object) -> list[Document]:
     address = json.loads((data / "api.json").read_text())
     request = urllib.request.Request(f"{address['url']}{path}?{urllib.parse.urlencode(query)}", body,
                                      {"Authorization": f"Bearer {address['token']}"})
@@ -32,7 +33,7 @@ def call(data: Path, path: str, body: bytes | None = None, **query: object) -> l
 def read_holder(data: Path, thing: str) -> tuple[int | None, int]:
     """The console that holds it, and the last index that names it. From index 1, so a partial log is refused."""
     holder, last = None, 0
-    for entry in call(data, "/v1/log", subject=thing, **{"from": 1}):
+    for entry in call(data, "/v1/log", None, subject=thing, **{"from": 1}):
         last = entry["index"]
         if entry["verdict"] != "applies" or entry["if_quiet_since"] is None or not entry["authenticated"]:
             continue
@@ -50,7 +51,7 @@ def finish(thing: str, holder: int | None, code: int) -> NoReturn:
 
 def hand_over(options: argparse.Namespace) -> NoReturn:
     [status] = call(options.data, "/v1/status")
-    while True:
+    for _ in range(TRIES):
         holder, last = read_holder(options.data, options.thing)
         if options.verb == "who" or (holder == status["node"]) == (options.verb == "take"):
             finish(options.thing, holder, 0)
@@ -63,6 +64,7 @@ def hand_over(options: argparse.Namespace) -> NoReturn:
             answer = json.load(refusal)
             if answer["error"] != "overridden":
                 raise OSError(answer["message"]) from refusal
+    raise OSError("others keep naming it, or this console's commands carry no proof")
 
 
 def main() -> None:

@@ -116,7 +116,8 @@ def test_a_move_that_hangs_is_given_up_and_the_next_command_is_obeyed(gate):
     opening = gate.order(b"open")
     eventually(gate.moves)
     assert gate.order(b"close", urgent="true", wait="confirmed").status == 200
-    assert gate.mesh.consoles[0].command(opening.json)["receipts"][0]["state"] == "failed"
+    assert gate.mesh.consoles[0].command(opening.json)["receipts"] == [
+        {"target": gate.node.id, "state": "failed", "reason": "stuck"}]
     assert gate.moves() == ["open", "close"]
 
 

@@ -28,7 +28,8 @@ def test_another_console_sees_each_units_state_and_last_command(named_mesh, cli)
     assert [node for node, row in rows.items() if not row["heard"]] == [1, 5]
     assert (rows[3]["name"], rows[3]["zones"], rows[3]["battery"], rows[3]["state"]) == (
         "Gate 3", ["gates", "north"], 80, "closed")
-    assert [(last["index"], last["receipt"], last["reason"]) for last in (rows[n]["last_command"] for n in (3, 4, 5))] == [
+    lasts = [rows[node]["last_command"] for node in (3, 4, 5)]
+    assert [(last["index"], last["receipt"], last["reason"]) for last in lasts] == [
         (2, "done", None), (1, "failed", "horn iced"), (1, "unknown", None)]
     assert (rows[7]["last_command"], rows[7]["last_command_known"]) == (None, True)
 
