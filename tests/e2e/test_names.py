@@ -79,6 +79,7 @@ def test_the_log_is_filtered_running_and_stopped_and_its_export_imports(named_me
         assert indexes(*node, "--to", "gate-3") == [1, 3, 5, 6]
         assert indexes(*node, "--to", "gate-3", "--from", 2, "--limit", 2) == [3, 5]
         assert indexes(*node, "--to", 3, "--tail", 1) == [6]
+        assert indexes(*node, "--to", 3, "--tail", 3) == [3, 5, 6]
         assert indexes(*node, "--to", "zone:north") == [3]
         assert indexes(*node, "--subject", "Drill") == [4, 6]
         assert indexes(*node, "--subject", "drill", "--to", 3) == [6]

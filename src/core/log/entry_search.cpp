@@ -28,7 +28,7 @@ bool EntryFilter::matches(const Entry& entry) const {
 }
 
 EntrySearch::EntrySearch(EntryFilter filter, LogIndex first, LogIndex last, std::uint64_t count_max)
-    : filter_(std::move(filter)), first_(first), last_(last), count_max_(count_max) {}
+    : filter_(std::move(filter)), first_(first), last_(last), count_left_(count_max) {}
 
 EntrySearch::Progress EntrySearch::advance(Log& log) {
     if (next_.empty()) {
@@ -38,7 +38,7 @@ EntrySearch::Progress EntrySearch::advance(Log& log) {
     }
     for (int reads = 0; reads < reads_at_once_max; ++reads) {
         const LogIndex index = std::ranges::max(next_ | std::views::values);
-        if (index < std::max(first_, log.first_index()) || found_.size() >= count_max_) {
+        if (index < std::max(first_, log.first_index()) || count_left_ == 0) {
             return Progress::finished;
         }
         const std::optional<StoredEntry> stored = log.entry_store().read(index);
@@ -48,6 +48,7 @@ EntrySearch::Progress EntrySearch::advance(Log& log) {
         const Entry entry = open_entry(index, *stored);
         if (index <= last_ && filter_.matches(entry)) {
             found_.push_back(index);
+--count_left_;
         }
         // An entry that release 1.0.0 saved, or that was refilled after damage, has no links.
         const std::vector<NameKey> keys = keys_named(entry);

@@ -35,13 +35,13 @@ public:
 
     // Reads a few milliseconds' worth.
     [[nodiscard]] Progress advance(Log& log);
-    [[nodiscard]] std::vector<LogIndex>& found() { return found_; }  // newest first
+    [[nodiscard]] std::vector<LogIndex>& found() { return found_; }  // newest first. Taking some changes nothing
 
 private:
     EntryFilter filter_;
     LogIndex first_;
     LogIndex last_;
-    std::uint64_t count_max_;
+    std::uint64_t count_left_;
     std::map<NameKey, LogIndex> next_;  // no later entry with that key is still unread
     std::vector<LogIndex> found_;
 };
