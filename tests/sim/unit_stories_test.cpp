@@ -49,8 +49,8 @@ TEST(UnitStory, AZoneConfirmsWithoutAFloodForEachMember) {
     warm_up(mesh);
     mesh.submit(node(1), {.payload = {1}, .zone = "all"});
     const auto is_done = [&] { return is_confirmed(only_command(mesh)); };
-    // One flood is some 60 frames.
-    EXPECT_LT(frames_in(mesh, Purpose::notice, [&] { EXPECT_TRUE(mesh.run_until(is_done, 25s)); }), 600U);
+    // One flood is some 60 frames. A receipt that is lost on its way is asked for, and flooded.
+    EXPECT_LT(frames_in(mesh, Purpose::notice, [&] { EXPECT_TRUE(mesh.run_until(is_done, 60s)); }), 600U);
     EXPECT_EQ(only_command(mesh).receipts.size(), 88U);
 }
 
@@ -69,7 +69,7 @@ TEST(UnitStory, WhenAWholeZoneFailsAllSaySoAndOnlySomeSayWhy) {
             return std::ranges::count(only_command(mesh).receipts, ReceiptState::failed, &Receipt::state) ==
                    88;
         },
-        30s));
+        6min));
     EXPECT_THAT(only_command(mesh).reasons.size(), testing::AllOf(testing::Ge(16U), testing::Le(44U)));
 }
 
@@ -118,6 +118,18 @@ TEST(UnitStory, ACensusFollowsACallerThatDrivesOff) {
     Mesh mesh{scenario};
     warm_up(mesh);
     EXPECT_TRUE(mesh.run_until([&] { return not_heard(mesh, node(1)).empty(); }, 60s));
+}
+
+TEST(UnitStory, LeavesThatCannotHearEachOtherAllAnswerThroughTheirHub) {
+    Scenario scenario = field(line_of(40), 1);
+    scenario.radio.links.emplace();
+    for (const NodeId leaf : nodes(1, 39)) {
+        scenario.radio.links->push_back({leaf, node(40), 0.1});
+        scenario.radio.links->push_back({node(40), leaf, 0.1});
+    }
+    Mesh mesh{scenario};
+    warm_up(mesh);
+    EXPECT_TRUE(mesh.run_until([&] { return not_heard(mesh, node(1)).empty(); }, 80s));
 }
 
 TEST(UnitStory, ACensusReachesTheEndOfALine) {

@@ -131,7 +131,9 @@ void Census::gather(Instant now, const Answers& answers) {
 
 // Many answers that lack together are more likely held up at one node than never given.
 Duration Census::quiet_needed() const {
-    const auto answered_before = [&](const auto& row) { return row.second.heard >= table_.finished(); };
+    const auto answered_before = [&](const auto& row) {
+        return row.second.heard >= std::min(table_.finished(), latest_.at - round_life);
+    };
     const std::size_t expected =
         table_.finished() > 0
             ? static_cast<std::size_t>(std::ranges::count_if(table_.rows(), answered_before))
@@ -184,7 +186,9 @@ bool Census::wants_own_slot(Instant now) const {
 
 std::optional<Instant> Census::hello_due() const {
     const std::optional<Instant> wanted = due();
-    return wanted ? std::optional{*wanted + own_slot_patience} : std::nullopt;
+    return wanted
+               ? std::optional{*wanted + (round_ && round_->should_stray() ? stamp_tick : own_slot_patience)}
+               : std::nullopt;
 }
 
 Bytes Census::rider(Instant now, Stamp /*mesh_time*/) {

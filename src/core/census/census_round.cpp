@@ -83,6 +83,10 @@ std::optional<Instant> CensusRound::due() const {
     return earliest({call_due_, batch_due_, acknowledgement_due_});
 }
 
+bool CensusRound::should_stray() const {
+    return tries_ > tries_per_parent && tries_ % 2 == 0;
+}
+
 void CensusRound::hear(Instant now, NodeId sender, const CensusRider& rider) {
     follow(now, sender, rider);
     if (const auto mine = rider.acknowledgements.find(self_);

@@ -34,6 +34,9 @@ public:
     [[nodiscard]] std::optional<CensusRider> say(Instant now);
     [[nodiscard]] std::optional<Instant> due() const;
 
+    // Its own slot may be jammed at the parent, so the next try should go in another.
+    [[nodiscard]] bool should_stray() const;
+
     // The caller has all that it will get.
     void stop_calling() { call_due_.reset(); }
 
