@@ -45,9 +45,8 @@ float CommitPointNews::value(const Neighbours& neighbours, std::uint64_t commit_
     follow(commit_point);
     float value = 0;
     for (NeighbourIndex listener = 0; listener < neighbours.table().size(); ++listener) {
-        const float factor = neighbours.reach().missed_without_me[listener] == 1 ? neck_factor : 1;
-        const float weight =
-            neighbours.table()[listener].is_forwarder() ? factor * unaware_forwarder_weight : 1;
+        const float weight = (neighbours.table()[listener].is_forwarder() ? unaware_forwarder_weight : 1) *
+                             (neighbours.is_behind_neck(listener) ? neck_factor : 1);
         value += weight * neighbours.reach().from_me[listener] * unaware_[listener];
     }
     return value;

@@ -16,9 +16,10 @@ constexpr float commit_point_value = 0.2F;
 constexpr float useful_lead_max = 24;
 // Longer leads still decide which watermarks go first.
 constexpr float lead_max = 100;
-// When a load ends, no later frame makes up for a lost one. So a watermark that has passed the newest message
-// stays news until the mean lag shows that at most this share of the neighbours can be short of that message.
-constexpr float unaware_share_max = 0.03F;
+// When a load ends, nothing makes up for a frame that is lost at a neck. There a watermark that has passed
+// the newest message stays news until the mean lag shows that at most this share of the neighbours can be
+// short of that message.
+constexpr float unaware_share_max = 0.01F;
 
 }  // namespace
 
@@ -34,8 +35,9 @@ float WatermarkLead::Around::lead_of(Stamp mine) const {
     return std::clamp(static_cast<float>(mine - newest_) + lag_, 0.F, lead_max);
 }
 
-float WatermarkLead::Around::useful_lead_of(Stamp mine, Stamp newest_message) const {
-    const bool is_past_all = unaware_share_max * static_cast<float>(newest_ - newest_message) >= lag_;
+float WatermarkLead::Around::useful_lead_of(Stamp mine, Stamp newest_message, bool at_neck) const {
+    const bool is_past_all =
+        (at_neck ? unaware_share_max : 1) * static_cast<float>(newest_ - newest_message) >= lag_;
     return is_past_all ? 0 : std::min(lead_of(mine), useful_lead_max);
 }
 
@@ -62,21 +64,23 @@ void WatermarkLead::expect_mine_heard(const Report& report, const WatermarkList&
     raise(report, list, own_share);
 }
 
-float WatermarkLead::value(const Watermarks& watermarks, Stamp newest_message) const {
+float WatermarkLead::value(const Watermarks& watermarks, Stamp newest_message, bool at_neck) const {
     float lead = 0;
     for (SourceIndex source_index = 0; source_index < watermarks.sources.size(); ++source_index) {
         const Stamp clock = watermarks.sources[source_index].clock;
         lead += clock > watermarks.holding.through
-                    ? clocks_[source_index].useful_lead_of(clock, newest_message)
+                    ? clocks_[source_index].useful_lead_of(clock, newest_message, at_neck)
                     : 0;
     }
     for (VoterIndex voter_index = 0; voter_index < watermarks.held.size(); ++voter_index) {
         const Stamp held = watermarks.held[voter_index];
-        lead += held > watermarks.stable ? held_[voter_index].useful_lead_of(held, newest_message) : 0;
+        lead +=
+            held > watermarks.stable ? held_[voter_index].useful_lead_of(held, newest_message, at_neck) : 0;
     }
     return watermark_value * lead +
-           holding_value * holding_.useful_lead_of(watermarks.holding.through, newest_message) +
-           commit_point_value * commit_point_.useful_lead_of(watermarks.commit_point.through, newest_message);
+           holding_value * holding_.useful_lead_of(watermarks.holding.through, newest_message, at_neck) +
+           commit_point_value *
+               commit_point_.useful_lead_of(watermarks.commit_point.through, newest_message, at_neck);
 }
 
 }  // namespace emberline

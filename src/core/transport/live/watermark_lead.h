@@ -11,7 +11,7 @@ public:
     void hear(const Report& report, const WatermarkList& list);
     void expect_mine_heard(const Report& report, const WatermarkList& list);
     // On the scale of an Offer's value. Watermarks past the newest message tell nothing.
-    [[nodiscard]] float value(const Watermarks& watermarks, Stamp newest_message) const;
+    [[nodiscard]] float value(const Watermarks& watermarks, Stamp newest_message, bool at_neck = false) const;
 
     // In slots.
     [[nodiscard]] float of_clock(SourceIndex index, Stamp mine) const { return clocks_[index].lead_of(mine); }
@@ -23,7 +23,7 @@ private:
     public:
         void raise(Stamp told, float share);
         [[nodiscard]] float lead_of(Stamp mine) const;
-        [[nodiscard]] float useful_lead_of(Stamp mine, Stamp newest_message) const;
+        [[nodiscard]] float useful_lead_of(Stamp mine, Stamp newest_message, bool at_neck) const;
 
     private:
         Stamp newest_ = 0;

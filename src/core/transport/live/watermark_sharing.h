@@ -11,8 +11,8 @@ public:
 
     void hear(const Report& report, const WatermarkList& list);
     // What a frame sent now would tell the neighbours, on the scale of an Offer's value.
-    [[nodiscard]] float news_value(Stamp newest_message) const {
-        return lead_.value(order_.watermarks(), newest_message);
+    [[nodiscard]] float news_value(Stamp newest_message, bool at_neck = false) const {
+        return lead_.value(order_.watermarks(), newest_message, at_neck);
     }
     [[nodiscard]] WatermarkList choose(const Origin& origin, const Report& report, CountBase base,
                                        std::size_t room_bits);

@@ -57,5 +57,12 @@ TEST_F(CommitPointNewsStory, AForwarderCountsForMoreThanALeaf) {
     EXPECT_GT(news.value(neighbours, 5), leaf);
 }
 
+TEST_F(CommitPointNewsStory, OnlyAForwarderWithNoOtherSourceCountsAsBehindANeck) {
+    meet(left, {}, {.forwarder = true});
+    EXPECT_FLOAT_EQ(news.value(neighbours, 5, 10), 10 * news.value(neighbours, 5));
+    meet(left, {strong_link(right, {.forwarder = true})}, {.forwarder = true});
+    EXPECT_FLOAT_EQ(news.value(neighbours, 5, 10), news.value(neighbours, 5));
+}
+
 }  // namespace
 }  // namespace emberline

@@ -44,15 +44,15 @@ TEST(WatermarkLead, WatermarksPastTheNewestMessageAreNoNews) {
     EXPECT_EQ(settled_at(newest_message + 5).value(with_commit_point(2 * newest_message), newest_message), 0);
 }
 
-TEST(WatermarkLead, TheLastLeapOfALoadIsRepeatedAFewTimesHoweverFarItOvershoots) {
+TEST(WatermarkLead, AtANeckTheLastLeapOfALoadIsRepeatedAFewTimesHoweverFarItOvershoots) {
     WatermarkLead lead = settled_at(newest_message - 5);
     constexpr Stamp last = newest_message + 60;
     int frames = 0;
-    for (; frames < 100 && lead.value(with_commit_point(last), newest_message) > 0; ++frames) {
+    for (; frames < 100 && lead.value(with_commit_point(last), newest_message, true) > 0; ++frames) {
         lead.expect_mine_heard(report_of(last), {});
     }
     EXPECT_GE(frames, 3);
-    EXPECT_LE(frames, 5);
+    EXPECT_LE(frames, 6);
 }
 
 }  // namespace
