@@ -34,6 +34,7 @@ RULE_LISTS = (
     ("node_rules.toml", "src/core", Suite("sim_tests", "*")),
     ("command_rules.toml", "src/core", Suite("core_tests", "*")),
     ("proof_rules.toml", "src/core", Suite("core_tests", "Proofs.*")),
+    ("revocation_rules.toml", "src/core", Suite("sim_tests", "*")),
     ("health_rules.toml", "src/core", Suite("sim_tests", "*")),
 )
 

@@ -104,6 +104,7 @@ public:
     // At a console: those on its roster, in its log or in a census, rising.
     [[nodiscard]] std::vector<NodeId> units() const;
     [[nodiscard]] UnitStatus unit(Instant now, NodeId id);
+    [[nodiscard]] std::vector<Bytes> orders_in_force() const;  // signed, by number
     [[nodiscard]] NodeStatus status(Instant now) const;
     // Nothing until this boot has a time that it can trust.
     [[nodiscard]] std::optional<UnbrokenTime> unbroken_time(Instant now) const;

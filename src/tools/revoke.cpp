@@ -10,6 +10,8 @@ namespace {
 
 struct RevokeOptions {
     std::vector<NodeId> nodes;
+    bool new_key = false;
+    bool update_register = false;
     OrderDeskOptions desk;
 };
 
@@ -19,8 +21,8 @@ void require_current_register(const OrderHistory& history, const nlohmann::json&
     if (count > history.orders.size() ||
         (count > 0 && orders.at("last") != key_to_hex(name_of_order(history.orders[count - 1])))) {
         throw InputError(
-            fmt::format("the mesh's order {} is not in this register, which must be an old copy: use the {} "
-                        "that signed it",
+            fmt::format("the mesh's order {} is not in this register, which is an old copy: use the {} that "
+                        "signed it, or if that is lost, --update-register",
                         count, register_file));
     }
 }
@@ -58,7 +60,7 @@ std::string describe_done(const RevokeOptions& options, const OrderHistory& hist
     return fmt::format(
         "{}The mesh has taken {}, and uses key {}. Units that are off or out of reach follow when they "
         "return.\n"
-        "Back up {} again: an older copy can sign no more orders.",
+        "Back up {} again.",
         revoked.empty()
             ? ""
             : fmt::format("Revoked: {}. To use an id again, write its bundle with `provision --replace`.\n",
@@ -77,6 +79,43 @@ std::string describe_unfinished(const OrderHistory& history, const nlohmann::jso
         printable(status.value("summary", "")));
 }
 
+ExitCode update_register(const RevokeOptions& options, Output& output) {
+    OrderDesk desk{options.desk};
+    Register& known = desk.known();
+    const nlohmann::json listing = options.desk.node.ask("GET", "/v1/orders");
+    std::vector<Bytes> orders;
+    for (const nlohmann::json& order : listing.at("orders")) {
+        const auto hex = order.at("signed").get<std::string>();
+        fill_from_hex(hex, orders.emplace_back(hex.size() / 2));
+    }
+    const auto key = desk.status().at("orders").at("key").get<KeyNumber>();
+    if (desk.status().at("caught_up") == false || orders.size() < std::max(key, known.history.confirmed)) {
+        throw InputError(
+            "that node may not have all the orders yet: wait until it has caught up, or ask another");
+    }
+    if (orders.size() <= known.history.orders.size() &&
+        std::ranges::equal(orders, std::span{known.history.orders}.first(orders.size()))) {
+        throw InputError("this register has all the mesh's orders already");
+    }
+    restore_orders(std::move(orders), key, known.authority.value(), known.roles, known.history);
+    write_register(options.desk.folder, known);
+    const std::vector<NodeId> revoked(known.history.revoked.begin(), known.history.revoked.end());
+    const std::string words = fmt::format(
+        "The register has the mesh's {} again. They do not show relays that got their bundles since this "
+        "copy was made.\n"
+        "Run `provision` with the whole roster{}, or the next key leaves those out. The bundles need not be "
+        "installed again.{}",
+        counted(known.history.confirmed, "order"),
+        revoked.empty()
+            ? ""
+            : fmt::format(", and --replace for any of {} that is back in the field", listed(revoked)),
+        known.history.pages.empty()
+            ? ""
+            : "\nThen run `revoke --new-key`: the last change of key was not finished.");
+    output.result({{"orders", known.history.confirmed}, {"revoked", revoked}}, words);
+    return ExitCode::ok;
+}
+
 ExitCode revoke(const RevokeOptions& options, Output& output) {
     OrderDesk desk{options.desk};
     Register& known = desk.known();
@@ -84,7 +123,8 @@ ExitCode revoke(const RevokeOptions& options, Output& output) {
     require_carrier(options, known, desk.status());
     require_current_register(history, desk.status().at("orders"));
     // Saved before it is sent, so that a second run sends the same order.
-    order_change({.revoked = options.nodes}, known.authority.value(), known.roles, known.history);
+    order_change({.revoked = options.nodes, .new_key = options.new_key}, known.authority.value(), known.roles,
+                 known.history);
     write_register(options.desk.folder, known);
 
     bool has_handed_over = false;
@@ -121,10 +161,19 @@ void add_revoke_command(Command program) {
         {"revoke", "Shut lost or stolen units out over the air, and change the mesh's key.",
          "emberline revoke 214 --register bundles --data data/3"});
     auto& options = command.state<RevokeOptions>();
-    command.option("ID", options.nodes,
-                   "The units to take out; with none, it sends the orders that are still open");
+    const Option ids = command.option(
+        "ID", options.nodes, "The units to take out; with none, it sends the orders that are still open");
+    const Option new_key =
+        command.flag("--new-key", options.new_key, "Change the key even if nobody is revoked");
+    command
+        .flag("--update-register", options.update_register,
+              "Only bring an old copy of the register up to the mesh's orders")
+        .excludes(ids)
+        .excludes(new_key);
     options.desk.add_options(command);
-    command.on_run([&options](Output& output) { return revoke(options, output); });
+    command.on_run([&options](Output& output) {
+        return options.update_register ? update_register(options, output) : revoke(options, output);
+    });
 }
 
 }  // namespace emberline

@@ -1,5 +1,6 @@
 """Taking units out of a running mesh, putting others in, and ordering it to go on."""
 
+import json
 import shutil
 import threading
 
@@ -123,6 +124,22 @@ def test_an_interrupted_revocation_is_finished_at_another_console(mesh, order):
     assert order("revoke", second, lost.id, "--json")["orders"] == 1
     follow_key(mesh.nodes[:-1], 1)
     assert order("revoke", first, "--json")["done"]
+
+
+def test_an_old_copy_of_the_register_is_refused_until_it_is_brought_up_to_date(mesh, order, cli):
+    console, (first, second, *_) = mesh.consoles[0], mesh.relays
+    register = mesh.folder / "bundles/mesh.json"
+    backup = register.read_text()
+    order("revoke", console, first.id)
+    current = json.loads(register.read_text())
+    register.write_text(backup)
+    assert "old copy" in order("revoke", console, second.id, code=2).stderr
+    assert order("revoke", console, "--update-register", "--json") == {"orders": 1, "revoked": [first.id]}
+    assert json.loads(register.read_text()) == current
+    assert order("revoke", console, second.id, "--json")["key"] == 2
+    assert order("revoke", console, "--new-key", "--json")["key"] == 3
+    listed = console.call("GET", "/v1/orders").json["orders"]
+    assert [entry["voided"] for entry in listed] == [[first.id], [second.id], []]
 
 
 def test_a_wrong_revocation_is_refused_before_anything_is_signed(mesh, order):

@@ -89,6 +89,14 @@ OrderName OrderChain::name_of(OrderNumber number) const {
     return number >= 1 && number <= count() ? links_[number - 1].name : OrderName{};
 }
 
+std::vector<Bytes> OrderChain::signed_orders() const {
+    std::vector<Bytes> orders;
+    for (OrderNumber number = 1; number <= count(); ++number) {
+        orders.push_back(find(number)->body);
+    }
+    return orders;
+}
+
 const Bytes* OrderChain::handed_on() const {
     const Notice* const next = find(count() + 1);
     return next != nullptr && next->version == 0 ? &next->body : nullptr;

@@ -33,6 +33,7 @@ public:
     [[nodiscard]] OrderNumber count() const { return static_cast<OrderNumber>(links_.size()); }
     // All zeros if there is no such order yet.
     [[nodiscard]] OrderName name_of(OrderNumber number) const;
+    [[nodiscard]] std::vector<Bytes> signed_orders() const;
     // The next order, if another console has handed it on.
     [[nodiscard]] const Bytes* handed_on() const;
     // The ids whose bundles were voided by the orders after `after`, up to `through`.

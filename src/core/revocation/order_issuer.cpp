@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/base/require.h"
 #include "core/proof/crypto.h"
 #include "core/revocation/key_wrap.h"
 
@@ -13,10 +14,24 @@ PublicKey console_key_of(const Authority& authority, NodeId console) {
     return public_key_of(authority.console_key(console));
 }
 
+// So a run that is interrupted and repeated signs the same pages, and an old register can work it out.
+MeshKey key_made_by(const Authority& authority, ByteView signed_order) {
+    return derive_key<MeshKey>(authority.secret, "mesh", name_of_order(signed_order));
+}
+
+void note_first_consoles(const Authority& authority, const std::map<NodeId, Role>& roles,
+                         OrderHistory& history) {
+    for (const auto& [node, role] : roles) {
+        if (history.orders.empty() && role == Role::console) {
+            history.first_consoles[node] = console_key_of(authority, node);
+        }
+    }
+}
+
 // A long change takes several orders. Each voids before it grants, so all the voiding comes first.
 void sign_unit_orders(std::vector<NodeId> voided, std::vector<NodeId> consoles, const Authority& authority,
                       OrderHistory& history) {
-    while (!voided.empty() || !consoles.empty()) {
+    do {
         UnitOrder order{
             .number = static_cast<OrderNumber>(history.orders.size() + 1),
             .previous = history.orders.empty() ? OrderName{} : name_of_order(history.orders.back())};
@@ -28,13 +43,12 @@ void sign_unit_orders(std::vector<NodeId> voided, std::vector<NodeId> consoles, 
             order.consoles[consoles.back()] = console_key_of(authority, consoles.back());
         }
         history.orders.push_back(sign_order(authority.signing_key(), order));
-    }
+    } while (!voided.empty() || !consoles.empty());
 }
 
 void sign_key_pages(const Authority& authority, const std::map<NodeId, Role>& roles, OrderHistory& history) {
     const auto number = static_cast<KeyNumber>(history.orders.size());
-    // So a run that is interrupted and repeated signs the same pages.
-    const auto key = derive_key<MeshKey>(authority.secret, "mesh", name_of_order(history.orders.back()));
+    const MeshKey key = key_made_by(authority, history.orders.back());
     std::vector<KeyPage> pages(1);
     for (const auto& [node, role] : roles) {
         if (history.revoked.contains(node)) {
@@ -55,11 +69,7 @@ void sign_key_pages(const Authority& authority, const std::map<NodeId, Role>& ro
 
 void order_change(const UnitChange& change, Authority& authority, std::map<NodeId, Role>& roles,
                   OrderHistory& history) {
-    for (const auto& [node, role] : roles) {
-        if (history.orders.empty() && role == Role::console) {
-            history.first_consoles[node] = console_key_of(authority, node);
-        }
-    }
+    note_first_consoles(authority, roles, history);
     std::vector<NodeId> voided;
     for (const auto& nodes : {change.revoked, change.replaced}) {
         std::ranges::copy_if(nodes, std::back_inserter(voided),
@@ -76,8 +86,11 @@ void order_change(const UnitChange& change, Authority& authority, std::map<NodeI
             consoles.push_back(node);
         }
     }
-    sign_unit_orders(voided, consoles, authority, history);
-    if (!voided.empty()) {
+    const bool changes_key = change.new_key || !voided.empty();
+    if (changes_key || !consoles.empty()) {
+        sign_unit_orders(voided, consoles, authority, history);
+    }
+    if (changes_key) {
         sign_key_pages(authority, roles, history);
     }
 }
@@ -96,6 +109,45 @@ void confirm_orders(OrderHistory& history) {
     history.confirmed = static_cast<OrderNumber>(history.orders.size());
     history.keys.erase(history.keys.begin(), history.keys.find(newest_key(history)));
     history.pages.clear();
+}
+
+void restore_orders(std::vector<Bytes> orders, KeyNumber key_in_use, Authority& authority,
+                    std::map<NodeId, Role>& roles, OrderHistory& history) {
+    note_first_consoles(authority, roles, history);
+    OrderHistory restored{.first_consoles = history.first_consoles,
+                          .confirmed = static_cast<OrderNumber>(orders.size())};
+    std::map<NodeId, std::uint32_t> generations;
+    bool owes_a_key = false;
+    for (Bytes& bytes : orders) {
+        const std::optional<UnitOrder> order = read_order_as<UnitOrder>(bytes);
+        if (!order || !is_order_of(authority.public_key(), bytes) ||
+            order->previous !=
+                (restored.orders.empty() ? OrderName{} : name_of_order(restored.orders.back()))) {
+            throw InputError("those are not the orders of this register's authority");
+        }
+        for (const NodeId node : order->voided) {
+            ++generations[node];
+            owes_a_key = order->number > key_in_use;
+            restored.revoked.insert(node);
+            roles.try_emplace(node, Role::relay);
+        }
+        for (const auto& [console, key] : order->consoles) {
+            restored.revoked.erase(console);
+            roles[console] = Role::console;
+        }
+        if (order->number == key_in_use) {
+            restored.keys[key_in_use] = key_made_by(authority, bytes);
+        }
+        restored.orders.push_back(std::move(bytes));
+    }
+    // This copy may know that a revoked id has had a new bundle.
+    std::erase_if(restored.revoked, [&](NodeId node) {
+        return authority.generations.contains(node) &&
+               authority.generations.at(node) == generations.at(node) && !history.revoked.contains(node);
+    });
+    authority.generations = std::move(generations);
+    history = std::move(restored);
+    order_change({.new_key = owes_a_key}, authority, roles, history);
 }
 
 void apply_history(const OrderHistory& history, NodeConfig& config) {

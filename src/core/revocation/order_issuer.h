@@ -24,6 +24,7 @@ struct UnitChange {
     std::vector<NodeId> revoked;   // their bundles are void
     std::vector<NodeId> replaced;  // likewise, and they get new ones
     std::map<NodeId, Role> added;  // also replaced or once revoked ids, in the role that they will have
+    bool new_key = false;          // even if it voids nothing
 };
 
 // Signs the orders that bring a change about, and applies it to the authority, the roles and the history.
@@ -36,6 +37,11 @@ void order_change(const UnitChange& change, Authority& authority, std::map<NodeI
 [[nodiscard]] KeyNumber newest_key(const OrderHistory& history);
 // The mesh has been seen with all the orders, and on the newest key.
 void confirm_orders(OrderHistory& history);
+// Brings an old copy of the register up to the mesh's orders, in place of any that it has and the mesh lacks.
+// A change of key that was left unfinished is signed anew.
+// Relays that were added or given new bundles since show in no order. Throws InputError for another's orders.
+void restore_orders(std::vector<Bytes> orders, KeyNumber key_in_use, Authority& authority,
+                    std::map<NodeId, Role>& roles, OrderHistory& history);
 // Brings a new bundle, which has the mesh's first key and its credentials, up to the history.
 void apply_history(const OrderHistory& history, NodeConfig& config);
 

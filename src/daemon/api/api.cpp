@@ -69,6 +69,7 @@ std::vector<Api::Route> Api::make_routes() {
         {"POST", "/v1/sign-off", status_after(&Node::sign_off)},
         {"POST", "/v1/sign-on", status_after(&Node::sign_on)},
         {"POST", "/v1/start-at-present", status_after(&Node::start_at_present)},
+        {"GET", "/v1/orders", [this](const Call& call) { list_orders(call); }},
         {"POST", "/v1/orders", [this](const Call& call) { carry_order(call); }},
         {"GET", "/metrics", [this](const Call& call) { answer_metrics(call); }},
     };
@@ -111,6 +112,11 @@ void Api::answer_status(const Call& call, void (Node::*order)(Instant)) {
         }
         exchange->reply({.body = to_line(status_document(host_.config(), host_.status(now), now))});
     });
+}
+
+void Api::list_orders(const Call& call) {
+    const QueryOptions none{call.request, {}};
+    call.exchange->reply({.body = to_line(orders_in_force_document(host_.node().orders_in_force()))});
 }
 
 void Api::carry_order(const Call& call) {

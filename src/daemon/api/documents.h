@@ -21,6 +21,7 @@ using Document = nlohmann::ordered_json;
 
 [[nodiscard]] Document entry_document(MeshId mesh, const Entry& entry, const Freshness& freshness);
 [[nodiscard]] Document command_document(const NodeConfig& console, const CommandReport& report);
+[[nodiscard]] Document orders_in_force_document(std::span<const Bytes> signed_orders);
 [[nodiscard]] Document status_document(const NodeConfig& config, const NodeStatus& status, Instant now);
 
 // Throws InputError unless it is a command's bytes.

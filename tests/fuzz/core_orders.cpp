@@ -1,0 +1,69 @@
+// Any bytes, as an order, a notice, a saved record or an answer with wraps, give a node no order and no key.
+// With the authority's signature put on them, they are still used or refused.
+#include "core/base/require.h"
+#include "core/proof/authority.h"
+#include "core/proof/crypto.h"
+#include "core/revocation/key_store.h"
+#include "core/wire/key_answer.h"
+
+namespace emberline {
+namespace {
+
+constexpr NodeId self{7};
+
+const Authority& authority() {
+    static const Authority fixed{{1}};
+    return fixed;
+}
+
+// Whether the node took anything from it.
+bool offer(const Bytes& bytes) {
+    static const NodeConfig config{
+        .id = self,
+        .credentials = CredentialIssuer{authority(), {{self, Role::relay}}}.credentials_for(self)};
+    const Records records{
+        {"authority/key", bytes}, {"authority/order/1", bytes}, {"authority/page/1/0", bytes}};
+    WriteQueue writes;
+    GossipStore notices;
+    OrderChain chain{config.credentials, records, writes, notices};
+    KeyStore keys{config, records, writes, notices};
+    if (const auto order = read_order_as<UnitOrder>(bytes)) {
+        chain.hear({{Topic::unit_order, no_node, order->number}, 0, bytes});
+        chain.on_entry(1, *order, bytes);
+        std::ignore = chain.former_consoles();
+    }
+    if (const auto page = read_order_as<KeyPage>(bytes)) {
+        keys.add_page(*page, bytes);
+        keys.hear({{Topic::key_page, no_node, page->page}, page->number, bytes});
+        keys.switch_to_next();
+    }
+    if (const auto answer = read_key_answer(bytes)) {
+        require(read_key_answer(write_key_answer(*answer)) == answer, "an answer comes back");
+        keys.hear_wrap({}, answer->number, answer->wraps.begin()->second);
+    }
+    require(keys.number() == 0, "no wrap is guessed");
+    return !notices.notices().empty() || keys.next();
+}
+
+void fuzz(ByteView input) {
+    require(!offer({input.begin(), input.end()}), "no signature is guessed");
+    static const SigningKey key = authority().signing_key();
+    static const Bytes any_order = sign_order(key, UnitOrder{.number = 1});
+    constexpr std::size_t mark_bytes = 8;
+    Bytes marked(any_order.begin(), any_order.begin() + mark_bytes);
+    marked.insert(marked.end(), input.begin(), input.end());
+    const Signature signature = sign(key, marked);
+    marked.insert(marked.end(), signature.begin(), signature.end());
+    offer(marked);
+    if (const std::optional<SignedOrder> order = read_order(marked)) {
+        require(read_order(sign_order(key, *order)) == order, "an order comes back");
+    }
+}
+
+}  // namespace
+}  // namespace emberline
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+    emberline::fuzz({data, size});
+    return 0;
+}
