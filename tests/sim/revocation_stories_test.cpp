@@ -182,6 +182,22 @@ TEST(RevocationStory, HellosUnderAnOldKeyAreAnsweredEverMoreRarely) {
     EXPECT_THAT(answers, testing::AllOf(testing::Gt(10), testing::Le(4 * 38)));
 }
 
+TEST(RevocationStory, ANodeIsAnsweredAmongMoreAskersThanItsNeighboursCanList) {
+    Story story{field(yard_of(6), 2), {.spares = {{node(6), {0, 0}}}}};
+    Mesh& mesh = story.mesh;
+    mesh.crash(node(4));
+    story.revoke({node(6)});
+    FrameCipher stranger{MeshKey{7}};
+    for (std::size_t id = 100; id < 400; ++id) {
+        mesh.transmit(spare_node(0), stranger.seal({node(id), BootId{1}}, LabelForm::full, Bytes(4)));
+        mesh.run_for(100ms);
+        if (id == 250) {
+            mesh.boot(node(4));
+        }
+    }
+    EXPECT_EQ(story.key_of(node(4)), 1);
+}
+
 TEST(RevocationStory, ASmallMeshGivesUpTheSeatsOfMostOfItsVotersAndThenSurvivesAPowerCut) {
     Story story{field(yard_of(5), 1)};
     Mesh& mesh = story.mesh;
