@@ -7,7 +7,7 @@ namespace emberline {
 namespace {
 
 // The usual fragment is a whole message of the kind that a command with a retry key has. Its tail is one
-// byte: this flag, and the stamp's offset in its generation. Any other has the offset, and then a byte of
+// byte: this flag, and the stamp's offset in its epoch. Any other has the offset, and then a byte of
 // shape.
 constexpr unsigned usual_flag = 0x80;
 constexpr MessageKind usual_kind = MessageKind::extended;
@@ -15,10 +15,10 @@ constexpr unsigned shape_flag = 0x40;
 constexpr unsigned last_flag = 0x20;
 constexpr unsigned kind_span = 4;
 constexpr unsigned position_span = last_flag / kind_span;
-static_assert(generation_stamps == usual_flag && fragment_count_max <= position_span);
+static_assert(epoch_stamps == usual_flag && fragment_count_max <= position_span);
 
 struct FragmentContent {
-    Stamp offset = 0;  // in its generation
+    Stamp offset = 0;  // in its epoch
     MessageKind kind = usual_kind;
     std::uint16_t position = 0;  // in its message
     bool last = true;
@@ -42,7 +42,7 @@ std::optional<FragmentContent> read_fragment(const Bytes* solution) {
     if (symbol.size() <= tail_bytes || symbol.size() > fragment_bytes + tail_bytes) {
         return std::nullopt;
     }
-    FragmentContent content{.offset = symbol[symbol.size() - tail_bytes] % generation_stamps,
+    FragmentContent content{.offset = symbol[symbol.size() - tail_bytes] % epoch_stamps,
                             .bytes = symbol.first(symbol.size() - tail_bytes)};
     if (const unsigned shape = symbol.back(); shape < usual_flag) {
         content.kind = static_cast<MessageKind>(shape % kind_span);
@@ -62,16 +62,18 @@ ByteView trimmed(ByteView symbol) {
 
 std::vector<Fragment> split_message(const Message& message) {
     std::vector<Fragment> fragments;
-    const Column first =
-        FragmentName{generation_of(message.stamp), message.source_index, message.place}.column();
+    const Generation generation = has_long_fragments(message.body.size())
+                                      ? long_generation_of(message.stamp)
+                                      : short_generation_of(message.stamp);
+    const Column first = FragmentName{generation, message.source_index, message.place}.column();
     ByteView rest = message.body;
     // A mix is as long as its longest fragment, so a long body is cut evenly.
     for (std::size_t left = fragment_count(rest.size()); left > 0; --left) {
         const auto position = static_cast<std::uint16_t>(fragments.size());
         const ByteView bytes = rest.first((rest.size() + left - 1) / left);
         rest = rest.subspan(bytes.size());
-        fragments.push_back({first + position, write_fragment({message.stamp % generation_stamps,
-                                                               message.kind, position, left == 1, bytes})});
+        fragments.push_back({first + position, write_fragment({message.stamp % epoch_stamps, message.kind,
+                                                               position, left == 1, bytes})});
     }
     return fragments;
 }
@@ -83,7 +85,7 @@ std::optional<Message> join_message(const Decoder& decoder, Column column) {
         return std::nullopt;
     }
     Message message{.source_index = name.source_index,
-                    .stamp = name.generation * generation_stamps + solved->offset,
+                    .stamp = first_stamp_of(name.generation) + solved->offset,
                     .place = static_cast<std::uint16_t>(name.place - solved->position),
                     .kind = solved->kind};
     for (Column next = column - solved->position;; ++next) {

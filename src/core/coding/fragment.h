@@ -6,11 +6,30 @@
 
 namespace emberline {
 
+// The fragments that are mixed together. A mix is as long as its longest fragment, and a long one leaves a
+// frame no room for anything else. So an epoch has two generations: its short fragments, then its long ones.
 using Generation = std::int64_t;
+inline constexpr Generation epoch_generations = 2;
+
+constexpr Generation short_generation_of(Stamp stamp) {
+    return epoch_of(stamp) * epoch_generations;
+}
+constexpr Generation long_generation_of(Stamp stamp) {
+    return short_generation_of(stamp) + 1;
+}
+constexpr bool is_long(Generation generation) {
+    return generation % epoch_generations != 0;
+}
+constexpr Stamp first_stamp_of(Generation generation) {
+    return generation / epoch_generations * epoch_stamps;
+}
+constexpr std::int64_t epochs_between(Generation earlier, Generation later) {
+    return later / epoch_generations - earlier / epoch_generations;
+}
 
 inline constexpr std::size_t fragment_count_max = fragment_count(message_bytes_max);
 inline constexpr std::size_t symbol_bytes_max = fragment_bytes + 2;
-inline constexpr std::uint64_t places_max = generation_stamps * fragment_count_max;
+inline constexpr std::uint64_t places_max = epoch_stamps * fragment_count_max;
 
 // A fragment's name. As a column, older generations sort first.
 struct FragmentName {

@@ -12,25 +12,30 @@ enum class MessageKind : std::uint8_t {
 };
 inline constexpr MessageKind message_kind_max = MessageKind::extended;
 
-// Stamps fall into generations, and bodies into fragments, so that a fragment has a short name that every
-// node agrees on: its generation, its source index and its place.
-inline constexpr Stamp generation_stamps = 128;
+// Stamps fall into epochs, and bodies into fragments, so that a fragment has a short name that every node
+// agrees on: its epoch, whether it is long, its source index and its place.
+inline constexpr Stamp epoch_stamps = 128;
+inline constexpr std::size_t short_fragment_bytes = 214;
 inline constexpr std::size_t fragment_bytes = 228;
 
-constexpr std::int64_t generation_of(Stamp stamp) {
-    return stamp / generation_stamps;
+constexpr std::int64_t epoch_of(Stamp stamp) {
+    return stamp / epoch_stamps;
 }
 
 constexpr std::size_t fragment_count(std::size_t body_bytes) {
     return (body_bytes + fragment_bytes - 1) / fragment_bytes;
 }
 
-// Something stamped. Stamps rise within a source, and a source index's next source starts in a generation
+constexpr bool has_long_fragments(std::size_t body_bytes) {
+    return body_bytes > fragment_count(body_bytes) * short_fragment_bytes;
+}
+
+// Something stamped. Stamps rise within a source, and a source index's next source starts in an epoch
 // after the cut that dropped the last one, so in a given view the source index and stamp name one message.
 struct Message {
     SourceIndex source_index = 0;
     Stamp stamp = 0;
-    std::uint16_t place = 0;  // the fragments that its source stamped earlier in this generation
+    std::uint16_t place = 0;  // the fragments as long or short that its source stamped earlier in the epoch
     MessageKind kind = MessageKind::plain;
     Bytes body;  // 1 to message_bytes_max
     bool operator==(const Message&) const = default;

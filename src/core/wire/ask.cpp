@@ -13,7 +13,7 @@ constexpr unsigned stamp_age_order = 9;
 void write_ask(BitWriter& out, const Origin& origin, const Ask& ask) {
     write_next_hops(out, ask.answerers);
     write_stamp(out, ask.stable, origin.slot, stamp_age_order);
-    write_stamp(out, ask.first, generation_of(origin.slot), 2);
+    write_stamp(out, ask.first, epoch_of(origin.slot), 2);
     out.number(ask.solved.size());
     for (const std::uint16_t count : ask.solved) {
         out.number(count);
@@ -23,7 +23,7 @@ void write_ask(BitWriter& out, const Origin& origin, const Ask& ask) {
 Ask read_ask(BitReader& in, const Origin& origin) {
     Ask ask{.answerers = read_next_hops(in),
             .stable = read_stamp(in, origin.slot, stamp_age_order),
-            .first = read_stamp(in, generation_of(origin.slot), 2)};
+            .first = read_stamp(in, epoch_of(origin.slot), 2)};
     ask.solved.resize(in.number_up_to(ask_generations_max));
     for (std::uint16_t& count : ask.solved) {
         count = static_cast<std::uint16_t>(in.number_up_to(std::numeric_limits<std::uint16_t>::max()));

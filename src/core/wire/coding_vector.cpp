@@ -112,7 +112,7 @@ void write_coding_vector(BitWriter& out, const Origin& origin, std::span<const T
     Flags holes;
     int rows_short = 0;
     Generation generation = FragmentName::of(terms.front().column).generation;
-    out.signed_number(generation - generation_of(origin.slot), 1);
+    out.signed_number(generation - short_generation_of(origin.slot), 1);
     for (auto term = terms.begin(); term != terms.end();) {
         Widths widths{};
         const auto columns_before = std::ssize(holes);
@@ -145,7 +145,7 @@ CodingVectorTerms read_coding_vector(BitReader& in, const Origin& origin, const 
     CodingVectorTerms covered;
     int rows_short = 0;
     for (Generation generation =
-             generation_of(origin.slot) + unzigzag(in.number_up_to(2 * generation_limit, 1));
+             short_generation_of(origin.slot) + unzigzag(in.number_up_to(2 * generation_limit, 1));
          ; generation += 1 + static_cast<Generation>(in.number_up_to(generation_limit))) {
         const int rank = hinted_rank(hints, generation);
         const int width = rank > 0 ? read_near(in, rank, vector_columns_max)

@@ -19,7 +19,7 @@ std::optional<Stamp> base_stamp(CountBase base, const Report& report) {
     if (base == CountBase::none) {
         return std::nullopt;
     }
-    const Stamp lag = base == CountBase::earlier ? generation_stamps / 2 : 0;
+    const Stamp lag = base == CountBase::earlier ? epoch_stamps / 2 : 0;
     return std::max<Stamp>(0, report.commit_point.through - lag);
 }
 

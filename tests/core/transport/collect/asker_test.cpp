@@ -8,7 +8,7 @@
 namespace emberline {
 namespace {
 
-constexpr Slot now = 10 * generation_stamps;
+constexpr Slot now = 10 * epoch_stamps;
 constexpr NodeId neighbour{2};
 
 class AskerStory : public ::testing::Test {
@@ -83,13 +83,13 @@ TEST_F(AskerStory, ANodeThatStaysStarvedAsksAboutOnceASecond) {
 }
 
 TEST_F(AskerStory, ANamedNodeAnswersInItsTurnWithWhatIsLackingUnlessAnotherHas) {
-    fill_up(buffer, {}, 8, 0, 2);
-    fill_up(buffer, {}, 9, 0, 1);
+    fill_up(buffer, {}, 8 * epoch_generations, 0, 2);
+    fill_up(buffer, {}, 9 * epoch_generations, 0, 1);
     const Ask ask{.answerers = {neighbour, Routed::self}, .first = 8, .solved = {1, 1}};
     asker.hear_ask(now, ask, false);
     ASSERT_TRUE(asker.answer());
     EXPECT_EQ(asker.answer()->due, now + 2);
-    EXPECT_EQ(asker.answer()->generations.value().last, 8);
+    EXPECT_EQ(asker.answer()->generations.value().last, long_generation_of(8 * epoch_stamps));
     asker.hear_long_carrier(now + 1);
     EXPECT_FALSE(asker.answer());
 }
@@ -104,7 +104,7 @@ TEST_F(AskerStory, OneThatIsNotNamedOrHasNothingStaysSilent) {
 
 TEST(Ask, ItComesBackExactly) {
     const Origin origin{.slot = 5'000'000};
-    const Ask ask{{NodeId{65535}, NodeId{2}}, 4'999'000, generation_of(origin.slot) - 2, {0, 300, 1}};
+    const Ask ask{{NodeId{65535}, NodeId{2}}, 4'999'000, epoch_of(origin.slot) - 2, {0, 300, 1}};
     BitWriter out;
     write_ask(out, origin, ask);
     BitReader in{out.bytes()};

@@ -9,8 +9,8 @@
 namespace emberline {
 namespace {
 
-constexpr Generation generation = 5;
-constexpr Stamp stamp = generation * generation_stamps;
+constexpr Generation generation = 5 * epoch_generations;
+constexpr Stamp stamp = first_stamp_of(generation);
 constexpr Target hub_target{0};
 constexpr Target parent{1, true};
 
@@ -91,7 +91,7 @@ TEST_F(ConsoleStory, AClockThatCameLateGoesOnAloneAndIsWaitedForNextTime) {
     EXPECT_EQ(load_of(run_until(start + 30), hub_target).clocks.size(), 1U);
 
     plan.follow(slot, {{.tally = {start, 1}}, 20});
-    fill_up(buffer, {}, generation + 2, 2, 1);
+    fill_up(buffer, {}, generation + 2 * epoch_generations, 2, 1);
     const Slot next = plan.start().value();
     EXPECT_TRUE(run_until(next + 10).empty());
     clocks.take(ClockUnicast{{{2, {next, 2}}}}, slot);

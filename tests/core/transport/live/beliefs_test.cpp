@@ -12,7 +12,7 @@ using namespace std::chrono_literals;
 
 constexpr NodeId self{1};
 constexpr Generation older = 10;
-constexpr Generation newer = 11;
+constexpr Generation newer = older + epoch_generations;
 constexpr int width = 20;
 constexpr Schedule own_schedule{.forwarder = true, .slots = 0b11};
 
@@ -34,14 +34,15 @@ struct BeliefsTest : testing::Test {
     }
 
     void report(NeighbourIndex neighbour, Generation first_open, int rank) {
-        const Tally holding{first_open * generation_stamps - 1, 0};
+        const Tally holding{first_stamp_of(first_open) - 1, 0};
         beliefs.hear_report(now, neighbour, {holding, holding, {{first_open, rank}}}, {}, buffer, heavy);
     }
 
     Offer offer(Slot slot = 0) {
-        return beliefs.best_offer(now, neighbours, buffer,
-                                  {.volunteers = true, .heavy = heavy, .slot = slot, .first_open = newer + 1},
-                                  random);
+        return beliefs.best_offer(
+            now, neighbours, buffer,
+            {.volunteers = true, .heavy = heavy, .slot = slot, .first_open = newer + epoch_generations},
+            random);
     }
 
     int offers_in_a_hundred(Generation generation, Slot slot = 0) {
@@ -72,8 +73,8 @@ TEST_F(BeliefsTest, UnderLightLoadOneSymbolCoversEveryLack) {
 
 TEST_F(BeliefsTest, OfMoreGenerationsThanItCanListItRemembersTheOldest) {
     const NeighbourIndex neighbour = add_neighbour();
-    const Tally holding{older * generation_stamps - 1, 0};
-    for (Generation later = newer + 1; later < 3000; ++later) {
+    const Tally holding{first_stamp_of(older) - 1, 0};
+    for (Generation later = newer + epoch_generations; later < 3000; ++later) {
         report(neighbour, later, 1);
     }
     beliefs.hear_report(now, neighbour, {holding, holding, {{older, width}, {newer, width - 1}}}, {}, buffer,
@@ -134,9 +135,9 @@ TEST_F(BeliefsTest, UnderHeavyLoadASymbolIsChosenForThoseWhoCanHearThatSlot) {
     heavy = true;
     report(add_neighbour(0b01), older, 5);
     report(add_neighbour(), newer, 5);
-    beliefs.hear_report(
-        now, 0, {.holding = {older * generation_stamps - 1, 0}, .ranks = {{older, 5}, {newer, width}}}, {},
-        buffer, heavy);
+    beliefs.hear_report(now, 0,
+                        {.holding = {first_stamp_of(older) - 1, 0}, .ranks = {{older, 5}, {newer, width}}},
+                        {}, buffer, heavy);
     EXPECT_GT(offers_in_a_hundred(newer, 0), 85);
     EXPECT_GT(offers_in_a_hundred(older, 1), 85);
 }
@@ -144,7 +145,7 @@ TEST_F(BeliefsTest, UnderHeavyLoadASymbolIsChosenForThoseWhoCanHearThatSlot) {
 TEST_F(BeliefsTest, TwoGenerationsShareASymbolOnlyIfDifferentNeighboursLackThem) {
     heavy = true;
     const auto report_ranks = [&](NeighbourIndex neighbour, int of_older, int of_newer) {
-        const Tally holding{older * generation_stamps - 1, 0};
+        const Tally holding{first_stamp_of(older) - 1, 0};
         beliefs.hear_report(now, neighbour, {holding, holding, {{older, of_older}, {newer, of_newer}}}, {},
                             buffer, heavy);
     };
@@ -195,7 +196,7 @@ struct FullReportTest : BeliefsTest {
         }
         beliefs.hear_report(now, neighbour, full_report, {}, buffer, heavy);
         beliefs.compare_outlines(neighbour, full_report, slot, buffer,
-                                 {.through = far * generation_stamps + 1, .messages = 1});
+                                 {.through = first_stamp_of(far) + 1, .messages = 1});
     }
 
     std::optional<std::pair<Generation, Generation>> offered() {
@@ -204,7 +205,7 @@ struct FullReportTest : BeliefsTest {
     }
 
     NeighbourIndex neighbour = add_neighbour();
-    Tally stuck_at{older * generation_stamps - 1, 0};
+    Tally stuck_at{first_stamp_of(older) - 1, 0};
     CodingBuffer theirs = buffer;
 };
 
@@ -258,7 +259,7 @@ TEST_F(BeliefsTest, AGenerationIsUnsharedWhileOnlyANeighbourThatDoesNotForwardHa
 }
 
 TEST_F(BeliefsTest, NeighboursThatAllLackTheSameRowFallSilent) {
-    constexpr Generation unsolved = newer + 1;
+    constexpr Generation unsolved = newer + epoch_generations;
     const auto term = [](int place) {
         return Term{split_message(message_of(unsolved, 0, place)).front().column, 1};
     };
@@ -270,15 +271,14 @@ TEST_F(BeliefsTest, NeighboursThatAllLackTheSameRowFallSilent) {
     const NeighbourIndex neighbour = add_neighbour(0);
     now += 10s;
     // Its coding vector had room for only one of the rows.
-    const Tally holding{unsolved * generation_stamps - 1, 0};
+    const Tally holding{first_stamp_of(unsolved) - 1, 0};
     beliefs.hear_report(now, neighbour, {holding, holding, {{unsolved, 2}}}, first_row, buffer, heavy);
     EXPECT_FALSE(offer().generations);
 }
 
 TEST_F(BeliefsTest, EqualRanksOfAGenerationThatStandsUnsolvedAreWorthAFewSymbols) {
-    constexpr Generation unsolved = newer + 1;
-    std::vector<Message> ignored;
-    buffer.add(now, message_of(unsolved, 0, 1), ignored);
+    constexpr Generation unsolved = newer + epoch_generations;
+    add_message(buffer, now, message_of(unsolved, 0, 1));
     const NeighbourIndex neighbour = add_neighbour(0);
     report(neighbour, unsolved, 1);
     EXPECT_FALSE(offer().generations);

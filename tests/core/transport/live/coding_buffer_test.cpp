@@ -41,7 +41,7 @@ struct CodingBufferTest : testing::Test {
     }
 
     Instant now{};
-    Origin origin{NodeId{1}, BootId{5}, generation* generation_stamps, 1};
+    Origin origin{NodeId{1}, BootId{5}, first_stamp_of(generation), 1};
     Random random{Seed{3}};
     CodingBuffer source;
     CodingBuffer relay;
@@ -50,9 +50,9 @@ struct CodingBufferTest : testing::Test {
 };
 
 TEST_F(CodingBufferTest, ALongMessageArrivesWholeAndOnce) {
-    const Message message = message_of(generation, 3, 0, message_bytes_max);
-    const int fragments = source.add(now, message, completed);
-    EXPECT_EQ(source.add(now, message, completed), 0);
+    const Message message = message_of(generation, 3, 0, 5 * short_fragment_bytes);
+    const int fragments = add_message(source, now, message);
+    EXPECT_EQ(add_message(source, now, message), 0);
     completed.clear();
     fill(source, sink, fragments);
     EXPECT_FALSE(pass(source, sink));
@@ -88,7 +88,8 @@ TEST_F(CodingBufferTest, EachSideTakesWhatItLacksFromAMixOfTwoGenerationsFarApar
         fill_up(*node, now, generation, 1, 1);
     }
     fill_up(relay, now, generation - 1, 2, 5);
-    const Combination mixed = relay.mix(origin, {generation, generation, generation - 3});
+    const Combination mixed =
+        relay.mix(origin, {.first = generation, .last = generation, .second = generation - 3});
     EXPECT_TRUE(source.add(now, span_of(mixed.terms), mixed.symbol, completed));
     EXPECT_TRUE(sink.add(now, span_of(mixed.terms), mixed.symbol, completed));
     EXPECT_EQ(completed, (std::vector{message_of(generation, 1, 0), message_of(generation - 3, 0, 0)}));
@@ -125,7 +126,7 @@ TEST_F(CodingBufferTest, ARowThatWaitsForAGenerationThatWasLeaptOverNoLongerCoun
     pass(source, sink, roomy, {generation - 1, generation});
     for (int frame = 0; frame < 20 && sink.rank(generation) < 2; ++frame) {
         pass(source, sink);
-        sink.note_holding(generation * generation_stamps - 1);
+        sink.note_holding(first_stamp_of(generation) - 1);
     }
     EXPECT_EQ(completed.size(), 2);
 }
@@ -135,7 +136,7 @@ TEST_F(CodingBufferTest, ANodeThatHasLeaptStillSolvesTheMixesThatAreMeantForThos
     fill_up(source, now, generation, 0, 2);
     for (int frame = 0; frame < 10; ++frame) {
         pass(source, sink, roomy, {generation - 1, generation});
-        sink.note_holding(generation * generation_stamps - 1);
+        sink.note_holding(first_stamp_of(generation) - 1);
     }
     EXPECT_EQ(completed.size(), 5);
     EXPECT_EQ(sink.rank(generation), 2);
@@ -143,7 +144,7 @@ TEST_F(CodingBufferTest, ANodeThatHasLeaptStillSolvesTheMixesThatAreMeantForThos
 
 TEST_F(CodingBufferTest, AGenerationStaysOnOfferUntilWellAfterTheCommitPointHasPassedIt) {
     fill_up(source, now, generation, 0, 3);
-    const Stamp end = (generation + 1) * generation_stamps - 1;
+    const Stamp end = first_stamp_of(generation + epoch_generations) - 1;
     source.retire(now, end - 1);
     source.retire(now + 1h, end);
     source.retire(now + 1h + 2s, end);
@@ -157,12 +158,12 @@ TEST_F(CodingBufferTest, AGenerationStaysOnOfferUntilWellAfterTheCommitPointHasP
 TEST_F(CodingBufferTest, ASourceIndexesNextSourceCanReuseTheNamesOfVoidMessages) {
     fill_up(source, now, generation, 0, 2);
     fill_up(source, now, generation, 1, 3);
-    source.void_source_indexes(1U << 1U, generation * generation_stamps - 1);
+    source.void_source_indexes(1U << 1U, first_stamp_of(generation) - 1);
     EXPECT_EQ(source.rank(generation), 2);
     EXPECT_EQ(source.width_after(generation - 1), 2);
 
     const Message successor = message_of(generation, 1, 0, 9);
-    source.add(now, successor, completed);
+    add_message(source, now, successor);
     completed.clear();
     fill(source, sink, 3);
     EXPECT_EQ(std::ranges::count(completed, successor), 1);
@@ -173,10 +174,10 @@ TEST_F(CodingBufferTest, ARowTiedToWhatOrderingHoldsAlreadyHidesNoLack) {
     const std::vector<Term> terms{{FragmentName{generation}.column(), 1},
                                   {FragmentName{generation + 2}.column(), 1}};
     ASSERT_TRUE(sink.add(now, terms, Bytes(fragment_bytes, 7), completed));
-    sink.note_holding(generation * generation_stamps);
+    sink.note_holding(first_stamp_of(generation));
     EXPECT_EQ(sink.rank(generation + 2), 1);
 
-    sink.note_holding((generation + 1) * generation_stamps);
+    sink.note_holding(first_stamp_of(generation + epoch_generations));
     EXPECT_EQ(sink.rank(generation + 2), 0);
 }
 
@@ -207,7 +208,7 @@ TEST_F(CodingBufferTest, ItHoldsAllThatMayBeUnacceptedAndWhenFullMakesRoomOnceTh
     EXPECT_EQ(sink.rank(window + fragment_count_max), consoles_max);
     EXPECT_EQ(sink.rank(3 * window), 0);
 
-    sink.retire(now, 2 * window * generation_stamps);
+    sink.retire(now, first_stamp_of(2 * window));
     fill_up(sink, now, 3 * window, 0, 1);
     EXPECT_EQ(sink.rank(3 * window), 1);
 }

@@ -9,7 +9,7 @@ namespace emberline {
 namespace {
 
 constexpr Generation this_generation = 1000;
-constexpr Origin origin{NodeId{7}, BootId{99}, this_generation* generation_stamps + 5, 1};
+constexpr Origin origin{NodeId{7}, BootId{99}, first_stamp_of(this_generation) + 5, 1};
 
 // A generation with so many fragments from each source index, as a node that has solved it would mix them.
 std::vector<Term> solved_generation(Generation generation, const std::vector<int>& source_indexes) {
@@ -117,9 +117,12 @@ TEST(Report, AFullReportListsMoreGenerationsFromFurtherOn) {
 }
 
 TEST(Report, AFullReportWithoutANackIsFullAtTheUsualLength) {
-    const Report read = after_round_trip(
-        {.ranks = {{this_generation - 5, 2}, {this_generation - 4, 7}, {this_generation - 2, 1}},
-         .full_report = this_generation - 5});
+    const Report read = after_round_trip({.ranks = {{this_generation - 5, 2},
+                                                    {this_generation - 4, 7},
+                                                    {this_generation - 2, 1},
+                                                    {this_generation, 3},
+                                                    {this_generation + 1, 1}},
+                                          .full_report = this_generation - 5});
     EXPECT_EQ(read.first_listed(), this_generation - 5);
     EXPECT_TRUE(read.is_full());
 }

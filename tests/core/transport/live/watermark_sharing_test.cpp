@@ -18,7 +18,7 @@ struct Sharer {
                      .voter_indexes = std::vector(voters_max, NodeId{3})};
         node.known = {std::vector(consoles_max, Watermark{base, 40}), std::vector(voters_max, base), base,
                       report.commit_point, report.commit_point};
-        node.counts = {{base - generation_stamps / 2, 38}, {base, 40}};
+        node.counts = {{base - epoch_stamps / 2, 38}, {base, 40}};
     }
 
     Report report{.commit_point = {base, 40 * consoles_max}};

@@ -53,6 +53,7 @@ public:
         return counts.contains(stamp) ? std::optional{counts.at(stamp)} : std::nullopt;
     }
     [[nodiscard]] std::uint64_t backlog() const override { return waiting; }
+    [[nodiscard]] std::size_t ready_commands() const override { return 0; }
     void hear_message(Message message) override { heard.push_back(std::move(message)); }
     void hear_watermark(SourceIndex source_index, Watermark watermark) override {
         if (source_index < known.sources.size() && watermark.clock > known.sources[source_index].clock) {

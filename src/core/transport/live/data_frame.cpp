@@ -1,0 +1,46 @@
+#include "core/transport/live/data_frame.h"
+
+namespace emberline {
+
+int DataFrame::room(const Combination& mixed, const Report& told) const {
+    BitWriter trial;
+    write(trial, mixed, told);
+    return 8 * static_cast<int>(body_bytes_max(origin, LabelForm::tiny) - mixed.symbol.size()) -
+           static_cast<int>(trial.bit_count());
+}
+
+void DataFrame::write(BitWriter& out, const Combination& mixed) const {
+    if (!is_bare(mixed)) {
+        write(out, mixed, report);
+        return;
+    }
+    Report bare{.full_report = report.first_listed(), .is_bare = true};
+    if (!report.is_nacking_full_report()) {
+        bare.ranks = report.ranks;
+    }
+    while (!bare.ranks.empty() && room(mixed, bare) < 0) {
+        bare.ranks.pop_back();
+    }
+    write(out, mixed, bare);
+}
+
+void DataFrame::write(BitWriter& out, const Combination& mixed, const Report& told) const {
+    FrameHead written = head;
+    written.is_bare = told.is_bare;
+    write_head(out, written);
+    if (demand) {
+        out.number(*demand);
+    }
+    if (told.is_bare) {
+        write_bare_report(out, origin, told);
+    } else {
+        rider.write(origin.slot, out);
+        write_report(out, origin, told);
+        out.flag(!mixed.terms.empty());
+    }
+    if (!mixed.terms.empty()) {
+        write_coding_vector(out, origin, span_of(mixed.terms), told.hints(source_indexes));
+    }
+}
+
+}  // namespace emberline

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "core/transport/live/rider.h"
+#include "core/wire/report.h"
+
+namespace emberline {
+
+// What goes before a data frame's watermarks and symbol. A long symbol or coding vector may leave no room for
+// the report. The frame then goes bare, with only as many of the ranks as fit.
+struct DataFrame {
+    Origin origin;
+    FrameHead head;
+    std::optional<std::size_t> demand;  // if its sender is a source
+    const Rider& rider;
+    Report report;
+    std::size_t source_indexes = 0;
+
+    // The bits that this mix leaves for watermarks. Negative if the report does not fit.
+    [[nodiscard]] int room(const Combination& mixed) const { return room(mixed, report); }
+    [[nodiscard]] bool fits_bare(const Combination& mixed) const {
+        return room(mixed, {.is_bare = true}) >= 0;
+    }
+    [[nodiscard]] bool is_bare(const Combination& mixed) const {
+        return !mixed.terms.empty() && room(mixed) <= 0;
+    }
+    void write(BitWriter& out, const Combination& mixed) const;
+
+private:
+    [[nodiscard]] int room(const Combination& mixed, const Report& told) const;
+    void write(BitWriter& out, const Combination& mixed, const Report& told) const;
+};
+
+}  // namespace emberline

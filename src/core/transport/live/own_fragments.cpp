@@ -1,0 +1,55 @@
+#include "core/transport/live/own_fragments.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace emberline {
+
+namespace {
+
+constexpr Slot echo_patience = 64;
+// Neighbours that are busy with older generations echo nothing.
+constexpr int repeats_max = 2;
+
+}  // namespace
+
+std::vector<Fragment> OwnFragments::take_withheld() {
+    std::vector<Fragment> withheld;
+    for (Fragment& fragment : unsent_) {
+        withheld.push_back({fragment.column, std::exchange(fragment.symbol, {})});
+    }
+    return withheld;
+}
+
+std::optional<Generation> OwnFragments::next(Slot slot) const {
+    if (is_repeat_due(slot)) {
+        return FragmentName::of(unechoed_.front().column).generation;
+    }
+    return unsent_.empty() ? std::nullopt
+                           : std::optional{FragmentName::of(unsent_.front().column).generation};
+}
+
+Fragment OwnFragments::take_next(Slot slot, bool awaits_echo) {
+    Fragment fragment;
+    int repeats = 0;
+    if (is_repeat_due(slot)) {
+        fragment.column = unechoed_.front().column;
+        repeats = unechoed_.front().repeats + 1;
+        unechoed_.pop_front();
+    } else {
+        fragment = std::move(unsent_.front());
+        unsent_.pop_front();
+    }
+    if (awaits_echo && repeats < repeats_max) {
+        unechoed_.push_back({fragment.column, slot + echo_patience, repeats});
+    }
+    return fragment;
+}
+
+void OwnFragments::hear(std::span<const Term> terms) {
+    std::erase_if(unechoed_, [&](const Unechoed& own) {
+        return std::ranges::binary_search(terms, own.column, {}, &Term::column);
+    });
+}
+
+}  // namespace emberline
