@@ -53,7 +53,7 @@ TEST_F(RegimeStory, AConsoleThatWaitsForSlotsAsksForMoreHoweverLittleItStamps) {
     RegimeJudge console = judge_of(Role::console);
     const auto needed_after_three_seconds = [&](bool waits_for_slots) {
         for (int slot = 0; slot < 340; ++slot) {
-            console.judge(now, {.waits_for_slots = waits_for_slots});
+            console.judge(now += stamp_tick, {.waits_for_slots = waits_for_slots});
         }
         return console.regime().load.slots_needed;
     };
