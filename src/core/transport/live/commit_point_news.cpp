@@ -46,7 +46,7 @@ float CommitPointNews::value(const Neighbours& neighbours, std::uint64_t commit_
     float value = 0;
     for (NeighbourIndex listener = 0; listener < neighbours.table().size(); ++listener) {
         const float weight = (neighbours.table()[listener].is_forwarder() ? unaware_forwarder_weight : 1) *
-                             (neighbours.is_behind_neck(listener) ? neck_factor : 1);
+                             (neighbours.reach().missed_without_me[listener] == 1 ? neck_factor : 1);
         value += weight * neighbours.reach().from_me[listener] * unaware_[listener];
     }
     return value;

@@ -12,7 +12,7 @@ public:
     void hear(const Neighbours& neighbours, NeighbourIndex sender, std::uint64_t theirs,
               std::uint64_t commit_point);
     void expect_mine_heard(const Neighbours& neighbours, std::uint64_t commit_point);
-    // On the scale of an Offer's value. A forwarder that has no other source counts `neck_factor` times.
+    // On the scale of an Offer's value. A neighbour that has no other source counts `neck_factor` times.
     [[nodiscard]] float value(const Neighbours& neighbours, std::uint64_t commit_point,
                               float neck_factor = 1);
 
