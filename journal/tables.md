@@ -25,3 +25,10 @@ Degrees under `X` and `Y`, or a receiver's 0,0 on every row, put all nodes withi
 have mended one file, and guessed wrongly for kilometres, or with the columns swapped. So the plan refuses, and says what to call the columns. Columns that name no unit
 are also refused past UTM's range, where Web Mercator stretches distances by a third at 41° and state planes count feet. A small grid in feet cannot be told from
 one in metres. `provision` only ignores such places, since it worked without any.
+
+## Drop plans as they come
+
+A column called `type` says what a unit is for, so any word but "console" is a relay there, and `plan` and `provision` name the words that they took so. A column called `role` stays strict, where a typing
+error would otherwise turn a console into a relay. GPX has no place for an id or a role, so reading it would still end in a spreadsheet; it is refused with the way to convert it.
+
+Four more plans, in metres, decimal degrees, minutes and seconds, were rewritten in 236 ways. None was misread, and each refusal named its cause.

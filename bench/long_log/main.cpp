@@ -11,6 +11,7 @@
 #include "core/log/log.h"
 #include "core/log/recovery.h"
 #include "core/node.h"
+#include "daemon/logbook/logbook.h"
 #include "store/store.h"
 
 namespace emberline {
@@ -58,6 +59,21 @@ void save(Log& log, WriteQueue& writes, Store& store) {
     }
 }
 
+// As if every entry were this console's own, with a receipt.
+void fill_logbook(const Options& options, const NodeConfig& config) {
+    Logbook logbook{options.folder, config};
+    logbook.note(DayClock::Reading{.delivered = options.entries,
+                                   .stamp_s = std::chrono::duration<double>{stamp_tick}.count()});
+    for (LogIndex index = 1; index <= options.entries; ++index) {
+        logbook.note(CommandUpdate{.index = index, .receipts = {{relay_config().id, ReceiptState::done}}});
+        if (index % entries_per_write == 0 || index == options.entries) {
+            const WriteBatch batch = logbook.unsaved();
+            logbook.store().write(batch);
+            logbook.on_saved(batch);
+        }
+    }
+}
+
 ExitCode fill(const Options& options, Output& output) {
     const NodeConfig config = options.bundle ? read_bundle(*options.bundle).config : relay_config();
     Store store{options.folder, config.mesh, config.id};
@@ -81,6 +97,9 @@ ExitCode fill(const Options& options, Output& output) {
         }
     }
     save(log, writes, store);
+    if (config.role == Role::console) {
+        fill_logbook(options, config);
+    }
     output.result({{"entries", log.delivered()}}, fmt::format("{} entries.", log.delivered()));
     return ExitCode::ok;
 }

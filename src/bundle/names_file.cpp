@@ -16,8 +16,23 @@ void write_names(const std::filesystem::path& folder, MeshId mesh, const Directo
     nlohmann::json units;
     for (const UnitLabel& unit : directory.units) {
         units.push_back({{"node", unit.id}, {"name", unit.name}, {"zones", unit.zones}});
+        if (unit.place) {
+            units.back()["latitude"] = unit.place->latitude;
+            units.back()["longitude"] = unit.place->longitude;
+        }
     }
     write_document(folder / names_file, {{"mesh", hex_name(mesh)}, {"units", std::move(units)}});
+}
+
+UnitLabel label_from_json(const nlohmann::json& unit) {
+    UnitLabel label{.id = node_from_json(unit.at("node")), .zones = unit.at("zones")};
+    if (!unit.at("name").is_null()) {
+        label.name = unit.at("name");
+    }
+    if (unit.contains("latitude") && !unit.at("latitude").is_null()) {
+        label.place = {unit.at("latitude"), unit.at("longitude")};
+    }
+    return label;
 }
 
 Directory read_names(const std::filesystem::path& folder, MeshId mesh) {
@@ -28,8 +43,7 @@ Directory read_names(const std::filesystem::path& folder, MeshId mesh) {
                 return;
             }
             for (const nlohmann::json& unit : document.at("units")) {
-                directory.units.push_back(
-                    {node_from_json(unit.at("node")), unit.at("name"), unit.at("zones")});
+                directory.units.push_back(label_from_json(unit));
             }
         });
     }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <nlohmann/json_fwd.hpp>
 
 #include "core/port/directory.h"
 
@@ -13,5 +14,7 @@ inline constexpr std::string_view names_file = "names.json";
 void write_names(const std::filesystem::path& folder, MeshId mesh, const Directory& directory);
 // Throws InputError if it is damaged. A file that another mesh left behind counts for nothing.
 [[nodiscard]] Directory read_names(const std::filesystem::path& folder, MeshId mesh);
+// As that file or the API gives a unit.
+[[nodiscard]] UnitLabel label_from_json(const nlohmann::json& unit);
 
 }  // namespace emberline

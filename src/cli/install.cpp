@@ -29,8 +29,8 @@ std::optional<std::filesystem::path> keep_other_bundle(const InstallOptions& opt
     if (!before || (before->mesh == next.mesh && before->id == next.id) || is_symlink(options.folder)) {
         return std::nullopt;
     }
-    const std::filesystem::path kept = fmt::format("{}-{}-{}", canonical(options.folder).string(),
-                                                   hex_name(before->mesh), fmt::underlying(before->id));
+    std::filesystem::path kept = fmt::format("{}-{}-{}", canonical(options.folder).string(),
+                                             hex_name(before->mesh), fmt::underlying(before->id));
     install_bundle(options.folder, kept);
     output.note(
         fmt::format("This unit was node {} of mesh {}. Move that node's data folder aside, or the new one "

@@ -54,7 +54,8 @@ void add_show(Command& command) {
     options.node.add_options_for_stopped_too(command);
     command.on_run([&options](Output& output) {
         options.range.with_record = options.format == "csv";
-        LogWriter writer{std::cout, output.wants_json() ? "jsonl" : options.format};
+        LogWriter writer{std::cout, output.wants_json() ? "jsonl" : options.format,
+                         options.range.with_record ? read_directory(options.node) : Directory{}};
         read_log(options.node, options.range, output, [&](const LogLine& line, LogIndex /*newest*/) {
             writer.write(line);
             if (options.range.follow) {
@@ -68,12 +69,12 @@ void add_show(Command& command) {
 
 void add_export(Command command) {
     auto& options = command.state<ExportOptions>();
-    command.option("FILE", options.file, "Ends in .csv, or in .jsonl for JSON Lines, which can be imported")
+    command.option("FILE", options.file, "Ends in .csv, .geojson, or .jsonl, which can be imported")
         .required();
     add_stale_flag(command, options.range);
     options.node.add_options_for_stopped_too(command);
     command.on_run([&options](Output& output) {
-        LogExport file{options.file, output};
+        LogExport file{options.file, output, read_directory(options.node)};
         options.range.with_record = true;
         const LogExtent log = read_log(options.node, options.range, output,
                                        [&](const LogLine& line, LogIndex newest) { file.add(line, newest); });

@@ -23,7 +23,7 @@ constexpr std::string_view mark_name = "UNFINISHED";
         fmt::format("{} is not an empty folder, and a new mesh needs one of its own", folder.string()));
 }
 
-const fs::path& created(const fs::path& folder) {
+fs::path created(const fs::path& folder) {
     if (exists(folder) && !is_directory(folder)) {
         refuse(folder);
     }

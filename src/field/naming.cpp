@@ -28,7 +28,8 @@ Directory merge(const Directory& before, const Roster& roster, std::span<const N
     for (const Unit& unit : roster.units) {
         const UnitLabel old = before.label_of(unit.id);
         const UnitLabel wanted{unit.id, roster.has_names ? unit.label.name : old.name,
-                               roster.has_zones ? unit.label.zones : old.zones};
+                               roster.has_zones ? unit.label.zones : old.zones,
+                               unit.label.place ? unit.label.place : old.place};
         if (wanted != old && std::ranges::binary_search(fixed, unit.id)) {
             naming.kept.push_back(unit.id);
         } else {

@@ -184,7 +184,7 @@ void PlaceColumns::convert_to_metres(Roster& roster) const {
             continue;
         }
         const auto [longitude, latitude] = *unit.place;
-        unit.degrees = {.latitude = latitude, .longitude = longitude};
+        unit.label.place = {.latitude = latitude, .longitude = longitude};
         projection.Forward(middle_latitude, middle_longitude, latitude, longitude, unit.place->x_m,
                            unit.place->y_m);
         if (const double distance = distance_m({}, *unit.place); distance > field_radius_max_m) {

@@ -14,18 +14,11 @@ inline constexpr std::int64_t node_id_max = std::numeric_limits<std::underlying_
 // Enough for any map projection's eastings and northings.
 inline constexpr double scenario_metres_max = 1e8;
 
-// WGS 84.
-struct Degrees {
-    double latitude = 0;
-    double longitude = 0;
-};
-
 struct Unit {
     NodeId id{};
     Role role = Role::relay;
     std::optional<Point> place;
-    std::size_t line = 0;            // in its file, for messages
-    std::optional<Degrees> degrees;  // if the roster gives its place so
+    std::size_t line = 0;  // in its file, for messages
     UnitLabel label;
 };
 

@@ -84,8 +84,9 @@ std::string describe_naming(const Naming& naming, const Roster& roster) {
                              in_quotes(naming.shared.front()));
     }
     if (!naming.kept.empty()) {
-        words += fmt::format("The roster has other names or zones for: {}. To take them, add --rename.\n",
-                             listed(naming.kept));
+        words +=
+            fmt::format("The roster has other names, zones or places for: {}. To take them, add --rename.\n",
+                        listed(naming.kept));
     }
     if (!naming.to_install.empty()) {
         words += fmt::format(

@@ -2,13 +2,12 @@
 
 import getpass
 import json
-import os
 import signal
 import socket
 import subprocess
 
 import paho.mqtt.client as mqtt
-from live_mesh import eventually
+from live_mesh import eventually, private_address
 
 
 class Broker:
@@ -16,10 +15,7 @@ class Broker:
 
     def __init__(self, folder):
         self.folder = folder
-        # An address of its own, so that no other test takes its port while it is down.
-        self.host = f"127.77.{os.getpid() // 250 % 250}.{os.getpid() % 250 + 1}"
-        with socket.create_server((self.host, 0)) as taken:
-            self.port = taken.getsockname()[1]
+        self.host, self.port = private_address()
         self.address = f"{self.host}:{self.port}"
         self.process = None
         self.clients = []

@@ -2,8 +2,10 @@
 
 import http.client
 import json
+import os
 import resource
 import signal
+import socket
 import subprocess
 import time
 import urllib.parse
@@ -22,6 +24,13 @@ def eventually(probe):
         assert time.monotonic() < deadline, "it never happened"
         time.sleep(0.05)
     return result
+
+
+def private_address():
+    """A loopback host and port for a server that must be told its port, which no other test can take meanwhile."""
+    host = f"127.77.{os.getpid() // 250 % 250}.{os.getpid() % 250 + 1}"
+    with socket.create_server((host, 0)) as taken:
+        return taken.getsockname()
 
 
 @dataclass

@@ -115,6 +115,7 @@ def test_a_command_is_submitted_once_however_often_it_comes(lone_console, broker
     client.publish(COMMANDS, close)
     client.publish(COMMANDS, close)
     assert await_answer(client, "a&b", index=1)["urgent"]
+    assert eventually(lambda: client.documents(LOG))[0]["authenticated"]
     eventually(lambda: lone_console.call("POST", "/v1/log/1/done").status == 200)
     await_answer(client, "a&b", confirmed=True)
 

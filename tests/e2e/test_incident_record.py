@@ -35,7 +35,8 @@ def test_an_export_has_times_senders_and_receipts_after_a_kill_and_a_restart(mes
     assert exported(cli, first, "killed.csv", stopped=True)[0]["receipts"] == "done: 3; failed: 4"
 
     first.start()
-    own, other = eventually(lambda: (lines := first.call("GET", "/v1/log", record="true").lines)[0].get("time") and lines)
+    eventually(lambda: first.call("GET", "/v1/log", record="true").lines[0].get("time"))
+    own, other = first.call("GET", "/v1/log", record="true").lines
     assert other["receipts"] is None and own["time_clock"] == 1
     rows = exported(cli, first, "running.csv")
     assert [(row["console"], row["text"], row["receipts"]) for row in rows] == [
@@ -43,7 +44,8 @@ def test_an_export_has_times_senders_and_receipts_after_a_kill_and_a_restart(mes
     assert {row["mesh"] for row in rows} == {first.status()["mesh"]}
     assert rows[0]["time_utc"] == own["time"] and rows[0]["time_from"].startswith("clock of console 1")
     first.stop()
-    assert [line["time"] for line in exported(cli, first, "stopped.jsonl", stopped=True)] == [own["time"], other["time"]]
+    lines = exported(cli, first, "stopped.jsonl", stopped=True)
+    assert [line["time"] for line in lines] == [own["time"], other["time"]]
 
     # Times are in whole seconds, and a stamp may lead by one.
     for line in exported(cli, second, "second.jsonl"):
@@ -75,3 +77,25 @@ def test_the_old_log_can_be_exported_after_the_next_incidents_bundle_is_installe
     kept = cli("install", "next/1", "--to", lone_console.bundle, "--json")["previous_bundle"]
     assert mesh in kept and "last words" in cli("log", "--bundle", kept, "--data", lone_console.data).stdout
     assert cli("install", "next/1", "--to", lone_console.bundle, "--json")["previous_bundle"] is None
+
+
+def test_a_map_has_every_command_and_needs_places(make_mesh, cli, tmp_path):
+    mesh = make_mesh(consoles=2, relays=5, labels={1: "base,", 3: "gate-3,north", 4: "gate-4,north"})
+    mesh.start()
+    first, second = mesh.consoles
+    second.send(b"close", targets="zone:north", subject="=sector")
+    first.send(b"hello", wait="delivered")
+    assert "no places" in cli("log", "export", "map.geojson", "--data", first.data, code=2).stderr
+    assert not list(tmp_path.glob("map*"))
+    assert [(row["targets"], row["receipts"], row["subject"], row["console_name"])
+            for row in exported(cli, first, "log.csv")] == [
+        ("zone:north", "ask console 2", "'=sector", ""), ("", "", "", "base")]
+
+    first.stop()
+    (tmp_path / "places.csv").write_text("id,role,lat,lon\n3,relay,38.5,-122.5\n")
+    cli("provision", "places.csv", "--out", "bundles", "--rename")
+    cli("log", "export", "map.geojson", "--data", first.data, "--bundle", first.bundle)
+    features = json.loads((tmp_path / "map.geojson").read_text())["features"]
+    assert [(each["properties"]["text"], each["properties"]["target_name"], each["geometry"]) for each in features] == [
+        ("close", "gate-3", {"type": "Point", "coordinates": [-122.5, 38.5]}),
+        ("close", "gate-4", None), ("hello", None, None)]

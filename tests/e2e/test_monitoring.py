@@ -40,7 +40,8 @@ def test_an_expired_and_a_failed_command_raise_their_alerts(stranded_console, re
         "commands_submitted_total", "commands_confirmed_total", "command_accept_seconds_count")] == ["3", "1", "2"]
 
     series = [{"series": name, "values": f"{before[name]} {after[name]}"} for name in after if "command" in name]
-    firing = [{"labels": f'{{alertname="Emberline{name}"}}', "value": 1} for name in ("CommandNotSent", "CommandFailed")]
+    firing = [{"labels": f'{{alertname="Emberline{name}"}}', "value": 1}
+              for name in ("CommandNotSent", "CommandFailed")]
     query = {"expr": 'count by (alertname) (ALERTS{alertstate="firing"})', "eval_time": "1m", "exp_samples": firing}
     (tmp_path / "test.yml").write_text(json.dumps({
         "rule_files": [str(repository / "examples/monitoring/alerts.yml")],

@@ -76,5 +76,6 @@ def test_the_page_names_its_scenario_and_the_cause_of_a_failure_that_broke_no_pr
     assert f"{counts['late']} of 40 commands never reached" in text_of(browser, "#causes")
     assert "Transmissions for each node" in text_of(browser, "#figures") and not is_wider_than_phone(browser)
     stamped, accepted = browser.execute_script(
-        "return [...document.querySelectorAll('svg')[1].querySelectorAll('.line')].map(line => line.getBBox().height)")[:2]
+        "return [...document.querySelectorAll('svg')[1].querySelectorAll('.line')]"
+        ".map(line => line.getBBox().height)")[:2]
     assert counts["accepted"] < 15 and accepted < stamped / 2

@@ -41,8 +41,8 @@ TEST(Roster, TheManualsNotationNeedsNoQuotesAndHeadersMayNameTheirUnit) {
         const Roster roster = read(fmt::format(
             "id,role,{}\n1,relay,45°00'00\"N,122°00'00\"W\n2,relay,45°0'36\",-121°59'24\"", header));
         EXPECT_NEAR(offset_of_second(roster).x_m, 788.4, 0.5) << header;
-        EXPECT_DOUBLE_EQ(roster.units[1].degrees.value().latitude, 45.01);
-        EXPECT_DOUBLE_EQ(roster.units[1].degrees.value().longitude, -121.99);
+        EXPECT_DOUBLE_EQ(roster.units[1].label.place.value().latitude, 45.01);
+        EXPECT_DOUBLE_EQ(roster.units[1].label.place.value().longitude, -121.99);
     }
     EXPECT_EQ(read("id,role,Easting (metres),Northing (metres)\n1,relay,3,4").units[0].place, (Point{3, 4}));
     EXPECT_FALSE(read("id,role,Easting (ft),Northing (ft)\n1,relay,3,4").units[0].place);

@@ -64,22 +64,24 @@ void read_log_file(const fs::path& path, Output& output,
 // promises none.
 std::string format_named_by(const fs::path& path) {
     const std::string ending = boost::to_lower_copy(path.extension().string());
-    if (ending == ".csv") {
-        return "csv";
+    if (ending == ".csv" || ending == ".geojson") {
+        return ending.substr(1);
     }
     constexpr std::array fitting{"", ".jsonl", ".ndjson", ".json", ".txt", ".log", ".bak"};
     if (std::ranges::count(fitting, ending) == 0 && std::ranges::none_of(ending, boost::is_digit())) {
         throw InputError(
-            fmt::format("cannot write a {} file. End the name in .csv for a spreadsheet, or in .jsonl for a "
-                        "program or `emberline log import`",
+            fmt::format("cannot write a {} file. End the name in .csv for a spreadsheet, in .geojson for a "
+                        "map, or in .jsonl for a program or `emberline log import`",
                         printable(ending)));
     }
     return "jsonl";
 }
 
 // An earlier export may be the only copy of a longer log.
-fs::path draft_for(const fs::path& path) {
-    static_cast<void>(format_named_by(path));  // before anything is made
+fs::path draft_for(const fs::path& path, const Directory& units) {
+    if (format_named_by(path) == "geojson") {  // before anything is made
+        require_places(units);
+    }
     if (fs::exists(path)) {
         throw InputError(path.string() + " exists already. Choose another name, or remove it first.");
     }
@@ -88,12 +90,12 @@ fs::path draft_for(const fs::path& path) {
 
 }  // namespace
 
-LogExport::LogExport(const fs::path& path, Output& output)
+LogExport::LogExport(const fs::path& path, Output& output, Directory units)
     : path_(path),
-      draft_(draft_for(path)),
+      draft_(draft_for(path, units)),
       output_(output),
       file_(create_file(draft_)),
-      writer_(file_, format_named_by(path)) {}
+      writer_(file_, format_named_by(path), std::move(units)) {}
 
 LogExport::~LogExport() {
     std::error_code gone_already;
@@ -109,7 +111,7 @@ void LogExport::add(const LogLine& line, LogIndex newest) {
 }
 
 std::uint64_t LogExport::finish() {
-    writer_.flush();
+    writer_.finish();
     File{draft_, O_RDONLY}.sync();
     fs::rename(draft_, path_);
     sync_folder(fs::absolute(path_).parent_path());

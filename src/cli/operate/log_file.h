@@ -9,10 +9,11 @@
 
 namespace emberline {
 
-// CSV if the name ends in .csv, and otherwise JSON Lines. The file appears only once it is whole and synced.
+// CSV or GeoJSON if the name ends so, and otherwise JSON Lines. The file appears only once it is whole and
+// synced.
 class LogExport {
 public:
-    LogExport(const std::filesystem::path& path, Output& output);
+    LogExport(const std::filesystem::path& path, Output& output, Directory units = {});
     ~LogExport();
     LogExport(const LogExport&) = delete;
     LogExport& operator=(const LogExport&) = delete;

@@ -4,6 +4,7 @@
 #include <ranges>
 #include <thread>
 
+#include "bundle/names_file.h"
 #include "cli/operate/stopped_node.h"
 #include "core/base/names.h"
 #include "core/proof/saved_proofs.h"
@@ -141,6 +142,22 @@ LogExtent log_extent(const NodeTarget& node) {
     StoppedNode folder{*node.bundle(), node.data()};
     const NodeConfig& config = folder.bundle.config;
     return extent_of(SavedLog{config, folder.store.recover(), folder.store}, config);
+}
+
+Directory read_directory(const NodeTarget& node) {
+    if (node.bundle()) {
+        return read_bundle(*node.bundle()).config.directory;
+    }
+    Directory directory;
+    const ApiReply reply = call_node(node.address(), {.target = "/v1/roster", .patience = answer_patience},
+                                     [&](std::string_view line) {
+                                         directory.add(label_from_json(nlohmann::json::parse(line)));
+                                         return true;
+                                     });
+    if (!reply.ok()) {
+        fail_with(reply);
+    }
+    return directory;
 }
 
 LogExtent read_log(const NodeTarget& node, LogRange range, Output& output, const EntryHandler& on_entry) {

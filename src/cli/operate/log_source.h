@@ -27,6 +27,7 @@ struct LogExtent {
 };
 
 [[nodiscard]] LogExtent log_extent(const NodeTarget& node);
+[[nodiscard]] Directory read_directory(const NodeTarget& node);
 
 // `newest` is the last index that the node had delivered when the reading began.
 using EntryHandler = std::function<void(const LogLine& line, LogIndex newest)>;

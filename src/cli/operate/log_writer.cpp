@@ -47,17 +47,13 @@ std::string in_words(const LogLine& line) {
     return fmt::format("{}: {}\n", words, text_of(entry));
 }
 
-std::string time_source(const EntryRecord& record) {
-    return record.time.empty() ? ""
-                               : fmt::format("clock of console {}{}", fmt::underlying(record.clock),
-                                             record.estimated ? ", estimated" : "");
-}
-
 // As "done: gate-7, 9; failed: gate-8 (jammed)". A spreadsheet's cell holds 32,767 characters.
 std::string receipts_in_words(const Entry& entry, const EntryRecord& record) {
     constexpr std::size_t group_bytes_max = 5000;
     if (record.receipts.empty()) {
-        return entry.targets.empty() ? "" : fmt::format("ask console {}", fmt::underlying(entry.console));
+        return entry.targets.empty() && !entry.zone
+                   ? ""
+                   : fmt::format("ask console {}", fmt::underlying(entry.console));
     }
     struct Group {
         std::string units;
@@ -92,7 +88,7 @@ Document document_of(const LogLine& line) {
     return document;
 }
 
-void write_row(CsvWriter& table, const LogLine& line) {
+void write_row(CsvWriter& table, const LogLine& line, const Directory& units) {
     const Entry& entry = line.entry;
     table.integer(entry.index)
         .integer(fmt::underlying(entry.console))
@@ -106,26 +102,41 @@ void write_row(CsvWriter& table, const LogLine& line) {
     table.text(fmt::format("0x{:02x}", fmt::join(entry.payload, "")));
     const EntryRecord& record = line.record.value_or(EntryRecord{});
     table.text(hex_name(line.mesh)).text(record.time).text(time_source(record));
-    table.text(receipts_in_words(entry, record)).text(entry.authenticated ? "true" : "false").end_row();
+    table.text(receipts_in_words(entry, record))
+        .text(entry.authenticated ? "true" : "false")
+        .text(printable(entry.subject));
+    table.text(printable(units.label_of(entry.console).name)).end_row();
 }
 
 }  // namespace
 
-LogWriter::LogWriter(std::ostream& out, std::string format) : out_(out), format_(std::move(format)) {
+LogWriter::LogWriter(std::ostream& out, std::string format, Directory units)
+    : out_(out), format_(std::move(format)), units_(std::move(units)) {
     if (format_ == "csv") {
-        table_.emplace(out_,
-                       std::initializer_list<std::string_view>{
-                           "index", "console", "text", "targets", "if_quiet_since", "verdict", "age_s",
-                           "payload_hex", "mesh", "time_utc", "time_from", "receipts", "authenticated"});
+        table_.emplace(out_, std::initializer_list<std::string_view>{
+                                 "index", "console", "text", "targets", "if_quiet_since", "verdict", "age_s",
+                                 "payload_hex", "mesh", "time_utc", "time_from", "receipts", "authenticated",
+                                 "subject", "console_name"});
+    } else if (format_ == "geojson") {
+        map_.emplace(out_, units_);
     }
 }
 
 void LogWriter::write(const LogLine& line) {
     if (table_) {
-        write_row(*table_, line);
+        write_row(*table_, line, units_);
+    } else if (map_) {
+        map_->write(line);
     } else {
         out_ << (format_ == "jsonl" ? to_line(document_of(line)) : in_words(line));
     }
+}
+
+void LogWriter::finish() {
+    if (map_) {
+        map_->finish();
+    }
+    flush();
 }
 
 void LogWriter::flush() {

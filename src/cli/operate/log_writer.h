@@ -3,24 +3,28 @@
 #include <optional>
 #include <ostream>
 
-#include "daemon/api/documents.h"
+#include "cli/operate/log_map.h"
 #include "table/csv_writer.h"
 
 namespace emberline {
 
-// Writes entries as "text", "csv" or "jsonl". In the first two a command's bytes are made harmless.
+// Writes entries as "text", "csv", "geojson" or "jsonl". In all but the last a command's bytes are made
+// harmless.
 class LogWriter {
 public:
-    LogWriter(std::ostream& out, std::string format);
+    LogWriter(std::ostream& out, std::string format, Directory units);
 
     void write(const LogLine& line);
     // Throws std::system_error if anything could not be written.
     void flush();
+    void finish();  // likewise, after the last entry
 
 private:
     std::ostream& out_;
     std::string format_;
+    Directory units_;
     std::optional<CsvWriter> table_;
+    std::optional<LogMap> map_;
 };
 
 }  // namespace emberline

@@ -7,7 +7,7 @@
 namespace emberline {
 
 void Directory::add(UnitLabel unit) {
-    if (!unit.name.empty() || !unit.zones.empty()) {
+    if (unit != UnitLabel{unit.id}) {
         units.push_back(std::move(unit));
     }
 }
@@ -48,7 +48,9 @@ Directory Directory::share_of(NodeId id, Role role) const {
         return *this;
     }
     Directory own;
-    own.add(label_of(id));
+    UnitLabel label = label_of(id);
+    label.place.reset();
+    own.add(std::move(label));
     return own;
 }
 

@@ -1,6 +1,7 @@
-// Units' names and zones, from the roster.
+// Units' names, zones and places, from the roster.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -11,18 +12,26 @@ namespace emberline {
 inline constexpr std::size_t zones_per_unit_max = 8;
 inline constexpr std::string_view zone_prefix = "zone:";  // where a target may be a unit or a zone
 
+// WGS 84.
+struct Degrees {
+    double latitude = 0;
+    double longitude = 0;
+    bool operator==(const Degrees&) const = default;
+};
+
 struct UnitLabel {
     NodeId id{};
     std::string name;                // as the roster spells it; empty if it has none
     std::vector<std::string> zones;  // as plain_name() spells them, rising
+    std::optional<Degrees> place;    // for maps; only consoles are told
     bool operator==(const UnitLabel&) const = default;
 };
 
-// A console's has every unit with a name or a zone, and a relay's only itself.
+// A console's has every unit with a name, a zone or a place, and a relay's only itself.
 struct Directory {
     std::vector<UnitLabel> units;  // by rising id
 
-    // Takes units by rising id, and skips one with no name and no zone.
+    // Takes units by rising id, and skips one with nothing but its id.
     void add(UnitLabel unit);
     // A unit that is not listed has no name and no zone.
     [[nodiscard]] UnitLabel label_of(NodeId id) const;

@@ -25,6 +25,8 @@ Document label_document(const UnitLabel& label) {
     document["node"] = label.id;
     document["name"] = text_or_null(label.name);
     document["zones"] = label.zones;
+    document["latitude"] = label.place ? Document(label.place->latitude) : Document{};
+    document["longitude"] = label.place ? Document(label.place->longitude) : Document{};
     return document;
 }
 

@@ -11,6 +11,12 @@ std::string utc_text(DayTime time) {
     return fmt::format("{:%FT%TZ}", parts);
 }
 
+std::string time_source(const EntryRecord& record) {
+    return record.time.empty() ? ""
+                               : fmt::format("clock of console {}{}", fmt::underlying(record.clock),
+                                             record.estimated ? ", estimated" : "");
+}
+
 void add_record(nlohmann::ordered_json& entry, const EntryRecord& record) {
     using Json = nlohmann::ordered_json;
     entry["time"] = record.time.empty() ? Json{} : Json(record.time);

@@ -16,6 +16,8 @@ struct EntryRecord {
 };
 
 [[nodiscard]] std::string utc_text(DayTime time);
+// As "clock of console 1, estimated"; empty if there is no time.
+[[nodiscard]] std::string time_source(const EntryRecord& record);
 
 void add_record(nlohmann::ordered_json& entry, const EntryRecord& record);
 // Nothing if the entry has none of those fields. Throws nlohmann::json::exception.

@@ -1,0 +1,93 @@
+#include "cli/operate/log_map.h"
+
+#include <nlohmann/json.hpp>
+
+#include "core/base/names.h"
+#include "core/base/require.h"
+#include "table/text.h"
+
+namespace emberline {
+namespace {
+
+// Map programs want flat properties, and the same ones in every feature.
+Document properties_of(const LogLine& line, const Directory& units) {
+    const Entry& entry = line.entry;
+    const EntryRecord& record = line.record.value_or(EntryRecord{});
+    Document properties;
+    properties["mesh"] = hex_name(line.mesh);
+    properties["index"] = entry.index;
+    properties["time"] = text_or_null(record.time);
+    properties["time_from"] = text_or_null(time_source(record));
+    properties["console"] = entry.console;
+    properties["console_name"] = text_or_null(units.label_of(entry.console).name);
+    properties["text"] = printable(std::string{entry.payload.begin(), entry.payload.end()});
+    properties["zone"] = text_or_null(entry.zone ? entry.zone->name : "");
+    properties["subject"] = text_or_null(entry.subject);
+    properties["verdict"] = name_of(entry.verdict, verdict_names);
+    properties["authenticated"] = entry.authenticated;
+    for (const char* const of_target : {"target", "target_name", "receipt", "reason"}) {
+        properties[of_target] = nullptr;
+    }
+    return properties;
+}
+
+// Without the sender's receipts, a zone's members are those that this roster gives it.
+nlohmann::json receipts_of(const LogLine& line, const Directory& units) {
+    if (line.record && !line.record->receipts.empty()) {
+        return nlohmann::json::parse(line.record->receipts);
+    }
+    const auto& zone = line.entry.zone;
+    auto receipts = nlohmann::json::array();
+    for (const NodeId target : zone ? units.members_of(zone->name) : line.entry.targets) {
+        if (!zone || std::ranges::count(zone->except, target) == 0) {
+            receipts.push_back({{"target", target}});
+        }
+    }
+    return receipts;
+}
+
+}  // namespace
+
+void require_places(const Directory& units) {
+    if (std::ranges::none_of(units.units, [](const UnitLabel& unit) { return unit.place.has_value(); })) {
+        throw InputError(
+            "this node's bundle has no places for a map. Export at a console whose roster gave latitude and "
+            "longitude");
+    }
+}
+
+LogMap::LogMap(std::ostream& out, const Directory& units) : out_(out), units_(units) {
+    out_ << R"({"type":"FeatureCollection","features":[)" << '\n';
+}
+
+void LogMap::write(const LogLine& line) {
+    Document properties = properties_of(line, units_);
+    const nlohmann::json receipts = receipts_of(line, units_);
+    if (receipts.empty()) {
+        write_feature(std::nullopt, properties);
+    }
+    for (const nlohmann::json& receipt : receipts) {
+        const UnitLabel unit = units_.label_of(receipt.at("target"));
+        properties["target"] = unit.id;
+        properties["target_name"] = text_or_null(unit.name);
+        properties["receipt"] = text_or_null(receipt.value("state", ""));
+        properties["reason"] = text_or_null(receipt.value("reason", ""));
+        write_feature(unit.place, properties);
+    }
+}
+
+void LogMap::write_feature(const std::optional<Degrees>& place, const Document& properties) {
+    Document feature;
+    feature["type"] = "Feature";
+    feature["geometry"] =
+        place ? Document{{"type", "Point"}, {"coordinates", {place->longitude, place->latitude}}}
+              : Document{};
+    feature["properties"] = properties;
+    out_ << (std::exchange(is_first_, false) ? "" : ",") << to_line(feature);
+}
+
+void LogMap::finish() {
+    out_ << "]}\n";
+}
+
+}  // namespace emberline

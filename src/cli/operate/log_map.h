@@ -1,0 +1,29 @@
+#pragma once
+
+#include <ostream>
+
+#include "daemon/api/documents.h"
+
+namespace emberline {
+
+// Throws InputError if there are none.
+void require_places(const Directory& units);
+
+// Writes entries as GeoJSON (RFC 7946): a point for each target of each command, where the roster has it.
+class LogMap {
+public:
+    // Both must outlive it.
+    LogMap(std::ostream& out, const Directory& units);
+
+    void write(const LogLine& line);
+    void finish();
+
+private:
+    void write_feature(const std::optional<Degrees>& place, const Document& properties);
+
+    std::ostream& out_;
+    const Directory& units_;
+    bool is_first_ = true;
+};
+
+}  // namespace emberline
