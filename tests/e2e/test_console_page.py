@@ -1,23 +1,27 @@
 """The console's page, in Chromium."""
 
+import re
+
 from live_mesh import eventually
+from pages import await_post, await_text, hold_posts, is_wider_than_phone, release_post, text_of, texts_of, use_phone
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
+from test_proofs import edit_document
 
 
-def text_of(browser, selector):
-    return browser.execute_script("const found = document.querySelector(arguments[0]);"
-                                  "return found && found.checkVisibility() ? found.innerText : '';", selector)
+def open_page(browser, node):
+    browser.get(f"{node.url}/#token={node.token}")
+    await_text(browser, "#title", str(node.id))
 
 
-def await_text(browser, selector, wanted):
-    eventually(lambda: wanted in text_of(browser, selector))
+def tone_of_banner(browser):
+    return browser.find_element(By.ID, "banner").get_attribute("class")
 
 
-def send(browser, text, targets=""):
+def send(browser, text, targets="", expiry="never"):
     browser.find_element(By.ID, "text").send_keys(text)
     browser.find_element(By.ID, "targets").send_keys(targets)
-    browser.find_element(By.ID, "expiry").send_keys("never")
+    browser.find_element(By.ID, "expiry").send_keys(expiry)
     browser.find_element(By.ID, "send-button").click()
 
 
@@ -29,10 +33,11 @@ def test_a_command_goes_from_queued_to_accepted_to_confirmed(stranded_console, b
 
     send(browser, "close gate 2", targets=str(gate.id))
     await_text(browser, "#commands .state", "queued")
+    assert text_of(browser, "#commands .reason").startswith("The mesh is not founded")
     for relay in console.mesh.relays:
         relay.start()
-    await_text(browser, "#commands .state", "accepted")
-    await_text(browser, "#commands .detail", "node 2: delivered")
+    await_text(browser, "#commands .state", "delivered")
+    await_text(browser, "#commands .detail", "accepted at index 1; node 2: delivered")
     gate.call("POST", "/v1/log/1/done")
     await_text(browser, "#commands .state", "confirmed")
     await_text(browser, "#log", "close gate 2")
@@ -58,7 +63,8 @@ def test_it_asks_for_the_token_shows_refusals_and_keeps_markup_as_text(lone_cons
     await_text(browser, "#commands .payload", markup)
     assert not browser.find_elements(By.CSS_SELECTOR, "img, b")
     send(browser, "close", targets="seven")
-    await_text(browser, "#send-problem", "Not sent: targets must be node ids")
+    await_text(browser, "#send-problem", "Not sent: ")
+    assert '"seven"' in text_of(browser, "#send-problem")
 
 
 def test_a_command_whose_answer_was_lost_is_sent_once_even_if_it_is_retyped(lone_console, browser):
@@ -79,3 +85,132 @@ def test_a_command_whose_answer_was_lost_is_sent_once_even_if_it_is_retyped(lone
     eventually(lambda: not browser.find_element(By.ID, "text").get_attribute("value"))
     lone_console.send(b"last")
     assert lone_console.texts(2) == ["close gate 7", "last"]
+
+
+def test_a_damaged_link_offers_the_sign_in(lone_console, browser):
+    browser.get(f"{lone_console.url}/#token={lone_console.token[:20]}…")
+    await_text(browser, "#sign-in-problem", "not this node's token")
+
+
+def test_a_slow_send_keeps_what_is_typed_meanwhile_and_spaces_are_no_command(lone_console, browser):
+    open_page(browser, lone_console)
+    hold_posts(browser)
+    send(browser, "  ")
+    await_text(browser, "#send-problem", "only spaces")
+    send(browser, Keys.BACKSPACE * 2 + "one")
+    await_post(browser, 0)
+    field = browser.find_element(By.ID, "text")
+    field.send_keys(Keys.BACKSPACE * 3 + "two")
+    release_post(browser, 0)
+    eventually(browser.find_element(By.ID, "send-button").is_enabled)
+    assert field.get_attribute("value") == "two" and lone_console.texts(1) == ["one"]
+
+
+def test_the_banner_tells_of_a_cut_and_the_list_says_what_it_cost(mesh, browser):
+    console = mesh.consoles[0]
+    open_page(browser, console)
+    await_text(browser, "#summary", "Delivering")
+    assert tone_of_banner(browser) == "good"
+    for node in mesh.nodes[1:]:
+        node.kill()
+    await_text(browser, "#summary", "is cut off")
+    assert tone_of_banner(browser) == "bad" and not re.search("Delivering|heard|spare", text_of(browser, "#banner"))
+
+    # The first may be stamped, and then cannot expire.
+    for number in range(1, 6):
+        browser.find_element(By.ID, "urgent").click()
+        send(browser, f"close {number}", targets="3 4", expiry="5 s")
+        await_text(browser, "#commands .payload", f"close {number}")
+        eventually(lambda: text_of(browser, "#commands .state") in ("pending", "expired"))
+        assert "is cut off" in text_of(browser, "#commands .reason")
+        assert re.fullmatch(r"\d\d:\d\d:\d\d · to node 3, node 4 · urgent · expiry 5 s",
+                            text_of(browser, "#commands .facts"))
+        if text_of(browser, "#commands .state") == "expired":
+            break
+    assert "could not be sent within 5 s" in text_of(browser, "#commands .reason")
+
+
+def test_the_banner_tells_of_a_wait_for_admission(mesh, browser):
+    console = mesh.consoles[0]
+
+    def restart_and_see_the_wait():
+        """Each restart in a row makes the wait longer."""
+        console.kill()
+        console.start()
+        open_page(browser, console)
+        words = eventually(lambda: re.search("not admitted|Delivering", text_of(browser, "#summary")))
+        assert words[0] != "Delivering" or console.status()["source"]
+        return words[0] == "not admitted" and words.string
+
+    assert "its commands wait, and may expire" in eventually(restart_and_see_the_wait)
+    await_text(browser, "#summary", "Delivering")
+    assert console.status()["source"]
+
+
+def test_a_zone_a_failure_and_a_silent_unit_show_in_the_list_and_the_table(named_mesh, browser):
+    console, (gate, siren, dead) = named_mesh.consoles[0], named_mesh.relays[:3]
+    dead.kill()
+    use_phone(browser)
+    open_page(browser, console)
+    assert browser.find_elements(By.CSS_SELECTOR, "datalist [value='zone:north']")
+    send(browser, "close", targets="zone:north")
+    await_text(browser, "#commands .state", "no word")
+    eventually(lambda: gate.call("POST", "/v1/log/1/done").status == 200)
+    for number in range(25):
+        console.send(f"later {number}", wait="queued")
+    await_text(browser, "#commands li:last-child", "1 of 3 done")
+    assert "no word from siren-5" in text_of(browser, "#commands li:last-child")
+    eventually(lambda: siren.call("POST", "/v1/log/1/failed", reason="<b>jammed").status == 200)
+    await_text(browser, "#commands li:last-child", "<b>jammed")
+    send(browser, "open", targets="Gate 3, siren-4")
+    await_text(browser, "#log .facts", "from base · to Gate 3, siren-4")
+
+    assert gate.call("POST", "/v1/state", battery=9, state="<b>shut").status == 200
+    browser.find_element(By.CSS_SELECTOR, "#units summary").click()
+    await_text(browser, "#unit-rows tr", "silent")
+    assert "siren-5" in text_of(browser, "#unit-rows tr")
+    assert not is_wider_than_phone(browser)
+    browser.find_element(By.ID, "unit-filter").send_keys("zone:gates")
+    await_text(browser, "#unit-counts", "2 of 7 units · 1 low on battery")
+    assert all(words in text_of(browser, "#unit-rows tr") for words in ("Gate 3", "<b>shut", "battery 9%", "open"))
+
+
+def test_a_hand_off_that_another_console_took_first_is_overridden(mesh, browser):
+    open_page(browser, mesh.consoles[0])
+    browser.find_element(By.ID, "subject").send_keys("sector-3")
+    browser.find_element(By.ID, "quiet").click()
+    await_text(browser, "#send", "Only if its subject has had no command since index 0")
+    mesh.consoles[1].send(b"I have it", subject="sector-3")
+    await_text(browser, "#log", "I have it")
+    send(browser, "mine")
+    await_text(browser, "#commands .state", "overridden")
+    assert "about sector-3 · if quiet since index 0" in text_of(browser, "#commands .facts")
+    await_text(browser, "#log .warning", "overridden")
+
+
+def test_odd_text_keeps_to_its_row_on_a_phone(lone_console, browser):
+    for text in ["plain", "e" + "\u0301" * 200, "סגור שער 7!", "x" * 300]:
+        lone_console.send(text.encode(), targets=1, if_quiet_since=0, wait="queued")
+    use_phone(browser)
+    open_page(browser, lone_console)
+    eventually(lambda: len(texts_of(browser, "#log .payload")) == 4)
+    boxes = browser.execute_script("""return [...document.querySelectorAll("#log .payload")].map((box) =>
+        ({ width: box.offsetWidth, height: box.offsetHeight, overflow: getComputedStyle(box).overflow }))""")
+    assert all(box["width"] > 240 and box["overflow"] == "hidden" for box in boxes)
+    assert boxes[2]["height"] < 2 * boxes[3]["height"] and not is_wider_than_phone(browser)
+
+
+def test_a_wall_display_cannot_send_and_marks_forged_and_unsigned_entries(make_mesh, browser):
+    mesh = make_mesh(consoles=2, relays=5)
+    honest, keyless = mesh.consoles
+    edit_document(keyless.bundle / "node.json",
+                  lambda bundle: bundle["credentials"].update(signing=bundle["credentials"]["own"] * 2))
+    mesh.start()
+    for console, text in [(honest, "signed"), (honest, "x" * 200), (keyless, "under a wrong key")]:
+        console.send(text)
+    browser.get(f"{honest.url}/#token={(honest.bundle / 'read-token').read_text().strip()}")
+    await_text(browser, "#log", "FORGED")
+    assert [("FORGED" in row, "unsigned" in row) for row in texts_of(browser, "#log tr")] == [
+        (True, False), (False, True), (False, False)]
+    await_text(browser, "#alarms", "is forged")
+    assert "can only read" in text_of(browser, "#read-only") and not text_of(browser, "#send")

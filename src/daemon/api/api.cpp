@@ -7,18 +7,12 @@
 #include "core/base/require.h"
 #include "daemon/api/documents.h"
 #include "daemon/api/metrics.h"
+#include "daemon/api/page_files.h"
 #include "daemon/api/query_options.h"
-#include "embedded/console_css.h"
-#include "embedded/console_html.h"
-#include "embedded/console_js.h"
 #include "table/text.h"
 
 namespace emberline {
 namespace {
-
-constexpr std::array page_files{PageFile{"/", html_type, embedded::console_html},
-                                PageFile{"/console.css", style_type, embedded::console_css},
-                                PageFile{"/console.js", script_type, embedded::console_js}};
 
 // If `path` fits `pattern`, the number that stands for its #, or 0 if it has none.
 std::optional<std::uint64_t> match(std::string_view pattern, std::string_view path) {
@@ -77,7 +71,8 @@ std::vector<Api::Route> Api::make_routes() {
 
 void Api::handle(const HttpRequest& request, const ExchangePointer& exchange) {
     try {
-        std::optional<HttpResponse> answer = guard_request(request, host_names_, tokens_, page_files);
+        std::optional<HttpResponse> answer =
+            guard_request(request, host_names_, tokens_, console_page_files());
         answer ? exchange->reply(std::move(*answer)) : route(request, exchange);
     } catch (const InputError& error) {
         exchange->reply(error_response(HttpStatus::bad_request, "invalid", error.what()));
@@ -96,9 +91,14 @@ void Api::route(const HttpRequest& request, const ExchangePointer& exchange) {
         }
     }
     if (methods.empty()) {
-        exchange->reply(error_response(
-            HttpStatus::not_found, "not_found",
-            fmt::format("there is no {}; try /v1/commands, /v1/log or /v1/status", in_quotes(request.path))));
+        std::string known;
+        for (const Route& each : routes_) {
+            known += fmt::format("{}{} {}", known.empty() ? "" : ", ", each.method, each.path);
+        }
+        std::ranges::replace(known, '#', 'N');
+        exchange->reply(
+            error_response(HttpStatus::not_found, "not_found",
+                           fmt::format("there is no {}; try {}", in_quotes(request.path), known)));
     } else {
         exchange->reply(wrong_method_response(request.path, methods));
     }
@@ -106,11 +106,14 @@ void Api::route(const HttpRequest& request, const ExchangePointer& exchange) {
 
 void Api::answer_status(const Call& call, void (Node::*order)(Instant)) {
     const QueryOptions none{call.request, {}};
-    host_.soon([this, order, exchange = call.exchange](Node& node, Instant now) {
+    host_.soon([this, order, exchange = call.exchange, read_only = is_read_only(call.request, tokens_)](
+                   Node& node, Instant now) {
         if (order != nullptr) {
             std::invoke(order, node, now);
         }
-        exchange->reply({.body = to_line(status_document(host_.config(), host_.status(now), now))});
+        Document status = status_document(host_.config(), host_.status(now), now);
+        status["read_only"] = read_only;
+        exchange->reply({.body = to_line(status)});
     });
 }
 

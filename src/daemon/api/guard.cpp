@@ -65,6 +65,10 @@ std::optional<HttpResponse> check_token(const HttpRequest& request, const ApiTok
 
 }  // namespace
 
+bool is_read_only(const HttpRequest& request, const ApiTokens& tokens) {
+    return check_token(request, {.full = tokens.full}).has_value();
+}
+
 std::optional<HttpResponse> guard_request(const HttpRequest& request,
                                           const std::vector<std::string>& host_names, const ApiTokens& tokens,
                                           std::span<const PageFile> page) {

@@ -25,6 +25,9 @@ struct ApiTokens {
     std::string read_only;  // empty for none
 };
 
+// Of a request that has been let through.
+[[nodiscard]] bool is_read_only(const HttpRequest& request, const ApiTokens& tokens);
+
 // Gives a refusal or one of the page's files; nothing if the request has a token for it, and may go on.
 // Addresses, "localhost" and `host_names` are ours.
 [[nodiscard]] std::optional<HttpResponse> guard_request(const HttpRequest& request,

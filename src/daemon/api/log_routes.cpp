@@ -104,13 +104,12 @@ bool LogRoutes::skip_to_match(Reader& reader) {
 
 void LogRoutes::report(const HttpRequest& request, LogIndex index, Outcome outcome,
                        const ExchangePointer& exchange) {
-    const QueryOptions options{request, {"mesh", "stale", "reason"}};
+    const QueryOptions options = outcome == Outcome::failed
+                                     ? QueryOptions{request, {"mesh", "stale", "reason"}}
+                                     : QueryOptions{request, {"mesh", "stale"}};
     const std::string reason = options.text("reason").value_or("");
     if (const std::optional<std::string> fault = short_text_fault(reason)) {
         throw InputError("the reason " + *fault);
-    }
-    if (!reason.empty() && outcome == Outcome::done) {
-        throw InputError("only a failure has a reason");
     }
     if (refuse_other_mesh(options.text("mesh"), *exchange)) {
         return;

@@ -1,0 +1,59 @@
+// What all parts of the page share. Whatever comes from the node enters the page as text, never as markup.
+
+const PATIENCE_MS = 8000; // a console that is behind holds a conditional command for up to 5 s
+
+export const byId = (id) => document.getElementById(id);
+
+export class Refusal extends Error {
+  constructor(status, answer) {
+    super(answer.message);
+    this.status = status;
+    this.answer = answer;
+  }
+}
+
+// Gives the answer's lines, parsed.
+export async function call(path, options = {}) {
+  const response = await fetch(path, {
+    ...options,
+    headers: { Authorization: `Bearer ${sessionStorage.getItem("token")}` },
+    signal: AbortSignal.timeout(PATIENCE_MS),
+  });
+  const lines = (await response.text()).split("\n").filter(Boolean).map((line) => JSON.parse(line));
+  if (!response.ok) {
+    throw new Refusal(response.status, lines[0]);
+  }
+  return lines;
+}
+
+export function element(tag, className, ...children) {
+  const made = document.createElement(tag);
+  made.className = className;
+  made.append(...children);
+  return made;
+}
+
+// Leaves what has not changed alone, so that a selection lasts and a screen reader stays quiet.
+export function show(id, ...children) {
+  const next = byId(id).cloneNode();
+  next.append(...children);
+  if (!next.isEqualNode(byId(id))) {
+    byId(id).replaceChildren(...next.childNodes);
+  }
+}
+
+// Each fact stands apart, so that right-to-left text in one cannot reorder the others.
+export function factsOf(facts) {
+  return facts.filter(Boolean).flatMap((fact) => [" · ", element("bdi", "", fact)]).slice(1);
+}
+
+export function timeOfDay(utc) {
+  return utc ? new Date(utc).toLocaleTimeString([], { hourCycle: "h23" }) : "";
+}
+
+export function spanOf(seconds) {
+  if (seconds < 120) {
+    return `${seconds < 1 ? seconds : Math.round(seconds)} s`;
+  }
+  return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${Math.round(seconds / 3600)} h`;
+}

@@ -1,0 +1,30 @@
+// Units' names and zones.
+
+import { call, show } from "./page.js";
+
+let names = new Map();
+let loading = null;
+
+export const nameOf = (node) => names.get(node) || `node ${node}`;
+
+async function fetchRoster() {
+  const units = await call("v1/roster");
+  names = new Map(units.filter((unit) => unit.name).map((unit) => [unit.node, unit.name]));
+  const zones = [...new Set(units.flatMap((unit) => unit.zones))].sort().map((zone) => `zone:${zone}`);
+  show("known-targets", ...[...zones, ...new Set(names.values())].map((target) => new Option("", target)));
+}
+
+export function loadRoster() {
+  loading = loading || fetchRoster();
+  return loading;
+}
+
+export function forgetRoster() {
+  loading = null;
+}
+
+// Of a command or an entry.
+export function addressOf({ zone, subject }, targets) {
+  const units = zone ? `zone:${zone}` : targets.map(nameOf).join(", ");
+  return [units && `to ${units}`, subject && `about ${subject}`];
+}
