@@ -1,0 +1,441 @@
+openapi: 3.0.3
+info:
+  title: An Emberline node
+  version: "1"
+  description: >-
+    api.md gives the rules, errors and limits. An answer of type application/x-ndjson has one object of its schema on each
+    line. Later releases may add fields to an answer.
+servers:
+  - url: http://127.0.0.1:7600
+security:
+  - token: []
+
+paths:
+  /v1/commands:
+    post:
+      operationId: submitCommand
+      summary: Submit the body as a command, and wait
+      parameters:
+        - {name: retry_key, in: query, schema: {type: string, minLength: 1, maxLength: 128}, description: A repeat with this key makes no second command.}
+        - {name: first_try, in: query, schema: {type: boolean}, description: This key has never been submitted before.}
+        - {name: expiry_s, in: query, schema: {type: string}, description: "Seconds, or `never`. The default is 30, which readers are not told."}
+        - {name: urgent, in: query, schema: {type: boolean}}
+        - {name: targets, in: query, schema: {type: string}, description: "Up to 8 ids or names, separated by commas; or `zone:NAME`."}
+        - {name: subject, in: query, schema: {type: string}, description: What the command is about. A condition is then on this alone.}
+        - {name: if_quiet_since, in: query, schema: {type: integer, format: int64, minimum: 0}}
+        - {name: require_proof, in: query, schema: {type: boolean}, description: Sign it even if that takes a second frame.}
+        - $ref: "#/components/parameters/wait"
+        - $ref: "#/components/parameters/timeout_s"
+      requestBody:
+        required: true
+        content:
+          application/octet-stream:
+            schema: {type: string, format: binary, minLength: 1, maxLength: 1024}
+      responses:
+        "200": {$ref: "#/components/responses/Command"}
+        default: {$ref: "#/components/responses/CommandError"}
+    get:
+      operationId: listCommands
+      summary: This console's newest commands, oldest first
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 0, default: 100}}
+        - {name: open, in: query, schema: {type: boolean}, description: Count only those that are unsettled or await a report.}
+        - {name: follow, in: query, schema: {type: boolean}, description: Add a line for each change.}
+      responses:
+        "200":
+          description: A command on each line
+          content:
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/Command"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/commands/{ticket}:
+    get:
+      operationId: getCommand
+      summary: One command, at once unless `wait` is given
+      parameters:
+        - {name: ticket, in: path, required: true, schema: {type: integer, format: int64}}
+        - $ref: "#/components/parameters/wait"
+        - $ref: "#/components/parameters/timeout_s"
+        - $ref: "#/components/parameters/stale"
+      responses:
+        "200": {$ref: "#/components/responses/Command"}
+        default: {$ref: "#/components/responses/CommandError"}
+
+  /v1/log:
+    get:
+      operationId: readLog
+      summary: Read or follow the log
+      parameters:
+        - {name: from, in: query, schema: {type: integer, format: int64, minimum: 1}}
+        - {name: tail, in: query, schema: {type: integer, minimum: 1}, description: Begin this many entries before the end.}
+        - {name: limit, in: query, schema: {type: integer, format: int64, minimum: 1}}
+        - {name: follow, in: query, schema: {type: boolean}}
+        - {name: record, in: query, schema: {type: boolean}, description: Add times of day and receipts.}
+        - {name: subject, in: query, schema: {type: string}}
+        - $ref: "#/components/parameters/target"
+        - $ref: "#/components/parameters/mesh"
+        - $ref: "#/components/parameters/stale"
+      responses:
+        "200":
+          description: An entry on each line
+          content:
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/Entry"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/log/{index}/done:
+    post:
+      operationId: reportDone
+      summary: Report that this node's application has carried an entry out
+      parameters:
+        - $ref: "#/components/parameters/index"
+        - $ref: "#/components/parameters/mesh"
+        - $ref: "#/components/parameters/stale"
+      responses:
+        "200": {$ref: "#/components/responses/Reported"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/log/{index}/failed:
+    post:
+      operationId: reportFailed
+      summary: Report that it has not, and will not
+      parameters:
+        - $ref: "#/components/parameters/index"
+        - {name: reason, in: query, schema: {type: string, maxLength: 32}}
+        - $ref: "#/components/parameters/mesh"
+        - $ref: "#/components/parameters/stale"
+      responses:
+        "200": {$ref: "#/components/responses/Reported"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/roster:
+    get:
+      operationId: listRoster
+      summary: The units that this node's bundle names
+      responses:
+        "200":
+          description: A unit on each line
+          content:
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/Label"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/nodes:
+    get:
+      operationId: listNodes
+      summary: How each unit is. It may start a census over the air
+      parameters:
+        - $ref: "#/components/parameters/target"
+        - {name: wait, in: query, schema: {type: boolean}, description: Wait for the census to end.}
+        - $ref: "#/components/parameters/timeout_s"
+        - $ref: "#/components/parameters/stale"
+      responses:
+        "200":
+          description: A unit on each line
+          content:
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/Unit"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/state:
+    post:
+      operationId: reportState
+      summary: Report this unit's battery and state
+      parameters:
+        - {name: battery, in: query, schema: {type: integer, minimum: 0, maximum: 100}}
+        - {name: state, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: It is taken
+          content:
+            application/json:
+              schema: {type: object, required: [reported], properties: {reported: {type: boolean}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: How this node is
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/sign-off:
+    post:
+      operationId: signOff
+      summary: Make this console leave the order with no stall
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/sign-on:
+    post:
+      operationId: signOn
+      summary: Bring it back
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/start-at-present:
+    post:
+      operationId: startAtPresent
+      summary: Make this node give up its history, if it lacks any
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/orders:
+    post:
+      operationId: carryOrder
+      summary: Hand this node a signed order of the mesh's authority
+      requestBody:
+        required: true
+        content:
+          application/octet-stream:
+            schema: {type: string, format: binary}
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: The numbers of monitoring.md
+      responses:
+        "200":
+          description: In Prometheus's text format
+          content:
+            text/plain: {schema: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: The `api-token` in the node's bundle. Its `read-token` serves for any GET.}
+
+  parameters:
+    index: {name: index, in: path, required: true, schema: {type: integer, format: int64, minimum: 1}}
+    mesh: {name: mesh, in: query, schema: {type: string}, description: Refuse the request in any other mesh.}
+    stale: {name: stale, in: query, schema: {type: boolean}, description: Answer even if this node has not caught up.}
+    target: {name: target, in: query, schema: {type: string}, description: "An id, a name or `zone:NAME`."}
+    timeout_s: {name: timeout_s, in: query, schema: {type: number, maximum: 3600}, description: It ends the request and nothing else.}
+    wait: {name: wait, in: query, schema: {type: string, enum: [queued, accepted, delivered, confirmed]}, description: A submit waits for `accepted` by default.}
+
+  responses:
+    Command:
+      description: It has got as far as asked
+      content:
+        application/json: {schema: {$ref: "#/components/schemas/Command"}}
+    CommandError:
+      description: A refusal; or, with `ticket`, a command that exists and has not got as far as asked
+      content:
+        application/json:
+          schema:
+            anyOf: [{$ref: "#/components/schemas/Command"}, {$ref: "#/components/schemas/Error"}]
+    Error:
+      description: A refusal
+      content:
+        application/json: {schema: {$ref: "#/components/schemas/Error"}}
+    Reported:
+      description: The report is on this node's disk
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [index, reported]
+            properties: {index: {type: integer, format: int64}, reported: {type: boolean}}
+    Status:
+      description: This node's status
+      content:
+        application/json: {schema: {$ref: "#/components/schemas/Status"}}
+
+  schemas:
+    Ids: {type: array, items: {type: integer}}
+    Words: {type: array, items: {type: string}}
+    ReceiptState: {type: string, enum: [unknown, delivered, done, failed, cancelled, disputed]}
+    Verdict: {type: string, enum: [applies, overridden, unknown, forged, order]}
+
+    Error:
+      type: object
+      required: [error, message]
+      properties:
+        error: {type: string, description: A code such as `queue_full`.}
+        message: {type: string}
+
+    Receipt:
+      type: object
+      required: [target, state]
+      properties:
+        target: {type: integer}
+        state: {$ref: "#/components/schemas/ReceiptState"}
+        name: {type: string}
+        reason: {type: string}
+
+    Command:
+      type: object
+      required: [ticket, console, state, summary, index, confirmed, receipts, retry_key, text, payload_base64]
+      properties:
+        ticket: {type: integer, format: int64}
+        console: {type: integer}
+        state: {type: string, enum: [saving, queued, pending, accepted, expired, cancelled, in_doubt, unsent]}
+        summary: {type: string}
+        index: {type: integer, format: int64, nullable: true}
+        stamp: {type: integer, format: int64, nullable: true}
+        verdict: {type: string, nullable: true, enum: [applies, overridden, unknown, null]}
+        cancelled_by: {type: integer, format: int64, nullable: true}
+        overtook: {type: array, items: {type: integer, format: int64}}
+        confirmed: {type: boolean}
+        receipts: {type: array, items: {$ref: "#/components/schemas/Receipt"}}
+        not_on_roster: {$ref: "#/components/schemas/Ids"}
+        zone: {type: string, nullable: true}
+        subject: {type: string, nullable: true}
+        urgent: {type: boolean}
+        if_quiet_since: {type: integer, format: int64, nullable: true}
+        proof: {type: string, nullable: true, enum: [none, signature, macs, in_pack, null]}
+        retry_key: {type: string}
+        time: {type: string, format: date-time, nullable: true}
+        expiry_s: {type: number, nullable: true}
+        text: {type: string}
+        payload_base64: {type: string, format: byte}
+        error: {type: string, description: Only if the status is not 200.}
+        message: {type: string}
+
+    Entry:
+      type: object
+      required: [mesh, index, console, text, payload_base64, targets, verdict, age_s, catch_up, before_installation, expired]
+      properties:
+        mesh: {type: string}
+        index: {type: integer, format: int64}
+        console: {type: integer}
+        text: {type: string, description: For display only.}
+        payload_base64: {type: string, format: byte}
+        targets: {$ref: "#/components/schemas/Ids"}
+        zone: {type: string, nullable: true}
+        zone_size: {type: integer}
+        zone_except: {$ref: "#/components/schemas/Ids"}
+        subject: {type: string, nullable: true}
+        if_quiet_since: {type: integer, format: int64, nullable: true}
+        quiet_zones: {type: array, items: {type: integer, format: int64}}
+        verdict: {$ref: "#/components/schemas/Verdict"}
+        authenticated: {type: boolean}
+        age_s: {type: number, nullable: true}
+        catch_up: {type: boolean}
+        before_installation: {type: boolean}
+        expired: {type: boolean}
+        expires_after_s: {type: integer, nullable: true}
+        stamp: {type: integer, format: int64}
+        waited_s: {type: integer}
+        retry_tag: {type: integer, format: int64, nullable: true}
+        proof: {type: string, enum: [none, signature, macs, in_pack]}
+        proof_base64: {type: string, format: byte}
+        hash: {type: string}
+        time: {type: string, format: date-time, nullable: true}
+        time_clock: {type: integer, nullable: true, description: The console whose clock gave `time`.}
+        time_estimated: {type: boolean}
+        receipts: {type: array, nullable: true, items: {$ref: "#/components/schemas/Receipt"}}
+
+    Label:
+      type: object
+      required: [node, name, zones]
+      properties:
+        node: {type: integer}
+        name: {type: string, nullable: true}
+        zones: {$ref: "#/components/schemas/Words"}
+        latitude: {type: number, nullable: true}
+        longitude: {type: number, nullable: true}
+
+    Unit:
+      type: object
+      required: [node, name, zones, heard, battery, state, last_command]
+      properties:
+        node: {type: integer}
+        name: {type: string, nullable: true}
+        zones: {$ref: "#/components/schemas/Words"}
+        latitude: {type: number, nullable: true}
+        longitude: {type: number, nullable: true}
+        heard: {type: boolean, nullable: true}
+        heard_age_s: {type: number, nullable: true}
+        battery: {type: integer, nullable: true}
+        state: {type: string, nullable: true}
+        state_age_s: {type: number, nullable: true}
+        last_command_known: {type: boolean}
+        last_command:
+          type: object
+          nullable: true
+          properties:
+            index: {type: integer, format: int64}
+            console: {type: integer}
+            text: {type: string}
+            zone: {type: string, nullable: true}
+            verdict: {$ref: "#/components/schemas/Verdict"}
+            receipt: {$ref: "#/components/schemas/ReceiptState"}
+            reason: {type: string, nullable: true}
+
+    Status:
+      type: object
+      required: [node, role, mesh, summary, pause, alarms, caught_up, first_index, delivered]
+      properties:
+        node: {type: integer}
+        name: {type: string, nullable: true}
+        zones: {$ref: "#/components/schemas/Words"}
+        role: {type: string, enum: [relay, console]}
+        mesh: {type: string}
+        summary: {type: string}
+        pause:
+          type: object
+          nullable: true
+          properties:
+            cause: {type: string, description: operating.md lists them.}
+            reason: {type: string}
+            waiting_for: {$ref: "#/components/schemas/Ids"}
+            since: {type: string, format: date-time}
+            for_s: {type: number}
+        alarms: {$ref: "#/components/schemas/Words"}
+        evidence_age_s: {type: number, nullable: true}
+        caught_up: {type: boolean}
+        mesh_time: {type: integer, format: int64, nullable: true}
+        stamp_s: {type: number}
+        twins: {$ref: "#/components/schemas/Ids"}
+        read_only: {type: boolean, description: The token of this request can only read.}
+        checks_proofs: {type: boolean}
+        newest_forged: {type: integer, format: int64, nullable: true}
+        cut_off: {type: boolean}
+        disk_failing: {type: boolean}
+        halted: {type: boolean}
+        first_index: {type: integer, format: int64}
+        delivered: {type: integer, format: int64}
+        newest_index: {type: integer, format: int64}
+        entries_missing: {type: integer, format: int64}
+        entries_refilled: {type: integer, format: int64}
+        backlog: {type: integer}
+        view: {type: integer, format: int64}
+        view_name: {type: integer, format: int64}
+        voter: {type: boolean}
+        voters: {$ref: "#/components/schemas/Ids"}
+        voters_missing: {$ref: "#/components/schemas/Ids"}
+        voters_to_spare: {type: integer}
+        voters_age_s: {type: number, nullable: true}
+        source: {type: boolean}
+        sources: {$ref: "#/components/schemas/Ids"}
+        queued: {type: integer}
+        pending: {type: integer}
+        signing_off: {type: boolean}
+        orders:
+          type: object
+          properties:
+            count: {type: integer}
+            last: {type: string}
+            key: {type: integer}
+            next_key: {type: integer, nullable: true}
+            revoked: {type: boolean}
+            carrying: {type: boolean}
+        radio:
+          type: object
+          properties:
+            neighbours: {type: integer}
+            last_heard_s: {type: number, nullable: true}
+            slowdown: {type: integer}
+            late_ms: {type: number, nullable: true}
+            forwarder: {type: boolean}
+            frames_received: {type: integer, format: int64}
+            frames_rejected: {type: integer, format: int64}
+            frames_foreign: {type: integer, format: int64}
+            frames_other_format: {type: integer, format: int64}
+        wire_format: {type: integer}
+        disk_format: {type: integer}

@@ -1,0 +1,126 @@
+"""docs/openapi.yaml against a running node: the same routes and options, and no field that only one of them has."""
+
+import json
+import re
+from pathlib import Path
+
+import jsonschema
+import pytest
+import yaml
+from live_mesh import eventually
+
+OPENAPI_SCHEMA = Path("/usr/share/openapi-specification/schemas/v3.0/schema.json")
+
+
+@pytest.fixture(scope="module")
+def written(repository):
+    return yaml.safe_load((repository / "docs/openapi.yaml").read_text())
+
+
+@pytest.fixture(scope="module")
+def operations(written):
+    """By method and path, with references followed and in plain JSON Schema, which refuses unlisted fields."""
+    def plain(part):
+        if isinstance(part, list):
+            return [plain(each) for each in part]
+        if not isinstance(part, dict):
+            return part
+        if "$ref" in part:
+            _, _, kind, name = part["$ref"].split("/")
+            return plain(written["components"][kind][name])
+        result = {key: plain(value) for key, value in part.items()}
+        if part.get("type") == "object":
+            result["additionalProperties"] = False
+        if part.get("nullable"):
+            result["type"] = [part["type"], "null"]
+        return result
+
+    return {(method.upper(), re.sub(r"\{\w+\}", "N", path)): plain(operation)
+            for path, methods in written["paths"].items() for method, operation in methods.items()}
+
+
+def options_of(operation):
+    return {parameter["name"] for parameter in operation.get("parameters", []) if parameter["in"] == "query"}
+
+
+def fields_in_schema(schema, prefix=""):
+    schema = schema.get("items", schema)
+    return {field for name, inner in schema.get("properties", {}).items()
+            for field in (prefix + name, *fields_in_schema(inner, f"{prefix}{name}."))}
+
+
+def fields_in(value, prefix=""):
+    if isinstance(value, list):
+        return {field for each in value for field in fields_in(each, prefix)}
+    if not isinstance(value, dict):
+        return set()
+    return {field for name, inner in value.items() for field in (prefix + name, *fields_in(inner, f"{prefix}{name}."))}
+
+
+class Client:
+    """Checks each answer against the file, and remembers which routes and fields it has seen."""
+
+    def __init__(self, operations):
+        self.operations = operations
+        self.called = set()
+        self.promised = {}
+        self.seen = {}
+
+    def __call__(self, node, method, path, body=None, **query):
+        route = method, re.sub(r"/\d+", "/N", path)
+        operation = self.operations[route]
+        assert set(query) <= options_of(operation)
+        answer = node.call(method, path, body, **query)
+        response = operation["responses"].get(str(answer.status), operation["responses"]["default"])
+        schema = response["content"][answer.headers.get_content_type()]["schema"]
+        self.called.add(route)
+        if schema.get("type") != "string":
+            for line in answer.lines:
+                jsonschema.Draft4Validator(schema).validate(line)
+            for each in schema.get("anyOf", [schema]):
+                self.promised[json.dumps(each)] = fields_in_schema(each)
+                self.seen.setdefault(json.dumps(each), set()).update(fields_in(answer.lines))
+        return answer
+
+    def unseen_fields(self):
+        return {field for schema, fields in self.promised.items() for field in fields - self.seen[schema]}
+
+
+def test_the_file_is_valid_openapi(written):
+    jsonschema.validate(written, json.loads(OPENAPI_SCHEMA.read_text()))
+
+
+def test_it_has_every_route_and_option_of_the_node_and_no_other(lone_console, operations):
+    served = re.findall(r"\b([A-Z]+) (/[\w/-]+)", lone_console.call("GET", "/v1").json["message"])
+    assert set(served) == set(operations)
+    for (method, path), operation in operations.items():
+        if path != "/metrics":
+            message = lone_console.call(method, path.replace("/N", "/1"), b"x", no_such_option=1).json["message"]
+            assert set(message.partition("takes ")[2].split(", ")) - {"none"} == options_of(operation), path
+
+
+def test_every_answer_fits_it_and_every_field_of_it_is_answered(named_mesh, operations):
+    call = Client(operations)
+    console, (gate, siren) = named_mesh.consoles[0], named_mesh.relays[:2]
+    command = call(console, "POST", "/v1/commands", b"close", targets="zone:north", wait="delivered",
+                   retry_key="a").json
+    eventually(lambda: call(gate, "POST", "/v1/log/1/done").status == 200)
+    eventually(lambda: call(siren, "POST", "/v1/log/1/failed", reason="jammed").status == 200)
+    eventually(lambda: b"jammed" in call(console, "GET", f"/v1/commands/{command['ticket']}").body)
+    assert call(console, "GET", f"/v1/commands/{command['ticket']}", wait="confirmed", timeout_s=0.1).status == 409
+    assert call(console, "POST", "/v1/commands", b"open", targets=gate.id, if_quiet_since=1, expiry_s=60).status == 200
+    assert call(console, "POST", "/v1/commands", b"other", retry_key="a").status == 409
+    assert call(console, "POST", "/v1/orders", b"unsigned").status == 409
+    assert call(gate, "GET", "/v1/nodes").status == 409
+    console.log(2)
+    for node, method, path, query in [
+            (gate, "POST", "/v1/state", {"battery": 80, "state": "shut"}), (console, "GET", "/v1/commands", {}),
+            (console, "GET", "/v1/log", {"record": True, "stale": True}), (console, "GET", "/v1/roster", {}),
+            (console, "GET", "/v1/nodes", {"wait": True, "stale": True}), (console, "GET", "/metrics", {}),
+            (console, "POST", "/v1/sign-off", {}), (console, "POST", "/v1/sign-on", {}),
+            (gate, "POST", "/v1/start-at-present", {})]:
+        assert call(node, method, path, **{name: str(value).lower() for name, value in query.items()}).status == 200
+    for node in named_mesh.nodes[1:]:
+        node.kill()
+    eventually(lambda: call(console, "GET", "/v1/status").json["pause"])
+    assert call.called == set(operations) and not call.unseen_fields()
