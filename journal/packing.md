@@ -13,7 +13,7 @@ A throwaway trial that packed the scenario's commands beforehand gave 2.45 s at 
 | as one entry, which readers split | indexes, receipts and conditions would all need a second number |
 | as one message, which the log splits as it appends | chosen: ordering, coding and refill are unchanged |
 
-The price is that a pack's entries share a stamp. A later proof that binds a command to its stamp must also bind its place in the pack.
+The price is that a pack's entries share a stamp. So [a proof](proofs.md#one-signature-for-a-pack) covers the whole pack, in its order.
 
 A node keeps a bounded number of unsaved entries, and that bound must exceed all that can become stable at once. So each packed command counts in its source's
 window of 256. One console can therefore have 256 commands under way, which is about 150 a second.
