@@ -169,7 +169,10 @@ void Census::hear_notice(Stamp mesh_time, const Notice& notice) {
     if (result && result->call.at <= mesh_time + lead_max && host_.gossip.post(notice) &&
         host_.config.role == Role::console) {
         table_.take(result->call, result->answers, result->has_reports);
-        table_.finish(result->call);
+        // One that did not reach this console may have been called on the other side of a cut.
+        if (result->answers.contains(host_.config.id)) {
+            table_.finish(result->call);
+        }
     }
 }
 

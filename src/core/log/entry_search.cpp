@@ -48,7 +48,7 @@ EntrySearch::Progress EntrySearch::advance(Log& log) {
         const Entry entry = open_entry(index, *stored);
         if (index <= last_ && filter_.matches(entry)) {
             found_.push_back(index);
---count_left_;
+            --count_left_;
         }
         // An entry that release 1.0.0 saved, or that was refilled after damage, has no links.
         const std::vector<NameKey> keys = keys_named(entry);

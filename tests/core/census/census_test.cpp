@@ -141,6 +141,45 @@ TEST(Census, NothingIsKnownBeforeACensusHasEndedNorTwoMinutesAfterItsCall) {
     EXPECT_EQ(heard(NodeId{8}), std::nullopt);
 }
 
+TEST(Census, AResultFromTheOtherSideOfACutCallsNobodySilent) {
+    CensusRig watcher{console, Role::console};
+    CensusResult result{{watcher.time() - 1, NodeId{2}}, true, {{NodeId{2}, std::nullopt}}};
+    watcher.census.hear_notice(watcher.time(), census_notice(result));
+    EXPECT_EQ(watcher.census.status_of(NodeId{2}, watcher.time()).heard, true);
+    EXPECT_EQ(watcher.census.status_of(gate, watcher.time()).heard, std::nullopt);
+    ++result.call.at;
+    result.answers[console] = std::nullopt;
+    watcher.census.hear_notice(watcher.time(), census_notice(result));
+    EXPECT_EQ(watcher.census.status_of(gate, watcher.time()).heard, false);
+}
+
+RC_GTEST_PROP(Census, WhateverItHearsItsRidersFitAHello, (std::uint64_t seed)) {
+    constexpr std::size_t rider_bytes_max = 100;
+    Random random{Seed{seed}};
+    CensusRig unit{gate, random.chance(0.5) ? Role::console : Role::relay};
+    unit.now += 100h;
+    unit.own = {{100, std::string(32, 's')}, 1U << 30U, ReceiptState::failed, std::string(32, 'r')};
+    const Stamp called = unit.time();
+    const auto any_node = [&] { return static_cast<NodeId>(random.chance(0.3) ? 7 : 1 + random.below(40)); };
+    for (int round = 0; round < 30; ++round) {
+        for (std::uint64_t left = random.below(20); left > 0; --left) {
+            unit.hear(any_node(),
+                      {.call = {called, any_node(), 1},
+                       .place = {static_cast<int>(random.below(2)), static_cast<int>(random.below(1024))},
+                       .parent = any_node(),
+                       .serial = static_cast<std::uint8_t>(random.below(3)),
+                       .answers = {{any_node(), unit.own}, {any_node(), std::nullopt}},
+                       .acknowledgements = {{any_node(), random.below(3)}}});
+        }
+        if (unit.config.role == Role::console && random.chance(0.1)) {
+            unit.census.want(unit.now, unit.time(), true);
+        }
+        for (const CensusRider& said : unit.run_for(3s)) {
+            RC_ASSERT(encode_rider(said).size() <= rider_bytes_max);
+        }
+    }
+}
+
 TEST(Census, AResultThatOutgrowsANoticeLosesItsReportsAndThenIsNotShared) {
     for (const std::size_t units : {20U, 600U, 9000U}) {
         CensusRig caller{console, Role::console};
