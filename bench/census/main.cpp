@@ -33,7 +33,8 @@ struct Tally {
 };
 
 UnitState state_of(NodeId id) {
-    return {static_cast<std::uint8_t>(static_cast<unsigned>(id) % battery_percent_max), "closed"};
+    return {static_cast<std::uint8_t>(static_cast<unsigned>(id) % battery_percent_max),
+            static_cast<unsigned>(id) % 3 == 0 ? "open" : "closed"};
 }
 
 void look(Mesh& mesh, NodeId console, const std::map<NodeId, TrueTime>& dead, Tally& tally) {

@@ -33,35 +33,55 @@ CensusCall read_call(BitReader& in) {
             static_cast<Stamp>(in.flag() ? at - in.number_up_to(at, since_order) : 0)};
 }
 
-void write_report(BitWriter& out, const UnitReport& report) {
+// Units mostly say the same few words, so a list spells each out once.
+using Texts = std::vector<std::string>;
+
+void write_text(BitWriter& out, const std::string& text, Texts& spelled) {
+    const auto known = std::ranges::find(spelled, text);
+    out.number(static_cast<std::uint64_t>(known - spelled.begin()));
+    if (known == spelled.end()) {
+        write_short_text(out, text);
+        spelled.push_back(text);
+    }
+}
+
+std::string read_text(BitReader& in, Texts& spelled) {
+    const std::uint64_t place = in.number_up_to(spelled.size());
+    if (place == spelled.size()) {
+        spelled.push_back(read_short_text(in));
+    }
+    return spelled[place];
+}
+
+void write_report(BitWriter& out, const UnitReport& report, Texts& spelled) {
     out.flag(report.state.battery_percent.has_value());
     if (report.state.battery_percent) {
         out.bits(*report.state.battery_percent, battery_bits);
     }
-    write_short_text(out, report.state.text);
+    write_text(out, report.state.text, spelled);
     out.number(report.index, index_order);
     out.flag(report.receipt != ReceiptState::delivered);
     if (report.receipt != ReceiptState::delivered) {
         out.flag(report.receipt == ReceiptState::failed);
     }
     if (report.receipt == ReceiptState::failed) {
-        write_short_text(out, report.reason);
+        write_text(out, report.reason, spelled);
     }
 }
 
-UnitReport read_report(BitReader& in) {
+UnitReport read_report(BitReader& in, Texts& spelled) {
     UnitReport report;
     if (in.flag()) {
         const std::uint64_t percent = in.bits(battery_bits);
         report.state.battery_percent = percent <= battery_percent_max ? percent : in.fail();
     }
-    report.state.text = read_short_text(in);
+    report.state.text = read_text(in, spelled);
     report.index = in.number_up_to(log_index_max, index_order);
     if (in.flag()) {
         report.receipt = in.flag() ? ReceiptState::failed : ReceiptState::done;
     }
     if (report.receipt == ReceiptState::failed) {
-        report.reason = read_short_text(in);
+        report.reason = read_text(in, spelled);
     }
     return report;
 }
@@ -78,6 +98,7 @@ void write_answers(BitWriter& out, const Answers& answers) {
         std::ranges::any_of(answers, [](const auto& one) { return one.second.has_value(); });
     out.bits(order, gap_order_bits);
     out.flag(has_reports);
+    Texts spelled;
     std::uint64_t last = 0;
     for (const auto& [id, report] : answers) {
         out.number(static_cast<std::uint64_t>(id) - last - 1, order);
@@ -86,20 +107,21 @@ void write_answers(BitWriter& out, const Answers& answers) {
             out.flag(report.has_value());
         }
         if (report) {
-            write_report(out, *report);
+            write_report(out, *report, spelled);
         }
     }
 }
 
 Answers read_answers(BitReader& in) {
     Answers answers;
+    Texts spelled;
     std::uint64_t left = in.number_up_to(units_max, count_order);
     const auto order = static_cast<unsigned>(left > 0 ? in.bits(gap_order_bits) : 0);
     const bool has_reports = left > 0 && in.flag();
     for (std::uint64_t id = 0; left > 0 && in.ok(); --left) {
         id += id < units_max ? in.number_up_to(units_max - id - 1, order) + 1 : in.fail();
         answers[static_cast<NodeId>(id)] =
-            has_reports && in.flag() ? std::optional{read_report(in)} : std::nullopt;
+            has_reports && in.flag() ? std::optional{read_report(in, spelled)} : std::nullopt;
     }
     return answers;
 }
