@@ -182,6 +182,20 @@ paths:
         default: {$ref: "#/components/responses/Error"}
 
   /v1/orders:
+    get:
+      operationId: listOrders
+      summary: The orders of the mesh's authority that are in force
+      responses:
+        "200":
+          description: Oldest first
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [orders]
+                properties:
+                  orders: {type: array, items: {$ref: "#/components/schemas/Order"}}
+        default: {$ref: "#/components/responses/Error"}
     post:
       operationId: carryOrder
       summary: Hand this node a signed order of the mesh's authority
@@ -329,6 +343,15 @@ components:
         time_clock: {type: integer, nullable: true, description: The console whose clock gave `time`.}
         time_estimated: {type: boolean}
         receipts: {type: array, nullable: true, items: {$ref: "#/components/schemas/Receipt"}}
+
+    Order:
+      type: object
+      required: [number, voided, consoles, signed]
+      properties:
+        number: {type: integer}
+        voided: {$ref: "#/components/schemas/Ids"}
+        consoles: {$ref: "#/components/schemas/Ids"}
+        signed: {type: string, description: Its bytes in hexadecimal.}
 
     Label:
       type: object

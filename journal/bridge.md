@@ -30,3 +30,8 @@ message, nor a broker that was itself off. So the bridge dates its cursor file e
 ## One topic for each node
 
 A retry key holds at one console. With one topic for a whole mesh, a second bridge added for safety would have sent every command twice.
+
+## Speed
+
+From a console of 6,000 units to a local Mosquitto with no subscriber, 100,000 entries of 200 bytes took 22 s and 2.6 million took 609 s, in 13 MB. That is 140 times the mesh's peak
+rate. Going faster would only overrun subscribers' queues, so the bridge still waits for each 256 entries to be acknowledged before it reads on.

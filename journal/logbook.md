@@ -24,10 +24,15 @@ The logbook holds only receipts for its own console's commands. Sending every re
 
 ## Export times
 
-`emberline-long-log fill --bundle` as a console of 600 units, with 200 random bytes and a receipt in every entry; once each, on a machine at a load of 28 on 32 cores.
+`emberline-long-log fill --bundle` as a console, with 200 random bytes and a receipt in every entry; once each, on a shared machine at a load of 15 to 28 on 32 cores.
 
-| entries | CSV | JSON Lines | GeoJSON | peak memory |
-| --- | --- | --- | --- | --- |
-| 100,000, from a stopped console | 2.0 s | 2.1 s | 2.0 s | 13 MB |
-| 2,600,000, likewise | 53 s | 56 s | 48 s | 14 MB |
+| entries | units | console | CSV | JSON Lines | GeoJSON | peak memory |
+| --- | --- | --- | --- | --- | --- | --- |
+| 100,000 | 600 | stopped | 2.0 s | 2.1 s | 2.0 s | 13 MB |
+| 100,000 | 6,000 | stopped | 2.2 s | 1.9 s | 2.1 s | 21 MB |
+| 100,000 | 6,000 | running | 4.5 s | | | 13 MB |
+| 2,600,000 | 600 | stopped | 53 s | 56 s | 48 s | 14 MB |
+| 2,600,000 | 6,000 | stopped | 57 s | 74 s | 67 s | 21 MB |
+| 2,600,000 | 6,000 | running | 109 s | | | 13 MB |
 
+None of these entries is signed. Each signed one adds an Ed25519 check, 0.13 ms by `openssl speed`, which would be over five minutes more for 2.6 million.

@@ -7,7 +7,7 @@ from pathlib import Path
 import jsonschema
 import pytest
 import yaml
-from live_mesh import eventually
+from live_mesh import PATIENCE_S, eventually
 
 OPENAPI_SCHEMA = Path("/usr/share/openapi-specification/schemas/v3.0/schema.json")
 
@@ -99,7 +99,7 @@ def test_it_has_every_route_and_option_of_the_node_and_no_other(lone_console, op
             assert set(message.partition("takes ")[2].split(", ")) - {"none"} == options_of(operation), path
 
 
-def test_every_answer_fits_it_and_every_field_of_it_is_answered(named_mesh, operations):
+def test_every_answer_fits_it_and_every_field_of_it_is_answered(named_mesh, operations, cli):
     call = Client(operations)
     console, (gate, siren) = named_mesh.consoles[0], named_mesh.relays[:2]
     command = call(console, "POST", "/v1/commands", b"close", targets="zone:north", wait="delivered",
@@ -112,7 +112,8 @@ def test_every_answer_fits_it_and_every_field_of_it_is_answered(named_mesh, oper
     assert call(console, "POST", "/v1/commands", b"other", retry_key="a").status == 409
     assert call(console, "POST", "/v1/orders", b"unsigned").status == 409
     assert call(gate, "GET", "/v1/nodes").status == 409
-    console.log(2)
+    cli("revoke", named_mesh.relays[-1].id, "--data", console.data, "--timeout", PATIENCE_S)
+    assert call(console, "GET", "/v1/orders").json["orders"]
     for node, method, path, query in [
             (gate, "POST", "/v1/state", {"battery": 80, "state": "shut"}), (console, "GET", "/v1/commands", {}),
             (console, "GET", "/v1/log", {"record": True, "stale": True}), (console, "GET", "/v1/roster", {}),

@@ -42,12 +42,13 @@ def test_lintian_finds_no_error(packages):
 def test_the_field_package_has_no_simulator_and_names_the_package_that_does(packages, unpack, emberline):
     program = unpack("emberline") / "usr/bin/emberline"
     depends = run("dpkg-deb", "--field", packages["emberline"], "Depends")
-    assert "libssl3" in depends and "toml" not in depends and "geographic" not in depends
+    assert "libssl3" in depends and "libmosquitto1" in depends
+    assert "toml" not in depends and "geographic" not in depends
 
     def subcommands(of):
         return set(re.findall(r"^  ([a-z][a-z-]+)  ", run(of, "--help").partition("Subcommands:")[2], re.M))
 
-    assert subcommands(program) == {"install", "node", "send", "status", "log", "sign-off"}
+    assert subcommands(program) == {"install", "node", "send", "status", "log", "nodes", "sign-off", "bridge"}
     tools = subcommands(emberline) - subcommands(program)
     assert "sim" in tools
     for tool in tools:
