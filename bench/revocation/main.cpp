@@ -12,12 +12,15 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration step = 100ms;
-constexpr Duration drain_time = 20s;
+constexpr Duration cut_lead = 10s;
+constexpr Duration aftermath = 10s;
+constexpr Duration patience = 120s;
 
 struct Options {
     std::filesystem::path scenario;
     double at_s = 30;
     std::optional<double> rate;
+    std::size_t away = 0;
 };
 
 // Times count from the moment at which a console is given the order.
@@ -25,6 +28,8 @@ struct Figures {
     std::optional<Duration> in_force;  // at every remaining node
     std::optional<Duration> first_switch;
     std::optional<Duration> last_switch;
+    std::optional<Duration> rejoined;  // from the return of the nodes that were away, until all have the key
+    Duration span{};                   // of the figures below: until 10 s after the last switch
     Duration stall{};                  // commands waited, and no node delivered a new one
     std::vector<Duration> everywhere;  // of the commands since, rising
     std::size_t lost = 0;              // of those: not at every remaining node in the end
@@ -54,33 +59,80 @@ Scenario scenario_of(const Options& options, NodeId& stolen) {
     return scenario;
 }
 
+// The relays nearest to the field's corner that do not vote.
+std::vector<NodeId> corner_of(const Scenario& scenario, const std::vector<NodeId>& voters,
+                              std::size_t count) {
+    std::vector<ScenarioNode> relays = scenario.nodes;
+    std::erase_if(relays, [&](const ScenarioNode& node) {
+        return node.role != Role::relay || std::ranges::count(voters, node.id) > 0;
+    });
+    std::ranges::sort(relays, {}, [](const ScenarioNode& node) { return node.place.x_m + node.place.y_m; });
+    std::vector<NodeId> corner;
+    std::ranges::transform(std::span{relays}.first(std::min(count, relays.size())),
+                           std::back_inserter(corner), &ScenarioNode::id);
+    return corner;
+}
+
 class Run {
 public:
-    Run(const Scenario& scenario, NodeId stolen, TrueTime at, bool revokes)
-        : mesh_(scenario), office_(scenario, mesh_), at_(at), remaining_(mesh_.nodes()) {
-        mesh_.run_for(at - mesh_.now());
+    // Given the span of a run with the revocation, it plays the same span without.
+    Run(const Options& options, const Scenario& scenario, NodeId stolen, std::optional<Duration> span)
+        : mesh_(scenario),
+          office_(scenario, mesh_),
+          at_(from_seconds(options.at_s)),
+          remaining_(mesh_.nodes()) {
+        mesh_.run_for(at_ - cut_lead - mesh_.now());
         const NodeId carrier = scenario.commands.back().console;
+        const std::vector<NodeId> away = corner_of(scenario, mesh_.status(carrier).voters, options.away);
+        if (!away.empty()) {
+            mesh_.cut(FaultKind::jam, away);
+        }
+        mesh_.run_for(cut_lead);
         const std::vector<NodeId> voters = mesh_.status(carrier).voters;
         const std::vector<NodeId> out{stolen, voters.front() == carrier ? voters.back() : voters.front()};
-        std::erase_if(remaining_, [&](NodeId node) { return std::ranges::count(out, node) > 0; });
-        if (revokes) {
+        std::erase_if(remaining_, [&](NodeId node) {
+            return std::ranges::count(out, node) + std::ranges::count(away, node) > 0;
+        });
+        if (!span) {
             office_.sign({.revoked = out});
             office_.hand_to(carrier);
         }
-        mesh_.on_air = [this](const AirRecord&) { ++figures_.frames; };
-        for (TrueTime news = at; mesh_.now() < scenario.commands.back().at + drain_time;) {
-            mesh_.run_for(step);
-            watch_keys();
-            news = watch_commands() ? mesh_.now() : news;
-            figures_.stall = std::max(figures_.stall, mesh_.now() - news);
-        }
-        figures_.lost = unspread_.size();
-        std::ranges::sort(figures_.everywhere);
+        watch_change(span, scenario.commands.back().at);
+        mesh_.heal();
+        watch_return(away, !span);
     }
 
     [[nodiscard]] const Figures& figures() const { return figures_; }
 
 private:
+    void watch_change(std::optional<Duration> span, TrueTime load_ends) {
+        mesh_.on_air = [this](const AirRecord&) { ++figures_.frames; };
+        for (TrueTime news = at_; mesh_.now() < (span ? at_ + *span : load_ends);) {
+            mesh_.run_for(step);
+            watch_keys();
+            span = figures_.last_switch ? *figures_.last_switch + aftermath : span;
+            note_submissions();
+            news = watch_commands() ? mesh_.now() : news;
+            figures_.stall = std::max(figures_.stall, mesh_.now() - news);
+        }
+        figures_.span = mesh_.now() - at_;
+        mesh_.on_air = nullptr;
+    }
+
+    void watch_return(const std::vector<NodeId>& away, bool has_revoked) {
+        const TrueTime healed = mesh_.now();
+        const auto is_back = [&](NodeId node) { return !has_revoked || office_.has_taken_effect(node); };
+        while ((!unspread_.empty() || !figures_.rejoined) && mesh_.now() < healed + patience) {
+            if (!figures_.rejoined && std::ranges::all_of(away, is_back)) {
+                figures_.rejoined = mesh_.now() - healed;
+            }
+            mesh_.run_for(step);
+            watch_commands();
+        }
+        figures_.lost = unspread_.size();
+        std::ranges::sort(figures_.everywhere);
+    }
+
     void watch_keys() {
         if (office_.history().orders.empty() || figures_.last_switch) {
             return;
@@ -100,8 +152,7 @@ private:
         note(figures_.last_switch, switched == remaining_.size());
     }
 
-    // Whether a command was delivered for the first time, or none waits for that. Orders do not count.
-    bool watch_commands() {
+    void note_submissions() {
         for (auto next = mesh_.submitted().lower_bound(submitted_); next != mesh_.submitted().end(); ++next) {
             submitted_ = next->first + 1;
             if (next->second.at > at_) {
@@ -109,6 +160,10 @@ private:
                 unordered_.insert(next->second.digest);
             }
         }
+    }
+
+    // Whether a command was delivered for the first time, or none waits for that. Orders do not count.
+    bool watch_commands() {
         const auto& log = mesh_.host(remaining_.front()).agreement().log();
         bool has_news = false;
         for (; ordered_ < log.size(); ++ordered_) {
@@ -150,8 +205,8 @@ ExitCode measure(const Options& options, Output& output) {
     if (scenario.commands.empty() || scenario.commands.back().at < from_seconds(options.at_s)) {
         throw InputError("the scenario has no commands after --at");
     }
-    const Figures usual = Run{scenario, stolen, from_seconds(options.at_s), false}.figures();
-    const Figures with = Run{scenario, stolen, from_seconds(options.at_s), true}.figures();
+    const Figures with = Run{options, scenario, stolen, std::nullopt}.figures();
+    const Figures usual = Run{options, scenario, stolen, with.span}.figures();
     const double frames = (static_cast<double>(with.frames) - static_cast<double>(usual.frames)) /
                           static_cast<double>(scenario.nodes.size());
     output.result(
@@ -163,14 +218,19 @@ ExitCode measure(const Options& options, Output& output) {
          {"slowest_s", slowest_of(with)},
          {"usual_slowest_s", slowest_of(usual)},
          {"lost", with.lost},
+         {"rejoined_s", seconds_of(with.rejoined)},
          {"frames_a_node", frames}},
         fmt::format("In force after {:.1f} s, key changed from {:.1f} to {:.1f} s; longest stall {:.1f} s "
                     "(usually {:.1f}), slowest command {:.1f} s (usually {:.1f}), {} lost; {:.0f} more "
                     "frames a node.",
                     seconds_of(with.in_force), seconds_of(with.first_switch), seconds_of(with.last_switch),
                     to_seconds(with.stall), to_seconds(usual.stall), slowest_of(with), slowest_of(usual),
-                    with.lost, frames));
-    return with.last_switch && with.lost == 0 && with.stall <= 5s ? ExitCode::ok : ExitCode::negative;
+                    with.lost, frames) +
+            (options.away == 0 ? ""
+                               : fmt::format(" Those away had the key {:.1f} s after their return.",
+                                             seconds_of(with.rejoined))));
+    return with.last_switch && with.rejoined && with.lost == 0 && with.stall <= 5s ? ExitCode::ok
+                                                                                   : ExitCode::negative;
 }
 
 void add_commands(Command program) {
@@ -182,6 +242,8 @@ void add_commands(Command program) {
     runner.option("--at", options.at_s, "When the order is given").value_name("SECONDS");
     runner.option("--rate", options.rate, "Commands a second, in place of the scenario's")
         .between(0.01, 1000);
+    runner.option("--away", options.away,
+                  "So many relays in a corner hear nothing until the key has changed");
     runner.on_run([&options](Output& output) { return measure(options, output); });
 }
 
