@@ -81,6 +81,11 @@ std::string status_words(const nlohmann::json& status) {
     add("log", log_words(status));
     add("voters", voter_words(status));
     add("consoles", id_list(status.at("sources")));
+    if (const auto orders = status.find("orders"); orders != status.end() && orders->at("count") > 0) {
+        add("key", fmt::format("number {}{}; {} in force", orders->at("key").dump(),
+                               orders->at("next_key").is_null() ? "" : ", about to change",
+                               counted(orders->at("count"), "order")));
+    }
     add("radio", status.at("cut_off") == true ? "cut off" : radio_words(status.at("radio")));
     if (status.at("role") == "console") {
         add("commands",

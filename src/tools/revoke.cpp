@@ -1,7 +1,9 @@
 #include <fmt/format.h>
 
+#include "bundle/names_file.h"
 #include "bundle/secrets.h"
 #include "cli/frame/wording.h"
+#include "table/text.h"
 #include "tools/commands.h"
 #include "tools/order_desk.h"
 
@@ -9,7 +11,7 @@ namespace emberline {
 namespace {
 
 struct RevokeOptions {
-    std::vector<NodeId> nodes;
+    std::vector<std::string> units;
     bool new_key = false;
     bool update_register = false;
     OrderDeskOptions desk;
@@ -27,18 +29,31 @@ void require_current_register(const OrderHistory& history, const nlohmann::json&
     }
 }
 
-void require_carrier(const RevokeOptions& options, const Register& known, const nlohmann::json& status) {
-    for (const NodeId node : options.nodes) {
-        if (!known.roles.contains(node)) {
-            throw InputError(fmt::format("this mesh has no node {}", fmt::underlying(node)));
+std::vector<NodeId> ids_of(const RevokeOptions& options, const Register& known) {
+    const Directory directory = read_names(options.desk.folder, known.mesh.config.mesh);
+    std::vector<NodeId> ids;
+    for (const std::string& unit : options.units) {
+        const std::optional<std::uint16_t> id = parse_number<std::uint16_t>(unit);
+        const std::vector<NodeId> meant = id ? std::vector{NodeId{*id}} : directory.called(unit);
+        if (meant.size() > 1) {
+            throw InputError(
+                fmt::format("nodes {} are all called {}: give an id", listed(meant), in_quotes(unit)));
         }
+        if (meant.empty() || !known.roles.contains(meant.front())) {
+            throw InputError(fmt::format("this mesh has no node {}", printable(unit)));
+        }
+        ids.push_back(meant.front());
     }
+    return ids;
+}
+
+void require_carrier(const std::vector<NodeId>& nodes, const Register& known, const nlohmann::json& status) {
     const auto carrier = status.at("node").get<NodeId>();
     if (status.at("role") != "console") {
         throw InputError(fmt::format("node {} is a relay, and only a console can carry an order",
                                      fmt::underlying(carrier)));
     }
-    if (std::ranges::count(options.nodes, carrier) > 0 || known.history.revoked.contains(carrier)) {
+    if (std::ranges::count(nodes, carrier) > 0 || known.history.revoked.contains(carrier)) {
         throw InputError(fmt::format("console {} cannot carry its own revocation: use another console",
                                      fmt::underlying(carrier)));
     }
@@ -120,10 +135,11 @@ ExitCode revoke(const RevokeOptions& options, Output& output) {
     OrderDesk desk{options.desk};
     Register& known = desk.known();
     const OrderHistory& history = known.history;
-    require_carrier(options, known, desk.status());
+    const std::vector<NodeId> nodes = ids_of(options, known);
+    require_carrier(nodes, known, desk.status());
     require_current_register(history, desk.status().at("orders"));
     // Saved before it is sent, so that a second run sends the same order.
-    order_change({.revoked = options.nodes, .new_key = options.new_key}, known.authority.value(), known.roles,
+    order_change({.revoked = nodes, .new_key = options.new_key}, known.authority.value(), known.roles,
                  known.history);
     write_register(options.desk.folder, known);
 
@@ -161,8 +177,8 @@ void add_revoke_command(Command program) {
         {"revoke", "Shut lost or stolen units out over the air, and change the mesh's key.",
          "emberline revoke 214 --register bundles --data data/3"});
     auto& options = command.state<RevokeOptions>();
-    const Option ids = command.option(
-        "ID", options.nodes, "The units to take out; with none, it sends the orders that are still open");
+    const Option ids = command.option("UNIT", options.units,
+                                      "Ids or names; with none, it sends the orders that are still open");
     const Option new_key =
         command.flag("--new-key", options.new_key, "Change the key even if nobody is revoked");
     command

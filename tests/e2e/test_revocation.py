@@ -142,6 +142,12 @@ def test_an_old_copy_of_the_register_is_refused_until_it_is_brought_up_to_date(m
     assert [entry["voided"] for entry in listed] == [[first.id], [second.id], []]
 
 
+def test_a_unit_is_revoked_by_its_name(named_mesh, order, cli):
+    console = named_mesh.consoles[0]
+    assert "Revoked: 4." in order("revoke", console, "siren-4").stdout
+    assert "number 1; 1 order in force" in cli("status", "--data", console.data).stdout
+
+
 def test_a_wrong_revocation_is_refused_before_anything_is_signed(mesh, order):
     console, relay = mesh.consoles[0], mesh.relays[0]
     register = mesh.folder / "bundles/mesh.json"

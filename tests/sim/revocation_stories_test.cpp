@@ -129,13 +129,13 @@ TEST(RevocationStory, ACutOffRegionRejoinsHopByHop) {
     add_load(scenario, {node(1)}, 8, 70s, 270s);
     Story story{scenario};
     Mesh& mesh = story.mesh;
-    const std::vector<NodeId> region = nodes(24, 30);
-    mesh.cut(FaultKind::partition, region);
+    const std::vector<NodeId> region = nodes(23, 29);
+    mesh.cut(FaultKind::partition, nodes(23, 30));
     mesh.run_for(270s);
-    story.revoke({node(2)}, node(1));
+    story.revoke({node(30)});
     mesh.heal();
     ASSERT_TRUE(story.all_follow(region, 60s));
-    EXPECT_GT(mesh.status(node(29)).entries_missing, 0);
+    EXPECT_GT(mesh.status(node(28)).entries_missing, 0);
 }
 
 TEST(RevocationStory, ANodeNeverGoesBackToAnOlderKey) {

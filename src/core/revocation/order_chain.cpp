@@ -111,14 +111,15 @@ std::set<NodeId> OrderChain::voided(OrderNumber after, OrderNumber through) cons
 }
 
 std::optional<PublicKey> OrderChain::console_key(NodeId console, LogIndex index) const {
-    for (auto link = links_.rbegin(); link != links_.rend(); ++link) {
-        if (link->index > index) {
+    for (std::size_t left = links_.size(); left > 0; --left) {
+        const Link& link = links_[left - 1];
+        if (link.index > index) {
             continue;
         }
-        if (const auto key = link->order.consoles.find(console); key != link->order.consoles.end()) {
+        if (const auto key = link.order.consoles.find(console); key != link.order.consoles.end()) {
             return key->second;
         }
-        if (std::ranges::count(link->order.voided, console) > 0) {
+        if (std::ranges::count(link.order.voided, console) > 0) {
             return std::nullopt;
         }
     }

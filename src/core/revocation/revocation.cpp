@@ -86,7 +86,7 @@ void Revocation::step(Instant now, Order& order) {
     if (carries) {
         courier_->step(now, order.roles().outbid || is_barred_by_others_);
     }
-    deadline_ = (changes_key && !(is_revoked_ && barred_.removes_seats)) || carries
+    deadline_ = (changes_key && (!is_revoked_ || !barred_.removes_seats)) || carries
                     ? std::optional{now + look_gap}
                     : std::nullopt;
 }
@@ -114,7 +114,7 @@ void Revocation::follow_news(Instant now, Order& order) {
 bool Revocation::have_all_left(const Order& order) const {
     const auto has_leaving = [&](const std::vector<NodeId>& members, bool is_own_boot) {
         return std::ranges::any_of(members, [&](NodeId node) {
-            return leaving_.contains(node) && !(node == config_.id && is_own_boot);
+            return leaving_.contains(node) && (node != config_.id || !is_own_boot);
         });
     };
     return !has_leaving(order.membership().source_indexes, order.roles().source) &&
