@@ -29,7 +29,7 @@ struct Figures {
     std::optional<Duration> first_switch;
     std::optional<Duration> last_switch;
     std::optional<Duration> rejoined;  // from the return of the nodes that were away, until all have the key
-    Duration span{};                   // of the figures below: until 10 s after the last switch
+    Duration span{};                   // of the figures below: until 10 s after the first switch
     Duration stall{};                  // commands waited, and no node delivered a new one
     std::vector<Duration> everywhere;  // of the commands since, rising
     std::size_t lost = 0;              // of those: not at every remaining node in the end
@@ -59,13 +59,10 @@ Scenario scenario_of(const Options& options, NodeId& stolen) {
     return scenario;
 }
 
-// The relays nearest to the field's corner that do not vote.
-std::vector<NodeId> corner_of(const Scenario& scenario, const std::vector<NodeId>& voters,
-                              std::size_t count) {
+// The relays nearest to the field's corner.
+std::vector<NodeId> corner_of(const Scenario& scenario, std::size_t count) {
     std::vector<ScenarioNode> relays = scenario.nodes;
-    std::erase_if(relays, [&](const ScenarioNode& node) {
-        return node.role != Role::relay || std::ranges::count(voters, node.id) > 0;
-    });
+    std::erase_if(relays, [](const ScenarioNode& node) { return node.role != Role::relay; });
     std::ranges::sort(relays, {}, [](const ScenarioNode& node) { return node.place.x_m + node.place.y_m; });
     std::vector<NodeId> corner;
     std::ranges::transform(std::span{relays}.first(std::min(count, relays.size())),
@@ -83,9 +80,9 @@ public:
           remaining_(mesh_.nodes()) {
         mesh_.run_for(at_ - cut_lead - mesh_.now());
         const NodeId carrier = scenario.commands.back().console;
-        const std::vector<NodeId> away = corner_of(scenario, mesh_.status(carrier).voters, options.away);
+        std::vector<NodeId> away = corner_of(scenario, options.away);
         if (!away.empty()) {
-            mesh_.cut(FaultKind::jam, away);
+            mesh_.cut(FaultKind::partition, away);
         }
         mesh_.run_for(cut_lead);
         const std::vector<NodeId> voters = mesh_.status(carrier).voters;
@@ -99,6 +96,7 @@ public:
         }
         watch_change(span, scenario.commands.back().at);
         mesh_.heal();
+        std::erase_if(away, [&](NodeId node) { return node == out.back(); });
         watch_return(away, !span);
     }
 
@@ -110,7 +108,7 @@ private:
         for (TrueTime news = at_; mesh_.now() < (span ? at_ + *span : load_ends);) {
             mesh_.run_for(step);
             watch_keys();
-            span = figures_.last_switch ? *figures_.last_switch + aftermath : span;
+            span = figures_.first_switch ? *figures_.first_switch + aftermath : span;
             note_submissions();
             news = watch_commands() ? mesh_.now() : news;
             figures_.stall = std::max(figures_.stall, mesh_.now() - news);
@@ -242,8 +240,7 @@ void add_commands(Command program) {
     runner.option("--at", options.at_s, "When the order is given").value_name("SECONDS");
     runner.option("--rate", options.rate, "Commands a second, in place of the scenario's")
         .between(0.01, 1000);
-    runner.option("--away", options.away,
-                  "So many relays in a corner hear nothing until the key has changed");
+    runner.option("--away", options.away, "So many relays in a corner are cut off until the key has changed");
     runner.on_run([&options](Output& output) { return measure(options, output); });
 }
 
