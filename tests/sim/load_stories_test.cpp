@@ -18,6 +18,16 @@ TEST(LoadStory, TheLongestCommandOfOneFrameIsCarriedAtThePeakRate) {
     EXPECT_LE(report.cost, 0.6);
 }
 
+// Each spell pays for its start and for its last watermarks, which the next must make up for.
+TEST(LoadStory, ALoadThatComesAndGoesKeepsTheCostPromise) {
+    Scenario scenario = field(grid_of(400), 6);
+    scenario.warmup = 2min;
+    for (Duration start = 0s; start < 120s; start += 15s) {
+        add_load(scenario, nodes(1, 6), 10, start, start + 5s);
+    }
+    EXPECT_LE(play(scenario, 125s).cost.value(), 0.6);
+}
+
 // Every hop of a line is a neck, and a load's last watermarks have nothing to ride on.
 TEST(LoadStory, TheLastCommandOfEachSpellCrossesALongLineAsPromptlyAsTheRest) {
     Scenario scenario = field(line_of(30), 2);
