@@ -18,7 +18,7 @@ constexpr Stamp stamps_in(Duration time) {
 // A unit that dies just after it has answered misses the next census, which ends within the time that a
 // result holds.
 constexpr Stamp result_life = stamps_in(120s);
-constexpr Stamp watch_gap = stamps_in(84s);
+constexpr Stamp watch_gap = stamps_in(78s);
 constexpr Stamp eager_gap = stamps_in(40s);
 constexpr Stamp turn_gap = stamps_in(3s);
 constexpr Stamp turns = 4;
