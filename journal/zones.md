@@ -11,7 +11,7 @@ A command had to reach any number of units at a few bytes. Units are provisioned
 | the members' ids | ten bits each |
 | a number from the register | a successor mesh would number them afresh, and misread the inherited log |
 | a hash of the name | provisioning would have to refuse some pairs of names, and a relay could not show the zone |
-| **the name** | `north` and its size take 8 bytes, beside the 64 of the signature that a group needs anyway; chosen |
+| **the name** | a command to `north` is 10 bytes longer than a broadcast, beside the 64 of the signature that a group needs anyway; chosen |
 
 A condition on gate 7 must notice a command to its zone, but a relay does not know gate 7's zones. So the sender writes their codes into the entry, and the verdict rests on the log alone.
 The other way round has no such cure, so a condition on a zone needs a subject. Subjects and zones are remembered by a 16-bit code, which bounds the records; a clash can only override needlessly.
