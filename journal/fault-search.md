@@ -68,7 +68,7 @@ every old seed a new plot. A trait has its own odds and its own stream of chance
 | tight caps | Caps are a field of the node's configuration. A second build with other constants would not have been the shipped code. | as usual |
 | lost seconds | Every relay is rolled back, outside the voters' budget, and all other stale disks are left out. | 0.13 |
 
-Before the rules of [recovery](../docs/ordering.md) were built, 5 of 200 seeds with lost seconds failed. With them, none of 5,600 did.
+Before the rules of [recovery](../docs/maintainers/ordering.md) were built, 5 of 200 seeds with lost seconds failed. With them, none of 5,600 did.
 
 | finding | how often | cause |
 | --- | --- | --- |

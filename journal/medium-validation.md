@@ -1,7 +1,7 @@
 # Checking the medium against theory and ns-3
 
 Every result rests on the simulated radio, so it needed checks that do not come from its own rules.
-docs/medium-validation.md has the figures against theory, which are tests. Those against ns-3 are below.
+docs/maintainers/medium-validation.md has the figures against theory, which are tests. Those against ns-3 are below.
 
 **Theory.** The textbook ALOHA curves assume endless senders. With 50, the slotted curve at load 2 is 0.276 and not
 0.271, which is most of the 0.008 that the test allows. The test therefore uses the finite formulas, and checks those

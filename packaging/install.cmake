@@ -5,7 +5,7 @@ include(GNUInstallDirs)
 
 install(TARGETS emberline-unit COMPONENT node)
 install(FILES README.md DESTINATION ${CMAKE_INSTALL_DOCDIR} COMPONENT node)
-# The manual links to ../examples.
+# The manual links to the examples.
 install(DIRECTORY docs examples DESTINATION ${CMAKE_INSTALL_DOCDIR} USE_SOURCE_PERMISSIONS COMPONENT node
         PATTERN __pycache__ EXCLUDE)
 

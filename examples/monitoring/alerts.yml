@@ -1,4 +1,4 @@
-# Alert rules for Prometheus. docs/monitoring.md says how to scrape a node.
+# Alert rules for Prometheus. docs/operators/monitoring.md says how to scrape a node.
 groups:
   - name: emberline
     rules:

@@ -1,4 +1,4 @@
-"""Checks Emberline's promises from outside, with real processes, clients and faults. See docs/audit.md."""
+"""Checks Emberline's promises from outside, with real processes, clients and faults. See docs/maintainers/audit.md."""
 
 import argparse
 import os

@@ -1,4 +1,4 @@
-"""Plays the plan's faults on one machine's processes, within the limits that docs/guarantees.md states."""
+"""Plays the plan's faults on one machine's processes, within the limits that docs/operators/guarantees.md states."""
 
 import resource
 import shutil

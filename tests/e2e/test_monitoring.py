@@ -19,7 +19,7 @@ def test_every_metric_is_well_formed_and_documented(lone_console, repository):
     text = scrape(lone_console)
     subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
     served = set(re.findall(r"^# TYPE emberline_(\w+)", text, re.M))
-    rows = re.findall(r"^\| (`.*?) \|", (repository / "docs/monitoring.md").read_text(), re.M)
+    rows = re.findall(r"^\| (`.*?) \|", (repository / "docs/operators/monitoring.md").read_text(), re.M)
     assert served == set(re.findall(r"`(\w+)`", " ".join(rows)))
     rules = (repository / "examples/monitoring/alerts.yml").read_text()
     assert set(re.findall(r"emberline_(\w+?)(?:_bucket)?\b", rules)) <= served

@@ -58,8 +58,9 @@ def test_the_field_package_has_no_simulator_and_names_the_package_that_does(pack
 
 def test_the_manual_is_installed_with_all_that_it_links_to(unpack):
     manual = unpack("emberline") / "usr/share/doc/emberline/docs"
-    links = {link for page in manual.glob("*.md") for link in re.findall(r"]\((\.\./examples[^)#]*)", page.read_text())}
-    assert links and [link for link in links if not (manual / link).exists()] == []
+    pages = manual.glob("*/*.md")
+    links = {page.parent / to for page in pages for to in re.findall(r"]\(([./]*/examples[^)#]*)", page.read_text())}
+    assert links and [link for link in links if not link.exists()] == []
 
 
 def test_the_installed_program_runs_a_mesh_of_processes(unpack, tmp_path):

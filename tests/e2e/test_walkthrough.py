@@ -10,7 +10,8 @@ from live_mesh import private_address
 
 
 def test_its_commands_close_the_gates_and_print_what_it_shows(emberline, repository, tmp_path):
-    blocks = re.findall(r"^```(\w+)\n(.*?)^```", (repository / "docs/walkthrough.md").read_text(), re.M | re.S)
+    page = (repository / "docs/operators/walkthrough.md").read_text()
+    blocks = re.findall(r"^```(\w+)\n(.*?)^```", page, re.M | re.S)
     script = "".join(text + "echo ====\n" for kind, text in blocks if kind == "sh")
     script = script.replace("/usr/share/doc/emberline", str(repository))
     script = script.replace("127.0.0.1:7700", "{}:{}".format(*private_address()))
