@@ -3,8 +3,8 @@ info:
   title: An Emberline node
   version: "1"
   description: >-
-    api.md gives the rules, errors and limits. An answer of type application/x-ndjson has one object of its schema on each
-    line. Later releases may add fields to an answer.
+    operators/api.md gives the rules, errors and limits. An answer of type application/x-ndjson has one object of its
+    schema on each line. Later releases may add fields to an answer.
 servers:
   - url: http://127.0.0.1:7600
 security:
@@ -17,13 +17,13 @@ paths:
       summary: Submit the body as a command, and wait
       parameters:
         - {name: retry_key, in: query, schema: {type: string, minLength: 1, maxLength: 128}, description: A repeat with this key makes no second command.}
-        - {name: first_try, in: query, schema: {type: boolean}, description: This key has never been submitted before.}
+        - {name: first_try, in: query, schema: {type: boolean}, description: "This key has never been submitted before. Never set it on a retry."}
         - {name: expiry_s, in: query, schema: {type: string}, description: "Seconds, or `never`. The default is 30, which readers are not told."}
-        - {name: urgent, in: query, schema: {type: boolean}}
+        - {name: urgent, in: query, schema: {type: boolean}, description: "Go ahead of this console's queue, and take its targets away from older queued commands."}
         - {name: targets, in: query, schema: {type: string}, description: "Up to 8 ids or names, separated by commas; or `zone:NAME`."}
         - {name: subject, in: query, schema: {type: string}, description: What the command is about. A condition is then on this alone.}
-        - {name: if_quiet_since, in: query, schema: {type: integer, format: int64, minimum: 0}}
-        - {name: require_proof, in: query, schema: {type: boolean}, description: Sign it even if that takes a second frame.}
+        - {name: if_quiet_since, in: query, schema: {type: integer, format: int64, minimum: 0}, description: "A log index. The command applies only if no later entry named its subject, or without one its targets."}
+        - {name: require_proof, in: query, schema: {type: boolean}, description: "Sign it even if that takes a second frame. Refused in a mesh with no authority key."}
         - $ref: "#/components/parameters/wait"
         - $ref: "#/components/parameters/timeout_s"
       requestBody:
@@ -66,10 +66,10 @@ paths:
       operationId: readLog
       summary: Read or follow the log
       parameters:
-        - {name: from, in: query, schema: {type: integer, format: int64, minimum: 1}}
-        - {name: tail, in: query, schema: {type: integer, minimum: 1}, description: Begin this many entries before the end.}
+        - {name: from, in: query, schema: {type: integer, format: int64, minimum: 1}, description: "The first entry wanted, which may be yet to come. The default is this node's first."}
+        - {name: tail, in: query, schema: {type: integer, minimum: 1}, description: "Begin with the last so many that match."}
         - {name: limit, in: query, schema: {type: integer, format: int64, minimum: 1}}
-        - {name: follow, in: query, schema: {type: boolean}}
+        - {name: follow, in: query, schema: {type: boolean}, description: "Wait for further entries."}
         - {name: record, in: query, schema: {type: boolean}, description: Add times of day and receipts.}
         - {name: subject, in: query, schema: {type: string}}
         - $ref: "#/components/parameters/target"
@@ -140,7 +140,7 @@ paths:
       summary: Report this unit's battery and state
       parameters:
         - {name: battery, in: query, schema: {type: integer, minimum: 0, maximum: 100}}
-        - {name: state, in: query, schema: {type: string}}
+        - {name: state, in: query, schema: {type: string}, description: "Up to 32 bytes. Each report replaces both values, until the node restarts."}
       responses:
         "200":
           description: It is taken
@@ -211,7 +211,7 @@ paths:
   /metrics:
     get:
       operationId: getMetrics
-      summary: The numbers of monitoring.md
+      summary: The numbers of operators/monitoring.md
       responses:
         "200":
           description: In Prometheus's text format
@@ -228,7 +228,7 @@ components:
     mesh: {name: mesh, in: query, schema: {type: string}, description: Refuse the request in any other mesh.}
     stale: {name: stale, in: query, schema: {type: boolean}, description: Answer even if this node has not caught up.}
     target: {name: target, in: query, schema: {type: string}, description: "An id, a name or `zone:NAME`."}
-    timeout_s: {name: timeout_s, in: query, schema: {type: number, maximum: 3600}, description: It ends the request and nothing else.}
+    timeout_s: {name: timeout_s, in: query, schema: {type: number, maximum: 3600}, description: "The default is 60, or 180 for a census. It ends the request and nothing else."}
     wait: {name: wait, in: query, schema: {type: string, enum: [queued, accepted, delivered, confirmed]}, description: A submit waits for `accepted` by default.}
 
   responses:
@@ -289,22 +289,22 @@ components:
         console: {type: integer}
         state: {type: string, enum: [saving, queued, pending, accepted, expired, cancelled, in_doubt, unsent]}
         summary: {type: string}
-        index: {type: integer, format: int64, nullable: true}
+        index: {type: integer, format: int64, nullable: true, description: "Null until this console's log has it, which may be a moment after it is accepted."}
         stamp: {type: integer, format: int64, nullable: true}
-        verdict: {type: string, nullable: true, enum: [applies, overridden, unknown, null]}
-        cancelled_by: {type: integer, format: int64, nullable: true}
-        overtook: {type: array, items: {type: integer, format: int64}}
+        verdict: {type: string, nullable: true, enum: [applies, overridden, unknown, null], description: "Null until `index` is known, and always without a condition."}
+        cancelled_by: {type: integer, format: int64, nullable: true, description: "The ticket of the urgent command that overtook it."}
+        overtook: {type: array, items: {type: integer, format: int64}, description: "The first 64 tickets that it overtook. An earlier try of one may have gone out, so ask for its state."}
         confirmed: {type: boolean}
         receipts: {type: array, items: {$ref: "#/components/schemas/Receipt"}}
-        not_on_roster: {$ref: "#/components/schemas/Ids"}
+        not_on_roster: {type: array, items: {type: integer}, description: "Silent targets that this console's roster lacks."}
         zone: {type: string, nullable: true}
         subject: {type: string, nullable: true}
         urgent: {type: boolean}
         if_quiet_since: {type: integer, format: int64, nullable: true}
-        proof: {type: string, nullable: true, enum: [none, signature, macs, in_pack, null]}
+        proof: {type: string, nullable: true, enum: [none, signature, macs, in_pack, null], description: "Null until it is stamped."}
         retry_key: {type: string}
-        time: {type: string, format: date-time, nullable: true}
-        expiry_s: {type: number, nullable: true}
+        time: {type: string, format: date-time, nullable: true, description: "When it was submitted, by this machine's clock; after a restart, when it was stamped."}
+        expiry_s: {type: number, nullable: true, description: "Null for `never`."}
         text: {type: string}
         payload_base64: {type: string, format: byte}
         error: {type: string, description: Only if the status is not 200.}
@@ -319,7 +319,7 @@ components:
         console: {type: integer}
         text: {type: string, description: For display only.}
         payload_base64: {type: string, format: byte}
-        targets: {$ref: "#/components/schemas/Ids"}
+        targets: {type: array, items: {type: integer}, description: "With a zone: this node if it is a member, and otherwise empty."}
         zone: {type: string, nullable: true}
         zone_size: {type: integer}
         zone_except: {$ref: "#/components/schemas/Ids"}
@@ -327,21 +327,21 @@ components:
         if_quiet_since: {type: integer, format: int64, nullable: true}
         quiet_zones: {type: array, items: {type: integer, format: int64}}
         verdict: {$ref: "#/components/schemas/Verdict"}
-        authenticated: {type: boolean}
-        age_s: {type: number, nullable: true}
-        catch_up: {type: boolean}
-        before_installation: {type: boolean}
-        expired: {type: boolean}
-        expires_after_s: {type: integer, nullable: true}
+        authenticated: {type: boolean, description: "This node has checked that its console gave it."}
+        age_s: {type: number, nullable: true, description: "Its age when this line was written, rounded up; null if unknown."}
+        catch_up: {type: boolean, description: "It is not live, so a later entry may supersede it already."}
+        before_installation: {type: boolean, description: "It is older than this node's data folder, or may be."}
+        expired: {type: boolean, description: "An expiry that its sender chose has passed, or may have."}
+        expires_after_s: {type: integer, nullable: true, description: "What was left of that expiry at the stamp."}
         stamp: {type: integer, format: int64}
         waited_s: {type: integer}
         retry_tag: {type: integer, format: int64, nullable: true}
         proof: {type: string, enum: [none, signature, macs, in_pack]}
         proof_base64: {type: string, format: byte}
         hash: {type: string}
-        time: {type: string, format: date-time, nullable: true}
+        time: {type: string, format: date-time, nullable: true, description: "With `record`, at a console: when it was stamped."}
         time_clock: {type: integer, nullable: true, description: The console whose clock gave `time`.}
-        time_estimated: {type: boolean}
+        time_estimated: {type: boolean, description: "The true time may be earlier, by the length of a power cut to the field."}
         receipts: {type: array, nullable: true, items: {$ref: "#/components/schemas/Receipt"}}
 
     Order:
@@ -372,12 +372,12 @@ components:
         zones: {$ref: "#/components/schemas/Words"}
         latitude: {type: number, nullable: true}
         longitude: {type: number, nullable: true}
-        heard: {type: boolean, nullable: true}
-        heard_age_s: {type: number, nullable: true}
-        battery: {type: integer, nullable: true}
+        heard: {type: boolean, nullable: true, description: "It answered the last census; null if none has told in two minutes."}
+        heard_age_s: {type: number, nullable: true, description: "The age of its last answer."}
+        battery: {type: integer, nullable: true, description: "Per cent, to within 5 points."}
         state: {type: string, nullable: true}
-        state_age_s: {type: number, nullable: true}
-        last_command_known: {type: boolean}
+        state_age_s: {type: number, nullable: true, description: "The age of the last answer that vouched for `battery` and `state`."}
+        last_command_known: {type: boolean, description: "False if this console lacks that part of the log."}
         last_command:
           type: object
           nullable: true
@@ -404,57 +404,57 @@ components:
           type: object
           nullable: true
           properties:
-            cause: {type: string, description: operating.md lists them.}
+            cause: {type: string, description: "operators/recovery.md lists them."}
             reason: {type: string}
             waiting_for: {$ref: "#/components/schemas/Ids"}
             since: {type: string, format: date-time}
             for_s: {type: number}
         alarms: {$ref: "#/components/schemas/Words"}
-        evidence_age_s: {type: number, nullable: true}
+        evidence_age_s: {type: number, nullable: true, description: "How long ago the order was last seen working. Past 100 it is a pause."}
         caught_up: {type: boolean}
-        mesh_time: {type: integer, format: int64, nullable: true}
-        stamp_s: {type: number}
-        twins: {$ref: "#/components/schemas/Ids"}
+        mesh_time: {type: integer, format: int64, nullable: true, description: "The present, on the scale of entries' stamps; null until the node can trust it."}
+        stamp_s: {type: number, description: "The seconds in one step of a stamp."}
+        twins: {type: array, items: {type: integer}, description: "The ids that two running units have."}
         read_only: {type: boolean, description: The token of this request can only read.}
-        checks_proofs: {type: boolean}
-        newest_forged: {type: integer, format: int64, nullable: true}
+        checks_proofs: {type: boolean, description: "Its bundle has the keys for that."}
+        newest_forged: {type: integer, format: int64, nullable: true, description: "The index of the newest forged entry seen since it started."}
         cut_off: {type: boolean}
         disk_failing: {type: boolean}
         halted: {type: boolean}
         first_index: {type: integer, format: int64}
-        delivered: {type: integer, format: int64}
+        delivered: {type: integer, format: int64, description: "The last index that can be read."}
         newest_index: {type: integer, format: int64}
         entries_missing: {type: integer, format: int64}
         entries_refilled: {type: integer, format: int64}
-        backlog: {type: integer}
+        backlog: {type: integer, description: "Commands known to be on their way."}
         view: {type: integer, format: int64}
         view_name: {type: integer, format: int64}
         voter: {type: boolean}
         voters: {$ref: "#/components/schemas/Ids"}
         voters_missing: {$ref: "#/components/schemas/Ids"}
-        voters_to_spare: {type: integer}
-        voters_age_s: {type: number, nullable: true}
-        source: {type: boolean}
+        voters_to_spare: {type: integer, description: "How many more voters may be lost."}
+        voters_age_s: {type: number, nullable: true, description: "How old the evidence for that count is."}
+        source: {type: boolean, description: "This console may stamp."}
         sources: {$ref: "#/components/schemas/Ids"}
         queued: {type: integer}
         pending: {type: integer}
-        signing_off: {type: boolean}
+        signing_off: {type: boolean, description: "It has signed off once `queued` and `pending` are 0 and `source` is false."}
         orders:
           type: object
           properties:
             count: {type: integer}
             last: {type: string}
-            key: {type: integer}
-            next_key: {type: integer, nullable: true}
+            key: {type: integer, description: "The number of the mesh's key in use."}
+            next_key: {type: integer, nullable: true, description: "That of a key that waits."}
             revoked: {type: boolean}
-            carrying: {type: boolean}
+            carrying: {type: boolean, description: "This console is putting orders in the log."}
         radio:
           type: object
           properties:
             neighbours: {type: integer}
             last_heard_s: {type: number, nullable: true}
             slowdown: {type: integer}
-            late_ms: {type: number, nullable: true}
+            late_ms: {type: number, nullable: true, description: "How late the neighbours' frames come; negative if early."}
             forwarder: {type: boolean}
             frames_received: {type: integer, format: int64}
             frames_rejected: {type: integer, format: int64}

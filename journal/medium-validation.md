@@ -1,7 +1,7 @@
 # Checking the medium against theory and ns-3
 
 Every result rests on the simulated radio, so it needed checks that do not come from its own rules.
-docs/maintainers/medium-validation.md has the figures against theory, which are tests. Those against ns-3 are below.
+The figures against ns-3 are below, and then those against theory, which are tests.
 
 **Theory.** The textbook ALOHA curves assume endless senders. With 50, the slotted curve at load 2 is 0.276 and not
 0.271, which is most of the 0.008 that the test allows. The test therefore uses the finite formulas, and checks those
@@ -57,3 +57,24 @@ the noise there. Counts are of frames at one listener.
 
 The two programs were `bench/medium-validation` (commit 5143f08, "Test the loader and the judge, and the medium against theory and ns-3"; last
 in release 1.0.0). They were removed: the radio's rules are fixed, so the answer cannot change, and nothing built them, so they would have rotted.
+
+## Against theory
+
+Stations send full frames at random to one listener, on lossless `disc` links, for 40,000 frame times. Load and
+throughput are in frames per frame time. Each cell is measured / theory.
+
+| load | pure ALOHA, 50 senders | slotted ALOHA, 50 senders | carrier sense, 50 senders | hidden pair, sensing |
+| --- | --- | --- | --- | --- |
+| 0.1 | 0.082 / 0.082 | 0.091 / 0.091 | 0.092 / 0.090 | |
+| 0.25 | 0.154 / 0.152 | 0.196 / 0.195 | 0.199 / 0.197 | |
+| 0.5 | 0.184 / 0.186 | 0.306 / 0.305 | 0.326 / 0.325 | 0.245 / 0.249 |
+| 1 | 0.139 / 0.139 | 0.372 / 0.372 | 0.479 / 0.479 | 0.266 / 0.270 |
+| 2 | 0.039 / 0.040 | 0.278 / 0.276 | 0.621 / 0.620 | 0.188 / 0.184 |
+
+The ALOHA curves are G·e^(−2G) and G·e^(−G), corrected for a finite number of senders. The third is non-persistent
+CSMA, with the turnaround as its delay. The hidden pair's is two-sender ALOHA: sensing gains it nothing. These are
+tests, in `tests/radio/theory_test.cpp`:
+
+```sh
+build/release/radio_tests --gtest_filter='Theory.*' --gtest_output=json:theory.json
+```
