@@ -35,13 +35,12 @@ struct Counted {
     std::map<Purpose, std::size_t> frames;
 };
 
-// One minute is too short to repay what the start of a load costs, so this is above the promise's 0.6.
-TEST(CollectionStory, AMinuteOfThreeCommandsASecondCostsUnderSevenTenthsAndTakesUnderFiveSeconds) {
+TEST(CollectionStory, AMinuteOfThreeCommandsASecondKeepsTheCostAndTakesUnderFiveSeconds) {
     Scenario scenario = field(grid_of(400), 6);
     scenario.warmup = 2min;
     add_load(scenario, nodes(1, 6), 3, 0s, 60s);
     const RunReport report = play(scenario, 70s);
-    EXPECT_LE(report.cost.value(), 0.7);
+    EXPECT_LE(report.cost.value(), 0.6);
     EXPECT_LT(report.everywhere.p99, 5);
 }
 

@@ -16,12 +16,15 @@ public:
     }
     [[nodiscard]] WatermarkList choose(const Origin& origin, const Report& report, CountBase base,
                                        std::size_t room_bits);
+    // During collections. A majority that met by chance would be known in one part of the mesh only.
+    void withhold_votes(bool withholds) { withholds_votes_ = withholds; }
     void reset();
 
 private:
     [[nodiscard]] WatermarkList all_known(const Report& report, CountBase kind) const;
 
     OrderFeed& order_;
+    bool withholds_votes_ = false;
     std::array<Slot, consoles_max> sources_sent_{};
     std::array<Slot, voters_max> held_sent_{};
     WatermarkLead lead_;

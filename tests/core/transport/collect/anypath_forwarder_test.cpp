@@ -162,7 +162,39 @@ TEST_F(AnypathForwarderStory, AReceiptIsNotLeftToNoiseAndIsHandedBackIfNobodyTak
     anypath_forwarder.note_air_time(air_time(40));
     anypath_forwarder.hear_noise(11, late, air_time(40));
     EXPECT_GT(frames_from(12), 0);
-    EXPECT_EQ(anypath_forwarder.take_given_up(), (std::vector{std::pair{SourceIndex{0}, receipt}}));
+    EXPECT_EQ(std::get<TargetReceipt>(anypath_forwarder.take_given_up().at(0).second), receipt);
+}
+
+TEST_F(AnypathForwarderStory, ClocksForAConsoleThatDoesNotAnswerAreSoonHandedBack) {
+    here.meet_at({}, next_hop, {.consoles = {{4}}});
+    anypath_forwarder.start({0, true}, ClockUnicast{{{1, {8, 0}}}}, 10);
+    EXPECT_LT(frames_from(10), 6);
+    EXPECT_EQ(anypath_forwarder.take_given_up().size(), 1U);
+}
+
+TEST_F(AnypathForwarderStory, ClocksThatQueueUpLeaveTogetherAsFarAsTheyFit) {
+    for (SourceIndex index = 0; index <= merged_clocks_max; ++index) {
+        anypath_forwarder.start(id.target, ClockUnicast{{{index, {8, 0}}}}, 100);
+        EXPECT_FALSE(anypath_forwarder.take_turn(index));
+    }
+    EXPECT_EQ(std::get<ClockUnicast>(anypath_forwarder.take_turn(100).value().frame.unicast.value()).clocks.size(),
+              merged_clocks_max);
+}
+
+TEST_F(AnypathForwarderStory, ClocksThatAnotherHasTakenAlongAreDropped) {
+    const SourceClock mine{1, {16, 0}};
+    anypath_forwarder.start(id.target, ClockUnicast{{mine}}, 10);
+    std::ignore = anypath_forwarder.hear({id, 50, {rival}, ClockUnicast{{{1, {8, 0}}, {2, {8, 0}}}}}, 8, false);
+    EXPECT_TRUE(anypath_forwarder.next_slot());
+    std::ignore = anypath_forwarder.hear({id, 50, {rival}, ClockUnicast{{mine, {2, {16, 0}}}}}, 9, false);
+    EXPECT_FALSE(anypath_forwarder.next_slot());
+}
+
+TEST_F(AnypathForwarderStory, TheEndOfCollectionsLeavesOnlyReceipts) {
+    anypath_forwarder.start(id.target, load, 10);
+    anypath_forwarder.start({0, true}, TargetReceipt{}, 20);
+    anypath_forwarder.end_collections();
+    EXPECT_EQ(anypath_forwarder.next_slot(), 20);
 }
 
 TEST_F(AnypathForwarderStory, InJammedAirItsRepeatsGrowRare) {

@@ -64,11 +64,18 @@ TEST_F(AskerStory, ItAsksWhileANeighbourIsAhead) {
               1);
 }
 
-TEST_F(AskerStory, AYoungMessageIsGivenTimeToComeAndAnOldOneIsNot) {
-    asker.follow(now, Asker::Lack::known);
-    const Slot patient = asker.asks_at().value();
+TEST_F(AskerStory, ItAsksForAnOldMessageAndMoreOftenIfACollectionWaitsForIt) {
     asker.follow(now, Asker::Lack::old);
-    EXPECT_LT(asker.asks_at().value() + 20, patient);
+    const int for_itself = asks();
+    EXPECT_GT(for_itself, 0);
+
+    Asker hubs{here.node, here.neighbours, buffer, Seed{1}};
+    hubs.follow(now, Asker::Lack::holds_up_all);
+    int for_all = 0;
+    for (; hubs.asks_at() && for_all < 100; ++for_all) {
+        std::ignore = hubs.ask(hubs.asks_at().value());
+    }
+    EXPECT_GT(for_all, 2 * for_itself);
 }
 
 TEST_F(AskerStory, ANodeThatStaysStarvedAsksAboutOnceASecond) {

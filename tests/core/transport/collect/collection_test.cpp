@@ -9,8 +9,9 @@
 namespace emberline {
 namespace {
 
-constexpr Generation generation = 5 * epoch_generations;
-constexpr Stamp stamp = first_stamp_of(generation);
+constexpr Stamp stamp = 641;
+constexpr unsigned wait_steps = 30;
+constexpr Slot wait = wait_steps * clock_step;
 constexpr Target hub_target{0};
 constexpr Target parent{1, true};
 
@@ -18,9 +19,18 @@ constexpr Target parent{1, true};
 class CollectionStory : public ::testing::Test {
 public:
     CollectionStory() {
-        plan.follow(0, {{.tally = {stamp - 10, 0}}, 20});
-        fill_up(buffer, {}, generation, 2, 1);
-        start = plan.start().value();
+        decide(stamp - 10);
+        arrive(stamp);
+        start = plan.start_after(0).value();
+    }
+
+    void arrive(Stamp at) {
+        add_message(buffer, {}, {.source_index = 2, .stamp = at, .place = places++, .body = {1}});
+    }
+
+    void decide(Stamp through, Timing timing = {wait_steps}) {
+        here.node.known.stable = here.node.known.commit_point.through = through;
+        plan.follow({{.tally = {through, 0}}, timing});
     }
 
     void meet() { here.meet_at({}, NodeId{2}, {{{12, 5}, {6, 7}, {6, 7}}, {{6, 12}, {4, 8}, {5, 17}}}); }
@@ -45,14 +55,53 @@ public:
     AnypathForwarder unicasts{here.routes, Routed::self, Seed{1}};
     Slot slot = stamp;
     Slot start = 0;
+    std::uint16_t places = 0;
 };
 
-TEST_F(CollectionStory, ItStartsAfterTheAnnouncedWaitAndNeverBeforeTheLastOutcomeIsKnown) {
-    EXPECT_EQ(start, stamp + 20 * clock_step);
-    plan.follow(start + 500, {{.tally = {stamp - 1, 0}}, 20});
-    EXPECT_GT(plan.start(), start + 500);
-    plan.follow(start + 600, {{.tally = {stamp, 1}}, 20});
-    EXPECT_FALSE(plan.start());
+TEST_F(CollectionStory, ItStartsWhenTheOldestMessageHasWaitedAndAgainIfNoOutcomeComes) {
+    EXPECT_EQ(start, step_at_or_after(stamp + wait));
+    EXPECT_GT(plan.start_after(start), start + 150);
+    decide(start);
+    EXPECT_FALSE(plan.start_after(start));
+}
+
+TEST_F(CollectionStory, AnUrgentStampACrowdOfMessagesOrALullCutsTheWaitShort) {
+    arrive(stamp + clock_step - 1);
+    EXPECT_LT(plan.start_after(0), stamp + wait / 2);
+
+    decide(stamp + 100);
+    for (Stamp next = stamp + 104; next < stamp + 104 + 16 * clock_step; next += clock_step) {
+        EXPECT_EQ(plan.start_after(0).value_or(start + 104), start + 104);
+        arrive(next);
+    }
+    EXPECT_LT(plan.start_after(0), start + 104);
+
+    decide(stamp + 400);
+    arrive(stamp + 4000);
+    EXPECT_LT(plan.start_after(0), stamp + 4000 + wait / 2);
+}
+
+TEST_F(CollectionStory, OnlyAFewUrgentMessagesMayFollowOneAnother) {
+    Slot at = 1000 * clock_step;
+    for (; plan.allows_urgent(at); at += clock_step) {
+        arrive(at);
+        ASSERT_LT(places, 10);
+    }
+    EXPECT_GT(places, 3);
+    EXPECT_TRUE(plan.allows_urgent(at + slots_in(std::chrono::seconds{15})));
+}
+
+TEST_F(CollectionStory, WhileALoadLastsABeatDoesNotWaitToSeeAMessage) {
+    constexpr Slot beat = 16 * clock_step;
+    decide(stamp - 5, {16, true});
+    EXPECT_EQ(plan.start_after(0), 6 * beat);
+    decide(6 * beat, {16, true});
+    EXPECT_EQ(plan.start_after(6 * beat), 7 * beat);
+    EXPECT_FALSE(plan.start_after(8 * beat));
+}
+
+TEST_F(CollectionStory, AVoteWaitsLongerForAMessageIfSettlingWouldLeaveOutOneThatIsDue) {
+    EXPECT_GT(plan.patience(stamp - 1, start), 3 * plan.patience(stamp - 1, stamp + 50));
 }
 
 class ConsoleStory : public CollectionStory {
@@ -79,49 +128,72 @@ public:
     std::uint64_t count = 0;
 };
 
-TEST_F(ConsoleStory, ItSendsOneClockAtTheStartAndRepeatsItToTheHubIfNoOutcomeComes) {
+TEST_F(ConsoleStory, ItSendsOneClockAtTheStartAndAgainIfNoOutcomeComes) {
     EXPECT_TRUE(run_until(start).empty());
-    EXPECT_GE(load_of(run_until(start + 100), parent).clocks.at(0).watermark.clock, start);
-    load_of(run_until(start + 300), hub_target);
+    EXPECT_EQ(load_of(run_until(start + 100), parent).clocks.at(0).watermark.clock, start);
+    load_of(run_until(start + 300), parent);
 }
 
 TEST_F(ConsoleStory, AClockThatCameLateGoesOnAloneAndIsWaitedForNextTime) {
     run_until(start + 10);
-    clocks.take(ClockUnicast{{{2, {start, 1}}}}, slot);
+    clocks.take(ClockUnicast{{{2, {start, 1}}}});
     EXPECT_EQ(load_of(run_until(start + 30), hub_target).clocks.size(), 1U);
 
-    plan.follow(slot, {{.tally = {start, 1}}, 20});
-    fill_up(buffer, {}, generation + 2 * epoch_generations, 2, 1);
-    const Slot next = plan.start().value();
-    EXPECT_TRUE(run_until(next + 10).empty());
-    clocks.take(ClockUnicast{{{2, {next, 2}}}}, slot);
-    EXPECT_EQ(load_of(run_until(next + 11), parent).clocks.size(), 2U);
-}
-
-TEST_F(ConsoleStory, MoreClocksThanAUnicastHoldsAreLeftForTheHubToCall) {
-    run_until(start);
-    for (std::size_t clock = 0; clock < 2 * merged_clocks_max; ++clock) {
-        clocks.take(ClockUnicast{{{2, {start, 1}}}}, slot);
-    }
-    EXPECT_EQ(load_of(run_until(start + 100), hub_target).clocks.back().source_index, 0);
-}
-
-TEST_F(ConsoleStory, AYoungMessageOfItsOwnComesWithTheClockFromJustBeforeIt) {
-    run_until(start - 20);
+    decide(start);
+    arrive(start + 33);
+    const Slot next = plan.start_after(0).value();
+    EXPECT_TRUE(run_until(next + 5).empty());
     count = 1;
-    const ClockUnicast load = load_of(run_until(start + 100), parent);
+    EXPECT_TRUE(run_until(next + 12).empty());
+    clocks.take(ClockUnicast{{{2, {next, 2}}}});
+    const ClockUnicast load = load_of(run_until(next + 13), parent);
     ASSERT_EQ(load.clocks.size(), 2U);
-    EXPECT_EQ(load.clocks[1].watermark, (Watermark{step_at_or_before(start - 21), 0}));
+    EXPECT_EQ(load.clocks[1].watermark, (Watermark{next, 0})) << "a message since the start is left out";
 }
 
-TEST_F(ConsoleStory, ACallOrAnUrgentMessageSendsItsClockStraightToTheHub) {
-    run_until(stamp + 10);
-    clocks.take(CallUnicast{0, stamp}, slot);
-    EXPECT_FALSE(load_of(run_until(stamp + 30), hub_target).urgent);
-    clocks.hurry();
-    EXPECT_TRUE(run_until(stamp + 40).empty());
-    count = 1;
-    EXPECT_TRUE(load_of(run_until(stamp + 50), hub_target).urgent);
+TEST_F(ConsoleStory, OneThatLearnsOfACollectionLateDoesNotWaitForItsChildren) {
+    run_until(start + 10);
+    clocks.take(ClockUnicast{{{2, {start, 1}}}});
+    decide(start);
+    run_until(start + 2 * wait);
+    arrive(start + 1);
+    load_of(run_until(slot + 1), hub_target);
+}
+
+TEST_F(ConsoleStory, ClocksThatAreHandedToItShowACollectionWhoseMessagesItHasMissed) {
+    buffer = {};
+    EXPECT_TRUE(run_until(start + 10).empty());
+    clocks.take(ClockUnicast{{{2, {start, 1}}}});
+    EXPECT_EQ(load_of(run_until(start + 30), parent).clocks.size(), 2U);
+}
+
+TEST_F(ConsoleStory, ClocksThatItOverhearsGoAlongWithItsOwnAndNeverAlone) {
+    run_until(start);
+    clocks.overhear(ClockUnicast{{{2, {start, 1}}}});
+    EXPECT_EQ(load_of(run_until(start + 30), parent).clocks.size(), 2U);
+    clocks.overhear(ClockUnicast{{{1, {start, 1}}}});
+    EXPECT_TRUE(run_until(start + 100).empty());
+}
+
+TEST_F(ConsoleStory, MoreClocksThanAUnicastHoldsGoInSeveral) {
+    here.node.view.source_indexes.resize(consoles_max, NodeId{300});
+    here.node.known.sources.resize(consoles_max);
+    run_until(start);
+    for (SourceIndex index = 1; index < consoles_max; ++index) {
+        clocks.take(ClockUnicast{{{index, {start, 1}}}});
+    }
+    SourceSet sent = 0;
+    for (const UnicastFrame& frame : run_until(start + 100)) {
+        sent |= std::get<ClockUnicast>(frame.unicast.value()).sources();
+    }
+    EXPECT_EQ(std::popcount(sent), consoles_max);
+}
+
+TEST_F(ConsoleStory, ACallSendsAllTheClocksThatItHasStraightToTheHub) {
+    run_until(stamp + 20);
+    clocks.overhear(ClockUnicast{{{2, {stamp + 7, 1}}}});
+    clocks.take(CallUnicast{0, stamp + 7}, slot);
+    EXPECT_EQ(load_of(run_until(stamp + 40), hub_target).clocks.size(), 2U);
 }
 
 class HubStory : public CollectionStory {
@@ -139,13 +211,13 @@ public:
         });
     }
 
-    void hear_clock(SourceIndex index, bool urgent = false) {
+    void hear_clock(SourceIndex index) {
         here.node.known.sources[index].clock = slot;
-        hub.take({{{index, {slot, 0}}}, 0, urgent}, slot);
+        hub.take({{{index, {slot, 0}}}}, slot);
     }
 
-    CollectionWait wait{600};
-    Hub hub{here.node, here.routes, plan, unicasts, wait, 0};
+    CollectionWait collection_wait{600};
+    Hub hub{here.node, here.routes, plan, unicasts, collection_wait, 0};
     std::vector<VoteUnicast> votes;
 };
 
@@ -162,26 +234,28 @@ TEST_F(HubStory, ItCallsOnlyTheConsoleThatIsLateAndNotForEver) {
 }
 
 TEST_F(HubStory, ItOpensOneVoteOnceAllClocksHaveComeAndAgainOnlyIfThatSeemsLost) {
-    here.node.known.holding = {stamp + 8, 1};
+    here.node.known.holding = {stamp - 8, 0};
     run_until(start + 10);
     EXPECT_TRUE(votes.empty());
     for (const SourceIndex index : {0, 1, 2}) {
         hear_clock(index);
     }
+    here.node.known.holding = {start, 1};
     run_until(start + 50);
     ASSERT_EQ(votes.size(), 1U);
     EXPECT_EQ(votes[0].votes.tally, here.node.known.holding);
-    EXPECT_GT(votes[0].wait_steps, 0U);
+    EXPECT_GT(votes[0].timing.steps, 0U);
     run_until(start + 200);
     EXPECT_GT(votes.size(), 1U);
 }
 
 TEST_F(HubStory, ItNamesAnotherHubOnlyIfThatIsClearlyLessRemote) {
-    here.node.known.holding = {stamp + 8, 1};
+    here.node.known.holding = {stamp - 8, 0};
     run_until(start + 10);
     for (const SourceIndex index : {0, 1, 2}) {
         hear_clock(index);
     }
+    here.node.known.holding = {start, 1};
     const auto named_if = [&](float remoteness) {
         here.meet_at({}, NodeId{2}, {{{12, 5}, {6, remoteness}, {6, 9}}});
         run_until(slot + 200);
@@ -192,17 +266,30 @@ TEST_F(HubStory, ItNamesAnotherHubOnlyIfThatIsClearlyLessRemote) {
     EXPECT_EQ(named_if(own / 2), 1);
 }
 
-TEST_F(HubStory, AnUrgentClockStartsACollectionAtOnceButOnlyAFewTimesRunning) {
-    buffer = {};
-    int hurried = 0;
-    for (int urgent = 0; urgent < 20; ++urgent) {
-        hear_clock(0, true);
-        hurried += run_until(slot + 10).empty() ? 0 : 1;
-        plan.follow(slot, {{.tally = {slot, 0}}, 20});
-        run_until(slot + 20);
+TEST_F(HubStory, ItCallsOneConsoleAtATimeAndTheNearestFirst) {
+    std::vector<UnicastFrame> calls;
+    while (calls.empty()) {
+        calls = run_until(slot + 1);
     }
-    EXPECT_GE(hurried, 2);
-    EXPECT_LE(hurried, 5);
+    EXPECT_EQ(calls.at(0).id.target, parent);
+    EXPECT_TRUE(run_until(slot + 10).empty());
+    EXPECT_EQ(run_until(slot + 10).at(0).id.target, (Target{2, true}));
+}
+
+TEST_F(HubStory, AnUrgentMessageThatAVoteLeftOutGetsAnotherAtOnceAndAnOrdinaryOneWaits) {
+    run_until(start);
+    for (const SourceIndex index : {0, 1, 2}) {
+        hear_clock(index);
+    }
+    arrive(start - 81);
+    here.node.known.holding = {start, 3};
+    run_until(start + 30);
+    decide(start - young_stamps);
+    run_until(start + 100);
+    EXPECT_EQ(votes.size(), 1U);
+    arrive(start - 80);
+    run_until(start + 101);
+    EXPECT_EQ(votes.size(), 2U);
 }
 
 }  // namespace

@@ -7,7 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr float unicast_frames = 100;
+constexpr float usual_balance = -4;
 
 struct Follower {
     // The commit point takes in one message after each gap.
@@ -16,11 +16,17 @@ struct Follower {
             commit_point = {commit_point.through + gap / stamp_tick, commit_point.messages + 1};
             wait.follow(commit_point);
         }
-        return wait.afford(0, -2, unicast_frames);
+        return afford(0, usual_balance);
+    }
+
+    Duration afford(Stamp now, float balance) {
+        timing = wait.afford(timing, now, balance);
+        return timing.steps * clock_step * stamp_tick;
     }
 
     CollectionWait wait{600};
     Tally commit_point;
+    Timing timing;
 };
 
 TEST(CollectionWait, AtOneCommandASecondSeveralShareACollectionAndAtHigherRatesTheyWaitLess) {
@@ -29,8 +35,21 @@ TEST(CollectionWait, AtOneCommandASecondSeveralShareACollectionAndAtHigherRatesT
     EXPECT_LT(Follower{}.follow(250ms, 240), slow / 2);
 }
 
+TEST(CollectionWait, AShortWaitIsABeatIfFewWouldBeEmptyAndABeatSeldomChanges) {
+    Follower lone;
+    lone.follow(10s, 20);
+    EXPECT_FALSE(lone.timing.is_beat);
+
+    Follower brisk;
+    const Duration beat = brisk.follow(350ms, 200);
+    EXPECT_TRUE(brisk.timing.is_beat);
+    EXPECT_EQ(brisk.follow(400ms, 200), beat);
+    brisk.follow(1s, 60);
+    EXPECT_FALSE(brisk.timing.is_beat);
+}
+
 TEST(CollectionWait, ALoneCommandDoesNotWaitForCompanyThatIsNotComing) {
-    const Duration least = CollectionWait{600}.afford(0, -2, unicast_frames);
+    const Duration least = Follower{}.afford(0, usual_balance);
     EXPECT_EQ(Follower{}.follow(10s, 20), least);
 
     Follower after_lull;
@@ -49,17 +68,17 @@ TEST(CollectionWait, ACommitPointThatMovesWithoutMessagesChangesNothing) {
     Follower follower;
     const Duration before = follower.follow(1s, 60);
     follower.wait.follow({follower.commit_point.through + 5000, follower.commit_point.messages});
-    EXPECT_EQ(follower.wait.afford(0, -2, unicast_frames), before);
+    EXPECT_EQ(follower.afford(0, usual_balance), before);
 }
 
 TEST(CollectionWait, SavingsShortenItAndAStandingDebtOrASmallMeshLengthenIt) {
     Follower follower;
     const Duration usual = follower.follow(1s, 60);
-    EXPECT_LT(follower.wait.afford(0, 10, unicast_frames), usual / 2);
-    EXPECT_LT(follower.wait.afford(0, -12, unicast_frames), usual * 1.3);
+    EXPECT_LT(follower.afford(0, 10), usual / 2);
+    EXPECT_LT(follower.afford(0, -14), usual * 1.3);
     Duration in_debt{};
     for (Stamp now = 0; now < 2min / stamp_tick; now += 3s / stamp_tick) {
-        in_debt = follower.wait.afford(now, -12, unicast_frames);
+        in_debt = follower.afford(now, -14);
     }
     EXPECT_GT(in_debt, usual * 1.5);
     EXPECT_GT(Follower{.wait = CollectionWait{150}}.follow(1s, 60), usual * 1.5);

@@ -11,7 +11,7 @@ constexpr SlotSet all_slots = ~SlotSet{0};
 constexpr Duration flash_length = air_time(22);
 
 VoteUnicast outcome_of(std::uint64_t messages, unsigned wait_steps = 10) {
-    return {{.tally = {100, messages}}, wait_steps};
+    return {{.tally = {100, messages}}, {wait_steps}};
 }
 
 // Five neighbours hear this node and one other forwarder, which owns the cycle's first slot.
@@ -78,14 +78,19 @@ TEST_F(FlashStory, WhereItStartsItIsRepeatedUntilAForwarderHasIt) {
     flash.insist(100);
     EXPECT_GT(frames_from(101), 3);
     flash.insist(2000);
-    flash.hear(other, 5);
+    flash.hear(other, 5, true);
     EXPECT_EQ(frames_from(2001), 0);
 }
 
-TEST_F(FlashStory, AnOutcomeThatCameOnAPassingFloodIsStillPassedOnWhenItsFlashFollows) {
-    flash.learn(100, outcome_of(5, 0), false);
-    EXPECT_TRUE(flash.learn(105, outcome_of(5), true));
-    EXPECT_EQ(frames_from(106), 1);
+TEST_F(FlashStory, AnOutcomeThatCameOnAPassingFloodIsPassedOnWhenItsFlashFollowsOrSoonWithoutIt) {
+    flash.learn(100, outcome_of(5, 0), true);
+    EXPECT_FALSE(flash.turn(102, all_slots));
+    flash.learn(102, outcome_of(5), true);
+    EXPECT_TRUE(flash.turn(103, all_slots));
+    EXPECT_EQ(flash.outcome(), outcome_of(5));
+
+    flash.learn(2000, outcome_of(6, 0), true);
+    EXPECT_EQ(frames_from(2001), 1);
 }
 
 }  // namespace

@@ -38,6 +38,13 @@ TEST(WatermarkSharing, ACountArrivesExactlyWithOrWithoutABase) {
     }
 }
 
+TEST(WatermarkSharing, AVoteThatIsWithheldShowsOnlyWhatIsStable) {
+    Sharer sender;
+    sender.node.known.held[2] = 950;
+    sender.sharing.withhold_votes(true);
+    EXPECT_EQ(sender.sharing.choose(origin, sender.report, CountBase::none, ample_bits).held.at(2), base);
+}
+
 TEST(WatermarkSharing, ANodeThatCannotCountToTheBaseSkipsTheWatermarkRatherThanGuess) {
     Sharer sender;
     Sharer behind;

@@ -1,0 +1,44 @@
+#include "core/transport/collect/collection_use.h"
+
+namespace emberline {
+
+using namespace std::chrono_literals;
+
+namespace {
+
+// In fragments a second: over the last several seconds, and over the last one or two.
+struct Rate {
+    float steady;
+    float quick;
+};
+// Collections end above this, and start below the next. Below the last they are trusted unseen.
+#define busy Rate{KNOB(L, 5), KNOB(QL, 4.5F)}
+#define light_rate KNOB(E, 3.8F)
+#define sparse Rate{KNOB(SP, 2.5F), 1.8F}
+// An operator's few commands in a row are no load, however close together.
+constexpr std::uint64_t busy_backlog = 7;
+
+constexpr Slot outcome_patience = slots_in(2200ms);  // on top of the wait
+constexpr Slot overlap = slots_in(550ms);
+
+}  // namespace
+
+void CollectionUse::hear_outcome(Slot slot, Slot wait) {
+    wait_ = wait;
+    expects_until_ = slot + wait + outcome_patience;
+}
+
+void CollectionUse::judge(Instant now, Slot slot, bool suits, std::uint64_t backlog) {
+    const auto is_below = [&](Rate rate) {
+        return rate_.is_below(now, rate.steady) || rate_.quick_rate(now) < rate.quick;
+    };
+    if (is_below(sparse)) {
+        hear_outcome(slot, wait_);
+    }
+    const bool is_light = is_below({light_rate, sparse.quick});
+    is_busy_ = !is_below(busy) && (!is_trusted_ || backlog >= busy_backlog);
+    is_trusted_ = suits && !is_busy_ && (slot < expects_until_ || (is_trusted_ && is_light));
+    runs_until_ = suits && (is_trusted_ || is_light) ? slot + overlap : runs_until_;
+}
+
+}  // namespace emberline
