@@ -12,9 +12,9 @@ struct Rate {
     float quick;
 };
 // Collections end above this, and start below the next. Below the last they are trusted unseen.
-#define busy Rate{KNOB(L, 5), KNOB(QL, 4.5F)}
-#define light_rate KNOB(E, 3.8F)
-#define sparse Rate{KNOB(SP, 2.5F), 1.8F}
+constexpr Rate busy{5, 4.5F};
+constexpr float light_rate = 3.8F;
+constexpr Rate sparse{2.5F, 1.8F};
 // An operator's few commands in a row are no load, however close together.
 constexpr std::uint64_t busy_backlog = 7;
 

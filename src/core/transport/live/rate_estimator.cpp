@@ -16,9 +16,6 @@ constexpr Duration lull = 8s;
 constexpr Duration lone_lull = 1s;
 constexpr Duration sample_min = 250ms;
 constexpr Duration run_up = 2s;
-// A load that starts above this rate may well prove to be twice it, so it is watched for longer.
-constexpr float brisk_rate = 3.6F;
-constexpr Duration brisk_run_up = 4s;
 
 float fade(Duration age, Duration memory) {
     return std::exp(-std::chrono::duration<float>(age) / memory);
@@ -54,10 +51,6 @@ float RateEstimator::steady_rate(Instant now) const {
 
 bool RateEstimator::is_running(Instant now) const {
     return steady_ > 0 && now - began_ > run_up && now - counted_ < lull;
-}
-
-bool RateEstimator::is_starting(Instant now) const {
-    return steady_ > 0 && now - began_ <= (steady_rate(now) > brisk_rate ? brisk_run_up : run_up);
 }
 
 bool RateEstimator::is_below(Instant now, float rate) const {

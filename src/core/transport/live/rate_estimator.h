@@ -18,8 +18,6 @@ public:
     [[nodiscard]] bool is_below(Instant now, float rate) const;
     // Whether fragments have kept coming for long enough to judge by, and still do.
     [[nodiscard]] bool is_running(Instant now) const;
-    // Whether a second fragment has followed a lull, and it is too soon to tell what load is coming.
-    [[nodiscard]] bool is_starting(Instant now) const;
 
 private:
     Instant began_;

@@ -177,14 +177,16 @@ TEST_F(AnypathForwarderStory, ClocksThatQueueUpLeaveTogetherAsFarAsTheyFit) {
         anypath_forwarder.start(id.target, ClockUnicast{{{index, {8, 0}}}}, 100);
         EXPECT_FALSE(anypath_forwarder.take_turn(index));
     }
-    EXPECT_EQ(std::get<ClockUnicast>(anypath_forwarder.take_turn(100).value().frame.unicast.value()).clocks.size(),
-              merged_clocks_max);
+    EXPECT_EQ(
+        std::get<ClockUnicast>(anypath_forwarder.take_turn(100).value().frame.unicast.value()).clocks.size(),
+        merged_clocks_max);
 }
 
 TEST_F(AnypathForwarderStory, ClocksThatAnotherHasTakenAlongAreDropped) {
     const SourceClock mine{1, {16, 0}};
     anypath_forwarder.start(id.target, ClockUnicast{{mine}}, 10);
-    std::ignore = anypath_forwarder.hear({id, 50, {rival}, ClockUnicast{{{1, {8, 0}}, {2, {8, 0}}}}}, 8, false);
+    std::ignore =
+        anypath_forwarder.hear({id, 50, {rival}, ClockUnicast{{{1, {8, 0}}, {2, {8, 0}}}}}, 8, false);
     EXPECT_TRUE(anypath_forwarder.next_slot());
     std::ignore = anypath_forwarder.hear({id, 50, {rival}, ClockUnicast{{mine, {2, {16, 0}}}}}, 9, false);
     EXPECT_FALSE(anypath_forwarder.next_slot());

@@ -48,6 +48,12 @@ TEST_F(AskerStory, ALostFlashIsAskedForUntilSilenceShowsThatThereIsNone) {
     EXPECT_GT(tries, 2 * unanswered);
 }
 
+TEST_F(AskerStory, ALostFlashIsAskedForMoreOftenWhileAnOldMessageWaits) {
+    fill_up(buffer, {}, 2 * epoch_generations, 0, 1);
+    asker.hear_lost_flash(now, 0);
+    EXPECT_GT(asks(), 4);
+}
+
 TEST_F(AskerStory, TheEchoOfAFlashThatItHasIsNoReasonToAsk) {
     asker.hear_lost_flash(now - 2, 0);
     asker.hear_flash(now);
@@ -62,6 +68,13 @@ TEST_F(AskerStory, ItAsksWhileANeighbourIsAhead) {
                   asker.follow(slot + 1, Asker::Lack::none);
               }),
               1);
+}
+
+TEST_F(AskerStory, AYoungMessageIsGivenTimeToComeAndAnOldOneIsNot) {
+    asker.follow(now, Asker::Lack::young);
+    const Slot patient = asker.asks_at().value();
+    asker.follow(now, Asker::Lack::old);
+    EXPECT_LT(asker.asks_at().value() + 20, patient);
 }
 
 TEST_F(AskerStory, ItAsksForAnOldMessageAndMoreOftenIfACollectionWaitsForIt) {

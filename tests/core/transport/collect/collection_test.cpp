@@ -28,9 +28,9 @@ public:
         add_message(buffer, {}, {.source_index = 2, .stamp = at, .place = places++, .body = {1}});
     }
 
-    void decide(Stamp through, Timing timing = {wait_steps}) {
+    void decide(Stamp through) {
         here.node.known.stable = here.node.known.commit_point.through = through;
-        plan.follow({{.tally = {through, 0}}, timing});
+        plan.follow({{.tally = {through, 0}}, wait_steps});
     }
 
     void meet() { here.meet_at({}, NodeId{2}, {{{12, 5}, {6, 7}, {6, 7}}, {{6, 12}, {4, 8}, {5, 17}}}); }
@@ -91,15 +91,6 @@ TEST_F(CollectionStory, OnlyAFewUrgentMessagesMayFollowOneAnother) {
     EXPECT_TRUE(plan.allows_urgent(at + slots_in(std::chrono::seconds{15})));
 }
 
-TEST_F(CollectionStory, WhileALoadLastsABeatDoesNotWaitToSeeAMessage) {
-    constexpr Slot beat = 16 * clock_step;
-    decide(stamp - 5, {16, true});
-    EXPECT_EQ(plan.start_after(0), 6 * beat);
-    decide(6 * beat, {16, true});
-    EXPECT_EQ(plan.start_after(6 * beat), 7 * beat);
-    EXPECT_FALSE(plan.start_after(8 * beat));
-}
-
 TEST_F(CollectionStory, AVoteWaitsLongerForAMessageIfSettlingWouldLeaveOutOneThatIsDue) {
     EXPECT_GT(plan.patience(stamp - 1, start), 3 * plan.patience(stamp - 1, stamp + 50));
 }
@@ -149,6 +140,15 @@ TEST_F(ConsoleStory, AClockThatCameLateGoesOnAloneAndIsWaitedForNextTime) {
     const ClockUnicast load = load_of(run_until(next + 13), parent);
     ASSERT_EQ(load.clocks.size(), 2U);
     EXPECT_EQ(load.clocks[1].watermark, (Watermark{next, 0})) << "a message since the start is left out";
+}
+
+TEST_F(ConsoleStory, ItsOwnClockComingBackShowsALoopAndAllGoToTheHub) {
+    run_until(start + 10);
+    const ClockUnicast looped{{{0, {start, 0}}, {1, {start, 0}}}};
+    clocks.take(looped);
+    EXPECT_EQ(load_of(run_until(start + 30), hub_target).clocks.size(), 2U);
+    clocks.take(looped);
+    EXPECT_TRUE(run_until(start + 60).empty());
 }
 
 TEST_F(ConsoleStory, OneThatLearnsOfACollectionLateDoesNotWaitForItsChildren) {
@@ -244,7 +244,7 @@ TEST_F(HubStory, ItOpensOneVoteOnceAllClocksHaveComeAndAgainOnlyIfThatSeemsLost)
     run_until(start + 50);
     ASSERT_EQ(votes.size(), 1U);
     EXPECT_EQ(votes[0].votes.tally, here.node.known.holding);
-    EXPECT_GT(votes[0].timing.steps, 0U);
+    EXPECT_GT(votes[0].wait_steps, 0U);
     run_until(start + 200);
     EXPECT_GT(votes.size(), 1U);
 }
@@ -266,6 +266,16 @@ TEST_F(HubStory, ItNamesAnotherHubOnlyIfThatIsClearlyLessRemote) {
     EXPECT_EQ(named_if(own / 2), 1);
 }
 
+TEST_F(HubStory, ClocksOfConsolesThatStartedALittleSoonerWillDo) {
+    run_until(start - 40);
+    for (const SourceIndex index : {0, 1, 2}) {
+        hear_clock(index);
+    }
+    here.node.known.holding = {slot, 1};
+    EXPECT_TRUE(run_until(start + 60).empty());
+    EXPECT_EQ(votes.size(), 1U);
+}
+
 TEST_F(HubStory, ItCallsOneConsoleAtATimeAndTheNearestFirst) {
     std::vector<UnicastFrame> calls;
     while (calls.empty()) {
@@ -281,13 +291,13 @@ TEST_F(HubStory, AnUrgentMessageThatAVoteLeftOutGetsAnotherAtOnceAndAnOrdinaryOn
     for (const SourceIndex index : {0, 1, 2}) {
         hear_clock(index);
     }
-    arrive(start - 81);
+    arrive(start - 65);
     here.node.known.holding = {start, 3};
     run_until(start + 30);
     decide(start - young_stamps);
     run_until(start + 100);
     EXPECT_EQ(votes.size(), 1U);
-    arrive(start - 80);
+    arrive(start - 64);
     run_until(start + 101);
     EXPECT_EQ(votes.size(), 2U);
 }

@@ -7,7 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr float usual_balance = -4;
+constexpr float usual_balance = -2;
 
 struct Follower {
     // The commit point takes in one message after each gap.
@@ -19,14 +19,10 @@ struct Follower {
         return afford(0, usual_balance);
     }
 
-    Duration afford(Stamp now, float balance) {
-        timing = wait.afford(timing, now, balance);
-        return timing.steps * clock_step * stamp_tick;
-    }
+    Duration afford(Stamp now, float balance) { return wait.afford(now, balance) * clock_step * stamp_tick; }
 
     CollectionWait wait{600};
     Tally commit_point;
-    Timing timing;
 };
 
 TEST(CollectionWait, AtOneCommandASecondSeveralShareACollectionAndAtHigherRatesTheyWaitLess) {
@@ -35,17 +31,10 @@ TEST(CollectionWait, AtOneCommandASecondSeveralShareACollectionAndAtHigherRatesT
     EXPECT_LT(Follower{}.follow(250ms, 240), slow / 2);
 }
 
-TEST(CollectionWait, AShortWaitIsABeatIfFewWouldBeEmptyAndABeatSeldomChanges) {
-    Follower lone;
-    lone.follow(10s, 20);
-    EXPECT_FALSE(lone.timing.is_beat);
-
-    Follower brisk;
-    const Duration beat = brisk.follow(350ms, 200);
-    EXPECT_TRUE(brisk.timing.is_beat);
-    EXPECT_EQ(brisk.follow(400ms, 200), beat);
-    brisk.follow(1s, 60);
-    EXPECT_FALSE(brisk.timing.is_beat);
+TEST(CollectionWait, ASlightChangeIsNotAnnounced) {
+    Follower follower;
+    const Duration usual = follower.follow(1s, 60);
+    EXPECT_EQ(follower.afford(0, usual_balance + 0.5F), usual);
 }
 
 TEST(CollectionWait, ALoneCommandDoesNotWaitForCompanyThatIsNotComing) {

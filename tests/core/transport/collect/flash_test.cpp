@@ -11,7 +11,7 @@ constexpr SlotSet all_slots = ~SlotSet{0};
 constexpr Duration flash_length = air_time(22);
 
 VoteUnicast outcome_of(std::uint64_t messages, unsigned wait_steps = 10) {
-    return {{.tally = {100, messages}}, {wait_steps}};
+    return {{.tally = {100, messages}}, wait_steps};
 }
 
 // Five neighbours hear this node and one other forwarder, which owns the cycle's first slot.
@@ -79,6 +79,15 @@ TEST_F(FlashStory, WhereItStartsItIsRepeatedUntilAForwarderHasIt) {
     EXPECT_GT(frames_from(101), 3);
     flash.insist(2000);
     flash.hear(other, 5, true);
+    EXPECT_EQ(frames_from(2001), 0);
+}
+
+TEST_F(FlashStory, APassingFloodServesForItUnlessItChangesTheWait) {
+    flash.learn(100, outcome_of(5), true);
+    flash.hear(other, 5, false);
+    EXPECT_EQ(frames_from(101), 1);
+    flash.learn(2000, outcome_of(6), true);
+    flash.hear(other, 6, false);
     EXPECT_EQ(frames_from(2001), 0);
 }
 

@@ -43,17 +43,14 @@ TEST_F(RateEstimatorStory, AfterALullABurstShowsInItsFirstFewFragments) {
     EXPECT_FALSE(rate_estimator.is_running(now));
     carry(30, 300ms);
     EXPECT_GT(rate_estimator.quick_rate(now), 20);
-    EXPECT_TRUE(rate_estimator.is_starting(now));
     carry(30, 5s);
     EXPECT_TRUE(rate_estimator.is_running(now));
-    EXPECT_FALSE(rate_estimator.is_starting(now));
 }
 
 TEST_F(RateEstimatorStory, ALoneCommandIsNoLoad) {
     now += 1min;
     rate_estimator.count(now, 1);
     EXPECT_TRUE(rate_estimator.is_below(now, 1));
-    EXPECT_FALSE(rate_estimator.is_starting(now));
     EXPECT_FALSE(rate_estimator.is_running(now + 3s));
 }
 
