@@ -28,6 +28,22 @@ TEST(LoadStory, ALoadThatComesAndGoesKeepsTheCostPromise) {
     EXPECT_LE(play(scenario, 125s).cost.value(), 0.6);
 }
 
+// A third of the commands come from one console, and their lengths differ.
+TEST(LoadStory, AnUnevenPeakGetsOutOfAPostOfTwelve) {
+    std::vector<Point> places = grid_of(100);
+    const std::vector<Point> post = yard_of(12, places.front());
+    places.insert(places.begin(), post.begin(), post.end());
+    Scenario scenario = field(places, 12);
+    scenario.warmup = 2min;
+    for (int rank = 1; rank <= 12; ++rank) {
+        add_load(scenario, {node(rank)}, 9.7 / rank, 0s, 12s);
+    }
+    for (std::size_t at = 0; at < scenario.commands.size(); ++at) {
+        scenario.commands[at].bytes = longest_single_payload - at * 17 % 41;
+    }
+    EXPECT_LE(play(scenario, 40s).everywhere.p99, 5);
+}
+
 // Every hop of a line is a neck, and a load's last watermarks have nothing to ride on.
 TEST(LoadStory, TheLastCommandOfEachSpellCrossesALongLineAsPromptlyAsTheRest) {
     Scenario scenario = field(line_of(30), 2);
@@ -44,15 +60,18 @@ TEST(LoadStory, NodesBehindANeckSlowTheConsolesAndNeverLeap) {
     for (int hop = 1; hop <= 4; ++hop) {
         places.push_back({rim.x_m + 0.9 * hop, rim.y_m});
     }
-    Scenario scenario = field(places, 6);
-    add_load(scenario, nodes(1, 6), 30, 0s, 40s);
-    Mesh mesh{scenario};
-    warm_up(mesh);
-    std::size_t refills = 0;
-    mesh.on_air = [&](const AirRecord& record) { refills += record.purpose == Purpose::refill ? 1 : 0; };
-    mesh.run_for(40s);
-    EXPECT_TRUE(makes_progress(mesh, 120s));
-    EXPECT_EQ(refills, 0);
+    for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+        Scenario scenario = field(places, 6);
+        scenario.seed = seed;
+        add_load(scenario, nodes(1, 6), 30, 0s, 40s);
+        Mesh mesh{scenario};
+        warm_up(mesh);
+        std::size_t refills = 0;
+        mesh.on_air = [&](const AirRecord& record) { refills += record.purpose == Purpose::refill ? 1 : 0; };
+        mesh.run_for(40s);
+        EXPECT_TRUE(makes_progress(mesh, 120s));
+        EXPECT_EQ(refills, 0) << seed;
+    }
 }
 
 }  // namespace

@@ -111,5 +111,52 @@ TEST_F(RegimeStory, ANodeThatLagsAsksForSlotsOnlyOnceItIsStarved) {
     EXPECT_GT(hunger_after(2s), 2);
 }
 
+TEST_F(RegimeStory, UnderHeavyLoadOnlyANodeThatLagsMoreThanAllDoAsksForSlots) {
+    RegimeJudge relay = judge_of(Role::relay);
+    EXPECT_TRUE(under_load(relay, 30).uses_every_slot);
+    const auto hunger_at = [&](int rows_behind) {
+        for (int slot = 0; slot < 100; ++slot) {
+            relay.judge(now, {.rows_behind = rows_behind});
+        }
+        return relay.regime().load.hunger;
+    };
+    EXPECT_EQ(hunger_at(25), 0);
+    EXPECT_GT(hunger_at(60), 2);
+}
+
+TEST_F(RegimeStory, ABacklogInTheMeshKeepsANodeHeavyButDoesNotMakeItSo) {
+    RegimeJudge relay = judge_of(Role::relay);
+    const auto is_heavy_after = [&](int rate) {
+        for (int fragment = 0; fragment < 10 * rate; ++fragment) {
+            relay.count(now += Duration{1s} / rate, 1, false);
+            relay.judge(now, {.worst_backlog = 100});
+        }
+        return relay.regime().uses_every_slot;
+    };
+    EXPECT_FALSE(is_heavy_after(3));
+    EXPECT_TRUE(is_heavy_after(30));
+    EXPECT_TRUE(is_heavy_after(3));
+}
+
+TEST_F(RegimeStory, ANodeBehindAQueueIsHeavyWhileRowsKeepComing) {
+    RegimeJudge relay = judge_of(Role::relay);
+    EXPECT_FALSE(under_load(relay, 5).uses_every_slot);
+    relay.judge(now, {.rows_unsolved = 10});
+    EXPECT_TRUE(relay.regime().uses_every_slot);
+    relay.judge(now + 3s, {.rows_unsolved = 10});
+    EXPECT_FALSE(relay.regime().uses_every_slot);
+}
+
+TEST_F(RegimeStory, ANodeGoesOnServingANeighbourThatLagsAfterItsOwnLoadHasPassed) {
+    RegimeJudge relay = judge_of(Role::relay);
+    EXPECT_TRUE(under_load(relay, 30).uses_every_slot);
+    relay.note_lagging_neighbour(now += 10s, 25);
+    relay.judge(now, {});
+    EXPECT_TRUE(relay.regime().uses_every_slot);
+    relay.note_lagging_neighbour(now += 2s, 5);
+    relay.judge(now, {});
+    EXPECT_FALSE(relay.regime().uses_every_slot);
+}
+
 }  // namespace
 }  // namespace emberline

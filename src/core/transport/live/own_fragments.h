@@ -9,7 +9,7 @@ namespace emberline {
 
 // The fragments that start from this node, until they are known to have left it.
 //
-// Under heavy load one stays out of the mixes until its own frame: a mix that named it earlier would leave
+// On busy air one stays out of the mixes until its own frame: a mix that named it earlier would leave
 // the whole mesh a row short, and unable to solve. If that frame is lost, no rank shows it, so the fragment
 // goes again unless some neighbour's coding vector names it.
 class OwnFragments {

@@ -79,14 +79,16 @@ TEST(Admission, LongCommandsAreAdmittedLessOften) {
 
 TEST(Admission, ANodeThatIsFallingBehindSlowsEveryConsole) {
     const Consoles held{{greedy, greedy},
-                        {.backlog = 130, .commit_point_age = 7s, .lateness = 5s, .intake = 20}};
+                        {.backlog = 130, .commit_point_age = 4s, .lateness = 4s, .intake = 20}};
     EXPECT_LT(held.total(), 20);
     EXPECT_GT(held.total(), 10);
 }
 
 TEST(Admission, ASlowFieldIsHeldBackByItsLatenessButALightLoadIsNot) {
-    const Consoles slow{{greedy}, {.backlog = 50, .commit_point_age = 9s, .lateness = 7s, .intake = 8}};
-    const Consoles light{{greedy}, {.backlog = 15, .commit_point_age = 9s, .lateness = 7s, .intake = 8}};
+    const Consoles slow{{greedy},
+                        {.backlog = 50, .commit_point_age = 5800ms, .lateness = 5800ms, .intake = 8}};
+    const Consoles light{{greedy},
+                         {.backlog = 15, .commit_point_age = 5800ms, .lateness = 5800ms, .intake = 8}};
     EXPECT_LT(slow.total(), 8);
     EXPECT_GT(light.total(), 30);
 }

@@ -291,5 +291,40 @@ TEST_F(BeliefsTest, EqualRanksOfAGenerationThatStandsUnsolvedAreWorthAFewSymbols
     EXPECT_FALSE(offer().generations);
 }
 
+TEST_F(BeliefsTest, AFloodOfShortFragmentsLeavesTheLongOnesOutUnlessSomebodyLacksThem) {
+    const NeighbourIndex neighbour = add_neighbour();
+    report(neighbour, newer, width - 1);
+    EXPECT_FALSE(offer().generations.value_or(GenerationRange{}).contains(newer + 1));
+    EXPECT_TRUE(offer().generations.value_or(GenerationRange{}).skips_long);
+    fill_up(buffer, now, newer + 1, 0, 1);
+    EXPECT_TRUE(offer().generations.value_or(GenerationRange{}).contains(newer + 1));
+}
+
+TEST_F(BeliefsTest, ABareFramesRanksCountAndSayNothingOfLaterGenerations) {
+    const NeighbourIndex neighbour = add_neighbour();
+    const Tally holding{first_stamp_of(older) - 1, 0};
+    beliefs.hear_report(now, neighbour, {holding, holding, {{older, 3}, {newer, width}}}, {}, buffer, heavy);
+    EXPECT_TRUE(offer().generations);
+    beliefs.hear_report(now, neighbour, {.ranks = {{older, width}}, .full_report = older, .is_bare = true},
+                        {}, buffer, heavy);
+    EXPECT_FALSE(offer().generations);
+}
+
+TEST_F(BeliefsTest, AForwarderBehindANeckIsSentMoreUntilItIsHeard) {
+    const NeighbourIndex beyond = hear_hello_from(
+        neighbours, NodeId{2}, {.schedule = {.forwarder = true}, .links = {strong_link(self, own_schedule)}});
+    report(beyond, newer, width);
+    now += 100ms;
+    fill_up(buffer, now, newer, 1, 1);
+    for (int symbol = 0; symbol < 6; ++symbol) {
+        beliefs.expect_mine_heard(neighbours, std::array{Term{FragmentName{newer}.column(), 1}}, buffer, 0,
+                                  heavy);
+        buffer.note_sent(GenerationRange::of(newer));
+    }
+    EXPECT_GT(offer().value, 4);
+    report(beyond, newer, width + 1);
+    EXPECT_FALSE(offer().generations);
+}
+
 }  // namespace
 }  // namespace emberline

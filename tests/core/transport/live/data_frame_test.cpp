@@ -1,0 +1,81 @@
+#include "core/transport/live/data_frame.h"
+
+#include <gtest/gtest.h>
+
+#include "core/transport/live/filled_buffer.h"
+
+namespace emberline {
+namespace {
+
+constexpr Generation short_one = 50;
+constexpr Generation long_one = 51;
+constexpr Origin origin{NodeId{1}, BootId{5}, first_stamp_of(short_one) + 400, 1};
+
+// As long as a receipt.
+struct FullRider final : Rider {
+    void write(Slot /*slot*/, BitWriter& out) const override { out.bits(0, 44); }
+    void on_ridden(Slot /*slot*/) override {}
+    void hear(Incoming& /*frame*/) override {}
+};
+
+// An epoch of a peak, with short and long commands from twelve consoles.
+struct DataFrameTest : testing::Test {
+    DataFrameTest() {
+        for (SourceIndex source_index = 0; source_index < 12; ++source_index) {
+            fill_up(buffer, {}, short_one, source_index, 2);
+            fill_up(buffer, {}, long_one, source_index, 1);
+        }
+    }
+
+    [[nodiscard]] Combination mix_of(Generation generation) const {
+        return buffer.mix(origin, GenerationRange::of(generation));
+    }
+
+    Report ranks_told_beside(const Combination& mixed) const {
+        BitWriter out;
+        frame.write(out, mixed);
+        EXPECT_LE(out.bytes().size() + mixed.symbol.size(), body_bytes_max(origin, LabelForm::tiny));
+        BitReader in{out.bytes()};
+        EXPECT_TRUE(read_head(in, true).is_bare);
+        Report told = read_bare_report(in, origin);
+        EXPECT_EQ(read_coding_vector(in, origin, told.hints(12)).size(), mixed.terms.size());
+        EXPECT_TRUE(in.ok());
+        return told;
+    }
+
+    CodingBuffer buffer;
+    FullRider rider;
+    DataFrame frame{.origin = origin,
+                    .head = {.is_data = true},
+                    .rider = rider,
+                    .report = {.commit_point = {first_stamp_of(short_one) - 100, 900},
+                               .holding = {first_stamp_of(short_one), 930},
+                               .ranks = {{short_one, 24}, {long_one, 12}, {52, 30}, {53, 9}, {54, 26}}},
+                    .source_indexes = 12};
+};
+
+TEST_F(DataFrameTest, LongCommandsTakeNoRoomFromTheFramesOfShortOnes) {
+    EXPECT_GT(frame.room(mix_of(short_one)), 100);
+    EXPECT_LT(frame.room(mix_of(long_one)), 0);
+}
+
+TEST_F(DataFrameTest, ABareFrameKeepsTheRanks) {
+    const Report told = ranks_told_beside(mix_of(long_one));
+    EXPECT_EQ(told.first_listed(), short_one);
+    EXPECT_EQ(told.ranks, frame.report.ranks);
+}
+
+TEST_F(DataFrameTest, LessRoomLeavesOnlyTheOldestRanksAndTheRestUnknown) {
+    Combination mixed = mix_of(long_one);
+    while (frame.fits_bare(mixed)) {
+        const Report told = ranks_told_beside(mixed);
+        EXPECT_TRUE(told.is_full());
+        EXPECT_TRUE(std::equal(told.ranks.begin(), told.ranks.end(), frame.report.ranks.begin()));
+        mixed.symbol.push_back(1);
+    }
+    mixed.symbol.resize(mixed.symbol.size() - 2);
+    EXPECT_LT(ranks_told_beside(mixed).ranks.size(), frame.report.ranks.size());
+}
+
+}  // namespace
+}  // namespace emberline

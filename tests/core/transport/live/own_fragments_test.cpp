@@ -1,0 +1,44 @@
+#include "core/transport/live/own_fragments.h"
+
+#include <gtest/gtest.h>
+
+namespace emberline {
+namespace {
+
+constexpr Column first = FragmentName{10}.column();
+constexpr Column second = FragmentName{12}.column();
+constexpr Slot much_later = 200;
+
+struct OwnFragmentsTest : testing::Test {
+    OwnFragmentsTest() {
+        own.add({first, Bytes{1}});
+        own.add({second, Bytes{2}});
+    }
+
+    OwnFragments own;
+};
+
+TEST_F(OwnFragmentsTest, EachGoesOnceIfANeighbourEchoesIt) {
+    EXPECT_EQ(own.take_next(0, true).symbol, Bytes{1});
+    EXPECT_EQ(own.next(1), 12);
+    EXPECT_EQ(own.take_next(1, true).column, second);
+    own.hear(std::array{Term{first, 3}, Term{second, 5}});
+    EXPECT_FALSE(own.next(much_later));
+}
+
+TEST_F(OwnFragmentsTest, OneThatNobodyNamesGoesAgainBeforeNewOnesButNotForEver) {
+    std::ignore = own.take_next(0, true);
+    own.hear(std::array{Term{first + 1, 3}});
+    EXPECT_EQ(own.take_next(much_later, true).column, first);
+    EXPECT_EQ(own.take_next(2 * much_later, true).column, first);
+    EXPECT_EQ(own.take_next(3 * much_later, true).column, second);
+}
+
+TEST_F(OwnFragmentsTest, WhatWasWithheldAtAChangeOfViewCannotEnterAMixAfterIt) {
+    EXPECT_EQ(own.take_withheld().back().symbol, Bytes{2});
+    EXPECT_EQ(own.unsent(), 2);
+    EXPECT_TRUE(own.take_next(0, false).symbol.empty());
+}
+
+}  // namespace
+}  // namespace emberline
