@@ -49,3 +49,29 @@ that also slowed the order to 55 s, five commands were still unconfirmed when th
 
 The benchmark's judge finds a command's targets by its millisecond and console. Where two commands share both, it takes the one without targets for unconfirmed.
 In 26 incidents of seed 3 that explained all 17 such commands.
+
+## The tail of confirmation
+
+Splitting the confirmation time of six incidents showed two tails. In a peak, receipts took 6 to 7 s where they usually take 2, since one rider a frame went to the oldest, even if it had
+been heard from nearer. And at light load 0.5 to 2% were lost, most on fields with hilltops, and each then waited 25 s for its console to ask. Figures are geometric means over incidents of seeds 1 to 3, of throwaway trials.
+
+| 14 incidents with a peak, at `f08f2ff` | confirmed p99 | everywhere p99 |
+| --- | --- | --- |
+| as it was | 10.3 s | 5.27 s |
+| those not yet heard from nearer go first, and take a frame of their own after 0.5 s, not 1.2 | 8.1 s | 5.79 s |
+| and the others do not ride at all | 9.9 s | 6.80 s |
+
+A thinner flood loses more receipts, whose holders then take frames. On an earlier build, holding all receipts back until the peak was over gained the commands only 6%, and never riding lost them a third.
+
+| when a console asks, 31 incidents at `eadac59` | confirmed p99 | everywhere p99 |
+| --- | --- | --- |
+| after 20 s | 11.7 s | 6.24 s |
+| after three times the longest recent wait, within 4 to 20 s (with the new order of riders) | 12.1 s | 7.07 s; two incidents passed 59 s |
+
+That rule measures, and still loses: when the air fills, waits grow faster than the measure, every console asks, and the answers are floods. So a console asks early only where few entries have followed the command.
+
+| 24 incidents, with long and short generations | confirmed p99 | everywhere p99 |
+| --- | --- | --- |
+| after 20 s | 12.1 s | 5.42 s |
+| **after 5 s if under 20 entries followed** | 10.6 s | 5.42 s |
+| **and the new order of riders, with a frame of their own after 0.75 s** | 9.9 s | 5.28 s |

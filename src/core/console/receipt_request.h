@@ -14,7 +14,7 @@ public:
     void watch(Instant now);
     [[nodiscard]] std::optional<Instant> next_deadline() const { return next_look_; }
     // Takes every receipt that is not final, oldest first, and returns those to ask for now.
-    [[nodiscard]] ReceiptRequest look(Instant now, const ReceiptRequest& open);
+    [[nodiscard]] ReceiptRequest look(Instant now, const ReceiptRequest& open, LogIndex tip);
 
 private:
     std::optional<Instant> next_look_;

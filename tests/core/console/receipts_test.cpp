@@ -209,13 +209,14 @@ TEST(Receipts, OneThatOutrunsTheConsolesOwnLogWaitsThereForItsEntry) {
 }
 
 // The seconds at which a console with these receipts open asks, within an hour.
-std::vector<std::int64_t> asking_times(const ReceiptRequest& open, std::set<LogIndex>& asked_for) {
+std::vector<std::int64_t> asking_times(const ReceiptRequest& open, std::set<LogIndex>& asked_for,
+                                       LogIndex tip = 1000) {
     ReceiptRequests requests;
-    std::ignore = requests.look({}, {});
+    std::ignore = requests.look({}, {}, tip);
     std::vector<std::int64_t> times;
     for (requests.watch({}); requests.next_deadline() && *requests.next_deadline() < Instant{1h};) {
         const Instant now = *requests.next_deadline();
-        const ReceiptRequest request = requests.look(now, open);
+        const ReceiptRequest request = requests.look(now, open, tip);
         EXPECT_LE(request.size(), request_receipts_max);
         for (const OpenReceipt& receipt : request) {
             asked_for.insert(receipt.index);
@@ -231,16 +232,22 @@ TEST(ReceiptRequests, AConsoleAsksLateThenEverMoreRarelyButNeverStops) {
     std::set<LogIndex> asked_for;
     EXPECT_TRUE(asking_times({}, asked_for).empty());
     EXPECT_EQ(asking_times({{gate, 1}}, asked_for),
-              (std::vector<std::int64_t>{25, 85, 205, 445, 925, 1885, 2845}));
-    EXPECT_EQ(asking_times({{gate, 1, true}}, asked_for).at(0), 305);
+              (std::vector<std::int64_t>{22, 82, 202, 442, 922, 1882, 2842}));
+    EXPECT_EQ(asking_times({{gate, 1, true}}, asked_for).at(0), 302);
+}
+
+TEST(ReceiptRequests, InAQuietMeshAConsoleAsksSoonerButNoMoreOften) {
+    std::set<LogIndex> asked_for;
+    EXPECT_EQ(asking_times({{gate, 1}}, asked_for, 10),
+              (std::vector<std::int64_t>{7, 67, 187, 427, 907, 1867, 2827}));
 }
 
 TEST(ReceiptRequests, AConsoleThatHasJustBootedAsksAtOnceAndAgainSoonIfThatHelped) {
     ReceiptRequests requests;
     const ReceiptRequest open{{gate, 1, true}, {gate, 2}};
-    EXPECT_EQ(requests.look(Instant{5s}, open), open);
-    EXPECT_TRUE(requests.look(Instant{25s}, open).empty());
-    EXPECT_EQ(requests.look(Instant{30s}, {open[1]}), ReceiptRequest{open[1]});
+    EXPECT_EQ(requests.look(Instant{5s}, open, 1000), open);
+    EXPECT_TRUE(requests.look(Instant{25s}, open, 1000).empty());
+    EXPECT_EQ(requests.look(Instant{30s}, {open[1]}, 1000), ReceiptRequest{open[1]});
 }
 
 TEST(ReceiptRequests, MoreThanOneRequestHoldsTakeTurns) {

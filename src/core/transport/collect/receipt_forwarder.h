@@ -55,6 +55,8 @@ private:
     [[nodiscard]] int distance_to(NodeId console) const;
     void hold(Record& record, Slot ready) const;
     [[nodiscard]] bool is_ready(const Record& record, Slot slot) const;
+    using Places = boost::container::static_vector<std::size_t, receipt_items_max>;  // in `records_`
+    [[nodiscard]] Places choose(Slot slot, std::size_t count_max) const;
     void write_some(Slot slot, std::size_t count_max, BitWriter& out) const;
     void note_sent(Slot slot, std::size_t count_max);
 
