@@ -75,3 +75,6 @@ That rule measures, and still loses: when the air fills, waits grow faster than 
 | after 20 s | 12.1 s | 5.42 s |
 | **after 5 s if under 20 entries followed** | 10.6 s | 5.42 s |
 | **and the new order of riders, with a frame of their own after 0.75 s** | 9.9 s | 5.28 s |
+
+One cause of the losses showed in a story of 100 nodes. A holder at a dead end claims to be ever further away, so that others take the receipt on. It then heard a copy from a node between its true and its claimed distance,
+and took that for progress, while that node still counted on it. Progress is now judged by the true distance, and a node takes a receipt back from the one that it left it with.
