@@ -44,6 +44,18 @@ TEST(CollectionStory, AMinuteOfThreeCommandsASecondKeepsTheCostAndTakesUnderFive
     EXPECT_LT(report.everywhere.p99, 5);
 }
 
+TEST(CollectionStory, AnUrgentCommandDoesNotWaitForCompany) {
+    Scenario scenario = field(grid_of(225), 4);
+    scenario.warmup = 2min;
+    add_load(scenario, nodes(1, 4), 1, 0s, 60s);
+    for (std::size_t at = 25; at < scenario.commands.size(); at += 7) {
+        scenario.commands[at].urgent = true;
+    }
+    const RunReport report = play(scenario, 70s);
+    EXPECT_GT(report.everywhere.p99, 4);
+    EXPECT_LT(report.urgent.p99, 3);
+}
+
 TEST(CollectionStory, ReceiptsCauseNoFloodAtLightLoadOrAtTenCommandsASecond) {
     for (const double rate : {1, 10}) {
         Scenario scenario = field(grid_of(100), 4);

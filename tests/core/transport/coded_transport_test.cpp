@@ -20,6 +20,15 @@ TEST(CodedTransport, TimeLeapsToAnOrderThatIsFarAheadButNotToAHeadStart) {
     EXPECT_EQ(transport->mesh_time(now), before + 40'000);
 }
 
+// A host that is a process hands over a slot's frames only then, and each may move the mesh's clock a little.
+TEST(CodedTransport, WhatItHearsJustAfterItShouldHaveWokenDoesNotCostItTheSlot) {
+    FakeNode node{NodeId{1}};
+    const std::unique_ptr<Transport> transport = make_transport(node.context(Instant{}));
+    const Instant wake = transport->next_deadline().value();
+    transport->on_change(wake + std::chrono::microseconds{20});
+    EXPECT_EQ(transport->next_deadline(), wake);
+}
+
 TEST(CodedTransport, AStalledOrderIsOfferedTheSolvedMessagesOnceMore) {
     FakeNode node{NodeId{1}};
     node.view.source_indexes = {NodeId{2}};
