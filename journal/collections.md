@@ -47,7 +47,9 @@ fell from 13 of 29 to 9, and the median p99 from 6.4 to 6.2 s. Rolling restarts 
 With 150 nodes at one a second, collections cost 0.70 at 7.4 s, where flooding the watermarks cost 0.88 to 1.26. So they now start at 130 nodes, though no wait that we
 allow keeps the promise there.
 
-## What remains
+## What remained
+
+[collections-in-step.md](collections-in-step.md) takes these up.
 
 - The wait is still long. On seeds 101 to 103 at worst, one a second takes 6.7 s, three a second 4.0 s, and urgent commands 3.9 s. The targets are 4, 3 and 3 s.
   Those are less of a gain than the first table shows, because the wait must also pay for hard fields and for voters that stand apart.

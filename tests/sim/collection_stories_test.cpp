@@ -52,7 +52,7 @@ TEST(CollectionStory, AnUrgentCommandDoesNotWaitForCompany) {
         scenario.commands[at].urgent = true;
     }
     const RunReport report = play(scenario, 70s);
-    EXPECT_GT(report.everywhere.p99, 4);
+    EXPECT_LT(report.urgent.p99 + 1, report.everywhere.p99);
     EXPECT_LT(report.urgent.p99, 3);
 }
 

@@ -7,7 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr float usual_balance = -2;
+constexpr float usual_balance = 0;
 
 struct Follower {
     // The commit point takes in one message after each gap.
