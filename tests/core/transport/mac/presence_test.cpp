@@ -78,6 +78,23 @@ TEST(Presence, ADeadForwarderIsReplacedWithinTenSeconds) {
     }));
 }
 
+TEST(Presence, NoForwarderResignsUntilMinutesAfterAFadeHasEnded) {
+    Field field{24, [](int sender, int listener) { return std::abs(sender / 8 - listener / 8) <= 1; }};
+    const auto forwarders = [&] { return std::ranges::count(field.schedules(), true, &Schedule::forwarder); };
+    field.run_for(settling);
+    field.run_for(3min, {.in_service = true});
+    for (int index = 8; index < 16; ++index) {
+        field.members[index].dead = field.forwards(index);
+    }
+    field.run_for(15s, {.in_service = true});
+    std::ranges::for_each(field.members, [](Member& member) { member.dead = false; });
+    const auto with_stand_ins = forwarders();
+    field.run_for(1min, {.in_service = true});
+    EXPECT_GE(forwarders(), with_stand_ins);
+    field.run_for(5min, {.in_service = true});
+    EXPECT_LT(forwarders(), with_stand_ins);
+}
+
 TEST(Presence, AfterAPowerCutEveryoneResumesItsSchedule) {
     Field field{10, in_a_ladder};
     field.run_for(2 * settling);
