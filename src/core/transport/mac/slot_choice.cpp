@@ -28,7 +28,7 @@ constexpr float unheard_price = 300;
 constexpr float slot_price = 0.3F;  // so that a slot that helps nobody is given up
 // Weak neighbours show that frames carry further than they can be read, so that each slot harms strangers.
 // The price must not follow the local hardship, or those who serve a starving listener would pay most.
-constexpr float weak_link_price = 650;
+constexpr float weak_link_price = 900;
 // A console's links are soon stale, and the order waits for each of them.
 constexpr float mobile_price_share = 0.2F;
 
