@@ -89,6 +89,36 @@ TEST(Follower, AClaimOutlastsAPowerCutInWhichTheClaimantIsLastToWake) {
     EXPECT_EQ(field.members[0].presence.claims().barred(), 0);
 }
 
+constexpr NodeId first_supplier{2};
+
+Follower claimant_of_first_supplier(std::uint64_t seed) {
+    return {Instant{}, Hello{.links = {strong_link(first_supplier, {})}, .hearing = Hearing::swamped}, Seed{seed}};
+}
+
+TEST(Follower, ASupplierThatDrownsAnotherClaimantIsChangedAtOnce) {
+    for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+        Neighbours neighbours{NodeId{1}, false};
+        hear_hello_from(neighbours, first_supplier, {.claims_heard = 2, .claims_served = 1});
+        hear_hello_from(neighbours, NodeId{3}, {.claims_heard = 1});
+        Follower follower = claimant_of_first_supplier(seed);
+        EXPECT_TRUE(follower.review(Instant{1s}, neighbours, false));
+        EXPECT_EQ(follower.supplier(), NodeId{3});
+    }
+}
+
+TEST(Follower, ALostSuppliersNeighboursAreTriedLastAndASilentNewOneOnlyBriefly) {
+    Neighbours neighbours{NodeId{1}, false};
+    hear_hello_from(neighbours, first_supplier, {});
+    hear_hello_from(neighbours, NodeId{3}, {.links = {strong_link(first_supplier, {})}});
+    hear_hello_from(neighbours, NodeId{4}, {});
+    Follower follower = claimant_of_first_supplier(1);
+    EXPECT_TRUE(follower.review(Instant{30s}, neighbours, false));
+    EXPECT_EQ(follower.supplier(), NodeId{4});
+    EXPECT_FALSE(follower.review(Instant{32s}, neighbours, false));
+    EXPECT_TRUE(follower.review(Instant{33s}, neighbours, false));
+    EXPECT_EQ(follower.supplier(), NodeId{3});
+}
+
 TEST(Follower, AroundAPostPartOfAClaimIsLeftToItsRelays) {
     Neighbours neighbours{NodeId{1}, false};
     hear_hello_from(neighbours, NodeId{2}, {.hearing = Hearing::swamped});
