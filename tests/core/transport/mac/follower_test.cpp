@@ -92,7 +92,8 @@ TEST(Follower, AClaimOutlastsAPowerCutInWhichTheClaimantIsLastToWake) {
 constexpr NodeId first_supplier{2};
 
 Follower claimant_of_first_supplier(std::uint64_t seed) {
-    return {Instant{}, Hello{.links = {strong_link(first_supplier, {})}, .hearing = Hearing::swamped}, Seed{seed}};
+    return {Instant{}, Hello{.links = {strong_link(first_supplier, {})}, .hearing = Hearing::swamped},
+            Seed{seed}};
 }
 
 TEST(Follower, ASupplierThatDrownsAnotherClaimantIsChangedAtOnce) {
@@ -117,6 +118,23 @@ TEST(Follower, ALostSuppliersNeighboursAreTriedLastAndASilentNewOneOnlyBriefly) 
     EXPECT_FALSE(follower.review(Instant{32s}, neighbours, false));
     EXPECT_TRUE(follower.review(Instant{33s}, neighbours, false));
     EXPECT_EQ(follower.supplier(), NodeId{3});
+}
+
+TEST(Follower, AnotherClaimantWhoseHelloIsMissingIsNotTakenForASupplier) {
+    Neighbours neighbours{NodeId{1}, false};
+    neighbours.set_hearing(Hearing::swamped, first_supplier);
+    const NeighbourIndex supplier =
+        hear_hello_from(neighbours, first_supplier, {.claims_heard = 1, .claims_served = 1});
+    Follower follower = claimant_of_first_supplier(1);
+    Random random{Seed{1}};
+    for (Slot cycle = 0; cycle < 300; ++cycle) {
+        const Instant now{cycle * cycle_slots * stamp_tick};
+        const Slot slot = cycle * cycle_slots + std::countr_zero(one_of(claimed_slots, random));
+        neighbours.note_slot(now, supplier, slot);
+        neighbours.note_slot(now, neighbours.hear(now, {.node = NodeId{3}}, 0, 30).index, slot);
+        std::ignore = follower.review(now, neighbours, false);
+        ASSERT_EQ(follower.supplier(), first_supplier);
+    }
 }
 
 TEST(Follower, AroundAPostPartOfAClaimIsLeftToItsRelays) {
