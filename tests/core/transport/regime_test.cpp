@@ -88,8 +88,8 @@ TEST_F(RegimeStory, OnWeakLinksAFrameCostsTheMoreTheBusierTheAirIs) {
         std::ignore = neighbours.review(now);
         return under_load(relay, 1).air_price.value_or(0);
     };
-    EXPECT_LT(price_at(1), 0.5);
-    EXPECT_GT(price_at(5), 3);
+    EXPECT_LT(price_at(1), 0.6);
+    EXPECT_GT(price_at(5), 10);
 }
 
 TEST_F(RegimeStory, ASharpRiseCountsAsHeavyUntilItLevelsOff) {
