@@ -92,3 +92,16 @@ The price is that a console which has sent nothing since can be impersonated wit
 | the same with 20 bytes, so that each of 600 nodes checks each signature | 0.77% | 1.06% |
 
 The 5.18 s was one node that trailed for the load's first six seconds. The 46.1 s was two nodes that trailed for a minute after a restart, while acceptance stayed at 3.5 s. No ARM board was timed.
+
+## Reading a long log
+
+A signature takes 140 microseconds to check, and each read checks again. Exporting 100,000 entries, each with a signature of its own, on 32 cores of which
+about 20 were busy (one to three runs each):
+
+| signatures are checked | from a running node | from a stopped one |
+| --- | --- | --- |
+| on one thread | 18.6 s | 15.5 s |
+| on new threads for each batch, with no cap | 8.5 to 10.9 s | 3.0 s |
+| **on a pool of eight** | **5.9 to 7.6 s** | **4.1 s** |
+
+A running node sends 16 KiB at a time, which is 25 such entries, so starting threads cost as much as it gained. Larger parts would hold the radio's thread longer.

@@ -27,7 +27,7 @@ TEST(ProofChecker, AnswersAtOnceOnlyIfThereIsNoArithmetic) {
 }
 
 TEST(ProofChecker, FindsTheSamePastTheCapOfWhatItRemembers) {
-    constexpr LogIndex count = ProofChecker::remembered_max + 10;
+    constexpr LogIndex count = BatchVerifier::remembered_max + 10;
     constexpr LogIndex forged_every = 100;
     std::vector<UncheckedEntry> entries;
     for (LogIndex index = 1; index <= count; ++index) {

@@ -9,6 +9,7 @@
 #include "core/base/names.h"
 #include "core/proof/saved_proofs.h"
 #include "daemon/api/target_words.h"
+#include "daemon/host/batch_verifier.h"
 #include "daemon/http/url.h"
 
 namespace emberline {
@@ -17,6 +18,7 @@ namespace {
 constexpr std::chrono::milliseconds reconnect_interval{500};
 // A node that has just started in a working mesh, and has little to fetch, needs less.
 constexpr std::chrono::seconds catch_up_patience{15};
+constexpr std::size_t entries_per_check = 1024;
 
 // Moves `range` past each entry that it hands over.
 void read_once(const NodeTarget& node, LogRange& range, const std::function<void(const LogLine&)>& on_entry) {
@@ -84,6 +86,30 @@ LogExtent extent_of(const SavedLog& log, const NodeConfig& config) {
     return {config.id, log.first_index(), log.delivered(), log.newest(), config.role == Role::console};
 }
 
+// The entries before a damaged one are still handed over.
+void read_checked(SavedProofs& proofs, auto indexes, const std::function<void(Entry)>& on_entry) {
+    BatchVerifier verifier;
+    std::exception_ptr damage;
+    for (auto next = indexes.begin(); next != indexes.end() && !damage;) {
+        std::vector<UncheckedEntry> batch;
+        try {
+            for (; next != indexes.end() && batch.size() < entries_per_check; ++next) {
+                batch.push_back(proofs.with_check(*next));
+            }
+        } catch (const InputError&) {
+            damage = std::current_exception();
+        }
+        verifier.settle(batch);
+        for (auto& [entry, check] : batch) {
+            apply_finding(std::get<Finding>(check), entry);
+            on_entry(std::move(entry));
+        }
+    }
+    if (damage) {
+        std::rethrow_exception(damage);
+    }
+}
+
 LogExtent read_saved_log(StoppedNode& folder, const LogRange& range, Output& output,
                          const EntryHandler& on_entry) {
     const NodeConfig& config = folder.bundle.config;
@@ -103,14 +129,14 @@ LogExtent read_saved_log(StoppedNode& folder, const LogRange& range, Output& out
     const Logbook* const logbook = range.with_record ? &folder.logbook() : nullptr;
     const LogIndex last = log.delivered();
     const auto hand_over = [&](const auto& indexes) {
-        for (const LogIndex index : indexes | std::views::take(static_cast<std::int64_t>(
-                                                  std::min(range.limit.value_or(last), last)))) {
-            LogLine line{.mesh = config.mesh, .entry = proofs.checked_entry(index)};
+        const auto limit = static_cast<std::int64_t>(std::min(range.limit.value_or(last), last));
+        read_checked(proofs, indexes | std::views::take(limit), [&](Entry entry) {
+            LogLine line{.mesh = config.mesh, .entry = std::move(entry)};
             if (logbook != nullptr) {
                 line.record = logbook->record_of(line.entry);
             }
             on_entry(line, last);
-        }
+        });
     };
     const std::uint64_t count = std::min(range.tail.value_or(last), last);
     if (const EntryFilter filter = parse_filter(range.target, range.subject, config.directory);

@@ -30,6 +30,11 @@ struct MacCheck {
 // All that it takes to judge one entry's proof. It refers to nothing, so any thread can do the arithmetic.
 using ProofCheck = std::variant<Finding, SignatureCheck, MacCheck>;
 
+struct UncheckedEntry {
+    Entry entry;
+    ProofCheck check;
+};
+
 [[nodiscard]] Finding run_check(const ProofCheck& check);
 // Sets `authenticated`, and the verdict if it is forged or an order.
 void apply_finding(Finding finding, Entry& entry);

@@ -14,15 +14,14 @@ SavedProofs::SavedProofs(const NodeConfig& config, const Records& records, Saved
     trust_.follow(orders_);
 }
 
-Entry SavedProofs::checked_entry(LogIndex index) {
+UncheckedEntry SavedProofs::with_check(LogIndex index) {
     Entry entry = log_.entry(index);
-    const std::optional<ProofCheck> check = verifier_.check_of(entry, *log_.log_);
+    std::optional<ProofCheck> check = verifier_.check_of(entry, *log_.log_);
     if (!check) {
         throw InputError(fmt::format(
             "an entry beside entry {} is missing or damaged here: use another node's log", index));
     }
-    apply_finding(run_check(*check), entry);
-    return entry;
+    return {std::move(entry), std::move(*check)};
 }
 
 }  // namespace emberline

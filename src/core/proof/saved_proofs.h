@@ -5,13 +5,13 @@
 
 namespace emberline {
 
-// Checks the entries of a stopped node's log, as that node would.
+// Works out what would prove the entries of a stopped node's log, as that node would.
 class SavedProofs {
 public:
     SavedProofs(const NodeConfig& config, const Records& records, SavedLog& log);
 
     // Throws InputError if the entry, or another that its proof covers, is damaged.
-    [[nodiscard]] Entry checked_entry(LogIndex index);
+    [[nodiscard]] UncheckedEntry with_check(LogIndex index);
 
 private:
     SavedLog& log_;

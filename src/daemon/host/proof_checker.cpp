@@ -18,28 +18,11 @@ void ProofChecker::check(std::vector<UncheckedEntry> entries, Done done) {
     }
     // `done` may hold a connection, so it goes back to the loop's thread to end there too.
     boost::asio::post(*thread_, [this, entries = std::move(entries), done = std::move(done)]() mutable {
-        for (UncheckedEntry& one : entries) {
-            one.check = recall_or_run(one.check);
-        }
+        verifier_.settle(entries);
         boost::asio::post(loop_, [this, entries = std::move(entries), done = std::move(done)]() mutable {
             finish(std::move(entries), done);
         });
     });
-}
-
-Finding ProofChecker::recall_or_run(const ProofCheck& check) {
-    const auto* const signature = std::get_if<SignatureCheck>(&check);
-    if (signature == nullptr) {
-        return run_check(check);
-    }
-    if (const auto known = remembered_.find(*signature); known != remembered_.end()) {
-        return known->second;
-    }
-    if (oldest_first_.size() == remembered_max) {
-        remembered_.erase(oldest_first_.front());
-        oldest_first_.pop_front();
-    }
-    return oldest_first_.emplace_back(remembered_.emplace(*signature, run_check(check)).first)->second;
 }
 
 void ProofChecker::finish(std::vector<UncheckedEntry> settled, const Done& done) {
