@@ -1,5 +1,6 @@
 """The Debian packages, unpacked far from the checkout."""
 
+import contextlib
 import json
 import re
 import shlex
@@ -8,6 +9,8 @@ import socket
 import subprocess
 
 import pytest
+from broker import Broker
+from live_mesh import eventually
 
 
 def run(*command, **options):
@@ -98,6 +101,21 @@ def test_the_service_starts_its_node_which_feeds_the_watchdog(unpack, cli, tmp_p
                 assert [manager.recv(64) for _ in range(3)] == [b"READY=1", b"WATCHDOG=1", b"WATCHDOG=1"]
             finally:
                 node.send_signal(signal.SIGTERM)
+
+
+def test_the_bridge_service_publishes_its_nodes_log(unpack, lone_console, tmp_path):
+    root = unpack("emberline")
+    unit = (root / "lib/systemd/system/emberline-bridge.service").read_text().replace("\\\n", "")
+    assert "ProtectSystem=strict" in unit and "StateDirectory=emberline" in unit
+    start = re.search(r"^ExecStart=(.*)", unit, re.M)[1].replace("/var/lib/emberline/data", str(lone_console.data))
+    with contextlib.closing(Broker(tmp_path)) as broker:
+        broker.start()
+        client = broker.client()
+        start = start.replace("/var/lib/emberline", str(tmp_path)).replace("$EMBERLINE_BRIDGE", broker.address)
+        program, *arguments = shlex.split(f"{root}{start}")
+        lone_console.mesh.spawn(*arguments, program=program)
+        lone_console.send(b"close")
+        assert eventually(lambda: client.documents("emberline/1/log"))[0]["text"] == "close"
 
 
 def test_an_integrator_links_the_installed_libraries(unpack, emberline, cli, repository, tmp_path):
