@@ -1,9 +1,10 @@
-"""Data folders and exported logs that released versions wrote. Every later version must open them, and go on.
+"""The data folders, bundles, registers and exports of released versions. Every later one must open them, and go on.
 
 To keep one more: /usr/bin/python3 tests/e2e/test_kept_folders.py build/release/emberline
-Their bundles' keys and tokens have only ever served this test.
+Their keys and tokens have only ever served this test.
 """
 
+import json
 import shutil
 import subprocess
 import sys
@@ -11,9 +12,19 @@ import tempfile
 from pathlib import Path
 
 import pytest
-from live_mesh import LiveMesh
+from live_mesh import LiveMesh, eventually
 
 KEPT = Path(__file__).parent / "kept_folders"
+ALL = sorted(KEPT.iterdir())
+WITH_REGISTER = [kept for kept in ALL if (kept / "register").exists()]
+# The console has founded its mesh alone, and the relays never start.
+ROSTER = """id,role,latitude,longitude,name,zone
+1,console,41.2,-8.6,base,north
+2,relay,41.201,-8.6,gate-2,north;gates
+3,relay,41.202,-8.6,gate-3,gates
+"""
+# A reader works these out from the present, and they are not on the disk.
+PASSING = {"age_s", "catch_up", "expired"}
 
 
 def send_history(console):
@@ -22,38 +33,87 @@ def send_history(console):
                          wait="delivered")]
 
 
-@pytest.mark.parametrize("kept", sorted(KEPT.iterdir()), ids=lambda path: path.name)
-def test_a_kept_folder_opens_with_its_log_retry_keys_and_vote(kept, make_mesh):
-    console = make_mesh(consoles=1, relays=0).consoles[0]
-    shutil.rmtree(console.bundle)
-    shutil.copytree(kept / "bundle", console.bundle)
-    shutil.copytree(kept / "data", console.data)
-    console.start()
-    assert (console.status()["delivered"], console.status()["alarms"]) == (2, [])
+def exported(kept):
+    lines = (kept / "log.jsonl").read_text().splitlines()
+    return [{name: value for name, value in json.loads(line).items() if name not in PASSING} for line in lines]
+
+
+@pytest.fixture
+def console(kept, make_mesh):
+    node = make_mesh(consoles=1, relays=0).consoles[0]
+    shutil.rmtree(node.bundle)
+    shutil.copytree(kept / "bundle", node.bundle)
+    shutil.copytree(kept / "data", node.data)
+    node.start()
+    return node
+
+
+@pytest.mark.parametrize("kept", ALL, ids=lambda path: path.name)
+def test_a_kept_folder_opens_with_its_log_retry_keys_and_vote(kept, console):
+    texts = [entry["text"] for entry in exported(kept)]
+    assert (console.status()["delivered"], console.status()["alarms"]) == (len(texts), [])
     assert [command["index"] for command in send_history(console)] == [1, 2]
     console.send(b"new")
-    assert console.texts(3) == ["sound siren", "close gate", "new"]
+    assert console.texts(len(texts) + 1) == ["sound siren", "close gate", *texts[2:], "new"]
 
 
-@pytest.mark.parametrize("kept", sorted(KEPT.iterdir()), ids=lambda path: path.name)
+@pytest.mark.parametrize("kept", ALL, ids=lambda path: path.name)
+def test_a_kept_folder_exports_all_that_it_did_then(kept, console, cli, tmp_path):
+    cli("log", "export", "log.jsonl", "--data", console.data)
+    for then, now in zip(exported(kept), exported(tmp_path), strict=True):
+        assert {name: now[name] for name in then} == then
+
+
+@pytest.mark.parametrize("kept", ALL, ids=lambda path: path.name)
 def test_a_kept_export_still_matches_its_hashes(kept, cli, tmp_path):
     shutil.copytree(kept / "bundle", tmp_path / "bundle")
-    assert cli("log", "import", kept / "log.jsonl", "--bundle", "bundle", "--data", "data", "--json")["entries"] == 2
+    answer = cli("log", "import", kept / "log.jsonl", "--bundle", "bundle", "--data", "data", "--json")
+    assert answer["entries"] == len(exported(kept))
+
+
+@pytest.mark.parametrize("kept", WITH_REGISTER, ids=lambda path: path.name)
+def test_a_kept_mesh_has_its_names_and_conditions(console):
+    assert [(unit["name"], sorted(unit["zones"])) for unit in console.call("GET", "/v1/roster").lines] == [
+        ("base", ["north"]), ("gate-2", ["gates", "north"]), ("gate-3", ["gates"])]
+    late = console.submit(b"stay", subject="sector-3", if_quiet_since=2)
+    assert late.refusal == (409, "overridden")
+    assert [entry["text"] for entry in console.call("GET", "/v1/log", target="zone:north").lines] == ["leave"]
+
+
+@pytest.mark.parametrize("kept", WITH_REGISTER, ids=lambda path: path.name)
+def test_a_kept_register_signs_the_next_order_and_writes_new_bundles(kept, console, cli, tmp_path):
+    shutil.copytree(kept / "register", tmp_path / "bundles", dirs_exist_ok=True)
+    orders = console.status()["orders"]
+    assert (orders["count"], orders["key"]) == (1, 1)
+    assert cli("revoke", "gate-2", "--data", console.data, "--json")["key"] == 2
+    (tmp_path / "more.csv").write_text("id,role\n4,console\n")
+    assert cli("provision", "more.csv", "--json")["added"] == [4]
 
 
 def keep_folder(program, scratch):
+    def run(*arguments):
+        subprocess.run([program, *arguments], cwd=scratch, check=True)
+
     mesh = LiveMesh(program, scratch, consoles=1, relays=0)
     try:
+        (scratch / "roster.csv").write_text(ROSTER)
+        run("provision", "roster.csv", "--rename")
         mesh.start_medium()
         mesh.start()
         [console] = mesh.consoles
         send_history(console)
+        index = console.send(b"leave", targets="zone:north", subject="sector-3", wait="accepted")["index"]
+        assert console.call("POST", f"/v1/log/{index}/failed", reason="jammed").status == 200
+        console.send(b"long " * 40, targets="base", wait="delivered")
+        run("revoke", "gate-3", "--data", console.data)
+        packed = [console.send(f"short {number}", wait="queued") for number in range(8)]
+        eventually(lambda: console.command(packed[-1])["state"] == "accepted")
         kept = KEPT / f"format-{console.status()['disk_format']}"
         console.stop()
         shutil.copytree(console.bundle, kept / "bundle")
         shutil.copytree(console.data, kept / "data")
-        subprocess.run([program, "log", "export", kept / "log.jsonl", "--bundle", console.bundle,
-                        "--data", console.data], check=True)
+        shutil.copytree(scratch / "bundles", kept / "register", ignore=shutil.ignore_patterns("[0-9]*"))
+        run("log", "export", kept / "log.jsonl", "--bundle", console.bundle, "--data", console.data)
     finally:
         mesh.close()
 
