@@ -115,17 +115,19 @@ TEST_F(GoOnStory, VotersThatWereOnlyHiddenComeBackToOneLog) {
     expect_whole_again();
 }
 
-// The survivors were deaf while the rest made a command final. Only its console can tell them of it.
+// The rest of the field was cut off while the consoles and the gone made a command final.
 TEST_F(GoOnStory, ACommandThatOnlyTheGoneHeldKeepsItsPlace) {
-    mesh.run_for(5s);
-    mesh.cut(FaultKind::jam, {voters[7], voters[8]});
+    mesh.run_for(20s);
+    voters = mesh.status(node(1)).voters;
+    std::vector<NodeId> apart(voters.begin(), voters.begin() + 7);
+    apart.insert(apart.end(), {node(1), node(2)});
+    mesh.cut(FaultKind::partition, apart);
     const Mesh::Label last = mesh.submit(node(2), "close");
-    while (!mesh.submitted().at(last).accepted_at) {
-        mesh.run_for(1ms);
-    }
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.submitted().at(last).accepted_at.has_value(); }, 10s));
     const std::vector<NodeId> gone = destroy(7);
+    office.order_to_go_on(voters.back(), gone);
+    mesh.run_for(7s);
     mesh.heal();
-    go_on(node(1), gone);
     expect_whole_again();
 }
 
