@@ -88,7 +88,9 @@ public:
         const std::vector<NodeId> voters = mesh_.status(carrier).voters;
         const std::vector<NodeId> out{stolen, voters.front() == carrier ? voters.back() : voters.front()};
         std::erase_if(remaining_, [&](NodeId node) {
-            return std::ranges::count(out, node) + std::ranges::count(away, node) > 0;
+            // Consoles drive through that corner.
+            const bool may_stray = !away.empty() && mesh_.host(node).config().role == Role::console;
+            return may_stray || std::ranges::count(out, node) + std::ranges::count(away, node) > 0;
         });
         if (!span) {
             office_.sign({.revoked = out});
