@@ -291,7 +291,7 @@ components:
         summary: {type: string}
         index: {type: integer, format: int64, nullable: true, description: "Null until this console's log has it, which may be a moment after it is accepted."}
         stamp: {type: integer, format: int64, nullable: true}
-        verdict: {type: string, nullable: true, enum: [applies, overridden, unknown, null], description: "Null until `index` is known, and always without a condition."}
+        verdict: {type: string, nullable: true, enum: [applies, overridden, unknown, forged, null], description: "Null until `index` is known, and without a condition. Forged if this console was revoked first."}
         cancelled_by: {type: integer, format: int64, nullable: true, description: "The ticket of the urgent command that overtook it."}
         overtook: {type: array, items: {type: integer, format: int64}, description: "The first 64 tickets that it overtook. An earlier try of one may have gone out, so ask for its state."}
         confirmed: {type: boolean}

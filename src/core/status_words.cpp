@@ -149,6 +149,12 @@ std::optional<PauseReport> find_pause(const NodeFacts& facts, const NodeStatus& 
     if (std::optional<PauseReport> fault = find_own_fault(facts)) {
         return fault;
     }
+    if (status.revocation.is_revoked && facts.config.role == Role::console) {
+        return {{PauseCause::not_admitted,
+                 "This console has been revoked, and takes no commands.",
+                 {},
+                 status.revocation.revoked_for}};
+    }
     if (order.pause == Pause::founding) {
         return describe_founding(facts);
     }

@@ -285,6 +285,29 @@ TEST(RevocationStory, ARevokedConsolesCommandsCountUpToTheOrdersIndexAndNoFurthe
     ASSERT_TRUE(accepted(sent.at(before)));
     EXPECT_EQ(story.finding_at(node(3), sent.at(before - 1)), Finding::authentic);
     EXPECT_EQ(story.finding_at(node(3), sent.at(before)), Finding::forged);
+
+    // Its sender is told so too.
+    const auto verdict_of = [&](Mesh::Label label) {
+        std::optional<Verdict> verdict;
+        mesh.call(node(2), [&](Node& console, Instant) {
+            verdict = console.command(mesh.submitted().at(label).progress.ticket).value().progress.verdict;
+        });
+        return verdict;
+    };
+    mesh.crash(node(2));
+    mesh.boot(node(2));
+    EXPECT_EQ(verdict_of(sent.at(before - 1)), std::nullopt);
+    EXPECT_EQ(verdict_of(sent.at(before)), Verdict::forged);
+}
+
+TEST(RevocationStory, ARevokedConsoleSaysSoBeforeTheKeyChanges) {
+    Story story{field(yard_of(6), 2)};
+    story.office.sign({.revoked = {node(2)}});
+    ASSERT_TRUE(story.office.hand_to(node(1)));
+    story.mesh.run_for(4s);
+    ASSERT_EQ(story.key_of(node(1)), 0);
+    EXPECT_THAT(story.mesh.status(node(2)).summary,
+                testing::AllOf(testing::StartsWith("Paused"), HasSubstr("revoked")));
 }
 
 TEST(RevocationStory, ANewUnitCallsNoCommandForTheOldOneForgedAndChecksItsOwn) {

@@ -72,7 +72,7 @@ CommandUpdate read_progress(BitReader& in, const std::vector<NodeId>& targets) {
     CommandUpdate progress{.ticket = in.number_up_to(ticket_max),
                            .state = static_cast<CommandState>(in.number_up_to(state_max)),
                            .index = read_optional(in, log_index_max),
-                           .verdict = read_optional(in, Verdict::unknown),
+                           .verdict = read_optional(in, Verdict::forged),
                            .cancelled_by = read_optional(in, ticket_max)};
     for (const NodeId target : targets) {
         progress.receipts.push_back({target, static_cast<ReceiptState>(in.bits(receipt_bits))});

@@ -94,6 +94,7 @@ void Revocation::step(Instant now, Order& order) {
 void Revocation::follow_news(Instant now, Order& order) {
     std::ignore = chain_.take_news();
     std::ignore = keys_.take_news();
+    revoked_since_ = is_revoked_ ? revoked_since_ : now;
     is_revoked_ = chain_.voided(config_.orders.count).contains(config_.id);
     if (courier_ && is_revoked_) {
         courier_->give_up();
@@ -145,6 +146,13 @@ void Revocation::step_key_change(Instant now, Order& order) {
     }
 }
 
+bool Revocation::is_revoked_at(LogIndex index) const {
+    return std::ranges::any_of(chain_.links(), [&](const OrderChain::Link& link) {
+        return link.order.number > config_.orders.count && link.index < index &&
+               std::ranges::count(link.order.voided, config_.id) > 0;
+    });
+}
+
 RevocationStatus Revocation::status(Instant now) const {
     const std::optional<Instant> heard = keys_.heard_of_later_key();
     return {.orders = chain_.count(),
@@ -152,6 +160,7 @@ RevocationStatus Revocation::status(Instant now) const {
             .key = keys_.number(),
             .next_key = keys_.next(),
             .is_revoked = is_revoked_,
+            .revoked_for = is_revoked_ ? now - revoked_since_ : Duration{},
             .is_left_behind = heard && now < *heard + later_key_remembered,
             .is_carrying = courier_ && courier_->is_busy()};
 }

@@ -29,6 +29,8 @@ public:
     [[nodiscard]] const OrderChain& chain() const { return chain_; }
     [[nodiscard]] KeyFeed& keys() { return keys_; }
     [[nodiscard]] bool is_revoked() const { return is_revoked_; }
+    // Whether its own commands are forged from that index on.
+    [[nodiscard]] bool is_revoked_at(LogIndex index) const;
     [[nodiscard]] RevocationStatus status(Instant now) const;
 
 private:
@@ -45,6 +47,7 @@ private:
     std::optional<Instant> next_key_since_;
     std::optional<Instant> deadline_;
     std::optional<ViewNumber> pulsed_view_;
+    Instant revoked_since_;  // as far as this boot knows
     bool is_revoked_ = false;
     bool is_barred_by_others_ = false;  // it replaces a unit whose id they keep out
 };

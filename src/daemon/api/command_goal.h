@@ -28,11 +28,12 @@ enum class GoalReach : std::uint8_t {
     unsent,
     overridden,
     failed,
-    overtaken
+    overtaken,
+    revoked
 };
-inline constexpr std::array<std::string_view, 9> reach_names{"timed_out",  "reached",  "expired",
-                                                             "cancelled",  "in_doubt", "unsent",
-                                                             "overridden", "failed",   "overtaken"};
+inline constexpr std::array<std::string_view, 10> reach_names{
+    "timed_out", "reached",    "expired", "cancelled", "in_doubt",
+    "unsent",    "overridden", "failed",  "overtaken", "revoked"};
 
 // `delivered` is the end of this console's saved log. A zone's other members are waited for after one has
 // failed, until the wait is `out_of_time`.

@@ -18,6 +18,7 @@ function stateOf(command) {
   }
   const cases = [
     [command.verdict === "overridden", "overridden", "bad"],
+    [command.verdict === "forged", "revoked", "bad"],
     [has("failed"), "failed", "bad"],
     [has("cancelled"), "partly cancelled", "bad"],
     [has("disputed"), "disputed", "bad"],
