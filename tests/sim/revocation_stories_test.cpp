@@ -132,10 +132,11 @@ TEST(RevocationStory, ACutOffRegionRejoinsHopByHop) {
     const std::vector<NodeId> region = nodes(23, 29);
     mesh.cut(FaultKind::partition, nodes(23, 30));
     mesh.run_for(270s);
+    const LogIndex before_the_order = mesh.delivered_count(node(1));
     story.revoke({node(30)});
     mesh.heal();
     ASSERT_TRUE(story.all_follow(region, 60s));
-    EXPECT_GT(mesh.status(node(28)).entries_missing, 0);
+    EXPECT_LT(mesh.delivered_count(node(28)), before_the_order);
 }
 
 TEST(RevocationStory, ANodeNeverGoesBackToAnOlderKey) {
