@@ -7,7 +7,8 @@ namespace emberline {
 
 namespace {
 
-constexpr Slot echo_patience = 64;
+// No whole number of cycles, or the repeat would take the same jammed slot.
+constexpr Slot echo_patience = 45;
 // Neighbours that are busy with older generations echo nothing.
 constexpr int repeats_max = 2;
 

@@ -104,6 +104,15 @@ TEST(Admission, SeveralConsolesWithLongCommandsShareTheAirInFragments) {
     EXPECT_NEAR(5 * long_ones.total(), clean_links.pace_max, 3);
 }
 
+TEST(Admission, LongMessagesOfWhichNoRowHasComeYetCountByTheirFragments) {
+    Admission relay{start_of(0)};
+    for (int message = 0; message < 50; ++message) {
+        relay.note_message(0, 5);
+    }
+    relay.note_progress(0, {.backlog = 30, .messages = 60, .intake = 30});
+    EXPECT_NEAR(relay.worst_backlog(0), 300, 10);
+}
+
 TEST(Admission, NobodyWaitsForANodeThatIsCrawlingOrFarBehind) {
     const Consoles crawling{{greedy}, {.backlog = 180, .commit_point_age = 4s, .intake = 2}};
     const Consoles returned{{greedy}, {.backlog = 5000, .commit_point_age = 60s, .intake = 30}};
