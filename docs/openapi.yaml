@@ -276,7 +276,7 @@ components:
       type: object
       required: [target, state]
       properties:
-        target: {type: integer}
+        target: {type: integer, description: "In a zone, 0 stands for any members that an outdated roster lacks. It stays `unknown`."}
         state: {$ref: "#/components/schemas/ReceiptState"}
         name: {type: string}
         reason: {type: string}
@@ -417,6 +417,7 @@ components:
         twins: {type: array, items: {type: integer}, description: "The ids that two running units have."}
         read_only: {type: boolean, description: The token of this request can only read.}
         checks_proofs: {type: boolean, description: "Its bundle has the keys for that."}
+        demands_proof: {type: boolean, description: "Its mesh signs every broadcast."}
         newest_forged: {type: integer, format: int64, nullable: true, description: "The index of the newest forged entry seen since it started."}
         cut_off: {type: boolean}
         disk_failing: {type: boolean}

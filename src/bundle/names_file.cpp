@@ -21,7 +21,8 @@ void write_names(const std::filesystem::path& folder, MeshId mesh, const Directo
             units.back()["longitude"] = unit.place->longitude;
         }
     }
-    write_document(folder / names_file, {{"mesh", hex_name(mesh)}, {"units", std::move(units)}});
+    write_document(folder / names_file,
+                   {{"mesh", hex_name(mesh)}, {"revision", directory.revision}, {"units", std::move(units)}});
 }
 
 UnitLabel label_from_json(const nlohmann::json& unit) {
@@ -42,6 +43,7 @@ Directory read_names(const std::filesystem::path& folder, MeshId mesh) {
             if (document.at("mesh") != hex_name(mesh)) {
                 return;
             }
+            directory.revision = document.value("revision", 0U);
             for (const nlohmann::json& unit : document.at("units")) {
                 directory.units.push_back(label_from_json(unit));
             }

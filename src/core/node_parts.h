@@ -7,6 +7,7 @@
 #include "core/console/receipt_request.h"
 #include "core/console/receipt_writer.h"
 #include "core/health/health.h"
+#include "core/health/roster_revision.h"
 #include "core/log/installation.h"
 #include "core/node.h"
 #include "core/order/order.h"
@@ -74,6 +75,7 @@ private:
     ReceiptInbox receipt_inbox_;
     UnitState state_;
     Census census_;
+    RosterRevision roster_revision_{config_.directory.revision, gossip_store_};
     // Every event touches these, so they lie together: a simulator meets each node with a cold cache.
     std::unique_ptr<Console> console_;  // null at a relay
     Revocation revocation_;

@@ -8,6 +8,7 @@ namespace {
 
 // A gap younger than this is an ordinary repair.
 constexpr std::chrono::seconds gap_pause_min{1};
+constexpr Duration gap_alarm_min = std::chrono::minutes{2};  // salvage has had its turn by then
 // A thousand times a usual sync, and more than a busy memory card takes.
 constexpr std::chrono::seconds write_time_max{10};
 // Two idle pulses: one may be late, while a silent console is dropped, and then slow to reach this node.
@@ -195,6 +196,18 @@ std::vector<std::string> find_alarms(const NodeFacts& facts, const NodeStatus& s
     }
     if (troubles.disk) {
         alarms.push_back(describe_disk(*troubles.disk));
+    }
+    if (facts.has_outdated_roster) {
+        alarms.emplace_back(
+            "This console's roster is outdated: a name may mean another unit, and no zone can be confirmed. "
+            "Install its new bundle.");
+    }
+    if (facts.order.pause != Pause::none &&
+        facts.now - troubles.gap_since.value_or(facts.now) >= gap_alarm_min) {
+        alarms.emplace_back(
+            "The order is paused, and this node's log has long had a gap. If all nodes say so, those "
+            "commands "
+            "are on no running unit's disk: switch every console on.");
     }
     for (const Alarm alarm : facts.order.alarms) {
         alarms.push_back(describe(alarm));

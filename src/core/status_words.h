@@ -31,6 +31,7 @@ struct NodeFacts {
     const OrderStatus& order;
     HealthReport health;
     const Troubles& troubles;
+    bool has_outdated_roster = false;
 };
 
 // Fills in the rest of a status that has the figures of the transport, the backlog and a console's queue.

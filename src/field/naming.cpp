@@ -1,6 +1,7 @@
 #include "field/naming.h"
 
 #include <map>
+#include <set>
 
 #include "bundle/names_file.h"
 #include "core/base/short_text.h"
@@ -17,6 +18,25 @@ std::vector<std::string> shared_names(const Directory& directory) {
         }
     }
     return shared;
+}
+
+// A console refuses a name or a zone that it does not know, so only those that it knows can mislead it.
+bool outdates(const Directory& after, const Directory& before) {
+    std::set<std::string> zones;
+    std::set<std::string> names;
+    for (const UnitLabel& unit : before.units) {
+        zones.insert(unit.zones.begin(), unit.zones.end());
+        names.insert(plain_name(unit.name));
+    }
+    return std::ranges::any_of(after.units, [&](const UnitLabel& unit) {
+        const UnitLabel old = before.label_of(unit.id);
+        const std::string name = plain_name(unit.name);
+        const auto joins = [&](const std::string& zone) {
+            return zones.contains(zone) && std::ranges::count(old.zones, zone) == 0;
+        };
+        return std::ranges::any_of(unit.zones, joins) ||
+               (!name.empty() && name != plain_name(old.name) && names.contains(name));
+    });
 }
 
 Directory merge(const Directory& before, const Roster& roster, std::span<const NodeId> fixed,
@@ -40,6 +60,7 @@ Directory merge(const Directory& before, const Roster& roster, std::span<const N
     for (auto& [id, label] : labels) {
         directory.add(std::move(label));
     }
+    directory.revision = before.revision + (outdates(directory, before) ? 1 : 0);
     return directory;
 }
 
@@ -58,7 +79,7 @@ Naming name_units(const Roster& roster, const Provisioned& done, bool rename,
     for (const auto& [id, role] : done.roles) {
         const std::filesystem::path bundle = bundle_folder(folder, id);
         if (const Directory share = directory.share_of(id, role);
-            exists(bundle) && read_names(bundle, done.mesh) != share) {
+            exists(bundle) && read_names(bundle, done.mesh).units != share.units) {
             write_names(bundle, done.mesh, share);
             if (!fresh.contains(id)) {
                 naming.to_install.push_back(id);

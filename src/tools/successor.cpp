@@ -20,7 +20,7 @@ struct SuccessorOptions {
     fs::path roster;
     fs::path folder;
     std::vector<NodeId> not_founders;
-    int slowdown = 1;
+    std::optional<int> slowdown;
     std::optional<std::string> abandoned;
     bool demands_proof = false;
 };
@@ -47,6 +47,20 @@ std::string instructions(const Provisioned& done, const Bundle& mesh, const fs::
         listed(done.founders), printable(folder.string()), inherited_log_file);
 }
 
+struct Settings {
+    int slowdown = 1;
+    bool demands_proof = false;
+};
+
+Settings settings_of(const NodeTarget& node) {
+    if (!node.bundle()) {
+        const nlohmann::json status = node.ask("GET", "/v1/status");
+        return {status.at("radio").at("slowdown"), status.at("demands_proof")};
+    }
+    const NodeConfig config = read_bundle(*node.bundle()).config;
+    return {config.radio.slowdown, config.credentials && config.credentials->policy.demands_proof};
+}
+
 // Copies the chosen node's log, checking it, and makes it `mesh`'s inheritance.
 void inherit_log(const NodeTarget& node, Bundle& mesh, LogExport& copy, Output& output) {
     std::optional<LogChain> chain;
@@ -67,7 +81,8 @@ void inherit_log(const NodeTarget& node, Bundle& mesh, LogExport& copy, Output& 
 
 ExitCode start_successor(const SuccessorOptions& options, Output& output) {
     const Roster roster = read_roster(options.roster);
-    Bundle mesh = draw_mesh(roster, options.not_founders, options.slowdown);
+    const Settings old = settings_of(options.node);
+    Bundle mesh = draw_mesh(roster, options.not_founders, options.slowdown.value_or(old.slowdown));
     // The copy waits beside the folder, which must be empty when the mesh is founded.
     const fs::path copy_path = (fs::weakly_canonical(fs::absolute(options.folder)) / "")
                                    .parent_path()
@@ -83,7 +98,7 @@ ExitCode start_successor(const SuccessorOptions& options, Output& output) {
         [&](std::size_t written, std::size_t total) {
             output.progress(static_cast<double>(written) / static_cast<double>(total), "writing bundles");
         },
-        {options.demands_proof});
+        {options.demands_proof || old.demands_proof});
     name_units(roster, done, false, options.folder);
     copy.finish();
     fs::rename(copy_path, options.folder / inherited_log_file);
@@ -108,13 +123,15 @@ void add_successor_command(Command program) {
     command.option("ROSTER", options.roster, "The units that will form the new mesh").required();
     command.option("--out", options.folder, "A new folder for their bundles").required();
     command.option("--not-founders", options.not_founders, "Nodes that must not found the new mesh");
-    command.option("--slowdown", options.slowdown, "As for `provision`; the old mesh's is in its status")
+    command
+        .option("--slowdown", options.slowdown, "As for `provision`, if it is to differ from the old mesh's")
         .between(1, slowdown_max);
     command
         .option("--abandon-mesh", options.abandoned,
                 "The old mesh's id. Without it, this only says what would be lost")
         .value_name("ID");
-    command.flag("--require-proof", options.demands_proof, "As `provision` takes it");
+    command.flag("--require-proof", options.demands_proof,
+                 "As for `provision`, if the old mesh did not require it");
     options.node.add_options_for_stopped_too(command);
     command.on_run([&options](Output& output) { return start_successor(options, output); });
 }

@@ -213,3 +213,17 @@ def test_signing_off_lists_the_commands_that_await_a_report(lone_console, cli):
     eventually(lambda: lone_console.call("GET", "/v1/commands").lines[0]["confirmed"])
     listed = cli("sign-off", "--data", lone_console.data, "--json")["awaiting_receipts"]
     assert [command["ticket"] for command in listed] == [awaited["ticket"]]
+
+
+def test_a_successor_keeps_the_old_meshs_slowdown_and_demand_for_proof(make_mesh, cli):
+    mesh = make_mesh(consoles=1, relays=0)
+    console = mesh.consoles[0]
+    cli("provision", "nodes.csv", "--out", "slow", "--slowdown", 2, "--require-proof")
+    console.bundle = mesh.folder / "slow" / "1"
+    mesh.start()
+    console.send(b"old", wait="delivered")
+    cli("successor", "nodes.csv", "--out", "heirs", "--data", console.data, "--abandon-mesh", console.status()["mesh"])
+    console.stop()
+    console.bundle, console.data = mesh.folder / "heirs" / "1", mesh.folder / "new-data"
+    console.start()
+    assert (console.status()["radio"]["slowdown"], console.status()["demands_proof"]) == (2, True)

@@ -7,7 +7,8 @@
 
 namespace emberline {
 
-std::optional<std::string> complete_address(Submission& submission, const Directory& directory) {
+std::optional<std::string> complete_address(Submission& submission, const Directory& directory,
+                                            bool is_outdated) {
     if (!submission.subject.empty() && plain_name(submission.subject).empty()) {
         return "the subject has no letter or digit";
     }
@@ -21,6 +22,9 @@ std::optional<std::string> complete_address(Submission& submission, const Direct
         submission.targets = directory.members_of(submission.zone);
         if (submission.targets.empty()) {
             return "this console's roster has no such zone";
+        }
+        if (is_outdated) {
+            submission.targets.push_back(no_node);
         }
     } else if (submission.if_quiet_since && submission.subject.empty()) {
         std::set<NameCode> zones;

@@ -201,7 +201,7 @@ ReceiptRequest Console::open_receipts() {
         const auto spread =
             zone_receipt_gap * (command.submission.zone.empty() ? 0 : progress.receipts.size());
         for (const Receipt& receipt : progress.receipts) {
-            if (progress.index && receipt.state < ReceiptState::done) {
+            if (progress.index && receipt.state < ReceiptState::done && receipt.target != no_node) {
                 open.push_back(
                     {receipt.target, *progress.index, receipt.state == ReceiptState::delivered, spread});
             }

@@ -23,9 +23,10 @@ enum class Topic : std::uint8_t {
     salvage,
     unit_order,
     key_page,
-    go_on
+    go_on,
+    roster
 };
-inline constexpr Topic topic_max = Topic::go_on;
+inline constexpr Topic topic_max = Topic::roster;
 
 // Such a notice's detail is the number of its view.
 constexpr bool is_of_a_view(Topic topic) {

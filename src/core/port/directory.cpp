@@ -18,6 +18,9 @@ UnitLabel Directory::label_of(NodeId id) const {
 }
 
 std::string Directory::name_of(NodeId id) const {
+    if (id == no_node) {
+        return "any members that this console's outdated roster lacks";
+    }
     const std::string name = label_of(id).name;
     return name.empty() ? fmt::format("node {}", fmt::underlying(id)) : name;
 }
@@ -51,6 +54,7 @@ Directory Directory::share_of(NodeId id, Role role) const {
     UnitLabel label = label_of(id);
     label.place.reset();
     own.add(std::move(label));
+    own.revision = own.units.empty() ? 0 : revision;
     return own;
 }
 

@@ -30,6 +30,8 @@ struct UnitLabel {
 // A console's has every unit with a name, a zone or a place, and a relay's only itself.
 struct Directory {
     std::vector<UnitLabel> units;  // by rising id
+    // Rises with each change that would make a console with the roster before it wrong.
+    std::uint32_t revision = 0;
 
     // Takes units by rising id, and skips one with nothing but its id.
     void add(UnitLabel unit);
