@@ -77,4 +77,6 @@ That rule measures, and still loses: when the air fills, waits grow faster than 
 | **and the new order of riders, with a frame of their own after 0.75 s** | 9.9 s | 5.28 s |
 
 One cause of the losses showed in a story of 100 nodes. A holder at a dead end claims to be ever further away, so that others take the receipt on. It then heard a copy from a node between its true and its claimed distance,
-and took that for progress, while that node still counted on it. Progress is now judged by the true distance, and a node takes a receipt back from the one that it left it with.
+and took that for progress, while that node still counted on it. The obvious cure (`647bf8fe`, "Take no copy that comes back for a receipt's progress") judged progress by the true distance, and had a node take a receipt back from the one that it had left it with.
+It mended the story, and was a disaster under load. Where the air is jammed every holder seems to be at a dead end, and the mistaken acknowledgement was all that ended the search. Twelve congested incidents went from cost 0.54 to 0.70, and two never finished.
+Confining it to air that is not heavy still cost 0.66. It was taken out again, and such a receipt waits for its console to ask.

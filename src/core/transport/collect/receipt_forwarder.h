@@ -38,8 +38,7 @@ private:
         NodeId console{};
         TargetReceipt receipt;
         Slot since = 0;
-        int distance = 0;
-        NodeId taker{};  // the last node to be heard with it from nearer
+        int distance = 0;  // that this node's copies claim
         int sent = 0;
         bool is_own = false;
         bool is_held = false;
@@ -51,14 +50,13 @@ private:
 
     [[nodiscard]] std::size_t riders_max() const { return role_.is_heavy ? 1 : 2; }
 
-    void hear_item(const Origin& origin, const ReceiptItem& item);
+    void hear_item(Slot slot, const ReceiptItem& item);
     [[nodiscard]] Record* find_or_add(NodeId console, const TargetReceipt& receipt, Slot slot);
     [[nodiscard]] int distance_to(NodeId console) const;
     void hold(Record& record, Slot ready) const;
     [[nodiscard]] bool is_ready(const Record& record, Slot slot) const;
     using Places = boost::container::static_vector<std::size_t, receipt_items_max>;  // in `records_`
     [[nodiscard]] Places choose(Slot slot, std::size_t count_max) const;
-    [[nodiscard]] static int widened(const Record& record);
     void write_some(Slot slot, std::size_t count_max, BitWriter& out) const;
     void note_sent(Slot slot, std::size_t count_max);
 

@@ -20,10 +20,10 @@ public:
         forwarder.set_role({.forwarder = true, .sends_data = true});
     }
 
-    void hear(Slot slot, const ReceiptItem& item, NodeId sender = NodeId{2}) {
+    void hear(Slot slot, const ReceiptItem& item) {
         BitWriter out;
         write_receipts(out, {item}, {slot}, 3);
-        Incoming frame{.origin = {.node = sender, .slot = slot}, .body = BitReader{out.bytes()}};
+        Incoming frame{.origin = {.slot = slot}, .body = BitReader{out.bytes()}};
         forwarder.hear(frame);
         EXPECT_TRUE(frame.body.ok());
     }
@@ -84,24 +84,6 @@ TEST_F(ReceiptForwarderStory, WithNoRideAndNoProgressItSearchesEverWiderAndThenS
     EXPECT_LT(sent.size(), 10U);
     EXPECT_TRUE(sent.back().is_repeat);
     EXPECT_GT(sent.back().distance, sent.front().distance);
-}
-
-TEST_F(ReceiptForwarderStory, ACopyThatComesBackToASearcherIsNoProgress) {
-    hear(100, {0, receipt, further});
-    const std::uint8_t own = ride(105).at(0).distance;
-    ride(120);
-    ride(135);
-    ASSERT_GT(ride(150).at(0).distance, own + 1);
-    hear(155, {0, receipt, static_cast<std::uint8_t>(own + 1)}, NodeId{3});
-    EXPECT_FALSE(sent_alone().empty());
-}
-
-TEST_F(ReceiptForwarderStory, ItTakesAReceiptBackFromANodeThatHasComeToADeadEnd) {
-    hear(100, {0, receipt, further});
-    ride(105);
-    hear(110, {0, receipt, nearer}, NodeId{3});
-    hear(150, {0, receipt, further, true}, NodeId{3});
-    EXPECT_GT(sent_alone().size(), 1U);
 }
 
 TEST_F(ReceiptForwarderStory, WhereRoomIsScarceOneThatMayBeLostRidesFirst) {
