@@ -67,10 +67,11 @@ Relaying only the wanted wrap would flood the region once for each of its nodes,
 | --- | --- |
 | every voter was revoked or replaced, and the replacement was barred by its id, so the key never changed | a barred id may vote when all voters are barred, and a replacement knows its own boot |
 | damage took a node's order and left its pages, so it switched before the revoked voter had left | no switch without the order |
+| an order was in doubt and sent again, behind the next one, which so never counted | the console sends an order again if it landed before the one that it follows |
 | the last whole copy of an entry was on the revoked voter | the next view must first make something stable, which only voters with whole logs can do |
 
 Reading the verifier showed one more: a replacement called every MAC for the old unit forged. Other failures were the plots' own: they cut the field in two, or revoked every undamaged log.
-After the last fix, 36,000 seeds with revocations or orders to go on found nothing. Of them 72 had 100 nodes and six had 600.
+About 70,000 seeds had revocations or orders to go on. Of them 92 had 100 nodes, and six had 600. The order that overtook another came once in the last 50,000.
 
 Two choices came before any run. Barring starts only once all pages are in, since a mesh's only console may be the replacement that carries them. And a revoked voter with no volunteer loses its seat: three nodes with one revoked could otherwise never again survive a power cut.
 

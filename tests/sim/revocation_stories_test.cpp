@@ -311,6 +311,17 @@ TEST(RevocationStory, ARevokedConsoleSaysSoBeforeTheKeyChanges) {
                 testing::AllOf(testing::StartsWith("Paused"), HasSubstr("revoked")));
 }
 
+TEST(RevocationStory, AnOrderThatOvertookTheOneBeforeItIsSentAgain) {
+    Story story{field(yard_of(6), 1)};
+    story.office.sign({.revoked = {node(5)}});
+    story.office.sign({.revoked = {node(6)}});
+    story.mesh.call(node(1), [&](Node& console, Instant now) {
+        std::ignore = console.carry_orders(now, {&story.office.history().orders.back(), 1});
+    });
+    ASSERT_TRUE(story.office.hand_to(node(1)));
+    EXPECT_TRUE(story.goes_on_without(nodes(5, 6), 60s));
+}
+
 TEST(RevocationStory, ANewUnitCallsNoCommandForTheOldOneForgedAndChecksItsOwn) {
     Story story{field(yard_of(6), 1)};
     Mesh& mesh = story.mesh;

@@ -34,6 +34,16 @@ std::optional<CommandState> Courier::state_of(const Parcel& parcel) const {
     return report ? std::optional{report->progress.state} : std::nullopt;
 }
 
+// As when the one before it was in doubt, and had to be sent again.
+bool Courier::came_too_early(const Parcel& parcel) const {
+    const auto* const order = std::get_if<UnitOrder>(&parcel.order);
+    if (order == nullptr || !parcel.ticket || chain_.count() == 0 || order->number != chain_.count() + 1) {
+        return false;
+    }
+    const std::optional<CommandReport> report = console_.report(*parcel.ticket);
+    return report && report->progress.index && *report->progress.index < chain_.links().back().index;
+}
+
 void Courier::send(Instant now, Parcel& parcel, bool urgent) {
     const SubmitResult result = console_.submit(
         now, {.payload = parcel.bytes, .expiry = order_expiry, .urgent = urgent}, std::nullopt);
@@ -47,8 +57,8 @@ void Courier::step(Instant now, bool locked_out) {
         if (order == nullptr && std::get<KeyPage>(parcel.order).number > chain_.count()) {
             continue;
         }
-        // One that is accepted is never sent again, even if it turns out not to count.
-        if (state_of(parcel).value_or(CommandState::expired) > CommandState::accepted) {
+        if (state_of(parcel).value_or(CommandState::expired) > CommandState::accepted ||
+            came_too_early(parcel)) {
             // A new console's own commands count only after the order that names it.
             send(now, parcel, order != nullptr);
         }

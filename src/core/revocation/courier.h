@@ -29,6 +29,7 @@ private:
 
     [[nodiscard]] bool is_spent(const Parcel& parcel) const;
     [[nodiscard]] std::optional<CommandState> state_of(const Parcel& parcel) const;
+    [[nodiscard]] bool came_too_early(const Parcel& parcel) const;
     void send(Instant now, Parcel& parcel, bool urgent);
 
     Console& console_;
