@@ -102,8 +102,9 @@ ExitCode run_add_authority(const ProvisionOptions& options, const BundleProgress
     std::string words = fmt::format(
         "The mesh in {0} has an authority key now, and each bundle there has its node's keys.\n"
         "On each unit, consoles first: sudo emberline install {0}/ID, and restart it. Its data folder "
-        "stays.\n",
-        folder);
+        "stays.\n"
+        "Then send one command from every console, and back up {0}/{1} again.\n",
+        folder, register_file);
     if (!missing.empty()) {
         words +=
             fmt::format("The folder has no bundle for {}. Write those with --replace.\n", listed(missing));

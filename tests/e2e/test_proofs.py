@@ -43,6 +43,16 @@ def test_each_node_says_what_it_has_checked_and_send_says_what_went_unsigned(mes
     assert [node.status()["newest_forged"] for node in mesh.nodes] == [None] * len(mesh.nodes)
 
 
+def test_a_stopped_nodes_log_is_checked_past_one_batch(lone_console, cli):
+    batch = 1024
+    for number in range(batch + 50):
+        lone_console.send(f"short {number}", wait="delivered" if number % 100 == 73 else "queued")
+    lone_console.stop()
+    lines = cli("log", "--format", "jsonl", "--bundle", lone_console.bundle, "--data", lone_console.data).stdout
+    assert [(entry["text"], entry["authenticated"]) for entry in map(json.loads, lines.splitlines())] == [
+        (f"short {number}", True) for number in range(batch + 50)]
+
+
 def test_every_command_of_a_pack_is_authenticated_and_an_export_keeps_the_proofs(mesh, cli, tmp_path):
     console, relay = mesh.consoles[0], mesh.relays[0]
     for number in range(40):
