@@ -37,8 +37,8 @@ def test_another_sites_page_is_refused_even_with_the_token(lone_console):
 
 def test_a_bad_request_is_told_why_and_sends_nothing(lone_console):
     for query, cause in [({"expiry": 5}, "unknown option"), ({"expiry_s": "soon"}, "expiry_s must be"),
-                         ({"expiry_s": "nan"}, "expiry_s must be"), ({"targets": "7,,8"}, "node ids"),
-                         ({"targets": 65536}, "node ids"), ({"urgent": "yes"}, "true or false"),
+                         ({"expiry_s": "nan"}, "expiry_s must be"), ({"targets": "7,,8"}, "not a node id"),
+                         ({"targets": 65536}, "not a node id"), ({"urgent": "yes"}, "true or false"),
                          ({"if_quiet_since": -1}, "whole number"), ({"wait": "confirmed"}, "targets"),
                          ({"retry_key": "k" * 129}, "128")]:
         answer = lone_console.submit(b"x", **query)
