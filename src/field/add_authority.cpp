@@ -20,6 +20,8 @@ std::vector<NodeId> add_authority(const std::filesystem::path& folder, bool dema
         if (exists(bundle_folder(folder, id) / bundle_config_file)) {
             bundles.push_back(read_bundle(bundle_folder(folder, id)));
         } else {
+            // Not as a replacement, whose order would change the key before every unit can follow.
+            bundles.push_back(blank_bundle(known, known.roles, id));
             missing.push_back(id);
         }
     }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "bundle/private_files.h"
@@ -54,13 +55,6 @@ Provisioned issue(Register known, std::span<const Unit> units, const fs::path& f
         result.founders.push_back(founder.node);
     }
     std::ranges::sort(result.founders);
-    std::set<NodeId> roster;
-    for (const auto& [id, role] : known.roles) {
-        roster.insert(id);
-    }
-    for (const Unit& unit : units) {
-        roster.insert(unit.id);
-    }
     std::map<NodeId, Role> roles = known.roles;
     const std::set<NodeId> revoked = known.history.revoked;
     if (known.authority && !founding) {
@@ -74,18 +68,11 @@ Provisioned issue(Register known, std::span<const Unit> units, const fs::path& f
     const std::optional<CredentialIssuer> issuer =
         known.authority ? std::optional{CredentialIssuer{*known.authority, roles}} : std::nullopt;
     for (const Unit& unit : units) {
-        Bundle bundle = known.mesh;
+        Bundle bundle = blank_bundle(known, roles, unit.id);
         if (issuer) {
             bundle.config.credentials = issuer->credentials_for(unit.id);
         }
-        if (unit.role == Role::console) {
-            bundle.config.roster.assign(roster.begin(), roster.end());
-        }
-        bundle.config.id = unit.id;
-        bundle.config.role = unit.role;
         apply_history(known.history, bundle.config);
-        bundle.api_token = fresh_token();
-        bundle.read_token = fresh_token();
         bundle.founder_entry = founding && contains(result.founders, unit.id);
         write_bundle(bundle_folder(folder, unit.id), bundle);
 
@@ -106,6 +93,18 @@ Provisioned issue(Register known, std::span<const Unit> units, const fs::path& f
 
 fs::path bundle_folder(const fs::path& folder, NodeId id) {
     return folder / std::to_string(fmt::underlying(id));
+}
+
+Bundle blank_bundle(const Register& known, const std::map<NodeId, Role>& roles, NodeId id) {
+    Bundle bundle = known.mesh;
+    bundle.config.id = id;
+    bundle.config.role = roles.at(id);
+    if (bundle.config.role == Role::console) {
+        std::ranges::copy(roles | std::views::keys, std::back_inserter(bundle.config.roster));
+    }
+    bundle.api_token = fresh_token();
+    bundle.read_token = fresh_token();
+    return bundle;
 }
 
 bool holds_mesh(const fs::path& folder) {

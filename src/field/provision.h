@@ -26,6 +26,8 @@ struct Provisioned {
 
 [[nodiscard]] std::filesystem::path bundle_folder(const std::filesystem::path& folder, NodeId id);
 [[nodiscard]] bool holds_mesh(const std::filesystem::path& folder);
+// For one of `roles`, with fresh API tokens, and as yet no credentials or founder's entry.
+[[nodiscard]] Bundle blank_bundle(const Register& known, const std::map<NodeId, Role>& roles, NodeId id);
 
 // A fresh id, key and founders, as a bundle for no node. For a successor mesh, fill in its predecessor and
 // inheritance before found_mesh().

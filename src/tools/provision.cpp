@@ -106,8 +106,8 @@ ExitCode run_add_authority(const ProvisionOptions& options, const BundleProgress
         "Then send one command from every console, and back up {0}/{1} again.\n",
         folder, register_file);
     if (!missing.empty()) {
-        words +=
-            fmt::format("The folder has no bundle for {}. Write those with --replace.\n", listed(missing));
+        words += fmt::format("The folder had no bundle for {}. Their new ones have a new api-token.\n",
+                             listed(missing));
     }
     output.result({{"folder", options.folder.string()}, {"missing", missing}}, words);
     return ExitCode::ok;

@@ -126,7 +126,8 @@ def test_the_read_only_token_reads_everything_and_changes_nothing(mesh):
     assert mesh.relays[0].call("GET", "/v1/status", headers=reader).refusal == (401, "wrong_token")
 
 
-def test_one_step_gives_a_released_mesh_its_authority(make_mesh, cli):
+@pytest.mark.parametrize("is_bundle_kept", [True, False])
+def test_one_step_gives_a_released_mesh_its_authority(make_mesh, cli, is_bundle_kept):
     mesh = make_mesh(consoles=1, relays=0)
     [console], bundles = mesh.consoles, mesh.folder / "bundles"
     shutil.rmtree(bundles)
@@ -148,12 +149,15 @@ def test_one_step_gives_a_released_mesh_its_authority(make_mesh, cli):
     console.stop()
 
     step = ("provision", mesh.folder / "nodes.csv", "--out", bundles, "--add-authority")
-    assert cli(*step, "--json")["missing"] == []
+    if not is_bundle_kept:
+        shutil.rmtree(console.bundle)
+    assert cli(*step, "--json")["missing"] == ([] if is_bundle_kept else [1])
     cli("install", console.bundle, "--to", mesh.folder / "installed")
     console.bundle = mesh.folder / "installed"
     console.start()
     console.send(b"after")
     assert findings(console, 4) == [("applies", False), ("applies", False), ("applies", False), ("applies", True)]
-    assert (console.status()["alarms"], console.token) == ([], token)
+    assert (console.status()["alarms"], console.status()["orders"]["count"]) == ([], 0)
+    assert (console.token == token) == is_bundle_kept
     assert (console.bundle / "read-token").exists()
     assert "already" in cli(*step, code=2).stderr
