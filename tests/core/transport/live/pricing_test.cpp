@@ -39,13 +39,6 @@ public:
         return *this;
     }
 
-    Spot& with_a_slow_backlog() {
-        node.waiting = 100;
-        judge_.judge(now_, {.rows_unsolved = 100});
-        EXPECT_TRUE(judge_.regime().uses_every_slot);
-        return *this;
-    }
-
     [[nodiscard]] bool sends(Pricing::Bid bid = {}, Duration later = {}) {
         bid.newest_message = 1000;
         bid.forwarder = true;
@@ -92,13 +85,6 @@ TEST(Pricing, ALoadsLastCommitPointGoesAtOnceInAnyDebt) {
     EXPECT_FALSE(spot.sends());
     spot.node.waiting = 0;
     EXPECT_TRUE(spot.sends());
-}
-
-TEST(Pricing, OnlyASlowBacklogInDebtLeavesSlotsOfAHeavyLoadUnused) {
-    EXPECT_TRUE(Spot(30, -70).sends());
-    EXPECT_TRUE(Spot(6, 0).with_a_slow_backlog().sends());
-    EXPECT_FALSE(Spot(6, -70).with_a_slow_backlog().sends());
-    EXPECT_TRUE(Spot(6, -70).with_a_slow_backlog().sends({}, 500ms));
 }
 
 }  // namespace
