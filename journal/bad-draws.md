@@ -31,7 +31,9 @@ As in [an earlier attempt](weak-links.md#slots), the harm probably just moves to
 | scattered fields | a link into a sparse part had one clean slot or none, at little cost in the game | necks count six times as much |
 | lines | two forwarders shared their only slot, and the gain from moving never passed the inertia | the inertia falls with the cube of the number of neighbours, below six. On 7,000 seeds of the fault search, recoveries over 120 s fell from 17 to 1 |
 
-## What is left on the spur
+## What was left on the spur
+
+[Later traces](unheard.md) found other causes than the one supposed here, for the spur and for a second mesh.
 
 About one seed in fifteen still takes 6 to 22 s, and of the fresh seeds 101 to 108, two took 20 and 24 s. On a chain, three relays in a row fill the cycle between them. The next on either side must then use the same slots as the one three hops away, which is harmless unless that
 one jams its listener unheard. Once the order stalls, all send in every slot, and the jam is complete. These were tried (1bdbd17, "Trial: cap a node's slots, or its frames by the load", and fa15390, "Trial: cap the slots of a node with few neighbours"):

@@ -50,3 +50,20 @@ Keeping eight slots of twelve clear took three such incidents from 20, 141 and 5
 
 On seeds 101 to 103, `hilltop` takes 2.0 to 2.1 s. The half-deaf relay itself takes 60 to 76 s, and the others 1.8 to 1.9 s.
 A claim across a strip leaves it about 10 commands a second, so a peak or a blackout there still takes 20 to 90 s. A claim holds its slots even when the mesh is idle.
+
+## Suppliers that fail
+
+Thirty further incidents with hills showed three ways to lose a supplier.
+
+| trace | cure | that incident's calm p99 |
+| --- | --- | --- |
+| After a fire the hill named dead neighbours, for 8 s each. Under load it cannot tell who lives | A new supplier gets 2.5 s, and the lost one's neighbours are tried last | 80 s to 7.9 s |
+| One hill's new supplier drowned another hill for 10 s | Such a supplier is changed at once | 20 s to 3.9 s |
+| A hill whose hello had not arrived was taken for a supplier, and its frames kept the claim alive for a minute | A supplier must admit to serving, or send twice in one cycle | 142 s; a rare draw |
+
+These are single runs, on builds that differ in other ways too.
+
+A rebooted supplier of two hills can still fill the slot of the one that it has not heard. Letting starving hills say hello in meetings mended that (5398d59b, "Let a claimant find a live supplier sooner, and reach one that cannot hear it").
+But it drowned the meeting for hundreds, and a strip at a peak went from 21 to 29 s to 54 to 85 s. It was removed.
+
+In the slow incidents that remain, the hills keep up. They get 20 frames a second while the mesh under their claims carries 10 to 12. A claim that follows the load would return a few slots, and is untried.

@@ -101,3 +101,18 @@ more stand together, each now has a fixed slot by its place in the view: on thre
   of a burst of 30 from 3.1, 3.7, 3.8 and 4.4 s to 5.0, 4.4, 5.9 and 7.3 s.
 - Less inertia under load changed nothing beyond the noise.
 - Extra weight for hungry nodes changes nothing on an even field under the disc radio at 30 a second: they never lag by enough to ask.
+
+## Removals, tried again
+
+Geometric means of p99. The first sweep had eight dense or scattered incidents and seven hard cases, and differences under a tenth are noise.
+
+| switched off | p99 | verdict |
+| --- | --- | --- |
+| nothing | 5.3 s | |
+| guests | | kept: `crowded-strip` takes 54 and 72 s without |
+| meetings | 6.0 s | kept, and now [held at any load](unheard.md) |
+| pockets | 5.7 s | kept: `steady-30` takes 13 s without, against 3.0 s |
+| brisk settling | 5.8 s | kept |
+| the backbone's own listeners | 5.2 s | kept: `sinr-5` takes 4.8 and 5.2 s without, against 3.8 and 4.1 s |
+| the density test | 5.0 s, and a tie on 23 more | kept for the cost: a dense field with a post rose from 0.58 to 0.66, and on a later build from 0.52 to 0.56 |
+| a starving node's suppliers, and a latecomer's caution | 5.4 s, and a tie on 23 more | the caution was removed. The suppliers stay for weak links: a build without them or the density test took one incident from 6.6 to 18 s |
