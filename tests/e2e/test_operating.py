@@ -222,8 +222,11 @@ def test_a_successor_keeps_the_old_meshs_slowdown_and_demand_for_proof(make_mesh
     console.bundle = mesh.folder / "slow" / "1"
     mesh.start()
     console.send(b"old", wait="delivered")
-    cli("successor", "nodes.csv", "--out", "heirs", "--data", console.data, "--abandon-mesh", console.status()["mesh"])
+    old_mesh = console.status()["mesh"]
     console.stop()
+    cli("successor", "nodes.csv", "--out", "heirs", "--data", console.data, "--bundle", console.bundle,
+        "--abandon-mesh", old_mesh)
     console.bundle, console.data = mesh.folder / "heirs" / "1", mesh.folder / "new-data"
     console.start()
-    assert (console.status()["radio"]["slowdown"], console.status()["demands_proof"]) == (2, True)
+    assert console.status()["demands_proof"]
+    assert json.loads((console.bundle / "node.json").read_text())["slowdown"] == 2
