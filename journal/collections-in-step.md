@@ -79,6 +79,21 @@ These are sums of measured parts, not runs.
 - **Clocks promised ahead.** A promise to time T moves the console's next stamp past T, so it is the same as starting the collection earlier. A console that skips a collection doubles its own commands' wait, and the quietest six send a fifth of them.
 - **A cheaper vote.** It is 7% of a collection and at its floor.
 
-## What remains
+## On fresh seeds, and what remains
 
-One and three commands a second miss their targets of 4 and 3 s.
+On fresh seeds the gain is far smaller than on the tuning seeds, and **most targets are missed**. "Before" is the commit before the trial. Seeds are 201 to 203, with 204 onwards in brackets.
+
+| case | required | before | after |
+| --- | --- | --- | --- |
+| `steady-1` | 4 s | 5.3 to 6.1 s, at 0.583 to 0.594 | 4.9 to 5.9 s, at 0.571 to 0.613 (5.1 to 6.0 s, at 0.554 to 0.613) |
+| `steady-3` | 3 s | 3.6 to 4.2 s, at 0.55 to 0.57 | 3.5 to 4.1 s, at 0.52 to 0.57 (3.6 to 4.1 s) |
+| `urgent-1`, urgent commands | 3 s | 3.1 to 4.0 s | 3.2 to 3.7 s (3.2 to 3.9 s) |
+| `idle` | 3 s | 2.2 to 8.3 s | 2.2 to 2.6 s (2.3 to 3.3 s) |
+| 36 incidents of seed 201: median, and number over cost | 4 s, 2 | 5.64 s, 6 of 22 | 5.42 s, 5 of 22 |
+
+The incidents' difference is within the noise. On processes, `steady-1` of seed 201 took 6.1 s at 0.598, against the simulator's 5.6 s at 0.594.
+
+- Two of eight fields break the cost at one a second, by 0.013. The hub's sample of the balance is off by up to 4 frames either way, and nothing corrects it.
+- The urgent p99 is the worst of 30. In traces on tuning seeds, that one waited at the hub or a voter for a younger, ordinary message. A vote could name every message's stamp, so that each voter takes exactly what it has.
+- Between three and six a second neither collections nor riding watermarks do better than about 4 s, and most incidents have such a spell.
+- The folder grew by about 230 lines.
