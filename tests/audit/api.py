@@ -35,6 +35,18 @@ def request(address: Address, path: str, body: bytes | None = None, **options: A
     return (response.status, condense(json.loads(text))) if text else (0, {})
 
 
+def metric(address: Address, name: str) -> float | None:
+    """The sum over its labels."""
+    try:
+        with _open(address) as connection:
+            connection.request("GET", "/metrics", headers=_headers(address))
+            samples = connection.getresponse().read().decode().splitlines()
+    except BROKEN:
+        return None
+    values = [float(sample.split()[-1]) for sample in samples if sample.startswith(name)]
+    return sum(values) if values else None
+
+
 def whole_list(address: Address, path: str, **options: Any) -> tuple[int, list[Event]]:
     """Gives a list that came to its proper end, or an error as its one line. Status 0 means that it broke off."""
     try:

@@ -4,7 +4,8 @@ import itertools
 from typing import Iterator
 
 from .history import History, by_time, grouped, precedes
-from .log_promises import Findings, unless
+from .log_promises import SENT_FIELDS, Findings, unless
+from .plan import name_of, reason_of
 from .record import Event
 
 FINAL = ("accepted", "expired", "cancelled")
@@ -134,7 +135,8 @@ def saved_commands_are_settled(history: History) -> Findings:
     dropped = {event["body"]["command"] for event in history.said(*DROPPED)}
     for name, command in history.commands.items():
         saved = saved_answers(history, name)
-        if saved and not history.disk_changed(command["console"], saved[0]["began"]):
+        stolen = command["console"] == history.settings.stolen_console()
+        if saved and not stolen and not history.disk_changed(command["console"], saved[0]["began"]):
             yield unless(name in history.index_of or name in dropped, f"{name} was saved, and then vanished")
 
 
@@ -143,7 +145,7 @@ def urgent_is_not_followed_by_older(history: History) -> Findings:
     for commands in grouped(aimed, "console").values():
         for urgent, older in itertools.product([command for command in commands if command["urgent"]], commands):
             name, old_name = urgent["command"], older["command"]
-            reached = history.log[history.index_of[old_name]]["targets"]
+            reached = history.reached(history.log[history.index_of[old_name]])
             if set(urgent["targets"]) & set(reached) and (saved := saved_answers(history, old_name)):
                 if precedes(saved[0], history.first_ask(name)) and not history.sent_anew(saved[0]):
                     in_order = history.index_of[old_name] < history.index_of[name]
@@ -160,11 +162,15 @@ def receipts_are_true(history: History) -> Findings:
         if body["confirmed"]:
             yield unless(set(states) <= {"done"}, f"{body['command']} is confirmed with receipts {states}")
         for receipt in body["receipts"]:
+            if "reason" in receipt:
+                due = reason_of(receipt["target"], body["command"])
+                given = receipt["state"] == "failed" and receipt["reason"] == due
+                yield unless(given, f"{body['command']} has the receipt {receipt}, which no application gave")
             if receipt["state"] != "unknown":
                 first_heard.setdefault((body["command"], receipt["target"], receipt["state"]), event)
     for (name, target, state), event in first_heard.items():
         if state == "cancelled":
-            named = history.log.get(history.index_of.get(name, 0), {}).get("targets", [])
+            named = history.reached(history.log[history.index_of[name]]) if name in history.index_of else []
             spared = target not in named or history.sent_anew(event)
             yield unless(spared, f"{name} is cancelled for node {target}, and the log names that node")
             continue
@@ -222,7 +228,8 @@ def answers_describe_their_command(history: History) -> Findings:
         body, name = event["body"], event["body"]["command"]
         told = body | {"targets": [receipt["target"] for receipt in body["receipts"]]}
         sent = history.commands.get(name, {})
-        same = all(told[key] == sent.get(key) for key in ("digest", "console", "targets", "urgent", "if_quiet_since"))
+        same = all(told[key] == sent.get(key) for key in (*SENT_FIELDS, "targets", "urgent"))
+        same = same and all(receipt["name"] == name_of(receipt["target"]) for receipt in body["receipts"])
         yield unless(same, f"a console said {body}, and the client sent {sent}")
         if body["state"] != "saving":
             owner = owners.setdefault((event["node"], body["ticket"]), name)
@@ -255,6 +262,6 @@ def errors_mean_what_they_say(history: History) -> Findings:
 def nothing_is_sent_past_its_expiry(history: History) -> Findings:
     """Only an entry with targets tells how long it waited."""
     for entry in history.log.values():
-        if entry["targets"] and (expiry_s := history.commands.get(entry["command"], {}).get("expiry_s")):
+        if history.reached(entry) and (expiry_s := history.commands.get(entry["command"], {}).get("expiry_s")):
             in_time = entry["waited_s"] <= expiry_s + WAIT_ROUNDING_S
             yield unless(in_time, f"{entry['command']} expires in {expiry_s} s, and waited {entry['waited_s']}")

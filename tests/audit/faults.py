@@ -43,6 +43,7 @@ class Saboteur:
             node.send(signal.SIGSTOP)
             self._part.sleep(fault.for_s)
             node.send(signal.SIGCONT)
+            self._part.recorder.write("resumed", node=node.id)
         elif fault.kind == "disk_full":
             node.limit_file_size(0)
             self._part.sleep(fault.for_s)

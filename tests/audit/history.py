@@ -41,7 +41,9 @@ class History:
         self.answers = grouped(self.all("answer"), "command")
         self.readings = grouped((event for event in self.all("entry") if event["reader"]), "reader")
         # All that a console said of a command, asked or not.
-        self.statements = by_time(e for e in self.all("answer") + self.all("told") if "ticket" in e["body"])
+        bodies = self.all("answer") + self.all("told")
+        self.statements = by_time(e for e in bodies if "ticket" in e["body"] and not e["body"]["is_order"])
+        self.members = self.settings.zone_members()
         self.handed_over = grouped(self.statements + self.all("entry"), "node")
         self.log: dict[int, Event] = {}  # Each index as it was first read.
         for event in self.all("entry"):
@@ -58,6 +60,16 @@ class History:
 
     def all(self, kind: str) -> list[Event]:
         return self._kinds.get(kind, [])
+
+    def reached(self, entry: Event) -> list[int]:
+        """Whom an entry is for. Its `targets` show a zone only as the node that was read sees it."""
+        if not entry["zone"]:
+            return list(entry["targets"])
+        return [member for member in self.members if member not in entry.get("zone_except", [])]
+
+    def revoked_from(self) -> float:
+        """The index of the first order."""
+        return min((index for index, entry in self.log.items() if entry["is_order"]), default=float("inf"))
 
     def said(self, *states: str) -> list[Event]:
         return [event for event in self.statements if event["body"]["state"] in states]

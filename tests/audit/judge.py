@@ -4,10 +4,13 @@ from collections import Counter
 from dataclasses import asdict, dataclass
 from typing import Callable
 
+from . import authority_promises as authority
 from . import command_promises as commands
 from . import log_promises as logs
 from . import node_promises as nodes
 from . import time_promises as times
+from . import unit_promises as units
+from .figures import catch_up, cost
 from .history import History, by_time
 
 EXAMPLES = 3
@@ -36,6 +39,13 @@ PROMISES: list[Callable[[History], logs.Findings]] = [
     commands.retry_keys_hold,
     commands.urgent_is_not_followed_by_older,
     logs.verdicts_follow_the_log,
+    units.one_console_wins_a_hand_off,
+    units.a_zone_names_its_members,
+    authority.no_true_command_is_forged,
+    authority.proofs_reach_their_targets,
+    authority.a_revoked_console_commands_nothing,
+    authority.a_revoked_unit_is_shut_out,
+    authority.every_other_unit_follows_the_key,
     commands.receipts_are_true,
     commands.a_saved_report_stands,
     commands.receipts_only_advance,
@@ -96,5 +106,7 @@ def describe(history: History, verdicts: list[Verdict]) -> str:
         f"  faults    {dict(faults)}; nodes that said so: {felt}",
         f"  disks     lost by voters {sorted(voters)} and consoles {sorted(harmed & set(consoles))}",
         *map(str, verdicts),
+        *catch_up(history),
+        cost(history),
         f"Replay: python3 -m tests.audit run --seed {history.settings.seed} {options}",
     ])

@@ -9,9 +9,10 @@ from .record import Event
 Findings = Iterator[str | None]
 
 ENTRY_FIELDS = (
-    "mesh", "command", "digest", "console", "targets", "if_quiet_since", "verdict", "stamp", "waited_s", "hash",
-    "expires_after_s", "retry_tag",
+    "mesh", "command", "digest", "console", "if_quiet_since", "verdict", "stamp", "waited_s", "hash", "expires_after_s",
+    "retry_tag", "zone", "subject", "proof",
 )
+SENT_FIELDS = ("digest", "console", "if_quiet_since", "zone", "subject")
 PACK_BYTES_MAX = 220
 AGE_ROUNDING_S = 10  # "A few" seconds, at most.
 SURELY_STALE_S = 20  # An entry is stale after 10 s, and its age may be rounded up by a few.
@@ -25,6 +26,7 @@ def one_order(history: History) -> Findings:
     for event in history.all("entry"):
         entry, first = event["entry"], history.log[event["entry"]["index"]]
         same = all(entry[field] == first[field] for field in ENTRY_FIELDS)
+        same = same and history.reached(entry) == history.reached(first)
         yield None if same else f"node {event['node']} gave {entry}, and another {first}"
 
 
@@ -58,9 +60,11 @@ def possible_targets(history: History, sent: Event) -> list[list[int]]:
 
 def only_what_was_sent(history: History) -> Findings:
     for index, entry in history.log.items():
+        if entry["is_order"]:
+            continue
         sent = history.commands.get(entry["command"])
-        same = sent and all(entry[field] == sent[field] for field in ("digest", "console", "if_quiet_since"))
-        same = same and entry["targets"] in possible_targets(history, history.commands[entry["command"]])
+        same = sent and all(entry[field] == sent[field] for field in SENT_FIELDS)
+        same = same and history.reached(entry) in possible_targets(history, history.commands[entry["command"]])
         yield unless(same, f"entry {index} is {entry}, and the client sent {sent}")
 
 
@@ -102,20 +106,22 @@ def everyone_catches_up(history: History) -> Findings:
         yield f"the run never finished {event['stage']}"
     logs, end = history.final_logs(), max(history.log, default=0)
     summaries = {status["node"]: status["summary"] for status in history.all("status")}
-    for node in history.settings.node_ids():
+    for node in history.settings.kept_ids():
         length = len(logs.get(node, []))
         yield unless(length == end > 0, f"node {node} ends with {length} of {end} entries: {summaries.get(node)}")
 
 
 def verdicts_follow_the_log(history: History) -> Findings:
-    last_named: dict[int, int] = {}
+    last_named: dict[int | str, int] = {}
+    revoked_from, thief = history.revoked_from(), history.settings.stolen_console()
     for index, entry in sorted(history.log.items()):
-        since = entry["if_quiet_since"]
-        overridden = since is not None and any(last_named.get(target, 0) > since for target in entry["targets"])
+        since, subject = entry["if_quiet_since"], [entry["subject"]] if entry["subject"] else []
+        overridden = since is not None and any(last_named.get(one, 0) > since for one in subject or entry["targets"])
         due = "overridden" if overridden else "applies"
-        if since is not None or entry["verdict"] != due:
-            yield unless(entry["verdict"] == due, f"entry {index} is {entry['verdict']}, and should be {due}")
-        last_named.update(dict.fromkeys(entry["targets"], index))
+        if not entry["is_order"] and not (entry["console"] == thief and index > revoked_from):
+            if since is not None or entry["verdict"] != due:
+                yield unless(entry["verdict"] == due, f"entry {index} is {entry['verdict']}, and should be {due}")
+        last_named.update(dict.fromkeys(subject + (history.members if entry["zone"] else entry["targets"]), index))
     for event in history.statements:
         body = event["body"]
         if body["verdict"] and body["command"] in history.index_of:
@@ -126,7 +132,7 @@ def verdicts_follow_the_log(history: History) -> Findings:
 def stale_entries_are_marked(history: History) -> Findings:
     for event in history.all("entry"):
         entry = event["entry"]
-        if entry["age_s"] is None or (entry["age_s"] > SURELY_STALE_S and not entry["targets"]):
+        if entry["age_s"] is None or (entry["age_s"] > SURELY_STALE_S and not history.reached(entry)):
             yield unless(entry["catch_up"], f"node {event['node']} gave {entry['index']} as live at {entry['age_s']}")
 
 

@@ -33,9 +33,10 @@ MISTAKES = {
 
 def make_mistakes(part: Part) -> None:
     chance, consoles = part.settings.chance("mistakes"), part.settings.console_ids()
+    kept = [node for node in part.nodes.values() if node.id not in part.settings.stolen_ids()]
     for name, mistake in itertools.cycle(MISTAKES.items()):
         part.sleep()
-        fitting = [node for node in part.nodes.values() if (node.id in consoles) == mistake.at_console]
+        fitting = [node for node in kept if (node.id in consoles) == mistake.at_console]
         if fitting and (address := (node := chance.choice(fitting)).address()):
             mistaken = replace(address, token=mistake.token or address.token)
             status, body = api.request(mistaken, "/v1/commands", mistake.payload, wait="queued", **mistake.options)

@@ -3,7 +3,7 @@
 import itertools
 import math
 import random
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Iterator
 
@@ -17,6 +17,10 @@ SHORT_BYTES = 20  # Several such commands can share a frame.
 DEFAULT_EXPIRY_S = 30  # A sender leaves this one unsaid, so it does not travel.
 NODE_FAULTS = ("kill", "pause", "wipe", "rollback", "disk_full")
 RADIO_FAULTS = ("partition", "jam", "mute")
+ZONE = "sirens"
+ZONE_EXTRAS = 3  # Members that are no gates. Two gates are members too, so that zones meet conditions and urgency.
+SUBJECTS = ("sector-1", "sector-2")
+UNIT_OFFER_SHARE = 0.1  # Of the rate, for zones and for hand-offs each.
 
 
 @dataclass(frozen=True)
@@ -39,6 +43,24 @@ class Settings:
         """Spread over the ids, so that every range of them has its share."""
         return [1 + number * self.nodes // self.consoles for number in range(self.consoles)]
 
+    def stolen_ids(self) -> list[int]:
+        """A further console and a relay. They are revoked under load, and go on running."""
+        return [node for node in reversed(self.node_ids()) if node not in self.console_ids()][:2]
+
+    def stolen_console(self) -> int:
+        return self.stolen_ids()[0]
+
+    def kept_ids(self) -> list[int]:
+        stolen = self.stolen_ids()
+        return [node for node in self.node_ids() if node not in stolen]
+
+    def revoke_at_s(self) -> float:
+        return self.chance("revocation").uniform(0.2, 0.6) * self.seconds
+
+    def zone_members(self) -> list[int]:
+        gates = self.chance("load").sample(self.node_ids(), min(GATES, self.nodes))
+        return sorted({*gates[:2], *self.chance("zone").sample(self.node_ids(), min(ZONE_EXTRAS, self.nodes))})
+
 
 @dataclass(frozen=True)
 class Fault:
@@ -59,6 +81,9 @@ class Offer:
     expiry_s: int | None = None
     urgent: bool = False
     wait: str = "accepted"
+    zone: str | None = None  # Then the targets are its members.
+    subject: str | None = None
+    require_proof: bool = False
 
 
 def shuffled_rounds(chance: random.Random, cards: list[str]) -> Iterator[str]:
@@ -67,25 +92,43 @@ def shuffled_rounds(chance: random.Random, cards: list[str]) -> Iterator[str]:
         yield from chance.sample(cards, len(cards))
 
 
-def write_scenario(settings: Settings, folder: Path) -> None:
-    chance = settings.chance("field")
+def name_of(node: int) -> str:
+    return f"unit-{node}"
+
+
+def reason_of(node: int, command: str) -> str:
+    return f"{node} cannot {command}"
+
+
+def grid(settings: Settings) -> list[tuple[int, int]]:
     side = math.ceil(math.sqrt(settings.nodes))
-    cells = [(cell % side * SPACING_M, cell // side * SPACING_M) for cell in range(settings.nodes)]
+    return [(cell % side * SPACING_M, cell // side * SPACING_M) for cell in range(settings.nodes)]
+
+
+def write_scenario(settings: Settings, folder: Path) -> list[Fault]:
+    """Gives the radio's faults."""
+    chance, cells = settings.chance("field"), grid(settings)
     places = dict(zip(settings.node_ids(), chance.sample(cells, len(cells))))
     consoles = settings.console_ids()
-    rows = [f"{node},{'console' if node in consoles else 'relay'},{x},{y}\n" for node, (x, y) in places.items()]
-    (folder / "nodes.csv").write_text("id,role,x_m,y_m\n" + "".join(rows))
+    roles, members = dict.fromkeys([*consoles, settings.stolen_console()], "console"), settings.zone_members()
+    rows = [
+        f"{node},{roles.get(node, 'relay')},{x},{y},{name_of(node)},{ZONE if node in members else ''}\n"
+        for node, (x, y) in places.items()
+    ]
+    (folder / "nodes.csv").write_text("id,role,x_m,y_m,name,zone\n" + "".join(rows))
     goals = {console: chance.choice(cells) for console in consoles}
     rows = [f"{1 + math.dist(places[node], (x, y)) / DRIVE_M_S:.0f},{node},{x},{y}\n" for node, (x, y) in goals.items()]
     (folder / "moves.csv").write_text("t_s,id,x_m,y_m\n" + "".join(rows))
-    faults = [
+    faults = list(radio_faults(settings, places))
+    tables = [
         f'[[fault]]\nat_s = {fault.at_s:.1f}\nfor_s = {fault.for_s:.1f}\nkind = "{fault.kind}"\nnodes = {fault.nodes}\n'
-        for fault in radio_faults(settings, places)
+        for fault in faults
     ]
     (folder / "scenario.toml").write_text(
         f"seed = {settings.seed}\nwarmup_s = 0\nduration_s = 1000000\n[radio]\nloss = 0.3\n"
-        '[field]\nnodes = "nodes.csv"\nmoves = "moves.csv"\n' + "".join(faults)
+        '[field]\nnodes = "nodes.csv"\nmoves = "moves.csv"\n' + "".join(tables)
     )
+    return faults
 
 
 def radio_faults(settings: Settings, places: dict[int, tuple[int, int]]) -> Iterator[Fault]:
@@ -120,7 +163,46 @@ def process_faults(settings: Settings, voters: list[int]) -> Iterator[Fault]:
         yield Fault(at_s, chance.uniform(0.1, 2) * settings.fault_gap_s, kind, nodes)
 
 
-def offers(settings: Settings) -> Iterator[Offer]:
+def offers(settings: Settings) -> list[Offer]:
+    streams = (plain_offers, zone_offers, hand_offs, stolen_offers)
+    return sorted((offer for stream in streams for offer in stream(settings)), key=lambda offer: offer.at_s)
+
+
+def moments(chance: random.Random, settings: Settings) -> Iterator[tuple[int, float]]:
+    at_s = 0.0
+    for number in itertools.count(1):
+        if at_s >= settings.seconds:
+            return
+        yield number, at_s
+        at_s += chance.expovariate(settings.rate * UNIT_OFFER_SHARE)
+
+
+def zone_offers(settings: Settings) -> Iterator[Offer]:
+    chance, members = settings.chance("zone offers"), settings.zone_members()
+    for number, at_s in moments(chance, settings):
+        offer = draw_offer(chance, at_s, f"z{number}", chance.choice(settings.console_ids()), members)
+        yield replace(offer, targets=tuple(members), zone=ZONE, quiet_for=None)
+
+
+def hand_offs(settings: Settings) -> Iterator[Offer]:
+    """Two consoles claim one subject at the same moment, each if it has been quiet since the end of its own log."""
+    chance = settings.chance("hand-offs")
+    for number, at_s in moments(chance, settings):
+        subject = chance.choice(SUBJECTS)
+        for console in chance.sample(settings.console_ids(), min(2, settings.consoles)):
+            name = f"h{number}-{console}"
+            payload = f"{name}|".encode().ljust(chance.choice([SHORT_BYTES, 190]))
+            yield Offer(at_s, name, console, payload, quiet_for=0, subject=subject, require_proof=chance.random() < 0.5)
+
+
+def stolen_offers(settings: Settings) -> Iterator[Offer]:
+    chance = settings.chance("thief")
+    for number, at_s in moments(chance, settings):
+        offer = draw_offer(chance, at_s, f"t{number}", settings.stolen_console(), settings.zone_members())
+        yield replace(offer, quiet_for=None)
+
+
+def plain_offers(settings: Settings) -> Iterator[Offer]:
     chance = settings.chance("load")
     gates = chance.sample(settings.node_ids(), min(GATES, settings.nodes))
     numbers = itertools.count(1)

@@ -6,13 +6,15 @@ import uuid
 
 from . import api
 from .part import RETRY_S, Part
+from .plan import reason_of
 from .processes import Address
 from .record import Event
 
 STATUS_GAP_S = 1
+FRAMES_GAP_S = 2
 STATUS_FIELDS = (
     "delivered", "first_index", "halted", "cut_off", "disk_failing", "view", "voters", "summary", "caught_up", "source",
-    "evidence_age_s",
+    "evidence_age_s", "mesh_time", "orders", "newest_forged",
 )
 REPORTS: list[list[str]] = [["done"], ["done"], ["done", "failed"], ["failed", "done"], []]
 COMMANDS_REMEMBERED = 4096
@@ -65,8 +67,8 @@ class Application:
             self._part.sleep()
 
     def _report(self, address: Address, entry: Event) -> None:
-        """The bytes choose, so every boot reports alike. Some get no report, and some a contrary second one."""
-        lot, choice = divmod(int(entry["digest"], 16), len(REPORTS))
+        """The bytes and the node choose, so every boot reports alike. Some get none, and some a contrary second."""
+        lot, choice = divmod(int(entry["digest"], 16) + self._node, len(REPORTS))
         outcomes, stale = REPORTS[choice], lot % 2 == 0
         if outcomes:
             self._part.recorder.write("report", node=self._node, command=entry["command"], outcome=outcomes[0])
@@ -78,7 +80,8 @@ class Application:
 
     def _post(self, address: Address, entry: Event, outcome: str, stale: bool) -> tuple[int, str | None]:
         path, began = f"/v1/log/{entry['index']}/{outcome}", time.time()
-        status, body = api.request(address, path, b"", mesh=self._part.mesh, stale=str(stale).lower())
+        reason = {"reason": reason_of(self._node, entry["command"])} if outcome == "failed" else {}
+        status, body = api.request(address, path, b"", mesh=self._part.mesh, stale=str(stale).lower(), **reason)
         self._part.recorder.write(
             "reported", node=self._node, booted=address.booted, began=began, command=entry["command"], outcome=outcome,
             stale=stale, status=status, error=body.get("error"),
@@ -143,6 +146,14 @@ def poll_status(part: Part, node: int) -> None:
     while True:
         read_status(part, node)
         part.sleep(STATUS_GAP_S)
+
+
+def count_frames(part: Part, node: int) -> None:
+    while True:
+        address = part.reach(node)
+        if (count := api.metric(address, "emberline_frames_sent_total")) is not None:
+            part.recorder.write("frames", node=node, booted=address.booted, count=count)
+        part.sleep(FRAMES_GAP_S)
 
 
 def watch_commands(part: Part, console: int) -> None:

@@ -14,6 +14,8 @@ Event = dict[str, Any]
 
 # The judge excuses or explains an outcome by these, so they must outlive a power cut of the checker's own machine.
 SYNCED_KINDS = {"part", "command", "ask", "report", "disk", "disk_freed", "boot"}
+LEFT_OUT = ("payload_base64", "proof_base64", "text", "summary", "message")
+ORDER_MARK = bytes.fromhex("ff006f72646572e7")
 
 
 class Recorder:
@@ -52,6 +54,8 @@ def condense(body: Event) -> Event:
     """An entry or a command as the API gave it, with a name and a digest in place of its bytes and prose."""
     if "payload_base64" not in body:
         return body
-    kept = {key: value for key, value in body.items() if key not in ("payload_base64", "text", "summary", "message")}
+    kept = {key: value for key, value in body.items() if key not in LEFT_OUT}
     text_is_plain = not any(unicodedata.category(character) == "Cc" for character in body["text"])
-    return kept | identify(base64.b64decode(body["payload_base64"])) | {"text_is_plain": text_is_plain}
+    payload = base64.b64decode(body["payload_base64"])
+    kept |= identify(payload) | {"text_is_plain": text_is_plain, "is_order": payload.startswith(ORDER_MARK)}
+    return kept | ({"command": f"the order at {body['index']}"} if kept["is_order"] else {})

@@ -14,6 +14,7 @@ from .part import Part
 from .plan import Offer, Settings
 from .processes import Node, Process
 from .record import Recorder
+from .revoker import revoke
 from .senders import Sender
 
 
@@ -36,14 +37,14 @@ class Placement:
 
 def prepare(program: Path, settings: Settings, field: Path) -> None:
     field.mkdir(parents=True)
-    plan.write_scenario(settings, field)
+    radio_faults = [asdict(fault) for fault in plan.write_scenario(settings, field)]
     provision = [str(program), "provision", "nodes.csv", "--out", "bundles", "--json"]
     mesh = json.loads(subprocess.run(provision, cwd=field, check=True, capture_output=True).stdout)
     # A medium writes its key when it first starts.
     medium = make_medium(program, field, "127.0.0.1:0", settings, field, Recorder(Path("/dev/null")))
     medium.power_on()
     medium.power_off()
-    document = {"settings": asdict(settings), "mesh": mesh["mesh"], "founders": mesh["founders"]}
+    document = {"settings": asdict(settings), "mesh": mesh["mesh"], "founders": mesh["founders"], "radio": radio_faults}
     (field / "audit.json").write_text(json.dumps(document))
 
 
@@ -61,10 +62,11 @@ class Run:
         placement.out.mkdir(parents=True, exist_ok=True)
         placement.data.mkdir(parents=True, exist_ok=True)
         settings, recorder = Settings(**document["settings"]), Recorder(placement.out / "record.jsonl")
-        recorder.write("part", settings=document["settings"], mesh=document["mesh"], founders=document["founders"])
+        recorder.write("part", **document)
         self._placement = placement
         self._part = Part(settings, document["mesh"], recorder, {}, set(document["founders"]))
         self._consoles = [node for node in settings.console_ids() if node in placement.nodes]
+        self._kept = [node for node in settings.kept_ids() if node in placement.nodes]
         self._applications = {node: readers.Application(self._part, node) for node in placement.nodes}
         self._medium: Process | None = None
         self._stage = "founding"
@@ -86,7 +88,7 @@ class Run:
         story.join(lead_s + self._part.settings.seconds + self._placement.patience_s)
         if story.is_alive():
             self._part.recorder.write("stuck", stage=self._stage)
-        for thread in [self._part.spawn(readers.read_whole_log, self._part, node) for node in self._part.nodes]:
+        for thread in [self._part.spawn(readers.read_whole_log, self._part, node) for node in self._kept]:
             thread.join(self._placement.patience_s / len(self._part.nodes) + 10)
 
     def _boot(self) -> None:
@@ -105,6 +107,7 @@ class Run:
             part.spawn(application.follow)
             part.spawn(readers.poll_status, part, number)
             part.spawn(readers.poll_log, part, number)
+            part.spawn(readers.count_frames, part, number)
         for console in self._consoles:
             part.spawn(readers.watch_commands, part, console)
         part.spawn(readers.roam, part)
@@ -124,13 +127,20 @@ class Run:
         part = self._part
         while not self._placement.start_at and not all(readers.read_status(part, c)["source"] for c in self._consoles):
             part.sleep()
-        senders = self._load_under_faults(self._placement.start_at or time.time())
+        start = self._placement.start_at or time.time()
+        revokes = part.settings.console_ids()[0] in self._consoles
+        revoker = [part.spawn(revoke, part, self._placement.program, self._placement.field, start)] if revokes else []
+        senders = self._load_under_faults(start)
+        self._stage = "revoking the stolen units"
+        part.gather(revoker)
+        while not all(readers.read_status(part, console)["orders"]["key"] for console in self._consoles):
+            part.sleep()
         self._stage = "emptying the consoles' queues"
         part.gather([part.spawn(self._send_last, console) for console in self._consoles])
         # No console has anything left once its last command is in the log, so all parts agree on the end.
         self._stage = "delivering the last commands everywhere"
         last_names = {f"last-{console}" for console in part.settings.console_ids()}
-        while not all(last_names <= application.cursor.names for application in self._applications.values()):
+        while not all(last_names <= self._applications[node].cursor.names for node in self._kept):
             part.sleep()
         self._stage = "asking after every command"
         for sender in senders:
@@ -150,10 +160,14 @@ class Run:
         calm = threading.Event()
         senders, threads = [], []
         for offer in plan.offers(part.settings):
-            if offer.console in self._consoles and offer.at_s >= missed_s:
+            if offer.console in part.nodes and offer.at_s >= missed_s:
                 part.sleep_until(start + offer.at_s)
-                senders.append(Sender(part, offer, self._applications[offer.console].cursor.index))
-                threads.append(part.spawn(senders[-1].see_through_and_doubt, calm))
+                sender = Sender(part, offer, self._applications[offer.console].cursor.index)
+                if offer.console in self._consoles:
+                    senders.append(sender)
+                    threads.append(part.spawn(sender.see_through_and_doubt, calm))
+                else:
+                    threads.append(part.spawn(sender.try_once))
         part.sleep_until(start + part.settings.seconds)
         part.gather(saboteurs)
         calm.set()

@@ -6,7 +6,7 @@ from dataclasses import replace
 
 from . import api
 from .part import Part
-from .plan import DEFAULT_EXPIRY_S, Offer
+from .plan import DEFAULT_EXPIRY_S, Offer, name_of
 from .processes import Address
 from .record import Event, identify
 
@@ -30,13 +30,25 @@ class Sender:
             "first_try": str(key is None).lower(),
             "urgent": str(offer.urgent).lower(),
             **({} if offer.expiry_s == DEFAULT_EXPIRY_S else {"expiry_s": offer.expiry_s or "never"}),
-            **({"targets": ",".join(map(str, offer.targets))} if offer.targets else {}),
+            **({"targets": self._spell_targets()} if offer.targets else {}),
+            **({"subject": offer.subject} if offer.subject else {}),
+            **({"require_proof": "true"} if offer.require_proof else {}),
             **({} if condition is None else {"if_quiet_since": condition}),
         }
         part.recorder.write(
             "command", **identify(offer.payload), console=offer.console, targets=offer.targets, urgent=offer.urgent,
-            if_quiet_since=condition, expiry_s=offer.expiry_s, reuses=key,
+            if_quiet_since=condition, expiry_s=offer.expiry_s, reuses=key, zone=offer.zone, subject=offer.subject,
+            require_proof=offer.require_proof,
         )
+
+    def _spell_targets(self) -> str:
+        if self._offer.zone:
+            return f"zone:{self._offer.zone}"
+        return ",".join(name_of(target) if target % 2 else str(target) for target in self._offer.targets)
+
+    def try_once(self) -> None:
+        """A stolen console's commands may never be settled."""
+        self._submit(self._part.reach(self._offer.console), self._offer.wait)
 
     def see_through(self) -> None:
         """Ends once the command is settled, or refused at first asking. It retries on whatever disk the console has."""

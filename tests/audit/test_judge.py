@@ -5,14 +5,18 @@ from dataclasses import asdict
 
 import pytest
 
-from .history import History
+from .figures import catch_up, cost
+from .history import TICK_S, History
 from .judge import PROMISES, judge
 from .plan import Settings
 from .record import condense, read_records
 
 
+SETTINGS = Settings(nodes=4, consoles=1, speed=4)  # Console 4 and relay 3 are stolen.
 STORY_AGE_S = 61
 STAMPS = {1: 1, 2: 1, 3: 6800, 4: 6801, 5: 13600}
+OLD_KEY = {"count": 0, "key": 0, "revoked": False}
+NEW_KEY = {"count": 1, "key": 1, "revoked": False}
 
 
 class Story:
@@ -23,7 +27,7 @@ class Story:
 
     def __init__(self):
         self.events = []
-        self.add("part", settings=asdict(Settings(nodes=2, consoles=1, speed=4)), mesh="m", founders=[1, 2])
+        self.add("part", settings=asdict(SETTINGS), mesh="m", founders=[1, 2], radio=[])
         self.read(2, last=0, status=503, error="catching_up")
         self.status(2, delivered=0, caught_up=False, summary="Paused", heard=1, view=0)
         self.submit("open", 1, expiry_s=20, wait="queued", state="queued")
@@ -55,32 +59,39 @@ class Story:
         self.events.append({"kind": kind, "began": now, "t": now + 0.5, "clock": "one", "booted": 0, **fields})
 
     def submit(self, name, ticket, urgent=False, condition=None, expiry_s=None, reuses=None, **answer):
-        self.add("command", command=name, digest=name, console=1, targets=[2], urgent=urgent,
-                 if_quiet_since=condition, expiry_s=expiry_s, reuses=reuses)
+        self.command(name, urgent=urgent, if_quiet_since=condition, expiry_s=expiry_s, reuses=reuses)
         self.answer(name, ticket, **answer)
+
+    def command(self, name, **fields):
+        plain = {"console": 1, "targets": [2], "urgent": False, "if_quiet_since": None, "expiry_s": None,
+                 "reuses": None, "zone": None, "subject": None, "require_proof": False}
+        self.add("command", command=name, digest=name, **plain | fields)
 
     def answer(self, name, ticket, wait="accepted", status=200, receipt="unknown", **fields):
         sent = self.find("command", command=name)[0]
         body = {"ticket": ticket, "command": name, "digest": name, "state": "accepted", "index": None, "verdict": None,
                 "console": 1, "urgent": sent["urgent"], "if_quiet_since": sent["if_quiet_since"],
                 "stamp": STAMPS.get(fields.get("index")), "error": "timed_out",
-                "cancelled_by": None, "confirmed": False, "receipts": [{"target": 2, "state": receipt}], **fields}
+                "cancelled_by": None, "confirmed": False, "zone": None, "subject": None, "is_order": False,
+                "receipts": [{"target": 2, "state": receipt, "name": "unit-2"}], **fields}
         self.add("ask", command=name)
         self.add("answer", command=name, node=1, wait=wait, status=status, body=body if ticket else {"error": "no"})
 
-    def deliver(self, node, index, name):
+    def deliver(self, node, index, name, **fields):
         self.add("entry", reader=node, node=node, entry={
             "mesh": "m", "index": index, "command": name, "digest": name, "console": 1, "targets": [2],
-            "stamp": STAMPS[index], "size": 100, "retry_tag": name,
+            "stamp": STAMPS.get(index, 13600 + index), "size": 100, "retry_tag": name,
             "expires_after_s": 20 if name == "open" else None, "expired": name == "open",
             "if_quiet_since": 1 if name == "maybe" else None, "verdict": "overridden" if name == "maybe" else "applies",
             "hash": name, "age_s": STORY_AGE_S if name == "close" else None, "catch_up": True, "waited_s": 0,
-            "text_is_plain": True,
+            "text_is_plain": True, "zone": None, "subject": None, "proof": "signature", "authenticated": True,
+            "is_order": False, **fields,
         })
 
     def status(self, node, delivered=3, **fields):
         well = {"first_index": 1, "halted": False, "summary": "Delivering", "heard": 9, "view": 1, "voters": [1, 2],
-                "caught_up": True, "source": node == 1, "evidence_age_s": 1}
+                "caught_up": True, "source": node == 1, "evidence_age_s": 1, "orders": NEW_KEY, "newest_forged": None,
+                "mesh_time": None}
         self.add("status", node=node, delivered=delivered, **well | fields)
 
     def read(self, node, last=3, status=200, error=None, **fields):
@@ -149,6 +160,29 @@ class Story:
 
     def broken(self):
         return [verdict.promise for verdict in judge(History(self.events)) if verdict.violations]
+
+
+class LongerStory(Story):
+    """Then two claims meet on a sector, a zone is called, and the thief's console is revoked just before `theft`."""
+
+    def __init__(self):
+        super().__init__()
+        self.log("mine", targets=[], subject="sector", if_quiet_since=3)
+        self.log("yours", targets=[], subject="sector", if_quiet_since=3, verdict="overridden")
+        self.log("sound", targets=SETTINGS.zone_members(), zone="sirens")
+        self.log("long", targets=[], size=200, proof="none", authenticated=False)
+        self.log("order", targets=[], is_order=True, verdict="order")
+        self.log("theft", console=4, verdict="forged", authenticated=False)
+        self.add("revoke", code=0, words="")
+        self.log("secret")
+        self.status(3, delivered=0, caught_up=False, summary="Paused", orders=OLD_KEY)
+
+    def log(self, name, **fields):
+        index = len(self.find("entry", node=1)) + 1
+        self.command(name, **{key: fields[key] for key in fields.keys() & self.find("command")[0].keys()})
+        self.add("ask", command=name)
+        for node in (1, 2):
+            self.deliver(node, index, name, **fields | ({"targets": [node]} if "zone" in fields else {}))
 
 
 DOCTORINGS = [
@@ -244,9 +278,38 @@ DOCTORINGS = [
     ("nothing dies or halts", lambda s: s.add("died", process="node 2", code=-6, last_words="")),
 ]
 
+LATER_DOCTORINGS = [
+    ("one order", lambda s: s.entries("sound")[1]["entry"].update(zone_except=SETTINGS.zone_members()[-1:])),
+    ("only what was sent", lambda s: s.edit_entries("sound", zone_except=SETTINGS.zone_members()[-1:])),
+    ("only what was sent", lambda s: s.edit_entries("mine", subject="other")),
+    ("verdicts follow the log", lambda s: s.edit_entries("mine", verdict="overridden")),
+    ("verdicts follow the log", lambda s: s.log("unaware", if_quiet_since=5, targets=[1])),
+    ("one console wins a hand off", lambda s: s.entries("yours")[1]["entry"].update(verdict="applies")),
+    ("one console wins a hand off", lambda s: s.answer("yours", 7, index=5)),
+    ("a zone names its members", lambda s: s.edit_entries("sound", targets=[])),
+    ("no true command is forged", lambda s: s.entries("open")[1]["entry"].update(verdict="forged")),
+    ("no true command is forged", lambda s: s.edit_entries("long", verdict="order")),
+    ("no true command is forged", lambda s: s.status(1, newest_forged=2)),
+    ("proofs reach their targets", lambda s: s.edit_entries("mine", proof="none", authenticated=False)),
+    ("proofs reach their targets", lambda s: s.edit_entries("open", size=200, proof="macs", authenticated=False)),
+    ("proofs reach their targets", lambda s: s.find("command", command="long")[0].update(require_proof=True)),
+    ("proofs reach their targets", lambda s: s.edit_entries("long", authenticated=True)),
+    ("a revoked console commands nothing", lambda s: s.edit_entries("theft", verdict="applies")),
+    ("a revoked console commands nothing", lambda s: s.edit_entries("theft", authenticated=True)),
+    ("a revoked unit is shut out", lambda s: s.deliver(3, 10, "secret")),
+    ("a revoked unit is shut out", lambda s: s.status(3)),
+    ("every other unit follows the key", lambda s: s.status(2, orders=OLD_KEY)),
+    ("every other unit follows the key", lambda s: s.status(2, orders=OLD_KEY) or s.status(2)),
+    ("every other unit follows the key", lambda s: s.status(2, orders=NEW_KEY | {"count": 2})),
+    ("every other unit follows the key", lambda s: s.add("revoke", code=5, words="")),
+    ("receipts are true", lambda s: s.find("answer")[-1]["body"]["receipts"][0].update(reason="made up")),
+    ("answers describe their command", lambda s: s.find("answer")[-1]["body"]["receipts"][0].update(name="unit-1")),
+]
+
 
 def test_an_honest_record_tests_every_promise_and_keeps_it():
-    assert [str(v) for v in judge(History(Story().events)) if v.violations or not v.cases] == []
+    assert Story().broken() == []
+    assert [str(v) for v in judge(History(LongerStory().events)) if v.violations or not v.cases] == []
 
 
 @pytest.mark.parametrize("promise, doctor", DOCTORINGS)
@@ -256,8 +319,39 @@ def test_a_doctored_record_is_caught(promise, doctor):
     assert promise in story.broken()
 
 
+@pytest.mark.parametrize("promise, doctor", LATER_DOCTORINGS)
+def test_a_doctored_longer_record_is_caught(promise, doctor):
+    story = LongerStory()
+    doctor(story)
+    assert promise in story.broken()
+
+
 def test_every_promise_has_a_doctored_record():
-    assert {promise for promise, _ in DOCTORINGS} == {promise.__name__.replace("_", " ") for promise in PROMISES}
+    doctored = {promise for promise, _ in DOCTORINGS + LATER_DOCTORINGS}
+    assert doctored == {promise.__name__.replace("_", " ") for promise in PROMISES}
+
+
+def test_catch_up_is_timed_on_the_clock_of_the_mesh():
+    story = Story()
+    story.status(1, mesh_time=0)
+    story.deliver(1, 4, "missed")
+    story.add("boot", node=2)
+    story.deliver(2, 4, "missed")
+    story.status(1, mesh_time=round(4 * 6 / TICK_S))  # Six seconds from each event to the next.
+    assert list(catch_up(History(story.events))) == [
+        "  catch-up  after a restart: 1 returns, median 6.0 s, 1 past their bound; "
+        "the longest 6.0 s for 1 commands (bound 5.0 s)"
+    ]
+
+
+def test_cost_counts_each_boot_from_the_first_submission():
+    story = Story()
+    story.events[0]["settings"]["seconds"] = 100
+    story.add("frames", node=1, count=50, t=0)
+    story.add("frames", node=1, count=54)
+    story.add("frames", node=1, count=2, booted=9)
+    story.submit("next", 6)
+    assert "0.500 frames a node a command, for 3 commands" in cost(History(story.events))
 
 
 def test_an_old_disk_excuses_forgetting_but_not_a_false_expiry():

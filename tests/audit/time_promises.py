@@ -43,7 +43,7 @@ def no_age_is_too_small(history: History) -> Findings:
     for event in history.all("entry"):
         entry = event["entry"]
         least_s = history.least_time_since_s(entry["stamp"], event["began"])
-        least_s += max(entry["waited_s"] - ROUNDING_S, 0) if entry["targets"] else 0
+        least_s += max(entry["waited_s"] - ROUNDING_S, 0) if history.reached(entry) else 0
         if entry["age_s"] is not None and least_s > 0:
             complaint = f"node {event['node']} gave {entry['index']} an age of {entry['age_s']}, after {least_s:.1f} s"
             yield unless(entry["age_s"] >= least_s, complaint)
@@ -66,7 +66,7 @@ def a_chosen_expiry_travels(history: History) -> Findings:
 
 def delivering_has_recent_evidence(history: History) -> Findings:
     """A node that hears no frame gains no evidence, so what it has is at least as old as the silence."""
-    consoles = history.settings.console_ids()
+    consoles = [*history.settings.console_ids(), history.settings.stolen_console()]
     for node, statuses in grouped(by_time(history.all("status")), "node").items():
         for _, alike in itertools.groupby(statuses, key=itemgetter("booted", "heard")):
             first, *rest = alike

@@ -1,0 +1,130 @@
+"""Catch-up time and cost, as clients see them. They are figures beside their promise, and never fail a run."""
+
+from bisect import bisect_left
+from collections import defaultdict
+from dataclasses import dataclass
+from itertools import pairwise
+from statistics import median
+from typing import Iterator
+
+from .history import TICK_S, History, by_time, grouped
+
+CATCH_UP_S = 5
+REGION_NODES = 3  # So many that return within `TOGETHER_S` are a region.
+TOGETHER_S = 3
+FREE_BACKLOG = {False: 100, True: 50}  # For one node, and for a region.
+REFILL_PER_S = {False: 40, True: 12}
+SILENCE_S = 5  # A connected node hears a frame more often than this.
+COST_MAX = 0.6
+COST_NODES_MIN = 250
+
+
+class MeshClock:
+    """Mesh time at a moment of real time, between the nodes' own readings of it."""
+
+    def __init__(self, history: History) -> None:
+        self._real: list[float] = []
+        self._mesh: list[float] = []
+        for status in by_time(history.all("status")):
+            if status["mesh_time"] is not None and (not self._mesh or status["mesh_time"] * TICK_S > self._mesh[-1]):
+                self._real.append(status["t"])
+                self._mesh.append(status["mesh_time"] * TICK_S)
+
+    def mesh_s(self, moment: float) -> float:
+        return interpolate(self._real, self._mesh, moment)
+
+    def moment(self, mesh_s: float) -> float:
+        return interpolate(self._mesh, self._real, mesh_s)
+
+
+def interpolate(xs: list[float], ys: list[float], x: float) -> float:
+    at = bisect_left(xs, x)
+    if at in (0, len(xs)):
+        return ys[min(at, len(ys) - 1)] if ys else 0
+    return ys[at - 1] + (ys[at] - ys[at - 1]) * (x - xs[at - 1]) / (xs[at] - xs[at - 1])
+
+
+@dataclass(frozen=True)
+class Outage:
+    cause: str
+    node: int
+    began: float
+    ended: float
+
+
+def outages(history: History, clock: MeshClock) -> Iterator[Outage]:
+    statuses = grouped(by_time(history.all("status")), "node")
+    for boot in history.all("boot"):
+        if seen := [status["t"] for status in statuses.get(boot["node"], []) if status["t"] < boot["t"]]:
+            lost = history.disk_changed(boot["node"], seen[-1], boot["t"])
+            yield Outage("a lost disk" if lost else "a restart", boot["node"], seen[-1], boot["t"])
+    for fault in history.all("part")[0]["radio"]:
+        began, ended = clock.moment(fault["at_s"]), clock.moment(fault["at_s"] + fault["for_s"])
+        yield from (Outage("a radio fault", node, began, ended) for node in fault["nodes"])
+    for kind, start in (("resumed", "fault"), ("disk_freed", "disk_filled")):
+        for end in history.all(kind):
+            if begun := [e["t"] for e in history.all(start) if e["node"] == end["node"] and e["t"] < end["t"]]:
+                yield Outage("a pause or full disk", end["node"], max(begun), end["t"])
+    # Nobody tells the record when a whole machine is paused or cut off. Its nodes' clocks stand, and then leap.
+    for own in statuses.values():
+        timed = [status for status in own if status["mesh_time"] is not None]
+        for before, after in pairwise(timed):
+            behind_s = clock.mesh_s(after["t"]) - before["mesh_time"] * TICK_S
+            in_step = clock.mesh_s(after["t"]) - after["mesh_time"] * TICK_S < SILENCE_S
+            if before["booted"] == after["booted"] and in_step and behind_s > 2 * SILENCE_S:
+                last_seen = before["t"] if after["t"] - before["t"] < SILENCE_S else after["t"]
+                began = clock.moment(before["mesh_time"] * TICK_S)
+                yield Outage("a machine's absence", after["node"], began, last_seen)
+
+
+def catch_up(history: History) -> Iterator[str]:
+    """Times each return until the node has all that anyone had by then, unless it fails again first."""
+    clock = MeshClock(history)
+    known = [outage for outage in outages(history, clock) if outage.node not in history.settings.stolen_ids()]
+    progress: dict[object, list[tuple[float, int]]] = defaultdict(list)
+    for event in by_time(history.all("entry") + history.all("status")):
+        index = event["entry"]["index"] if "entry" in event else event["delivered"]
+        progress[event["node"]].append((event["t"], index))
+    ends = sorted(outage.ended for outage in known)
+    by_node: dict[int, list[Outage]] = defaultdict(list)
+    for outage in known:
+        by_node[outage.node].append(outage)
+    rows: dict[str, list[tuple[float, int, float]]] = defaultdict(list)
+    for outage in known:
+        due, own = history.newest_before(outage.ended), progress[outage.node]
+        at = bisect_left(own, (outage.ended, 0))
+        backlog = due - (0 if outage.cause == "a lost disk" else max((index for _, index in own[:at][-9:]), default=0))
+        reached = next((moment for moment, index in own[at:] if index >= due), None)
+        if backlog <= 0 or reached is None:
+            continue
+        if any(other.ended > outage.ended and other.began < reached for other in by_node[outage.node]):
+            continue
+        together = bisect_left(ends, outage.ended + TOGETHER_S) - bisect_left(ends, outage.ended - TOGETHER_S)
+        region = together >= REGION_NODES
+        bound_s = CATCH_UP_S + max(backlog - FREE_BACKLOG[region], 0) / REFILL_PER_S[region]
+        rows[outage.cause].append((clock.mesh_s(reached) - clock.mesh_s(outage.ended), backlog, bound_s))
+    for cause, cases in sorted(rows.items()):
+        took_s, backlog, bound_s = max(cases)
+        yield (
+            f"  catch-up  after {cause}: {len(cases)} returns, median {median(case[0] for case in cases):.1f} s, "
+            f"{sum(case[0] > case[2] for case in cases)} past their bound; "
+            f"the longest {took_s:.1f} s for {backlog} commands (bound {bound_s:.1f} s)"
+        )
+
+
+def cost(history: History) -> str:
+    """From the first submission to the last, by the nodes' own counters. A kill loses a moment's count."""
+    clock = MeshClock(history)
+    asked = [history.first_ask(name)["began"] for name in history.commands.keys() & history.asks]
+    start = min(asked, default=0)
+    end = min(start + history.settings.seconds, max(asked, default=0))
+    counts: dict[tuple[int, float], list[float]] = defaultdict(lambda: [0, 0])
+    for event in by_time(history.all("frames")):
+        for side, moment in enumerate((start, end)):
+            if event["t"] <= moment:
+                counts[event["node"], event["booted"]][side] = event["count"]
+    frames, commands = sum(last - first for first, last in counts.values()), history.newest_before(end)
+    return (
+        f"  cost      {frames / max(commands, 1) / history.settings.nodes:.3f} frames a node a command, for {commands} "
+        f"commands in {clock.mesh_s(end) - clock.mesh_s(start):.0f} s (bound {COST_MAX} from {COST_NODES_MIN} nodes)"
+    )
