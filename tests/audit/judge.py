@@ -41,6 +41,8 @@ PROMISES: list[Callable[[History], logs.Findings]] = [
     logs.verdicts_follow_the_log,
     units.one_console_wins_a_hand_off,
     units.a_zone_names_its_members,
+    units.the_table_of_units_is_true,
+    units.the_record_keeps_true_receipts,
     authority.no_true_command_is_forged,
     authority.proofs_reach_their_targets,
     authority.a_revoked_console_commands_nothing,

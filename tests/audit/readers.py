@@ -12,6 +12,8 @@ from .record import Event
 
 STATUS_GAP_S = 1
 FRAMES_GAP_S = 2
+STATE_GAP_S = 10
+UNITS_GAP_S = 2
 STATUS_FIELDS = (
     "delivered", "first_index", "halted", "cut_off", "disk_failing", "view", "voters", "summary", "caught_up", "source",
     "evidence_age_s", "mesh_time", "orders", "newest_forged",
@@ -146,6 +148,34 @@ def poll_status(part: Part, node: int) -> None:
     while True:
         read_status(part, node)
         part.sleep(STATUS_GAP_S)
+
+
+def give_states(part: Part, node: int) -> None:
+    for number in itertools.count():
+        address, state, battery = part.reach(node), f"{node}/{time.time():.1f}", (node + 37 * number) % 101
+        part.recorder.write("state", node=node, state=state, battery=battery)
+        api.request(address, "/v1/state", b"", state=state, battery=battery)
+        part.sleep(STATE_GAP_S)
+
+
+def watch_units(part: Part, console: int) -> None:
+    """Reading the table calls a census."""
+    while True:
+        status, rows = api.whole_list(part.reach(console), "/v1/nodes")
+        if status == 200:
+            told = [row for row in rows if row["state"] or row["last_command"]]
+            part.recorder.write("units", node=console, rows=told)
+        part.sleep(UNITS_GAP_S)
+
+
+def export_record(part: Part, console: int) -> None:
+    began = time.time()
+    while (answer := api.whole_list(part.reach(console), "/v1/log", record="true"))[0] != 200:
+        part.sleep()
+    for entry in answer[1]:
+        if entry["console"] == console:
+            receipts = entry["receipts"] or []
+            part.recorder.write("exported", node=console, began=began, command=entry["command"], receipts=receipts)
 
 
 def count_frames(part: Part, node: int) -> None:

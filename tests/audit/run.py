@@ -110,6 +110,10 @@ class Run:
             part.spawn(readers.count_frames, part, number)
         for console in self._consoles:
             part.spawn(readers.watch_commands, part, console)
+        for member in set(part.settings.zone_members()) & set(part.nodes):
+            part.spawn(readers.give_states, part, member)
+        if (watcher := part.settings.console_ids()[-1]) in part.nodes:
+            part.spawn(readers.watch_units, part, watcher)
         part.spawn(readers.roam, part)
         part.spawn(make_mistakes, part)
 
@@ -145,6 +149,9 @@ class Run:
         self._stage = "asking after every command"
         for sender in senders:
             sender.ask_again()
+        self._stage = "exporting the record"
+        for console in self._consoles:
+            readers.export_record(part, console)
 
     def _load_under_faults(self, start: float) -> list[Sender]:
         """A part that is started again leaves out what was due before."""

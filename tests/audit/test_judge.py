@@ -167,6 +167,10 @@ class LongerStory(Story):
 
     def __init__(self):
         super().__init__()
+        self.add("state", node=2, state="shut", battery=80)
+        self.add("units", node=1, rows=[{"node": 2, "name": "unit-2", "state": "shut", "battery": 84,
+                                         "last_command": {"index": 2, "verdict": "applies", "receipt": "done"}}])
+        self.add("exported", node=1, command="close", receipts=[{"target": 2, "state": "done"}])
         self.log("mine", targets=[], subject="sector", if_quiet_since=3)
         self.log("yours", targets=[], subject="sector", if_quiet_since=3, verdict="overridden")
         self.log("sound", targets=SETTINGS.zone_members(), zone="sirens")
@@ -176,6 +180,9 @@ class LongerStory(Story):
         self.add("revoke", code=0, words="")
         self.log("secret")
         self.status(3, delivered=0, caught_up=False, summary="Paused", orders=OLD_KEY)
+
+    def row(self):
+        return self.find("units")[0]["rows"][0]
 
     def log(self, name, **fields):
         index = len(self.find("entry", node=1)) + 1
@@ -287,6 +294,12 @@ LATER_DOCTORINGS = [
     ("one console wins a hand off", lambda s: s.entries("yours")[1]["entry"].update(verdict="applies")),
     ("one console wins a hand off", lambda s: s.answer("yours", 7, index=5)),
     ("a zone names its members", lambda s: s.edit_entries("sound", targets=[])),
+    ("the table of units is true", lambda s: s.row().update(state="open")),
+    ("the table of units is true", lambda s: s.row().update(battery=86)),
+    ("the table of units is true", lambda s: s.row()["last_command"].update(receipt="failed")),
+    ("the table of units is true", lambda s: s.row()["last_command"].update(index=4, receipt="unknown")),
+    ("the record keeps true receipts", lambda s: s.find("exported")[0].update(command="open")),
+    ("the record keeps true receipts", lambda s: s.find("exported")[0].update(receipts=[])),
     ("no true command is forged", lambda s: s.entries("open")[1]["entry"].update(verdict="forged")),
     ("no true command is forged", lambda s: s.edit_entries("long", verdict="order")),
     ("no true command is forged", lambda s: s.status(1, newest_forged=2)),

@@ -1,9 +1,13 @@
-"""The promises about subjects and zones."""
+"""The promises about subjects, zones, the table of units and the record."""
 
 from itertools import combinations
 
 from .history import History, grouped
 from .log_promises import Findings, unless
+from .plan import name_of
+
+BATTERY_ROUNDING = 5
+OUTCOMES = ("done", "failed")
 
 
 def one_console_wins_a_hand_off(history: History) -> Findings:
@@ -24,3 +28,41 @@ def a_zone_names_its_members(history: History) -> Findings:
         if entry["zone"]:
             due = [node] if node in history.reached(entry) else []
             yield unless(entry["targets"] == due, f"node {node} gave {entry['index']} the targets {entry['targets']}")
+
+
+def reports_of(history: History) -> set[tuple[int, str, str]]:
+    return {(event["node"], event["command"], event["outcome"]) for event in history.all("report")}
+
+
+def the_table_of_units_is_true(history: History) -> Findings:
+    """A row has a state that its own unit gave, and the outcome that its unit reported for a command that names it."""
+    batteries = {(event["node"], event["state"]): event["battery"] for event in history.all("state")}
+    reports = reports_of(history)
+    for event in history.all("units"):
+        for row in event["rows"]:
+            node, last = row["node"], row["last_command"]
+            holds = row["name"] == name_of(node)
+            if row["state"]:
+                battery = batteries.get((node, row["state"]))
+                holds = holds and battery is not None and abs(battery - row["battery"]) <= BATTERY_ROUNDING
+            if last and (entry := history.log.get(last["index"])):
+                holds = holds and node in history.reached(entry) and last["verdict"] == entry["verdict"]
+                if last["receipt"] in OUTCOMES:
+                    holds = holds and (node, entry["command"], last["receipt"]) in reports
+            yield unless(holds, f"console {event['node']} listed {row}")
+
+
+def the_record_keeps_true_receipts(history: History) -> Findings:
+    """An export has no outcome that was not reported, and each that its console told on the same disk."""
+    reports, statements = reports_of(history), grouped((e | e["body"] for e in history.statements), "command")
+    for event in history.all("exported"):
+        name, states = event["command"], {receipt["target"]: receipt["state"] for receipt in event["receipts"]}
+        for target, state in states.items():
+            if state in OUTCOMES:
+                yield unless((target, name, state) in reports, f"the record has {name} {state} at node {target}")
+        for told in statements.get(name, []):
+            if told["t"] < event["began"] and not history.disk_changed(event["node"], told["began"], event["t"]):
+                for receipt in told["receipts"]:
+                    if receipt["state"] in OUTCOMES:
+                        kept = states.get(receipt["target"]) in (receipt["state"], "disputed")
+                        yield unless(kept, f"{name} had the receipt {receipt}, and the record has {states}")
