@@ -1,6 +1,7 @@
 """The promises about what senders are told."""
 
 import itertools
+from collections import defaultdict
 from typing import Iterator
 
 from .history import History, by_time, grouped, precedes
@@ -124,9 +125,15 @@ def nothing_is_dropped_without_cause(history: History) -> Findings:
         unproven = inherited or retried or history.disk_changed(console, until=event["t"])
         cause = {"expired": expired, "cancelled": cancelled}.get(body["state"], unproven)
         yield unless(cause, f"{body['command']} is {body['state']} for no stated reason")
+    # `cancelled_by` names only the last of several urgent commands.
+    taken_from: dict[tuple[int, int], set[int]] = defaultdict(set)
+    for event in history.statements:
+        for ticket in event["body"]["overtook"] if event["body"]["urgent"] else []:
+            taken_from[event["node"], ticket] |= {receipt["target"] for receipt in event["body"]["receipts"]}
     for event in history.statements:
         if withdrawn := [each["target"] for each in event["body"]["receipts"] if each["state"] == "cancelled"]:
-            cause = overtaken(event, withdrawn) or history.disk_changed(event["node"], until=event["t"])
+            cause = overtaken(event, withdrawn) or set(withdrawn) <= taken_from[event["node"], event["body"]["ticket"]]
+            cause = cause or history.disk_changed(event["node"], until=event["t"])
             yield unless(cause, f"{event['body']['command']} is cancelled for {withdrawn} for no stated reason")
 
 

@@ -74,7 +74,7 @@ def outages(history: History, clock: MeshClock) -> Iterator[Outage]:
             if before["booted"] == after["booted"] and in_step and behind_s > 2 * SILENCE_S:
                 last_seen = before["t"] if after["t"] - before["t"] < SILENCE_S else after["t"]
                 began = clock.moment(before["mesh_time"] * TICK_S)
-                yield Outage("a machine's absence", after["node"], began, last_seen)
+                yield Outage("another absence", after["node"], began, last_seen)
 
 
 def catch_up(history: History) -> Iterator[str]:

@@ -73,7 +73,7 @@ class Story:
                 "console": 1, "urgent": sent["urgent"], "if_quiet_since": sent["if_quiet_since"],
                 "stamp": STAMPS.get(fields.get("index")), "error": "timed_out",
                 "cancelled_by": None, "confirmed": False, "zone": None, "subject": None, "is_order": False,
-                "receipts": [{"target": 2, "state": receipt, "name": "unit-2"}], **fields}
+                "overtook": [], "receipts": [{"target": 2, "state": receipt, "name": "unit-2"}], **fields}
         self.add("ask", command=name)
         self.add("answer", command=name, node=1, wait=wait, status=status, body=body if ticket else {"error": "no"})
 
