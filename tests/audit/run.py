@@ -146,6 +146,8 @@ class Run:
         last_names = {f"last-{console}" for console in part.settings.console_ids()}
         while not all(last_names <= self._applications[node].cursor.names for node in self._kept):
             part.sleep()
+        if (thief := part.settings.stolen_console()) in part.nodes:
+            Sender(part, Offer(0, "too-late", thief, b"too-late|"), 0).try_once()
         self._stage = "asking after every command"
         for sender in senders:
             sender.ask_again()
