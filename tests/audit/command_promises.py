@@ -218,7 +218,9 @@ def success_means_what_was_asked(history: History) -> Findings:
         body, name = answer["body"], answer["command"]
         receipts = {receipt["state"] for receipt in body["receipts"]}
         logged = history.log.get(history.index_of.get(name, 0), {})
-        accepted = body["state"] == "accepted" and logged.get("verdict") != "overridden"
+        # A revoked console that is still fetching its log cannot know that the order came first.
+        spoilt = logged.get("verdict") == "overridden" or (logged.get("verdict") == "forged" and body["index"])
+        accepted = body["state"] == "accepted" and not spoilt
         reached = {
             "queued": body["state"] != "saving",
             "accepted": accepted,
@@ -255,6 +257,7 @@ def errors_mean_what_they_say(history: History) -> Findings:
         receipts = {receipt["state"] for receipt in body["receipts"]}
         truths = {
             (409, "overridden"): logged.get("verdict") == "overridden",
+            (409, "revoked"): logged.get("verdict") == "forged",
             (409, "failed"): "failed" in receipts,
             (409, "in_doubt"): body["state"] == "in_doubt" or "disputed" in receipts,
             (409, "unsent"): body["state"] == "unsent",

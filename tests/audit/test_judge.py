@@ -310,6 +310,8 @@ LATER_DOCTORINGS = [
     ("a revoked console commands nothing", lambda s: s.edit_entries("theft", verdict="applies")),
     ("a revoked console commands nothing", lambda s: s.edit_entries("theft", authenticated=True)),
     ("a revoked unit is shut out", lambda s: s.deliver(3, 10, "secret")),
+    ("success means what was asked", lambda s: s.answer("theft", 7, index=9)),
+    ("errors mean what they say", lambda s: s.answer("secret", 7, index=10, status=409, error="revoked")),
     ("a revoked unit is shut out", lambda s: s.status(3)),
     ("every other unit follows the key", lambda s: s.status(2, orders=OLD_KEY)),
     ("every other unit follows the key", lambda s: s.status(2, orders=OLD_KEY) or s.status(2)),
