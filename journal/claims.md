@@ -66,4 +66,4 @@ These are single runs, on builds that differ in other ways too.
 A rebooted supplier of two hills can still fill the slot of the one that it has not heard. Letting starving hills say hello in meetings mended that (5398d59b, "Let a claimant find a live supplier sooner, and reach one that cannot hear it").
 But it drowned the meeting for hundreds, and a strip at a peak went from 21 to 29 s to 54 to 85 s. It was removed.
 
-In the slow incidents that remain, the hills keep up. They get 20 frames a second while the mesh under their claims carries 10 to 12. A claim that follows the load would return a few slots, and is untried.
+Two fields of 250 still take 43 and 46 s at a peak, and 9 to 29 s in other draws. In those that were traced, the hills keep up. They get 20 frames a second while the mesh under their claims carries 10 to 12. A claim that follows the load would return a few slots, and is untried.

@@ -3,8 +3,8 @@
 ## The problem
 
 After [the first cures](bad-draws.md), 15 of 80 seeds of `weak-spur` still took over 6 s. The guess was again that slots come from a map that nothing corrects.
-Two attempts to report each slot's arrivals had gained nothing ([one](weak-links.md#slots), [two](bad-draws.md)). So some twenty bad runs were traced before a third, and it was never built.
-In none did a listener get less than its list foretold. Instead, somebody that the order needed could not be heard.
+Two attempts to report each slot's arrivals had gained nothing ([one](weak-links.md#slots), [two](bad-draws.md)). So bad runs were traced before a third, and it was never built.
+Mostly the listeners got frames enough. Instead, somebody that the order needed could not be heard.
 
 | what the traces showed | cure |
 | --- | --- |
@@ -17,7 +17,7 @@ In none did a listener get less than its list foretold. Instead, somebody that t
 
 ## What each gains
 
-Runs of `weak-spur` whose p99 is over 6 s. Rows in one group share a build. Counts this small are rough.
+Runs of `weak-spur` whose p99 is over 6 s. Each group starts from one build, and other parts changed a little within the second. Counts this small are rough.
 
 | option | over 6 s |
 | --- | --- |
@@ -53,5 +53,5 @@ its frames for ever. A frame that the carrier kept back was also believed heard,
 | the same, and consoles yield too | 2.8 s | 1 of 48 |
 | all leave half | 3.1 s | 17 of 24: the busy mesh cannot carry its load |
 
-Sending more made it worse each time. As shipped, the share follows the air that a mesh uses, and 1 or 2 runs in 48 pass 8 s (14 s at worst).
-With a process for each node, the longest wait was 1.5 s, against 0.7 s alone.
+The rows with 48 runs also take any frame under another key as a sign of sharing. Sending more made it worse each time. As shipped, the share follows the air that a mesh uses, and 1 or 2 runs in 48 pass 8 s (14 s at worst).
+With a process for each node, the longest wait was 1.5 and 3.0 s in two runs, against 0.7 s alone.

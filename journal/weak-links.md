@@ -100,5 +100,7 @@ Mean goodput of `sinr-30`, four seeds. Differences under 0.7 are noise.
 Hunger is the loop from what arrives to the slots, and the only one that has ever gained. More of it buys more slots, and so more din.
 Weak links had their own daring, inertia, haste, weights and limits. With the clean links' figures, goodput rose by about one, so that second set was deleted.
 
+As shipped, `sinr-30` carries 9.6, 11.2 and 8.3 a second on the fresh seeds 201 to 203, and `sinr-5` takes 5.2, 3.2 and 3.6 s. Of seeds 1 to 12, one passes 4 s.
+
 The bound is still the worst listener, at 7 to 14 frames a second. Under load many nodes starve at once, and it finds the carrier busy in half of the meetings. Sending there regardless, letting the hungriest
 go first, and a longer patience each gained nothing, and nor did three times as many meetings.
