@@ -79,4 +79,5 @@ That rule measures, and still loses: when the air fills, waits grow faster than 
 One cause of the losses showed in a story of 100 nodes. A holder at a dead end claims to be ever further away, so that others take the receipt on. It then heard a copy from a node between its true and its claimed distance,
 and took that for progress, while that node still counted on it. The obvious cure (`647bf8fe`, "Take no copy that comes back for a receipt's progress") judged progress by the true distance, and had a node take a receipt back from the one that it had left it with.
 It mended the story, and was a disaster under load. Where the air is jammed every holder seems to be at a dead end, and the mistaken acknowledgement was all that ended the search. Twelve congested incidents went from cost 0.54 to 0.70, and two never finished.
-Confining it to air that is not heavy still cost 0.66. It was taken out again, and such a receipt waits for its console to ask.
+Confining it to air that is not heavy still cost 0.66. Its sends had lost their bound, since two holders could revive each other.
+What stayed is bounded: a node takes a receipt back once, for three sends at most, and never in heavy air. That mends the story too, and on 13 congested incidents changes nothing beyond noise (p99 6.84 and 6.85 s; confirmed in 9.95 and 9.68 s).

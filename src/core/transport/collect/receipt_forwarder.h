@@ -39,6 +39,7 @@ private:
         TargetReceipt receipt;
         Slot since = 0;
         int distance = 0;  // that this node's copies claim
+        NodeId taker{};    // the first to be heard with it from nearer; this node, once it has taken it back
         int sent = 0;
         bool is_own = false;
         bool is_held = false;
@@ -50,7 +51,7 @@ private:
 
     [[nodiscard]] std::size_t riders_max() const { return role_.is_heavy ? 1 : 2; }
 
-    void hear_item(Slot slot, const ReceiptItem& item);
+    void hear_item(const Origin& origin, const ReceiptItem& item);
     [[nodiscard]] Record* find_or_add(NodeId console, const TargetReceipt& receipt, Slot slot);
     [[nodiscard]] int distance_to(NodeId console) const;
     void hold(Record& record, Slot ready) const;

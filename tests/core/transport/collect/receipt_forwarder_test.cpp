@@ -23,7 +23,7 @@ public:
     void hear(Slot slot, const ReceiptItem& item) {
         BitWriter out;
         write_receipts(out, {item}, {slot}, 3);
-        Incoming frame{.origin = {.slot = slot}, .body = BitReader{out.bytes()}};
+        Incoming frame{.origin = {.node = NodeId{2}, .slot = slot}, .body = BitReader{out.bytes()}};
         forwarder.hear(frame);
         EXPECT_TRUE(frame.body.ok());
     }
@@ -84,6 +84,15 @@ TEST_F(ReceiptForwarderStory, WithNoRideAndNoProgressItSearchesEverWiderAndThenS
     EXPECT_LT(sent.size(), 10U);
     EXPECT_TRUE(sent.back().is_repeat);
     EXPECT_GT(sent.back().distance, sent.front().distance);
+}
+
+TEST_F(ReceiptForwarderStory, ItTakesAReceiptBackFromADeadEndButOnlyOnce) {
+    hear(100, {0, receipt, nearer});
+    hear(150, {0, receipt, further, true});
+    EXPECT_EQ(sent_alone().size(), 3U);
+    hear(160, {0, receipt, nearer});
+    hear(170, {0, receipt, further, true});
+    EXPECT_TRUE(sent_alone().empty());
 }
 
 TEST_F(ReceiptForwarderStory, WhereRoomIsScarceOneThatMayBeLostRidesFirst) {
