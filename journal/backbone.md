@@ -32,3 +32,19 @@ nodes that would miss a flood, with links that deliver 62%.
 
 Every variant lies on about the same curve. A point of forwarders buys 0.4 points of misses, and a miss costs several frames, so the
 thresholds stayed. The guess that the cautious connectivity rule held the size up was wrong: the misses do.
+
+## Roles under fading
+
+With fades of a second, 600 nodes changed role 860 times in two minutes. A silent forwarder was replaced, returned, and one of the two resigned. Each change
+took a hello from every neighbour, 0.06 a command in all, and the backbone sank from 41% to 35%, since it was chosen on lucky readings. Cost of `fades-3`:
+
+| option | cost |
+| --- | --- |
+| as it was | 0.71 to 0.74 |
+| a false alarm about one neighbour lengthens the patience with all | 0.70 |
+| that, and a settled forwarder stays for a third of the misses, and joins for half as many again | 0.66 |
+| only one that has joined since settling is held, for two minutes | 0.68 to 0.69 |
+| **a settled forwarder resigns after two minutes of not being needed** | 0.64 to 0.65 |
+
+The last row includes the dearer repeats of [budget.md](budget.md), as does the one before, and they gain up to 0.04 here. The third would thicken a backbone for good,
+so it lost to a rule that only delays. None of the losers was committed.

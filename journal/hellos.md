@@ -55,3 +55,9 @@ of 20 had a p99 of 1.7 s, but a yard of 100 still lost its order on some runs. W
 
 Counting as rivals only the nodes with nearly the same neighbours was not enough. In an even field of degree 20 there are none, a
 quarter of all roles changed every 10 s for ever, and p99 at 10 a second was 10.7 s. Rivals now also grow with the square of the degree.
+
+## What they cost now
+
+An idle field sends 0.05 hellos a node a second: 0.027 by the timer, 0.009 for news such as a console that drives up, and 0.007 each from consoles and in answer to their probes.
+At one command a second they come to 0.036 a command. Forwarders' data frames renew their leases, so their timer could run at a third of its pace, which would save 0.008.
+That was not built, since the alarm for twins and the routes to consoles also go by hellos.
