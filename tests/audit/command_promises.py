@@ -105,12 +105,13 @@ def nothing_is_dropped_without_cause(history: History) -> Findings:
         command, began = history.commands[body["command"]], history.first_ask(body["command"])["began"]
         if command["urgent"] or not targets:
             return False
+        rivals = (other for other in history.commands.values() if other["urgent"] and other["console"] == console)
+        taken = {target for rival in rivals for target in rival["targets"]}
         if body["cancelled_by"] is None:  # It has not been given up, or not yet.
-            rivals = (other for other in history.commands.values() if other["urgent"] and other["console"] == console)
-            taken = {target for rival in rivals for target in rival["targets"]}
             return body["state"] not in DROPPED and set(targets) <= taken
-        if (console, body["cancelled_by"]) not in by_ticket:  # A crash hid the urgent command's ticket from all.
-            return history.rebooted(console, began, float("inf"))
+        if (console, body["cancelled_by"]) not in by_ticket:  # A crash, or a copy's end, hid the ticket from all.
+            hidden = history.rebooted(console, began, float("inf")) or history.disk_changed(console, event["began"])
+            return hidden and bool(set(command["targets"]) & taken)
         rival = history.commands[by_ticket[console, body["cancelled_by"]]]
         return bool(rival["urgent"] and set(rival["targets"]) & set(targets))
 
