@@ -66,8 +66,19 @@ and 5.8; 24 bare peaks on other fields did not change (a geometric mean of 5.4 s
 One console alone at 30 a second is at the limit of its twelve slots, which also carry its mends: p99 was 2.7 to 11 s over 16 seeds, and in two runs a lost row stalled the order for 3 to 6 s.
 Two throwaway trials mended sooner. Distrusting a report that passes a generation over as solved changed no run, and overruling neighbours that had not reported lately gained nothing.
 
+The share of time spent waiting was at first averaged over a hundred of the console's own slots, which is ten seconds; it now takes 1.5 s. Below heavy load a console also asks while its old rows fail to get out.
+Beside a second mesh, the worst of 24 seeds went from 66 to 5 s. Under heavy load the same sign is mostly false, and gained nothing.
+One stall of a lone console was traced: it spent its spare slots on its newest generation, while an older row was only probably lost. Those slots now go to the best offer. Seeds 201 to 204 still take up to 9.8 s.
+
+## The pace, again
+
+With [more room in frames](room-in-a-frame.md), a total of 40 carried 32.8, 36.2 and 35.4 of 60 a second, against 33.0, 33.8 and 33.5 at 33. Throttling from a backlog of 50, so that the queue would find the pace,
+gave 22.2, 31.5 and 33.8, though hunger spoiled the first. At peaks a total of 43 changed nothing (4.8 s either way). The backlog answers seconds late, and a queue lowers what the field carries, so a loop that must build one
+to find the pace loses what it finds. The constant stays, as a ceiling under which the backlog rules.
+
+Lateness counts 65 a second instead of 50, which is what the commit point's age once counted. The backlog had also missed the fragments of messages that only watermarks had named:
+a peak of 1,024-byte commands fell 17 s behind unchecked. Counting them took it from 57, 59 and 54 s to 52, 46 and 49.
+
 ## How far from the floor
 
-A throwaway search found the best 32-slot schedule of a field, rated by its least cut. For four of the five slowest fields with clean links among the 40 incidents of seed 101, those carry 37 to 52 fragments a second,
-and one queue at that rate would add 0.1 s at most. So their floor is the flight alone, about 1 s on the reference field and perhaps 3 s on a strip, and they take 9 to 14 s. The search ignores faults, which
-three of the four have. The slowest, a lake with hilltops and a cut, took 79 s and was not traced. Where a peak on a strip was traced, nodes took in 15 to 24 fragments a second: under half of what its best schedule carries.
+FLOORS

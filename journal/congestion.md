@@ -57,6 +57,25 @@ A node that rows keep reaching now does not leap until it is 400 messages behind
 | through a gate of three, p99 | 25 s | 3.6 s |
 | 60 a second on the reference field, goodput on seeds 1 to 3 | 12.0, 14.1, 14.9 | 30.9, 32.7, 31.1 |
 
+## When a node is heavy
+
+A node behind a queue measures only what gets through, so it took a peak for moderate load, and mixed several generations that it could not describe. And when the load had passed a neck's supplier,
+it eased off, and those behind it crawled until they leapt. Figures are geometric means of p99 over incidents' peaks ([the method](room-in-a-frame.md)).
+
+| rule | without | with | verdict |
+| --- | --- | --- | --- |
+| heavy when six rows short | 7.4 s | 6.8 s | kept; heavy from the start, as an oracle, gave 6.6 s |
+| stays heavy while a neighbour lags by 20 | 8.4 s | 7.6 s | kept; the story of a neck leaps without it |
+| turns heavy when one lags by 40 | the same | | removed: `cut-at-peak` cost 0.63 with it, and 0.57 with neither it nor the next |
+| stays heavy while the mesh's backlog is over 100 | 7.8 s | 7.4 s | kept; at 70 it starved a second mesh on the channel |
+| heavy at a backlog of its own of 40 | 4.8 s | 4.8 s | removed |
+
+At 60 a second every node lagged by a few rows, so all were hungry, and the schedule wore away: the worst twentieth heard 44 frames a second at first, and 35 after a minute. Goodput on seed 1 was 24 to 25,
+and 33.4 with no hunger at all. Discounting 16 rows gave 29.0, and **30 rows** 33.3. Peaks did not change.
+
+On a line, five frames running are lost now and then, and nobody beyond knows what to ask for. A forwarder behind a neck is now sent more until it is heard.
+A line of 30 took over 8 s on 3 seeds of 16 before, and on 0 to 2 of 16 after, as other rules changed.
+
 ## Rules that went
 
 Once slots were chosen better, calls in random slots and the starving node's silence no longer earned their place: ten cases gave a geometric mean p99 of 8.1 s without them and 8.6 with.

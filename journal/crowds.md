@@ -54,5 +54,23 @@ Only the first two rules stayed. A console at a post is sure of under two frames
 | a higher least weight in the pool | 8.1 s |
 | new fragments before lost ones | 13.9 s |
 
-None gained enough to keep. A post of twelve at a peak remains slow.
-In throwaway trials, weighting links by the news that they bring, and repeating a console's fragments until echoed, were both worse.
+None gained enough to keep. In throwaway trials, weighting links by the news that they bring, and repeating a console's fragments until echoed, were both worse.
+
+## A pool by demand
+
+Traces of peaks at posts of twelve showed three faults. The pool went by stamping rates, and a console stamps only as fast as it gets slots, so one that fell behind sank to a frame a second, and was dropped.
+Its mixes named its unsent fragments, which left the whole mesh unable to solve. And when two took the same pooled slot, a generation's last fragment vanished without any rank showing it.
+
+The rivals are in d104f33, "Trial: rival uses of a data frame's room, and of a post's slots". Figures are geometric means of p99 over the peaks of 9 to 11 incidents.
+
+| change | without | with |
+| --- | --- | --- |
+| lots weighted by the demand that each frame tells | 15.5 s | 10.7 s |
+| a fragment enters no mix before its own frame, and goes unmixed | 10.7 s | 10.2 s |
+| it goes again unless echoed | 10.3 s | 7.9 s |
+| both at moderate load too | 6.8 s | 6.3 s |
+| consoles leave news of schedules to the relays; their hellos had taken up to a fifth of their slots | 7.2 s | 6.8 s |
+
+[More room in frames](room-in-a-frame.md) came between the second row and the third. An echo only means something once fragments go unmixed, which is why it had failed before.
+
+New fragments always before lost ones gave 25 s, and pooling two turns in three gave 36 s. Stamping just in time, weighting stamped fragments more, and the square root of demand changed nothing.
