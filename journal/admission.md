@@ -81,4 +81,23 @@ a peak of 1,024-byte commands fell 17 s behind unchecked. Counting them took it 
 
 ## How far from the floor
 
-FLOORS
+A throwaway search finds the best 32-slot schedule of a field, rated by its least cut; it ignores reports and faults. The floor is the p99 of one queue at that rate, which never passes 0.4 s, and 50 ms
+for each hop from the furthest console, which is what an idealised planner took on the reference field. Times are the calm p99 of single whole incidents, at bb4926b and at d424393, so other changes lie between too.
+
+| seed, incident | best schedule carries | floor | before | after |
+| --- | --- | --- | --- | --- |
+| 1, 4: a strip with a post of twelve | 49 a second | 1.2 s | 18.9 s | 7.6 s |
+| 1, 14: scattered, thin | 42 | 1.2 s | 11.4 s | 12.4 s |
+| 2, 15: a strip of 1,000, and a fire | 52 | 2.7 s | 17.0 s | 19.9 s |
+| 2, 40: a strip with hilltops | 35 | 1.2 s | 60 s | 56.7 s |
+| 3, 2: scattered, with a post | 37 | 1.1 s | 22.8 s | 10.7 s |
+| 3, 3: a short strip | 52 | 1.0 s | 30.1 s | 7.7 s |
+| 3, 27: scattered, with a post | 40 | 1.1 s | 16.2 s | 11.2 s |
+| 3, 35: a strip | 52 | 2.0 s | 10.4 s | 8.1 s |
+| 901, 10: a strip of 1,000, with a post and hilltops | 37 | 1.9 s | | 19.5 s |
+| 901, 19: scattered, with a post and a blackout | 40 | 1.1 s | | 7.3 s |
+| 901, 28: lines, with a post | 53 | 0.9 s | | 7.1 s |
+| 902, 8: a strip with a post, and a fire | 50 | 1.2 s | | 12.7 s |
+
+So most stand at four to ten times their floor. A hop under load takes about 0.1 s, and the order crosses the field three times, so 3 to 4 s pass with no queue at all. In the scattered fields that were traced,
+the rest was a pocket that took in 20 fragments a second. In the strip with hilltops, the claims span its width, and it carried 12 to 18 a second: its queue had formed before the peak. The two with a fire were not traced after it.
