@@ -152,7 +152,9 @@ std::optional<PauseReport> find_pause(const NodeFacts& facts, const NodeStatus& 
     }
     if (status.revocation.is_revoked && facts.config.role == Role::console) {
         return {{PauseCause::not_admitted,
-                 "This console has been revoked, and takes no commands.",
+                 status.revocation.is_disowned
+                     ? "This console's bundle does not count, so it takes no commands."
+                     : "This console has been revoked, and takes no commands.",
                  {},
                  status.revocation.revoked_for}};
     }
@@ -184,7 +186,11 @@ std::vector<std::string> find_alarms(const NodeFacts& facts, const NodeStatus& s
     const Log& log = facts.log;
     const Troubles& troubles = facts.troubles;
     std::vector<std::string> alarms;
-    if (status.revocation.is_revoked) {
+    if (status.revocation.is_disowned) {
+        alarms.emplace_back(
+            "This console's bundle came from an old copy of the register, so its commands would be forged. "
+            "Run `revoke --update-register`, then `provision --replace`, and install the new bundle.");
+    } else if (status.revocation.is_revoked) {
         alarms.emplace_back("This unit has been revoked. It needs a new bundle, from `provision --replace`.");
     } else if (status.revocation.is_left_behind && status.cut_off) {
         alarms.emplace_back(

@@ -142,6 +142,38 @@ def test_an_old_copy_of_the_register_is_refused_until_it_is_brought_up_to_date(m
     assert [entry["voided"] for entry in listed] == [[first.id], [second.id], []]
 
 
+def test_a_console_from_an_old_copy_of_the_register_says_so_until_it_is_provisioned_again(make_mesh, order, cli):
+    mesh = make_mesh(consoles=3, relays=4)
+    base, second, third = mesh.consoles
+    rows = (mesh.folder / "nodes.csv").read_text().splitlines(keepends=True)
+
+    def provision(*consoles):
+        (mesh.folder / "some.csv").write_text("".join([rows[0], *(rows[node.id] for node in consoles), *rows[4:]]))
+        cli("provision", "some.csv")
+
+    shutil.rmtree(mesh.folder / "bundles")
+    provision(base)
+    register = mesh.folder / "bundles/mesh.json"
+    backup = register.read_text()
+    provision(base, second)
+    for node in [base, second, *mesh.relays]:
+        node.start()
+    second.send(b"first", wait="delivered")
+    register.write_text(backup)
+    provision(base, third)
+    third.start()
+    eventually(lambda: any("old copy of the register" in alarm for alarm in third.status()["alarms"]))
+    assert third.call("POST", "/v1/commands", b"close").refusal == (409, "revoked")
+
+    third.stop()
+    order("revoke", base, "--update-register")
+    cli("provision", "nodes.csv", "--replace", third.id)
+    third.start()
+    index = third.send(b"close", wait="delivered")["index"]
+    assert base.log(1, index)[0]["authenticated"]
+    assert not any("old copy" in alarm for alarm in third.status()["alarms"])
+
+
 def test_a_unit_is_revoked_by_its_name(named_mesh, order, cli):
     console = named_mesh.consoles[0]
     assert "Revoked: 4." in order("revoke", console, "siren-4").stdout

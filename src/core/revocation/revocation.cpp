@@ -1,6 +1,7 @@
 #include "core/revocation/revocation.h"
 
 #include "core/log/command_body.h"
+#include "core/proof/crypto.h"
 
 namespace emberline {
 
@@ -95,7 +96,8 @@ void Revocation::follow_news(Instant now, Order& order) {
     std::ignore = chain_.take_news();
     std::ignore = keys_.take_news();
     revoked_since_ = is_revoked_ ? revoked_since_ : now;
-    is_revoked_ = chain_.voided(config_.orders.count).contains(config_.id);
+    is_disowned_ = is_named_by_no_order();
+    is_revoked_ = is_disowned_ || chain_.voided(config_.orders.count).contains(config_.id);
     if (courier_ && is_revoked_) {
         courier_->give_up();
         order.sign_off();
@@ -109,6 +111,18 @@ void Revocation::follow_news(Instant now, Order& order) {
     barred_.nodes.insert(leaving_.begin(), leaving_.end());
     is_barred_by_others_ = !is_revoked_ && barred_.nodes.erase(config_.id) > 0;
     order.set_barred(barred_);
+}
+
+// An old copy of the register signs an order whose number the mesh has given to another, so it never counts.
+bool Revocation::is_named_by_no_order() const {
+    const auto is_superseded = [&](const Bytes& bytes) {
+        const std::optional<UnitOrder> order = read_order_as<UnitOrder>(bytes);
+        return order && order->number <= chain_.count() &&
+               chain_.name_of(order->number) != name_of_order(bytes);
+    };
+    return std::ranges::any_of(config_.orders.open, is_superseded) && config_.credentials &&
+           config_.credentials->signing &&
+           chain_.console_key(config_.id, log_index_max) != public_key_of(*config_.credentials->signing);
 }
 
 // Only a replacement can tell that a member with its id is not the old unit.
@@ -147,10 +161,10 @@ void Revocation::step_key_change(Instant now, Order& order) {
 }
 
 bool Revocation::is_revoked_at(LogIndex index) const {
-    return std::ranges::any_of(chain_.links(), [&](const OrderChain::Link& link) {
-        return link.order.number > config_.orders.count && link.index < index &&
-               std::ranges::count(link.order.voided, config_.id) > 0;
-    });
+    return is_disowned_ || std::ranges::any_of(chain_.links(), [&](const OrderChain::Link& link) {
+               return link.order.number > config_.orders.count && link.index < index &&
+                      std::ranges::count(link.order.voided, config_.id) > 0;
+           });
 }
 
 RevocationStatus Revocation::status(Instant now) const {
@@ -160,6 +174,7 @@ RevocationStatus Revocation::status(Instant now) const {
             .key = keys_.number(),
             .next_key = keys_.next(),
             .is_revoked = is_revoked_,
+            .is_disowned = is_disowned_,
             .revoked_for = is_revoked_ ? now - revoked_since_ : Duration{},
             .is_left_behind = heard && now < *heard + later_key_remembered,
             .is_carrying = courier_ && courier_->is_busy()};

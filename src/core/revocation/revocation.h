@@ -29,12 +29,14 @@ public:
     [[nodiscard]] const OrderChain& chain() const { return chain_; }
     [[nodiscard]] KeyFeed& keys() { return keys_; }
     [[nodiscard]] bool is_revoked() const { return is_revoked_; }
+    [[nodiscard]] bool is_disowned() const { return is_disowned_; }
     // Whether its own commands are forged from that index on.
     [[nodiscard]] bool is_revoked_at(LogIndex index) const;
     [[nodiscard]] RevocationStatus status(Instant now) const;
 
 private:
     void follow_news(Instant now, Order& order);
+    [[nodiscard]] bool is_named_by_no_order() const;
     [[nodiscard]] bool have_all_left(const Order& order) const;
     void step_key_change(Instant now, Order& order);
 
@@ -49,6 +51,7 @@ private:
     std::optional<ViewNumber> pulsed_view_;
     Instant revoked_since_;  // as far as this boot knows
     bool is_revoked_ = false;
+    bool is_disowned_ = false;
     bool is_barred_by_others_ = false;  // it replaces a unit whose id they keep out
 };
 

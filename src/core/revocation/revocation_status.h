@@ -10,6 +10,7 @@ struct RevocationStatus {
     KeyNumber key = 0;                  // in use
     std::optional<KeyNumber> next_key;  // it has all its wraps, and waits for the revoked to leave the view
     bool is_revoked = false;            // this node's own bundle
+    bool is_disowned = false;           // and that is because it came from an old copy of the register
     Duration revoked_for{};
     bool is_left_behind = false;  // it has lately heard of a later key, and has been given none
     bool is_carrying = false;     // orders to the log
