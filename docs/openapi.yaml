@@ -19,6 +19,7 @@ paths:
         - {name: retry_key, in: query, schema: {type: string, minLength: 1, maxLength: 128}, description: A repeat with this key makes no second command.}
         - {name: first_try, in: query, schema: {type: boolean}, description: "This key has never been submitted before. Never set it on a retry."}
         - {name: expiry_s, in: query, schema: {type: string}, description: "Seconds, or `never`. The default is 30, which readers are not told."}
+        - {name: waited_s, in: query, schema: {type: number, minimum: 0}, description: "How long the command has waited already, at most. Its expiry and its age count that too."}
         - {name: urgent, in: query, schema: {type: boolean}, description: "Go ahead of this console's queue, and take its targets away from older queued commands."}
         - {name: targets, in: query, schema: {type: string}, description: "Up to 8 ids or names, separated by commas; or `zone:NAME`."}
         - {name: subject, in: query, schema: {type: string}, description: What the command is about. A condition is then on this alone.}

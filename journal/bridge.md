@@ -10,7 +10,7 @@ and make no command twice. Most of the design follows from what MQTT and Mosquit
 | A redelivery can be recognised | packet ids are used again, a sender's own repeat is a new message, and the library does not pass the DUP flag on | every command must bring a retry key. A hash of the message would swallow a second "close gate 7" |
 | The library acknowledges after its callback | before it (its issues 118 and 2884), so a kill in between loses the command | in threaded mode it only queues the acknowledgement, and our loop writes that after the submit |
 | A retained command comes once | it comes at every subscription, and after 4,096 commands its key is forgotten | the subscription asks for no retained messages |
-| A session with an expiry outlasts the broker's restart | not if it began with a clean start: the restart test lost its queued commands, and the saved file lacked the session | a clean connection only clears the old session, and a second one begins the new |
+| A session with an expiry outlasts the broker's restart | not if it began with a clean start: the restart test lost its queued commands, and the saved file lacked the session | a bridge that takes commands never starts clean |
 
 Taking away the retained cursor, the threaded mode or the subscription's option each made one test fail.
 
@@ -24,8 +24,14 @@ A gap remains possible if the broker's last save is older than the bridge's firs
 
 ## Old commands
 
-A lasting session would hand over an "open" from hours ago, with a fresh expiry. The session expires after 60 s, but that covers neither a suspended bridge, whose socket holds the
-message, nor a broker that was itself off. So the bridge dates its cursor file every second, and starts clean if that is a minute old.
+A lasting session would hand over an "open" from hours ago, with a fresh expiry. MQTT dates no message: its expiry interval counts down at the broker, but from a value that only the sender knows.
+
+- **Drop what waited over 60 s,** by a session that expires and a clean start. This came first. The sender got no answer, and a wait of 59 s did not count against an expiry of 5.
+- **Let the bridge answer "expired".** That is false of a redelivery which the console had taken.
+- **Send a dated mark through the broker.** It would pass through every subscriber's queue, once a second.
+- **Bound the wait, and let the console judge.** Chosen. Each second the bridge makes a request that changes nothing. If no command comes before the answer, the broker held none, and the cursor file
+  gets the request's date. That date's age goes with each command as `waited_s`, and the console's rules for retries and expiry give the answer. This also covers a suspended bridge and a broker that was off.
+  The price is that a command published late in an outage counts as old as the outage.
 
 ## One topic for each node
 

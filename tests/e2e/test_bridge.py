@@ -158,7 +158,7 @@ def test_a_command_outlives_a_bridge_that_dies_while_submitting_it(lone_console,
 
 
 @pytest.mark.parametrize("suspended", [False, True])
-def test_a_command_that_waited_long_for_the_bridge_is_dropped(lone_console, broker, suspended):
+def test_a_wait_at_the_broker_counts_towards_expiry_and_age(lone_console, broker, suspended):
     broker.start()
     client = broker.client()
     bridge = start_bridge(lone_console, broker, "--commands")
@@ -167,16 +167,45 @@ def test_a_command_that_waited_long_for_the_bridge_is_dropped(lone_console, brok
         os.waitpid(bridge.pid, os.WUNTRACED)
     else:
         end(bridge)
-    client.publish(COMMANDS, {"retry_key": "a", "text": "an hour old", "expiry_s": "never"})
-    os.utime(lone_console.mesh.folder / "cursor.json", (time.time() - 3600,) * 2)
+    client.publish(COMMANDS, {"retry_key": "a", "text": "stale", "expiry_s": 4})
+    client.publish(COMMANDS, {"retry_key": "b", "text": "patient", "expiry_s": 600, "targets": [1]})
+    time.sleep(5)
     if suspended:
         bridge.send_signal(signal.SIGCONT)
-        next_session(bridge)
     else:
         start_bridge(lone_console, broker, "--commands")
-    client.publish(COMMANDS, {"retry_key": "b", "text": "fresh", "expiry_s": "never"})
+    await_answer(client, "a", state="unsent")
     await_answer(client, "b", state="accepted")
-    assert whole_log(lone_console) == ["fresh"]
+    assert lone_console.log(1)[0]["age_s"] >= 5
+    assert whole_log(lone_console) == ["patient"]
+
+
+@pytest.mark.parametrize("cursor_is_lost", [False, True])
+def test_every_command_of_a_long_outage_is_answered_with_its_true_fate(lone_console, broker, cursor_is_lost):
+    broker.start()
+    client = broker.client()
+    bridge = start_bridge(lone_console, broker, "--commands")
+    taken = {"retry_key": "taken", "text": "taken before"}
+    client.publish(COMMANDS, taken)
+    await_answer(client, "taken", index=1)
+    end(bridge)
+    eventually(lambda: client.texts("emberline/1/status")[-1] == "offline")
+    client.messages.clear()
+    keys = [f"old-{number}" for number in range(50)]  # more than the broker sends at a time
+    for message in [taken, *({"retry_key": key, "text": "an hour old"} for key in keys)]:
+        client.publish(COMMANDS, message)
+    cursor = lone_console.mesh.folder / "cursor.json"
+    if cursor_is_lost:
+        cursor.unlink()
+    else:
+        os.utime(cursor, (time.time() - 3600,) * 2)
+    start_bridge(lone_console, broker, "--commands")
+    client.publish(COMMANDS, {"retry_key": "new", "text": "fresh"})
+    await_answer(client, "new", state="accepted")
+    for key in keys:
+        await_answer(client, key, state="unsent")
+    assert {answer["state"] for answer in client.documents(ANSWERS) if answer["retry_key"] == "taken"} == {"accepted"}
+    assert whole_log(lone_console) == ["taken before", "fresh"]
 
 
 def test_a_bad_message_is_answered_and_submits_nothing(lone_console, broker):

@@ -4,6 +4,7 @@
 
 #include "cli/bridge/command_message.h"
 #include "cli/operate/node_target.h"
+#include "core/console/command.h"
 #include "daemon/http/url.h"
 
 namespace emberline {
@@ -11,8 +12,6 @@ namespace {
 
 using Retain = MqttClient::Retain;
 
-// A command that has waited at the broker for longer is dropped: a gate must not move an hour late.
-constexpr std::chrono::seconds command_wait_max{60};
 constexpr std::chrono::seconds save_interval{1};
 constexpr LogIndex entries_per_read = 256;     // and so the most that wait in memory for the broker
 constexpr std::size_t unanswered_max = 16384;  // MQTT numbers them in 16 bits
@@ -24,13 +23,11 @@ BridgeSession::BridgeSession(BridgePlan plan, CursorFile& file, std::function<vo
       file_(file),
       on_ready_(std::move(on_ready)),
       cursor_(plan_.cursor),
-      is_fresh_(!plan_.takes_commands || !file.was_saved_within(command_wait_max)),
       mqtt_(loop_, plan_.broker, mqtt_session()) {}
 
 MqttClient::Session BridgeSession::mqtt_session() {
     return {.client_id = fmt::format("{}/{}", plan_.topic, cursor_.mesh),
-            .resumes = !is_fresh_,
-            .kept_for = is_fresh_ ? std::chrono::seconds{} : command_wait_max,
+            .lasts = plan_.takes_commands,
             .will_topic = topic("status"),
             .will = "offline",
             .on_connected = std::bind_front(&BridgeSession::on_connected, this),
@@ -42,24 +39,22 @@ std::string BridgeSession::topic(std::string_view name) const {
 }
 
 void BridgeSession::on_connected() {
-    if (is_fresh_) {
-        file_.save(cursor_);
-        // Mosquitto 2.0.11 does not save a session that began with a clean start, so that one only clears the
-        // way.
-        if (plan_.takes_commands) {
-            loop_.stop();
-            return;
-        }
-    }
     mqtt_.fetch_retained(topic("cursor"), [this] {
-        plan_.takes_commands ? mqtt_.subscribe(topic("commands"), [this] { begin(); }) : begin();
+        if (plan_.takes_commands) {
+            mqtt_.subscribe(topic("commands"), [this] { save_cursor_once_drained(); });
+        } else {
+            save_cursor_once_drained();
+        }
     });
 }
 
 void BridgeSession::on_message(const std::string& from, const std::string& payload) {
     if (from == topic("commands") && plan_.takes_commands) {
-        require_recent_work();
-        publish_answer(submit_message(plan_.node, payload));
+        // MQTT does not say when a message was published, but it was after the broker last held none.
+        using Wait = std::chrono::milliseconds;
+        const Wait waited = std::min<Wait>(file_.age().value_or(expiry_max), expiry_max);
+        took_command_ = true;
+        publish_answer(submit_message(plan_.node, payload, waited));
     } else if (const std::optional<Cursor> held = parse_cursor(payload);
                from == topic("cursor") && held && held->mesh == cursor_.mesh) {
         // A broker that crashes goes back to its last save, and loses entries that it had acknowledged.
@@ -70,7 +65,6 @@ void BridgeSession::on_message(const std::string& from, const std::string& paylo
 
 void BridgeSession::begin() {
     published_ = cursor_.index;
-    save_cursor();
     read_log();
     if (plan_.takes_commands) {
         start_call(
@@ -121,26 +115,30 @@ void BridgeSession::publish_answer(std::string_view line) {
     mqtt_.publish(topic("answers"), line.substr(0, line.find('\n')), Retain::no);
 }
 
-void BridgeSession::save_cursor() {
-    require_recent_work();
-    file_.save(cursor_);
-    if (std::exchange(retained_, cursor_) != cursor_) {
+// The broker sends a few messages at a time, and more as they are acknowledged. So it held none if it answers
+// a request with none in between. This request changes nothing, and no subscriber sees it.
+void BridgeSession::save_cursor_once_drained() {
+    took_command_ = false;
+    mqtt_.unsubscribe(topic("cursor"), [this, asked = CursorFile::Clock::now()] {
+        took_command_ ? save_cursor_once_drained() : save_cursor(asked);
+    });
+}
+
+void BridgeSession::save_cursor(CursorFile::Clock::time_point drained) {
+    file_.save(cursor_, drained);
+    const std::optional<Cursor> before = std::exchange(retained_, cursor_);
+    if (before != cursor_) {
         mqtt_.publish(topic("cursor"), to_text(cursor_), Retain::yes);
+    }
+    if (!before) {
+        begin();
     }
     timer_.expires_after(save_interval);
     timer_.async_wait([this](boost::system::error_code error) {
         if (!error) {
-            save_cursor();
+            save_cursor_once_drained();
         }
     });
-}
-
-// After a suspend, what waits in the socket is as old as what waits at the broker.
-void BridgeSession::require_recent_work() const {
-    if (plan_.takes_commands && !file_.was_saved_within(command_wait_max)) {
-        throw CommandFailure(ExitCode::unreachable,
-                             "this bridge was held up, so it drops the commands that waited");
-    }
 }
 
 }  // namespace emberline

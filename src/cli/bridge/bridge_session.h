@@ -22,8 +22,7 @@ struct BridgePlan {
 class BridgeSession {
 public:
     BridgeSession(BridgePlan plan, CursorFile& file, std::function<void(const Cursor&)> on_ready);
-    // Returns if another session should follow at once. Throws CommandFailure: `unreachable` if a later one
-    // may do better.
+    // Ends only by throwing CommandFailure: `unreachable` if a later session may do better.
     void run() { loop_.run(); }
 
 private:
@@ -35,8 +34,8 @@ private:
     void read_log();
     void publish_entry(std::string_view line);
     void publish_answer(std::string_view line);
-    void save_cursor();
-    void require_recent_work() const;
+    void save_cursor_once_drained();
+    void save_cursor(CursorFile::Clock::time_point drained);
 
     BridgePlan plan_;
     CursorFile& file_;
@@ -47,7 +46,7 @@ private:
     std::optional<Cursor> retained_;
     LogIndex published_ = 0;
     bool reading_ = false;
-    bool is_fresh_;  // the broker holds nothing of an earlier session's
+    bool took_command_ = false;  // since the broker was last asked whether it has more
     MqttClient mqtt_;
 };
 

@@ -18,7 +18,7 @@ using nlohmann::json;
 constexpr std::size_t message_bytes_limit = 8192;  // the longest command fits with every byte escaped
 constexpr std::size_t target_bytes_max = 4096;     // within the API's limit on headers
 // The bridge goes on to the next message once this one is queued. A redelivery looks like any other message.
-constexpr std::array<std::string_view, 3> bridges_own{"wait", "timeout_s", "first_try"};
+constexpr std::array<std::string_view, 4> bridges_own{"wait", "timeout_s", "first_try", "waited_s"};
 
 std::string option_text(const json& value) {
     const auto plain = [](const json& each) {
@@ -46,14 +46,15 @@ std::string payload_of(const json& message) {
 }
 
 // The node judges the options, so a mistyped one never passes as none.
-ApiRequest request_of(const json& message) {
+ApiRequest request_of(const json& message, std::chrono::milliseconds waited) {
     if (!message.is_object()) {
         throw InputError(fmt::format("a command is a JSON object of {} bytes at most", message_bytes_limit));
     }
     if (!message.value("retry_key", json{}).is_string()) {
         throw InputError("a command needs a retry_key, as a string: MQTT may deliver a message twice");
     }
-    std::string target = "/v1/commands?wait=queued";
+    std::string target = fmt::format("/v1/commands?wait=queued&waited_s={:.3f}",
+                                     std::chrono::duration<double>{waited}.count());
     for (const auto& [name, value] : message.items()) {
         if (std::ranges::count(bridges_own, name) > 0) {
             throw InputError(fmt::format("a message cannot set {}", name));
@@ -70,11 +71,12 @@ ApiRequest request_of(const json& message) {
 
 }  // namespace
 
-std::string submit_message(const NodeAddress& node, const std::string& message) {
+std::string submit_message(const NodeAddress& node, const std::string& message,
+                           std::chrono::milliseconds waited) {
     const json fields = message.size() <= message_bytes_limit ? json::parse(message, nullptr, false) : json{};
     Document answer;
     try {
-        const ApiReply reply = call_node(node, request_of(fields));
+        const ApiReply reply = call_node(node, request_of(fields, waited));
         if (!reply.failure.empty()) {
             fail_with(reply);
         }

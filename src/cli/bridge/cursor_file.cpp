@@ -33,19 +33,22 @@ CursorFile::CursorFile(fs::path path) : path_(std::move(path)) {
     }
 }
 
-void CursorFile::save(const Cursor& cursor) {
-    if (cursor_ == cursor && exists(path_)) {
-        last_write_time(path_, fs::file_time_type::clock::now());
-    } else {
+void CursorFile::save(const Cursor& cursor, Clock::time_point date) {
+    if (cursor_ != cursor || !exists(path_)) {
         write_private_file(path_, to_text(cursor) + '\n');
         cursor_ = cursor;
     }
+    last_write_time(path_, date);
 }
 
-bool CursorFile::was_saved_within(std::chrono::seconds span) const {
+// A clock that was set back is wrong by at least as much as the date lies ahead.
+std::optional<std::chrono::milliseconds> CursorFile::age() const {
     std::error_code missing;
-    const fs::file_time_type saved = last_write_time(path_, missing);
-    return !missing && abs(fs::file_time_type::clock::now() - saved) < span;
+    const Clock::time_point date = last_write_time(path_, missing);
+    if (missing) {
+        return std::nullopt;
+    }
+    return std::chrono::ceil<std::chrono::milliseconds>(abs(Clock::now() - date));
 }
 
 }  // namespace emberline

@@ -18,14 +18,16 @@ struct Cursor {
 [[nodiscard]] std::string to_text(const Cursor& cursor);
 [[nodiscard]] std::optional<Cursor> parse_cursor(const std::string& text);
 
-// The bridge's own memory: its cursor, and, as the file's date, when it was last at work.
+// The bridge's own memory: its cursor, and, as the file's date, when the broker last held nothing for it.
 class CursorFile {
 public:
+    using Clock = std::filesystem::file_time_type::clock;
+
     explicit CursorFile(std::filesystem::path path);  // throws InputError if it holds anything else
 
     [[nodiscard]] const std::optional<Cursor>& cursor() const { return cursor_; }
-    void save(const Cursor& cursor);  // an unchanged one costs no sync
-    [[nodiscard]] bool was_saved_within(std::chrono::seconds span) const;
+    void save(const Cursor& cursor, Clock::time_point date);  // an unchanged one costs no sync
+    [[nodiscard]] std::optional<std::chrono::milliseconds> age() const;
 
 private:
     std::filesystem::path path_;

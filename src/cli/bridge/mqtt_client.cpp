@@ -17,11 +17,12 @@ using Socket = boost::asio::posix::stream_descriptor;
 constexpr int keepalive_s = 15;
 constexpr int at_most_once = 0;
 constexpr int at_least_once = 1;
+constexpr std::uint32_t never_expires = 0xFFFFFFFF;
 constexpr std::uint32_t packet_bytes_max = 1U << 20U;  // the broker drops longer ones for us
 
 mosquitto* new_client(const MqttClient::Session& session, MqttClient* owner) {
     static const int started = mosquitto_lib_init();
-    mosquitto* const client = mosquitto_new(session.client_id.c_str(), !session.resumes, owner);
+    mosquitto* const client = mosquitto_new(session.client_id.c_str(), !session.lasts, owner);
     require(started == MOSQ_ERR_SUCCESS && client != nullptr, "libmosquitto starts");
     return client;
 }
@@ -95,7 +96,7 @@ void MqttClient::connect(const Broker& broker) {
     }
     mosquitto_property* properties = nullptr;
     mosquitto_property_add_int32(&properties, MQTT_PROP_SESSION_EXPIRY_INTERVAL,
-                                 static_cast<std::uint32_t>(session_.kept_for.count()));
+                                 session_.lasts ? never_expires : 0);
     mosquitto_property_add_int32(&properties, MQTT_PROP_MAXIMUM_PACKET_SIZE, packet_bytes_max);
     const int result = mosquitto_connect_bind_v5(client, broker.place.host.c_str(), broker.place.port,
                                                  keepalive_s, nullptr, properties);
@@ -122,10 +123,12 @@ void MqttClient::fetch_retained(const std::string& topic, Done done) {
     int id = 0;
     await_answer(
         mosquitto_subscribe(client_.get(), &id, topic.c_str(), at_most_once), id,
-        {"a subscription to " + topic, [this, topic, done = std::move(done)] {
-             int end = 0;
-             await_answer(mosquitto_unsubscribe(client_.get(), &end, topic.c_str()), end, {topic, done});
-         }});
+        {"a subscription to " + topic, [this, topic, done = std::move(done)] { unsubscribe(topic, done); }});
+}
+
+void MqttClient::unsubscribe(const std::string& topic, Done done) {
+    int id = 0;
+    await_answer(mosquitto_unsubscribe(client_.get(), &id, topic.c_str()), id, {topic, std::move(done)});
 }
 
 void MqttClient::await_answer(int result, const int& id, Request request) {

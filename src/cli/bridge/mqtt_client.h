@@ -27,8 +27,7 @@ public:
     using Done = std::function<void()>;
     struct Session {
         std::string client_id;
-        bool resumes = false;
-        std::chrono::seconds kept_for{};  // by the broker, once the connection has ended
+        bool lasts = false;  // the broker keeps it, and its messages, between connections
         std::string will_topic;
         std::string will;  // retained
         Done on_connected;
@@ -49,6 +48,8 @@ public:
     void subscribe(const std::string& topic, Done done);
     // The topic's retained message, if it has one, goes to on_message before `done` runs.
     void fetch_retained(const std::string& topic, Done done);
+    // Whatever the broker had ready to send goes to on_message before `done` runs.
+    void unsubscribe(const std::string& topic, Done done);
 
     [[nodiscard]] std::size_t unanswered() const { return requests_.size(); }
 

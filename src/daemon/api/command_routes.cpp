@@ -31,7 +31,8 @@ Submission read_submission(const QueryOptions& options, const std::string& body,
                           .first_try = options.flag("first_try"),
                           .demands_proof = options.flag("require_proof"),
                           .zone = targets.zone,
-                          .subject = options.text("subject").value_or("")};
+                          .subject = options.text("subject").value_or(""),
+                          .waited = options.seconds("waited_s", expiry_max).value_or(Duration{})};
     if (options.text("subject") == "") {
         throw InputError("the subject is empty; give one, or leave it out");
     }
@@ -118,8 +119,8 @@ CommandRoutes::Waiter CommandRoutes::read_wait(const QueryOptions& options, cons
 
 void CommandRoutes::submit(const HttpRequest& request, const ExchangePointer& exchange) {
     const QueryOptions options{request,
-                               {"retry_key", "first_try", "require_proof", "expiry_s", "urgent", "targets",
-                                "subject", "if_quiet_since", "wait", "timeout_s"}};
+                               {"retry_key", "first_try", "require_proof", "expiry_s", "waited_s", "urgent",
+                                "targets", "subject", "if_quiet_since", "wait", "timeout_s"}};
     Submission submission = read_submission(options, request.body, host_.config().directory);
     Waiter wanted = read_wait(options, exchange);
     if (wanted.goal == Goal::confirmed && submission.targets.empty() && submission.zone.empty()) {

@@ -160,6 +160,17 @@ TEST(CommandQueue, AnUrgentCommandGoesFirstAndCancelsOlderOnesForItsTarget) {
     EXPECT_EQ(console.state(later), queued);
 }
 
+TEST(CommandQueue, AnUrgentCommandThatExpiredOnItsWayToTheConsoleCancelsNothing) {
+    ConsoleRig console;
+    const Ticket open = console.submit(lasting("open", {gate}));
+    const Ticket close =
+        console.submit({.payload = bytes_of("close"), .urgent = true, .targets = {gate}, .waited = 1h});
+    console.admit();
+    console.stamp();
+    EXPECT_EQ(console.state(close), expired);
+    EXPECT_EQ(console.state(open), pending);
+}
+
 TEST(CommandQueue, AnUrgentCommandTakesOnlyItsOwnTargetsFromAnOlderOne) {
     ConsoleRig console;
     const Ticket open = console.submit(lasting("open", {gate, siren}));
