@@ -28,7 +28,7 @@ OrderDesk::OrderDesk(const OrderDeskOptions& options) : options_(options) {
     known_ = read_register(options.folder);
     if (!known_.authority) {
         throw InputError(fmt::format(
-            "the mesh in {} has no authority key yet; docs/security.md says how to give it one", folder));
+            "the mesh in {} has no authority key yet; `provision --add-authority` gives it one", folder));
     }
     status_ = options.node.ask("GET", "/v1/status");
     if (status_.at("mesh") != hex_name(known_.mesh.config.mesh)) {
