@@ -48,8 +48,11 @@ bool SavedCopies::has_majority(Stamp stamp, Digest digest) const {
     if (found == copies_.end()) {
         return false;
     }
-    const auto have_all_saved = [&](const std::set<NodeId>& voters) { return std::ranges::includes(found->second.nodes, voters); };
-    return std::ranges::any_of(survivors_, have_all_saved) || std::ranges::any_of(voters_since_, [&](const auto& seated) {
+    const auto have_all_saved = [&](const std::set<NodeId>& voters) {
+        return std::ranges::includes(found->second.nodes, voters);
+    };
+    return std::ranges::any_of(survivors_, have_all_saved) ||
+           std::ranges::any_of(voters_since_, [&](const auto& seated) {
                const auto& [voters, since] = seated;
                const auto savers = std::ranges::count_if(
                    voters, [&](NodeId voter) { return found->second.nodes.contains(voter); });

@@ -35,7 +35,8 @@ public:
 
     // Reads a few milliseconds' worth.
     [[nodiscard]] Progress advance(Log& log);
-    [[nodiscard]] std::vector<LogIndex>& found() { return found_; }  // newest first. Taking some changes nothing
+    // Newest first. Taking some changes nothing.
+    [[nodiscard]] std::vector<LogIndex>& found() { return found_; }
 
 private:
     EntryFilter filter_;

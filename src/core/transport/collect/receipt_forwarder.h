@@ -52,6 +52,7 @@ private:
     [[nodiscard]] std::size_t riders_max() const { return role_.is_heavy ? 1 : 2; }
 
     void hear_item(const Origin& origin, const ReceiptItem& item);
+    [[nodiscard]] bool lies_on_its_way(int distance, int senders_distance) const;
     [[nodiscard]] Record* find_or_add(NodeId console, const TargetReceipt& receipt, Slot slot);
     [[nodiscard]] int distance_to(NodeId console) const;
     void hold(Record& record, Slot ready) const;
