@@ -1,5 +1,5 @@
-// What a node's program needs of a radio and a clock. docs/radio-port.md says how to put another kind of
-// modem behind it.
+// What a node's program needs of a radio and a clock. docs/maintainers/radio-port.md says how to put another
+// kind of modem behind it.
 #pragma once
 
 #include <functional>

@@ -1,5 +1,5 @@
 // The air that all nodes share, with no I/O: the simulator and the medium process both drive it.
-// docs/simulator.md states its rules.
+// docs/maintainers/simulator.md states its rules.
 #pragma once
 
 #include <memory>

@@ -1,4 +1,4 @@
-// The files of a run's record. docs/scenarios.md describes their columns.
+// The files of a run's record. docs/maintainers/scenarios.md describes their columns.
 #pragma once
 
 #include <filesystem>

@@ -1,4 +1,4 @@
-// A run's figures and each promise's verdict. docs/scenarios.md defines them.
+// A run's figures and each promise's verdict. docs/maintainers/scenarios.md defines them.
 #pragma once
 
 #include <limits>

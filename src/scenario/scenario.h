@@ -1,4 +1,4 @@
-// A run's field, radio, load and faults. docs/scenarios.md describes the files.
+// A run's field, radio, load and faults. docs/maintainers/scenarios.md describes the files.
 #pragma once
 
 #include <filesystem>

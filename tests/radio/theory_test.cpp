@@ -1,4 +1,5 @@
-// The medium against the classical results for a shared channel. docs/medium-validation.md has the figures.
+// The medium against the classical results for a shared channel. journal/medium-validation.md has the
+// figures.
 #include <fmt/format.h>
 
 #include <cmath>

@@ -1,4 +1,4 @@
-// What passes between the medium and its peers. docs/radio-port.md describes the exchange.
+// What passes between the medium and its peers. docs/maintainers/cluster.md describes the exchange.
 #pragma once
 
 #include <variant>

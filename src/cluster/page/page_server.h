@@ -1,4 +1,4 @@
-// The cluster's page, and the small API behind it. docs/cluster.md lists the requests.
+// The cluster's page, and the small API behind it. docs/maintainers/cluster.md lists the requests.
 #pragma once
 
 #include "cluster/page/status_poller.h"

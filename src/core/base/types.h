@@ -1,4 +1,4 @@
-// The words that every layer shares. docs/architecture.md has the glossary.
+// The words that every layer shares. docs/maintainers/architecture.md has the glossary.
 #pragma once
 
 #include <array>

@@ -7,7 +7,7 @@
 namespace emberline {
 
 // Finds out which units answer, and what has changed at each. A console calls one only while somebody looks,
-// so a mesh that nobody watches pays nothing. docs/units.md has the rules.
+// so a mesh that nobody watches pays nothing. docs/maintainers/health.md has the rules.
 class Census final : public HelloFeed {
 public:
     struct Host {

@@ -1,4 +1,4 @@
-// What a census puts on the air. docs/wire.md has the layouts.
+// What a census puts on the air. docs/maintainers/wire.md has the layouts.
 #pragma once
 
 #include <map>

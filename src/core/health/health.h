@@ -25,7 +25,7 @@ struct HealthReport {
 };
 
 // What a node can prove about itself: that it has caught up since it started, how lately the order worked,
-// and how old an entry is. Nothing in the order depends on it. docs/health.md has the rules.
+// and how old an entry is. Nothing in the order depends on it. docs/maintainers/health.md has the rules.
 class Health final : public HelloFeed {
 public:
     // The references outlive it. What `passenger` has to say follows its own rider.

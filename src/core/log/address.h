@@ -1,4 +1,5 @@
-// Whom and what an entry names: units, a zone, a subject. docs/disk.md has the layout of those fields.
+// Whom and what an entry names: units, a zone, a subject. docs/maintainers/disk.md has the layout of those
+// fields.
 #pragma once
 
 #include "core/base/bits.h"

@@ -1,4 +1,4 @@
-// What travels with a command's payload. docs/disk.md has the layouts and the byte budget.
+// What travels with a command's payload. docs/maintainers/disk.md has the layouts and the byte budget.
 #pragma once
 
 #include <string>

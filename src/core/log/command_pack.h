@@ -1,5 +1,5 @@
 // Several short commands of one console in one message. Each becomes an entry of its own, with the message's
-// stamp, so nothing past the log's tip knows of packs. docs/disk.md has the layout.
+// stamp, so nothing past the log's tip knows of packs. docs/maintainers/disk.md has the layout.
 #pragma once
 
 #include "core/log/entry.h"

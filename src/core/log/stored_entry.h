@@ -1,4 +1,4 @@
-// An entry's hash, its form on disk and its form on air. docs/disk.md has the layouts.
+// An entry's hash, its form on disk and its form on air. docs/maintainers/disk.md has the layouts.
 #pragma once
 
 #include "core/log/entry.h"

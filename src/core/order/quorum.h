@@ -1,4 +1,4 @@
-// How many answers are enough, when any restarted voter may have an old disk: docs/ordering.md.
+// How many answers are enough, when any restarted voter may have an old disk: docs/maintainers/ordering.md.
 #pragma once
 
 #include "core/order/ballot.h"

@@ -1,5 +1,5 @@
 // The caps on what a node keeps while the order or its disk stands still, or a crowd asks at once.
-// docs/limits.md lists them all.
+// docs/maintainers/limits.md lists them all.
 #pragma once
 
 #include "core/base/types.h"

@@ -1,5 +1,5 @@
-// The keys that show who gave a command. None of the secret ones ever travels by air. docs/security.md says
-// who holds which.
+// The keys that show who gave a command. None of the secret ones ever travels by air.
+// docs/operators/security.md says who holds which.
 #pragma once
 
 #include <map>

@@ -1,4 +1,4 @@
-// A mesh's key changes whenever a unit is revoked. docs/revocation.md tells how.
+// A mesh's key changes whenever a unit is revoked. docs/maintainers/revocation.md tells how.
 #pragma once
 
 #include <map>

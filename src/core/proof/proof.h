@@ -1,4 +1,4 @@
-// What a proof covers, and which kind a command must have. docs/security.md has the table.
+// What a proof covers, and which kind a command must have. docs/operators/security.md has the table.
 #pragma once
 
 #include "core/log/entry.h"

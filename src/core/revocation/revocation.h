@@ -1,4 +1,4 @@
-// One node's part in the authority's orders: docs/revocation.md.
+// One node's part in the authority's orders: docs/maintainers/revocation.md.
 #pragma once
 
 #include "core/log/stored_entry.h"

@@ -1,4 +1,4 @@
-// A frame's clear label, and its encryption. docs/wire.md has the layout.
+// A frame's clear label, and its encryption. docs/maintainers/wire.md has the layout.
 #pragma once
 
 #include <optional>

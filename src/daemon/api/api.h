@@ -9,7 +9,7 @@
 
 namespace emberline {
 
-// Guards each request, and hands it to its route. docs/api.md is the reference.
+// Guards each request, and hands it to its route. docs/operators/api.md is the reference.
 class Api final : public NodeObserver {
 public:
     Api(NodeHost& host, LogbookKeeper& keeper, ApiTokens tokens, std::vector<std::string> host_names);

@@ -1,4 +1,4 @@
-// A client of a node's HTTP API, which docs/api.md describes.
+// A client of a node's HTTP API, which docs/operators/api.md describes.
 #pragma once
 
 #include <chrono>

@@ -1,4 +1,4 @@
-// The fault search's orders to go on. They keep to what docs/guarantees.md calls safe.
+// The fault search's orders to go on. They keep to what docs/operators/guarantees.md calls safe.
 #pragma once
 
 #include "sim/simulated_register.h"

@@ -85,7 +85,7 @@ std::uint64_t just_short_of_a_power(Random& random, std::size_t exponent_max, st
     return power - draw_count(random, 1, std::min(power - 1, distance_max));
 }
 
-// The exponents stop short of the ends that docs/limits.md gives for a mesh's life.
+// The exponents stop short of the ends that docs/maintainers/limits.md gives for a mesh's life.
 Past draw_past(Random& random, const Scenario& scenario) {
     const auto ticks = static_cast<std::uint64_t>((scenario.warmup + scenario.duration) / stamp_tick);
     return {.views = static_cast<ViewNumber>(just_short_of_a_power(random, 31, 6)),
@@ -109,7 +109,7 @@ void tighten_caps(Random& random, Plot& plot) {
     keep_some_commands(random, plot.scenario, commands_per_fragment * caps.unaccepted_fragments);
 }
 
-// docs/guarantees.md covers this only if the consoles are there with sound disks, and in reach.
+// docs/operators/guarantees.md covers this only if the consoles are there with sound disks, and in reach.
 void lose_seconds(Random& random, Plot& plot) {
     constexpr Duration calm = 60s;
     Scenario& scenario = plot.scenario;

@@ -10,7 +10,8 @@ namespace emberline {
 
 enum class Staleness : std::uint8_t { wiped, rolled_back };
 
-// Keeps a run's stale disks within the limits that docs/guarantees.md states for each view's voters.
+// Keeps a run's stale disks within the limits that docs/operators/guarantees.md states for each view's
+// voters.
 class VoterBudget {
 public:
     // `restarting` are all the nodes that lose power at some time in the run.

@@ -1,4 +1,4 @@
-// What ordering does at each of its caps. docs/limits.md lists them.
+// What ordering does at each of its caps. docs/maintainers/limits.md lists them.
 #include <gtest/gtest.h>
 
 #include "core/order/claims.h"

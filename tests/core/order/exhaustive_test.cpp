@@ -40,7 +40,7 @@ std::vector<Answers> all_answers(std::size_t voters) {
     return all;
 }
 
-// The tables of docs/guarantees.md, by the number of voters.
+// The tables of docs/operators/guarantees.md, by the number of voters.
 constexpr std::array<std::size_t, 10> old_disks_after_power_cut{0, 0, 0, 1, 1, 2, 2, 2, 2, 2};
 constexpr std::array<std::size_t, 10> old_disks_otherwise{0, 0, 0, 1, 1, 2, 2, 2, 2, 3};
 constexpr std::array<std::size_t, 10> absent_after_restarts{0, 0, 0, 0, 0, 0, 0, 1, 1, 1};
