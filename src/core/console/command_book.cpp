@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "core/disk/records.h"
+
 namespace emberline {
 
 namespace {
@@ -73,10 +75,7 @@ CommandUpdate told_progress(const BookedCommand& command) {
 
 CommandBook::CommandBook(const Records& records, WriteQueue& writes, Seed seed)
     : writes_(writes), next_ticket_(first_ticket_min + Random{seed}.below(first_ticket_spread)) {
-    for (const auto& [key, bytes] : records) {
-        if (!key.starts_with(command_key_prefix)) {
-            continue;
-        }
+    for (const auto& [key, bytes] : records_under(records, command_key_prefix)) {
         std::optional<CommandRecord> record = decode_command(bytes);
         if (record && key == command_key(record->progress.ticket) && !commands_.contains(record->sequence)) {
             const CommandState state = record->progress.state;

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "core/base/bits.h"
+#include "core/disk/records.h"
 #include "core/log/command_body.h"
 
 namespace emberline {
@@ -16,10 +17,7 @@ std::string key_of(LogIndex index) {
 }  // namespace
 
 RetryIndex::RetryIndex(const Records& records, WriteQueue& writes) : writes_(writes) {
-    for (const auto& [key, bytes] : records) {
-        if (!key.starts_with(retry_index_key_prefix)) {
-            continue;
-        }
+    for (const auto& [key, bytes] : records_under(records, retry_index_key_prefix)) {
         BitReader in{bytes};
         const LogIndex index = in.number_up_to(log_index_max);
         const std::uint64_t sequence = in.number_up_to(log_index_max);

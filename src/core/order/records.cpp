@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "core/base/require.h"
+#include "core/disk/records.h"
 #include "core/order/codec.h"
 
 namespace emberline::ordering {
@@ -54,10 +55,8 @@ Saved read_records(const Records& records, const NodeConfig& config) {
     load(records, vote_key, saved.vote);
     load(records, strikes_key, saved.strikes);
     saved.on_probation = records.contains(probation_key);
-    for (const auto& [key, value] : records) {
-        if (key.starts_with(message_prefix)) {
-            load(records, key, saved.messages.emplace_back());
-        }
+    for (const auto& [key, value] : records_under(records, message_prefix)) {
+        load(records, key, saved.messages.emplace_back());
     }
     return saved;
 }

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "core/disk/records.h"
 #include "core/order/codec.h"
 
 namespace emberline::ordering {
@@ -79,10 +80,7 @@ Salvage::Salvage(NodeId self, WriteQueue& writes, const Records& records, Gossip
       tip_moved_(now),
       gap_moved_(now),
       next_try_(now) {
-    for (const auto& [key, value] : records) {
-        if (!key.starts_with(kept_prefix)) {
-            continue;
-        }
+    for (const auto& [key, value] : records_under(records, kept_prefix)) {
         BitReader in{value};
         const LogIndex through = in.number();
         const auto console = static_cast<NodeId>(in.bits(node_bits));

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "core/base/bits.h"
+#include "core/disk/records.h"
 #include "core/log/command_body.h"
 #include "core/log/command_pack.h"
 #include "core/proof/crypto.h"
@@ -63,9 +64,8 @@ std::optional<std::vector<Entry>> message_around(const Entry& entry, Log& log, L
 
 Verifier::Verifier(const NodeConfig& config, const Trust& trust, const Records& records, WriteQueue& writes)
     : config_(config), trust_(trust), writes_(writes) {
-    for (auto record = records.lower_bound(std::string{first_proven_prefix});
-         record != records.end() && record->first.starts_with(first_proven_prefix); ++record) {
-        BitReader in{record->second};
+    for (const auto& [key, bytes] : records_under(records, first_proven_prefix)) {
+        BitReader in{bytes};
         const auto console = static_cast<NodeId>(in.bits(node_bits));
         first_proven_[console] = in.number_up_to(log_index_max);
     }

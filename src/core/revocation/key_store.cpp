@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "core/base/bits.h"
+#include "core/disk/records.h"
 #include "core/revocation/key_wrap.h"
 
 namespace emberline {
@@ -29,11 +30,10 @@ KeyStore::KeyStore(const NodeConfig& config, const Records& records, WriteQueue&
         return;
     }
     load_key(records);
-    for (auto record = records.lower_bound(std::string{page_prefix});
-         record != records.end() && record->first.starts_with(page_prefix); ++record) {
-        const std::optional<KeyPage> page = read_order_as<KeyPage>(record->second);
-        if (!page || !keep(*page, record->second)) {
-            writes_.erase(record->first);
+    for (const auto& [key, bytes] : records_under(records, page_prefix)) {
+        const std::optional<KeyPage> page = read_order_as<KeyPage>(bytes);
+        if (!page || !keep(*page, bytes)) {
+            writes_.erase(key);
         }
     }
 }

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "core/base/bits.h"
+#include "core/disk/records.h"
 #include "core/log/command_body.h"
 
 namespace emberline {
@@ -25,9 +26,11 @@ NoticeKey key_of(OrderNumber number) {
 OrderChain::OrderChain(const std::optional<Credentials>& credentials, const Records& records,
                        WriteQueue& writes, GossipStore& gossip_store)
     : credentials_(credentials), writes_(writes), gossip_store_(gossip_store) {
-    for (auto record = records.lower_bound(std::string{record_prefix});
-         credentials && record != records.end() && record->first.starts_with(record_prefix); ++record) {
-        BitReader in{record->second};
+    if (!credentials) {
+        return;
+    }
+    for (const auto& [key, bytes] : records_under(records, record_prefix)) {
+        BitReader in{bytes};
         const std::uint64_t version = in.number_up_to(log_index_max);
         const ByteView body = in.rest();
         if (const auto order = read_order_as<UnitOrder>(body);
