@@ -54,6 +54,7 @@ private:
     void offer_receipts(const Notice& notice);
     void take_receipts(NodeId target, const ReceiptSheet& sheet);
     void tend_receipts(Instant now);
+    void hear_receipt_notice(Instant now, const Notice& notice);
     void empty_receipt_inbox();
     [[nodiscard]] UnitReport own_report() const;
     [[nodiscard]] LastCommand fate_of(Entry entry, NodeId unit) const;
