@@ -16,7 +16,7 @@ json signed_to_json(const std::vector<Bytes>& orders) {
 std::vector<Bytes> signed_from_json(const json& document) {
     std::vector<Bytes> orders;
     for (const std::string& hex : document.get<std::vector<std::string>>()) {
-        fill_from_hex(hex, orders.emplace_back(hex.size() / 2));
+        orders.push_back(bytes_from_hex(hex));
     }
     return orders;
 }

@@ -30,6 +30,12 @@ std::string key_to_hex(ByteView key) {
     return hex;
 }
 
+Bytes bytes_from_hex(std::string_view hex) {
+    Bytes bytes(hex.size() / 2);
+    fill_from_hex(hex, bytes);
+    return bytes;
+}
+
 void fill_from_hex(std::string_view hex, std::span<std::uint8_t> key) {
     if (hex.size() != 2 * key.size() || hex.find_first_not_of("0123456789abcdef") != std::string_view::npos) {
         throw InputError(fmt::format("the key is not {} hexadecimal digits", 2 * key.size()));

@@ -19,7 +19,8 @@ template <typename Key = MeshKey>
 [[nodiscard]] std::string fresh_token();
 
 [[nodiscard]] std::string key_to_hex(ByteView key);
-// Both throw InputError.
+// These throw InputError.
+[[nodiscard]] Bytes bytes_from_hex(std::string_view hex);
 void fill_from_hex(std::string_view hex, std::span<std::uint8_t> key);
 template <typename Key = MeshKey>
 [[nodiscard]] Key key_from_hex(std::string_view hex) {

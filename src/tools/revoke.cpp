@@ -100,8 +100,7 @@ ExitCode update_register(const RevokeOptions& options, Output& output) {
     const nlohmann::json listing = options.desk.node.ask("GET", "/v1/orders");
     std::vector<Bytes> orders;
     for (const nlohmann::json& order : listing.at("orders")) {
-        const auto hex = order.at("signed").get<std::string>();
-        fill_from_hex(hex, orders.emplace_back(hex.size() / 2));
+        orders.push_back(bytes_from_hex(order.at("signed").get<std::string>()));
     }
     const auto key = desk.status().at("orders").at("key").get<KeyNumber>();
     if (desk.status().at("caught_up") == false || orders.size() < std::max(key, known.history.confirmed)) {

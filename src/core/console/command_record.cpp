@@ -113,7 +113,7 @@ bool decode_names(ByteView bytes, CommandRecord& record) {
     BitReader in{bytes};
     record.submission.zone = read_short_text(in);
     record.submission.subject = read_short_text(in);
-    record.submission.quiet_zones.resize(in.number_up_to(targets_max * zones_per_unit_max));
+    record.submission.quiet_zones.resize(in.number_up_to(quiet_zones_max));
     for (NameCode& zone : record.submission.quiet_zones) {
         zone = static_cast<NameCode>(in.number_up_to(std::numeric_limits<NameCode>::max()));
     }

@@ -13,7 +13,6 @@ constexpr unsigned code_bits = 8 * sizeof(NameCode);
 constexpr std::uint32_t zone_keys = 1U << code_bits;
 constexpr std::uint32_t subject_keys = 2U << code_bits;
 constexpr unsigned size_order = 4;
-constexpr std::size_t quiet_zones_max = targets_max * zones_per_unit_max;
 
 std::optional<std::string> zone_fault(const ZoneAddress& zone) {
     if (const std::optional<std::string> fault = short_text_fault(zone.name)) {
