@@ -87,17 +87,7 @@ std::vector<json> read_units(const NodesOptions& options) {
     target += options.target ? "&target=" + url_encoded(*options.target) : "";
     const auto patience =
         std::chrono::ceil<std::chrono::seconds>(std::chrono::duration<double>{options.timeout_s});
-    std::vector<json> units;
-    const ApiReply reply =
-        call_node(options.node.address(), {.target = target, .patience = patience + answer_patience},
-                  [&](std::string_view line) {
-                      units.push_back(json::parse(line));
-                      return true;
-                  });
-    if (!reply.ok()) {
-        fail_with(reply);
-    }
-    return units;
+    return options.node.ask_lines(target, patience + answer_patience);
 }
 
 ExitCode show_nodes(const NodesOptions& options, Output& output) {

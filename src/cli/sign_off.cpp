@@ -25,17 +25,7 @@ bool has_left(const nlohmann::json& status) {
 }
 
 std::vector<nlohmann::json> commands_at(const NodeTarget& node) {
-    std::vector<nlohmann::json> commands;
-    const std::string target = fmt::format("/v1/commands?limit={}", commands_known_max);
-    const ApiReply reply = call_node(node.address(), {.target = target, .patience = answer_patience},
-                                     [&](std::string_view line) {
-                                         commands.push_back(nlohmann::json::parse(line));
-                                         return true;
-                                     });
-    if (!reply.ok()) {
-        fail_with(reply);
-    }
-    return commands;
+    return node.ask_lines(fmt::format("/v1/commands?limit={}", commands_known_max));
 }
 
 bool was_given_up(const nlohmann::json& command) {

@@ -175,13 +175,8 @@ Directory read_directory(const NodeTarget& node) {
         return read_bundle(*node.bundle()).config.directory;
     }
     Directory directory;
-    const ApiReply reply = call_node(node.address(), {.target = "/v1/roster", .patience = answer_patience},
-                                     [&](std::string_view line) {
-                                         directory.add(label_from_json(nlohmann::json::parse(line)));
-                                         return true;
-                                     });
-    if (!reply.ok()) {
-        fail_with(reply);
+    for (const nlohmann::json& unit : node.ask_lines("/v1/roster")) {
+        directory.add(label_from_json(unit));
     }
     return directory;
 }

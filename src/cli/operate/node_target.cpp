@@ -76,6 +76,20 @@ nlohmann::json NodeTarget::ask(const std::string& method, const std::string& tar
     return nlohmann::json::parse(reply.body);
 }
 
+std::vector<nlohmann::json> NodeTarget::ask_lines(const std::string& target,
+                                                  std::chrono::seconds patience) const {
+    std::vector<nlohmann::json> lines;
+    const ApiReply reply =
+        call_node(address(), {.target = target, .patience = patience}, [&](std::string_view line) {
+            lines.push_back(nlohmann::json::parse(line));
+            return true;
+        });
+    if (!reply.ok()) {
+        fail_with(reply);
+    }
+    return lines;
+}
+
 void fail_with(const ApiReply& reply) {
     if (!reply.failure.empty()) {
         throw CommandFailure(ExitCode::unreachable, reply.problem());

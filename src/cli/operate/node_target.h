@@ -22,6 +22,9 @@ public:
     [[nodiscard]] NodeAddress address() const;
     // The node's JSON answer. Throws CommandFailure if it gives none, or refuses.
     [[nodiscard]] nlohmann::json ask(const std::string& method, const std::string& target) const;
+    // Likewise, of a GET whose answer is JSON Lines.
+    [[nodiscard]] std::vector<nlohmann::json> ask_lines(
+        const std::string& target, std::chrono::seconds patience = answer_patience) const;
 
     [[nodiscard]] const std::filesystem::path& data() const { return data_; }
     [[nodiscard]] const std::optional<std::filesystem::path>& bundle() const { return bundle_; }
