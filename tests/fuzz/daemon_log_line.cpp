@@ -3,7 +3,7 @@
 
 #include "core/base/require.h"
 #include "core/log/transfer.h"
-#include "daemon/api/documents.h"
+#include "daemon/api/log_line.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
     using namespace emberline;

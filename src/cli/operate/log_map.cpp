@@ -20,7 +20,7 @@ Document properties_of(const LogLine& line, const Directory& units) {
     properties["time_from"] = text_or_null(time_source(record));
     properties["console"] = entry.console;
     properties["console_name"] = text_or_null(units.label_of(entry.console).name);
-    properties["text"] = printable(std::string{entry.payload.begin(), entry.payload.end()});
+    properties["text"] = payload_text(entry.payload);
     properties["zone"] = text_or_null(entry.zone ? entry.zone->name : "");
     properties["subject"] = text_or_null(entry.subject);
     properties["verdict"] = name_of(entry.verdict, verdict_names);

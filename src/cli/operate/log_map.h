@@ -2,7 +2,7 @@
 
 #include <ostream>
 
-#include "daemon/api/documents.h"
+#include "daemon/api/log_line.h"
 
 namespace emberline {
 

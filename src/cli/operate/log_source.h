@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cli/operate/node_target.h"
-#include "daemon/api/documents.h"
+#include "daemon/api/log_line.h"
 
 namespace emberline {
 

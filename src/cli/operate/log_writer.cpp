@@ -11,10 +11,6 @@
 namespace emberline {
 namespace {
 
-std::string text_of(const Entry& entry) {
-    return printable(std::string{entry.payload.begin(), entry.payload.end()});
-}
-
 std::string targets_of(const Entry& entry) {
     if (!entry.zone) {
         return joined(entry.targets, " ");
@@ -44,7 +40,7 @@ std::string in_words(const LogLine& line) {
     if (has_expired(entry, line.freshness)) {
         words += line.freshness.age ? " (expired)" : " (may have expired)";
     }
-    return fmt::format("{}: {}\n", words, text_of(entry));
+    return fmt::format("{}: {}\n", words, payload_text(entry.payload));
 }
 
 // As "done: gate-7, 9; failed: gate-8 (jammed)". A spreadsheet's cell holds 32,767 characters.
@@ -92,7 +88,7 @@ void write_row(CsvWriter& table, const LogLine& line, const Directory& units) {
     const Entry& entry = line.entry;
     table.integer(entry.index)
         .integer(fmt::underlying(entry.console))
-        .text(text_of(entry))
+        .text(payload_text(entry.payload))
         .text(targets_of(entry));
     entry.if_quiet_since ? table.integer(*entry.if_quiet_since) : table.empty();
     table.text(name_of(entry.verdict, verdict_names));

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "daemon/api/documents.h"
+#include "daemon/api/log_line.h"
 #include "scenario/tables.h"
 #include "table/text.h"
 

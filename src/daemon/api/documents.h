@@ -6,7 +6,6 @@
 #include "core/console/command.h"
 #include "core/port/config.h"
 #include "core/status.h"
-#include "daemon/logbook/entry_record.h"
 
 namespace emberline {
 
@@ -14,6 +13,9 @@ using Document = nlohmann::ordered_json;
 
 // One line, in ASCII, so that no terminal acts on any of it.
 [[nodiscard]] std::string to_line(const Document& document);
+
+// As text that is harmless to show.
+[[nodiscard]] std::string payload_text(ByteView payload);
 
 [[nodiscard]] Document text_or_null(const std::string& text);
 // Rounded up to a tenth.
@@ -26,15 +28,5 @@ using Document = nlohmann::ordered_json;
 
 // Throws InputError unless it is a command's bytes.
 [[nodiscard]] Bytes from_base64(const std::string& text);
-
-// What entry_document() was made from.
-struct LogLine {
-    MeshId mesh{};
-    Entry entry;
-    Freshness freshness;
-    std::optional<EntryRecord> record;
-};
-// Throws InputError.
-[[nodiscard]] LogLine parse_log_line(std::string_view line);
 
 }  // namespace emberline

@@ -35,7 +35,7 @@ Document last_command_document(const LastCommand& last) {
     Document document;
     document["index"] = entry.index;
     document["console"] = entry.console;
-    document["text"] = printable(std::string{entry.payload.begin(), entry.payload.end()});
+    document["text"] = payload_text(entry.payload);
     document["zone"] = entry.zone ? Document(entry.zone->name) : Document{};
     document["verdict"] = name_of(entry.verdict, verdict_names);
     document["receipt"] = name_of(last.receipt, receipt_state_names);
