@@ -1,0 +1,100 @@
+#include "core/alarms.h"
+
+#include <fmt/core.h>
+
+namespace emberline {
+
+namespace {
+
+constexpr Duration gap_alarm_min = std::chrono::minutes{2};  // salvage has had its turn by then
+
+}  // namespace
+
+std::string describe_fork(const Fork& fork) {
+    const std::string other = fork.neighbour == no_node
+                                  ? "a neighbour's"
+                                  : fmt::format("node {}'s", static_cast<unsigned>(fork.neighbour));
+    return fmt::format(
+        "This node's log and {} differ at or before entry {}, so it has halted. Compare the logs, then empty "
+        "the data folders on the wrong side, or start a successor mesh.",
+        other, fork.index);
+}
+
+std::string describe_disk(const DiskFault& fault) {
+    return fmt::format(
+        "The disk is failing ({}). This node forwards, but delivers and takes nothing until a "
+        "write succeeds.",
+        fault.cause);
+}
+
+std::vector<std::string> find_alarms(const NodeFacts& facts, const NodeStatus& status) {
+    const Log& log = facts.log;
+    const Troubles& troubles = facts.troubles;
+    std::vector<std::string> alarms;
+    if (status.revocation.is_disowned) {
+        alarms.emplace_back(
+            "This console's bundle came from an old copy of the register, so its commands would be forged. "
+            "Run `revoke --update-register`, then `provision --replace`, and install the new bundle.");
+    } else if (status.revocation.is_revoked) {
+        alarms.emplace_back("This unit has been revoked. It needs a new bundle, from `provision --replace`.");
+    } else if (status.revocation.is_left_behind && status.cut_off) {
+        alarms.emplace_back(
+            "The units in range use a later key, and have not passed it on. If that lasts, this unit was "
+            "revoked or is another mesh's, and needs a new bundle.");
+    }
+    if (log.state().fork) {
+        alarms.push_back(describe_fork(*log.state().fork));
+    }
+    if (troubles.disk) {
+        alarms.push_back(describe_disk(*troubles.disk));
+    }
+    if (facts.has_outdated_roster) {
+        alarms.emplace_back(
+            "This console's roster is outdated: a name may mean another unit, and no zone can be confirmed. "
+            "Install its new bundle.");
+    }
+    if (facts.order.pause != Pause::none &&
+        facts.now - troubles.gap_since.value_or(facts.now) >= gap_alarm_min) {
+        alarms.emplace_back(
+            "The order is paused, and this node's log has long had a gap. If all nodes say so, those "
+            "commands are on no running unit's disk: switch every console on.");
+    }
+    for (const Alarm alarm : facts.order.alarms) {
+        alarms.push_back(describe(alarm));
+    }
+    for (const NodeId twin : status.twins) {
+        alarms.push_back(
+            fmt::format("Two units are running as node {}, so what it reports cannot be trusted. Switch one "
+                        "off, and give it a bundle of its own.",
+                        static_cast<unsigned>(twin)));
+    }
+    if (troubles.commands_lost) {
+        alarms.emplace_back(
+            "Records on this console's disk were damaged, so it may have forgotten commands "
+            "that it had queued. Look for them in the log before sending them again.");
+    }
+    if (const std::uint64_t damaged = log.entry_store().entries_damaged(); damaged > 0) {
+        alarms.push_back(
+            fmt::format("The disk has lost {} of the log's entries since this node started. They "
+                        "are refilled from its neighbours.",
+                        damaged));
+    }
+    if (log.filler().has_rejected_copy()) {
+        alarms.emplace_back(
+            "The copy of the log on this disk does not match the mesh's. It was set aside, "
+            "and the log is refilled from the neighbours.");
+    }
+    if (troubles.air.has_other_format(facts.now)) {
+        alarms.emplace_back(
+            "A node of this mesh uses another wire format. Give every unit the same release.");
+    }
+    if (troubles.air.is_busy(facts.now)) {
+        alarms.push_back(fmt::format("{} Move one of the two to another channel.", busy_channel));
+    } else if (troubles.air.is_present(facts.now) && status.transport.neighbours == 0) {
+        alarms.emplace_back(
+            "This node hears only frames that it cannot read. Check that its bundle is this mesh's.");
+    }
+    return alarms;
+}
+
+}  // namespace emberline
