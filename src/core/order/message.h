@@ -14,11 +14,12 @@ inline constexpr MessageKind message_kind_max = MessageKind::extended;
 
 // Stamps fall into epochs, and bodies into fragments, so that a fragment has a short name that every node
 // agrees on: its epoch, whether it is long, its source index and its place.
+using Epoch = std::int64_t;
 inline constexpr Stamp epoch_stamps = 128;
 inline constexpr std::size_t short_fragment_bytes = 214;
 inline constexpr std::size_t fragment_bytes = 228;
 
-constexpr std::int64_t epoch_of(Stamp stamp) {
+constexpr Epoch epoch_of(Stamp stamp) {
     return stamp / epoch_stamps;
 }
 

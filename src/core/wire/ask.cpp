@@ -24,7 +24,7 @@ Ask read_ask(BitReader& in, const Origin& origin) {
     Ask ask{.answerers = read_next_hops(in),
             .stable = read_stamp(in, origin.slot, stamp_age_order),
             .first = read_stamp(in, epoch_of(origin.slot), 2)};
-    ask.solved.resize(in.number_up_to(ask_generations_max));
+    ask.solved.resize(in.number_up_to(ask_epochs_max));
     for (std::uint16_t& count : ask.solved) {
         count = static_cast<std::uint16_t>(in.number_up_to(std::numeric_limits<std::uint16_t>::max()));
     }

@@ -7,14 +7,14 @@
 
 namespace emberline {
 
-inline constexpr std::size_t ask_generations_max = 10;
+inline constexpr std::size_t ask_epochs_max = 10;
 
 // Names who should answer, and shows what its sender has.
 struct Ask {
     NextHops answerers{};
     Stamp stable = 0;
-    Generation first = 0;
-    boost::container::static_vector<std::uint16_t, ask_generations_max>
+    Epoch first = 0;
+    boost::container::static_vector<std::uint16_t, ask_epochs_max>
         solved;  // messages, in each from `first` on
     bool operator==(const Ask&) const = default;
 };
