@@ -73,6 +73,9 @@ Relaying only the wanted wrap would flood the region once for each of its nodes,
 Reading the verifier showed one more: a replacement called every MAC for the old unit forged. Other failures were the plots' own: they cut the field in two, or revoked every undamaged log.
 About 70,000 seeds had revocations or orders to go on. Of them 92 had 100 nodes, and six had 600. The order that overtook another came once in the last 50,000.
 
+A later search found a stall (seed 13066299). The only console's replacement restarted between the last page and the switch, so its id was barred and the view had no source. The key waited for that view to make something stable, which it never did:
+the mesh voted by collections, only a message starts one, and meanwhile votes were kept out of other frames. Now a view with no source withholds no votes. That also sends the seed down another path, so a story on 225 nodes forces the case.
+
 Two choices came before any run. Barring starts only once all pages are in, since a mesh's only console may be the replacement that carries them. And a revoked voter with no volunteer loses its seat: three nodes with one revoked could otherwise never again survive a power cut.
 
 ## Replacing by default

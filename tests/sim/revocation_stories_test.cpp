@@ -250,6 +250,24 @@ TEST(RevocationStory, TheReplacementOfAMeshsOnlyConsoleCarriesItsOwnOrder) {
     EXPECT_EQ(story.mesh.delivered(node(2)).front(), "?");  // the order comes before the command
 }
 
+// Its id is barred until the key changes, and that waits for a view with no source to make something stable.
+// The mesh is wide enough to vote by collections.
+TEST(RevocationStory, TheOnlyConsolesReplacementRestartsJustBeforeTheKeyChanges) {
+    Scenario scenario = field(grid_of(225), 1);
+    scenario.warmup = 2min;
+    add_load(scenario, {node(1)}, 1, 0s, 30s);
+    Story story{scenario};
+    Mesh& mesh = story.mesh;
+    mesh.run_for(40s - mesh.now());
+    mesh.crash(node(1));
+    story.replace(node(1), node(1), Role::console);
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(node(2)).revocation.next_key.has_value(); }, 90s));
+    mesh.crash(node(1));
+    mesh.run_for(10s);
+    mesh.boot(node(1));
+    EXPECT_TRUE(story.goes_on_without({}, 90s));
+}
+
 TEST(RevocationStory, AReplacementShutsOutAStolenConsoleThatIsStillRunning) {
     Story story{field(yard_of(8), 2), {.spares = {{node(2), {0, 0}}}}};
     Mesh& mesh = story.mesh;

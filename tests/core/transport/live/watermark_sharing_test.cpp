@@ -45,6 +45,15 @@ TEST(WatermarkSharing, AVoteThatIsWithheldShowsOnlyWhatIsStable) {
     EXPECT_EQ(sender.sharing.choose(origin, sender.report, CountBase::none, ample_bits).held.at(2), base);
 }
 
+TEST(WatermarkSharing, NoVoteIsWithheldInAViewWithNoSource) {
+    Sharer sender;
+    sender.node.view.source_indexes.clear();
+    sender.node.known.sources.clear();
+    sender.node.known.held[2] = 950;
+    sender.sharing.withhold_votes(true);
+    EXPECT_EQ(sender.sharing.choose(origin, sender.report, CountBase::none, ample_bits).held.at(2), 950);
+}
+
 TEST(WatermarkSharing, ANodeThatCannotCountToTheBaseSkipsTheWatermarkRatherThanGuess) {
     Sharer sender;
     Sharer behind;
