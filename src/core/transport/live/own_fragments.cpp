@@ -22,6 +22,12 @@ std::vector<Fragment> OwnFragments::take_withheld() {
     return withheld;
 }
 
+void OwnFragments::retire(Generation floor) {
+    const auto is_retired = [&](const auto& own) { return FragmentName::of(own.column).generation < floor; };
+    std::erase_if(unsent_, is_retired);
+    std::erase_if(unechoed_, is_retired);
+}
+
 std::optional<Generation> OwnFragments::next(Slot slot) const {
     if (is_repeat_due(slot)) {
         return FragmentName::of(unechoed_.front().column).generation;

@@ -19,6 +19,9 @@ public:
     [[nodiscard]] std::size_t unsent() const { return unsent_.size(); }
     // For a change of view, which may give their names to another source.
     [[nodiscard]] std::vector<Fragment> take_withheld();
+    // Drops those of earlier generations. No frame can carry them any more, yet each would take its slots
+    // ahead of all that neighbours lack.
+    void retire(Generation floor);
 
     // The generation of the one that should go next.
     [[nodiscard]] std::optional<Generation> next(Slot slot) const;

@@ -40,5 +40,11 @@ TEST_F(OwnFragmentsTest, WhatWasWithheldAtAChangeOfViewCannotEnterAMixAfterIt) {
     EXPECT_TRUE(own.take_next(0, false).symbol.empty());
 }
 
+TEST_F(OwnFragmentsTest, OneOfARetiredGenerationIsNotRepeated) {
+    std::ignore = own.take_next(0, true);
+    own.retire(12);
+    EXPECT_EQ(own.next(much_later), 12);
+}
+
 }  // namespace
 }  // namespace emberline
