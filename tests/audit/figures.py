@@ -14,7 +14,7 @@ REGION_NODES = 3  # So many that return within `TOGETHER_S` are a region.
 TOGETHER_S = 3
 FREE_BACKLOG = {False: 100, True: 50}  # For one node, and for a region.
 REFILL_PER_S = {False: 40, True: 12}
-SILENCE_S = 5  # A connected node hears a frame more often than this.
+ABSENCE_S = 3  # Real time. A status is read three times as often.
 COST_MAX = 0.6
 COST_NODES_MIN = 250
 
@@ -70,9 +70,9 @@ def outages(history: History, clock: MeshClock) -> Iterator[Outage]:
         timed = [status for status in own if status["mesh_time"] is not None]
         for before, after in pairwise(timed):
             behind_s = clock.mesh_s(after["t"]) - before["mesh_time"] * TICK_S
-            in_step = clock.mesh_s(after["t"]) - after["mesh_time"] * TICK_S < SILENCE_S
-            if before["booted"] == after["booted"] and in_step and behind_s > 2 * SILENCE_S:
-                last_seen = before["t"] if after["t"] - before["t"] < SILENCE_S else after["t"]
+            in_step = clock.mesh_s(after["t"]) - after["mesh_time"] * TICK_S < history.settings.speed
+            if before["booted"] == after["booted"] and in_step and behind_s > ABSENCE_S * history.settings.speed:
+                last_seen = before["t"] if after["t"] - before["t"] < ABSENCE_S else after["t"]
                 began = clock.moment(before["mesh_time"] * TICK_S)
                 yield Outage("another absence", after["node"], began, last_seen)
 
@@ -80,7 +80,8 @@ def outages(history: History, clock: MeshClock) -> Iterator[Outage]:
 def catch_up(history: History) -> Iterator[str]:
     """Times each return until the node has all that anyone had by then, unless it fails again first."""
     clock = MeshClock(history)
-    known = [outage for outage in outages(history, clock) if outage.node not in history.settings.stolen_ids()]
+    stolen = history.settings.stolen_ids()
+    known = [outage for outage in outages(history, clock) if outage.node not in stolen]
     progress: dict[object, list[tuple[float, int]]] = defaultdict(list)
     for event in by_time(history.all("entry") + history.all("status")):
         index = event["entry"]["index"] if "entry" in event else event["delivered"]

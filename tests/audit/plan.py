@@ -45,7 +45,8 @@ class Settings:
 
     def stolen_ids(self) -> list[int]:
         """A further console and a relay. They are revoked under load, and go on running."""
-        return [node for node in reversed(self.node_ids()) if node not in self.console_ids()][:2]
+        consoles = self.console_ids()
+        return list(itertools.islice((node for node in range(self.nodes, 0, -1) if node not in consoles), 2))
 
     def stolen_console(self) -> int:
         return self.stolen_ids()[0]

@@ -28,14 +28,17 @@ def only_a_caught_up_node_answers(history: History) -> Findings:
     """Reads, reports and unknown tickets get `catching_up` until the status says otherwise, and never afterwards."""
     unknown_tickets = [answer for answer in history.all("answer") if answer["body"].get("error") == "unknown_ticket"]
     reports = [report for report in history.all("reported") if not report["stale"]]
-    statuses = grouped(history.all("status"), "booted")
+    statuses = by_time(history.all("status"))
+    first_ready = {(status["node"], status["booted"]): status for status in reversed(statuses) if status["caught_up"]}
+    unready = sorted((status for status in statuses if not status["caught_up"]), key=itemgetter("began"))
+    last_unready = {(status["node"], status["booted"]): status for status in unready}
     for event in history.all("read") + reports + unknown_tickets:
-        own = [status for status in statuses.get(event["booted"], []) if status["node"] == event["node"]]
+        boot = event["node"], event["booted"]
         if event.get("error") == "catching_up":
-            had = any(status["caught_up"] and precedes(status, event) for status in own)
+            had = boot in first_ready and precedes(first_ready[boot], event)
             yield unless(not had, f"node {event['node']} had caught up, and then said that it had not")
         elif event["status"] in (200, 404):
-            early = any(not status["caught_up"] and precedes(event, status) for status in own)
+            early = boot in last_unready and precedes(event, last_unready[boot])
             yield unless(not early, f"node {event['node']} gave {event['status']} before it had caught up")
 
 
