@@ -45,3 +45,14 @@ queue of a console behind it drained at 1.5 commands a second. It was still movi
 
 The slot price was suspected, since a mesh of 15 has no strangers to protect. Scaling it by the share of slots taken within two hops changed nothing on 1,694 `sinr`
 seeds (21 over 40 s either way; 5 over a minute, against 3), and was not committed. More slots for a console that bridges were not tried.
+
+## A NACK that was put off for ever
+
+Seed 13039683 is a ribbon without loss, in collections. A console's message of five fragments crossed one hop with a single row. A relay puts off its NACKs until the
+next outcome, and dated that from its oldest *solved* message. With none, it counted from now, so the time kept receding, and no later flood came to mend the lack. The
+relays before the gap gave up on collections after 5 s, too late: the voters dropped the console, and each readmission went the same way. The revoked relay nearby was
+a wrong guess.
+
+Now a relay with no solved message waiting dates the outcome from its oldest unsolved generation. Nothing changes while any solved message waits. Since the fix also
+changes the seed's earlier course, it was switched on only from view 12, 14 or 16 of the stall: each time the console's command was accepted in that view. A relay that
+has no row at all of the only waiting message still waits for its neighbours to give up on collections.

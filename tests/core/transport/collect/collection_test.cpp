@@ -81,6 +81,26 @@ TEST_F(CollectionStory, AnUrgentStampACrowdOfMessagesOrALullCutsTheWaitShort) {
     EXPECT_LT(plan.start_after(0), stamp + 4000 + wait / 2);
 }
 
+// A relay puts off its NACKs until the outcome, so that time must not recede while it lacks rows.
+TEST_F(CollectionStory, AMessageThatIsHereOnlyInPartFixesTheExpectedStart) {
+    decide(start);
+    here.node.known.holding.through = start;
+    const Stamp next = start + 100;
+    const Slot later = next + 2 * wait;
+    EXPECT_EQ(plan.expected_start(later), later + wait);
+
+    const auto fragments =
+        split_message({.source_index = 2, .stamp = next, .body = Bytes(3 * symbol_bytes_max, 1)});
+    std::vector<Message> solved;
+    ASSERT_TRUE(buffer.add({}, fragments.back(), solved));
+    ASSERT_TRUE(solved.empty());
+    EXPECT_LE(plan.expected_start(later), next + wait);
+    EXPECT_GT(plan.expected_start(later), next + wait - epoch_stamps);
+
+    here.node.known.holding.through = next + epoch_stamps;  // the message came some other way
+    EXPECT_EQ(plan.expected_start(later), later + wait);
+}
+
 TEST_F(CollectionStory, OnlyAFewUrgentMessagesMayFollowOneAnother) {
     Slot at = 1000 * clock_step;
     for (; plan.allows_urgent(at); at += clock_step) {
