@@ -43,6 +43,9 @@ So the time is doubted until the second turn after any absence.
 
 The first test of this passed on the old code too, because a fresh turn won the race with the request. It now holds the medium back while it asks.
 
+The audit on ten machines found the same after a cut, where the node itself never stopped: the medium's first pulse revived the link before any turn had brought the time, and two reads in a million gave an
+age 7 s too small. Silence from the medium now counts as an absence too.
+
 ## Recorded hellos
 
 Any hello with trusted time used to count. So hellos recorded before a power cut, and played back after it, gave a node a trusted time that was hours old: it

@@ -55,6 +55,39 @@ TEST(Messages, AnAnswerThatWouldBreakTheMediumIsDropped) {
     EXPECT_FALSE(decode_peer_message(encode(PeerMessage{.answer = {.sends = {{.purpose = Purpose{99}}}}})));
 }
 
+TEST(PeerLink, AfterACutNeitherAPulseNorAnOldTurnTellsTheTime) {
+    boost::asio::io_context loop;
+    boost::asio::ip::udp::socket medium{loop, {boost::asio::ip::address_v4::loopback(), 0}};
+    DatagramCipher cipher{key, LinkEnd::medium};
+    PeerLink link{loop, medium.local_endpoint(), key, 1};
+    std::uint64_t turns = 0;
+    link.start([&](const Turn& turn) { turns = turn.number; });
+    Bytes datagram(datagram_bytes_max);
+    boost::asio::ip::udp::endpoint peer;
+    datagram.resize(medium.receive_from(boost::asio::buffer(datagram), peer));
+    const SessionId session = decode_peer_message(cipher.open(datagram).value()).value().session;
+    const auto send_until = [&](const MediumMessage& message, const auto& is_done) {
+        medium.send_to(boost::asio::buffer(cipher.seal(encode(message))), peer);
+        while (!is_done()) {
+            loop.run_one();
+        }
+    };
+    const auto give_turn = [&](std::uint64_t number) {
+        send_until(Turn{.session = session, .number = number}, [&] { return turns == number; });
+    };
+
+    give_turn(1);
+    while (link.hears_medium()) {
+        loop.run_one();
+    }
+    send_until(Pulse{session}, [&] { return link.hears_medium(); });
+    EXPECT_FALSE(link.knows_the_time());
+    give_turn(2);
+    EXPECT_FALSE(link.knows_the_time());
+    give_turn(3);
+    EXPECT_TRUE(link.knows_the_time());
+}
+
 TEST(PeerLink, APeerTooBusyForKeepalivesStillAsksASilentMediumForAPulse) {
     boost::asio::io_context loop;
     boost::asio::ip::udp::socket medium{loop, {boost::asio::ip::address_v4::loopback(), 0}};

@@ -78,9 +78,10 @@ void PeerLink::begin_session(JoinTicket ticket) {
     speak();
 }
 
-// The medium has gone on without this peer, and the next turn may be one that it sent before.
+// The medium has gone on without this peer, which was frozen or cut off, and the next turn may be one that it
+// sent before.
 void PeerLink::note_own_absence() {
-    if (turn_number_ > 0 && WallClock::now() - last_spoke_ > peer_patience) {
+    if (turn_number_ > 0 && (WallClock::now() - last_spoke_ > peer_patience || !hears_medium())) {
         first_fresh_turn_ = turn_number_ + 2;
     }
 }

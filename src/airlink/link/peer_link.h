@@ -30,7 +30,7 @@ public:
     [[nodiscard]] bool hears_medium() const { return WallClock::now() < heard_until_; }
     [[nodiscard]] bool connected() const { return turn_number_ > 0 && hears_medium(); }
 
-    // False from a freeze or suspend until a turn has come that cannot have waited through it.
+    // False from a freeze, a suspend or a cut until a turn has come that cannot have waited through it.
     [[nodiscard]] bool knows_the_time() const { return connected() && turn_number_ >= first_fresh_turn_; }
 
 private:
