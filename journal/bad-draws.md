@@ -72,3 +72,26 @@ One steep game for weak links too would have been simpler. On `sinr` it took p99
 Another mesh on the channel was put down to the same guess. But its grid of slots is shifted against ours, so no choice of slots avoids it. In a simulation of two meshes of 16 on one spot, the longest wait was 42 to 62 s on six
 seeds of eight. Sensing the carrier for 10 s after a frame that straddles a slot made it 3.3 to 5.2 s.
 On a later build and 24 seeds, a wait passed 10 s in 16 runs without sensing, and in 4 with it (20 to 25 s). Senders that cannot hear each other are the likely cause; it was not traced.
+
+## The worst of 80 fresh incidents
+
+Four incidents of seed 1002 took over a minute. They were no better at `bb4926b`, before the last changes to prices and claims, so these throwaway trials looked for a cure and not for a regression. Each figure is one run's calm p99, in seconds.
+
+| scattered fields with the `sinr` radio | 1002:32 | 1002:33 | 5:35 | 1:39 |
+| --- | --- | --- | --- | --- |
+| `bb4926b` | 148 | 50 | about 10 | 7.8 |
+| as shipped | 200 | 89 | 14 to 68 | 10.4 |
+| the budget's prices, with the former price of a slot and pace | 125 | 65 | 8.5 | 18.6 |
+| the budget's prices alone | 186 | 70 | 8.1 | 9.6 |
+| the air's price, three times as high | 184 | 78 | 86 | 6.1 |
+
+| hilltops at a peak | 1002:6 | 1002:37 | 2:40 | 3:10 |
+| --- | --- | --- | --- | --- |
+| `bb4926b` | 150 | 81 | 60 | 4.7 |
+| as shipped | unfinished | 71 | 48 | 31 |
+| no asking for receipts while 40 messages wait | unfinished | 69 | 47 | 20 |
+| and receipts wait four times as long for a ride | unfinished | 62 | 75 | 19 |
+| no asking, and a backlog elsewhere does not keep the load heavy | 105 | 92 | 55 | 22 |
+
+No price cures either kind, so none was adopted. In 1002:6 one hill reaches 247 nodes. The hills keep up, while a dense clump under them hears 20 frames a second and falls behind. It then refills very slowly,
+in air that receipts and notices keep busy even after the load has ended. Untried: a claim that follows the load, and slots chosen from each listener's measured arrivals.
