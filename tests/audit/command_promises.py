@@ -133,7 +133,8 @@ def nothing_is_dropped_without_cause(history: History) -> Findings:
             taken_from[event["node"], ticket] |= {receipt["target"] for receipt in event["body"]["receipts"]}
     for event in history.statements:
         if withdrawn := [each["target"] for each in event["body"]["receipts"] if each["state"] == "cancelled"]:
-            cause = overtaken(event, withdrawn) or set(withdrawn) <= taken_from[event["node"], event["body"]["ticket"]]
+            taken = set() if event["body"]["urgent"] else taken_from[event["node"], event["body"]["ticket"]]
+            cause = overtaken(event, withdrawn) or set(withdrawn) <= taken
             cause = cause or history.disk_changed(event["node"], until=event["t"])
             yield unless(cause, f"{event['body']['command']} is cancelled for {withdrawn} for no stated reason")
 

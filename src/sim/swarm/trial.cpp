@@ -100,9 +100,23 @@ private:
     }
 
     // Damage may lie unnoticed until the last whole copy of that entry has been shut out.
-    [[nodiscard]] bool has_revoked_all_sound_logs() const {
+    [[nodiscard]] bool has_revoked_all_sound_logs() {
         const std::vector<NodeId> remaining = revocations_.remaining();
-        return remaining.size() < mesh_.nodes().size() && std::ranges::includes(damaged_, remaining);
+        if (remaining.size() == mesh_.nodes().size() || !std::ranges::includes(damaged_, remaining)) {
+            return false;
+        }
+        const auto has_no_copy = [&](LogIndex index) {
+            return std::ranges::all_of(remaining, [&](NodeId node) {
+                const auto& entries = mesh_.host(node).disk().folder.entries;
+                return index >= entries.size() || !entries[index];
+            });
+        };
+        for (LogIndex index = 1; index < mesh_.host(remaining.at(0)).disk().folder.entries.size(); ++index) {
+            if (has_no_copy(index)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     // A wipe or rollback that the voters cannot bear is struck out, which leaves a plain crash.
