@@ -72,6 +72,16 @@ bool print_with_loose_ends(const NodeTarget& node, const std::set<Ticket>& given
     return given_up.empty();
 }
 
+std::string parting_words(const nlohmann::json& status) {
+    if (status.at("vote_needed") == true) {
+        return "Signed off, but leave this console on: the order would stop without its vote.";
+    }
+    const std::string words = "Signed off: this console can be switched off, and nobody will wait for it.";
+    return status.at("voter") == true && status.at("voters").size() > 1
+               ? words + " It is a voter, so after a power cut the mesh may need it switched on again."
+               : words;
+}
+
 ExitCode sign_off(const SignOffOptions& options, Output& output) {
     if (options.node.ask("GET", "/v1/status").at("role") != "console") {
         throw InputError("that node is a relay, and needs no sign-off");
@@ -101,10 +111,10 @@ ExitCode sign_off(const SignOffOptions& options, Output& output) {
         std::this_thread::sleep_for(poll_interval);
         status = options.node.ask("GET", "/v1/status");
     }
-    const bool sent_all = print_with_loose_ends(
-        options.node, given_up_before, status,
-        "Signed off: this console can be switched off, and nobody will wait for it.", output);
-    return sent_all ? ExitCode::ok : ExitCode::negative;
+    const bool is_needed = status.at("vote_needed");
+    const bool sent_all =
+        print_with_loose_ends(options.node, given_up_before, status, parting_words(status), output);
+    return sent_all && !is_needed ? ExitCode::ok : ExitCode::negative;
 }
 
 }  // namespace

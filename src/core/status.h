@@ -55,6 +55,8 @@ struct NodeStatus {
 
     std::vector<NodeId> voters;
     std::vector<NodeId> voters_missing;  // not keeping up, as far as this node can tell
+    bool vote_needed = false;            // switching this node off would stop the order
+    std::uint64_t go_on_serial = 0;      // of the order to go on that stands in this view
     int voters_to_spare = 0;             // how many more may be lost; negative without a majority
     std::optional<Duration> voters_age;  // of the evidence for that count
     std::vector<NodeId> twins;           // ids that two running units have

@@ -146,7 +146,7 @@ std::optional<PauseReport> find_pause(const NodeFacts& facts, const NodeStatus& 
         return cut;
     }
     if (order.pause != Pause::none) {
-        const bool blames = order.pause != Pause::catching_up && !order.waiting_for.empty();
+        const bool blames = order.waiting_for.size() > order.voters_wiped.size();
         return {{cause_of(order.pause),
                  describe_pause(order) +
                      (blames ? " They are off, out of this node's reach, or still fetching commands." : ""),
@@ -213,6 +213,8 @@ void describe_node(const NodeFacts& facts, NodeStatus& status) {
     status.voters = order.voters;
     status.voters_missing = order.voters_lost;
     status.voters_to_spare = order.voters_to_spare;
+    status.vote_needed = order.is_vote_needed;
+    status.go_on_serial = order.go_on_serial;
     status.sources = order.sources;
 
     if (facts.health.evidence) {

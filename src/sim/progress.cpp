@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "core/order/order_status.h"
+
 namespace emberline {
 namespace {
 
@@ -84,6 +86,27 @@ Problem first_of(const std::vector<NodeId>& nodes, const std::function<Problem(N
 }
 
 }  // namespace
+
+std::optional<std::string> find_breach(Mesh& mesh, const std::vector<NodeId>& nodes) {
+    for (const auto& [label, command] : mesh.submitted()) {
+        const auto& log = mesh.host(command.console).agreement().log();
+        if (command.accepted_at && !log.empty() && command.progress.stamp < log.back().stamp &&
+            std::ranges::count(log, command.digest, &Agreement::Command::digest) == 0) {
+            return fmt::format("the log has passed over the accepted command of {:.3f} s",
+                               to_seconds(command.at));
+        }
+    }
+    return first_of(nodes, [&](NodeId node) -> Problem {
+        if (!mesh.host(node).is_up()) {
+            return std::nullopt;
+        }
+        const NodeStatus status = mesh.status(node);
+        if (std::ranges::count(status.alarms, describe(Alarm::views_conflict)) > 0) {
+            return blame(mesh, node, "has seen two different views");
+        }
+        return status.halted ? blame(mesh, node, "has halted") : std::nullopt;
+    });
+}
 
 std::optional<std::string> demand_progress(Mesh& mesh, const std::vector<NodeId>& nodes, Duration limit,
                                            const std::set<NodeId>& forgetful) {

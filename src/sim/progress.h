@@ -12,4 +12,8 @@ namespace emberline {
                                                          Duration limit,
                                                          const std::set<NodeId>& forgetful = {});
 
+// What no pause excuses: one of `nodes` has halted or has seen two views, or the log has passed over a
+// command that was accepted.
+[[nodiscard]] std::optional<std::string> find_breach(Mesh& mesh, const std::vector<NodeId>& nodes);
+
 }  // namespace emberline

@@ -26,41 +26,68 @@ std::vector<NodeId> gone_voters(const GoOnOptions& options, const nlohmann::json
     return voters;
 }
 
+// The voters that are silent, or that answer without their history. The node that is asked is never one.
+std::vector<NodeId> missing_voters(const nlohmann::json& status) {
+    std::vector<NodeId> missing = status.at("view") == 0 ? nodes_in(status.at("pause"), "waiting_for")
+                                                         : nodes_in(status, "voters_missing");
+    std::erase(missing, status.at("node").get<NodeId>());
+    return missing;
+}
+
+// Whether the voters that are left, and have their disks, may fail to meet another quorum.
+bool can_fork(const std::vector<NodeId>& gone, const nlohmann::json& status) {
+    const std::vector<NodeId> voters = nodes_in(status, "voters");
+    const std::vector<NodeId> missing = nodes_in(status, "voters_missing");
+    const auto counts = [&](NodeId voter) {
+        return std::ranges::count(gone, voter) + std::ranges::count(missing, voter) == 0;
+    };
+    return status.at("view") == 0 || 2 * std::ranges::count_if(voters, counts) <= std::ssize(voters);
+}
+
+bool waits_for_voters(const nlohmann::json& status) {
+    const nlohmann::json& cause = status.at("pause").at("cause");
+    return cause == "voters" || cause == "view_change";
+}
+
 ExitCode advise(const GoOnOptions& options, const nlohmann::json& status, Output& output) {
     const std::vector<NodeId> voters = nodes_in(status, "voters");
-    std::vector<NodeId> gone = gone_voters(options, status);
-    if (options.gone.empty() && status.at("pause").at("cause") != "consoles") {
-        gone = nodes_in(status.at("pause"), "waiting_for");
-    }
-    const bool can_fork = 2 * gone.size() >= voters.size() || status.at("view") == 0;
+    const std::vector<NodeId> gone =
+        options.gone.empty() ? missing_voters(status) : gone_voters(options, status);
+    const bool is_unknown = options.gone.empty() && !waits_for_voters(status) && !can_fork(gone, status);
+    const bool is_risky = is_unknown || can_fork(gone, status);
+    const std::string step = fmt::format(
+        "{}\nSwitch on every unit that can be, and check that no other part of the field is delivering. Then "
+        "add: --view {}{}",
+        is_risky
+            ? "If the missing are only out of reach, or this node has lost its disk, going on splits the "
+              "log in two. A command that only the missing knew of is lost, even if it was accepted."
+            : "Going on without a minority is safe unless another voter's disk is an old copy.",
+        status.at("view").dump(), gone.empty() ? "" : " --gone " + joined(gone, ","));
     output.result(
         {{"done", false},
          {"view", status.at("view")},
          {"voters", voters},
          {"gone", gone},
-         {"can_fork", can_fork}},
-        fmt::format(
-            "Nothing was sent. {}\nView {} has the voters {}.\n{}\n"
-            "Switch on every unit that can be, and check that no other part of the field is delivering. Then "
-            "add: --view {}{}",
-            printable(status.value("summary", "")), status.at("view").dump(), listed(voters),
-            can_fork ? "If the missing are only out of reach, or this node has lost its disk, going on "
-                       "splits the log in two. "
-                       "A command that only the missing knew of is lost, even if it was accepted."
-                     : "Going on without a minority is safe if the others' disks are neither old nor wiped.",
-            status.at("view").dump(), gone.empty() ? "" : " --gone " + joined(gone, ",")));
+         {"can_fork", is_risky}},
+        fmt::format("Nothing was sent. {}\nView {} has the voters {}.\n{}",
+                    printable(status.value("summary", "")), status.at("view").dump(), listed(voters),
+                    is_unknown ? "This node cannot tell yet which voters are missing. Switch a console "
+                                 "on within reach of the others, and ask there in a minute."
+                               : step));
     return ExitCode::negative;
 }
 
 Bytes sign_for_view(const GoOnOptions& options, const Authority& authority, const nlohmann::json& status) {
     const auto now = std::chrono::system_clock::now().time_since_epoch();
-    return sign_order(
-        authority.signing_key(),
-        GoOnOrder{.view = status.at("view"),
-                  .view_name = status.at("view_name"),
-                  .serial = static_cast<std::uint64_t>(now / std::chrono::milliseconds{1}) % go_on_serial_max,
-                  .gone = gone_voters(options, status),
-                  .stand_in = status.at("node")});
+    // The order that stands may have been signed by a clock that is ahead of this one.
+    const std::uint64_t serial =
+        std::max(static_cast<std::uint64_t>(now / std::chrono::milliseconds{1}) % go_on_serial_max,
+                 status.at("go_on_serial").get<std::uint64_t>() + 1);
+    return sign_order(authority.signing_key(), GoOnOrder{.view = status.at("view"),
+                                                         .view_name = status.at("view_name"),
+                                                         .serial = serial,
+                                                         .gone = gone_voters(options, status),
+                                                         .stand_in = status.at("node")});
 }
 
 void check_choice(const GoOnOptions& options, const nlohmann::json& status) {
@@ -74,6 +101,12 @@ void check_choice(const GoOnOptions& options, const nlohmann::json& status) {
             throw InputError(fmt::format("node {} is not a missing voter; the voters are {}",
                                          fmt::underlying(node), listed(voters)));
         }
+    }
+    if (waits_for_voters(status) && can_fork(options.gone, status) && !can_fork({}, status)) {
+        const std::vector<NodeId> missing = missing_voters(status);
+        throw InputError(fmt::format(
+            "most voters still answer, and going on without them could split the log; {}",
+            missing.empty() ? "none is missing" : "name only the missing: --gone " + joined(missing, ",")));
     }
 }
 

@@ -105,17 +105,18 @@ TEST(RecoveryStory, AnyNumberOfVotersMayRestartWhileOneIsLost) {
     }
 }
 
-TEST(RecoveryStory, WithThreeVotersDeadAfterAPowerCutTheStatusSaysThatNoQuorumRemains) {
+TEST(RecoveryStory, WithTwoVotersDeadAfterAPowerCutTheStatusSaysThatNoQuorumRemains) {
     Mesh mesh{field(grid_of(16), 2)};
     warm_up(mesh);
     const std::vector<NodeId> voters = mesh.status(node(1)).voters;
-    restart(mesh, mesh.nodes(), {voters.begin(), voters.begin() + 3});
+    restart(mesh, mesh.nodes(), {voters.begin(), voters.begin() + 2});
     mesh.submit(node(1), "close gate 7");
     mesh.run_for(60s);
     const NodeStatus status = mesh.status(node(1));
     ASSERT_TRUE(status.pause);
     EXPECT_EQ(status.pause->cause, PauseCause::voters);
     EXPECT_EQ(status.voters_to_spare, -1);
+    EXPECT_THAT(status.voters_missing, testing::ElementsAre(voters[0], voters[1]));
 
     mesh.boot(voters.front());
     mesh.run_for(60s);

@@ -118,7 +118,7 @@ TEST(SimulatedDisk, DisksShareAnEntryButNotItsDamage) {
 }
 
 TEST(VoterBudget, AllowsAMinorityOfWipesButOnlyTwoStaleDisksOnceOneIsRolledBack) {
-    VoterBudget wipes{{}};
+    VoterBudget wipes;
     wipes.add_view(0, nodes(1, 9));
     VoterBudget mixed = wipes;
     for (const NodeId voter : nodes(1, 4)) {
@@ -137,19 +137,16 @@ TEST(VoterBudget, AllowsAMinorityOfWipesButOnlyTwoStaleDisksOnceOneIsRolledBack)
     EXPECT_FALSE(mixed.spend(node(3), Staleness::wiped));
 }
 
-TEST(VoterBudget, AllowsAThirdOldDiskOfNineOnceFoundedUnlessFiveVotersRestart) {
-    for (const std::size_t restarts : {4U, 5U}) {
-        const std::vector<NodeId> restarting = nodes(1, restarts);
-        VoterBudget budget{{restarting.begin(), restarting.end()}};
-        budget.add_view(0, nodes(1, 9));
-        budget.add_view(1, nodes(1, 9));
-        EXPECT_TRUE(budget.spend(node(1), Staleness::rolled_back));
-        EXPECT_TRUE(budget.spend(node(2), Staleness::rolled_back));
-        EXPECT_FALSE(budget.spend(node(3), Staleness::rolled_back));
-        budget.close_founding();
-        EXPECT_EQ(budget.spend(node(3), Staleness::rolled_back), restarts == 4);
-        EXPECT_FALSE(budget.spend(node(4), Staleness::wiped));
-    }
+TEST(VoterBudget, AllowsAThirdOldDiskOfNineOnceFounded) {
+    VoterBudget budget;
+    budget.add_view(0, nodes(1, 9));
+    budget.add_view(1, nodes(1, 9));
+    EXPECT_TRUE(budget.spend(node(1), Staleness::rolled_back));
+    EXPECT_TRUE(budget.spend(node(2), Staleness::rolled_back));
+    EXPECT_FALSE(budget.spend(node(3), Staleness::rolled_back));
+    budget.close_founding();
+    EXPECT_TRUE(budget.spend(node(3), Staleness::rolled_back));
+    EXPECT_FALSE(budget.spend(node(4), Staleness::wiped));
 }
 
 TEST(Simulation, TheSameSeedGivesTheSameFramesAndAnotherSeedOthers) {

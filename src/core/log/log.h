@@ -24,6 +24,7 @@ public:
     [[nodiscard]] LogPosition tip() const override { return state().tip; }
     [[nodiscard]] bool is_whole() const override;
     [[nodiscard]] std::optional<LogIndex> first_missing() const override;
+    [[nodiscard]] bool has_given_up_past() const override { return state().base.index > 0 && !is_halted(); }
     [[nodiscard]] Stamp stamp_before(LogIndex index) override;
     void rebuild(std::span<const SkippedMessage> messages) override;
 

@@ -10,17 +10,21 @@ VoterSet gone_voter_indexes(const ViewChangeState& view_change) {
     return view_change.go_on().value_or(GoOn{}).gone;
 }
 
-// The first nine founders that have answered. A quorum of fewer than twelve may lack one, which keeps its
-// place.
+// The first nine founders that have answered the newest round. A quorum of fewer than twelve may lack one,
+// which keeps its place.
 std::vector<Seating> first_seating(const ViewChangeState& view_change) {
     const View& view = view_change.view();
+    const std::uint64_t round = view_change.latest_round_number();
     std::vector<Member> members;
+    VoterSet placed = gone_voter_indexes(view_change);
     for (const auto& [voter_index, promise] : view_change.promises()) {
-        members.push_back({view.voters[voter_index].node, promise.boot});
+        if (promise.ballot.round == round) {
+            members.push_back({view.voters[voter_index].node, promise.boot});
+            placed |= bit(voter_index);
+        }
     }
     for (VoterIndex voter_index = 0; voter_index < view.voter_index_count(); ++voter_index) {
-        if (!view_change.promises().contains(voter_index) &&
-            (gone_voter_indexes(view_change) & bit(voter_index)) == 0) {
+        if ((placed & bit(voter_index)) == 0) {
             members.push_back(view.voters[voter_index]);
         }
     }
@@ -71,7 +75,8 @@ std::vector<Seating> next_seating(const ViewChangeState& view_change) {
     if (view.has_spare_founders()) {
         return first_seating(view_change);
     }
-    const auto spare = view_change.ranked_volunteers();
+    auto spare = view_change.ranked_volunteers();
+    std::erase_if(spare, [&](const auto& offer) { return !view_change.is_fresh(offer.second); });
     const VoterSet silent = silent_voter_indexes(view_change);
     const VoterSet barred = barred_voter_indexes(view_change);
     std::size_t seats = view.voters.size();
@@ -96,14 +101,17 @@ std::vector<Seating> next_seating(const ViewChangeState& view_change) {
 
 }  // namespace
 
-int spare_voters(const ViewChangeState& view_change, const std::vector<NodeId>& lost) {
+int spare_voters(const ViewChangeState& view_change, VoterSet lost) {
     const View& view = view_change.view();
-    Quorum quorum{view.voters.size()};
+    Quorum quorum{view};
     for (VoterIndex voter_index = 0; voter_index < view.voter_index_count(); ++voter_index) {
+        if ((lost & bit(voter_index)) != 0) {
+            continue;
+        }
         if (const auto promise = view_change.promises().find(voter_index);
             promise != view_change.promises().end()) {
             quorum.add(promise->second.memory);
-        } else if (view.number > 0 && std::ranges::count(lost, view.voters[voter_index].node) == 0) {
+        } else if (view.number > 0) {
             quorum.add(Memory::named);
         }
     }
@@ -122,11 +130,10 @@ VoterSet silent_voter_indexes(const ViewChangeState& view_change) {
     return silent;
 }
 
-bool wants_volunteers(const ViewChangeState& view_change) {
-    const std::size_t open = static_cast<std::size_t>(std::popcount(silent_voter_indexes(view_change) |
-                                                                    barred_voter_indexes(view_change))) +
-                             voters_max - std::min(voters_max, view_change.view().voters.size());
-    return open > 0 && open > view_change.ranked_volunteers().size();
+std::size_t open_seats(const ViewChangeState& view_change) {
+    return static_cast<std::size_t>(
+               std::popcount(silent_voter_indexes(view_change) | barred_voter_indexes(view_change))) +
+           voters_max - std::min(voters_max, view_change.view().voters.size());
 }
 
 SourceSet contested_source_indexes(const ViewChangeState& view_change) {
@@ -174,7 +181,8 @@ Change change_after_testimony(const ViewChangeState& view_change) {
 }
 
 bool is_change_due(const ViewChangeState& view_change) {
-    if (!view_change.promises().empty()) {
+    if (!view_change.promises().empty() ||
+        (open_seats(view_change) > 0 && !view_change.ranked_volunteers().empty())) {
         return true;
     }
     const Change change = next_change(view_change, 0);

@@ -7,6 +7,28 @@ namespace emberline::ordering {
 namespace {
 // Shorter waits are the normal course of a command.
 constexpr Duration pause_min = std::chrono::seconds{3};
+// By then every voter that runs has frozen, to drop a silent source or to seat a restarted voter.
+constexpr Duration freeze_time_max = std::chrono::seconds{40};
+// And by then it has followed a new round.
+constexpr Duration follow_time_max = std::chrono::seconds{10};
+
+std::vector<NodeId> voters_in(const View& view, VoterSet voter_indexes) {
+    std::vector<NodeId> nodes;
+    for (VoterIndex voter_index = 0; voter_index < view.voter_index_count(); ++voter_index) {
+        if ((voter_indexes & bit(voter_index)) != 0) {
+            nodes.push_back(view.voters[voter_index].node);
+        }
+    }
+    return nodes;
+}
+
+VoterSet voters_where(const View& view, const auto& holds) {
+    VoterSet voter_indexes = 0;
+    for (VoterIndex voter_index = 0; voter_index < view.voter_index_count(); ++voter_index) {
+        voter_indexes |= holds(voter_index) ? bit(voter_index) : 0;
+    }
+    return voter_indexes;
+}
 }  // namespace
 
 bool Diagnosis::is_waiting() const {
@@ -20,36 +42,106 @@ void Diagnosis::update(Instant now) {
     if (!std::exchange(was_waiting_, is_waiting()) || moved) {
         waiting_since_ = now;
     }
+    const std::uint64_t round = common_.view_change.latest_round_number();
+    if (round != round_) {
+        // A round that ended sooner may not have reached every voter.
+        round_before_ = round < round_ ? 0 : round_owed(now);
+        round_ = round;
+        round_since_ = now;
+    }
+    if (round == 0) {
+        promised_since_.reset();
+    } else if (moved || !promised_since_) {
+        promised_since_ = now;
+    }
 }
 
-void Diagnosis::explain_pause(OrderStatus& status) const {
+// The newest round that every running voter has had time to follow.
+std::uint64_t Diagnosis::round_owed(Instant now) const {
+    return now >= round_since_ + follow_time_max ? round_ : round_before_;
+}
+
+// A promise outlives the boot that made it.
+VoterSet Diagnosis::unanswered(Instant now) const {
+    const std::map<VoterIndex, Promise>& promises = common_.view_change.promises();
+    const std::uint64_t owed = round_owed(now);
+    return voters_where(common_.view(), [&](VoterIndex voter_index) {
+        const auto promise = promises.find(voter_index);
+        return promise == promises.end() || promise->second.ballot.round < owed;
+    });
+}
+
+VoterSet Diagnosis::explain_pause(Instant now, OrderStatus& status) const {
     const View& view = common_.view();
     const Timeline& timeline = common_.timeline;
     const Watermarks& watermarks = timeline.watermarks();
     const Stamp first = timeline.pool().first_stamp().value_or(watermarks.holding.through + 1);
-    const auto wait_for_voters = [&](Pause pause, auto is_missing) {
-        status.pause = pause;
-        for (VoterIndex voter_index = 0; voter_index < view.voter_index_count(); ++voter_index) {
-            if (is_missing(voter_index)) {
-                status.waiting_for.push_back(view.voters[voter_index].node);
-            }
+    if (view.number == 0) {
+        status.pause = Pause::founding;
+        return unanswered(now);
+    }
+    // Voters with the same gap keep silent, however sound they are.
+    if (common_.log.first_missing()) {
+        status.pause = Pause::catching_up;
+        return 0;
+    }
+    if (common_.view_change.is_view_frozen()) {
+        status.pause = Pause::changing_view;
+        return unanswered(now);
+    }
+    if (timeline.has_reached_view() && first <= watermarks.holding.through) {
+        status.pause = Pause::voters;
+        return unanswered(now) & voters_where(view, [&](VoterIndex voter_index) {
+                   return watermarks.held[voter_index] < first;
+               });
+    }
+    for (std::size_t source_index = 0; source_index < view.sources.size(); ++source_index) {
+        if (view.has_source(source_index) && watermarks.sources[source_index].clock < first &&
+            watermarks.stable < first) {
+            status.waiting_for.push_back(view.sources[source_index].member.node);
         }
-    };
-    if (view.number == 0 || common_.view_change.is_view_frozen()) {
-        wait_for_voters(
-            view.number == 0 ? Pause::founding : Pause::changing_view,
-            [&](VoterIndex voter_index) { return !common_.view_change.promises().contains(voter_index); });
-    } else if (timeline.has_reached_view() && first <= watermarks.holding.through) {
-        wait_for_voters(Pause::voters,
-                        [&](VoterIndex voter_index) { return watermarks.held[voter_index] < first; });
-    } else {
-        for (std::size_t source_index = 0; source_index < view.sources.size(); ++source_index) {
-            if (view.has_source(source_index) && watermarks.sources[source_index].clock < first &&
-                watermarks.stable < first) {
-                status.waiting_for.push_back(view.sources[source_index].member.node);
-            }
-        }
-        status.pause = status.waiting_for.empty() ? Pause::catching_up : Pause::sources;
+    }
+    status.pause = status.waiting_for.empty() ? Pause::catching_up : Pause::sources;
+    if ((status.pause == Pause::sources || promised_since_) && timeline.has_reached_view() &&
+        now >= status.paused_since.value() + delay_ + freeze_time_max) {
+        status.pause = Pause::voters;
+        return unanswered(now);
+    }
+    return 0;
+}
+
+void Diagnosis::count_voters(Instant now, VoterSet awaited, OrderStatus& status) const {
+    const View& view = common_.view();
+    const ViewChangeState& view_change = common_.view_change;
+    Timers timers{now};
+    VoterSet lost =
+        awaited | (common_.voter_watch.lost(timers, common_.timeline.watermarks()) & unanswered(now));
+    status.voters_to_spare = spare_voters(view_change, lost);
+    if (status.pause == Pause::changing_view && status.voters_to_spare < 0) {
+        status.pause = Pause::voters;
+    }
+    if (status.pause == Pause::voters && status.voters_to_spare < 0) {
+        const VoterSet wiped = ~awaited & voters_where(view, [&](VoterIndex voter_index) {
+            const auto promise = view_change.promises().find(voter_index);
+            return promise != view_change.promises().end() && promise->second.memory == Memory::blank;
+        });
+        status.voters_wiped = voters_in(view, wiped);
+        awaited |= wiped;
+        lost |= wiped;
+    }
+    if (status.pause != Pause::sources) {
+        status.waiting_for = voters_in(view, awaited);
+    }
+    // A console that is no source has signed off or gone, and may be switched off at any moment.
+    const VoterSet staying = ~lost & voters_where(view, [&](VoterIndex voter_index) {
+        const NodeId node = view.voters[voter_index].node;
+        const bool is_console = common_.credentials && common_.credentials->consoles.contains(node);
+        return node != common_.self.node && (!is_console || view.source_index_of(node));
+    });
+    status.is_vote_needed = view.voter_index_of(common_.self.node) && view.voters.size() > 1 &&
+                            std::cmp_less(std::popcount(staying), view.majority());
+    if (view.number > 0) {
+        status.voters_lost = voters_in(view, lost);
     }
 }
 
@@ -64,24 +156,11 @@ OrderStatus Diagnosis::status(Instant now, SourceState admission) const {
                              no_node);
     if (is_waiting() && (view.number == 0 || now >= waiting_since_ + delay_ + pause_min)) {
         status.paused_since = waiting_since_;
-        explain_pause(status);
+    } else if (promised_since_ && now >= *promised_since_ + delay_ + freeze_time_max) {
+        status.paused_since = promised_since_;
     }
-
-    Timers timers{now};
-    const VoterSet lost = common_.voter_watch.lost(timers, common_.timeline.watermarks());
-    for (VoterIndex voter_index = 0; voter_index < view.voter_index_count(); ++voter_index) {
-        const bool unconfirming = status.pause == Pause::voters || status.pause == Pause::changing_view;
-        const bool awaited =
-            unconfirming && std::ranges::count(status.waiting_for, view.voters[voter_index].node) > 0;
-        if (awaited ||
-            ((lost & bit(voter_index)) != 0 && !common_.view_change.promises().contains(voter_index))) {
-            status.voters_lost.push_back(view.voters[voter_index].node);
-        }
-    }
-    status.voters_to_spare = spare_voters(common_.view_change, status.voters_lost);
-    if (status.pause == Pause::changing_view && status.voters_to_spare < 0) {
-        status.pause = Pause::voters;
-    }
+    count_voters(now, status.paused_since ? explain_pause(now, status) : 0, status);
+    status.go_on_serial = common_.view_change.go_on().value_or(GoOn{}).serial;
     if (admission == SourceState::asking && view.source_count() == consoles_max &&
         !view.source_index_of(common_.self.node)) {
         status.alarms.push_back(Alarm::no_free_source_index);

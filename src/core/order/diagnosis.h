@@ -17,10 +17,18 @@ public:
 
 private:
     [[nodiscard]] bool is_waiting() const;
-    void explain_pause(OrderStatus& status) const;
+    [[nodiscard]] std::uint64_t round_owed(Instant now) const;
+    [[nodiscard]] VoterSet unanswered(Instant now) const;
+    // Returns the voters that it waits for.
+    [[nodiscard]] VoterSet explain_pause(Instant now, OrderStatus& status) const;
+    void count_voters(Instant now, VoterSet awaited, OrderStatus& status) const;
 
     const Common& common_;
     Instant waiting_since_;
+    std::optional<Instant> promised_since_;  // some voter has, and nothing has been ordered
+    Instant round_since_;
+    std::uint64_t round_ = 0;
+    std::uint64_t round_before_ = 0;  // the one that was owed when that began
     Duration delay_{};
     std::uint64_t messages_ = 0;
     bool was_waiting_ = true;

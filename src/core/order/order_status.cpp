@@ -16,24 +16,33 @@ std::string list(const std::vector<NodeId>& nodes) {
 
 std::string describe_pause(const OrderStatus& status) {
     const std::string nodes = list(status.waiting_for);
-    const auto unheard = [&](std::string_view label) {
-        return status.waiting_for.empty()
-                   ? "All have answered. If this lasts, too many were wiped, or some still lack commands."
-                   : fmt::format("{}: {}.", label, nodes);
+    const auto unheard = [&](std::string_view label, std::string_view otherwise) {
+        return status.waiting_for.empty() ? fmt::format("All have answered. {}", otherwise)
+                                          : fmt::format("{}: {}.", label, nodes);
     };
     switch (status.pause) {
         case Pause::none:
             break;
         case Pause::founding:
-            return "The mesh is not founded yet. " + unheard("Founders not heard from");
+            return "The mesh is not founded yet. " +
+                   unheard("Founders not heard from",
+                           "If this lasts, too many were wiped, or some still lack commands.");
         case Pause::catching_up:
             return "This node lacks commands that others have, and is fetching them.";
         case Pause::sources:
             return fmt::format("Waiting for the clocks of consoles: {}.", nodes);
         case Pause::voters:
-            return fmt::format("Waiting for a majority of voters. Not confirmed by: {}.", nodes);
+            if (status.voters_wiped.empty() && status.waiting_for == status.voters) {
+                return fmt::format("No voter answers, so this node may be cut off. Not confirmed by: {}.",
+                                   nodes);
+            }
+            return fmt::format("Waiting for a majority of voters. Not confirmed by: {}.", nodes) +
+                   (status.voters_wiped.empty()
+                        ? ""
+                        : fmt::format(" Of these, {} run without their history.", list(status.voters_wiped)));
         case Pause::changing_view:
-            return "The voters are deciding whom to go on with. " + unheard("Not heard from");
+            return "The voters are deciding whom to go on with. " +
+                   unheard("Not heard from", "After a power cut they wait up to a minute for the consoles.");
     }
     return {};
 }

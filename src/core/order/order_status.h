@@ -48,7 +48,10 @@ struct OrderStatus {
     SourceState admission = SourceState::not_a_console;
 
     std::vector<NodeId> voters_lost;
-    int voters_to_spare = 0;  // how many more may be lost; below zero there is no quorum
+    std::vector<NodeId> voters_wiped;  // those of them that answer, but have lost their disks
+    std::uint64_t go_on_serial = 0;    // of the order to go on that stands in this view
+    int voters_to_spare = 0;           // how many more may be lost; below zero there is no quorum
+    bool is_vote_needed = false;       // without this node, the voters that should stay on are no majority
     std::vector<Alarm> alarms;
 };
 

@@ -4,7 +4,7 @@ namespace emberline::ordering {
 
 namespace {
 // Each old disk tolerated costs one voter that may be absent after a field-wide power cut.
-constexpr std::size_t old_disks_in_power_cut = 2;
+constexpr std::size_t old_disks_at_least = 2;
 }  // namespace
 
 void Quorum::add(Memory memory) {
@@ -19,9 +19,10 @@ int Quorum::lacking() const {
         return needed > present ? static_cast<int>(needed - present) : 0;
     };
     const std::size_t minority = voters_ - majority();
-    std::size_t old_disks = std::min(old_disks_in_power_cut, minority);
-    // Outside a power cut one more is tolerated, unless that would leave no voter to spare.
-    if (restarted_ < majority() && old_disks + 1 < minority) {
+    std::size_t old_disks = std::min(old_disks_at_least, minority);
+    // One more is tolerated, unless that would leave no voter to spare. Founders confirm nothing, so their
+    // quorums need only meet each other, and these overlap in five as it is.
+    if (!is_founding_ && old_disks + 1 < minority) {
         ++old_disks;
     }
     return std::min(

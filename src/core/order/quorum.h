@@ -8,7 +8,9 @@ namespace emberline::ordering {
 // Counts answers, one from each voter.
 class Quorum {
 public:
-    explicit Quorum(std::size_t voters) : voters_(voters) {}
+    explicit Quorum(std::size_t voters, bool is_founding = false)
+        : voters_(voters), is_founding_(is_founding) {}
+    explicit Quorum(const View& view) : Quorum(view.voters.size(), view.number == 0) {}
     void add(Memory memory);
     // An order to go on says that these answers are all that there will be.
     void waive() { is_waived_ = true; }
@@ -22,13 +24,14 @@ public:
         return (restarted_ > 0 || is_waived_) && !has_named_majority();
     }
     [[nodiscard]] bool has_named_majority() const { return answers_ - restarted_ >= majority(); }
-    [[nodiscard]] bool is_everyone() const { return answers_ == voters_; }
+    [[nodiscard]] std::size_t answers() const { return answers_; }
 
 private:
     [[nodiscard]] std::size_t majority() const { return voters_ / 2 + 1; }
     [[nodiscard]] int lacking() const;
 
     std::size_t voters_;
+    bool is_founding_;
     std::size_t answers_ = 0;
     std::size_t restarted_ = 0;  // the blank ones included
     std::size_t blank_ = 0;

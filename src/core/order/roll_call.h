@@ -11,22 +11,13 @@ public:
     explicit RollCall(const Common& common) : common_(common) {}
 
     void start_view() { voters_lost_.reset(); }
-    void step(Timers& timers, Duration turn);
+    // `unheard` are called beside those that fail to confirm.
+    void step(Timers& timers, Duration turn, VoterSet unheard = 0);
     // Whoever has not answered the last call has had time to.
     [[nodiscard]] bool is_over() const { return is_over_; }
 
 private:
-    struct SignOfLife {
-        Member voter;
-        Stamp held = 0;
-        std::uint64_t call = 0;  // the last that it answered
-        Instant at;
-    };
-
-    [[nodiscard]] VoterSet long_unheard(Timers& timers);
-
     const Common& common_;
-    std::array<SignOfLife, voters_max> signs_;
     std::uint64_t call_seen_ = 0;
     bool is_over_ = true;
     ConditionTimer voters_lost_;

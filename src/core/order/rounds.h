@@ -17,8 +17,8 @@ public:
     void lead(Timers& timers, Ballot ballot);
 
     // A proposal from before a power cut may have been overtaken by one that only a console remembers.
-    [[nodiscard]] bool may_accept() const {
-        return memory_ == Memory::named || evidence_.is_complete() ||
+    [[nodiscard]] bool may_accept(Ballot ballot) const {
+        return memory_ == Memory::named || evidence_.allows_acceptance(ballot) ||
                common_.view_change.latest_round().has_named_majority();
     }
     [[nodiscard]] int failed() const { return rounds_failed_; }
@@ -40,6 +40,7 @@ private:
     ConditionTimer majority_in_round_;
 
     ConditionTimer doubt_;
+    ConditionTimer stragglers_;
     bool saw_majority_ = false;
     int rounds_failed_ = 0;
     Ballot proposed_;

@@ -12,7 +12,8 @@ class Volunteer {
 public:
     Volunteer(const Common& common, Role role, Seed seed) : common_(common), role_(role), random_(seed) {}
 
-    void start_view() { turn_.reset(); }
+    // Call it before the notices of the view that has ended are retired.
+    void start_view(Instant now, const View& view);
     void step(Timers& timers);
 
 private:
@@ -23,6 +24,9 @@ private:
     Role role_;
     Random random_;
     std::optional<Instant> turn_;
+    // What was left of the wait when a view ended with the seat still open.
+    Duration wait_left_{};
+    Instant wait_kept_until_ = Instant::min();
 };
 
 }  // namespace emberline::ordering

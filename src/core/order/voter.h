@@ -3,6 +3,7 @@
 #include "core/order/lag_watch.h"
 #include "core/order/roll_call.h"
 #include "core/order/rounds.h"
+#include "core/order/silence.h"
 
 namespace emberline::ordering {
 
@@ -11,7 +12,8 @@ namespace emberline::ordering {
 class Voter {
 public:
     // `vote` is what this node saved in this view before it restarted, if anything.
-    Voter(const Common& common, LagWatch& lag, VoterIndex voter_index, Memory memory, Vote vote);
+    Voter(const Common& common, LagWatch& lag, const Silence& silence, VoterIndex voter_index, Memory memory,
+          Vote vote);
 
     void step(Timers& timers, Stamp mesh_time);
     [[nodiscard]] bool has_finished_write() const {
@@ -27,6 +29,7 @@ private:
         WriteId write;
     };
 
+    [[nodiscard]] bool makes_up_quorum() const;
     [[nodiscard]] bool is_blocked(Timers& timers);
     [[nodiscard]] bool should_freeze(Timers& timers, SourceSet overdue);
     void keep_watch(Timers& timers, Stamp mesh_time);
@@ -39,6 +42,7 @@ private:
 
     const Common& common_;
     LagWatch& lag_;
+    const Silence& silence_;
     VoterIndex voter_index_;
     Memory memory_;
     Vote vote_;

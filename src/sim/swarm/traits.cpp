@@ -109,13 +109,35 @@ void tighten_caps(Random& random, Plot& plot) {
     keep_some_commands(random, plot.scenario, commands_per_fragment * caps.unaccepted_fragments);
 }
 
+// The power returns for a few seconds before it returns for good, and too few nodes for a quorum stay on in
+// between. The first console misses that, and comes late.
+TrueTime flicker(Random& random, Scenario& scenario, std::span<Fault> outages, TrueTime back) {
+    constexpr std::size_t staying_max = 5;
+    const TrueTime off_again = back + random.between(3s, 8s);
+    const TrueTime for_good = off_again + draw_span(random, 5s, 90s);
+    const std::size_t late = scenario.index_of(nodes_of(scenario, Role::console).front());
+    outages[late].until = for_good + random.between(0s, 6s);
+    std::vector<NodeId> others;
+    for (const ScenarioNode& node : scenario.nodes) {
+        others.push_back(node.id);
+    }
+    std::erase(others, scenario.nodes[late].id);
+    shuffle(random, others);
+    if (!others.empty()) {
+        others.resize(others.size() - draw_count(random, 0, std::min(staying_max, others.size() - 1)));
+        std::ranges::sort(others);
+        scenario.faults.push_back({off_again, for_good, FaultKind::crash, others});
+    }
+    return for_good;
+}
+
 // docs/operators/guarantees.md covers this only if the consoles are there with sound disks, and in reach.
 void lose_seconds(Random& random, Plot& plot) {
     constexpr Duration calm = 60s;
     Scenario& scenario = plot.scenario;
     const TrueTime at = random.between(scenario.duration / 4, scenario.duration);
     const Duration lost_max = draw_span(random, 200ms, 6s);
-    const TrueTime back = at + draw_span(random, 100ms, 20s);
+    TrueTime back = at + draw_span(random, 100ms, 20s);
     for (Fault& fault : scenario.faults) {
         fault.kind = fault.cuts_power() ? FaultKind::crash : fault.kind;
     }
@@ -133,6 +155,9 @@ void lose_seconds(Random& random, Plot& plot) {
                                    loses ? random.between(lost_max / 2, lost_max) : 0s});
     }
     offer_commands(random, scenario, at - std::min(at, lost_max), lost_max, draw_count(random, 1, 12));
+    if (random.chance(0.5)) {
+        back = flicker(random, scenario, std::span{scenario.faults}.last(scenario.nodes.size()), back);
+    }
     scenario.duration = std::max(scenario.duration, back + calm);
     plot.reckless = false;
 }

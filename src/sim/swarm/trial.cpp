@@ -17,23 +17,6 @@ using namespace std::chrono_literals;
 constexpr Duration recovery_limit = 180s;
 constexpr std::size_t frames_kept_max = 256;
 
-std::set<NodeId> restarting_in(const Plot& plot) {
-    std::set<NodeId> nodes;
-    for (const Fault& fault : plot.scenario.faults) {
-        if (fault.cuts_power()) {
-            nodes.insert(fault.nodes.begin(), fault.nodes.end());
-        }
-    }
-    for (const Spare& spare : plot.spares) {
-        nodes.insert(spare.copy_of);
-    }
-    // A run with a past begins with a power cut.
-    if (plot.past.views > 0) {
-        nodes.insert(plot.founders.begin(), plot.founders.end());
-    }
-    return nodes;
-}
-
 class Trial {
 public:
     Trial(std::uint64_t seed, const TrialOptions& options, TrialResult& result)
@@ -42,7 +25,6 @@ public:
           mesh_(plot_.scenario,
                 {{.transport = options.transport, .configs = provision_plot(plot_), .past = plot_.past},
                  plot_.spares}),
-          budget_(restarting_in(plot_)),
           watch_(mesh_, options, budget_, result),
           revocations_(plot_, mesh_, watch_),
           go_on_(plot_, mesh_, watch_, Seed{seed}),
@@ -77,6 +59,7 @@ private:
         if (past_limits_) {
             watch_.reach(Branch::too_many_wipes);
             run_to(mesh_.now() + plot_.scenario.duration);
+            result_.failure = find_breach(mesh_, revocations_.remaining());
             return;
         }
         while (!signed_off_.empty()) {
@@ -88,6 +71,11 @@ private:
         auto problem = revocations_.see_through(recovery_limit);
         problem = problem ? problem : demand_progress(mesh_, remaining, recovery_limit, forgetful_);
         revocations_.check_keys();
+        // Past the voters' limits the order may pause, and that is all.
+        result_.failure = find_breach(mesh_, remaining);
+        if (result_.failure) {
+            return;
+        }
         if (problem && (has_revoked_all_sound_logs() ||
                         budget_.is_overdrawn([this](NodeId node) { return mesh_.status(node).voter; }))) {
             watch_.reach(Branch::too_many_wipes);

@@ -6,7 +6,7 @@ namespace emberline {
 namespace {
 
 // Stated here again, and not taken from the ordering code, so that a mistake there shows.
-constexpr std::size_t old_disks_in_a_power_cut = 2;
+constexpr std::size_t old_disks_of_fewer = 2;
 constexpr std::size_t old_disks_of_nine = 3;
 
 }  // namespace
@@ -38,16 +38,12 @@ bool VoterBudget::is_overdrawn(const std::function<bool(NodeId)>& is_seated) con
     return !unforgiven.bears(*views_.rbegin());
 }
 
-// Founders count as restarted.
 std::size_t VoterBudget::old_disks_max(const Views::value_type& view) const {
     const auto& [number, voters] = view;
     if (number == 0) {
-        return is_founding_closed_ ? voters.size() : old_disks_in_a_power_cut;
+        return is_founding_closed_ ? voters.size() : old_disks_of_fewer;
     }
-    const auto restarts =
-        std::ranges::count_if(voters, [&](NodeId voter) { return restarting_.contains(voter); });
-    return voters.size() == voters_max && 2 * restarts < std::ssize(voters) ? old_disks_of_nine
-                                                                            : old_disks_in_a_power_cut;
+    return voters.size() == voters_max ? old_disks_of_nine : old_disks_of_fewer;
 }
 
 bool VoterBudget::bears(const Views::value_type& view) const {

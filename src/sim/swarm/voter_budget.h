@@ -2,7 +2,6 @@
 
 #include <functional>
 #include <map>
-#include <set>
 
 #include "core/base/types.h"
 
@@ -14,9 +13,6 @@ enum class Staleness : std::uint8_t { wiped, rolled_back };
 // voters.
 class VoterBudget {
 public:
-    // `restarting` are all the nodes that lose power at some time in the run.
-    explicit VoterBudget(std::set<NodeId> restarting) : restarting_(std::move(restarting)) {}
-
     // False if it knew of that view already.
     bool add_view(ViewNumber number, const std::vector<NodeId>& voters);
     // Every founder knows a later view, so only a majority of stale ones could found the mesh again.
@@ -34,7 +30,6 @@ private:
     [[nodiscard]] bool bears(const Views::value_type& view) const;
     [[nodiscard]] std::size_t old_disks_max(const Views::value_type& view) const;
 
-    std::set<NodeId> restarting_;
     Views views_;
     std::map<NodeId, Staleness> stale_;  // the worse of a node's faults
     bool is_founding_closed_ = false;

@@ -80,7 +80,7 @@ TEST_F(OrderBallots, AForcedEndKeepsAPlanThatMayBeStableElsewhere) {
         restart(voter);
         mesh[voter].deaf = false;
     }
-    mesh.run_for(30s);  // the voters wait twice for the console
+    mesh.run_for(80s);  // the voters wait a minute for a console, and again before they announce the end
     EXPECT_GE(mesh.status(1).view, mesh.status(0).view);
     EXPECT_TRUE(mesh.status(1).sources.empty());
 }

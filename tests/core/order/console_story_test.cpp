@@ -11,6 +11,23 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::Not;
 
+// Console 0 sends ten commands a second; returns the longest time in which nothing was delivered.
+Duration longest_stall(Mesh& mesh, Duration time) {
+    Duration longest{};
+    Instant last = mesh.now();
+    std::size_t delivered = mesh.witness().log().size();
+    for (const Instant end = mesh.now() + time; mesh.now() < end;) {
+        mesh.submit(0);
+        mesh.submit(0);
+        mesh.tick();
+        longest = std::max(longest, mesh.now() - last);
+        if (std::exchange(delivered, mesh.witness().log().size()) != mesh.witness().log().size()) {
+            last = mesh.now();
+        }
+    }
+    return longest;
+}
+
 class OrderConsoles : public testing::Test {
 protected:
     explicit OrderConsoles(Shape shape = {.nodes = 13, .consoles = 3, .founders = 9})
@@ -20,22 +37,7 @@ protected:
 
     void SetUp() override { ASSERT_TRUE(mesh.run_until_admitted()); }
 
-    // Console 0 sends ten commands a second; returns the longest time in which nothing was delivered.
-    Duration stall_during(Duration time) {
-        Duration longest{};
-        Instant last = mesh.now();
-        std::size_t delivered = mesh.witness().log().size();
-        for (const Instant end = mesh.now() + time; mesh.now() < end;) {
-            mesh.submit(0);
-            mesh.submit(0);
-            mesh.tick();
-            longest = std::max(longest, mesh.now() - last);
-            if (std::exchange(delivered, mesh.witness().log().size()) != mesh.witness().log().size()) {
-                last = mesh.now();
-            }
-        }
-        return longest;
-    }
+    Duration stall_during(Duration time) { return longest_stall(mesh, time); }
 
     Mesh mesh;
 };
@@ -94,21 +96,30 @@ TEST_F(OrderConsoles, AConsoleDiesTogetherWithTheFirstLeader) {
     EXPECT_LE(stall_during(20s), 10s);
 }
 
-TEST_F(OrderConsoles, APatientLeaderDropsTheConsoleThatTheOthersFrozeFor) {
+// Who hears whom first decides between a stall of under 3 s and one of about 4 s.
+TEST(OrderPatience, APatientLeaderDropsTheConsoleThatTheOthersFrozeFor) {
     constexpr std::size_t leader = 4;
-    mesh.run_for(3s);
-    mesh.submit(0);
-    mesh.work(0);
-    mesh.tell(0, leader);
-    mesh[leader].deaf = true;
-    mesh.run_for(2600ms);
-    mesh[leader].deaf = false;
-    stall_during(2s);
+    int quick = 0;
+    for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+        Mesh mesh{{.nodes = 13, .consoles = 3, .founders = 9}, Seed{seed}};
+        ASSERT_TRUE(mesh.run_until_admitted());
+        mesh.run_for(3s);
+        mesh.submit(0);
+        mesh.work(0);
+        mesh.tell(0, leader);
+        mesh[leader].deaf = true;
+        mesh.run_for(2600ms);
+        mesh[leader].deaf = false;
+        longest_stall(mesh, 2s);
 
-    const ViewNumber view = mesh.status(0).view;
-    mesh.crash(1);
-    EXPECT_LE(stall_during(15s), 3s);
-    EXPECT_EQ(mesh.status(0).view, view + 1);
+        const ViewNumber view = mesh.status(0).view;
+        mesh.crash(1);
+        const Duration stall = longest_stall(mesh, 15s);
+        quick += stall <= 3s ? 1 : 0;
+        EXPECT_LE(stall, 5s) << seed;
+        EXPECT_EQ(mesh.status(0).view, view + 1) << seed;
+    }
+    EXPECT_GE(quick, 6);
 }
 
 TEST_F(OrderConsoles, AForcedEndDropsASourceEvenIfItsAccusersDisagree) {
@@ -308,7 +319,7 @@ TEST_F(OrderConsoles, PowerCutsInQuickSuccessionDelayNoConsole) {
             mesh.crash(node);
             mesh.boot(node);
         }
-        EXPECT_TRUE(mesh.run_until_admitted(6s)) << cut;
+        EXPECT_TRUE(mesh.run_until_admitted(4s + 10s)) << cut;  // the voters wait 10 s for testimony
     }
 }
 

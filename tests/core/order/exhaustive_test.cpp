@@ -16,8 +16,8 @@ struct Answers {
     std::size_t blank = 0;
 };
 
-Quorum quorum_of(std::size_t voters, Answers answers) {
-    Quorum quorum{voters};
+Quorum quorum_of(std::size_t voters, Answers answers, bool is_founding = false) {
+    Quorum quorum{voters, is_founding};
     for (const auto& [memory, count] : {std::pair{Memory::named, answers.named},
                                         {Memory::restarted, answers.restarted},
                                         {Memory::blank, answers.blank}}) {
@@ -41,16 +41,13 @@ std::vector<Answers> all_answers(std::size_t voters) {
 }
 
 // The tables of docs/operators/guarantees.md, by the number of voters.
-constexpr std::array<std::size_t, 10> old_disks_after_power_cut{0, 0, 0, 1, 1, 2, 2, 2, 2, 2};
-constexpr std::array<std::size_t, 10> old_disks_otherwise{0, 0, 0, 1, 1, 2, 2, 2, 2, 3};
+constexpr std::array<std::size_t, 10> old_disks{0, 0, 0, 1, 1, 2, 2, 2, 2, 3};
 constexpr std::array<std::size_t, 10> absent_after_restarts{0, 0, 0, 0, 0, 0, 0, 1, 1, 1};
 
 TEST(OrderQuorum, EveryQuorumHasASoundVoterFromEveryEarlierMajority) {
     for (std::size_t voters = 1; voters <= voters_max; ++voters) {
         for (const Answers answers : all_answers(voters)) {
-            const bool is_power_cut = answers.restarted + answers.blank > voters / 2;
-            const std::size_t stale =
-                (is_power_cut ? old_disks_after_power_cut : old_disks_otherwise)[voters];
+            const std::size_t stale = old_disks[voters];
             // Wiped disks are not limited, but leave less room for old ones.
             const std::size_t old = std::min(answers.restarted, stale - std::min(stale, answers.blank));
             const std::size_t sound = answers.named + answers.restarted - old;
@@ -69,9 +66,10 @@ TEST(OrderQuorum, AnyVotersMayRestartWithTheStatedNumberAbsent) {
                 << restarted << " of " << voters;
         }
     }
-    EXPECT_TRUE(quorum_of(voters_max, {.restarted = 7}).is_reached());
-    EXPECT_TRUE(quorum_of(founders_max, {.restarted = 18}).is_reached());
-    EXPECT_FALSE(quorum_of(founders_max, {.restarted = 17}).is_reached());
+    EXPECT_FALSE(quorum_of(voters_max, {.restarted = 7}).is_reached());
+    EXPECT_TRUE(quorum_of(voters_max, {.restarted = 7}, true).is_reached());
+    EXPECT_TRUE(quorum_of(founders_max, {.restarted = 18}, true).is_reached());
+    EXPECT_FALSE(quorum_of(founders_max, {.restarted = 17}, true).is_reached());
 }
 
 TEST(OrderQuorum, TheSpareVotersMayBeLostWhicheverTheyAreAndNoMore) {

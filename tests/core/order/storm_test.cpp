@@ -22,7 +22,8 @@ public:
         const std::uint64_t budget = random_.below(8);
         may_roll_back_ = budget < 5;
         may_stop_for_good_ = budget == 7;
-        stale_max_ = may_roll_back_ ? std::min<std::size_t>(2, spare) : spare;
+        stale_max_ =
+            may_roll_back_ ? std::min<std::size_t>(shape_.founders == voters_max ? 3 : 2, spare) : spare;
         backups_.resize(shape_.nodes);
         for (std::size_t node = 0; node < shape_.nodes; ++node) {
             backups_[node].push_back(mesh_[node].disk);

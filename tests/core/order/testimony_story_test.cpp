@@ -136,7 +136,7 @@ TEST_F(OrderTestimony, RunningSourcesTestifyStampNoMoreAndAreAdmittedAgainAtOnce
 
     const Instant testified = mesh.now();
     ASSERT_TRUE(run_until_next_view());
-    EXPECT_LE(mesh.now() - testified, 4s);
+    EXPECT_LE(mesh.now() - testified, 2s + 10s);  // the wait for testimony is never cut short
     EXPECT_THAT(mesh.status(first_voter).sources, ElementsAre(Mesh::id(post), Mesh::id(truck)));
 }
 

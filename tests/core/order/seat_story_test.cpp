@@ -1,0 +1,206 @@
+// Who gets a voter's seat, and whom the status names. The witness checks safety throughout.
+#include <gmock/gmock.h>
+
+#include "core/order/mesh.h"
+
+namespace emberline::order_test {
+namespace {
+
+using testing::Contains;
+using testing::Each;
+using testing::IsEmpty;
+using testing::Not;
+
+void switch_off(Mesh& mesh, std::size_t first, std::size_t past) {
+    for (std::size_t node = first; node < past; ++node) {
+        mesh.crash(node);
+    }
+}
+
+void switch_on(Mesh& mesh, std::size_t first, std::size_t past) {
+    for (std::size_t node = first; node < past; ++node) {
+        mesh.boot(node);
+    }
+}
+
+std::vector<NodeId> ids(std::size_t first, std::size_t past) {
+    std::vector<NodeId> nodes;
+    for (std::size_t node = first; node < past; ++node) {
+        nodes.push_back(Mesh::id(node));
+    }
+    return nodes;
+}
+
+void found(Mesh& mesh) {
+    ASSERT_TRUE(mesh.run_until_admitted());
+    mesh.run_for(5s);
+}
+
+TEST(OrderSeats, FoundersThatWereOnAndAreOffAgainGetNoSeat) {
+    Mesh mesh{{.nodes = 32, .consoles = 1, .founders = 31}, Seed{1}};
+    switch_off(mesh, 8, 32);
+    mesh.run_for(30s);
+    switch_off(mesh, 2, 8);
+    mesh.run_for(60s);
+    switch_on(mesh, 8, 32);
+    ASSERT_TRUE(mesh.run_until_accepted(mesh.submit(0), 60s));
+    EXPECT_THAT(mesh.status(0).voters, Each(Not(testing::AnyOfArray(ids(2, 8)))));
+}
+
+TEST(OrderSeats, VolunteersThatWereSwitchedOffLongAgoGetNoSeat) {
+    Mesh mesh{{.nodes = 16, .consoles = 0, .founders = 9}, Seed{1}};
+    mesh.run_for(30s);
+    for (std::size_t voter = 11; voter < 16; ++voter) {
+        mesh[voter].side = 1 + static_cast<int>(voter);
+    }
+    mesh.run_for(150s);
+    switch_off(mesh, 0, 7);
+    mesh.run_for(60s);
+    mesh[11].side = 0;
+    mesh.run_for(30s);
+    EXPECT_GT(mesh.status(7).view, 1U);
+    EXPECT_EQ(mesh.status(7).voters, ids(7, 16));
+}
+
+TEST(OrderSeats, WithNoSourceAVoterThatRestartsDoesNotHideADeadOne) {
+    Mesh mesh{{.nodes = 14, .consoles = 0, .founders = 9}, Seed{1}};
+    mesh.run_for(30s);
+    mesh.crash(13);
+    for (int restart = 0; restart < 3; ++restart) {
+        mesh.crash(6);
+        mesh.boot(6);
+        mesh.run_for(55s);
+    }
+    EXPECT_THAT(mesh.status(5).voters, Not(Contains(Mesh::id(13))));
+}
+
+TEST(OrderSeats, AVolunteersTurnComesHoweverQuicklyViewsEnd) {
+    Mesh mesh{{.nodes = 13, .consoles = 1, .founders = 9}, Seed{1}};
+    found(mesh);
+    mesh.crash(12);
+    for (int second = 0; second < 45; ++second) {
+        if (second % 5 == 0) {
+            mesh.crash(4);
+            mesh.boot(4);
+        }
+        mesh.submit(0);
+        mesh.run_for(1s);
+    }
+    EXPECT_THAT(mesh.status(0).voters, Not(Contains(Mesh::id(12))));
+}
+
+TEST(OrderSeats, AVoterThatDiesAsEveryConsoleGoesOffIsReplacedWithinThreeMinutes) {
+    for (const std::size_t consoles : {12U, 32U}) {
+        Mesh mesh{{.nodes = consoles + 13, .consoles = consoles, .founders = 9}, Seed{1}};
+        found(mesh);
+        switch_off(mesh, 0, consoles);
+        mesh.crash(consoles + 4);
+        mesh.run_for(3min);
+        EXPECT_THAT(mesh.status(consoles).voters, Not(Contains(Mesh::id(consoles + 4)))) << consoles;
+    }
+}
+
+TEST(OrderSeats, AConsoleWhoseBootsDieBeforeTheyAreAdmittedIsMadeToWait) {
+    Mesh mesh{{.nodes = 11, .consoles = 2, .founders = 9}, Seed{1}};
+    found(mesh);
+    mesh.crash(1);
+    ASSERT_TRUE(mesh.run_until_accepted(mesh.submit(0), 20s));
+    const ViewNumber view = mesh.status(0).view;
+    for (int boot = 0; boot < 30; ++boot) {
+        mesh.boot(1);
+        mesh.submit(1);
+        mesh.submit(0);
+        mesh.run_for(1s);
+        mesh.crash(1);
+        mesh.run_for(3s);
+    }
+    EXPECT_LE(mesh.status(0).view, view + 4);
+}
+
+TEST(OrderSeats, AConsoleThatSignsOffKnowsWhetherItsVoteIsNeeded) {
+    Mesh mesh{{.nodes = 6, .consoles = 4, .founders = 6}, Seed{1}};
+    found(mesh);
+    for (std::size_t console = 1; console <= 3; ++console) {
+        mesh.order(console).sign_off();
+        ASSERT_TRUE(mesh.run_until(20s, [&] { return !mesh.order(console).roles().source; }));
+        EXPECT_EQ(mesh.status(console).is_vote_needed, console == 3);
+    }
+}
+
+// Two consoles, and nine voters.
+class OrderMissing : public testing::Test {
+protected:
+    void SetUp() override { found(mesh); }
+
+    void expect_missing(const std::vector<NodeId>& missing) {
+        const OrderStatus status = mesh.status(0);
+        EXPECT_EQ(status.pause, Pause::voters);
+        EXPECT_EQ(status.waiting_for, missing);
+        EXPECT_EQ(status.voters_lost, missing);
+        EXPECT_LT(status.voters_to_spare, 0);
+    }
+
+    Mesh mesh{{.nodes = 11, .consoles = 2, .founders = 9}, Seed{1}};
+};
+
+TEST_F(OrderMissing, FiveVotersThatDieWithAConsoleAreNamed) {
+    switch_off(mesh, 1, 7);
+    mesh.submit(0);
+    mesh.run_for(60s);
+    expect_missing(ids(2, 7));
+}
+
+TEST_F(OrderMissing, SurvivorsThatRestartAreNotNamed) {
+    switch_off(mesh, 2, 7);
+    mesh.submit(0);
+    mesh.run_for(40s);
+    switch_off(mesh, 0, 11);
+    switch_on(mesh, 0, 2);
+    switch_on(mesh, 7, 11);
+    mesh.run_for(60s);
+    expect_missing(ids(2, 7));
+}
+
+TEST_F(OrderMissing, WipedVotersAreNamed) {
+    switch_off(mesh, 2, 7);
+    for (std::size_t voter = 2; voter < 7; ++voter) {
+        mesh[voter].disk = {};
+    }
+    switch_on(mesh, 2, 7);
+    mesh.submit(0);
+    mesh.run_for(60s);
+    expect_missing(ids(2, 7));
+    EXPECT_EQ(mesh.status(0).voters_wiped, ids(2, 7));
+}
+
+TEST_F(OrderMissing, AVoterThatAnsweredAndThenDiedIsNamed) {
+    switch_off(mesh, 0, 11);
+    switch_on(mesh, 0, 9);
+    mesh.run_for(20s);
+    mesh.crash(8);
+    mesh.run_for(60s);
+    expect_missing(ids(8, 11));
+}
+
+TEST_F(OrderMissing, ANodeWithAGapBlamesNoVoter) {
+    for (std::size_t voter = 2; voter < 11; ++voter) {
+        mesh[voter].uptake.entries = 0;
+    }
+    mesh[1].side = 1;
+    mesh[1].uptake.entries = 0;
+    ASSERT_TRUE(mesh.run_until_accepted(mesh.submit(0), 20s));
+    mesh.run_for(5s);
+    mesh.submit(0);
+    mesh.run_for(5s);
+    mesh[1].side = 0;
+    mesh.run_for(20s);
+    ASSERT_FALSE(mesh[1].host->is_whole());
+    switch_off(mesh, 2, 7);
+    mesh.submit(0);
+    mesh.run_for(10s);
+    EXPECT_EQ(mesh.status(1).pause, Pause::catching_up);
+    EXPECT_THAT(mesh.status(1).waiting_for, IsEmpty());
+}
+
+}  // namespace
+}  // namespace emberline::order_test
