@@ -29,6 +29,18 @@ def hold_posts(browser):
         };""")
 
 
+def lose_next_answer(browser):
+    browser.execute_script("""const real = window.fetch;
+        window.fetch = async (path, options) => {
+          const answer = await real(path, options);
+          if (options.method === "POST") {
+            window.fetch = real;
+            throw new TypeError("the answer was lost");
+          }
+          return answer;
+        };""")
+
+
 def await_post(browser, number):
     eventually(lambda: browser.execute_script("return window.held.length") > number)
 

@@ -3,7 +3,8 @@
 import re
 
 from live_mesh import eventually
-from pages import await_post, await_text, hold_posts, is_wider_than_phone, release_post, text_of, texts_of, use_phone
+from pages import (await_post, await_text, hold_posts, is_wider_than_phone, lose_next_answer, release_post, text_of,
+                   texts_of, use_phone)
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 from test_proofs import edit_document
@@ -70,21 +71,82 @@ def test_it_asks_for_the_token_shows_refusals_and_keeps_markup_as_text(lone_cons
 def test_a_command_whose_answer_was_lost_is_sent_once_even_if_it_is_retyped(lone_console, browser):
     browser.get(f"{lone_console.url}/#token={lone_console.token}")
     await_text(browser, "#summary", "Delivering")
-    browser.execute_script("""const real = window.fetch;
-        window.fetch = async (path, options) => {
-          const answer = await real(path, options);
-          if (options.method === "POST") {
-            window.fetch = real;
-            throw new TypeError("the answer was lost");
-          }
-          return answer;
-        };""")
+    lose_next_answer(browser)
     send(browser, "close gate 7")
     await_text(browser, "#send-problem", "No answer")
     send(browser, " " + Keys.BACKSPACE)
     eventually(lambda: not browser.find_element(By.ID, "text").get_attribute("value"))
     lone_console.send(b"last")
     assert lone_console.texts(2) == ["close gate 7", "last"]
+
+
+def await_empty_form(browser):
+    eventually(lambda: not browser.find_element(By.ID, "text").get_attribute("value"))
+
+
+def test_a_close_after_an_open_is_no_repeat_of_a_close_whose_answer_was_lost(lone_console, browser):
+    open_page(browser, lone_console)
+    lose_next_answer(browser)
+    send(browser, "close")
+    await_text(browser, "#send-problem", "No answer")
+    browser.find_element(By.ID, "text").clear()
+    for text in ["open", "close"]:
+        send(browser, text)
+        await_empty_form(browser)
+    lone_console.send(b"last")
+    assert lone_console.texts(3) == ["close", "open", "close"]
+
+
+def test_a_repeat_after_a_reload_makes_no_second_command_and_says_so(lone_console, browser):
+    open_page(browser, lone_console)
+    lose_next_answer(browser)
+    send(browser, "close")
+    await_text(browser, "#send-problem", "No answer")
+    browser.refresh()
+    await_text(browser, "#commands .payload", "close")
+    before = text_of(browser, "#send-problem")
+    send(browser, "close")
+    await_empty_form(browser)
+    lone_console.send(b"last")
+    assert lone_console.texts(2) == ["close", "last"]
+    assert "the console has it" in before and "only once" in text_of(browser, "#send-problem")
+
+
+def test_green_is_only_for_what_is_confirmed_and_the_banner_stays_in_sight(lone_console, browser):
+    use_phone(browser)
+    open_page(browser, lone_console)
+    send(browser, "close  now", targets=",")
+    eventually(lambda: text_of(browser, "#send-problem") or text_of(browser, "#commands .payload"))
+    assert "names no unit" in text_of(browser, "#send-problem")
+    browser.find_element(By.ID, "targets").clear()
+    send(browser, "")
+    await_text(browser, "#commands .state", "accepted")
+    assert not texts_of(browser, "#commands .good") and "none will confirm" in text_of(browser, "#commands .reason")
+    assert text_of(browser, "#commands .payload") == "close  now"
+    assert browser.execute_script("""scrollTo(0, document.body.scrollHeight);
+        return scrollY > 100 && document.getElementById("banner").getBoundingClientRect().top >= 0""")
+    lone_console.call("POST", "/v1/sign-off")
+    eventually(lambda: tone_of_banner(browser) == "wait")
+
+
+def test_an_expired_command_gives_the_cut_as_its_reason_and_not_the_recovery(lone_console, browser):
+    open_page(browser, lone_console)
+    browser.execute_script("""const real = window.fetch;
+        window.scene = { state: "queued", reason: "It is cut off.", isCut: true };
+        window.fetch = async (path, options) => {
+          const { state, reason, isCut } = window.scene;
+          const lines = (await (await real(path, options)).text()).split("\\n").filter(Boolean).map(JSON.parse);
+          const change = path === "v1/status" ? { pause: { reason }, cut_off: isCut }
+            : path.startsWith("v1/commands") ? { state } : {};
+          return new Response(lines.map((line) => JSON.stringify({ ...line, ...change })).join("\\n"));
+        };""")
+    lone_console.send(b"close", expiry_s=300)
+    await_text(browser, "#commands .reason", "It is cut off.")
+    browser.execute_script("window.scene = { state: 'queued', reason: 'It lacks commands.', isCut: false }")
+    await_text(browser, "#commands .reason", "It lacks commands.")
+    browser.execute_script("window.scene.state = 'expired'")
+    await_text(browser, "#commands .state", "expired")
+    assert "It is cut off." in text_of(browser, "#commands .reason")
 
 
 def test_a_damaged_link_offers_the_sign_in(lone_console, browser):
@@ -173,6 +235,7 @@ def test_a_zone_a_failure_and_a_silent_unit_show_in_the_list_and_the_table(named
     browser.find_element(By.ID, "unit-filter").send_keys("zone:gates")
     await_text(browser, "#unit-counts", "2 of 7 units · 1 low on battery")
     assert all(words in text_of(browser, "#unit-rows tr") for words in ("Gate 3", "<b>shut", "battery 9%", "open"))
+    assert re.search(r"shut\nas of \d+ (s|min) ago", text_of(browser, "#unit-rows tr"))
 
 
 def test_a_hand_off_that_another_console_took_first_is_overridden(mesh, browser):

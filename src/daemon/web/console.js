@@ -1,6 +1,6 @@
 // The console's page. It polls, because a browser allows few open streams to one node across all its tabs.
 
-import { send, showCondition } from "./form.js";
+import { send, showCondition, showUnanswered } from "./form.js";
 import { extendLog } from "./log.js";
 import { Refusal, byId, call, element, show } from "./page.js";
 import { forgetRoster, loadRoster } from "./roster.js";
@@ -42,7 +42,7 @@ function showStatus(status) {
     facts.push(`${status.entries_missing} entries to refill`);
   }
   const grave = status.cut_off || status.disk_failing || status.halted;
-  const mild = status.pause || status.alarms.length > 0 ? "wait" : "good";
+  const mild = status.pause || status.signing_off || status.alarms.length > 0 ? "wait" : "good";
   showBanner(grave ? "bad" : mild, status.summary, facts);
   show("alarms", ...status.alarms.map((alarm) => element("li", "", alarm)));
 }
@@ -58,7 +58,7 @@ async function refresh() {
     await loadRoster();
     showSignIn(false);
     showStatus(status);
-    await showSent(status);
+    showUnanswered(await showSent(status));
     showCondition(await extendLog(status));
     await refreshUnits();
   } catch (error) {

@@ -1,10 +1,26 @@
 // The form that sends a command.
 
-import { Refusal, byId, call, show } from "./page.js";
+import { Refusal, byId, call, element, show } from "./page.js";
 
 let quietSince = 0;
-// The retry key of each command that got no answer, so that sending it again makes no second one.
-const unanswered = new Map();
+let isSending = false;
+
+// The last command, with its retry key, for as long as it has had no answer. It outlasts a reload. Any other
+// command ends it: after an "open", the same "close" is a new one.
+const unanswered = () => JSON.parse(sessionStorage.getItem("unanswered"));
+const setUnanswered = (command) => sessionStorage.setItem("unanswered", JSON.stringify(command));
+
+// `listed` are commands that the console has.
+export function showUnanswered(listed = []) {
+  const doubt = unanswered();
+  if (!doubt || isSending) {
+    show("send-doubt");
+    return;
+  }
+  const news = listed.some((command) => command.retry_key === doubt.key)
+    ? "but the console has it: see below." : "so it may or may not be queued. It is safe to send it again, unchanged and before any other.";
+  show("send-doubt", "No answer to “", element("bdi", "", doubt.text), "”, ", news);
+}
 
 // A condition is about what the operator had seen on ticking its box.
 export function showCondition(newestShown) {
@@ -38,37 +54,46 @@ export async function send(event) {
   event.preventDefault();
   const { query, text, name } = commandInForm();
   if (!text.trim()) {
-    show("send-problem", "Not sent: the command is only spaces.");
+    show("send-answer", "Not sent: the command is only spaces.");
     return;
   }
-  const firstTry = !unanswered.has(name);
-  if (firstTry) {
-    unanswered.set(name, `page-${crypto.getRandomValues(new Uint32Array(3)).join("-")}`);
+  if (byId("targets").value.trim() && !query.has("targets")) {
+    show("send-answer", "Not sent: “To” names no unit.");
+    return;
   }
+  const earlier = unanswered();
+  const firstTry = !earlier || earlier.name !== name;
+  const key = firstTry ? `page-${crypto.getRandomValues(new Uint32Array(3)).join("-")}` : earlier.key;
+  setUnanswered({ name, text, key });
   query.set("wait", "queued");
-  query.set("retry_key", unanswered.get(name));
+  query.set("retry_key", key);
   query.set("first_try", firstTry);
   if (byId("expiry").value) {
     query.set("expiry_s", byId("expiry").value);
   }
-  byId("send-button").disabled = true;
-  show("send-problem");
+  byId("send-button").disabled = isSending = true;
+  show("send-answer");
+  showUnanswered();
   try {
     await call(`v1/commands?${query}`, { method: "POST", body: text });
-    unanswered.delete(name);
+    setUnanswered(null);
     if (commandInForm().name === name) {
       byId("send").reset();
+    }
+    if (!firstTry) {
+      show("send-answer", "Taken as a repeat of the try that got no answer, so it goes out only once. To send another, type it again.");
     }
   } catch (error) {
     if (error instanceof Refusal) {
       // A refusal says nothing of an earlier try that got no answer, so its key stays.
-      if (error.answer.ticket || firstTry) {
-        unanswered.delete(name);
+      if (error.answer.ticket) {
+        setUnanswered(null);
+      } else if (firstTry) {
+        setUnanswered(earlier);
       }
-      show("send-problem", `${error.answer.ticket ? "Sent before" : "Not sent"}: ${error.message}`);
-    } else {
-      show("send-problem", "No answer, so it may or may not be queued. Sending it again unchanged is safe.");
+      show("send-answer", `${error.answer.ticket ? "Sent before" : "Not sent"}: ${error.message}`);
     }
   }
-  byId("send-button").disabled = false;
+  byId("send-button").disabled = isSending = false;
+  showUnanswered();
 }

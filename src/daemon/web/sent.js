@@ -7,8 +7,13 @@ const NEWEST_SHOWN = 20;
 const OPEN_SHOWN = 100;
 const UNDER_WAY = ["saving", "queued", "pending"];
 
-// Why each listed command last had to wait. Once it has expired, the node may well be working again.
+// The gravest pause that each listed command has waited through. By the time it expires, the node may be
+// recovering.
 let obstacles = new Map();
+
+function graver(known, { pause, cut_off: isCut }) {
+  return pause && (isCut || !known || !known.isCut) ? { reason: pause.reason, isCut } : known;
+}
 
 // The word for a command, and its tone. One that still lacks a report never looks finished.
 function stateOf(command) {
@@ -26,21 +31,25 @@ function stateOf(command) {
     [has("unknown"), "no word", "wait"],
     [has("delivered"), "delivered", "plain"],
     [command.if_quiet_since !== null && command.verdict !== "applies", "not judged", "wait"],
-    [true, "accepted", "good"],
+    [true, "accepted", "plain"],
   ];
   return cases.find(([holds]) => holds).slice(1);
 }
 
-function reasonFor(command) {
-  const obstacle = obstacles.get(command.ticket) || "";
+function reasonFor(command, pause) {
+  const obstacle = obstacles.get(command.ticket);
   if (command.state === "expired") {
-    return `It could not be sent within ${spanOf(command.expiry_s)}. ${obstacle && `At the time: ${obstacle}`}`;
+    return `It could not be sent within ${spanOf(command.expiry_s)}. ${obstacle ? `While it waited: ${obstacle.reason}` : ""}`;
+  }
+  if (command.state === "accepted" && command.receipts.length === 0) {
+    return "It names no unit, so none will confirm it.";
   }
   const usual = { queued: "It waits for its turn on the air.", pending: "It waits for a majority of voters." };
-  return command.state in usual ? obstacle || usual[command.state] : "";
+  const mayBeLate = command.state === "pending" && command.expiry_s !== null ? " It may be delivered even after its expiry." : "";
+  return command.state in usual ? (pause ? pause.reason : usual[command.state]) + mayBeLate : "";
 }
 
-function commandRow(command) {
+function commandRow(command, pause) {
   const [word, tone] = stateOf(command);
   const facts = [
     timeOfDay(command.time),
@@ -54,19 +63,20 @@ function commandRow(command) {
     element("span", `state ${tone}`, word),
     element("div", "facts", ...factsOf(facts)),
     element("div", "detail", command.summary),
-    element("div", "reason", reasonFor(command)));
+    element("div", "reason", reasonFor(command, pause)));
 }
 
+// Gives the commands that it lists.
 export async function showSent(status) {
   const open = await call(`v1/commands?open&limit=${OPEN_SHOWN}`);
   const newest = await call(`v1/commands?limit=${NEWEST_SHOWN}`);
   const older = open.filter((command) => !newest.some(({ ticket }) => ticket === command.ticket));
   const commands = [...older, ...newest].reverse();
-  const obstacle = status.pause ? status.pause.reason : "";
-  obstacles = new Map(commands.map(({ ticket, state }) => [ticket, UNDER_WAY.includes(state) ? obstacle : obstacles.get(ticket)]));
-  const rows = commands.map(commandRow);
+  obstacles = new Map(commands.map(({ ticket, state }) => [ticket, UNDER_WAY.includes(state) ? graver(obstacles.get(ticket), status) : obstacles.get(ticket)]));
+  const rows = commands.map((command) => commandRow(command, status.pause));
   if (open.length === OPEN_SHOWN) {
     rows.push(element("li", "empty", `Only the newest ${OPEN_SHOWN} open commands are shown.`));
   }
   show("commands", ...(rows.length > 0 ? rows : [element("li", "empty", "Nothing yet.")]));
+  return commands;
 }

@@ -25,7 +25,12 @@ function heardCell({ heard, heard_age_s: age }) {
 
 function stateCell(unit) {
   const battery = unit.battery === null ? "" : `battery ${unit.battery}%`;
-  return [element("div", "text", unit.state || ""), element("div", isLow(unit) ? "warning" : "facts", battery)];
+  const age = unit.state && unit.state_age_s !== null ? `as of ${spanOf(Math.ceil(unit.state_age_s))} ago` : "";
+  return [
+    element("div", "text", unit.state || ""),
+    element("div", "facts", age),
+    element("div", isLow(unit) ? "warning" : "facts", battery),
+  ];
 }
 
 function commandCell({ last_command: last, last_command_known: isKnown }) {
@@ -59,7 +64,7 @@ export function showUnits() {
   show("unit-counts", ...factsOf([
     `${found.length} of ${units.length} units`,
     count((unit) => unit.heard === false, "silent"),
-    count(hasFailed, "failed"),
+    count(hasFailed, "failed their last command"),
     count(isLow, "low on battery"),
     found.length > ROWS_SHOWN && `the first ${ROWS_SHOWN} are shown, troubled ones first`,
   ]));
