@@ -51,7 +51,7 @@ private:
     [[nodiscard]] std::optional<Instant> own_deadline() const;
 
     void on_entry(LogIndex index, const StoredEntry& entry);
-    void offer_receipts(const Notice& notice);
+    void offer_receipts(Instant now, const Notice& notice);
     void take_receipts(NodeId target, const ReceiptSheet& sheet);
     void tend_receipts(Instant now);
     void hear_receipt_notice(Instant now, const Notice& notice);
@@ -71,6 +71,7 @@ private:
     Log log_;
     GossipStore gossip_store_;
     ReceiptBoard receipt_board_;
+    FloodPace flood_pace_;
     ReceiptWriter receipt_writer_;
     ReceiptRequests receipt_requests_;
     ReceiptInbox receipt_inbox_;

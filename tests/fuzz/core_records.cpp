@@ -72,7 +72,9 @@ void fuzz_log(const std::string& key, LogIndex index, const Bytes& bytes) {
     EntrySearch search{{.unit = UnitLabel{gate}}, 1, entries, entries};
     std::ignore = search.advance(*node.log);
     ReceiptWriter writer{{gate}, *node.log, node.disk.records, *node.writes};
-    writer.report({}, {1, Outcome::done});
+    writer.report({1, Outcome::done});
+    node.sync();
+    writer.on_log_changed({});
     require(writer.take_notice({}).value_or(Notice{}).body.size() <= notice_bytes_max, "a notice is bounded");
 }
 

@@ -42,6 +42,18 @@ TEST(CrowdStory, ThreeHundredTargetsAnswerOneConsoleAtOnce) {
     EXPECT_TRUE(makes_progress(mesh));
 }
 
+TEST(CrowdStory, ThirtyTwoConsolesInOneYardFitTheirHellosAndGetTheirCommandsOut) {
+    Scenario scenario = field(yard_of(48), consoles_max);
+    add_load(scenario, nodes(1, consoles_max), 10, 0s, 30s);
+    Mesh mesh{scenario};
+    warm_up(mesh);
+    for (const LogIndex due : {100, 200, 300}) {
+        mesh.run_for(10s);
+        EXPECT_GT(mesh.delivered_count(node(48)), due - 100);
+    }
+    EXPECT_TRUE(mesh.run_until([&] { return mesh.delivered_count(node(48)) >= 300; }, 10s));
+}
+
 TEST(CrowdStory, ThirtyTwoConsolesAtOneEndOfARibbonSendTheirClocksAlongIt) {
     Scenario scenario = field(ribbon_of(3 * consoles_max), consoles_max);
     add_load(scenario, nodes(1, consoles_max), 1, 0s, 60s);

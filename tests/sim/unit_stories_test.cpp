@@ -50,7 +50,7 @@ TEST(UnitStory, AZoneConfirmsWithoutAFloodForEachMember) {
     mesh.submit(node(1), {.payload = {1}, .zone = "all"});
     const auto is_done = [&] { return is_confirmed(only_command(mesh)); };
     // One flood is some 60 frames. A receipt that is lost on its way is asked for, and flooded.
-    EXPECT_LT(frames_in(mesh, Purpose::notice, [&] { EXPECT_TRUE(mesh.run_until(is_done, 60s)); }), 600U);
+    EXPECT_LT(frames_in(mesh, Purpose::notice, [&] { EXPECT_TRUE(mesh.run_until(is_done, 25s)); }), 600U);
     EXPECT_EQ(only_command(mesh).receipts.size(), 88U);
 }
 
@@ -69,7 +69,7 @@ TEST(UnitStory, WhenAWholeZoneFailsAllSaySoAndOnlySomeSayWhy) {
             return std::ranges::count(only_command(mesh).receipts, ReceiptState::failed, &Receipt::state) ==
                    88;
         },
-        6min));
+        30s));
     EXPECT_THAT(only_command(mesh).reasons.size(), testing::AllOf(testing::Ge(16U), testing::Le(44U)));
 }
 

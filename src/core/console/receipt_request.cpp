@@ -1,5 +1,7 @@
 #include "core/console/receipt_request.h"
 
+#include <ranges>
+#include <set>
 #include <utility>
 
 namespace emberline {
@@ -21,6 +23,7 @@ constexpr Duration outcome_patience = 5min;
 constexpr Duration gap_min = 1min;
 constexpr Duration gap_max = 16min;
 constexpr Duration answered_gap = 15s;
+constexpr Duration prompt_gap = 5s;
 
 Duration patience_for(const OpenReceipt& receipt, LogIndex tip) {
     if (receipt.delivered) {
@@ -35,7 +38,52 @@ void ReceiptRequests::watch(Instant now) {
     next_look_ = next_look_.value_or(now + look_gap);
 }
 
-ReceiptRequest ReceiptRequests::look(Instant now, const ReceiptRequest& open, LogIndex tip) {
+bool ReceiptRequests::is_new(const OpenReceipt& receipt) const {
+    const auto asked = asked_through_.find({receipt.target, receipt.delivered});
+    return asked == asked_through_.end() || asked->second < receipt.index;
+}
+
+// A target that has left a request unanswered is probably gone, and a missing outcome was probably never
+// reported. Asking promptly for those would cost a flood for every command.
+Duration ReceiptRequests::gap_for(const ReceiptRequest& overdue, Duration excess) const {
+    Duration gap = gap_;
+    std::set<NodeId> silent;
+    for (const OpenReceipt& receipt : overdue) {
+        if (is_new(receipt)) {
+            gap = std::min(gap, receipt.delivered || silent.contains(receipt.target) ? gap_min : prompt_gap);
+        } else if (!receipt.delivered) {
+            silent.insert(receipt.target);
+        }
+    }
+    return gap + excess;
+}
+
+// First each target's newest that is new, then the other new ones. The rest take turns.
+ReceiptRequest ReceiptRequests::choose(const ReceiptRequest& overdue) {
+    if (overdue.size() <= request_receipts_max) {
+        return overdue;
+    }
+    ReceiptRequest chosen;
+    ReceiptRequest others;
+    ReceiptRequest old;
+    std::set<NodeId> targets;
+    for (const OpenReceipt& receipt : overdue | std::views::reverse) {
+        if (is_new(receipt)) {
+            (targets.insert(receipt.target).second ? chosen : others).push_back(receipt);
+        } else {
+            old.push_back(receipt);
+        }
+    }
+    std::ranges::stable_sort(chosen, {}, &OpenReceipt::delivered);
+    chosen.insert(chosen.end(), others.begin(), others.end());
+    chosen.resize(std::min(chosen.size(), request_receipts_max));
+    while (chosen.size() < request_receipts_max) {
+        chosen.push_back(old[turn_++ % old.size()]);
+    }
+    return chosen;
+}
+
+ReceiptRequest ReceiptRequests::look(Instant now, const ReceiptRequest& open, LogIndex tip, Duration excess) {
     next_look_ = open.empty() ? std::nullopt : std::optional{now + look_gap};
     const std::map<LogIndex, Instant> before = std::exchange(open_since_, {});
     ReceiptRequest overdue;
@@ -60,21 +108,18 @@ ReceiptRequest ReceiptRequests::look(Instant now, const ReceiptRequest& open, Lo
         gap_ = {};
         return {};
     }
-    if (asked_ && now < *asked_ + gap_) {
+    if (asked_ && now < *asked_ + gap_for(overdue, excess)) {
         return {};
     }
     asked_ = now;
-    gap_ = std::clamp(2 * gap_, gap_min, gap_max);
-    if (overdue.size() > request_receipts_max) {
-        // The newest are the likeliest to have been lost. The rest take turns.
-        constexpr std::size_t turns = request_receipts_max / 2;
-        const auto newest = overdue.end() - (request_receipts_max - turns);
-        turn_ = (turn_ + turns) % static_cast<std::size_t>(newest - overdue.begin());
-        std::rotate(overdue.begin(), overdue.begin() + static_cast<std::ptrdiff_t>(turn_), newest);
-        overdue.erase(overdue.begin() + turns, newest);
+    asked_for_ = choose(overdue);
+    const bool has_new = std::ranges::any_of(asked_for_, [&](const OpenReceipt& one) { return is_new(one); });
+    gap_ = has_new ? gap_min : std::clamp(2 * gap_, gap_min, gap_max);
+    for (const OpenReceipt& receipt : asked_for_) {
+        LogIndex& through = asked_through_[{receipt.target, receipt.delivered}];
+        through = std::max(through, receipt.index);
     }
-    asked_for_ = overdue;
-    return overdue;
+    return asked_for_;
 }
 
 }  // namespace emberline

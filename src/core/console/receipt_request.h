@@ -8,20 +8,30 @@ namespace emberline {
 
 // Decides when a console asks for the receipts that it lacks. A receipt's unicast dies with the node that
 // holds it, and only the console can tell. Asking and answering are floods, so it waits, and backs off.
+// A receipt that has not been asked for yet ends the backoff.
 class ReceiptRequests {
 public:
     // A command of this console may now be waiting for a receipt.
     void watch(Instant now);
     [[nodiscard]] std::optional<Instant> next_deadline() const { return next_look_; }
-    // Takes every receipt that is not final, oldest first, and returns those to ask for now.
-    [[nodiscard]] ReceiptRequest look(Instant now, const ReceiptRequest& open, LogIndex tip);
+    // Takes every receipt that is not final, oldest first, and returns those to ask for now. `excess`
+    // is that of the FloodPace.
+    [[nodiscard]] ReceiptRequest look(Instant now, const ReceiptRequest& open, LogIndex tip,
+                                      Duration excess = {});
 
 private:
+    // A target, and whether it is asked only for outcomes.
+    using Question = std::pair<NodeId, bool>;
+    [[nodiscard]] bool is_new(const OpenReceipt& receipt) const;
+    [[nodiscard]] Duration gap_for(const ReceiptRequest& overdue, Duration excess) const;
+    [[nodiscard]] ReceiptRequest choose(const ReceiptRequest& overdue);
+
     std::optional<Instant> next_look_;
     std::map<LogIndex, Instant> open_since_;
     std::optional<Instant> asked_;
     ReceiptRequest asked_for_;
-    bool has_looked_ = false;  // in this boot
+    std::map<Question, LogIndex> asked_through_;  // one answer covers the earlier entries too
+    bool has_looked_ = false;                     // in this boot
     Duration gap_{};
     std::size_t turn_ = 0;  // where the next request starts, if they do not all fit one
 };

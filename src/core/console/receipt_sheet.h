@@ -5,7 +5,8 @@
 
 namespace emberline {
 
-inline constexpr std::size_t sheet_outcomes_max = 16;  // some 30 bytes
+inline constexpr std::size_t sheet_outcomes_max = 64;  // some 100 bytes
+inline constexpr std::size_t sheet_reasons_max = 16;
 
 struct EntryOutcome {
     LogIndex index = 0;

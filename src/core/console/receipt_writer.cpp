@@ -1,5 +1,6 @@
 #include "core/console/receipt_writer.h"
 
+#include <ranges>
 #include <utility>
 
 #include "core/base/random.h"
@@ -22,11 +23,39 @@ constexpr std::size_t outcomes_kept_max = 256;
 // A reason is a flood. When a whole zone fails, so many say why.
 constexpr std::size_t reasons_flooded_max = 16;
 constexpr std::uint64_t version_max = log_index_max * receipt_versions_per_index;
+
+void add(ReceiptSheet& sheet, EntryOutcome outcome) {
+    if (sheet.outcomes.size() == outcomes_kept_max) {
+        sheet.outcomes.erase(sheet.outcomes.begin());
+    }
+    sheet.through = std::max(sheet.through, outcome.index);
+    sheet.outcomes.push_back(std::move(outcome));
+}
+
+// How many of them one notice holds.
+std::size_t fitting(auto&& outcomes) {
+    std::size_t count = 0;
+    std::size_t reasons = 0;
+    for (const EntryOutcome& outcome : outcomes) {
+        reasons += outcome.reason.empty() ? 0 : 1;
+        if (count == sheet_outcomes_max || reasons > sheet_reasons_max) {
+            break;
+        }
+        ++count;
+    }
+    return count;
+}
+
 }  // namespace
 
 ReceiptWriter::ReceiptWriter(UnitLabel self, Log& log, const Records& records, WriteQueue& writes,
                              BootTag boot)
-    : self_(std::move(self)), keys_(keys_of(self_)), boot_(boot), log_(log), writes_(writes) {
+    : self_(std::move(self)),
+      keys_(keys_of(self_)),
+      boot_(boot),
+      random_(Seed{static_cast<std::uint64_t>(self_.id) << 16U | static_cast<unsigned>(boot)}),
+      log_(log),
+      writes_(writes) {
     if (const auto record = records.find(receipts_key); record != records.end()) {
         recover(record->second);
     }
@@ -52,16 +81,20 @@ void ReceiptWriter::recover(ByteView record) {
     }
 }
 
-void ReceiptWriter::save() {
+WriteId ReceiptWriter::save() {
+    ReceiptSheet all = known_;
+    for (const auto& [write, outcome] : unsaved_) {
+        add(all, outcome);
+    }
     BitWriter out;
-    out.number(known_.through);
-    write_sheet(out, known_, known_.through);
-    out.number(unposted_);
-    out.flag(has_news_);
+    out.number(all.through);
+    write_sheet(out, all, all.through);
+    out.number(std::min(unposted_ + unsaved_.size(), all.outcomes.size()));
+    out.flag(has_news_ || !unsaved_.empty());
     out.number(last_ ? last_->version : 0);
     out.blob(last_ ? ByteView{last_->body} : ByteView{});
-    out.raw(encode_reasons(known_));
-    writes_.put(receipts_key, std::move(out).take());
+    out.raw(encode_reasons(all));
+    return writes_.put(receipts_key, std::move(out).take());
 }
 
 Duration ReceiptWriter::note(LogIndex index, TargetReceipt::Word word) {
@@ -80,6 +113,7 @@ Duration ReceiptWriter::note(LogIndex index, TargetReceipt::Word word) {
 }
 
 void ReceiptWriter::on_log_changed(Instant now) {
+    take_saved_reports(now);
     LogIndex named = 0;
     for (const NameKey key : keys_) {
         named = std::max(named, log_.last_named(key));
@@ -105,25 +139,39 @@ void ReceiptWriter::on_log_changed(Instant now) {
     }
 }
 
-Outcome ReceiptWriter::report(Instant now, const EntryOutcome& outcome) {
-    std::vector<EntryOutcome>& outcomes = known_.outcomes;
-    if (const auto first = std::ranges::find(outcomes, outcome.index, &EntryOutcome::index);
-        first != outcomes.end()) {
+Outcome ReceiptWriter::report(const EntryOutcome& outcome) {
+    if (const auto first = std::ranges::find(known_.outcomes, outcome.index, &EntryOutcome::index);
+        first != known_.outcomes.end()) {
         return first->outcome;
     }
-    if (outcomes.size() == outcomes_kept_max) {
-        outcomes.erase(outcomes.begin());
+    for (const auto& [write, first] : unsaved_) {
+        if (first.index == outcome.index) {
+            return first.outcome;
+        }
     }
-    outcomes.push_back(outcome);
-    const Duration turn = note(outcome.index, outcome.outcome == Outcome::done ? TargetReceipt::Word::done
-                                                                               : TargetReceipt::Word::failed);
-    unposted_ = std::min(unposted_ + 1, outcomes.size());
-    known_.through = std::max(known_.through, outcome.index);
-    has_news_ = true;
-    save();
-    // Members that take equally long to act would all report at once.
-    schedule(turn > Duration{} && zone_turn_ > now ? *zone_turn_ : now + turn);
+    if (unsaved_.size() == outcomes_kept_max) {
+        unsaved_.pop_front();
+    }
+    unsaved_.emplace_back(WriteId{}, outcome);
+    unsaved_.back().first = save();
     return outcome.outcome;
+}
+
+void ReceiptWriter::take_saved_reports(Instant now) {
+    for (; !unsaved_.empty() && writes_.is_durable(unsaved_.front().first); unsaved_.pop_front()) {
+        const EntryOutcome& outcome = unsaved_.front().second;
+        const Duration turn =
+            note(outcome.index,
+                 outcome.outcome == Outcome::done ? TargetReceipt::Word::done : TargetReceipt::Word::failed);
+        if (!outcome.reason.empty()) {
+            reasons_owed_.insert(outcome.index);
+        }
+        add(known_, outcome);
+        unposted_ = std::min(unposted_ + 1, known_.outcomes.size());
+        has_news_ = true;
+        // Members that take equally long to act would all report at once.
+        schedule(turn > Duration{} && zone_turn_ > now ? *zone_turn_ : now + turn);
+    }
 }
 
 void ReceiptWriter::hear_own(Instant now, const Notice& notice) {
@@ -137,20 +185,15 @@ void ReceiptWriter::hear_own(Instant now, const Notice& notice) {
 
 void ReceiptWriter::hear_request(Instant now, const ReceiptRequest& request, const ReceiptSheet& flooded) {
     known_.first = log_.first_index();
-    std::vector<EntryOutcome>& outcomes = known_.outcomes;
+    const std::vector<EntryOutcome>& outcomes = known_.outcomes;
     for (const OpenReceipt& open : request) {
         const ReceiptState told = std::max(receipt_for(flooded, open.index),
                                            open.delivered ? ReceiptState::delivered : ReceiptState::unknown);
         if (open.target != self_.id || receipt_for(known_, open.index) <= told) {
             continue;
         }
-        const auto posted_end = outcomes.end() - static_cast<std::ptrdiff_t>(unposted_);
-        if (const auto asked =
-                std::ranges::find(outcomes.begin(), posted_end, open.index, &EntryOutcome::index);
-            asked != posted_end) {
-            std::rotate(asked, asked + 1, posted_end);
-            ++unposted_;
-        }
+        const auto asked = std::ranges::find(outcomes, open.index, &EntryOutcome::index);
+        unposted_ = std::max(unposted_, static_cast<std::size_t>(outcomes.end() - asked));
         has_news_ = must_flood_ = true;
         schedule(now);
     }
@@ -164,42 +207,56 @@ void ReceiptWriter::schedule(Instant soonest) {
     }
 }
 
-Notice ReceiptWriter::notice_of(std::size_t first_outcome) {
-    ReceiptSheet sheet{.first = log_.first_index(), .through = known_.through, .boot = boot_};
-    const auto outcomes = std::span{known_.outcomes}.subspan(first_outcome);
-    std::ranges::copy(outcomes.first(std::min(outcomes.size(), sheet_outcomes_max)),
-                      std::back_inserter(sheet.outcomes));
+bool ReceiptWriter::send_unicasts(const Unicaster& unicast) {
+    return std::ranges::all_of(unsent_, [&](const auto& unsent) {
+        return unicast && unicast(unsent.second.first, unsent.second.second);
+    });
+}
+
+Notice ReceiptWriter::flood() {
+    const std::span all{known_.outcomes};
+    // Room that new outcomes leave goes to recent ones, for a console that missed their notice.
+    const auto waiting = all.last(std::max(unposted_, fitting(all | std::views::reverse)));
+    const auto carried = waiting.first(fitting(waiting));
+    unposted_ = waiting.size() - carried.size();
+    const ReceiptSheet sheet{log_.first_index(), known_.through, {carried.begin(), carried.end()}, boot_};
     version_ = std::max(version_ + 1, std::max(log_.tip().index, sheet.through) * receipt_versions_per_index);
     return receipt_notice(self_.id, version_, sheet);
 }
 
 std::optional<Notice> ReceiptWriter::take_notice(Instant now, const Unicaster& unicast,
-                                                 const ReceiptBoard* board) {
+                                                 const ReceiptBoard* board, const FloodPace& pace) {
     if (!due_ || *due_ > now) {
         return std::nullopt;
     }
-    const std::size_t count = known_.outcomes.size();
-    const auto is_sent = [&](const auto& unsent) {
-        return unicast(unsent.second.first, unsent.second.second);
-    };
-    const auto owes_reason = [&](const auto& unsent) {
-        return !reason_for(known_, unsent.first).empty() &&
-               (board == nullptr || board->reasons_for(unsent.first) < reasons_flooded_max);
-    };
-    const bool floods = must_flood_ || !unicast || std::ranges::any_of(unsent_, owes_reason) ||
-                        !std::ranges::all_of(unsent_, is_sent);
-    if (floods) {
-        // Room that new outcomes leave goes to recent ones, for a console that missed their notice.
-        last_ = notice_of(count - std::min(count, std::max(unposted_, sheet_outcomes_max)));
+    std::erase_if(reasons_owed_, [&](LogIndex index) {
+        return reason_for(known_, index).empty() ||
+               (board != nullptr && board->reasons_for(index) >= reasons_flooded_max);
+    });
+    const bool has_turn = now >= flood_turn_.value_or(now);
+    const bool has_room = has_turn && pace.excess(now) == Duration{};
+    if (!has_room || (!must_flood_ && reasons_owed_.empty())) {
+        must_flood_ = !send_unicasts(unicast) || must_flood_;
     }
-    unposted_ -= floods ? std::min(unposted_, sheet_outcomes_max) : unposted_;
-    may_repeat_ = floods && has_news_;
-    has_news_ = unposted_ > 0;
-    quiet_until_ = now + (floods ? flood_interval : unicast_interval);
-    due_.reset();
-    save();
     unsent_.clear();
-    must_flood_ = has_news_;
+    due_.reset();
+    const bool needs_flood = must_flood_ || !reasons_owed_.empty();
+    const bool floods = needs_flood && has_room;
+    quiet_until_ = now + (floods ? flood_interval : unicast_interval);
+    if (needs_flood && !floods) {
+        flood_turn_ = has_turn ? now + FloodPace::draw_wait(pace.excess(now), random_) : flood_turn_;
+        due_ = flood_turn_;
+        return std::nullopt;
+    }
+    if (floods) {
+        last_ = flood();
+        reasons_owed_.clear();
+    } else {
+        unposted_ = 0;
+    }
+    may_repeat_ = floods && has_news_;
+    must_flood_ = has_news_ = unposted_ > 0;
+    save();
     if (has_news_) {
         schedule(now);
     }

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 
+#include "core/console/flood_pace.h"
 #include "core/console/receipt_board.h"
 #include "core/log/log.h"
 #include "core/log/target_receipt.h"
@@ -11,15 +13,16 @@ namespace emberline {
 inline constexpr const char* receipts_key = "receipts";
 
 // A target's side of receipts. News goes by unicast to the consoles that it concerns. It is flooded only
-// where no route is known, when a console asks for it, or to say why a command failed.
+// where no route is known, when a console asks for it, or to say why a command failed. A report is
+// told only once it is saved.
 class ReceiptWriter {
 public:
     ReceiptWriter(UnitLabel self, Log& log, const Records& records, WriteQueue& writes, BootTag boot = {});
 
-    // Looks for newly delivered entries that name this node.
+    // Looks for newly delivered entries that name this node, and for reports that are now saved.
     void on_log_changed(Instant now);
     // Gives the outcome that stands: the first one reported.
-    Outcome report(Instant now, const EntryOutcome& outcome);
+    Outcome report(const EntryOutcome& outcome);
     // The mesh remembers a notice that this node's disk may have forgotten.
     void hear_own(Instant now, const Notice& notice);
 
@@ -31,26 +34,33 @@ public:
     using Unicaster = std::function<bool(NodeId console, const TargetReceipt&)>;
     // Sends the news that is due, and returns the notice to flood, if there is one.
     [[nodiscard]] std::optional<Notice> take_notice(Instant now, const Unicaster& unicast = {},
-                                                    const ReceiptBoard* board = nullptr);
+                                                    const ReceiptBoard* board = nullptr,
+                                                    const FloodPace& pace = {});
     [[nodiscard]] const ReceiptSheet& known() const { return known_; }
     // The last flooded notice, which a power cut may have stopped from spreading.
     [[nodiscard]] const std::optional<Notice>& last_notice() const { return last_; }
 
 private:
     void recover(ByteView record);
-    void save();
+    WriteId save();
+    void take_saved_reports(Instant now);
+    // False if any has no way.
+    bool send_unicasts(const Unicaster& unicast);
+    [[nodiscard]] Notice flood();
     void schedule(Instant soonest);
     // Gives how long it should wait, as one of a zone.
     Duration note(LogIndex index, TargetReceipt::Word word);
-    [[nodiscard]] Notice notice_of(std::size_t first_outcome);
 
     UnitLabel self_;
     std::vector<NameKey> keys_;
     BootTag boot_;
+    Random random_;
     Log& log_;
     WriteQueue& writes_;
     ReceiptSheet known_;        // its outcomes are oldest first, and may be more than one notice carries
     std::size_t unposted_ = 0;  // the newest outcomes, which no notice has carried yet
+    std::deque<std::pair<WriteId, EntryOutcome>> unsaved_;  // newer than those
+    std::set<LogIndex> reasons_owed_;
     bool has_news_ = false;
     bool must_flood_ = false;
     bool may_repeat_ = false;
@@ -59,7 +69,8 @@ private:
     std::uint64_t version_ = 0;
     std::optional<Notice> last_;
     std::optional<Instant> quiet_until_;
-    std::optional<Instant> zone_turn_;  // when it may answer the last command to one of its zones
+    std::optional<Instant> zone_turn_;   // when it may answer the last command to one of its zones
+    std::optional<Instant> flood_turn_;  // when it next looks whether floods have room
     std::optional<Instant> due_;
 };
 

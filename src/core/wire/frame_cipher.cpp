@@ -5,7 +5,6 @@
 
 #include "core/base/bits.h"
 #include "core/base/formats.h"
-#include "core/base/require.h"
 #include "core/port/radio.h"
 
 namespace emberline {
@@ -98,7 +97,6 @@ Bytes FrameCipher::seal(const Origin& origin, LabelForm form, ByteView body) {
     Bytes frame = write_label(origin, form);
     const auto context = context_of(frame, origin.view);
     cipher_.seal(nonce_of(origin), {context.data(), context.size()}, body, frame);
-    require(frame.size() <= frame_bytes_max, "a frame fits the radio");
     return frame;
 }
 

@@ -36,6 +36,12 @@ struct Target {
         log.sync();
     }
 
+    void report(const EntryOutcome& outcome) {
+        writer->report(outcome);
+        log.sync();
+        writer->on_log_changed(now);
+    }
+
     std::vector<Notice> notices() {
         std::vector<Notice> posted;
         while (const std::optional<Instant> due = writer->next_deadline()) {
@@ -58,7 +64,8 @@ TEST(Receipts, OnlyATargetPostsAndAQuickOutcomeSharesItsOneTinyNotice) {
     EXPECT_TRUE(target.notices().empty());
 
     target.deliver(sent_to({gate}));
-    target.writer->report(target.now += 100ms, {3, Outcome::done});
+    target.now += 100ms;
+    target.report({3, Outcome::done});
     const std::vector<Notice> notices = target.notices();
     ASSERT_EQ(notices.size(), 1U);
     EXPECT_LE(notices[0].body.size(), 2 + sizeof(BootTag));
@@ -68,20 +75,48 @@ TEST(Receipts, OnlyATargetPostsAndAQuickOutcomeSharesItsOneTinyNotice) {
 
 TEST(Receipts, ABurstOfOutcomesIsSpreadOverNoticesAndSurvivesARestart) {
     Target target;
-    for (LogIndex index = 1; index <= 40; ++index) {
+    constexpr LogIndex count = 5 * sheet_outcomes_max / 2;
+    for (LogIndex index = 1; index <= count; ++index) {
         target.deliver(sent_to({gate}));
-        target.writer->report(target.now, {index, Outcome::failed});
+        target.report({index, Outcome::failed});
     }
     target.log.sync();
     target.boot();
     const std::vector<Notice> notices = target.notices();
     ASSERT_EQ(notices.size(), 3U);
-    for (LogIndex index = 1; index <= 40; ++index) {
+    for (LogIndex index = 1; index <= count; ++index) {
         EXPECT_EQ(receipt_in(notices[(index - 1) / sheet_outcomes_max], index), failed);
     }
     target.boot();
     EXPECT_TRUE(target.notices().empty());
     EXPECT_EQ(target.writer->last_notice(), notices.back());
+}
+
+TEST(Receipts, NoNoticeOutgrowsItsBoundWithReasons) {
+    Target target;
+    for (LogIndex index = 1; index <= sheet_outcomes_max; ++index) {
+        target.deliver(sent_to({gate}));
+        target.report({index, Outcome::failed, std::string(32, 'x')});
+    }
+    const std::vector<Notice> notices = target.notices();
+    for (LogIndex index = 1; index <= sheet_outcomes_max; ++index) {
+        const Notice& notice = notices.at((index - 1) / sheet_reasons_max);
+        EXPECT_LE(notice.body.size(), notice_bytes_max);
+        EXPECT_EQ(receipt_in(notice, index), failed);
+    }
+}
+
+TEST(Receipts, AReportIsToldToNobodyUntilItIsSaved) {
+    Target target;
+    target.deliver(sent_to({gate}));
+    target.writer->report({1, Outcome::done});
+    target.writer->on_log_changed(target.now);
+    EXPECT_EQ(target.writer->report({1, Outcome::failed}), Outcome::done);
+    EXPECT_EQ(receipt_for(target.writer->known(), 1), delivered);
+    EXPECT_EQ(receipt_in(target.writer->take_notice(target.now += 1s).value(), 1), delivered);
+    target.log.sync();
+    target.boot();
+    EXPECT_EQ(receipt_in(target.notices().at(0), 1), done);
 }
 
 TEST(Receipts, ALateStarterVouchesForNothingBeforeItsFirstIndex) {
@@ -154,7 +189,7 @@ TEST(Receipts, EachConsoleThatNamedTheTargetGetsAUnicastAndNothingIsFlooded) {
     EXPECT_EQ(first.find(NodeId{1})->second, (TargetReceipt{1, 0, TargetReceipt::Word::delivered}));
     EXPECT_EQ(first.find(NodeId{2})->second, (TargetReceipt{3, 0, TargetReceipt::Word::delivered}));
 
-    target.writer->report(target.now, {1, Outcome::done});
+    target.report({1, Outcome::done});
     const auto second = unicasts_of(target);
     ASSERT_EQ(second.count(NodeId{1}), second.size());
     EXPECT_EQ(second.find(NodeId{1})->second, (TargetReceipt{1, 0, TargetReceipt::Word::done}));
@@ -168,18 +203,38 @@ TEST(Receipts, WithNoRouteTheyAreFlooded) {
     EXPECT_EQ(receipt_in(notice.value(), 1), delivered);
 }
 
+TEST(Receipts, AFloodWaitsWhileFloodsArePastTheirShareButAUnicastDoesNot) {
+    Target target;
+    FloodPace pace;
+    while (pace.excess(target.now) < 10s) {
+        pace.count_flood(target.now);
+    }
+    target.deliver(sent_to({gate}));
+    target.report({1, Outcome::failed, "iced"});
+    int unicasts = 0;
+    const auto take = [&] {
+        target.now = target.writer->next_deadline().value();
+        return target.writer->take_notice(
+            target.now, [&](NodeId, const TargetReceipt&) { return ++unicasts > 0; }, nullptr, pace);
+    };
+    EXPECT_FALSE(take());
+    EXPECT_EQ(unicasts, 1);
+    EXPECT_EQ(reason_for(read_receipt_notice(take().value()).value(), 1), "iced");
+    EXPECT_GE(target.now, Instant{10s});
+}
+
 TEST(Receipts, ARequestBringsAnOldOutcomeBackByFloodUnlessTheConsoleOrTheMeshHasIt) {
     Target target;
-    for (LogIndex index = 1; index <= 40; ++index) {
+    for (LogIndex index = 1; index <= 160; ++index) {
         target.deliver(sent_to({gate}));
-        target.writer->report(target.now, {index, Outcome::done});
+        target.report({index, Outcome::done});
     }
     target.deliver(sent_to({gate}));
     unicasts_of(target);
     target.log.sync();
     target.boot();
 
-    target.writer->hear_request(target.now, {{NodeId{8}, 2}, {gate, 41, true}, {gate, 42}}, {});
+    target.writer->hear_request(target.now, {{NodeId{8}, 2}, {gate, 161, true}, {gate, 162}}, {});
     target.writer->hear_request(target.now, {{gate, 2}}, {.through = 2, .outcomes = {{2, Outcome::done}}});
     EXPECT_FALSE(target.writer->next_deadline());
     target.writer->hear_request(target.now, {{gate, 2, true}}, {});
@@ -248,6 +303,30 @@ TEST(ReceiptRequests, AConsoleThatHasJustBootedAsksAtOnceAndAgainSoonIfThatHelpe
     EXPECT_EQ(requests.look(Instant{5s}, open, 1000), open);
     EXPECT_TRUE(requests.look(Instant{25s}, open, 1000).empty());
     EXPECT_EQ(requests.look(Instant{30s}, {open[1]}, 1000), ReceiptRequest{open[1]});
+}
+
+TEST(ReceiptRequests, OneThatStaysOpenDelaysNoOther) {
+    for (const OpenReceipt& stale : {OpenReceipt{gate, 1, true}, OpenReceipt{NodeId{8}, 1}}) {
+        ReceiptRequests requests;
+        Instant now;
+        for (; now < Instant{20min}; now += 2500ms) {
+            std::ignore = requests.look(now, {stale}, 1000);
+        }
+        const ReceiptRequest open{stale, {gate, 2}};
+        EXPECT_TRUE(requests.look(now, open, 1000).empty());
+        EXPECT_EQ(requests.look(now + 20s, open, 1000), open);
+    }
+}
+
+TEST(ReceiptRequests, CommandsToADeadTargetCostOneFloodAMinute) {
+    ReceiptRequests requests;
+    ReceiptRequest open;
+    int floods = 0;
+    for (Instant now; now < Instant{10min}; now += 2500ms) {
+        open.push_back({gate, open.size() + 1});
+        floods += requests.look(now, open, 1000).empty() ? 0 : 1;
+    }
+    EXPECT_EQ(floods, 10);
 }
 
 TEST(ReceiptRequests, MoreThanOneRequestHoldsTakeTurns) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <vector>
 
 #include "core/transport/collect/routes.h"
 #include "core/transport/live/rider.h"
@@ -11,7 +11,9 @@ namespace emberline {
 
 // Takes receipts to their consoles where the air is too busy to borrow. They ride on the data frames that are
 // leaving anyway, in a flood that only runs downhill: a forwarder takes on what it hears from further away.
-// One that hears of no progress sends it in a frame of its own, and claims to be ever further away.
+// One that hears of no progress sends it in a frame of its own, and claims to be ever further away. Such
+// frames are rationed, and a receipt leaves the air at a time that it carries, so no load of them can feed
+// itself.
 class ReceiptForwarder final : public Rider {
 public:
     ReceiptForwarder(const TransportContext& context, const Routes& routes)
@@ -27,17 +29,19 @@ public:
     [[nodiscard]] bool start(NodeId console, const TargetReceipt& receipt, Slot slot);
     void hear(Incoming& frame) override;
 
-    void write(Slot slot, BitWriter& out) const override { write_some(slot, riders_max(), out); }
-    void on_ridden(Slot slot) override { note_sent(slot, riders_max()); }
+    void write(Slot slot, BitWriter& out) const override {
+        write_some(slot, choose(slot, riders_max()), out);
+    }
+    void on_ridden(Slot slot) override { note_sent(slot, choose(slot, riders_max())); }
     // Whether one has waited long enough to need a frame of its own.
     [[nodiscard]] bool is_due(Slot slot) const;
-    void compose(Slot slot, BitWriter& out);
+    void compose(Slot slot, std::size_t bytes_max, BitWriter& out);
 
 private:
     struct Record {
         NodeId console{};
         TargetReceipt receipt;
-        Slot since = 0;
+        Slot end = 0;
         int distance = 0;  // that this node's copies claim
         NodeId taker{};    // the first to be heard with it from nearer; this node, once it has taken it back
         int sent = 0;
@@ -53,22 +57,23 @@ private:
 
     void hear_item(const Origin& origin, const ReceiptItem& item);
     [[nodiscard]] bool lies_on_its_way(int distance, int senders_distance) const;
-    [[nodiscard]] Record* find_or_add(NodeId console, const TargetReceipt& receipt, Slot slot);
+    [[nodiscard]] Record* find_or_add(NodeId console, const TargetReceipt& receipt, Slot slot, Slot end);
     [[nodiscard]] int distance_to(NodeId console) const;
     void hold(Record& record, Slot ready) const;
     [[nodiscard]] bool is_ready(const Record& record, Slot slot) const;
     using Places = boost::container::static_vector<std::size_t, receipt_items_max>;  // in `records_`
     [[nodiscard]] Places choose(Slot slot, std::size_t count_max) const;
-    void write_some(Slot slot, std::size_t count_max, BitWriter& out) const;
-    void note_sent(Slot slot, std::size_t count_max);
+    void write_some(Slot slot, const Places& places, BitWriter& out) const;
+    void note_sent(Slot slot, const Places& places);
 
     const OrderFeed& order_;
     NoticeFeed& notices_;
     const Routes& routes_;
     NodeId self_;
     Role role_;
-    std::deque<Record> records_;  // oldest first
-    Slot busy_until_ = 0;         // no record is held after this
+    std::vector<Record> records_;  // oldest first
+    Slot busy_until_ = 0;          // no record is held from this on
+    Slot paid_until_ = 0;          // for its own frames
 };
 
 }  // namespace emberline

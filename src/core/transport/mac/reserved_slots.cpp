@@ -5,22 +5,28 @@ namespace emberline {
 namespace {
 
 constexpr int dense_post_neighbours_min = 3;  // consoles, among many relays
-constexpr int reserved_slots_max = cycle_slots - 6;
+// Twelve consoles and the voters. More would leave too little for the relays that carry commands away.
+constexpr int places = 21;
+static_assert(consoles_max + voters_max <= 2 * places);
 
 }  // namespace
 
 ReservedSlots reserved_slots_in(const Membership& membership, NodeId self,
                                 const std::function<bool(NodeId)>& is_here) {
-    ReservedSlots reserved_slots;
-    int count = 0;
+    std::array<SlotSet, 2> others{};  // of the first and the second to have a place
+    std::array<SlotSet, 2> own{};
+    int place = 0;
     for (const auto* const nodes : {&membership.source_indexes, &membership.voter_indexes}) {
         for (const NodeId node : *nodes) {
-            const SlotSet slot = spread_slot(count++);
-            reserved_slots.all |= node != no_node && is_here(node) ? slot : 0;
-            reserved_slots.own |= node == self ? slot : 0;
+            if (node != no_node && is_here(node)) {
+                (node == self ? own : others).at(place / places) |= spread_slot(place % places);
+            }
+            ++place;
         }
     }
-    return count <= reserved_slots_max ? reserved_slots : ReservedSlots{};
+    return {.all = own[0] | own[1] | others[0] | others[1],
+            .own = own[0] | own[1],
+            .shared = {own[1] & others[0], own[0] & others[1]}};
 }
 
 ReservedSlots reserved_slots_around(const Membership& membership, const Neighbours& neighbours) {

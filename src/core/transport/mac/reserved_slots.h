@@ -14,8 +14,13 @@ inline constexpr int post_neighbours_min = 8;
 // one jammed console stops the order. But all know the membership, so there each console and voter has a slot
 // by its place in it.
 struct ReservedSlots {
-    SlotSet all = 0;  // of those who are here; none, if they would leave too little for the forwarders
+    SlotSet all = 0;  // of those who are here
     SlotSet own = 0;
+    // In a large membership two may have one slot. These are the other's in the even and the odd turn.
+    std::array<SlotSet, 2> shared{};
+
+    // A turn is two cycles long, since a post pools each slot in every other one.
+    [[nodiscard]] bool is_lent(Slot slot) const { return has_slot(shared[slot / cycle_slots / 2 % 2], slot); }
     bool operator==(const ReservedSlots&) const = default;
 };
 

@@ -20,7 +20,8 @@ public:
         forwarder.set_role({.forwarder = true, .sends_data = true});
     }
 
-    void hear(Slot slot, const ReceiptItem& item) {
+    void hear(Slot slot, ReceiptItem item) {
+        item.end = item.end > 0 ? item.end : receipt_end(slot);
         BitWriter out;
         write_receipts(out, {item}, {slot}, 3);
         Incoming frame{.origin = {.node = NodeId{2}, .slot = slot}, .body = BitReader{out.bytes()}};
@@ -45,13 +46,17 @@ public:
         std::vector<ReceiptItem> sent;
         for (Slot slot = 100; slot < 5000; ++slot) {
             if (BitWriter out; forwarder.is_due(slot)) {
-                forwarder.compose(slot, out);
+                forwarder.compose(slot, bytes_max, out);
+                EXPECT_LE(out.bytes().size(), bytes_max);
+                ++frames_alone;
                 std::ranges::copy(items_in(out, slot), std::back_inserter(sent));
             }
         }
         return sent;
     }
 
+    static constexpr std::size_t bytes_max = 220;
+    int frames_alone = 0;
     Routed here;
     ReceiptForwarder forwarder{here.node.context({}), here.routes};
 };
@@ -112,6 +117,24 @@ TEST_F(ReceiptForwarderStory, AConsoleTakesItOnceAndSaysSoToEachRepeat) {
     EXPECT_EQ(here.node.receipts, std::vector{receipt});
 }
 
+TEST_F(ReceiptForwarderStory, ACopyEndsWhenTheFirstDoesHoweverLateItComes) {
+    const Slot end = receipt_end(100);
+    hear(end - 10, {.receipt = receipt, .distance = further, .end = end});
+    EXPECT_EQ(ride(end - 5).at(0).end, end);
+    EXPECT_TRUE(ride(end + 20).empty());
+}
+
+TEST_F(ReceiptForwarderStory, NoNumberOfOthersMakesItTakeACopyForNew) {
+    hear(100, {0, receipt, further});
+    EXPECT_EQ(ride(101).size(), 1U);
+    hear(102, {0, receipt, nearer});
+    for (LogIndex index = 1000; index < 3000; ++index) {
+        hear(102, {0, {.index = index}, nearer});
+    }
+    hear(103, {0, receipt, further});
+    EXPECT_TRUE(ride(105).empty());
+}
+
 TEST_F(ReceiptForwarderStory, ItRefusesWhatItHasNoWayOrNoRoomForAndHasRoomAgainLater) {
     EXPECT_FALSE(forwarder.start(NodeId{201}, {.index = 100'000}, 100));
     EXPECT_FALSE(forwarder.start(NodeId{77}, {.index = 100'001}, 100));
@@ -120,6 +143,7 @@ TEST_F(ReceiptForwarderStory, ItRefusesWhatItHasNoWayOrNoRoomForAndHasRoomAgainL
         ASSERT_LT(++index, 1000U);
     }
     EXPECT_GE(sent_alone().size(), index - 1);
+    EXPECT_LT(frames_alone, 40) << "its own frames are rationed";
     EXPECT_TRUE(forwarder.start(console, {.index = index}, 5000));
 }
 

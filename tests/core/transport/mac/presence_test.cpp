@@ -249,7 +249,7 @@ TEST(Presence, InACrowdOnlyForwardersAnnounceSlots) {
     EXPECT_FALSE(std::ranges::all_of(field.members, &Presence::is_guest, &Member::presence));
 }
 
-TEST(ReservedSlots, EachConsoleAndVoterHasItsOwnUnlessTheyWouldFillTheCycle) {
+TEST(ReservedSlots, EachOfTwelveConsolesAndNineVotersHasItsOwn) {
     Membership membership;
     for (int id = 1; id <= 21; ++id) {
         (id <= 12 ? membership.source_indexes : membership.voter_indexes).push_back(static_cast<NodeId>(id));
@@ -262,8 +262,28 @@ TEST(ReservedSlots, EachConsoleAndVoterHasItsOwnUnlessTheyWouldFillTheCycle) {
         taken |= own;
     }
     EXPECT_EQ(reserved_slots_in(membership, NodeId{1}, anyone).all, taken);
-    membership.source_indexes.resize(consoles_max, NodeId{99});
-    EXPECT_EQ(reserved_slots_in(membership, NodeId{1}, anyone), ReservedSlots{});
+}
+
+TEST(ReservedSlots, InTheLargestMembershipAllTakeTurnsAndLeaveSlotsToTheRelays) {
+    Membership membership;
+    for (std::size_t id = 1; id <= consoles_max + voters_max; ++id) {
+        (id <= consoles_max ? membership.source_indexes : membership.voter_indexes)
+            .push_back(static_cast<NodeId>(id));
+    }
+    std::set<Slot> used;
+    for (std::size_t id = 1; id <= consoles_max + voters_max; ++id) {
+        const ReservedSlots reserved =
+            reserved_slots_in(membership, static_cast<NodeId>(id), [](NodeId) { return true; });
+        EXPECT_LE(std::popcount(reserved.all), cycle_slots - 6);
+        int turns = 0;
+        for (Slot slot = 0; slot < Slot{4} * cycle_slots; ++slot) {
+            if (has_slot(reserved.own, slot) && !reserved.is_lent(slot)) {
+                EXPECT_TRUE(used.insert(slot).second) << id;
+                ++turns;
+            }
+        }
+        EXPECT_GE(turns, 2);
+    }
 }
 
 TEST(Backbone, CollisionsInADenseSpotDoNotCallForEverMoreForwarders) {

@@ -1,0 +1,66 @@
+// More receipts than the air can carry, on a field large enough for them to circle.
+#include "sim/stories.h"
+#include "sim/swarm/draw.h"
+
+namespace emberline {
+namespace {
+
+constexpr std::size_t size = 132;
+constexpr std::size_t consoles = 12;
+
+Scenario field_with_zone(std::size_t members) {
+    std::vector<Point> places = grid_of(size);
+    Random random{Seed{1}};
+    shuffle(random, places);
+    Scenario scenario = field(places, consoles);
+    for (ScenarioNode& unit : std::span{scenario.nodes}.subspan(consoles, members)) {
+        unit.label.zones = {"gates"};
+    }
+    return scenario;
+}
+
+bool are_all_confirmed(Mesh& mesh) {
+    bool are_all = true;
+    for (const NodeId console : nodes(1, consoles)) {
+        mesh.call(console, [&](Node& at, Instant) {
+            are_all =
+                are_all && std::ranges::all_of(at.commands(1000), is_confirmed, &CommandReport::progress);
+        });
+    }
+    return are_all;
+}
+
+TEST(ReceiptStory, AfterABurstOfCommandsToAllRelaysTheAirFallsQuiet) {
+    Mesh mesh{field_with_zone(size - consoles), {.simulation = {.targets_report_done = true}}};
+    warm_up(mesh);
+    for (std::uint8_t number = 0; number < 30; ++number) {
+        mesh.submit(node(1), {.payload = {number}, .zone = "gates"});
+        mesh.run_for(1s);
+    }
+    EXPECT_TRUE(mesh.run_until([&] { return are_all_confirmed(mesh); }, 60s));
+    mesh.run_for(30s);
+    std::size_t frames = 0;
+    mesh.on_air = [&](const AirRecord& record) { frames += record.purpose == Purpose::unicast ? 1 : 0; };
+    mesh.run_for(10s);
+    EXPECT_LT(frames, size);  // the idle bound of 0.1 a second
+}
+
+TEST(ReceiptStory, TheReceiptsOfAZoneLeaveTheAirToTwentyCommandsASecond) {
+    constexpr std::size_t count = 1000;
+    Mesh mesh{field_with_zone(40), {.simulation = {.targets_report_done = true}}};
+    warm_up(mesh);
+    for (std::size_t number = 0; number < count; ++number) {
+        Submission command{.payload = Bytes(200, static_cast<std::uint8_t>(number))};
+        command.payload[0] = static_cast<std::uint8_t>(number >> 8U);
+        if (number % 20 == 0) {
+            command.payload.resize(130);
+            command.zone = "gates";
+        }
+        mesh.submit(node(1 + number % 11), std::move(command));
+        mesh.run_for(50ms);
+    }
+    EXPECT_TRUE(mesh.run_until([&] { return mesh.delivered_count(node(size)) == count; }, 5s));
+}
+
+}  // namespace
+}  // namespace emberline
