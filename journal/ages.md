@@ -61,7 +61,6 @@ said that it had caught up, and gave old commands small ages. The fault search f
 
 A command with targets carries its wait, in one byte. A plain 200-byte command must fit one frame, so it carries nothing.
 
-## Open: a frozen node and a restarted medium
+## A frozen node and a restarted medium
 
-The small audit failed once under the sanitizers (seed 1, at `60b0091d`). A console was frozen while the medium was killed and restarted. A second after it woke, it gave three entries ages that were 7.5 s too small.
-The cause is not known. One guess is that the new medium took its time from this node's stale last turn, before the others had joined. The link to the simulated medium is the suspect, and no real radio uses it.
+See [bugs/new-medium-takes-stale-time.md](bugs/new-medium-takes-stale-time.md).

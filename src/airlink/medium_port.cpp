@@ -89,24 +89,29 @@ private:
     void set_clock(const Turn& turn) {
         if (turn.session != session_) {
             shift_ = now_ + missed_before(turn) - turn.clock;
-            fresh_run_ = turn.fresh_run;
+            era_ = turn.era;
             session_ = turn.session;
         }
-        true_time_ = turn.true_time;
-        turn_came_ = WallClock::now();
         now_ = std::max(now_, turn.clock + shift_);
+        // A turn that waited in the socket says nothing of when the clock read this.
+        if (!true_time_ || link_.knows_the_time()) {
+            last_sure_ = {now_, WallClock::now()};
+        }
+        true_time_ = turn.true_time;
     }
 
     [[nodiscard]] Duration missed_before(const Turn& turn) const {
         if (!true_time_) {
             return {};
         }
-        // This medium's time says nothing of the last one's. The most that can have passed keeps ages true.
-        if (turn.fresh_run != 0 && turn.fresh_run != fresh_run_) {
-            const double speed = std::max<double>(speed_max_, turn.speed_max);
-            return std::chrono::ceil<Duration>((WallClock::now() - turn_came_) * speed);
+        if (turn.era == era_) {
+            return std::max(turn.true_time - *true_time_, Duration{});
         }
-        return std::max(turn.true_time - *true_time_, Duration{});
+        // This medium's time says nothing of the last one's. The most that can have passed keeps ages true.
+        const double speed = std::max<double>(speed_max_, turn.speed_max);
+        const auto [reading, wall] = last_sure_;
+        return std::max(reading + std::chrono::ceil<Duration>((WallClock::now() - wall) * speed) - now_,
+                        Duration{});
     }
 
     void hand_over(const RadioEvent& event) {
@@ -202,8 +207,8 @@ private:
     Duration shift_{};  // our clock less the one that the medium keeps for us
     double speed_max_ = 1;
     SessionId session_ = 0;
-    std::uint64_t fresh_run_ = 0;
-    WallTime turn_came_;
+    Era era_ = 0;
+    std::pair<Instant, WallTime> last_sure_;
     std::optional<TrueTime> true_time_;
 
     bool in_turn_ = false;

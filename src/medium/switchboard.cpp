@@ -34,6 +34,7 @@ void Switchboard::set_wall_time(WallTime wall) {
             line.heard += gap;
         }
         runner_heard_ += gap;
+        opened_ += gap;
     }
     wall_ = wall;
 }
@@ -78,7 +79,10 @@ bool Switchboard::try_join(Line& line, const PeerMessage& message) {
     if (!message.join || message.join->ticket != line.ticket) {
         return false;
     }
-    line = Line{.ticket = fresh_number(), .session = message.session, .new_process = true};
+    line = Line{.ticket = fresh_number(),
+                .session = message.session,
+                .awake_in = message.join->awake_in,
+                .new_process = true};
     witnessed_ = std::max(witnessed_, message.join->last_turn);
     return true;
 }
@@ -153,9 +157,10 @@ void Switchboard::try_to_start() {
     const bool gathered = wall_ - opened_ >= gathering_time;
     if (!witnessed_) {
         running_ = runners > 0 ? runners_present() == runners : gathered;
-        fresh_run_ = running_ ? fresh_number() : 0;
+        era_ = running_ ? fresh_number() : 0;
     } else if (gathered && (runners == 0 || runners_present() > 0)) {
         running_ = true;
+        era_ = era_vouched_for().value_or(fresh_number());
         lockstep_.resume_at(*witnessed_);
         for (Party party = 0; party < scenario_.nodes.size(); ++party) {
             if (!lines_[party].session && !lockstep_.is_barred(party)) {
@@ -165,11 +170,24 @@ void Switchboard::try_to_start() {
     }
 }
 
+// The last medium may have run on without a peer that was frozen, or without a few that were cut off.
+std::optional<Era> Switchboard::era_vouched_for() const {
+    const std::size_t nodes = scenario_.nodes.size();
+    for (Party party = 0; party < lines_.size(); ++party) {
+        const std::optional<Era>& era = lines_[party].awake_in;
+        if (era && (party >= nodes ||
+                    std::cmp_greater(2 * std::ranges::count(lines_, era, &Line::awake_in), nodes))) {
+            return era;
+        }
+    }
+    return std::nullopt;
+}
+
 void Switchboard::give_turn(Party party, Turn turn) {
     Line& line = lines_[party];
     turn.session = line.session.value_or(0);
     turn.number = ++line.turn_number;
-    turn.fresh_run = fresh_run_;
+    turn.era = era_;
     turn.speed_max = static_cast<float>(host_.speed_max());
     line.turn = encode(MediumMessage{std::move(turn)});
     line.repeat_after = repeat_delay;

@@ -44,8 +44,9 @@ private:
     struct Line {
         JoinTicket ticket = 0;
         std::optional<SessionId> session;
-        bool new_process = false;  // the lockstep has not met this session yet
-        bool lost = false;         // given up for its silence, and not heard since
+        std::optional<Era> awake_in;  // as it said when it joined
+        bool new_process = false;     // the lockstep has not met this session yet
+        bool lost = false;            // given up for its silence, and not heard since
         UdpEndpoint address;
         std::uint64_t count = 0;
         WallTime heard;
@@ -66,6 +67,7 @@ private:
     void await_companions(const Line& returning);
     void take_part(Party party, PeerMessage message);
     void try_to_start();
+    [[nodiscard]] std::optional<Era> era_vouched_for() const;
 
     const Scenario& scenario_;
     SwitchboardHost& host_;
@@ -73,7 +75,7 @@ private:
     std::vector<Line> lines_;
     WallTime wall_;
     WallTime opened_;
-    std::uint64_t fresh_run_ = 0;
+    Era era_ = 0;
     WallTime regrouping_until_;
     WallTime runner_heard_;
     WallTime patient_until_;  // nobody is given up before this

@@ -35,8 +35,8 @@ TEST(Messages, TheLargestFitOneDatagramAndComeBackWhole) {
     for (const Answer& answer :
          {Answer{std::vector(answer_sends_max, send), farthest, {true, WakeGrid{farthest, Duration::max()}}},
           Answer{.deadline = farthest, .orders = Orders{all, all}}}) {
-        const Bytes bytes = encode(
-            PeerMessage{first_runner_peer, widest, widest, Join{widest, TrueTime::max()}, widest, answer});
+        const Bytes bytes = encode(PeerMessage{first_runner_peer, widest, widest,
+                                               Join{widest, TrueTime::max(), widest}, widest, answer});
         EXPECT_EQ(encode(decode_peer_message(bytes).value()), bytes);
         EXPECT_LE(DatagramCipher(key, LinkEnd::peer).seal(bytes).size(), datagram_bytes_max);
     }

@@ -29,8 +29,9 @@ protected:
         board_.on_message({}, message);
     }
     // Returns the message that was admitted.
-    PeerMessage join(PeerId peer, SessionId session, std::optional<TrueTime> last_turn = {}) {
-        PeerMessage message{.peer = peer, .session = session, .join = Join{0, last_turn}};
+    PeerMessage join(PeerId peer, SessionId session, std::optional<TrueTime> last_turn = {},
+                     std::optional<Era> awake_in = {}) {
+        PeerMessage message{.peer = peer, .session = session, .join = Join{0, last_turn, awake_in}};
         say(message);
         message.join->ticket = std::get<Challenge>(sent_.back()).ticket;
         say(message);
@@ -151,6 +152,26 @@ TEST_F(Switchboards, ARestartedMediumCarriesOnFromTheLatestTurnThatAnyoneHad) {
     PeerMessage busy = join(2, 22, 42s);
     pass(1s, {&idle, &busy});
     EXPECT_EQ(turns_of(11).front().true_time, 42s);
+}
+
+TEST_F(Switchboards, AnEraGoesOnIfMostNodesWereAwakeAtItsEnd) {
+    join(1, 11, 42s, 7);
+    join(2, 22, 42s, 7);
+    pass(1s, {});
+    EXPECT_EQ(turns_of(11).front().era, 7U);
+}
+
+TEST_F(Switchboards, NeitherASleeperNorALoneNodeVouchesForTheLastMediumsTime) {
+    join(1, 11, 42s, 7);
+    join(2, 22, 42s);
+    pass(1s, {});
+    EXPECT_NE(turns_of(11).front().era, 7U);
+}
+
+TEST_F(Switchboards, AMediumThatWasStarvedAsItBeganStillGathersItsPeers) {
+    board_.set_wall_time(wall_ += 5s);
+    board_.look_after_peers();
+    EXPECT_FALSE(board_.is_running());
 }
 
 TEST_F(Switchboards, APeerThatIsNotInTheScenarioGetsNoAnswer) {

@@ -15,6 +15,8 @@ inline constexpr PeerId first_runner_peer = 65536;
 
 using SessionId = std::uint64_t;   // drawn by the peer for each attempt to join
 using JoinTicket = std::uint64_t;  // drawn by the medium, and good for one join
+// Within one era, true time has skipped nothing. A medium that cannot be sure of that draws a new one.
+using Era = std::uint64_t;
 
 // These three keep every message within one datagram.
 inline constexpr std::size_t turn_event_bytes_max = 1300;
@@ -54,9 +56,9 @@ struct Turn {
     // Only so that a restarted medium and the peer's clock can carry on. It never reaches the protocol.
     TrueTime true_time{};
     std::vector<RadioEvent> events;
-    Duration sync_time{};         // the least that a write takes, while the scenario slows this node's disk
-    float speed_max = 1;          // the most mesh seconds to a second on the wall
-    std::uint64_t fresh_run = 0;  // names a medium whose true time carries on from no earlier one's; else 0
+    Duration sync_time{};  // the least that a write takes, while the scenario slows this node's disk
+    float speed_max = 1;   // the most mesh seconds to a second on the wall
+    Era era = 0;
     std::optional<AirTotals> totals;  // these two for a runner
     std::optional<RunShape> shape;
 };
@@ -92,6 +94,7 @@ struct Answer {
 struct Join {
     JoinTicket ticket = 0;
     std::optional<TrueTime> last_turn;  // from an earlier session
+    std::optional<Era> awake_in;        // that turn's era, unless this peer has been frozen since
 };
 
 // A peer's only message. It states all that the medium needs, so any repeat makes up for a lost one.

@@ -13,6 +13,7 @@ PeerLink::PeerLink(boost::asio::io_context& loop, const boost::asio::ip::udp::en
 
 void PeerLink::start(TurnHandler on_turn) {
     on_turn_ = std::move(on_turn);
+    last_spoke_ = WallClock::now();
     begin_session(JoinTicket{});
     await_datagram();
     keep_alive();
@@ -66,6 +67,9 @@ void PeerLink::on_turn(Turn turn) {
     }
     turn_number_ = turn.number;
     last_turn_ = turn.true_time;
+    if (knows_the_time()) {
+        awake_in_ = turn.era;
+    }
     state_.join.reset();
     state_.wants_turn = false;
     on_turn_(std::move(turn));
@@ -73,7 +77,8 @@ void PeerLink::on_turn(Turn turn) {
 
 // A fresh id each time makes every datagram of earlier sessions worthless to a replayer.
 void PeerLink::begin_session(JoinTicket ticket) {
-    state_ = PeerMessage{.peer = state_.peer, .session = fresh_number(), .join = Join{ticket, last_turn_}};
+    state_ = PeerMessage{
+        .peer = state_.peer, .session = fresh_number(), .join = Join{ticket, last_turn_, awake_in_}};
     turn_number_ = first_fresh_turn_ = 0;
     speak();
 }
@@ -81,7 +86,11 @@ void PeerLink::begin_session(JoinTicket ticket) {
 // The medium has gone on without this peer, which was frozen or cut off, and the next turn may be one that it
 // sent before.
 void PeerLink::note_own_absence() {
-    if (turn_number_ > 0 && (WallClock::now() - last_spoke_ > peer_patience || !hears_medium())) {
+    const bool was_frozen = WallClock::now() - last_spoke_ > peer_patience;
+    if (was_frozen) {
+        awake_in_.reset();
+    }
+    if (was_frozen || (turn_number_ > 0 && !hears_medium())) {
         first_fresh_turn_ = turn_number_ + 2;
     }
 }
@@ -110,11 +119,11 @@ void PeerLink::speak() {
     if (WallClock::now() >= heard_until_ - peer_patience + keepalive_period) {
         state_.wants_pulse = true;
     }
+    last_spoke_ = WallClock::now();  // a freeze most often begins in the call below
     // A datagram that cannot leave is one more lost datagram.
     boost::system::error_code ignored;
     socket_.send_to(boost::asio::buffer(cipher_.seal(encode(state_))), medium_, 0, ignored);
     state_.wants_pulse = false;
-    last_spoke_ = WallClock::now();
 }
 
 }  // namespace emberline::airlink

@@ -53,6 +53,7 @@ private:
     std::uint64_t turn_number_ = 0;
     std::uint64_t first_fresh_turn_ = 0;
     std::optional<TrueTime> last_turn_;
+    std::optional<Era> awake_in_;
     WallTime heard_until_;
     WallTime last_spoke_;
 };

@@ -1,0 +1,20 @@
+# A frozen node and a restarted medium gave ages that were too small
+
+**Found by** the small audit, once, under the sanitizers: ages 7.5 s too small a second after a thaw. The tester of the clients' record then showed it at will:
+a command of over 14 s read as 2 s old, and not expired.
+
+**Causes.** There were four.
+
+1. A new medium carried on from the latest turn that any peer had seen, also if that peer had been frozen while the old medium ran on.
+2. A node counted its sleep from the last turn that it had read. A turn that had waited in its socket made that the present.
+3. A medium that was starved in its first 0.8 s stopped gathering before any peer had joined.
+4. A read took the clock before its proofs were checked, and asked only afterwards whether the radio worked. If the clock jumped in between, the old reading passed for good.
+   This one needs only a thaw. It showed because the new test still failed one run in six after the first three were mended.
+
+**Fix.** A medium's time has an *era*. It goes on only if a runner, or most nodes, were awake to its end. A node that meets another era moves its clock on by the most that can have passed
+since its last turn that cannot have waited. A freshness is never judged on a reading older than the port's.
+
+**Cost.** After such a restart, ages are too large by the medium's absence. Most of the nodes, cut off from a medium that runs on and is then replaced, still vouch for a stale time:
+they cannot tell that from its death. No real radio has a medium.
+
+**Tests.** `test_a_node_that_outlives_the_field_in_a_freeze_counts_its_sleep` and three of `Switchboards`.
