@@ -4,6 +4,7 @@
 #include "scenario/provisioning.h"
 #include "sim/simulated_register.h"
 #include "sim/stories.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -129,6 +130,38 @@ TEST_F(GoOnStory, ACommandThatOnlyTheGoneHeldKeepsItsPlace) {
     mesh.run_for(7s);
     mesh.heal();
     expect_whole_again();
+}
+
+TEST_F(GoOnStory, TheStatusGivesTheSerialThatACorrectedOrderMustPass) {
+    const std::vector<NodeId> gone = destroy(6);
+    const auto post = [&](std::uint64_t serial, std::vector<NodeId> named) {
+        const GoOnOrder order{view, mesh.status(node(1)).view_name, serial, std::move(named), node(1)};
+        mesh.host(node(1)).hear_notice(
+            {{Topic::go_on, no_node, view}, serial, sign_order(authority_of(scenario).signing_key(), order)});
+    };
+    post(1000, {gone.begin(), gone.end() - 1});
+    post(999, gone);
+    ASSERT_TRUE(stands_still());
+    post(mesh.status(node(2)).go_on_serial + 1, gone);
+    EXPECT_TRUE(mesh.run_until([&] { return mesh.status(node(1)).view > view; }, 60s));
+}
+
+// From this side, the hidden are no different from the destroyed of WithTwoVotersLeft.
+TEST_F(GoOnStory, OpenBugWithoutAMajorityThatRunsElsewhereSplitsTheLog) {
+    std::vector<NodeId> hidden(voters.begin(), voters.begin() + 5);
+    std::vector<NodeId> apart = hidden;
+    apart.push_back(node(2));
+    mesh.run_for(5s);
+    mesh.cut(FaultKind::partition, apart);
+    mesh.submit(node(2), "close");
+    mesh.submit(node(1), "open");
+    mesh.run_for(20s);
+    expect_open_bug([&] {
+        EXPECT_NO_THROW({
+            office.order_to_go_on(node(1), hidden);
+            mesh.run_for(90s);
+        });
+    });
 }
 
 TEST_F(GoOnStory, NotByAnotherKeysOrderOrOneForAnotherView) {

@@ -123,6 +123,24 @@ TEST(RecoveryStory, WithTwoVotersDeadAfterAPowerCutTheStatusSaysThatNoQuorumRema
     EXPECT_THAT(mesh.delivered(voters.back()), Contains("close gate 7"));
 }
 
+TEST(RecoveryStory, ASmallMeshResumesAfterAPowerCutThoughAVoterStartedAtThePresent) {
+    Scenario scenario = field(yard_of(6), 1);
+    add_load(scenario, {node(1)}, 5, 0s, 10s);
+    Mesh mesh{scenario};
+    mesh.run_for(15s - mesh.now());
+    mesh.crash(node(5));
+    mesh.act(ActionKind::wipe_disk, node(5));
+    mesh.boot(node(5));
+    mesh.call(node(5), [](Node& relay, Instant now) { relay.start_at_present(now); });
+    mesh.run_for(30s);
+    ASSERT_GT(mesh.status(node(5)).first_index, 1U);
+    for (int cut = 0; cut < 2; ++cut) {
+        restart(mesh, mesh.nodes(), {});
+        EXPECT_TRUE(makes_progress(mesh, 60s));
+        EXPECT_EQ(mesh.status(node(1)).voters_to_spare, 1);
+    }
+}
+
 TEST(RecoveryStory, VotersThatDieWhileNoConsoleIsOnAreReplaced) {
     Mesh mesh{field(grid_of(25), 2)};
     warm_up(mesh);

@@ -236,5 +236,17 @@ TEST_F(OrderPowerCuts, OpenBugACommandIsLostIfEveryCardForgetsItAndItsConsoleIsL
     expect_open_bug([&] { EXPECT_NO_THROW(mesh.run_for(60s)); });
 }
 
+// Each founder's entry was copied before its first use. The copies cannot tell this from the first founding.
+TEST(OrderFounding, OpenBugFoundersEntriesThatAreUsedTwiceFoundASecondOrder) {
+    Mesh mesh{{.nodes = 3, .consoles = 1, .founders = 3}, Seed{1}};
+    ASSERT_TRUE(mesh.run_until_accepted(mesh.submit(0), 30s));
+    for (std::size_t node = 0; node < mesh.size(); ++node) {
+        mesh.crash(node);
+        mesh[node].disk = {.records = order_founding_records(mesh[node].config)};
+        mesh.boot(node);
+    }
+    expect_open_bug([&] { EXPECT_NO_THROW(mesh.run_for(60s)); });
+}
+
 }  // namespace
 }  // namespace emberline::order_test

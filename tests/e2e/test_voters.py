@@ -1,0 +1,36 @@
+"""What the operator's tools say about voters that are missing or needed."""
+
+from live_mesh import PATIENCE_S, eventually
+
+
+def test_go_on_refuses_to_discard_voters_that_answer_and_takes_a_corrected_order(mesh, cli):
+    console = mesh.consoles[0]
+    console.send(b"before")
+    gone, running = mesh.relays[:2], mesh.relays[2:]
+    for node in mesh.nodes:
+        node.kill()
+    for node in mesh.consoles + running:
+        node.start()
+    ids = [relay.id for relay in gone]
+    eventually(lambda: sorted(console.status()["voters_missing"]) == ids and console.status()["pause"]["cause"] == "voters")
+    advice = cli("go-on", "--data", console.data, "--json", code=1)
+    assert (sorted(advice["gone"]), advice["can_fork"]) == (ids, False)
+
+    def go_on(relays, timeout, code):
+        names = ",".join(str(relay.id) for relay in relays)
+        return cli("go-on", "--data", console.data, "--view", advice["view"], "--gone", names, "--timeout", timeout, code=code)
+
+    assert "most voters still answer" in go_on(mesh.relays, PATIENCE_S, code=2).stderr
+    assert console.status()["go_on_serial"] == 0
+    go_on(gone[:1], 1, code=4)
+    eventually(lambda: console.status()["go_on_serial"] > 0)
+    go_on(gone, PATIENCE_S, code=0)
+    console.send(b"after")
+
+
+def test_sign_off_says_to_leave_a_console_on_whose_vote_is_needed(make_mesh, cli):
+    mesh = make_mesh(consoles=3, relays=0)
+    mesh.start()
+    assert "can be switched off" in cli("sign-off", "--data", mesh.consoles[2].data).stdout
+    eventually(lambda: 3 not in mesh.consoles[1].status()["sources"])
+    assert "leave this console on" in cli("sign-off", "--data", mesh.consoles[1].data, code=1).stdout
