@@ -8,19 +8,19 @@ already, because a kill between moving the gate and saving the cursor repeats th
 """
 
 import argparse
+import base64
 import dataclasses
 import http.client
+import itertools
 import json
 import logging
 import os
-import signal
 import subprocess
 import sys
 import time
 import urllib.error
 import urllib.parse
 import urllib.request
-from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -31,6 +31,8 @@ PATIENCE_S = 30
 # A node that hears the mesh learns within this long that it has missed something.
 SETTLE_S = 5
 POSITIONS = ("open", "close")
+PAGE = 256  # entries. Only a short read shows the log as it is now
+OWED_MAX = 256  # a node keeps no more reports
 
 
 @dataclasses.dataclass
@@ -40,7 +42,7 @@ class State:
     mesh: str | None = None
     index: int = 0  # every entry through this one has been dealt with
     new: bool = False  # it has dealt with no command yet
-    owed: str | None = None  # the path of a report that the node has not yet taken
+    owed: str | None = None  # the paths of reports that the node has not yet taken, a line each
     position: str = "unknown"  # where its last move left the gate
 
     def save(self, path: Path) -> None:
@@ -61,14 +63,15 @@ class Controller:
         self.state = State(**json.loads(options.state.read_text())) if options.state.exists() else State()
         self.opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         self.settled_since: float | None = None
-        self.warned_of = 0
+        # A move that was cut short left nothing in the state. Only its command, still ahead in the log, shows it.
+        self.has_read_to_end = False
 
-    def call(self, method: str, path: str) -> Iterator[Document]:
+    def call(self, method: str, path: str) -> list[Document]:
         address = json.loads((self.options.data / "api.json").read_text())
         headers = {"Authorization": f"Bearer {address['token']}"}
         request = urllib.request.Request(address["url"] + path, headers=headers, method=method)
         with self.opener.open(request, timeout=PATIENCE_S) as answer:
-            yield from map(json.loads, answer)
+            return [json.loads(line) for line in answer.read().splitlines()]  # only read() notices a cut
 
     def has_settled(self, status: Document) -> bool:
         """Whether the node has heard the mesh for a while, and knows of nothing that it lacks."""
@@ -77,84 +80,108 @@ class Controller:
             self.settled_since = None
             return False
         self.settled_since = self.settled_since or time.monotonic()
-        return time.monotonic() - self.settled_since >= SETTLE_S
+        return time.monotonic() - self.settled_since >= SETTLE_S * int(status["radio"]["slowdown"])
 
     def obey(self, entry: Document) -> str:
         """Gives the reason for a failure, or nothing."""
+        [entry] = self.call("GET", f"/v1/log?mesh={self.state.mesh}&from={entry['index']}&limit=1")  # its age now
         position = position_in(entry)
         stale = entry["age_s"] is None or entry["age_s"] > self.options.open_within
-        if entry["verdict"] != "applies" or entry["expired"] or (position == "open" and stale):
-            logging.warning("entry %d: refused, as too old or with a condition not judged here", entry["index"])
-            return "too old" if entry["verdict"] == "applies" else "condition not judged"
-        self.state.position = "unknown"
+        if not position:
+            return "not understood"
+        if entry["verdict"] != "applies":
+            return "condition not judged"
+        if entry["expired"] or (position == "open" and stale):
+            return "too old"
+        self.tell_position("unknown")
         logging.info("entry %d: %s", entry["index"], position)
-        # In a group of its own, so that giving up also ends whatever it has started.
-        with subprocess.Popen([*self.options.actuator, position], start_new_session=True) as move:
-            try:
-                if code := move.wait(self.options.move_within):
-                    return f"actuator ended with {code}"
-                self.state.position = position
-                return ""
-            except subprocess.TimeoutExpired:
-                logging.warning("entry %d: given up after %g s", entry["index"], self.options.move_within)
-                return "stuck"
-            finally:
-                if move.poll() is None:
-                    os.killpg(move.pid, signal.SIGKILL)
+        reason = actuate([*self.options.actuator, position], self.options.move_within)
+        self.state.position = "unknown" if reason else position
+        return reason
 
-    def pay_report(self) -> None:
+    def tell_position(self, position: str) -> None:
+        self.call("POST", f"/v1/state?state={position}")
+
+    def owe(self, entry: Document, reason: str) -> None:
+        if reason:
+            logging.warning("entry %d: %s", entry["index"], reason)
+        report = f"failed?reason={urllib.parse.quote(reason)}&" if reason else "done?"
+        paths = [*(self.state.owed or "").split(), f"/v1/log/{entry['index']}/{report}mesh={self.state.mesh}"]
+        self.state.owed = "\n".join(paths[-OWED_MAX:])
+
+    def try_report(self, path: str) -> bool:
+        """False if it must be made again later. A node that refuses it must not hold up the next command."""
+        try:
+            self.call("POST", path)
+        except urllib.error.HTTPError as refusal:
+            return refusal.code in (http.HTTPStatus.CONFLICT, http.HTTPStatus.GONE)  # as if an earlier one stands
+        return True
+
+    def pay_reports(self) -> None:
         # Every time, since a node forgets it when it restarts. Only a change goes on the air.
-        list(self.call("POST", f"/v1/state?state={self.state.position}"))
-        if self.state.owed:
-            try:
-                list(self.call("POST", self.state.owed))
-            except urllib.error.HTTPError as error:
-                if error.code != http.HTTPStatus.NOT_FOUND:  # a wiped node may not have the entry yet
-                    raise
-                return
-            self.state.owed = None
+        self.tell_position(self.state.position if self.has_read_to_end else "unknown")
+        owed = (self.state.owed or "").split()
+        left = list(itertools.dropwhile(self.try_report, reversed(owed)))[::-1]
+        if left != owed:
+            self.state.owed = "\n".join(left) or None
             self.state.save(self.options.state)
+
+    def read_to_end(self, node: int) -> tuple[list[Document], Document | None]:
+        """The entries past the cursor that name the node, and the last of all."""
+        named: list[Document] = []
+        last, start = None, self.state.index + 1
+        while True:
+            page = self.call("GET", f"/v1/log?mesh={self.state.mesh}&from={start}&limit={PAGE}")
+            named += [entry for entry in page
+                      if node in entry["targets"] and not (self.state.new and entry["before_installation"])]
+            last, start = page[-1] if page else last, start + len(page)
+            if len(page) < PAGE:
+                return named, last
 
     def step(self) -> None:
         """Reads to the end of the log, then acts on the newest command alone: it supersedes the others."""
         [status] = self.call("GET", "/v1/status")
-        if self.state.mesh is None:
-            self.state = State(mesh=status["mesh"], index=status["first_index"] - 1, new=not self.options.replay)
-        self.pay_report()
         settled = self.has_settled(status)
-        last = newest = None
-        for last in self.call("GET", f"/v1/log?mesh={self.state.mesh}&from={self.state.index + 1}"):
-            if status["node"] not in last["targets"] or not position_in(last) or last["verdict"] == "overridden":
-                continue
-            if last["authenticated"]:
-                newest = last
-            elif last["index"] > self.warned_of:
-                self.warned_of = last["index"]
-                cause = "it is forged" if last["verdict"] == "forged" else "the mesh had no authority key"
-                logging.warning("entry %d: ignored, since %s", last["index"], cause)
-        if newest and self.state.new and newest["before_installation"]:
-            newest = None
-        if last is None or last["index"] < status["delivered"]:
+        if not status["caught_up"]:
             return
-        if newest is None:
-            self.state.index = last["index"]  # unsaved: reading these again after a kill does no harm
+        if self.state.mesh is None:
+            self.state = State(mesh=status["mesh"], new=not self.options.replay)
+        if self.state.index < status["first_index"] - 1 and self.state.mesh == status["mesh"]:
+            logging.warning("the node has no entries before index %d", status["first_index"])
+            self.state.index, self.state.new = status["first_index"] - 1, not self.options.replay
+        named, last = self.read_to_end(status["node"])
+        newest = next((one for one in reversed(named) if one["authenticated"] and one["verdict"] != "overridden"), None)
+        end = last["index"] if last else self.state.index
+        if end < status["delivered"]:
             return
+        if not self.has_read_to_end and newest:
+            self.state.position = "unknown"
+        self.has_read_to_end = True
         # While the log ends in a catch-up entry, one that supersedes this command may still be on its way.
-        if last["catch_up"] and not (settled and last["index"] == status["delivered"]):
-            return
-        reason = self.obey(newest)
-        report = f"failed?reason={urllib.parse.quote(reason)}&" if reason else "done?"
-        self.state.index, self.state.new = last["index"], False
-        self.state.owed = f"/v1/log/{newest['index']}/{report}mesh={self.state.mesh}"
-        self.state.save(self.options.state)
-        self.pay_report()
+        if not (last and newest and last["catch_up"] and not (settled and end == status["delivered"])):
+            self.deal_with(named, newest, end)
+        self.pay_reports()
+
+    def deal_with(self, named: list[Document], newest: Document | None, end: int) -> None:
+        reason = self.obey(newest) if newest else ""
+        for entry in named[-OWED_MAX:]:
+            # The sender of an overridden command is told so, and a forged one has no sender.
+            if entry is not newest and entry["verdict"] not in ("overridden", "forged"):
+                self.owe(entry, "superseded" if entry["authenticated"] else "not authenticated")
+        if newest:
+            self.owe(newest, reason)
+            self.state.new = False
+        has_turned_page = end // PAGE > self.state.index // PAGE
+        self.state.index = end
+        if named or has_turned_page:  # a few others mean nothing here, however often they are read
+            self.state.save(self.options.state)
 
     def run(self) -> None:
         while True:
             try:
                 self.step()
             except urllib.error.HTTPError as error:
-                if error.code in (http.HTTPStatus.CONFLICT, http.HTTPStatus.GONE):
+                if error.code == http.HTTPStatus.CONFLICT:
                     sys.exit(f"gate: {json.load(error)['message']}; remove {self.options.state} to start afresh")
                 self.note_outage(error)
             except (OSError, http.client.HTTPException, json.JSONDecodeError) as error:
@@ -169,8 +196,22 @@ class Controller:
 
 def position_in(entry: Document) -> str:
     """The command's first word if it is a position, as in "close gate 7"; otherwise empty."""
-    word = str(entry["text"]).strip().lower().partition(" ")[0]
+    words = base64.b64decode(entry["payload_base64"]).decode("utf-8-sig", "replace").lower().split()
+    word = words[0].rstrip(".,:;!\0") if words else ""
     return word if word in POSITIONS else ""
+
+
+def actuate(words: list[str], limit_s: float) -> str:
+    """Gives the reason for a failure, or nothing. Neither the actuator nor what it starts outlives the call."""
+    # The keeper ends their group once its input closes, which even a SIGKILL of this program brings about.
+    with subprocess.Popen(["sh", "-c", "read _; kill -KILL 0"], stdin=subprocess.PIPE, process_group=0) as keeper:
+        try:
+            code = subprocess.run(words, process_group=keeper.pid, timeout=limit_s).returncode
+        except subprocess.TimeoutExpired:
+            return "stuck"
+        except OSError:
+            return "actuator does not start"
+    return f"actuator ended with {code}" if code else ""
 
 
 def main() -> None:
@@ -185,7 +226,6 @@ def main() -> None:
                         help="with no state yet, obey the newest command even if it is older than this unit")
     parser.add_argument("actuator", nargs="+", help="the program that moves the gate")
     logging.basicConfig(level=logging.INFO, format="gate: %(message)s")
-    signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))  # so that a move under way ends too
     Controller(parser.parse_args()).run()
 
 

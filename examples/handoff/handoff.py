@@ -27,44 +27,66 @@ def call(data: Path, path: str, body: bytes | None = None, /, **query: object) -
     request = urllib.request.Request(f"{address['url']}{path}?{urllib.parse.urlencode(query)}", body,
                                      {"Authorization": f"Bearer {address['token']}"})
     with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=90) as answer:
-        return [json.loads(line) for line in answer]
+        return [json.loads(line) for line in answer.read().splitlines()]  # only read() notices a cut
 
 
-def read_holder(data: Path, thing: str) -> tuple[int | None, int]:
-    """The console that holds it, and the last index that names it. From index 1, so a partial log is refused."""
-    holder, last = None, 0
+def holder_after(entry: Document, holder: int | None) -> int | None:
+    if entry["text"] == "take" and holder is None:
+        return int(entry["console"])
+    return None if entry["text"] == "release" and holder == entry["console"] else holder
+
+
+def read_holders(data: Path, thing: str) -> tuple[set[int | None], int]:
+    """Who may hold it, with None for nobody, and the last index that names it. A partial log is refused."""
+    holders: set[int | None] = {None}
+    last = 0
     for entry in call(data, "/v1/log", None, subject=thing, **{"from": 1}):
         last = entry["index"]
-        if entry["verdict"] != "applies" or entry["if_quiet_since"] is None or not entry["authenticated"]:
-            continue
-        if entry["text"] == "take" and holder is None:
-            holder = entry["console"]
-        elif entry["text"] == "release" and holder == entry["console"]:
-            holder = None
-    return holder, last
+        if entry["verdict"] == "applies" and entry["if_quiet_since"] is not None:
+            after = {holder_after(entry, holder) for holder in holders}
+            # One that is not proved, as from the mesh before this one, may or may not be true.
+            holders = after if entry["authenticated"] else holders | after
+    return holders, last
 
 
-def finish(thing: str, holder: int | None, code: int) -> NoReturn:
+def finish(thing: str, holders: set[int | None], code: int) -> NoReturn:
+    if len(holders) > 1:
+        consoles = " or ".join(map(str, sorted(holder for holder in holders if holder)))
+        raise OSError(f"by commands that are not proved, console {consoles} may hold {thing}; release it there")
+    [holder] = holders
     print(f"{thing} is free" if holder is None else f"{thing} is held by console {holder}")
     sys.exit(code)
 
 
+def send(options: argparse.Namespace, last: int) -> bool:
+    """Whether it applies. If so, it has overridden any earlier try of this console that is still on its way."""
+    try:
+        call(options.data, "/v1/commands", options.verb.encode(), subject=options.thing, if_quiet_since=last,
+             wait="delivered", timeout_s=options.timeout)
+    except urllib.error.HTTPError as refusal:
+        answer = json.load(refusal)
+        if answer["error"] != "overridden":
+            raise OSError(answer["message"]) from refusal
+        return False
+    return True
+
+
 def hand_over(options: argparse.Namespace) -> NoReturn:
     [status] = call(options.data, "/v1/status")
+    if not status["checks_proofs"]:
+        raise OSError("this console's commands carry no proof")
+    within_reach = {None, status["node"]}
+    takes, has_applied = options.verb == "take", False
     for _ in range(TRIES):
-        holder, last = read_holder(options.data, options.thing)
-        if options.verb == "who" or (holder == status["node"]) == (options.verb == "take"):
-            finish(options.thing, holder, 0)
-        if options.verb == "take" and holder is not None:
-            finish(options.thing, holder, 1)
-        try:
-            call(options.data, "/v1/commands", options.verb.encode(), subject=options.thing, if_quiet_since=last,
-                 wait="delivered", timeout_s=options.timeout)
-        except urllib.error.HTTPError as refusal:
-            answer = json.load(refusal)
-            if answer["error"] != "overridden":
-                raise OSError(answer["message"]) from refusal
-    raise OSError("others keep naming it, or this console's commands carry no proof")
+        holders, last = read_holders(options.data, options.thing)
+        if options.verb == "who":
+            finish(options.thing, holders, 0)
+        if holders.isdisjoint(within_reach) or (takes and not holders <= within_reach):
+            finish(options.thing, holders, int(takes))
+        if has_applied and (status["node"] in holders) == takes:
+            finish(options.thing, holders, 0)
+        has_applied = send(options, last)
+    raise OSError("others keep naming it")
 
 
 def main() -> None:

@@ -25,18 +25,28 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Losing one more voter would stop the mesh"
+      # increase() misses what a counter had when it was first seen, as after a power cut.
       - alert: EmberlineCommandNotSent
-        expr: increase(emberline_commands_settled_total{state=~"expired|unsent|in_doubt"}[5m]) > 0
+        expr: >-
+          increase(emberline_commands_settled_total{state=~"expired|unsent|in_doubt"}[5m]) > 0
+          or (emberline_commands_settled_total{state=~"expired|unsent|in_doubt"} > 0
+              unless emberline_commands_settled_total{state=~"expired|unsent|in_doubt"} offset 5m)
         labels: {severity: critical}
         annotations:
           summary: "A command at {{ $labels.instance }} ended as {{ $labels.state }}"
       - alert: EmberlineCommandFailed
-        expr: increase(emberline_commands_failed_total[5m]) > 0
+        expr: >-
+          increase(emberline_commands_failed_total[5m]) > 0
+          or (emberline_commands_failed_total > 0
+              unless emberline_commands_failed_total offset 5m)
         labels: {severity: critical}
         annotations:
           summary: "A target failed a command from {{ $labels.instance }}"
       - alert: EmberlineCommandUnconfirmed
-        expr: increase(emberline_commands_unconfirmed_total[5m]) > 0
+        expr: >-
+          increase(emberline_commands_unconfirmed_total[5m]) > 0
+          or (emberline_commands_unconfirmed_total > 0
+              unless emberline_commands_unconfirmed_total offset 5m)
         labels: {severity: critical}
         annotations:
           summary: "A target has not reported on a command from {{ $labels.instance }}"

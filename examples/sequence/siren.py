@@ -5,6 +5,7 @@
 """
 
 import argparse
+import base64
 import http.client
 import json
 import logging
@@ -12,6 +13,7 @@ import os
 import re
 import subprocess
 import time
+import unicodedata
 import urllib.error
 import urllib.parse
 import urllib.request
@@ -22,12 +24,26 @@ Document = dict[str, Any]
 
 POLL_S = 0.05
 PATIENCE_S = 30
+# A name runs from the last time to its "=". A comma before a digit may be a decimal one, and is not understood.
+TURN = re.compile(r"([^=]+)=\s*([0-9]+(?:\.[0-9]+)?)(?!,[0-9])(?:[\s,;]+|$)")
+
+
+def plain(name: str) -> str:
+    return re.sub(r"[\s_-]+", "-", unicodedata.normalize("NFKC", name).casefold().strip())
+
+
+def own_time(turns: str, status: Document) -> float | None:
+    """None unless the whole sequence is understood, and gives this siren exactly one time."""
+    names = {str(status["node"]), plain(status["name"] or str(status["node"]))}
+    times = [float(seconds) for name, seconds in TURN.findall(turns) if plain(name) in names]
+    return times[0] if len(times) == 1 and not TURN.sub("", turns) else None
 
 
 class Siren:
     def __init__(self, options: argparse.Namespace) -> None:
         self.options = options
-        # The mesh, the last entry dealt with, and what the node has yet to be told of it.
+        # The mesh, the last entry dealt with, and what the node has yet to be told of it. "timely"
+        # is an entry that came before its expiry.
         self.state: Document = json.loads(options.state.read_text()) if options.state.exists() else {"index": 0}
 
     def call(self, method: str, path: str, **query: object) -> list[Document]:
@@ -35,7 +51,7 @@ class Siren:
         request = urllib.request.Request(f"{address['url']}{path}?{urllib.parse.urlencode(query)}", method=method,
                                          headers={"Authorization": f"Bearer {address['token']}"})
         with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=PATIENCE_S) as answer:
-            return [json.loads(line) for line in answer]
+            return [json.loads(line) for line in answer.read().splitlines()]  # only read() notices a cut
 
     def save(self, **changes: object) -> None:
         self.state.update(changes)
@@ -52,8 +68,8 @@ class Siren:
             try:
                 self.call("POST", f"/v1/log/{self.state['index']}/{outcome}", mesh=self.state["mesh"], **reason)
             except urllib.error.HTTPError as refusal:
-                if refusal.code != http.HTTPStatus.CONFLICT:  # an earlier report stands
-                    raise
+                if refusal.code != http.HTTPStatus.CONFLICT:  # otherwise an earlier report stands
+                    return
             self.save(owed=None)
 
     def sound(self) -> str:
@@ -61,33 +77,53 @@ class Siren:
             return "done" if subprocess.run(self.options.horn, timeout=PATIENCE_S).returncode == 0 else "horn failed"
         except subprocess.TimeoutExpired:
             return "horn stuck"
+        except OSError:
+            return "horn failed"
 
-    def step(self) -> None:
-        """Heeds only the newest command to this unit, so a later one calls a sequence off."""
-        self.pay_report()
+    def look(self, after: int) -> tuple[Document, Document | None]:
+        """The node's status, and the newest command to it. Any later one calls a sequence off."""
         [status] = self.call("GET", "/v1/status")
-        mesh = self.state.get("mesh", status["mesh"])
-        entries = self.call("GET", "/v1/log", mesh=mesh, target=status["node"], **{"from": max(
-            self.state["index"] + 1, status["first_index"])})
+        self.state.setdefault("mesh", status["mesh"])
+        # What the node has yet to fetch may call this one off.
+        if status["entries_missing"] or not status["caught_up"]:
+            return status, None
+        entries = self.call("GET", "/v1/log", mesh=self.state["mesh"], target=status["node"],
+                            **{"from": max(after + 1, status["first_index"])})
         entries = [entry for entry in entries if entry["verdict"] == "applies" and entry["authenticated"]]
-        if not entries or status["mesh_time"] is None:
-            return
-        entry = entries[-1]
-        own_part = re.match(rf"sound\b.* {re.escape(status['name'] or str(status['node']))}=(\d+(\.\d+)?)( |$)",
-                            entry["text"], re.IGNORECASE)
-        if not own_part:
-            self.save(mesh=mesh, index=entry["index"])
-            return
-        late_s = (status["mesh_time"] - entry["stamp"]) * status["stamp_s"] - float(own_part[1])
+        [status] = self.call("GET", "/v1/status") if entries else [status]  # the time, after a read that took some
+        return status, entries[-1] if entries and status["mesh_time"] is not None else None
+
+    def judge(self, status: Document, entry: Document, turn_s: float) -> str:
+        """Gives "wait", "now", or the reason to stay silent."""
+        late_s = (status["mesh_time"] - entry["stamp"]) * status["stamp_s"] - turn_s
         # Mesh time stands still while the whole field is off. An entry with a known age has seen no such spell.
         if entry["age_s"] is None:
-            self.save(mesh=mesh, index=entry["index"], owed="time unknown")
-        elif late_s > self.options.within or entry["expired"]:
-            self.save(mesh=mesh, index=entry["index"], owed="too late")
-        elif late_s >= 0:
-            self.save(mesh=mesh, index=entry["index"], owed="interrupted")  # so that a kill cannot sound it twice
-            logging.info("entry %d: sounding, %.2f s after its time", entry["index"], late_s)
-            self.save(owed=self.sound())
+            return "time unknown"
+        if late_s > self.options.within or (entry["expired"] and self.state.get("timely") != entry["index"]):
+            return "too late"
+        return "now" if late_s >= 0 else "wait"
+
+    def step(self) -> None:
+        self.pay_report()
+        status, entry = self.look(self.state["index"])
+        if entry is None:
+            return
+        index = entry["index"]
+        text = base64.b64decode(entry["payload_base64"]).decode("utf-8-sig", "replace")
+        if not (sequence := re.fullmatch(r"\s*sound\b[:\s]*(.*)", text, re.IGNORECASE | re.DOTALL)):
+            self.save(index=index, owed=None)
+        elif (turn_s := own_time(sequence[1], status)) is None:
+            self.save(index=index, owed="no time for this siren")
+        elif (verdict := self.judge(status, entry, turn_s)) == "now":
+            self.save(index=index, timely=index, owed="interrupted")  # so that a kill cannot sound it twice
+            status, entry = self.look(index - 1)  # a card can take seconds
+            verdict = self.judge(status, entry, turn_s) if entry and entry["index"] == index else "interrupted"
+            logging.info("entry %d: %s", index, verdict)
+            self.save(owed=self.sound() if verdict == "now" else verdict)
+        elif verdict != "wait":
+            self.save(index=index, owed=verdict)
+        elif self.state.get("timely") != index:
+            self.save(timely=index)
 
 
 def main() -> None:

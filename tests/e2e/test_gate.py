@@ -3,7 +3,9 @@
 import json
 import shutil
 import signal
+import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 from live_mesh import eventually
@@ -77,6 +79,47 @@ def test_superseded_and_overridden_commands_never_move_the_gate(gate):
     gate.node.start()
     gate.await_confirmation(closing)
     assert gate.moves() == ["close"]
+
+
+def receipt_of(gate, answer):
+    def probe():
+        [receipt] = gate.mesh.consoles[0].command(answer.json)["receipts"]
+        return receipt["state"] == "done" and "done" or receipt.get("reason")
+
+    return eventually(probe)
+
+
+def test_every_command_is_answered_and_only_the_newest_is_obeyed(gate):
+    opening = gate.order(b"open", wait="delivered")
+    closing = gate.order(b"Close\r\n", wait="delivered")
+    gate.start("--open-within", 3600)
+    eventually(gate.moves)
+    assert gate.moves() == ["close"]
+    assert [receipt_of(gate, answer) for answer in (opening, closing, gate.order(b"shut"))] == [
+        "superseded", "done", "not understood"]
+
+
+def test_a_kill_in_mid_move_ends_the_actuator_and_leaves_the_position_unknown(gate):
+    gate.start("--open-within", 3600, actuator='[ "$0" = close ] || { sleep 600 & echo $! > pid; wait; }')
+    assert gate.order(b"close", wait="confirmed").status == 200
+    opening = gate.order(b"open")
+    pid_file = gate.mesh.folder / "pid"
+    motor = Path("/proc", eventually(lambda: pid_file.exists() and pid_file.read_text().strip()), "cmdline")
+    gate.kill()
+    eventually(lambda: subprocess.run(["grep", "-qs", "sleep", motor]).returncode)
+    gate.start("--open-within", -1)
+    assert receipt_of(gate, opening) == "too old"
+    assert json.loads(gate.state.read_text())["position"] == "unknown"
+
+
+def test_without_its_state_it_outlives_a_report_that_contradicts_its_earlier_one(gate):
+    gate.start("--open-within", 3600)
+    assert gate.order(b"open", wait="confirmed").status == 200
+    gate.kill()
+    gate.state.unlink()
+    gate.start("--open-within", -1)
+    eventually(lambda: gate.process.poll() or gate.state.exists() and not json.loads(gate.state.read_text())["owed"])
+    assert gate.process.poll() is None and gate.order(b"close", wait="confirmed").status == 200
 
 
 def test_a_stale_open_is_reported_as_failed(gate):

@@ -39,11 +39,13 @@ def test_an_expired_and_a_failed_command_raise_their_alerts(stranded_console, re
     assert [after[f"emberline_{name}"] for name in (
         "commands_submitted_total", "commands_confirmed_total", "command_accept_seconds_count")] == ["3", "1", "2"]
 
-    series = [{"series": name, "values": f"{before[name]} {after[name]}"} for name in after if "command" in name]
     firing = [{"labels": f'{{alertname="Emberline{name}"}}', "value": 1}
               for name in ("CommandNotSent", "CommandFailed")]
     query = {"expr": 'count by (alertname) (ALERTS{alertstate="firing"})', "eval_time": "1m", "exp_samples": firing}
+    # After a power cut, Prometheus has no sample from before.
+    runs = [[{"series": name, "values": f"{first.get(name, '_')} {after[name]}"} for name in after if "command" in name]
+            for first in (before, {})]
     (tmp_path / "test.yml").write_text(json.dumps({
         "rule_files": [str(repository / "examples/monitoring/alerts.yml")],
-        "tests": [{"interval": "1m", "input_series": series, "promql_expr_test": [query]}]}))
+        "tests": [{"interval": "1m", "input_series": series, "promql_expr_test": [query]} for series in runs]}))
     subprocess.run(["promtool", "test", "rules", tmp_path / "test.yml"], check=True)

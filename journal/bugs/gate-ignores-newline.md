@@ -1,0 +1,9 @@
+# The gate ignored a "close" that ended in a newline
+
+**Found by** the tester of the connectors. It obeyed the older "open", and the "close" got no report.
+
+**Cause.** It read the escaped `text`, and passed over whatever it did not understand.
+
+**Fix.** It reads the payload. Any authenticated command to its node supersedes the earlier ones, and each gets a report: `not understood`, `superseded` or `not authenticated`. The cost: a flood for each such reason, and no second program can report at that node.
+
+**Test.** `test_every_command_is_answered_and_only_the_newest_is_obeyed`.

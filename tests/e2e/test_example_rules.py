@@ -1,0 +1,191 @@
+"""The examples' decisions, against a stand-in for the node's API, in scenes that a mesh gives only by chance."""
+
+import argparse
+import base64
+import http.client
+import importlib.util
+import json
+import socket
+import threading
+import urllib.parse
+
+import pytest
+
+STATUS = {"node": 4, "name": "Ridge 4", "mesh": "m", "mesh_time": 10, "stamp_s": 1, "first_index": 1, "delivered": 1,
+          "entries_missing": 0, "caught_up": True, "checks_proofs": True, "pause": None, "backlog": 0,
+          "cut_off": False, "radio": {"neighbours": 3, "slowdown": 1}}
+
+
+@pytest.fixture
+def load(repository):
+    def load(path):
+        spec = importlib.util.spec_from_file_location("example", repository / "examples" / path)
+        module = importlib.util.module_from_spec(spec)
+        spec.loader.exec_module(module)
+        return module
+
+    return load
+
+
+def entry(index, text, **fields):
+    return {"index": index, "text": text, "payload_base64": base64.b64encode(text.encode()).decode(), "console": 1,
+            "verdict": "applies", "authenticated": True, "age_s": 1, "expired": False, "stamp": 0, "targets": [4],
+            "if_quiet_since": 0, "catch_up": False, "before_installation": False, **fields}
+
+
+class Node:
+    def __init__(self):
+        self.status, self.log, self.posts = dict(STATUS), [], []
+        self.arriving = []  # in the first read of the log
+
+    def call(self, method, path, **query):
+        if method == "POST":
+            self.posts.append(path)
+            return []
+        if path == "/v1/status":
+            return [dict(self.status)]
+        query.update(urllib.parse.parse_qsl(path.partition("?")[2]))
+        first = int(query["from"])
+        assert first >= self.status["first_index"], "the node would answer 410"
+        answer = [one for one in self.log if one["index"] >= first][:int(query.get("limit", 10_000))]
+        self.log += self.arriving
+        self.arriving = []
+        return answer
+
+
+@pytest.fixture
+def node():
+    return Node()
+
+
+@pytest.fixture
+def siren(load, node, tmp_path):
+    made = load("sequence/siren.py").Siren(argparse.Namespace(state=tmp_path / "siren.json", within=2, horn=["true"]))
+    made.call = node.call
+    return made
+
+
+@pytest.mark.parametrize("text, owed", [
+    ("sound ridge-4=10 North Ridge 4=99", "done"),
+    ("Sound 5=99, RIDGE_4=9.5\n", "done"),
+    ("sound 4=10", "done"),
+    ("sound North Ridge 4=10", "no time for this siren"),
+    ("sound Ridge 4=10,5 5=99", "no time for this siren"),
+    ("sound Ridge 4=10 ridge-4=10", "no time for this siren"),
+])
+def test_a_siren_takes_only_its_own_time_however_its_name_is_spelled(siren, node, text, owed):
+    node.log = [entry(1, text)]
+    siren.step()
+    assert siren.state.get("owed") == owed
+
+
+def test_a_siren_that_a_slow_card_makes_late_stays_silent(siren, node):
+    node.log, save = [entry(1, "sound Ridge 4=10")], siren.save
+
+    def save_slowly(**changes):
+        node.status["mesh_time"] += 4
+        save(**changes)
+
+    siren.save = save_slowly
+    siren.step()
+    assert siren.state["owed"] == "too late"
+
+
+def test_a_siren_is_silent_while_its_node_lacks_what_may_call_it_off(siren, node):
+    node.log, node.status["entries_missing"] = [entry(1, "sound Ridge 4=10")], 300
+    siren.step()
+    assert not siren.state.get("owed")
+
+
+def test_a_sequence_may_outlast_its_expiry(siren, node):
+    node.log = [entry(1, "sound Ridge 4=25")]
+    siren.step()
+    node.log[0]["expired"], node.status["mesh_time"] = True, 25
+    siren.step()
+    assert siren.state["owed"] == "done"
+
+
+@pytest.fixture
+def start_gate(load, node, tmp_path):
+    def start():
+        made = load("gate/gate.py").Controller(argparse.Namespace(
+            state=tmp_path / "gate.json", replay=False, open_within=60, move_within=60, actuator=["true"]))
+        made.call = node.call
+        return made
+
+    return start
+
+
+def test_a_gate_never_obeys_later_what_it_has_passed_over(start_gate, node):
+    node.log = [entry(1, "close", authenticated=False)]
+    start_gate().step()
+    node.log[0]["authenticated"] = True
+    start_gate().step()
+    assert [post for post in node.posts if "/log/" in post] == ["/v1/log/1/failed?reason=not%20authenticated&mesh=m"]
+
+
+def test_a_gate_heeds_what_came_during_a_long_read_and_does_not_read_it_all_again(start_gate, node):
+    others = [entry(index, "other", targets=[]) for index in range(1, 2000)]
+    node.log, node.arriving = [*others[:999], entry(1000, "open")], [entry(1001, "close")]
+    start_gate().step()
+    assert [post for post in node.posts if "/done" in post] == ["/v1/log/1001/done?mesh=m"]
+    node.log += others[1001:]
+    start_gate().step()
+    assert start_gate().state.index == 1999
+
+
+def test_a_new_gate_begins_where_its_node_does(start_gate, node):
+    gate = start_gate()
+    node.status.update(caught_up=False, delivered=0)
+    gate.step()
+    node.status.update(caught_up=True, first_index=7, delivered=7)
+    node.log = [entry(7, "close")]
+    gate.step()
+    assert "/v1/log/7/done?mesh=m" in node.posts
+
+
+def hand_over(handoff, verb, log):
+    """Gives the exit code, and what was sent. The console is node 4."""
+    sent = []
+
+    def call(data, path, body=None, **query):
+        if body:
+            sent.append(body.decode())
+            log.append(entry(len(log) + 1, body.decode(), console=4))
+        return [STATUS] if path == "/v1/status" else log
+
+    handoff.call = call
+    with pytest.raises((SystemExit, OSError)) as ending:
+        handoff.hand_over(argparse.Namespace(data=None, thing="sector-3", verb=verb, timeout=1))
+    return getattr(ending.value, "code", 4), sent
+
+
+def test_a_take_or_release_overrides_whatever_its_console_still_has_on_the_way(load):
+    handoff = load("handoff/handoff.py")
+    assert hand_over(handoff, "take", [entry(1, "take", console=4)]) == (0, ["take"])
+    assert hand_over(handoff, "release", []) == (0, ["release"])
+
+
+def test_a_take_that_is_not_proved_may_be_true_until_its_console_releases(load):
+    handoff = load("handoff/handoff.py")
+    log = [entry(1, "take", authenticated=False)]
+    assert hand_over(handoff, "take", log) == (4, [])
+    assert hand_over(handoff, "take", [*log, entry(2, "release")]) == (0, ["take"])
+
+
+@pytest.mark.parametrize("example", ["handoff", "siren"])
+def test_an_answer_without_its_last_chunk_is_not_taken_for_the_whole(load, example, tmp_path):
+    def answer_in_part(server):
+        with server.accept()[0] as link:
+            link.recv(65536)
+            link.sendall(b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n3\r\n{}\n\r\n")
+
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        (tmp_path / "api.json").write_text(json.dumps({"url": "http://%s:%d" % server.getsockname(), "token": "t"}))
+        threading.Thread(target=answer_in_part, args=[server]).start()
+        with pytest.raises(http.client.IncompleteRead):
+            if example == "handoff":
+                load("handoff/handoff.py").call(tmp_path, "/v1/log")
+            else:
+                options = argparse.Namespace(data=tmp_path, state=tmp_path / "siren.json")
+                load("sequence/siren.py").Siren(options).call("GET", "/v1/log")
