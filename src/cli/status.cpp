@@ -7,6 +7,7 @@
 #include "cli/frame/wording.h"
 #include "cli/operate/command_answer.h"
 #include "cli/operate/node_target.h"
+#include "daemon/http/url.h"
 
 namespace emberline {
 namespace {
@@ -97,7 +98,7 @@ std::string status_words(const nlohmann::json& status) {
 ExitCode show_status(const StatusOptions& options, Output& output) {
     if (options.page) {
         const NodeAddress address = options.node.address();
-        const std::string link = fmt::format("{}/#token={}", address.url, address.token);
+        const std::string link = fmt::format("{}/#token={}", address.url, url_encoded(address.token));
         output.result({{"page", link}}, printable(link));
         return ExitCode::ok;
     }

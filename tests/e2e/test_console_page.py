@@ -149,6 +149,32 @@ def test_an_expired_command_gives_the_cut_as_its_reason_and_not_the_recovery(lon
     assert "It is cut off." in text_of(browser, "#commands .reason")
 
 
+def test_a_command_that_fails_after_many_others_stays_in_the_list(lone_console, browser):
+    open_page(browser, lone_console)
+    lone_console.send(b"close", targets=1, wait="delivered")
+    for number in range(25):
+        lone_console.send(f"later {number}", wait="queued")
+    await_text(browser, "#commands .payload", "later 24")
+    assert lone_console.call("POST", "/v1/log/1/failed").status == 200
+    eventually(lambda: "delivered" not in texts_of(browser, "#commands .state"))
+    assert texts_of(browser, "#commands .state")[-1] == "failed"
+
+
+def test_the_log_names_the_units_that_a_command_to_a_zone_leaves_out(lone_console, browser):
+    open_page(browser, lone_console)
+    assert browser.execute_script("""return import("./roster.js").then(({ addressOf }) =>
+        addressOf({ zone: "north", zone_except: [3] }, []))""")[0] == "to zone:north except node 3"
+
+
+def test_a_token_in_base_64_opens_the_page(lone_console, browser, cli):
+    lone_console.stop()
+    (lone_console.bundle / "api-token").write_text("q+3/Zm9vYmFyYmF6cXV4MTIzNDU2Nzg5MGFiY2RlZmc=\n")
+    lone_console.start()
+    browser.get(cli("status", "--page", "--data", lone_console.data, "--json")["page"])
+    eventually(lambda: text_of(browser, "#summary") or text_of(browser, "#sign-in-problem"))
+    assert not text_of(browser, "#sign-in-problem")
+
+
 def test_a_damaged_link_offers_the_sign_in(lone_console, browser):
     browser.get(f"{lone_console.url}/#token={lone_console.token[:20]}…")
     await_text(browser, "#sign-in-problem", "not this node's token")

@@ -84,9 +84,9 @@ async function poll() {
   setTimeout(poll, Math.min(POLL_MAX_MS, Math.max(POLL_MS, REST_PER_WORK * (performance.now() - began))));
 }
 
-// A browser sends no header with odd characters in it, and the node could then not refuse a damaged token.
+// A header takes one character for each byte.
 function keepToken(token) {
-  sessionStorage.setItem("token", encodeURIComponent(token.trim()));
+  sessionStorage.setItem("token", String.fromCharCode(...new TextEncoder().encode(token.trim().replace(/\p{Cc}/gu, "?"))));
 }
 
 // A link may carry the token after its #, which a browser never sends anywhere.

@@ -1,6 +1,6 @@
 // The newest entries of the log.
 
-import { byId, call, element, factsOf, timeOfDay } from "./page.js";
+import { byId, call, element, factsOf, spanOf, timeOfDay } from "./page.js";
 import { addressOf, nameOf } from "./roster.js";
 
 const ENTRIES_SHOWN = 200;
@@ -18,6 +18,7 @@ function entryRow(entry, status) {
     entry.verdict === "order" ? "an order of the mesh's authority" : `from ${nameOf(entry.console)}`,
     ...addressOf(entry, entry.targets),
     entry.if_quiet_since !== null && `if quiet since index ${entry.if_quiet_since}`,
+    entry.expires_after_s !== null && `expiry ${spanOf(entry.expires_after_s)}`,
     status.checks_proofs && entry.proof === "none" && entry.verdict !== "forged" && "unsigned",
   ];
   return element("tr", entry.verdict,

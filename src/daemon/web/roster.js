@@ -24,7 +24,8 @@ export function forgetRoster() {
 }
 
 // Of a command or an entry.
-export function addressOf({ zone, subject }, targets) {
-  const units = zone ? `zone:${zone}` : targets.map(nameOf).join(", ");
+export function addressOf({ zone, subject, zone_except: except = [] }, targets) {
+  const but = except.length > 0 ? ` except ${except.map(nameOf).join(", ")}` : "";
+  const units = zone ? `zone:${zone}${but}` : targets.map(nameOf).join(", ");
   return [units && `to ${units}`, subject && `about ${subject}`];
 }

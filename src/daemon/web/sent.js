@@ -1,10 +1,11 @@
-// This console's commands: the newest, and older ones that are still open.
+// This console's commands: the newest, and older ones that are still open or were seen to go wrong.
 
-import { call, element, factsOf, show, spanOf, timeOfDay } from "./page.js";
+import { Refusal, call, element, factsOf, show, spanOf, timeOfDay } from "./page.js";
 import { addressOf } from "./roster.js";
 
 const NEWEST_SHOWN = 20;
 const OPEN_SHOWN = 100;
+const FAILURES_SHOWN = 100;
 const UNDER_WAY = ["saving", "queued", "pending"];
 
 // The gravest pause that each listed command has waited through. By the time it expires, the node may be
@@ -66,12 +67,34 @@ function commandRow(command, pause) {
     element("div", "reason", reasonFor(command, pause)));
 }
 
+let listed = [];
+
+const hasGoneWrong = (command) => stateOf(command)[1] === "bad";
+
+// Of the commands that were listed and no longer would be, those that have gone wrong. Their row may be the
+// operator's only answer.
+async function failuresLeaving(current) {
+  const failures = [];
+  for (const known of listed.filter(({ ticket }) => !current.some((command) => command.ticket === ticket))) {
+    try {
+      const isSettled = hasGoneWrong(known) || known.confirmed;
+      failures.push(...(isSettled ? [known] : await call(`v1/commands/${known.ticket}`)).filter(hasGoneWrong));
+    } catch (error) {
+      if (!(error instanceof Refusal && error.status === 404)) {
+        throw error;
+      }
+    }
+  }
+  return failures.slice(0, FAILURES_SHOWN);
+}
+
 // Gives the commands that it lists.
 export async function showSent(status) {
   const open = await call(`v1/commands?open&limit=${OPEN_SHOWN}`);
   const newest = await call(`v1/commands?limit=${NEWEST_SHOWN}`);
   const older = open.filter((command) => !newest.some(({ ticket }) => ticket === command.ticket));
-  const commands = [...older, ...newest].reverse();
+  const current = [...older, ...newest].reverse();
+  const commands = listed = [...current, ...await failuresLeaving(current)];
   obstacles = new Map(commands.map(({ ticket, state }) => [ticket, UNDER_WAY.includes(state) ? graver(obstacles.get(ticket), status) : obstacles.get(ticket)]));
   const rows = commands.map((command) => commandRow(command, status.pause));
   if (open.length === OPEN_SHOWN) {
