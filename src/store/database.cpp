@@ -18,8 +18,8 @@ constexpr std::string_view seal_key;
 // the flash. The cache and the write-ahead log are small because hundreds of nodes may share a machine.
 constexpr const char* settings =
     "PRAGMA page_size = 1024; PRAGMA synchronous = FULL; PRAGMA cache_size = -128;"
-    "PRAGMA wal_autocheckpoint = 950; PRAGMA journal_size_limit = 1048576;"
-    "PRAGMA cell_size_check = ON; PRAGMA secure_delete = OFF";
+    "PRAGMA journal_size_limit = 1048576; PRAGMA cell_size_check = ON; PRAGMA secure_delete = OFF";
+constexpr int journal_pages_max = 950;
 constexpr const char* schema =
     "CREATE TABLE records (key BLOB PRIMARY KEY, value BLOB) WITHOUT ROWID;"
     "CREATE TABLE entries (place INTEGER PRIMARY KEY, value BLOB)";
@@ -32,16 +32,19 @@ std::uint64_t place_of(std::string_view key) {
     return checksum(bytes_of(key), 0);
 }
 
-// Like Query::step, but damage ends the rows.
-bool step_until_damage(Query& query) {
-    try {
-        return query.step();
-    } catch (const SqliteError& error) {
-        if (!error.is_damage()) {
-            throw;
+// Gives what `read` gives, or nothing if it keeps meeting damage.
+template <typename Read>
+std::invoke_result_t<Read> unless_damaged(const Read& read) {
+    for (int tries = read_tries; tries > 0; --tries) {
+        try {
+            return read();
+        } catch (const SqliteError& error) {
+            if (!error.is_damage()) {
+                throw;
+            }
         }
-        return false;
     }
+    return {};
 }
 
 }  // namespace
@@ -50,12 +53,13 @@ std::uint64_t record_checksum(std::string_view key, ByteView value) {
     return checksum(value, place_of(key));
 }
 
-Database::Database(const std::filesystem::path& file) : connection_(file) {
+Database::Database(const std::filesystem::path& file, Connection::Access access) : connection_(file, access) {
     connection_.execute(settings);
 }
 
 void Database::create(const std::filesystem::path& file, const std::function<void(Database&)>& fill) {
     const File created{file, O_WRONLY | O_CREAT | O_TRUNC};
+    created.give_to_folders_owner();
     {
         Database database{file};
         // The caller uses the file only once it is whole, so it needs no journal yet.
@@ -68,41 +72,67 @@ void Database::create(const std::filesystem::path& file, const std::function<voi
 }
 
 std::optional<Seal> Database::read_seal() {
-    Query query = connection_.query("SELECT value FROM records WHERE key = ?");
-    return step_until_damage(query.bind(bytes_of(seal_key))) ? decode_seal(query.bytes_at(0)) : std::nullopt;
+    return unless_damaged([&] {
+        Query query = connection_.query("SELECT value FROM records WHERE key = ?");
+        return query.bind(bytes_of(seal_key)).step() ? decode_seal(query.bytes_at(0)) : std::nullopt;
+    });
 }
 
 std::optional<Bytes> Database::read_entry(LogIndex index) {
-    Query query = connection_.query("SELECT value FROM entries WHERE place = ?");
-    return step_until_damage(query.bind(index)) ? without_checksum(query.bytes_at(0), index) : std::nullopt;
+    return unless_damaged([&] {
+        Query query = connection_.query("SELECT value FROM entries WHERE place = ?");
+        return query.bind(index).step() ? without_checksum(query.bytes_at(0), index) : std::nullopt;
+    });
 }
 
 Recovered Database::read_records() {
     Recovered found;
-    Query query = connection_.query("SELECT key, value FROM records");
-    while (step_until_damage(query)) {
-        const ByteView key_bytes = query.bytes_at(0);
-        std::string key{key_bytes.begin(), key_bytes.end()};
-        if (key == seal_key) {
-            continue;
+    const bool reached_end = unless_damaged([&] {
+        Query query = connection_.query("SELECT key, value FROM records");
+        while (query.step()) {
+            const ByteView key_bytes = query.bytes_at(0);
+            std::string key{key_bytes.begin(), key_bytes.end()};
+            if (key == seal_key) {
+                continue;
+            }
+            if (std::optional<Bytes> value = without_checksum(query.bytes_at(1), place_of(key))) {
+                found.records.emplace(std::move(key), std::move(*value));
+            } else {
+                found.damaged = true;
+            }
         }
-        if (std::optional<Bytes> value = without_checksum(query.bytes_at(1), place_of(key))) {
-            found.records.emplace(std::move(key), std::move(*value));
-        } else {
-            found.damaged = true;
-        }
-    }
+        return true;
+    });
+    found.damaged = found.damaged || !reached_end;
     return found;
 }
 
+// No second try: a page that has failed SQLite's checks can pass them once it is cached.
 bool Database::is_well_formed(Extent extent) {
-    Query query = connection_.query(extent == Extent::records ? "PRAGMA integrity_check(records)"
-                                                              : "PRAGMA integrity_check(1)");
-    return step_until_damage(query) && std::ranges::equal(query.bytes_at(0), bytes_of("ok"));
+    try {
+        Query query = connection_.query(extent == Extent::records ? "PRAGMA integrity_check(records)"
+                                                                  : "PRAGMA integrity_check(1)");
+        return query.step() && std::ranges::equal(query.bytes_at(0), bytes_of("ok"));
+    } catch (const SqliteError& error) {
+        if (!error.is_damage()) {
+            throw;
+        }
+        return false;
+    }
 }
 
-void Database::checkpoint() {
-    Query query = connection_.query("PRAGMA wal_checkpoint(TRUNCATE)");
+void Database::empty_journal() {
+    checkpoint("PRAGMA wal_checkpoint(TRUNCATE)");
+}
+
+void Database::recycle_long_journal() {
+    if (connection_.journal_pages() >= journal_pages_max) {
+        checkpoint("PRAGMA wal_checkpoint(RESTART)");
+    }
+}
+
+void Database::checkpoint(std::string_view statement) {
+    Query query = connection_.query(statement);
     if (!query.step() || query.number_at(0) != 0) {
         throw SqliteError("a reader held the checkpoint up", SqliteError::Kind::passing);
     }

@@ -14,13 +14,14 @@ namespace emberline {
 // Other failures throw SqliteError.
 class Database {
 public:
-    explicit Database(const std::filesystem::path& file);
+    explicit Database(const std::filesystem::path& file,
+                      Connection::Access access = Connection::Access::shared);
     // Makes a whole database in `file` from what `fill` puts there, and syncs it.
     static void create(const std::filesystem::path& file, const std::function<void(Database&)>& fill);
 
     [[nodiscard]] std::optional<Seal> read_seal();
     [[nodiscard]] std::optional<Bytes> read_entry(LogIndex index);
-    // Every sound record that can be reached. `damaged` says that it met others.
+    // Every sound record that can be reached. `damaged` says that it met others, or could not go on.
     [[nodiscard]] Recovered read_records();
 
     enum class Extent : std::uint8_t { records, whole_file };
@@ -28,7 +29,11 @@ public:
     [[nodiscard]] bool is_well_formed(Extent extent);
 
     // Writes all that the write-ahead log holds into the database, syncs that, and empties the log.
-    void checkpoint();
+    void empty_journal();
+    // Likewise if the log has grown long, but the next commit overwrites it, which spares the flash.
+    void recycle_long_journal();
+    // Closing it will then write and remove nothing.
+    void abandon() noexcept { connection_.abandon(); }
     // Makes the changes whole or not at all, and returns once they are synced.
     void commit(const std::function<void()>& changes);
     void put_seal(const Seal& seal);
@@ -37,6 +42,7 @@ public:
     void put_entry(LogIndex index, ByteView entry);
 
 private:
+    void checkpoint(std::string_view statement);
     void put_row(std::string_view key, ByteView stored);
 
     Connection connection_;

@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <system_error>
+#include <tuple>
 
 namespace emberline {
 
@@ -21,10 +22,20 @@ File::~File() {
     ::close(descriptor_);
 }
 
-void File::write_at_start(std::string_view content) const {
+Bytes File::read_at(std::size_t offset, std::size_t size) const {
+    Bytes content(size);
+    const auto count = ::pread(descriptor_, content.data(), size, static_cast<off_t>(offset));
+    if (count < 0) {
+        fail("read");
+    }
+    content.resize(static_cast<std::size_t>(count));
+    return content;
+}
+
+void File::write_at(std::size_t offset, std::string_view content) const {
     for (std::size_t done = 0; done < content.size();) {
-        const auto written =
-            ::pwrite(descriptor_, content.data() + done, content.size() - done, static_cast<off_t>(done));
+        const auto written = ::pwrite(descriptor_, content.data() + done, content.size() - done,
+                                      static_cast<off_t>(offset + done));
         if (written < 0) {
             fail("write");
         }
@@ -35,6 +46,30 @@ void File::write_at_start(std::string_view content) const {
 void File::sync() const {
     if (::fsync(descriptor_) != 0) {
         fail("sync");
+    }
+}
+
+void File::sync_content() const {
+    if (::fdatasync(descriptor_) != 0) {
+        fail("sync");
+    }
+}
+
+void File::drop_from_cache() const {
+    ::posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED);  // it fails only for a pipe
+}
+
+void File::give_to_folders_owner() const {
+    struct stat file {};
+    struct stat named {};
+    struct stat folder {};
+    // The folder's owner could have put a link there, to a file that must stay root's.
+    const bool is_new = ::geteuid() == 0 && ::fstat(descriptor_, &file) == 0 &&
+                        ::lstat(path_.c_str(), &named) == 0 && file.st_ino == named.st_ino &&
+                        file.st_dev == named.st_dev && file.st_nlink == 1 && file.st_size == 0;
+    if (is_new && ::stat(path_.parent_path().c_str(), &folder) == 0 && folder.st_uid != file.st_uid) {
+        // A root that may not give files away can still use them.
+        std::ignore = ::fchown(descriptor_, folder.st_uid, folder.st_gid);
     }
 }
 

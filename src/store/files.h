@@ -5,7 +5,12 @@
 #include <optional>
 #include <string_view>
 
+#include "core/base/types.h"
+
 namespace emberline {
+
+// A card may fail a read once, and give the same bytes well the next time. Only a repeated failure is damage.
+inline constexpr int read_tries = 2;
 
 // An open file or folder. Failures throw std::system_error, which names the path.
 class File {
@@ -15,8 +20,16 @@ public:
     File(const File&) = delete;
     File& operator=(const File&) = delete;
 
-    void write_at_start(std::string_view content) const;
+    // Fewer bytes if the file ends sooner.
+    [[nodiscard]] Bytes read_at(std::size_t offset, std::size_t size) const;
+    void write_at(std::size_t offset, std::string_view content) const;
+    void write_at_start(std::string_view content) const { write_at(0, content); }
     void sync() const;
+    void sync_content() const;  // and its size, but not its times or its owner
+    // Later reads come from the card, except for what has yet to be written there.
+    void drop_from_cache() const;
+    // For a file that was just made. Under sudo it would be root's, and lock the service out.
+    void give_to_folders_owner() const;
     // False if another open File holds the lock. It ends with this object or its process.
     [[nodiscard]] bool try_lock() const;
 

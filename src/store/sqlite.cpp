@@ -8,7 +8,7 @@
 namespace emberline {
 namespace {
 
-// Connections hold each other up only while one recovers the write-ahead log.
+// A connection waits only while another recovers the write-ahead log, and a checkpoint for one entry's read.
 constexpr int busy_wait_ms = 2000;
 
 [[noreturn]] void fail(sqlite3* handle) {
@@ -79,19 +79,32 @@ ByteView Query::bytes_at(int column) const {
     return {data, static_cast<std::size_t>(sqlite3_column_bytes(statement_.get(), column))};
 }
 
-Connection::Connection(const std::filesystem::path& file) : handle_(nullptr, sqlite3_close) {
+Connection::Connection(const std::filesystem::path& file, Access access) : handle_(nullptr, sqlite3_close) {
+    const bool is_frozen = access == Access::frozen;
+    const std::string uri = uri_without_powersafe_overwrite(file) + (is_frozen ? "&immutable=1" : "");
     sqlite3* handle = nullptr;
     // unix-excl keeps the write-ahead log's index in this process's memory, so a read takes no file lock.
-    const int code =
-        sqlite3_open_v2(uri_without_powersafe_overwrite(file).c_str(), &handle,
-                        SQLITE_OPEN_READWRITE | SQLITE_OPEN_URI | SQLITE_OPEN_NOMUTEX, "unix-excl");
+    const int code = sqlite3_open_v2(
+        uri.c_str(), &handle, SQLITE_OPEN_READWRITE | SQLITE_OPEN_URI | SQLITE_OPEN_NOMUTEX, "unix-excl");
     handle_.reset(handle);
     check(handle, code);
     // SQLite settles for reading if it may not write.
-    if (sqlite3_db_readonly(handle, "main") == 1) {
+    if (!is_frozen && sqlite3_db_readonly(handle, "main") == 1) {
         throw SqliteError("it is write-protected", SqliteError::Kind::write_protected);
     }
     check(handle, sqlite3_busy_timeout(handle, busy_wait_ms));
+    // This takes the place of the hook that makes automatic checkpoints.
+    sqlite3_wal_hook(
+        handle,
+        [](void* length, sqlite3*, const char*, int pages) {
+            *static_cast<int*>(length) = pages;
+            return SQLITE_OK;
+        },
+        &journal_pages_);
+}
+
+void Connection::abandon() noexcept {
+    sqlite3_db_config(handle_.get(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
 }
 
 void Connection::execute(const char* statements) {

@@ -49,14 +49,28 @@ private:
 // For one thread at a time.
 class Connection {
 public:
-    explicit Connection(const std::filesystem::path& file);  // it must exist, and may be empty
+    enum class Access : std::uint8_t {
+        shared,  // with this process's other connections
+        frozen,  // it only reads, ignores the write-ahead log, and needs the file to stay as it is
+    };
+
+    // The file must exist, and may be empty.
+    Connection(const std::filesystem::path& file, Access access);
+    Connection(const Connection&) = delete;
+    Connection& operator=(const Connection&) = delete;
 
     void execute(const char* statements);
     // `statement` must be a literal: it is compiled once, and found again by its text.
     [[nodiscard]] Query query(std::string_view statement);
     void roll_back() noexcept;
+    // The write-ahead log's length after this connection's last commit. It makes no checkpoint by itself,
+    // since SQLite would drop that one's errors.
+    [[nodiscard]] int journal_pages() const { return journal_pages_; }
+    // Closing it will then write and remove nothing.
+    void abandon() noexcept;
 
 private:
+    int journal_pages_ = 0;
     std::unique_ptr<sqlite3, int (*)(sqlite3*)> handle_;
     std::map<std::string_view, std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)>> statements_;
 };

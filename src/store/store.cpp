@@ -6,8 +6,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <fstream>
-#include <sstream>
 
 #include "core/base/require.h"
 #include "core/port/folder_owner.h"
@@ -30,7 +28,6 @@ fs::path usable_folder(const fs::path& folder) {
     std::error_code error;
     if (fs::create_directories(folder, error)) {
         fs::permissions(folder, fs::perms::owner_all);
-        sync_folder(folder / "..");
     }
     if (error) {
         throw InputError(fmt::format("cannot use {} as a data folder: {}", folder.string(), error.message()));
@@ -42,29 +39,53 @@ fs::path usable_folder(const fs::path& folder) {
     return folder;
 }
 
-// A killed process, or a copy of the folder, may have left writes that only the page cache has. They would be
-// read as saved, and a power cut could then take them back. This must come before SQLite opens the files,
-// since closing any descriptor drops the process's locks on them.
+// A killed process, or a copy of the folder, may have left writes that only the page cache has. So has a
+// failed sync, whose pages Linux marks clean and never writes. They would be read as saved, and a power cut
+// could then take them back. After this, the cache has only what the card has. SQLite must open the files
+// afresh afterwards, since closing any descriptor drops the process's locks on them.
 void sync_leftovers(const fs::path& folder) {
-    for (const char* name : {database_name, journal_name, "."}) {
+    for (const char* name : {database_name, journal_name, seal_name, "."}) {
+        std::optional<File> file;
         try {
             if (fs::exists(folder / name)) {
-                File{folder / name, O_RDONLY}.sync();
+                file.emplace(folder / name, O_RDONLY).sync();
             }
         } catch (const std::system_error& error) {
-            spdlog::warn("{}", error.what());  // Store::settle_journal() writes it all again
+            spdlog::debug("{}", error.what());  // what it failed to save is dropped
+        }
+        if (file) {
+            file->drop_from_cache();
         }
     }
 }
 
-std::optional<Seal> read_seal_copy(const fs::path& path) {
-    std::ostringstream text;  // unlike an iterator, this takes a read error for the file's end
-    text << std::ifstream{path, std::ios::binary}.rdbuf();
-    const std::string stored = text.str();
-    return decode_seal(Bytes{stored.begin(), stored.end()});
+std::uint64_t digest_of(const Records& records) {
+    std::uint64_t digest = 0;
+    for (const auto& [key, value] : records) {
+        digest += record_checksum(key, value);
+    }
+    return digest;
+}
+
+std::unique_ptr<Database> connect(const fs::path& file) {
+    for (int tries = read_tries;;) {
+        try {
+            return std::make_unique<Database>(file);
+        } catch (const SqliteError& error) {
+            if (--tries == 0 || !error.is_damage()) {
+                throw;
+            }
+        }
+    }
 }
 
 }  // namespace
+
+bool is_store_file(const fs::path& path) {
+    const std::string name = path.filename();
+    return name == seal_name || name == draft_name || name == replacement_name || name == database_name ||
+           name == journal_name;
+}
 
 Store::Store(const fs::path& folder, MeshId mesh, NodeId node)
     : folder_(usable_folder(folder)),
@@ -73,15 +94,22 @@ Store::Store(const fs::path& folder, MeshId mesh, NodeId node)
     if (!lock_.try_lock()) {
         throw InputError(fmt::format("another emberline process is using {}", folder.string()));
     }
-    const std::optional<Seal> copy = read_seal_copy(folder_ / seal_name);
+    if (!fs::is_empty(folder_)) {
+        sync_leftovers(folder_);
+    }
+    const std::optional<Seal> copy = seal_copy_.emplace(folder_ / seal_name).newest();
     if (copy) {
         check_owner(*copy);
     }
-    if (fs::exists(folder_ / replacement_name)) {
-        put_replacement_in_place();
+    try {
+        if (fs::exists(folder_ / replacement_name)) {
+            put_replacement_in_place();
+        }
+    } catch (const std::system_error& error) {
+        spdlog::warn("{}", error.what());  // each write tries again
     }
-    if (fs::exists(folder_ / database_name)) {
-        open_existing(copy);
+    if (fs::exists(folder_ / database_name) || fs::exists(folder_ / replacement_name)) {
+        open_existing();
     } else if (fs::exists(folder_ / seal_name)) {
         damage_ = fmt::format("{} is missing", database_name);
     }
@@ -89,59 +117,78 @@ Store::Store(const fs::path& folder, MeshId mesh, NodeId node)
         seal_.commits = std::max(seal_.commits, copy->commits);
         seal_.highest_index = std::max(seal_.highest_index, copy->highest_index);
     }
+    seal_.records_digest = digest_of(records_);
     damage_pending_ = !damage_.empty();
-    needs_rebuild_ = needs_rebuild_ || damage_pending_ || !writer_;
+    footing_ = damage_pending_ ? Footing::damaged : footing_;
     try {
-        if (!needs_rebuild_) {
-            settle_journal();
+        if (footing_ == Footing::unsettled) {
+            attempt([&] { settle(); });
         }
     } catch (const std::runtime_error& error) {
         spdlog::warn("cannot write to {} yet: {}", database_name, error.what());  // each write tries again
     }
 }
 
-Store::~Store() = default;
+Store::~Store() {
+    if (footing_ != Footing::settled) {
+        close();  // otherwise SQLite moves the journal into the database, and removes it
+    }
+}
 
+// These two are for the constructor and destructor, or whoever holds the reader's mutex.
 void Store::open() {
-    auto writer = std::make_unique<Database>(folder_ / database_name);
-    auto reader = std::make_unique<Database>(folder_ / database_name);
+    auto writer = connect(folder_ / database_name);
+    auto reader = connect(folder_ / database_name);
+    close();
     writer_ = std::move(writer);
     reader_ = std::move(reader);
     for (const char* name : {database_name, journal_name}) {
         open_files_[folder_ / name] = id_of_file(folder_ / name);
     }
-    journal_settled_ = false;
+    footing_ = Footing::unsettled;
 }
 
-void Store::open_existing(const std::optional<Seal>& copy) {
-    sync_leftovers(folder_);
+void Store::close() {
+    for (std::unique_ptr<Database>* connection : {&reader_, &writer_}) {
+        if (*connection) {
+            std::exchange(*connection, nullptr)->abandon();
+        }
+    }
+    open_files_.clear();
+}
+
+void Store::open_existing() {
     try {
-        open();
-        inspect(copy);
+        open_for_reading();
+        inspect(writer_ ? *writer_ : *reader_);
     } catch (const SqliteError& error) {
+        close();
         if (error.kind() == SqliteError::Kind::passing) {
             throw InputError(fmt::format("cannot read the data in {}: {}", folder_.string(), error.what()));
         }
         write_protected_ = error.kind() == SqliteError::Kind::write_protected;
         damage_ = fmt::format("{} is {}: {}", database_name, write_protected_ ? "unusable" : "unreadable",
                               error.what());
-        reader_.reset();
-        writer_.reset();
-        open_files_.clear();
     }
 }
 
-// When a sync fails, Linux marks its pages clean, so no later sync writes them. The next process would read
-// that commit from the page cache and append to it, and a power cut would end the log at the hole. A
-// checkpoint writes everything afresh. The emptied log is synced too, or its old start could come back over
-// newer pages.
-void Store::settle_journal() {
-    if (!journal_settled_) {
-        writer_->checkpoint();
-        if (fs::exists(folder_ / journal_name)) {
-            File{folder_ / journal_name, O_RDONLY}.sync();  // SQLite holds no lock on this file
+// A card that takes no writes leaves two cases in which a whole database has no journal, and can get none: a
+// rebuilt one that is not yet in place, and one that was stopped cleanly.
+void Store::open_for_reading() {
+    if (fs::exists(folder_ / replacement_name)) {
+        reader_ = std::make_unique<Database>(folder_ / replacement_name, Connection::Access::frozen);
+        footing_ = Footing::replaced;
+        return;
+    }
+    try {
+        open();
+    } catch (const SqliteError& error) {
+        if (error.kind() != SqliteError::Kind::passing || fs::exists(folder_ / journal_name)) {
+            throw;
         }
-        journal_settled_ = true;
+        reader_ = std::make_unique<Database>(folder_ / database_name, Connection::Access::frozen);
+        open_files_[folder_ / database_name] = id_of_file(folder_ / database_name);
+        footing_ = Footing::stale;
     }
 }
 
@@ -163,28 +210,26 @@ void Store::check_owner(const Seal& seal) const {
     check_folder_owner(folder_.string(), {seal.format, seal.mesh, seal.node}, seal_.mesh, seal_.node);
 }
 
-void Store::inspect(const std::optional<Seal>& copy) {
-    const std::optional<Seal> saved = writer_->read_seal();
+void Store::inspect(Database& database) {
+    const std::optional<Seal> saved = database.read_seal();
     if (saved) {
         check_owner(*saved);
         seal_ = *saved;
-        seal_.format = disk_format_version;
     }
-    needs_rebuild_ = !writer_->is_well_formed(Database::Extent::records);
-    const Recovered found = writer_->read_records();
-    for (const auto& [key, value] : found.records) {
-        records_digest_ += record_checksums_[key] = record_checksum(key, value);
+    if (!database.is_well_formed(Database::Extent::records)) {
+        footing_ = Footing::damaged;
     }
-    if (!saved || found.damaged || saved->records_digest != records_digest_) {
+    Recovered found = database.read_records();
+    records_ = std::move(found.records);
+    const std::optional<Seal>& copy = seal_copy_->newest();
+    if (!saved || found.damaged || saved->records_digest != digest_of(records_)) {
         damage_ = fmt::format("{} has lost some of its records", database_name);
     } else if (copy && copy->commits > saved->commits) {
         damage_ =
             fmt::format("{} has lost its last {} writes", database_name, copy->commits - saved->commits);
+    } else if (seal_copy_->is_ruined()) {
+        damage_ = fmt::format("its {} is unreadable, so {} may have lost writes", seal_name, database_name);
     }
-}
-
-Recovered Store::recover() {
-    return {.records = writer_ ? writer_->read_records().records : Records{}, .damaged = damage_pending_};
 }
 
 std::optional<Bytes> Store::read_entry(LogIndex index) const {
@@ -212,45 +257,115 @@ bool Store::fails_check() {
 }
 
 void Store::write(const WriteBatch& batch) {
+    has_failed_ = true;
     if (write_protected_) {
         throw std::runtime_error(fmt::format(
             "{} was write-protected when this node started; mend that, and restart it", folder_.string()));
     }
-    require_files();
-    needs_rebuild_ = needs_rebuild_ || fails_check();
-    if (!needs_rebuild_) {
-        try {
-            commit(batch);
-            return;
-        } catch (const SqliteError& error) {
-            if (!error.is_damage()) {
-                throw;
-            }
-            spdlog::error("{} is damaged: {}", database_name, error.what());
-            needs_rebuild_ = true;
+    const auto writing = [&] {
+        require_files();
+        regain_footing();
+        commit(batch);
+    };
+    try {
+        attempt(writing);
+    } catch (const SqliteError& error) {
+        if (!error.is_damage()) {
+            throw;
         }
+        spdlog::error("{} is damaged: {}", database_name, error.what());
+        attempt(writing);
     }
-    rebuild();
-    commit(batch);
+    has_failed_ = false;
+}
+
+// All writing goes through here, so that no failure leaves the files trusted.
+void Store::attempt(const std::function<void()>& writing) {
+    try {
+        writing();
+    } catch (const std::runtime_error& error) {
+        if (footing_ >= Footing::stale) {
+            const auto* const of_sqlite = dynamic_cast<const SqliteError*>(&error);
+            const bool was_open = footing_ != Footing::stale;
+            footing_ = of_sqlite != nullptr && of_sqlite->is_damage() ? Footing::damaged : Footing::stale;
+            try {
+                if (was_open && footing_ == Footing::stale) {
+                    reopen();  // at once, for the reader's sake
+                }
+            } catch (const std::runtime_error& next) {
+                spdlog::debug("cannot open {} again yet: {}", database_name, next.what());
+            }
+        }
+        throw;
+    }
+}
+
+void Store::regain_footing() {
+    if (footing_ == Footing::stale) {
+        reopen();
+    }
+    if (footing_ >= Footing::unsettled && fails_check()) {
+        footing_ = Footing::damaged;
+    }
+    if (footing_ == Footing::damaged) {
+        make_replacement();
+    }
+    if (footing_ == Footing::replaced) {
+        {
+            const std::scoped_lock lock{reader_mutex_};
+            open_files_.clear();  // the reader goes on with the old ones meanwhile
+        }
+        put_replacement_in_place();
+        const std::scoped_lock lock{reader_mutex_};
+        open();
+    }
+    if (footing_ == Footing::unsettled) {
+        settle();
+    }
+}
+
+// The connections share one index of the journal, which is built anew only once both have closed.
+void Store::reopen() {
+    require_files();
+    // On a card that has become write-protected, the old connections at least read.
+    for (const char* name : {database_name, journal_name}) {
+        File{folder_ / name, O_RDWR | O_CREAT}.give_to_folders_owner();
+    }
+    sync_leftovers(folder_);
+    {
+        const std::scoped_lock lock{reader_mutex_};
+        close();
+        open();
+    }
+    footing_ = Footing::stale;
+    const std::optional<Seal> saved = writer_->read_seal();
+    footing_ = saved && saved->commits >= seal_.commits ? Footing::unsettled : Footing::damaged;
+}
+
+// A checkpoint writes everything afresh, so that no commit lies behind a hole in the journal. The emptied
+// journal is synced too, or its old start could come back over newer pages.
+void Store::settle() {
+    writer_->empty_journal();
+    if (fs::exists(folder_ / journal_name)) {
+        File{folder_ / journal_name, O_RDONLY}.sync();  // SQLite holds no lock on this file
+    }
+    // A kill may have come between a commit and its seal, and that commit now counts as saved.
+    if (!damage_pending_ && seal_copy_->newest().value_or(Seal{}).commits < seal_.commits) {
+        seal_copy_->save(seal_);
+    }
+    footing_ = Footing::settled;
 }
 
 void Store::commit(const WriteBatch& batch) {
-    // The digest follows what was asked for, whether or not this attempt works: the next one repeats it.
-    for (const auto& [key, value] : batch.records) {
-        std::uint64_t& kept = record_checksums_[key];
-        records_digest_ -= kept;
-        if (value) {
-            records_digest_ += kept = record_checksum(key, *value);
-        } else {
-            record_checksums_.erase(key);
-        }
-    }
     Seal next = seal_;
+    next.format = disk_format_version;
     ++next.commits;
-    next.records_digest = records_digest_;
-    settle_journal();
     writer_->commit([&] {
         for (const auto& [key, value] : batch.records) {
+            if (const auto old = records_.find(key); old != records_.end()) {
+                next.records_digest -= record_checksum(key, old->second);
+            }
+            next.records_digest += value ? record_checksum(key, *value) : 0;
             value ? writer_->put_record(key, *value) : writer_->erase_record(key);
         }
         for (const auto& [index, entry] : batch.entries) {
@@ -259,47 +374,37 @@ void Store::commit(const WriteBatch& batch) {
         }
         writer_->put_seal(next);
     });
-    require_files();
+    for (const auto& [key, value] : batch.records) {
+        if (value) {
+            records_.insert_or_assign(key, *value);
+        } else {
+            records_.erase(key);
+        }
+    }
     seal_ = next;
     damage_pending_ = false;
-    copy_seal();
-}
-
-// The copy is never synced, and is written after the commit, so it can lag but never lead.
-void Store::copy_seal() noexcept {
-    try {
-        if (!seal_copy_) {
-            seal_copy_.emplace(folder_ / seal_name, O_WRONLY | O_CREAT);
-        }
-        const Bytes stored = encode_seal(seal_);
-        seal_copy_->write_at_start(std::string{stored.begin(), stored.end()});
-    } catch (const std::exception& error) {
-        spdlog::warn("{}", error.what());
-    }
+    seal_copy_->save(seal_);  // after the commit, so that it never leads
+    writer_->recycle_long_journal();
+    require_files();
 }
 
 // SQLite cannot write past a damaged page, so what is sound moves to a new file. The first file is made
 // in the same way, from nothing. A retry, or the next start, goes on from where an attempt failed.
-void Store::rebuild() {
+void Store::make_replacement() {
     const fs::path draft = folder_ / draft_name;
-    if (!replacement_made_) {
-        try {
-            Database::create(draft, [&](Database& to) { copy_sound_rows(to); });
-            fs::rename(draft, folder_ / replacement_name);
-            replacement_made_ = true;
-        } catch (...) {
-            std::error_code ignored;
-            fs::remove(draft, ignored);  // the disk may be full of it
-            throw;
+    try {
+        // Not when the folder is made, which may be on a thread that must not wait.
+        if (seal_.commits == 0 && ::access((folder_ / "..").c_str(), R_OK) == 0) {
+            sync_folder(folder_ / "..");
         }
+        Database::create(draft, [&](Database& to) { copy_sound_rows(to); });
+        fs::rename(draft, folder_ / replacement_name);
+        footing_ = Footing::replaced;
+    } catch (...) {
+        std::error_code ignored;
+        fs::remove(draft, ignored);  // the disk may be full of it
+        throw;
     }
-    const std::scoped_lock lock{reader_mutex_};
-    reader_.reset();
-    writer_.reset();
-    open_files_.clear();
-    put_replacement_in_place();
-    open();
-    needs_rebuild_ = replacement_made_ = false;
 }
 
 void Store::put_replacement_in_place() {
@@ -318,21 +423,17 @@ void Store::put_replacement_in_place() {
     sync_folder(folder_);
 }
 
-void Store::copy_sound_rows(Database& to) {
+void Store::copy_sound_rows(Database& to) const {
     // Damage must show again at the next boot unless a commit comes first, and a missing seal shows it.
-    // Damage found later than the boot shows through the digest.
-    if (!damage_pending_ && (writer_ || seal_.commits == 0)) {
+    if (!damage_pending_) {
         to.put_seal(seal_);
     }
-    if (!writer_) {
-        return;
-    }
-    for (const auto& [key, value] : writer_->read_records().records) {
+    for (const auto& [key, value] : records_) {
         to.put_record(key, value);
     }
     // Each entry is looked up alone, so that a damaged page costs only those beneath it.
-    for (LogIndex index = 1; index <= seal_.highest_index; ++index) {
-        if (const std::optional<Bytes> entry = writer_->read_entry(index)) {
+    for (LogIndex index = 1; reader_ && index <= seal_.highest_index; ++index) {
+        if (const std::optional<Bytes> entry = writer_ ? writer_->read_entry(index) : read_entry(index)) {
             to.put_entry(index, *entry);
         }
     }

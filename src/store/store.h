@@ -3,18 +3,25 @@
 
 #include <atomic>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <mutex>
 
 #include "core/port/disk.h"
-#include "store/files.h"
-#include "store/seal.h"
+#include "store/seal_file.h"
 
 namespace emberline {
 
 class Database;
 
+// Whether a store makes files of that name.
+[[nodiscard]] bool is_store_file(const std::filesystem::path& path);
+
 // One thread may write while another reads entries; reads do not wait for a sync.
+//
+// After a failure, neither SQLite's picture of the files nor the page cache's need match the card. So a write
+// that fails restarts the store: it opens the files afresh, and writes all that is recent again before it
+// confirms anything. The records are read once, checked against the seal, and kept in memory.
 class Store final : public LogReader {
 public:
     // Creates the folder if need be, and holds it against other processes. Throws InputError if it is in
@@ -31,8 +38,10 @@ public:
     [[nodiscard]] const std::string& damage() const { return damage_; }
     // Someone has removed or replaced the files since they were opened. No write succeeds after that.
     [[nodiscard]] bool has_lost_its_files() const;
+    // The last write threw. Like recover(), it belongs to the writing thread.
+    [[nodiscard]] bool has_failed() const { return has_failed_; }
     // The records as they are now. It belongs to the writing thread.
-    [[nodiscard]] Recovered recover();
+    [[nodiscard]] Recovered recover() const { return {records_, damage_pending_}; }
 
     [[nodiscard]] std::optional<Bytes> read_entry(LogIndex index) const override;
     // Returns once the batch is synced. Otherwise it throws std::runtime_error, which names the cause, and
@@ -40,36 +49,48 @@ public:
     void write(const WriteBatch& batch);
 
 private:
+    // How far the files can be trusted. A write first brings them to `settled`.
+    enum class Footing : std::uint8_t {
+        damaged,    // they need a rebuild, or there are none yet
+        replaced,   // a rebuilt file is whole, and has yet to be put in place and opened
+        stale,      // they must be opened afresh
+        unsettled,  // they are open, and the journal has yet to be written again
+        settled,
+    };
+
     void open();
-    void open_existing(const std::optional<Seal>& copy);
-    void settle_journal();
-    void require_files() const;
+    void close();
+    void open_existing();
+    void open_for_reading();
     void check_owner(const Seal& seal) const;
-    void inspect(const std::optional<Seal>& copy);
+    void inspect(Database& database);
+    void require_files() const;
     [[nodiscard]] bool fails_check();
+    void attempt(const std::function<void()>& writing);
+    void regain_footing();
+    void reopen();
+    void settle();
     void commit(const WriteBatch& batch);
-    void rebuild();
+    void make_replacement();
     void put_replacement_in_place();
-    void copy_sound_rows(Database& to);
-    void copy_seal() noexcept;
+    void copy_sound_rows(Database& to) const;
 
     std::filesystem::path folder_;
     File lock_;
-    Seal seal_;
-    std::optional<File> seal_copy_;
-    std::map<std::string, std::uint64_t> record_checksums_;
-    std::uint64_t records_digest_ = 0;
+    Seal seal_;  // of the last commit, like the records
+    Records records_;
+    std::optional<SealFile> seal_copy_;
     std::string damage_;
     bool damage_pending_ = false;  // no commit has yet saved the node's answer to the damage
-    bool needs_rebuild_ = false;
-    bool replacement_made_ = false;
     bool write_protected_ = false;
-    bool journal_settled_ = false;
+    bool has_failed_ = false;
+    Footing footing_ = Footing::damaged;
     mutable std::atomic<bool> read_missed_ = false;
     std::chrono::steady_clock::time_point next_check_;
-    std::unique_ptr<Database> writer_;  // like the reader, absent while there is no usable file
+    std::unique_ptr<Database> writer_;
+    // Never held over a write or a sync.
     mutable std::mutex reader_mutex_;
-    std::unique_ptr<Database> reader_;
+    std::unique_ptr<Database> reader_;  // absent while there is no usable file
     // Those that the connections have open. It is under the reader's mutex too.
     std::map<std::filesystem::path, std::optional<FileId>> open_files_;
 };

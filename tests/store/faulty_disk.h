@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "store/files.h"
+#include "store/forgetful_card.h"
 
 namespace emberline {
 
@@ -13,10 +13,21 @@ struct FaultyDisk {
     FaultyDisk(const FaultyDisk&) = delete;
     FaultyDisk& operator=(const FaultyDisk&) = delete;
 
+    enum class Call : std::uint8_t { sync, write, read };
+    struct Fault {
+        Call call{};
+        int calls_before = 0;  // of that kind; below 0 once it has struck
+        bool lasts = false;    // all later ones fail too
+    };
+
     std::vector<std::filesystem::path> synced;
-    std::optional<int> syncs_until_failure;  // one fails, and that resets this
+    std::optional<Fault> fault;
     std::optional<FileId> unreadable;
     bool write_protected = false;
+    bool has_no_room_for_files = false;
+    bool is_dead = false;               // nothing changes a file, as after a kill
+    std::optional<ForgetfulCard> card;  // it takes the syncs, in place of the real one
+    bool evicts_at_once = false;        // what a failed sync did not save
 };
 
 }  // namespace emberline

@@ -135,9 +135,11 @@ TEST_F(StoreTest, SyncsEveryWriteAndReportsAFailedSync) {
         store.write(batch_of_entries(1, 1));
         disk.synced.clear();
         store.write(batch_of_entries(2, 2));
-        EXPECT_EQ(disk.synced.size(), 1);
+        const fs::path real = fs::canonical(folder);
+        EXPECT_THAT(disk.synced, testing::ElementsAre(real / "node.db-wal", real / "seal"));
 
-        disk.syncs_until_failure = 0;
+        disk.fault = {FaultyDisk::Call::sync};
+        disk.card.emplace();
         EXPECT_THAT([&] { store.write(batch_of_entries(3, 3)); },
                     ThrowsMessage<std::runtime_error>(HasSubstr("Input/output error")));
         EXPECT_EQ(store.read_entry(3), std::nullopt);
@@ -191,6 +193,88 @@ TEST_F(StoreTest, NoticesThatADamagedJournalLostWrites) {
     EXPECT_TRUE(open().recover().damaged) << "until a write has answered it";
     open().write(batch_of_entries(1, 20));
     EXPECT_EQ(open().damage(), "");
+}
+
+TEST_F(StoreTest, NoticesThatAPowerCutDamagedTheNewestWrite) {
+    disk.card.emplace();
+    std::size_t newest = 0;
+    {
+        Store store = open();
+        store.write(batch_of_entries(1, 1));
+        newest = fs::file_size(folder / "node.db-wal");
+        store.write(batch_of_entries(2, 2));
+        disk.is_dead = true;
+    }
+    disk.is_dead = false;
+    disk.card->cut_power();
+    disk.card.reset();
+    overwrite(folder / "node.db-wal", newest + 100, "damage");
+    EXPECT_THAT(open().damage(), HasSubstr("lost its last 1 writes"));
+}
+
+TEST_F(StoreTest, ATornSealIsNoDamageButARuinedOneIs) {
+    open().write(batch_of_entries(1, 1));
+    open().write(batch_of_entries(2, 2));
+    keep_crash_image();
+    for (const std::size_t place : {std::size_t{0}, sector}) {
+        restore_crash_image();
+        overwrite(folder / "seal", place, std::string(sector, '\xff'));
+        EXPECT_EQ(open().damage(), "");
+    }
+    overwrite(folder / "seal", 0, std::string(2 * sector, '\xff'));
+    EXPECT_THAT(open().damage(), HasSubstr("seal is unreadable"));
+    open().write({});
+    EXPECT_EQ(open().damage(), "");
+}
+
+TEST_F(StoreTest, OpensAndReadsWithNoRoomForItsJournalThenWritesAgain) {
+    open().write(batch_of_entries(1, 3));
+    disk.has_no_room_for_files = true;
+    {
+        Store store = open();
+        EXPECT_EQ(store.recover().records, (Records{{"tip", entry_at(3)}}));
+        EXPECT_EQ(entries_in(store, 3), 3);
+        disk.has_no_room_for_files = false;
+        store.write(batch_of_entries(4, 4));
+    }
+    EXPECT_EQ(open().damage(), "");
+    EXPECT_EQ(entries_in(open(), 4), 4);
+}
+
+WriteBatch many_records() {
+    WriteBatch batch = batch_of_entries(1, 1);
+    for (LogIndex key = 1; key <= 1500; ++key) {  // more than SQLite's cache holds
+        batch.records["queue/" + std::to_string(key)] = entry_at(key);
+    }
+    return batch;
+}
+
+TEST_F(StoreTest, ARebuildKeepsTheRecordsOfAPageThatWentBadWhileItRan) {
+    open().write(many_records());
+    const Records records = open().recover().records;
+    {
+        Store store = open();
+        overwrite(folder / "node.db", fs::file_size(folder / "node.db") / 2 / page * page,
+                  std::string(page, '\xff'));
+        EXPECT_EQ(store.read_entry(2), std::nullopt);  // which brings on a check
+        store.write({});
+        ASSERT_TRUE(fs::exists(folder / "damaged-node.db"));
+    }
+    EXPECT_EQ(open().damage(), "");
+    EXPECT_TRUE(open().recover().records == records);
+}
+
+TEST_F(StoreTest, AMendedFolderHoldsJustTheRecordsThatItGave) {
+    open().write(many_records());
+    overwrite(folder / "node.db", 20, "\x10");  // each page then seems to end sooner
+    Records given;
+    {
+        Store store = open();
+        given = store.recover().records;
+        store.write({});
+    }
+    EXPECT_EQ(open().damage(), "");
+    EXPECT_TRUE(open().recover().records == given);
 }
 
 TEST_F(StoreTest, NeverTakesALostDatabaseForANewOne) {
@@ -268,7 +352,7 @@ TEST_F(StoreTest, WhatFollowsAFailedSyncAndARestartSurvivesAPowerCut) {
         Store store = open();
         store.write(batch_of_entries(1, 3));
         hole = fs::file_size(journal);
-        disk.syncs_until_failure = 0;
+        disk.fault = {FaultyDisk::Call::sync};
         EXPECT_THROW(store.write(batch_of_entries(4, 4)), std::runtime_error);
         keep_crash_image();
     }
@@ -286,7 +370,7 @@ TEST_F(StoreTest, WhatFollowsAFailedSyncAndARestartSurvivesAPowerCut) {
     if (content_of(journal).substr(hole, page) == cached) {
         overwrite(journal, hole, std::string(page, '\0'));
     }
-    fs::remove(folder / "seal");  // it is never synced
+    fs::remove(folder / "seal");
     Store store = open();
     EXPECT_EQ(store.recover().records, (Records{{"tip", entry_at(21)}}));
     EXPECT_EQ(entries_in(store, 21), 21);
@@ -317,7 +401,7 @@ TEST_F(StoreTest, ARebuildLosesNothingWhicheverSyncFails) {
             restore_crash_image();
             std::optional<Store> store{std::in_place, folder, mesh, node};
             const std::size_t sound = entries_in(*store, 1000);
-            disk.syncs_until_failure = sync;
+            disk.fault = {FaultyDisk::Call::sync, sync};
             try {
                 store->write({});
             } catch (const std::runtime_error&) {
@@ -326,7 +410,7 @@ TEST_F(StoreTest, ARebuildLosesNothingWhicheverSyncFails) {
                 }
                 store->write({});
             }
-            const bool none_failed = std::exchange(disk.syncs_until_failure, std::nullopt).has_value();
+            const bool none_failed = std::exchange(disk.fault, std::nullopt)->calls_before >= 0;
             store.emplace(folder, mesh, node);
             ASSERT_EQ(store->damage(), "");
             ASSERT_EQ(store->recover().records, (Records{{"tip", entry_at(1000)}}));

@@ -1,0 +1,53 @@
+#include "store/seal_file.h"
+
+#include <fcntl.h>
+
+#include <system_error>
+
+namespace emberline {
+namespace {
+
+constexpr std::size_t sector_bytes = 4096;
+constexpr std::size_t places = 2;
+
+std::optional<Seal> read_place(const std::filesystem::path& path, std::size_t place) {
+    for (int tries = read_tries; tries > 0; --tries) {
+        try {
+            return decode_seal(File{path, O_RDONLY}.read_at(place * sector_bytes, encode_seal({}).size()));
+        } catch (const std::system_error&) {
+            continue;
+        }
+    }
+    return std::nullopt;
+}
+
+}  // namespace
+
+SealFile::SealFile(std::filesystem::path path) : path_(std::move(path)) {
+    for (std::size_t place = 0; place < places; ++place) {
+        const std::optional<Seal> seal = read_place(path_, place);
+        if (seal && (!newest_ || seal->commits > newest_->commits)) {
+            newest_ = seal;
+            next_place_ = (place + 1) % places;
+        }
+    }
+    std::error_code absent;
+    is_ruined_ = !newest_ && std::filesystem::file_size(path_, absent) > sector_bytes && !absent;
+}
+
+void SealFile::save(const Seal& seal) {
+    if (!file_) {
+        file_.emplace(path_, O_WRONLY | O_CREAT).give_to_folders_owner();
+    }
+    const Bytes stored = encode_seal(seal);
+    file_->write_at(next_place_ * sector_bytes, std::string{stored.begin(), stored.end()});
+    file_->sync_content();
+    if (!is_listed_) {
+        sync_folder(path_.parent_path());
+        is_listed_ = true;
+    }
+    newest_ = seal;
+    next_place_ = (next_place_ + 1) % places;
+}
+
+}  // namespace emberline
