@@ -33,8 +33,10 @@ public:
     void hear_entry(LogIndex index, ByteView packed) override { filler_.hear(index, packed); }
     void hear_tip(NodeId neighbour, LogPosition theirs) override;
 
-    // Gives up whatever is missing. The order is spent once the node has heard the mesh.
+    // Gives up whatever is missing, now and when the node first learns where the mesh's log ends.
     void start_at_present();
+    // It has learnt that. An order that stayed armed would skip what a later outage makes it miss.
+    void spend_late_start_order();
 
     // Call step() after a durable write, and before a batch leaves if needs_step().
     [[nodiscard]] bool needs_step() const { return entry_store_.has_changed(); }
@@ -72,8 +74,8 @@ private:
     void append_entry(StoredEntry entry);
     [[nodiscard]] std::optional<StoredEntry> entry_before(LogIndex index);
     void skip_gaps();
-    void spend_late_start_order();
     [[nodiscard]] bool judge_next();
+    [[nodiscard]] bool lacks_end_of_pack(LogIndex index, const StoredEntry& entry) const;
     [[nodiscard]] bool take_in_order(LogIndex index, const StoredEntry& entry);
     void announce(LogIndex index, const StoredEntry& entry) const;
 

@@ -126,6 +126,7 @@ void LogImport::finish(WriteBatch& batch) const {
                                      config_.inheritance.entries));
     }
     batch.records.insert(identity_record(config_));
+    batch.records[log_late_start_key] = std::nullopt;  // the history is wanted after all
     batch.records[log_copy_key] = encode_position({copied.entries, copied.hash});
 }
 

@@ -241,6 +241,38 @@ TEST(Conditions, ALateStarterJudgesOnlyWhatItsHistoryProves) {
     EXPECT_FALSE(node.log->is_whole());
 }
 
+TEST(LateStart, ANeighbourWithTheSameLogSpendsTheOrder) {
+    LogRig mesh;
+    LogRig node;
+    mesh.grow_to(5);
+    node.grow_to(5);
+    node.boot();
+    node.log->start_at_present();
+    node.log->hear_tip(NodeId{8}, mesh.log->tip());
+    node.sync();
+    node.boot();
+    mesh.grow_to(120);
+    node.log->jump_to(mesh.log->tip());
+    EXPECT_EQ(node.refill(mesh), 115U);
+    EXPECT_EQ(node.log->first_index(), 1U);
+}
+
+TEST(LogRefill, DeliversNoPartOfAPackBeforeItsSignature) {
+    LogRig mesh;
+    LogRig node;
+    mesh.append({.payload = bytes_of("alone")});
+    mesh.append({.payload = bytes_of("one"), .proof = {ProofKind::in_pack}});
+    mesh.append({.payload = bytes_of("two"), .proof = {ProofKind::signature, Bytes(64)}});
+    mesh.sync();
+    node.log->jump_to(mesh.log->tip());
+    node.fetch(1, mesh);
+    node.fetch(2, mesh);
+    node.sync();
+    EXPECT_EQ(node.log->delivered(), 1U);
+    node.refill(mesh);
+    EXPECT_EQ(node.log->delivered(), 3U);
+}
+
 TEST(LateStart, TheOrderIsSpentOnce) {
     LogRig mesh;
     LogRig node;

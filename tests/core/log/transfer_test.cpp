@@ -50,6 +50,22 @@ TEST(LogImport, IsDeliveredOnlyOnceTheMeshsNextEntryChainsOntoIt) {
     EXPECT_TRUE(node.log->is_whole());
 }
 
+TEST(LogImport, IsNotGivenUpForAnOrderToStartAtThePresent) {
+    for (const bool is_ordered_first : {true, false}) {
+        LogRig mesh;
+        LogRig node;
+        mesh.grow_to(50);
+        node.disk.save(is_ordered_first ? late_start_order() : WriteBatch{});
+        import_log(node, export_log(mesh));
+        node.disk.save(is_ordered_first ? WriteBatch{} : late_start_order());
+        node.boot();
+        mesh.grow_to(is_ordered_first ? 60 : 50);
+        node.log->jump_to(mesh.log->tip());
+        node.refill(mesh);
+        EXPECT_EQ(node.delivered(), mesh.delivered());
+    }
+}
+
 TEST(LogImport, ServesANodeThatWasRefillingAndFellBehindWhileStopped) {
     LogRig mesh;
     LogRig node;

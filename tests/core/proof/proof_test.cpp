@@ -196,7 +196,7 @@ TEST_F(Proofs, APackHasOneSignatureWhichOutlivesARefill) {
     late.log->jump_to(node.log->tip());
     late.fetch(1, node);
     late.sync();
-    EXPECT_FALSE(check_at(config_of(siren), late, 1));
+    EXPECT_FALSE(late.log->entry(1));
     late.refill(node);
     EXPECT_EQ(run_check(check_at(config_of(siren), late, 1).value()), authentic);
 }
