@@ -1,4 +1,6 @@
 // Power cuts, and disks that are empty, old, full or damaged.
+#include "core/log/log_records.h"
+#include "sim/simulated_register.h"
 #include "sim/stories.h"
 
 namespace emberline {
@@ -148,6 +150,34 @@ TEST(DiskStory, DamageIsReportedAndRefilledFromNeighbours) {
     EXPECT_THAT(mesh.status(node(8)).alarms, testing::Not(IsEmpty()));
     EXPECT_TRUE(makes_progress(mesh));
     EXPECT_GT(mesh.status(node(7)).entries_refilled, 0);
+}
+
+TEST(DiskStory, AnOrderToStartAtThePresentDoesNotOutlastCatchingUp) {
+    Mesh mesh{field(grid_of(16), 2)};
+    warm_up(mesh);
+    mesh.crash(node(16));
+    mesh.boot(node(16));
+    mesh.call(node(16), [](Node& relay, Instant now) { relay.start_at_present(now); });
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(node(16)).caught_up; }, 60s));
+    mesh.run_for(2s);
+    mesh.crash(node(16));
+    EXPECT_FALSE(mesh.host(node(16)).disk().folder.records.contains(log_late_start_key));
+}
+
+TEST(DiskStory, ANodeTellsOfNoKeyThatItHasNotSaved) {
+    const Scenario scenario = field(yard_of(12), 1);
+    Mesh mesh{scenario};
+    SimulatedRegister office{scenario, mesh};
+    warm_up(mesh);
+    mesh.run_for(5s);
+    mesh.host(node(12)).disk().full = true;
+    office.sign({.revoked = {node(11)}});
+    ASSERT_TRUE(office.hand_to(node(1)));
+    ASSERT_TRUE(mesh.run_until([&] { return office.has_taken_effect(node(1)); }, 60s));
+    mesh.run_for(30s);
+    EXPECT_EQ(mesh.status(node(12)).revocation.key, 0);
+    mesh.host(node(12)).disk().full = false;
+    EXPECT_TRUE(mesh.run_until([&] { return office.has_taken_effect(node(12)); }, 60s));
 }
 
 TEST(DiskStory, AReplacementThatStartsAtThePresentSaysWhere) {

@@ -118,12 +118,17 @@ void KeyStore::hear_wrap(Instant /*now*/, KeyNumber later, const KeyWrap& wrap) 
     }
 }
 
+KeyNumber KeyStore::saved_number() const {
+    return writes_.is_durable(key_write_) ? number() : saved_before_;
+}
+
 void KeyStore::switch_to(KeyNumber later) {
+    saved_before_ = saved_number();
     forget_before(later);
     BitWriter record;
     record.number(later);
     record.raw(wrap_key(config_.credentials.value().own, later, keys().at(later)));
-    writes_.put(key_record, std::move(record).take());
+    key_write_ = writes_.put(key_record, std::move(record).take());
 
     for (; !pages_.empty() && pages_.begin()->first < later; pages_.erase(pages_.begin())) {
         for (const auto& [page, bytes] : pages_.begin()->second.signed_pages) {

@@ -19,6 +19,9 @@ public:
     [[nodiscard]] std::optional<KeyNumber> next() const { return next_; }
     // Does nothing at a node that was given no wrap.
     void switch_to_next();
+    // The key that a restart would bring back. A later one is used at once, since a node that cannot write
+    // still forwards, but only this one may be told.
+    [[nodiscard]] KeyNumber saved_number() const;
     [[nodiscard]] std::optional<Instant> heard_of_later_key() const { return heard_of_later_key_; }
     [[nodiscard]] bool take_news() { return std::exchange(news_, false); }
     [[nodiscard]] bool has_news() const { return news_; }
@@ -44,6 +47,8 @@ private:
     GossipStore& gossip_store_;
     std::map<KeyNumber, Pages> pages_;  // of the key in use, and later ones
     std::optional<KeyNumber> next_;
+    WriteId key_write_ = 0;
+    KeyNumber saved_before_ = 0;  // until that write is durable
     std::optional<Instant> heard_of_later_key_;
     bool news_ = false;
 };

@@ -171,7 +171,7 @@ RevocationStatus Revocation::status(Instant now) const {
     const std::optional<Instant> heard = keys_.heard_of_later_key();
     return {.orders = chain_.count(),
             .last_order = chain_.name_of(chain_.count()),
-            .key = keys_.number(),
+            .key = keys_.saved_number(),
             .next_key = keys_.next(),
             .is_revoked = is_revoked_,
             .is_disowned = is_disowned_,
