@@ -1,8 +1,12 @@
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
 #include "core/base/names.h"
 #include "daemon/daemon.h"
+#include "daemon/host/process_log.h"
 #include "modem/kiss_modem.h"
 
 namespace emberline {
@@ -34,6 +38,20 @@ void add_radio_options(Command& command, DaemonOptions& options) {
         .needs(key);
 }
 
+// An output that is full, or that nobody reads, must not keep a node off the air.
+void greet(Output& output, const NodeConfig& config, const std::string& url) {
+    if (!takes_a_line_now(STDOUT_FILENO)) {
+        return;
+    }
+    try {
+        output.result({{"node", config.id}, {"mesh", hex_name(config.mesh)}, {"url", url}},
+                      fmt::format("Node {} of mesh {} answers at {}", static_cast<unsigned>(config.id),
+                                  hex_name(config.mesh), url));
+    } catch (const std::system_error& error) {
+        spdlog::warn("{}", error.what());
+    }
+}
+
 }  // namespace
 
 void add_node_command(Command program) {
@@ -56,11 +74,8 @@ void add_node_command(Command program) {
         if (options.modem.address.empty() && options.medium.host_and_port.empty()) {
             throw InputError("a node needs --radio or --medium (see `emberline node --help`)");
         }
-        run_daemon(options, [&](const NodeConfig& config, const std::string& url) {
-            output.result({{"node", config.id}, {"mesh", hex_name(config.mesh)}, {"url", url}},
-                          fmt::format("Node {} of mesh {} answers at {}", static_cast<unsigned>(config.id),
-                                      hex_name(config.mesh), url));
-        });
+        run_daemon(options,
+                   [&](const NodeConfig& config, const std::string& url) { greet(output, config, url); });
         return ExitCode::ok;
     });
 }

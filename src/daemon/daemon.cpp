@@ -1,6 +1,5 @@
 #include "daemon/daemon.h"
 
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/signal_set.hpp>
@@ -9,7 +8,8 @@
 #include "bundle/data_folder.h"
 #include "bundle/secrets.h"
 #include "daemon/api/api.h"
-#include "daemon/client/address_file.h"
+#include "daemon/host/address_keeper.h"
+#include "daemon/host/process_log.h"
 #include "daemon/host/scrubber.h"
 #include "daemon/host/status_log.h"
 #include "daemon/host/watchdog.h"
@@ -20,11 +20,14 @@ namespace emberline {
 namespace {
 
 // A node with a full disk still forwards and still answers, so this failure must not stop it.
-void publish_address(const std::filesystem::path& data, NodeId node, const NodeAddress& address) {
+void install(DataFolder& folder) {
     try {
-        write_address_file(data, node, address);
-    } catch (const std::system_error& error) {
-        spdlog::warn("clients will need --url and --token-file: {}", error.what());
+        folder.install();
+    } catch (const std::runtime_error& error) {
+        if (!folder.store.has_failed()) {
+            throw;
+        }
+        spdlog::warn("cannot save this founder's first records yet: {}", error.what());
     }
 }
 
@@ -41,14 +44,13 @@ void prepare_process() {
     // A file that may not grow, or a log that nobody reads, is a failed write and no reason to die.
     std::signal(SIGXFSZ, SIG_IGN);
     std::signal(SIGPIPE, SIG_IGN);
-    spdlog::set_default_logger(spdlog::stderr_logger_mt("node"));
-    spdlog::set_pattern("%Y-%m-%d %T.%e %l: %v");
 }
 
 }  // namespace
 
 void run_daemon(const DaemonOptions& options, const ListeningHandler& on_listening) {
     prepare_process();
+    const ProcessLog process_log;
     boost::asio::io_context loop{1};
     boost::asio::signal_set signals{loop, SIGTERM, SIGINT};
     signals.async_wait([&](boost::system::error_code, int) { loop.stop(); });
@@ -59,7 +61,7 @@ void run_daemon(const DaemonOptions& options, const ListeningHandler& on_listeni
     const HostPort place = parse_url(options.listen);
     HttpServer server{loop, place};
     const std::unique_ptr<RadioPort> radio = open_radio(loop, config, options);
-    folder.install();
+    install(folder);
     if (!folder.store.damage().empty()) {
         spdlog::error("{} is damaged: {}; this node will refill from its neighbours", options.data.string(),
                       folder.store.damage());
@@ -68,7 +70,7 @@ void run_daemon(const DaemonOptions& options, const ListeningHandler& on_listeni
         spdlog::warn("the API is open to the network, where its token travels unencrypted");
     }
 
-    NodeHost host{loop, config, folder.store, *radio, Seed{fresh_number()}};
+    NodeHost host{loop, folder, *radio, Seed{fresh_number()}};
     std::vector<std::string> host_names = options.host_names;
     host_names.push_back(place.host);
     LogbookKeeper logbook{loop, host, options.data};
@@ -79,13 +81,11 @@ void run_daemon(const DaemonOptions& options, const ListeningHandler& on_listeni
     server.serve(command_bytes_max, [&](const HttpRequest& request, const ExchangePointer& exchange) {
         api.handle(request, exchange);
     });
-    publish_address(options.data, config.id, {server.url(), folder.bundle.api_token});
+    const AddressKeeper address{options.data, config.id, {server.url(), folder.bundle.api_token}};
     on_listening(config, server.url());
     Watchdog watchdog{loop, host};
 
     loop.run();
-    std::error_code ignored;
-    std::filesystem::remove(options.data / address_file_name, ignored);
 }
 
 }  // namespace emberline

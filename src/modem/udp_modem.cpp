@@ -24,6 +24,8 @@ using boost::system::error_code;
 // On the node's clock. A datagram states its age, so lateness at either end only delays it.
 constexpr Duration patience = 4 * stamp_tick;
 constexpr Duration age_max = 2 * patience + stamp_tick;
+// A socket stays in the group of an adapter that is gone, and no call fails. A new socket costs nothing.
+constexpr std::chrono::seconds silence_max{5};
 
 struct Datagram {
     boost::endian::big_uint64_buf_t sender;               // drawn at each start, to know its own echo
@@ -46,6 +48,12 @@ std::vector<udp::endpoint> resolve_all(const std::string& place) {
     return all;
 }
 
+void check(bool done) {
+    if (!done) {
+        throw boost::system::system_error{errno, boost::system::system_category()};
+    }
+}
+
 class UdpModem final : public Modem {
 public:
     UdpModem(boost::asio::io_context& loop, const std::string& place, std::string interface, int slowdown)
@@ -53,6 +61,7 @@ public:
           interface_(std::move(interface)),
           slowdown_(slowdown),
           socket_(loop),
+          outlet_(loop),
           reopen_timer_(loop) {
         std::random_device chance;
         sender_ = std::uniform_int_distribution<std::uint64_t>{}(chance);
@@ -83,8 +92,8 @@ public:
         for (const udp::endpoint& target : targets_) {
             const auto age = std::chrono::floor<Duration>(WallClock::now() - start);
             datagram.age_us = static_cast<std::uint32_t>(age.count());
-            sent |= socket_.send_to(boost::asio::buffer(&datagram, head_bytes + frame.size()), target, 0,
-                                    error) > 0;
+            error = send_to(target, boost::asio::buffer(&datagram, head_bytes + frame.size()));
+            sent = sent || !error;
         }
         if (sent) {
             fault_.clear();  // opening proves nothing: a link that is down lets a socket bind
@@ -95,36 +104,66 @@ public:
     }
 
 private:
+    // The kernel keeps datagrams for seconds while it looks for a host that is off, and counts them against
+    // their socket. Once they fill it, it takes none for the hosts that are on, so a new one takes its place.
+    error_code send_to(const udp::endpoint& target, boost::asio::const_buffer datagram) {
+        error_code error;
+        (outlet_.is_open() ? outlet_ : socket_).send_to(datagram, target, 0, error);
+        if (error == boost::asio::error::would_block && targets_.size() > 1) {
+            try {
+                renew(outlet_);
+                outlet_.send_to(datagram, target, 0, error);
+            } catch (const boost::system::system_error& failure) {
+                return failure.code();
+            }
+        }
+        return error;
+    }
+
+    void renew(udp::socket& socket) const {
+        udp::socket fresh{socket.get_executor(), udp::v4()};
+        fresh.non_blocking(true);
+        fresh.set_option(udp::socket::broadcast{true});
+        check(interface_.empty() ||
+              setsockopt(fresh.native_handle(), SOL_SOCKET, SO_BINDTODEVICE, interface_.data(),
+                         static_cast<socklen_t>(interface_.size())) == 0);
+        socket = std::move(fresh);
+    }
+
     void open() {
         try {
             const udp::endpoint& first = targets_.front();
             const bool one_group = targets_.size() == 1 && first.address().is_multicast();
-            socket_.open(udp::v4());
-            socket_.non_blocking(true);
+            ++openings_;
+            outlet_.close();
+            renew(socket_);
             socket_.set_option(udp::socket::reuse_address{true});
-            socket_.set_option(udp::socket::broadcast{true});
-            use_interface();
+            join_groups();
             socket_.bind(one_group ? first : udp::endpoint{udp::v4(), first.port()});
             std::ignore = wait_in_kernel();  // the first question turns the kernel's timestamps on
         } catch (const boost::system::system_error& error) {
             return fail(error.code());
         }
         receive();
+        if (std::ranges::any_of(targets_,
+                                [](const auto& target) { return target.address().is_multicast(); })) {
+            reopen_if_silent();
+        }
     }
 
-    void use_interface() {
-        const auto check = [](bool done) {
-            if (!done) {
-                throw boost::system::system_error{errno, boost::system::system_category()};
+    void reopen_if_silent() {
+        has_heard_ = false;
+        reopen_timer_.expires_after(silence_max * slowdown_);
+        reopen_timer_.async_wait([this](error_code cancelled) {
+            if (!cancelled && socket_.is_open()) {
+                has_heard_ ? reopen_if_silent() : open();
             }
-        };
-        int index = 0;
-        if (!interface_.empty()) {
-            index = static_cast<int>(if_nametoindex(interface_.c_str()));
-            check(index != 0);
-            check(setsockopt(socket_.native_handle(), SOL_SOCKET, SO_BINDTODEVICE, interface_.data(),
-                             static_cast<socklen_t>(interface_.size())) == 0);
-        }
+        });
+    }
+
+    void join_groups() {
+        const int index = interface_.empty() ? 0 : static_cast<int>(if_nametoindex(interface_.c_str()));
+        check(interface_.empty() || index != 0);
         for (const udp::endpoint& target : targets_) {
             const ip_mreqn group{.imr_multiaddr = {htonl(target.address().to_v4().to_uint())},
                                  .imr_ifindex = index};
@@ -159,13 +198,15 @@ private:
 
     void receive() {
         socket_.async_receive(
-            boost::asio::buffer(&heard_, sizeof heard_), [this](error_code error, std::size_t bytes) {
-                if (!socket_.is_open()) {
+            boost::asio::buffer(&heard_, sizeof heard_),
+            [this, opening = openings_](error_code error, std::size_t bytes) {
+                if (!socket_.is_open() || opening != openings_) {
                     return;
                 }
                 if (error) {
                     return fail(error);
                 }
+                has_heard_ = true;
                 if (bytes > head_bytes && bytes < sizeof heard_ && heard_.sender.value() != sender_) {
                     const WallDuration age = wait_in_kernel() + Duration{heard_.age_us.value()};
                     if (age <= age_max * slowdown_) {
@@ -183,6 +224,9 @@ private:
     int slowdown_;
     std::uint64_t sender_ = 0;
     udp::socket socket_;
+    udp::socket outlet_;  // sends in its place, once that has been full
+    std::uint64_t openings_ = 0;
+    bool has_heard_ = false;
     boost::asio::steady_timer reopen_timer_;
     FrameHandler on_frame_;
     std::string fault_;

@@ -62,7 +62,7 @@ std::vector<Api::Route> Api::make_routes() {
         {"GET", "/v1/status", status_after(nullptr)},
         {"POST", "/v1/sign-off", status_after(&Node::sign_off)},
         {"POST", "/v1/sign-on", status_after(&Node::sign_on)},
-        {"POST", "/v1/start-at-present", status_after(&Node::start_at_present)},
+        {"POST", "/v1/start-at-present", [this](const Call& call) { start_at_present(call); }},
         {"GET", "/v1/orders", [this](const Call& call) { list_orders(call); }},
         {"POST", "/v1/orders", [this](const Call& call) { carry_order(call); }},
         {"GET", "/metrics", [this](const Call& call) { answer_metrics(call); }},
@@ -114,6 +114,21 @@ void Api::answer_status(const Call& call, void (Node::*order)(Instant)) {
         Document status = status_document(host_.config(), host_.status(now), now);
         status["read_only"] = read_only;
         exchange->reply({.body = to_line(status)});
+    });
+}
+
+void Api::start_at_present(const Call& call) {
+    const QueryOptions none{call.request, {}};
+    host_.soon([this, request = call.request, exchange = call.exchange](Node& node, Instant now) {
+        host_.once_saved(node.start_at_present(now), [this, request, exchange](bool is_saved) {
+            if (is_saved) {
+                answer_status({request, exchange}, nullptr);
+            } else {
+                exchange->reply(
+                    error_response(HttpStatus::unavailable, "disk_failing",
+                                   "this node cannot save the order yet, and a restart would undo it"));
+            }
+        });
     });
 }
 

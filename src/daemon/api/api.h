@@ -43,6 +43,7 @@ private:
     void route(const HttpRequest& request, const ExchangePointer& exchange);
     // Gives the node an order, if there is one, and answers with its status.
     void answer_status(const Call& call, void (Node::*order)(Instant));
+    void start_at_present(const Call& call);
     void list_orders(const Call& call);
     void carry_order(const Call& call);
     void answer_metrics(const Call& call);

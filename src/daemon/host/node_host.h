@@ -3,11 +3,11 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/thread_pool.hpp>
 
+#include "bundle/data_folder.h"
 #include "core/node.h"
 #include "daemon/host/proof_checker.h"
 #include "daemon/host/submit_times.h"
 #include "modem/radio_port.h"
-#include "store/store.h"
 
 namespace emberline {
 
@@ -31,8 +31,8 @@ public:
 // Runs a Node on a real radio and disk. Writes go to a thread of their own; all else is on the loop's.
 class NodeHost final : private RadioClient {
 public:
-    NodeHost(boost::asio::io_context& loop, const NodeConfig& config, Store& store, RadioPort& radio,
-             Seed seed);
+    // It installs the folder before its first write, if that is still to do.
+    NodeHost(boost::asio::io_context& loop, DataFolder& folder, RadioPort& radio, Seed seed);
     ~NodeHost() override;  // waits for the write under way
     NodeHost(const NodeHost&) = delete;
     NodeHost& operator=(const NodeHost&) = delete;
@@ -42,6 +42,8 @@ public:
     void soon(std::function<void(Node&, Instant)> task);
     // Only from such a task.
     SubmitResult submit(Instant now, Submission submission);
+    // Calls `then` once the write is durable, or with false as soon as the disk fails.
+    void once_saved(WriteId write, std::function<void(bool is_saved)> then);
 
     [[nodiscard]] const Node& node() const { return node_; }
     [[nodiscard]] const NodeConfig& config() const { return config_; }
@@ -77,13 +79,15 @@ private:
 
     boost::asio::io_context& loop_;
     NodeConfig config_;
-    Store& store_;
+    DataFolder& folder_;
+    Store& store_ = folder_.store;
     RadioPort& radio_;
     Node node_;
     NodeObserver* observer_ = nullptr;
     LogIndex delivered_;
     SubmitTimes submit_times_;
     bool disk_failing_ = false;
+    std::vector<std::pair<WriteId, std::function<void(bool)>>> awaiting_writes_;
     HostCounters counters_;
     ProofChecker checker_{loop_};
     boost::asio::thread_pool disk_thread_{1};

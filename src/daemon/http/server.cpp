@@ -14,6 +14,8 @@ using boost::system::error_code;
 
 // Out of descriptors or places, accepting again at once would spin. New clients wait in the kernel's queue.
 constexpr std::chrono::milliseconds accept_pause{50};
+// A new connection has this long to send its request, however many others wait.
+constexpr std::chrono::seconds idle_time_min{1};
 
 ip::tcp::acceptor listen_at(boost::asio::io_context& loop, const HostPort& place) {
     try {
@@ -26,10 +28,10 @@ ip::tcp::acceptor listen_at(boost::asio::io_context& loop, const HostPort& place
 }  // namespace
 
 HttpServer::HttpServer(boost::asio::io_context& loop, const HostPort& place)
-    : acceptor_(listen_at(loop, place)), pause_(loop) {}
+    : acceptor_(listen_at(loop, place)), pause_(loop), turns_(loop.get_executor()) {}
 
 void HttpServer::serve(std::size_t body_bytes_max, HttpHandler handler) {
-    service_ = std::make_shared<Service>(Service{std::move(handler), body_bytes_max});
+    service_ = std::make_shared<Service>(Service{std::move(handler), body_bytes_max, &turns_});
     accept();
 }
 
@@ -46,7 +48,7 @@ void HttpServer::accept() {
             probe_silent_peer(socket.native_handle());
             serve_connection(std::move(socket), service_);
         }
-        if (!error && service_->connections < connections_max) {
+        if (!error && make_room()) {
             accept();
         } else if (error != boost::asio::error::operation_aborted) {
             accept_later();
@@ -54,11 +56,24 @@ void HttpServer::accept() {
     });
 }
 
+// Or whoever can reach the port could keep every client out.
+bool HttpServer::make_room() const {
+    if (service_->connections < connections_max) {
+        return true;
+    }
+    const auto oldest = service_->idle.begin();
+    if (oldest == service_->idle.end() || oldest->first + idle_time_min > std::chrono::steady_clock::now()) {
+        return false;
+    }
+    oldest->second->abort();
+    return true;
+}
+
 void HttpServer::accept_later() {
     pause_.expires_after(accept_pause);
     pause_.async_wait([this](error_code error) {
         if (!error) {
-            service_->connections < connections_max ? accept() : accept_later();
+            make_room() ? accept() : accept_later();
         }
     });
 }

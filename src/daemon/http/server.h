@@ -4,6 +4,7 @@
 #include <boost/asio/steady_timer.hpp>
 
 #include "daemon/http/exchange.h"
+#include "daemon/http/turns.h"
 #include "daemon/http/url.h"
 
 namespace emberline {
@@ -23,9 +24,11 @@ public:
 private:
     void accept();
     void accept_later();
+    [[nodiscard]] bool make_room() const;
 
     boost::asio::ip::tcp::acceptor acceptor_;
     boost::asio::steady_timer pause_;
+    Turns turns_;
     std::shared_ptr<Service> service_;
 };
 

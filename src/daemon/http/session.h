@@ -3,6 +3,7 @@
 #include <boost/asio/ip/tcp.hpp>
 
 #include "daemon/http/exchange.h"
+#include "daemon/http/turns.h"
 
 namespace emberline {
 
@@ -10,7 +11,10 @@ namespace emberline {
 struct Service {
     HttpHandler handler;
     std::size_t body_bytes_max = 0;
+    Turns* turns = nullptr;  // the server's, which outlasts the loop's run
     std::size_t connections = 0;
+    // Those for which no handler is at work, by when they were opened. Anyone can hold one, with no token.
+    std::multimap<std::chrono::steady_clock::time_point, Exchange*> idle;
 };
 
 // Answers the connection's requests in turn, until it closes or idles.
