@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <system_error>
 #include <vector>
 
@@ -34,8 +35,15 @@ std::map<fs::path, std::uint64_t> owned_by_root(const fs::path& folder) {
 
 }  // namespace
 
-Handover::Handover(fs::path folder, fs::path model)
-    : folder_(std::move(folder)), model_(std::move(model)), roots_before_(owned_by_root(folder_)) {}
+Handover::Handover(fs::path folder, fs::path model, bool (*is_leftover)(const fs::path&))
+    : folder_(std::move(folder)), model_(std::move(model)), roots_before_(owned_by_root(folder_)) {
+    if (is_leftover != nullptr && !roots_before_.empty()) {
+        const bool holds_nothing_else =
+            std::all_of(fs::directory_iterator{folder_}, fs::directory_iterator{}, is_leftover);
+        std::erase_if(roots_before_,
+                      [&](const auto& file) { return holds_nothing_else || is_leftover(file.first); });
+    }
+}
 
 void Handover::finish() const {
     const auto roots = owned_by_root(folder_);

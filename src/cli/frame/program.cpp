@@ -1,4 +1,7 @@
 // The only file that includes CLI11.
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <CLI/CLI.hpp>
 #include <iostream>
 
@@ -32,6 +35,15 @@ void refuse_unused_options(const CLI::App& parent) {
         if (option->get_name() != json_flag) {
             throw InputError(fmt::format("options go after `{}`, and {} stands before it",
                                          understood_part(parent), option->get_name()));
+        }
+    }
+}
+
+// A file that took the place of a closed standard stream would get our messages. Using these still fails.
+void fill_closed_streams() {
+    for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+        if (::fcntl(stream, F_GETFD) < 0) {
+            ::open("/dev/null", stream == STDIN_FILENO ? O_WRONLY : O_RDONLY);
         }
     }
 }
@@ -128,6 +140,7 @@ Option Command::add_option(const std::string& names, const std::string& help, co
 
 int run_program(const CommandHelp& help, const std::function<void(Command)>& add_commands, int argc,
                 const char* const* argv) {
+    fill_closed_streams();
     Invocation invocation;
     const auto fail = [&](ExitCode code, const std::exception& error) {
         const bool json = std::find(argv, argv + argc, std::string_view{json_flag}) != argv + argc;

@@ -18,6 +18,7 @@ namespace {
 constexpr std::chrono::milliseconds reconnect_interval{500};
 // A node that has just started in a working mesh, and has little to fetch, needs less.
 constexpr std::chrono::seconds catch_up_patience{15};
+constexpr std::chrono::milliseconds saving_interval{50};
 constexpr std::size_t entries_per_check = 1024;
 
 // Moves `range` past each entry that it hands over.
@@ -47,6 +48,15 @@ void read_once(const NodeTarget& node, LogRange& range, const std::function<void
     }
 }
 
+// Through a proxy, an answer that was cut short may end like any other.
+void require_whole_answer(const LogRange& rest, const LogExtent& extent) {
+    const bool lacks_entries = !rest.target && !rest.subject && rest.tail != 0U &&
+                               rest.from.value_or(extent.first) <= extent.delivered;
+    if (rest.limit != 0U && (rest.follow || lacks_entries)) {
+        throw CommandFailure(ExitCode::unreachable, "the node's answer ended too soon");
+    }
+}
+
 // Gives the node's status, once it has caught up or has had the time to.
 nlohmann::json await_catch_up(const NodeTarget& node, Output& output) {
     nlohmann::json status = node.ask("GET", "/v1/status");
@@ -69,7 +79,8 @@ void note_what_is_missing(const LogExtent& extent, const LogRange& range, Output
     }
     if (extent.known > extent.delivered) {
         output.note(
-            fmt::format("This node is still refilling: it has the log through index {}, of at least {}.",
+            fmt::format("This node {}: it has the log through index {}, of at least {}.",
+                        extent.is_refilling ? "is still refilling" : "has not delivered all that it knows of",
                         extent.delivered, extent.known));
     }
 }
@@ -78,12 +89,28 @@ LogExtent extent_in(const nlohmann::json& status) {
     return {.node = status.at("node"),
             .first = status.at("first_index"),
             .delivered = status.at("delivered"),
-            .known = status.at(status.at("entries_missing") > 0 ? "newest_index" : "delivered"),
+            .known = status.at("newest_index"),
+            .is_refilling = status.at("entries_missing") > 0,
             .is_console = status.at("role") == "console"};
 }
 
 LogExtent extent_of(const SavedLog& log, const NodeConfig& config) {
-    return {config.id, log.first_index(), log.delivered(), log.newest(), config.role == Role::console};
+    return {config.id, log.first_index(), log.delivered(), log.newest(), true, config.role == Role::console};
+}
+
+// A busy node is always a write behind what it knows. One that cannot write stays behind.
+LogExtent await_saving(const NodeTarget& node, nlohmann::json status) {
+    LogExtent extent = extent_in(status);
+    const auto is_saving = [&] {
+        return extent.delivered < extent.known && !extent.is_refilling &&
+               status.at("disk_failing") == false && status.at("halted") == false;
+    };
+    for (auto tries = catch_up_patience / saving_interval; tries > 0 && is_saving(); --tries) {
+        std::this_thread::sleep_for(saving_interval);
+        status = node.ask("GET", "/v1/status");
+        extent.delivered = status.at("delivered");
+    }
+    return extent;
 }
 
 // The entries before a damaged one are still handed over.
@@ -190,7 +217,9 @@ LogExtent read_log(const NodeTarget& node, LogRange range, Output& output, const
     }
     const nlohmann::json status = (range.follow && !range.tail) || range.stale ? node.ask("GET", "/v1/status")
                                                                                : await_catch_up(node, output);
-    const LogExtent extent = extent_in(status);
+    LogExtent extent = range.follow ? extent_in(status) : await_saving(node, status);
+    extent.known =
+        range.follow && !extent.is_refilling ? extent.delivered : extent.known;  // the rest follows
     note_what_is_missing(extent, range, output);
     range.mesh = range.mesh.value_or(status.at("mesh").get<std::string>());
     for (bool told = false;; std::this_thread::sleep_for(reconnect_interval)) {
@@ -199,6 +228,7 @@ LogExtent read_log(const NodeTarget& node, LogRange range, Output& output, const
                 told = false;
                 on_entry(line, extent.delivered);
             });
+            require_whole_answer(range, extent);
             return extent;
         } catch (const CommandFailure& failure) {
             if (!range.follow || failure.code() != ExitCode::unreachable) {

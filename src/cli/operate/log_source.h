@@ -22,7 +22,8 @@ struct LogExtent {
     NodeId node{};
     LogIndex first = 1;
     LogIndex delivered = 0;
-    LogIndex known = 0;  // past `delivered` while it refills
+    LogIndex known = 0;  // past `delivered` while it refills, or cannot save
+    bool is_refilling = false;
     bool is_console = false;
 };
 

@@ -10,7 +10,7 @@ namespace emberline {
 namespace fs = std::filesystem;
 
 StoppedNode::StoppedNode(const fs::path& bundle_folder, const fs::path& data_folder)
-    : StoppedNode(Handover{data_folder, bundle_folder}, bundle_folder, data_folder) {
+    : StoppedNode(Handover{data_folder, bundle_folder, is_store_file}, bundle_folder, data_folder) {
     if (!store.damage().empty()) {
         throw InputError("the data folder is damaged (" + store.damage() +
                          "); start its node, which mends it");
@@ -18,7 +18,9 @@ StoppedNode::StoppedNode(const fs::path& bundle_folder, const fs::path& data_fol
 }
 
 StoppedNode::StoppedNode(Handover handover, const fs::path& bundle_folder, const fs::path& data_folder)
-    : DataFolder(bundle_folder, data_folder), data_folder_(data_folder), handover_(std::move(handover)) {}
+    : DataFolder(bundle_folder, data_folder), data_folder_(data_folder), handover_(std::move(handover)) {
+    handover_.finish();  // the store gives each file that it makes to the folder's owner
+}
 
 const Logbook& StoppedNode::logbook() {
     Logbook& logbook = logbook_.emplace(data_folder_, bundle.config);

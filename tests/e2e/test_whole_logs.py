@@ -1,0 +1,78 @@
+"""A part of a log never passes for the whole, and an import leaves a folder that its node can use."""
+
+import json
+import os
+import shutil
+import socket
+import subprocess
+import threading
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from pathlib import Path
+from typing import Any
+
+import pytest
+from live_mesh import PATIENCE_S, LiveMesh, LiveNode, eventually
+
+
+def test_an_export_at_a_node_that_cannot_save_says_that_its_end_is_missing(mesh: LiveMesh, cli: Any) -> None:
+    console, other = mesh.consoles
+    other.send(b"one")
+    console.log(1)
+    eventually(lambda: console.status()["caught_up"])
+    console.set_disk_full(True)
+    other.send(b"two")
+    eventually(lambda: console.status()["newest_index"] == 2)
+    part = cli("log", "export", "part.jsonl", "--data", console.data, "--json", code=4)
+    assert (part["complete"], part["entries"], part["newest_index"]) == (False, 1, 2)
+
+
+def test_an_export_takes_in_no_message_for_a_closed_stream(mesh: LiveMesh, tmp_path: Path) -> None:
+    mesh.consoles[0].send(b"one")
+    relay = mesh.relays[0]  # its export has a remark
+    relay.log(1)
+    eventually(lambda: relay.status()["caught_up"])
+    subprocess.run([mesh.program, "log", "export", tmp_path / "log.jsonl", "--data", relay.data], check=True,
+                   preexec_fn=lambda: os.close(2))
+    assert [line[0] for line in (tmp_path / "log.jsonl").read_text().splitlines()] == ["{"]
+
+
+def test_a_node_that_dies_resets_an_answer_that_has_no_chunks(lone_console: LiveNode) -> None:
+    with socket.create_connection(lone_console.address, timeout=PATIENCE_S) as proxy:
+        proxy.sendall(f"GET /v1/log?follow HTTP/1.0\r\nAuthorization: Bearer {lone_console.token}\r\n\r\n".encode())
+        assert b" 200 " in proxy.recv(1 << 16)
+        lone_console.kill()
+        with pytest.raises(ConnectionResetError):
+            proxy.recv(1 << 16)
+
+
+def test_log_sees_through_a_proxy_that_ends_each_answer_after_one_line(lone_console: LiveNode, cli: Any) -> None:
+    class Proxy(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            path, _, query = self.path.partition("?")
+            with lone_console.open("GET", path, **dict(pair.split("=") for pair in query.split("&") if pair)) as answer:
+                self.wfile.write(b"HTTP/1.0 200 OK\r\nContent-Type: application/json\r\n\r\n" + answer.readline())
+
+    for text in (b"one", b"two", b"three"):
+        lone_console.send(text, wait="delivered")
+    with HTTPServer(("127.0.0.1", 0), Proxy) as proxy:
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        way = ("--url", f"http://127.0.0.1:{proxy.server_port}", "--token-file", lone_console.bundle / "api-token")
+        try:
+            assert "ended too soon" in cli("log", *way, code=3).stderr
+            followed = cli("log", "--follow", "--limit", 3, "--format", "jsonl", *way).stdout
+        finally:
+            proxy.shutdown()
+    assert [json.loads(line)["text"] for line in followed.splitlines()] == ["one", "two", "three"]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root writes into another user's folder")
+def test_an_import_under_sudo_hands_over_what_an_interrupted_one_left(
+        lone_console: LiveNode, cli: Any, tmp_path: Path) -> None:
+    lone_console.send(b"one", wait="delivered")
+    cli("log", "export", "log.jsonl", "--data", lone_console.data)
+    bundle = shutil.copytree(lone_console.bundle, tmp_path / "bundle")
+    cli("log", "import", "log.jsonl", "--bundle", bundle, "--data", "left")  # all of it stays root's
+    service_user = 54321
+    os.chown(bundle, service_user, service_user)
+    cli("log", "import", "log.jsonl", "--bundle", bundle, "--data", "left")
+    assert {path.stat().st_uid for path in [tmp_path / "left", *tmp_path.glob("left/*")]} == {service_user}
