@@ -84,6 +84,8 @@ public:
     [[nodiscard]] Effects take_effects();
     [[nodiscard]] std::optional<Instant> next_deadline() const;
     [[nodiscard]] RadioSettings radio_settings() const;
+    // For a radio that must authenticate what it adds to a frame. The first is in use.
+    [[nodiscard]] const MeshKeys& mesh_keys() const;
 
     [[nodiscard]] bool is_durable(WriteId write) const;
     // It has delivered all that any node had when this boot began. Until then its disk may be an old one, so

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "core/base/types.h"
+#include "core/port/mesh_keys.h"
 #include "modem/wall_clock.h"
 
 namespace emberline {
@@ -24,6 +25,8 @@ public:
 
     virtual ~Modem() = default;
 
+    // Comes before start(). Only a modem that adds something to a frame needs them.
+    virtual void use_keys(const std::function<MeshKeys()>& /*keys*/) {}
     // Opens the modem, and does so again whenever it is lost.
     virtual void start(FrameHandler on_frame) = 0;
     // Why it is not open; empty while it is.

@@ -34,6 +34,7 @@ public:
 
     void attach(RadioClient& client) override {
         client_ = &client;
+        modem_->use_keys([this] { return client_->mesh_keys(); });
         modem_->start([this](WallTime started, ByteView frame) {
             run([&](Instant now) { client_->on_frame(now, {to_instant(started), signal_db, frame}); });
         });

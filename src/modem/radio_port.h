@@ -22,6 +22,8 @@ public:
     // The port asks again after every call and every task.
     [[nodiscard]] virtual std::optional<Instant> next_deadline() const = 0;
     [[nodiscard]] virtual RadioSettings radio_settings() const = 0;
+    // With which a modem authenticates what it adds to a frame. The first is in use.
+    [[nodiscard]] virtual MeshKeys mesh_keys() const { return {}; }
 };
 
 // What a port knows of a real modem.

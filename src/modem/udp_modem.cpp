@@ -7,11 +7,10 @@
 #include <boost/algorithm/string/split.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/steady_timer.hpp>
-#include <boost/endian/buffers.hpp>
-#include <random>
 
 #include "core/base/require.h"
 #include "core/port/radio.h"
+#include "modem/datagrams.h"
 #include "modem/endpoint.h"
 #include "table/text.h"
 
@@ -26,13 +25,6 @@ constexpr Duration patience = 4 * stamp_tick;
 constexpr Duration age_max = 2 * patience + stamp_tick;
 // A socket stays in the group of an adapter that is gone, and no call fails. A new socket costs nothing.
 constexpr std::chrono::seconds silence_max{5};
-
-struct Datagram {
-    boost::endian::big_uint64_buf_t sender;               // drawn at each start, to know its own echo
-    boost::endian::big_uint32_buf_t age_us;               // since the frame's start
-    std::array<std::uint8_t, frame_bytes_max + 1> frame;  // a byte more shows one that is too long
-};
-constexpr std::size_t head_bytes = offsetof(Datagram, frame);
 
 std::vector<udp::endpoint> resolve_all(const std::string& place) {
     const std::size_t colon = std::min(place.rfind(':'), place.size());
@@ -62,10 +54,9 @@ public:
           slowdown_(slowdown),
           socket_(loop),
           outlet_(loop),
-          reopen_timer_(loop) {
-        std::random_device chance;
-        sender_ = std::uniform_int_distribution<std::uint64_t>{}(chance);
-    }
+          reopen_timer_(loop) {}
+
+    void use_keys(const std::function<MeshKeys()>& keys) override { keys_ = keys; }
 
     void start(FrameHandler on_frame) override {
         on_frame_ = std::move(on_frame);
@@ -84,15 +75,13 @@ public:
         if (!socket_.is_open()) {
             return false;
         }
-        Datagram datagram{};
-        datagram.sender = sender_;
-        std::ranges::copy(frame, datagram.frame.begin());
+        const MeshKeys keys = keys_();
         bool sent = false;
         error_code error;
         for (const udp::endpoint& target : targets_) {
             const auto age = std::chrono::floor<Duration>(WallClock::now() - start);
-            datagram.age_us = static_cast<std::uint32_t>(age.count());
-            error = send_to(target, boost::asio::buffer(&datagram, head_bytes + frame.size()));
+            const Bytes datagram = datagrams_.write(keys, {age, frame});
+            error = send_to(target, boost::asio::buffer(datagram));
             sent = sent || !error;
         }
         if (sent) {
@@ -198,8 +187,7 @@ private:
 
     void receive() {
         socket_.async_receive(
-            boost::asio::buffer(&heard_, sizeof heard_),
-            [this, opening = openings_](error_code error, std::size_t bytes) {
+            boost::asio::buffer(heard_), [this, opening = openings_](error_code error, std::size_t bytes) {
                 if (!socket_.is_open() || opening != openings_) {
                     return;
                 }
@@ -207,10 +195,10 @@ private:
                     return fail(error);
                 }
                 has_heard_ = true;
-                if (bytes > head_bytes && bytes < sizeof heard_ && heard_.sender.value() != sender_) {
-                    const WallDuration age = wait_in_kernel() + Duration{heard_.age_us.value()};
+                if (const auto aged = datagrams_.read(keys_(), ByteView{heard_}.first(bytes))) {
+                    const WallDuration age = wait_in_kernel() + aged->age;
                     if (age <= age_max * slowdown_) {
-                        on_frame_(WallClock::now() - age, ByteView{heard_.frame}.first(bytes - head_bytes));
+                        on_frame_(WallClock::now() - age, aged->frame);
                     }
                 }
                 if (socket_.is_open()) {  // a send in there may have failed
@@ -222,7 +210,8 @@ private:
     std::vector<udp::endpoint> targets_;
     std::string interface_;
     int slowdown_;
-    std::uint64_t sender_ = 0;
+    std::function<MeshKeys()> keys_ = [] { return MeshKeys{}; };
+    Datagrams datagrams_{slowdown_};
     udp::socket socket_;
     udp::socket outlet_;  // sends in its place, once that has been full
     std::uint64_t openings_ = 0;
@@ -230,7 +219,7 @@ private:
     boost::asio::steady_timer reopen_timer_;
     FrameHandler on_frame_;
     std::string fault_;
-    Datagram heard_{};
+    std::array<std::uint8_t, Datagrams::bytes_max + 1> heard_{};  // a byte more shows one that is too long
 };
 
 }  // namespace

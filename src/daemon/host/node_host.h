@@ -70,6 +70,7 @@ private:
     void on_timer(Instant now) override;
     [[nodiscard]] std::optional<Instant> next_deadline() const override { return node_.next_deadline(); }
     [[nodiscard]] RadioSettings radio_settings() const override { return node_.radio_settings(); }
+    [[nodiscard]] MeshKeys mesh_keys() const override { return node_.mesh_keys(); }
 
     // Every event reaches the node through this.
     void handle(Instant now, const auto& event);

@@ -1,0 +1,60 @@
+#include "modem/datagrams.h"
+
+#include <openssl/crypto.h>
+
+#include <algorithm>
+#include <boost/endian/conversion.hpp>
+
+#include "core/proof/crypto.h"
+
+namespace emberline {
+namespace {
+
+// A node sends once a slot, and an echo that is older than this many is dropped for its age.
+constexpr std::size_t own_frames_kept = 16;
+
+}  // namespace
+
+Bytes Datagrams::tag_of(const MeshKey& key, ByteView rest) {
+    const auto [tag_key, is_new] = tag_keys_.try_emplace(key);
+    if (is_new) {
+        tag_key->second = derive_key<MeshKey>(key, "datagram");
+    }
+    const auto mac = hmac_sha256(tag_key->second, rest);
+    return {mac.begin(), mac.begin() + tag_bytes};
+}
+
+Bytes Datagrams::write(const MeshKeys& keys, const AgedFrame& aged) {
+    if (own_frames_.empty() || !std::ranges::equal(own_frames_.front(), aged.frame)) {
+        own_frames_.emplace_front(aged.frame.begin(), aged.frame.end());
+        own_frames_.resize(std::min(own_frames_.size(), own_frames_kept));
+    }
+    Bytes datagram(head_bytes + aged.frame.size());
+    boost::endian::store_big_u32(&datagram[tag_bytes], static_cast<std::uint32_t>(aged.age.count()));
+    std::ranges::copy(aged.frame, datagram.begin() + head_bytes);
+    if (!keys.empty()) {
+        std::ranges::copy(tag_of(keys.begin()->second, ByteView{datagram}.subspan(tag_bytes)),
+                          datagram.begin());
+    }
+    return datagram;
+}
+
+std::optional<AgedFrame> Datagrams::read(const MeshKeys& keys, ByteView datagram) {
+    if (datagram.size() <= head_bytes || datagram.size() > bytes_max) {
+        return std::nullopt;
+    }
+    const ByteView frame = datagram.subspan(head_bytes);
+    if (std::ranges::any_of(own_frames_, [&](const Bytes& own) { return std::ranges::equal(own, frame); })) {
+        return std::nullopt;
+    }
+    const bool is_vouched_for = std::ranges::any_of(keys, [&](const auto& key) {
+        const Bytes tag = tag_of(key.second, datagram.subspan(tag_bytes));
+        return CRYPTO_memcmp(tag.data(), datagram.data(), tag_bytes) == 0;
+    });
+    // No datagram leaves before its frame would have ended.
+    return AgedFrame{is_vouched_for ? Duration{boost::endian::load_big_u32(&datagram[tag_bytes])}
+                                    : air_time(frame.size()) * slowdown_,
+                     frame};
+}
+
+}  // namespace emberline
