@@ -28,8 +28,8 @@ A flat file of our own would write least, and was not built: it needs an index, 
 
 A checksum shows a wrong value, but not a missing row. And SQLite takes a damaged frame in its write-ahead log for the log's end,
 and silently drops every commit after it. For a voter that is a rollback. So each commit saves a seal, with a count of commits and
-the sum of the records' checksums, and then overwrites a copy in a file of its own. The copy is not synced: that would double the
-syncs, to catch only damage that coincides with a power cut.
+the sum of the records' checksums, and then overwrites a copy in a file of its own. At first the copy was not synced, since that doubles the
+syncs, to catch only damage that coincides with a power cut. [Now it is](bugs/damage-passes-for-older-disk.md).
 
 ## A wrong guess
 
@@ -53,8 +53,8 @@ Four ways to lose a confirmed write were found in release 1.0.0, by faults outsi
 that commit from the page cache and appended to it, and the sync at the start had nothing to write. A power cut then ended the log at the hole: a voter came
 back with 3 of 21 entries. Writing the log over itself would dirty the pages, but puts confirmed commits under a write that can tear. So the store
 checkpoints at the start, with `TRUNCATE`, whose first result column must be 0 by SQLite's manual. It then syncs the emptied log, or the log's old start could
-come back over newer pages. If the checkpoint fails, the node still reads, and tries again before each write. One gap is left: a node whose sync failed, which
-restarts and cannot checkpoint either, reads that last commit as saved until its disk works.
+come back over newer pages. If the checkpoint fails, the node still reads, and tries again before each write. That left [a gap at the start](bugs/unsaved-commit-read-as-saved.md),
+and the process that saw the failure [did not write everything again](bugs/failed-sync-hole.md) either.
 
 The first test for this passed without the checkpoint. It compared a whole sector where the failed commit had written less, so it never made the hole.
 

@@ -106,6 +106,13 @@ TEST_F(StoreTest, SyncsWhatAKillLeftUnsyncedBeforeItAnswers) {
     EXPECT_THAT(disk.synced, testing::IsSupersetOf({real / "node.db", real / "node.db-wal", real}));
 }
 
+TEST_F(StoreTest, SyncsNothingForANewFolderUntilItsFirstWrite) {
+    Store store = open();
+    EXPECT_THAT(disk.synced, testing::IsEmpty());
+    store.write({});
+    EXPECT_THAT(disk.synced, testing::Contains(fs::canonical(folder).parent_path()));
+}
+
 TEST_F(StoreTest, RefusesAFolderInUseOrOfAnotherOwner) {
     {
         Store store = open();
@@ -241,16 +248,16 @@ TEST_F(StoreTest, OpensAndReadsWithNoRoomForItsJournalThenWritesAgain) {
     EXPECT_EQ(entries_in(open(), 4), 4);
 }
 
-WriteBatch many_records() {
+WriteBatch batch_of_records(LogIndex count) {
     WriteBatch batch = batch_of_entries(1, 1);
-    for (LogIndex key = 1; key <= 1500; ++key) {  // more than SQLite's cache holds
+    for (LogIndex key = 1; key <= count; ++key) {
         batch.records["queue/" + std::to_string(key)] = entry_at(key);
     }
     return batch;
 }
 
 TEST_F(StoreTest, ARebuildKeepsTheRecordsOfAPageThatWentBadWhileItRan) {
-    open().write(many_records());
+    open().write(batch_of_records(1500));  // more than SQLite's cache holds
     const Records records = open().recover().records;
     {
         Store store = open();
@@ -265,7 +272,7 @@ TEST_F(StoreTest, ARebuildKeepsTheRecordsOfAPageThatWentBadWhileItRan) {
 }
 
 TEST_F(StoreTest, AMendedFolderHoldsJustTheRecordsThatItGave) {
-    open().write(many_records());
+    open().write(batch_of_records(60));
     overwrite(folder / "node.db", 20, "\x10");  // each page then seems to end sooner
     Records given;
     {

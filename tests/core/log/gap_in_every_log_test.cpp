@@ -1,0 +1,39 @@
+// The relays' cards have lost what a console leapt over, so the messages that it kept are the only copy.
+#include "core/order/salvage.h"
+#include "core/support/log_rig.h"
+#include "support/open_bug.h"
+
+namespace emberline::ordering {
+namespace {
+
+using namespace std::chrono_literals;
+
+std::optional<LogIndex> gap_left_after_salvage_of(std::size_t count) {
+    constexpr NodeId self{1};
+    LogRig lost;
+    LogRig console;
+    std::vector<SkippedMessage> messages;
+    for (Stamp stamp = 1; messages.size() < count; ++stamp) {
+        lost.log->append(self,
+                         messages.emplace_back(SkippedMessage{self, {.stamp = stamp, .body = {7}}}).message);
+    }
+    console.log->jump_to(lost.log->tip());
+    GossipStore gossip;
+    Salvage salvage{self, *console.writes, console.disk.records, gossip, *console.log, Instant{}};
+    salvage.keep(messages, count);
+    for (Instant now; now < Instant{2min}; now += 1s) {
+        Timers timers{now};
+        salvage.step(timers);
+        console.sync();
+    }
+    return console.log->first_missing();
+}
+
+TEST(GapInEveryLog, ClosesHoweverManyCommandsTheCardsLost) {
+    ASSERT_EQ(gap_left_after_salvage_of(skipped_messages_max), std::nullopt);
+    const std::optional<LogIndex> gap = gap_left_after_salvage_of(skipped_messages_max + 1);
+    expect_open_bug([&] { EXPECT_EQ(gap, std::nullopt); });
+}
+
+}  // namespace
+}  // namespace emberline::ordering
