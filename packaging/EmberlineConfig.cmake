@@ -8,6 +8,7 @@ find_dependency(PkgConfig)
 find_dependency(spdlog)
 find_dependency(SQLite3)
 pkg_check_modules(ISAL REQUIRED IMPORTED_TARGET libisal)
+pkg_check_modules(UTF8PROC REQUIRED IMPORTED_TARGET libutf8proc)
 pkg_check_modules(XXHASH REQUIRED IMPORTED_TARGET libxxhash)
 
 include(${CMAKE_CURRENT_LIST_DIR}/EmberlineTargets.cmake)

@@ -1,1 +1,1 @@
-emberline_layer(core OpenSSL::Crypto PkgConfig::ISAL PkgConfig::XXHASH Boost::headers fmt::fmt)
+emberline_layer(core OpenSSL::Crypto PkgConfig::ISAL PkgConfig::UTF8PROC PkgConfig::XXHASH Boost::headers fmt::fmt)

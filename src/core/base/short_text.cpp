@@ -1,15 +1,32 @@
 #include "core/base/short_text.h"
 
 #include <fmt/core.h>
+#include <utf8proc.h>
 
 #include <boost/locale/utf.hpp>
+#include <cstdlib>
+#include <memory>
 #include <utility>
 
 namespace emberline {
 
 namespace {
+
 constexpr unsigned length_order = 3;
 constexpr unsigned letter_bits = 8;
+
+// Bytes that are not UTF-8 stay as they are, for short_text_fault() to refuse.
+std::string folded(std::string_view text) {
+    const Bytes bytes(text.begin(), text.end());
+    utf8proc_uint8_t* result = nullptr;
+    // NOLINTNEXTLINE(clang-analyzer-optin.core.EnumCastOutOfRange): the options are flags
+    const auto options = static_cast<utf8proc_option_t>(UTF8PROC_STABLE | UTF8PROC_COMPOSE | UTF8PROC_COMPAT |
+                                                        UTF8PROC_CASEFOLD | UTF8PROC_IGNORE);
+    const utf8proc_ssize_t length = utf8proc_map(bytes.data(), std::ssize(bytes), &result, options);
+    const std::unique_ptr<utf8proc_uint8_t, decltype(&std::free)> owner{result, std::free};
+    return length < 0 ? std::string{text} : std::string(result, result + length);
+}
+
 }  // namespace
 
 std::optional<std::string> short_text_fault(std::string_view text) {
@@ -27,6 +44,10 @@ std::optional<std::string> short_text_fault(std::string_view text) {
 }
 
 std::string plain_name(std::string_view name) {
+    return former_name(folded(name));
+}
+
+std::string former_name(std::string_view name) {
     constexpr std::string_view no_break_space = "\u00a0";
     std::string plain;
     bool is_apart = false;

@@ -13,8 +13,11 @@ inline constexpr std::size_t short_text_bytes_max = 32;
 
 // Why `text` cannot travel, as the end of a sentence about it; nothing if it can.
 [[nodiscard]] std::optional<std::string> short_text_fault(std::string_view text);
-// One spelling for "Gate 7", "gate_7" and "GATE-7": gate-7.
+// One spelling for "Gate 7", "gate_7" and "GATE-7": gate-7. It is Unicode's NFKC_Casefold, so neither case
+// nor the way that an accent was typed matters in any script.
 [[nodiscard]] std::string plain_name(std::string_view name);
+// As earlier releases spelled it, in bundles and logs that are still in use. They folded only A to Z.
+[[nodiscard]] std::string former_name(std::string_view name);
 
 void write_short_text(BitWriter& out, std::string_view text);
 // Fails the reader on any text that has a fault.

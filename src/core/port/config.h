@@ -32,6 +32,7 @@ struct NodeConfig {
     std::optional<Credentials> credentials;  // none in a bundle of release 1.0.0
     std::vector<Founder> founders;
     Inheritance inheritance;
+    std::vector<LogIndex> inherited_forged;  // those that were forged in the old mesh, rising
     RadioTiming radio;
     std::size_t nodes_at_founding = 0;  // the same in every bundle, however the mesh grows
     Caps caps;

@@ -2,9 +2,39 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "core/base/short_text.h"
 
 namespace emberline {
+
+std::vector<std::string> zone_spellings(const UnitLabel& unit) {
+    std::set<std::string> zones{unit.zones.begin(), unit.zones.end()};
+    std::ranges::transform(unit.zones, std::inserter(zones, zones.end()), plain_name);
+    return {zones.begin(), zones.end()};
+}
+
+// A console may have any earlier roster, so a name counts as soon as it is free, and not once it is taken.
+// A name that is new cannot mislead, since a console refuses one that it does not know.
+void Directory::revise_from(const Directory& before) {
+    std::set<std::string> names;
+    bool moves_name = false;
+    bool moves_zone = false;
+    for (const UnitLabel& old : before.units) {
+        const UnitLabel unit = label_of(old.id);
+        names.insert(plain_name(old.name));
+        moves_name = moves_name || (!old.name.empty() && plain_name(unit.name) != plain_name(old.name));
+        moves_zone = moves_zone || unit.zones != old.zones;
+    }
+    for (const UnitLabel& unit : units) {
+        const UnitLabel old = before.label_of(unit.id);
+        moves_name =
+            moves_name || (old.name.empty() && !unit.name.empty() && names.contains(plain_name(unit.name)));
+        moves_zone = moves_zone || unit.zones != old.zones;
+    }
+    revision = before.revision + (moves_name || moves_zone ? 1 : 0);
+    names_revision = moves_name ? revision : before.names_revision;
+}
 
 void Directory::add(UnitLabel unit) {
     if (unit != UnitLabel{unit.id}) {
@@ -37,9 +67,10 @@ std::vector<NodeId> Directory::called(std::string_view name) const {
 }
 
 std::vector<NodeId> Directory::members_of(std::string_view zone) const {
+    const std::string wanted = plain_name(zone);
     std::vector<NodeId> ids;
     for (const UnitLabel& unit : units) {
-        if (std::ranges::find(unit.zones, zone) != unit.zones.end()) {
+        if (std::ranges::count(unit.zones, wanted, plain_name) > 0) {
             ids.push_back(unit.id);
         }
     }
@@ -50,11 +81,10 @@ Directory Directory::share_of(NodeId id, Role role) const {
     if (role == Role::console) {
         return *this;
     }
-    Directory own;
+    Directory own{.revision = revision, .names_revision = names_revision};
     UnitLabel label = label_of(id);
     label.place.reset();
     own.add(std::move(label));
-    own.revision = own.units.empty() ? 0 : revision;
     return own;
 }
 

@@ -21,18 +21,26 @@ struct Degrees {
 
 struct UnitLabel {
     NodeId id{};
-    std::string name;                // as the roster spells it; empty if it has none
-    std::vector<std::string> zones;  // as plain_name() spells them, rising
-    std::optional<Degrees> place;    // for maps; only consoles are told
+    std::string name;  // as the roster spells it; empty if it has none
+    std::vector<std::string>
+        zones;                     // as plain_name() spells them, or former_name() in an older bundle; rising
+    std::optional<Degrees> place;  // for maps; only consoles are told
     bool operator==(const UnitLabel&) const = default;
 };
+
+// Every spelling under which a command reaches the unit's zones, rising.
+[[nodiscard]] std::vector<std::string> zone_spellings(const UnitLabel& unit);
 
 // A console's has every unit with a name, a zone or a place, and a relay's only itself.
 struct Directory {
     std::vector<UnitLabel> units;  // by rising id
-    // Rises with each change that would make a console with the roster before it wrong.
+    // Rises with each change that would make a console with an earlier roster wrong.
     std::uint32_t revision = 0;
+    // The last revision at which a unit lost its name, or came to share one.
+    std::uint32_t names_revision = 0;
 
+    // Sets both, for a roster that replaces `before`.
+    void revise_from(const Directory& before);
     // Takes units by rising id, and skips one with nothing but its id.
     void add(UnitLabel unit);
     // A unit that is not listed has no name and no zone.
