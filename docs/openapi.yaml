@@ -419,6 +419,7 @@ components:
         read_only: {type: boolean, description: The token of this request can only read.}
         checks_proofs: {type: boolean, description: "Its bundle has the keys for that."}
         demands_proof: {type: boolean, description: "Its mesh signs every broadcast."}
+        provisioned_slowdown: {type: integer, description: "Its bundle's slow-down, which a simulated medium does not heed."}
         newest_forged: {type: integer, format: int64, nullable: true, description: "The index of the newest forged entry seen since it started."}
         cut_off: {type: boolean}
         disk_failing: {type: boolean}

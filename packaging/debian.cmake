@@ -53,6 +53,9 @@ set(CPACK_DEBIAN_TOOLS_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_TOOLS_DESCRIPTION "The commands that plan, provision and simulate a mesh.")
 set(CPACK_DEBIAN_TOOLS_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_TOOLS_PACKAGE_DEPENDS "emberline (= ${PROJECT_VERSION})")
+# The first release had the scenarios in the unit's package.
+set(CPACK_DEBIAN_TOOLS_PACKAGE_REPLACES "emberline (<< 2.0.0)")
+set(CPACK_DEBIAN_TOOLS_PACKAGE_BREAKS "emberline (<< 2.0.0)")
 
 set(CPACK_DEBIAN_CORE_PACKAGE_NAME libemberline-dev)
 set(CPACK_DEBIAN_CORE_PACKAGE_SECTION libdevel)

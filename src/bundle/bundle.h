@@ -26,15 +26,22 @@ struct Bundle {
 
 // Creates `folder`, and syncs it. Any founder's entry there is replaced by what `bundle` says.
 void write_bundle(const std::filesystem::path& folder, const Bundle& bundle);
+// The same, but it leaves the founder's entry as it is.
+void update_bundle(const std::filesystem::path& folder, const Bundle& bundle);
+// Throws InputError if the file holds no token that a client could send.
+[[nodiscard]] std::string read_token(const std::filesystem::path& path);
 // Throws InputError if it is missing or damaged.
 [[nodiscard]] Bundle read_bundle(const std::filesystem::path& folder);
+// Nothing in that case.
+[[nodiscard]] std::optional<Bundle> find_bundle(const std::filesystem::path& folder);
 
 // Removes the entry for good, and syncs. A node with one first saves founding_records() if its data folder
 // is empty, then calls this, and only then starts: so no founder ever speaks twice from an empty disk.
 void spend_founder_entry(const std::filesystem::path& folder);
 
 // Copies a bundle to the folder that the node will read, for the owner of that folder's parent. A founder's
-// entry is moved, not copied, so installing from the same source again makes no second founder.
+// entry is moved, not copied, so installing from the same source again makes no second founder. A token that
+// was changed on the unit stays. Throws InputError if the unit has a bundle with later keys.
 Bundle install_bundle(const std::filesystem::path& source, const std::filesystem::path& folder);
 
 }  // namespace emberline

@@ -13,7 +13,8 @@ namespace {
 
 using nlohmann::json;
 
-constexpr int document_format = 1;
+// A program drops the fields that it does not know when it writes a file back, so it must refuse a later one.
+constexpr int document_format = 2;
 
 template <typename Number>
 Number from_hex(const json& value) {
@@ -42,7 +43,8 @@ json mesh_to_json(const Bundle& bundle) {
     if (bundle.predecessor) {
         document["predecessor"] = {{"mesh", hex_name(*bundle.predecessor)},
                                    {"entries", bundle.config.inheritance.entries},
-                                   {"hash", hex_name(bundle.config.inheritance.hash)}};
+                                   {"hash", hex_name(bundle.config.inheritance.hash)},
+                                   {"forged", bundle.config.inherited_forged}};
     }
     return document;
 }
@@ -53,6 +55,7 @@ Bundle mesh_from_json(const json& document) {
     bundle.config.key = key_from_hex(document.at("key").get<std::string>());
     bundle.config.nodes_at_founding = document.value("nodes_at_founding", std::size_t{0});
     bundle.config.radio.slowdown = std::clamp(document.value("slowdown", 1), 1, slowdown_max);
+    bundle.config.provisioned_slowdown = bundle.config.radio.slowdown;
     for (const json& founder : document.at("founders")) {
         bundle.config.founders.push_back(
             {node_from_json(founder.at("node")), from_hex<BootId>(founder.at("boot"))});
@@ -61,6 +64,7 @@ Bundle mesh_from_json(const json& document) {
         bundle.predecessor = from_hex<MeshId>(before->at("mesh"));
         bundle.config.inheritance = {before->at("entries").get<LogIndex>(),
                                      from_hex<LogHash>(before->at("hash"))};
+        bundle.config.inherited_forged = before->value("forged", std::vector<LogIndex>{});
     }
     return bundle;
 }
@@ -88,9 +92,9 @@ void read_document(const std::filesystem::path& path, const std::function<void(c
     if (!document.is_object() || !document["format"].is_number_integer()) {
         refuse("is damaged, or was not written by `emberline provision`");
     }
-    if (document["format"] != document_format) {
-        refuse(fmt::format("has format {}, and this program reads format {}", document["format"].dump(),
-                           document_format));
+    if (document["format"] > document_format) {
+        refuse(fmt::format("has format {}, and this program reads up to format {}: it needs a later release",
+                           document["format"].dump(), document_format));
     }
     const json expected = std::move(document["checksum"]);
     document.erase("checksum");

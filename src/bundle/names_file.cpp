@@ -6,14 +6,8 @@
 
 namespace emberline {
 
-void write_names(const std::filesystem::path& folder, MeshId mesh, const Directory& directory) {
-    if (directory.units.empty()) {
-        if (exists(folder / names_file)) {
-            remove_for_good(folder / names_file);
-        }
-        return;
-    }
-    nlohmann::json units;
+nlohmann::json directory_to_json(const Directory& directory) {
+    nlohmann::json units = nlohmann::json::array();
     for (const UnitLabel& unit : directory.units) {
         units.push_back({{"node", unit.id}, {"name", unit.name}, {"zones", unit.zones}});
         if (unit.place) {
@@ -21,8 +15,22 @@ void write_names(const std::filesystem::path& folder, MeshId mesh, const Directo
             units.back()["longitude"] = unit.place->longitude;
         }
     }
-    write_document(folder / names_file,
-                   {{"mesh", hex_name(mesh)}, {"revision", directory.revision}, {"units", std::move(units)}});
+    return {{"revision", directory.revision},
+            {"names_revision", directory.names_revision},
+            {"units", std::move(units)}};
+}
+
+Directory directory_from_json(const nlohmann::json& document) {
+    Directory directory{.revision = document.value("revision", 0U),
+                        .names_revision = document.value("names_revision", 0U)};
+    std::ranges::transform(document.at("units"), std::back_inserter(directory.units), label_from_json);
+    return directory;
+}
+
+void write_names(const std::filesystem::path& folder, MeshId mesh, const Directory& directory) {
+    nlohmann::json document = directory_to_json(directory);
+    document["mesh"] = hex_name(mesh);
+    write_document(folder / names_file, std::move(document));
 }
 
 UnitLabel label_from_json(const nlohmann::json& unit) {
@@ -40,12 +48,8 @@ Directory read_names(const std::filesystem::path& folder, MeshId mesh) {
     Directory directory;
     if (exists(folder / names_file)) {
         read_document(folder / names_file, [&](const nlohmann::json& document) {
-            if (document.at("mesh") != hex_name(mesh)) {
-                return;
-            }
-            directory.revision = document.value("revision", 0U);
-            for (const nlohmann::json& unit : document.at("units")) {
-                directory.units.push_back(label_from_json(unit));
+            if (document.at("mesh") == hex_name(mesh)) {
+                directory = directory_from_json(document);
             }
         });
     }

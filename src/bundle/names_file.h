@@ -10,10 +10,12 @@ namespace emberline {
 
 inline constexpr std::string_view names_file = "names.json";
 
-// An empty directory has no file.
 void write_names(const std::filesystem::path& folder, MeshId mesh, const Directory& directory);
 // Throws InputError if it is damaged. A file that another mesh left behind counts for nothing.
 [[nodiscard]] Directory read_names(const std::filesystem::path& folder, MeshId mesh);
+// The register holds the same.
+[[nodiscard]] nlohmann::json directory_to_json(const Directory& directory);
+[[nodiscard]] Directory directory_from_json(const nlohmann::json& document);
 // As that file or the API gives a unit.
 [[nodiscard]] UnitLabel label_from_json(const nlohmann::json& unit);
 

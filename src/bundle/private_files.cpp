@@ -61,4 +61,17 @@ std::string read_small_file(const fs::path& path) {
     return text;
 }
 
+std::string read_one_line(const fs::path& path) {
+    const std::string text = read_small_file(path);
+    std::string_view line = text;
+    for (std::size_t before = 0; before != line.size();) {
+        before = line.size();
+        for (const std::string_view blank : {" ", "\t", "\r", "\n", "\u00a0", "\ufeff"}) {
+            line.remove_prefix(line.starts_with(blank) ? blank.size() : 0);
+            line.remove_suffix(line.ends_with(blank) ? blank.size() : 0);
+        }
+    }
+    return std::string{line};
+}
+
 }  // namespace emberline

@@ -12,5 +12,7 @@ void write_private_file(const std::filesystem::path& path, std::string_view text
 void remove_for_good(const std::filesystem::path& path);
 // Throws InputError if it is missing, or far too large to be ours.
 [[nodiscard]] std::string read_small_file(const std::filesystem::path& path);
+// The same, without the byte order mark, spaces and line ends that an editor or a copy may put around a line.
+[[nodiscard]] std::string read_one_line(const std::filesystem::path& path);
 
 }  // namespace emberline

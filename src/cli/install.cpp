@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "bundle/bundle.h"
+#include "bundle/installation.h"
 #include "cli/commands.h"
 #include "core/base/names.h"
 
@@ -14,34 +14,21 @@ struct InstallOptions {
     std::filesystem::path folder = "/var/lib/emberline/bundle";  // where the systemd unit looks
 };
 
-std::optional<NodeConfig> installed_in(const std::filesystem::path& folder) {
-    try {
-        return read_bundle(folder).config;
-    } catch (const InputError&) {
-        return std::nullopt;
-    }
-}
-
-// The old node's data folder can be read only with its bundle.
-std::optional<std::filesystem::path> keep_other_bundle(const InstallOptions& options, Output& output) {
-    const NodeConfig next = read_bundle(options.source).config;
-    const std::optional<NodeConfig> before = installed_in(options.folder);
-    if (!before || (before->mesh == next.mesh && before->id == next.id) || is_symlink(options.folder)) {
-        return std::nullopt;
-    }
-    std::filesystem::path kept = fmt::format("{}-{}-{}", canonical(options.folder).string(),
-                                             hex_name(before->mesh), fmt::underlying(before->id));
-    install_bundle(options.folder, kept);
-    output.note(
-        fmt::format("This unit was node {} of mesh {}. Move that node's data folder aside, or the new one "
-                    "will refuse to start. To export its log, give --bundle {}",
-                    fmt::underlying(before->id), hex_name(before->mesh), printable(kept.string())));
-    return kept;
-}
-
 ExitCode run_install(const InstallOptions& options, Output& output) {
-    const std::optional<std::filesystem::path> kept = keep_other_bundle(options, output);
+    require_whole_bundle(options.source);
+    const std::optional<std::filesystem::path> kept = keep_other_bundle(options.source, options.folder);
+    if (kept) {
+        const NodeConfig before = read_bundle(*kept).config;
+        output.note(fmt::format(
+            "This unit was node {} of mesh {}. Move that node's data folder aside, or the new one "
+            "will refuse to start. To export its log, give --bundle {}",
+            fmt::underlying(before.id), hex_name(before.mesh), printable(kept->string())));
+    }
     const Bundle bundle = install_bundle(options.source, options.folder);
+    if (const Bundle offered = read_bundle(options.source);
+        offered.api_token != bundle.api_token || offered.read_token != bundle.read_token) {
+        output.note("This unit keeps its own tokens, which are not those in that bundle.");
+    }
     const NodeConfig& config = bundle.config;
     const std::string mesh = hex_name(config.mesh);
     output.result(

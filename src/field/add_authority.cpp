@@ -2,39 +2,57 @@
 
 #include <fmt/core.h>
 
+#include <nlohmann/json.hpp>
+
 #include "bundle/secrets.h"
 #include "core/base/require.h"
+#include "field/bundle_maker.h"
+#include "field/unfinished_note.h"
 
 namespace emberline {
 
-// The register comes last, so an interrupted run can be run again.
-std::vector<NodeId> add_authority(const std::filesystem::path& folder, bool demands_proof,
-                                  const BundleProgress& progress) {
-    Register known = read_register(folder);
-    if (known.authority) {
+// The register comes first, so no bundle ever has the keys of an authority that was not saved.
+void add_authority(const std::filesystem::path& folder, bool demands_proof, const BundleProgress& progress,
+                   const std::function<void(const std::set<NodeId>&)>& tell) {
+    const RegisterLock lock{folder};
+    Register known = lock.read();
+    const UnfinishedNote unfinished{folder, "add-authority"};
+    const nlohmann::json note = unfinished.read();
+    if (known.authority && note.empty()) {
         throw InputError(fmt::format("the mesh in {} has its authority key already", folder.string()));
     }
-    std::vector<Bundle> bundles;
-    std::vector<NodeId> missing;
+    std::set<NodeId> missing = note.value("missing", std::set<NodeId>{});
+    std::map<NodeId, std::optional<Bundle>> bundles;
     for (const auto& [id, role] : known.roles) {
-        if (exists(bundle_folder(folder, id) / bundle_config_file)) {
-            bundles.push_back(read_bundle(bundle_folder(folder, id)));
-        } else {
-            // Not as a replacement, whose order would change the key before every unit can follow.
-            bundles.push_back(blank_bundle(known, known.roles, id));
-            missing.push_back(id);
+        if (known.history.revoked.contains(id)) {
+            continue;
+        }
+        const std::optional<Bundle>& old = bundles[id] = find_bundle(bundle_folder(folder, id));
+        if (!old) {
+            missing.insert(id);
+        } else if (old->config.credentials && !known.authority) {
+            throw InputError(fmt::format(
+                "{} has an authority key already, so this {} is a copy from before: use a later one",
+                bundle_folder(folder, id).string(), register_file));
         }
     }
-    known.authority = {.secret = fresh_key<AuthoritySecret>(), .policy = {demands_proof, true}};
-    const CredentialIssuer issuer{*known.authority, known.roles};
-    for (std::size_t written = 0; Bundle & bundle : bundles) {
-        bundle.config.credentials = issuer.credentials_for(bundle.config.id);
-        bundle.read_token = bundle.read_token.empty() ? fresh_token() : bundle.read_token;
-        write_bundle(bundle_folder(folder, bundle.config.id), bundle);
+    unfinished.write({{"missing", missing}});
+    if (!known.authority) {
+        known.authority = {.secret = fresh_key<AuthoritySecret>(), .policy = {demands_proof, true}};
+        lock.write(known);
+    }
+    const BundleMaker maker{known};
+    for (std::size_t written = 0; const auto& [id, old] : bundles) {
+        Bundle bundle = maker.new_bundle(id);
+        if (old) {
+            bundle.api_token = old->api_token;
+            bundle.read_token = old->read_token.empty() ? bundle.read_token : old->read_token;
+        }
+        update_bundle(bundle_folder(folder, id), bundle);
         progress(++written, bundles.size());
     }
-    write_register(folder, known);
-    return missing;
+    tell(missing);
+    unfinished.remove();
 }
 
 }  // namespace emberline

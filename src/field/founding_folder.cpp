@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "bundle/names_file.h"
 #include "bundle/private_files.h"
 #include "core/base/require.h"
 #include "field/provision.h"
@@ -32,17 +33,14 @@ fs::path created(const fs::path& folder) {
 }
 
 bool is_written_by_provisioning(const fs::path& path) {
-    const std::string name = path.filename().string();
-    return parse_number<std::uint16_t>(name) || name == fmt::format("{}.new", register_file);
+    const std::string name = (path.extension() == ".new" ? path.stem() : path.filename()).string();
+    return parse_number<std::uint16_t>(name) || name == mark_name || name == names_file ||
+           name == inherited_log_file || (name == register_file && path.filename() != register_file);
 }
 
 }  // namespace
 
-FoundingFolder::FoundingFolder(const fs::path& folder)
-    : mark_(folder / mark_name), lock_(created(folder), O_RDONLY | O_DIRECTORY) {
-    if (!lock_.try_lock()) {
-        throw InputError(fmt::format("another emberline process is using {}", folder.string()));
-    }
+FoundingFolder::FoundingFolder(const fs::path& folder) : mark_(folder / mark_name), lock_(created(folder)) {
     std::vector<fs::path> left{fs::directory_iterator{folder}, fs::directory_iterator{}};
     const bool was_interrupted = std::erase(left, mark_) > 0;
     if (!left.empty() && !(was_interrupted && std::ranges::all_of(left, is_written_by_provisioning))) {
@@ -52,11 +50,14 @@ FoundingFolder::FoundingFolder(const fs::path& folder)
         fs::remove_all(path);
     }
     File{mark_, O_WRONLY | O_CREAT}.sync();
-    lock_.sync();
+    sync_folder(folder);
 }
 
-void FoundingFolder::finish() const {
-    remove_for_good(mark_);
+// One rename, so the folder never has both the mark and a register.
+void FoundingFolder::finish(const Register& known) const {
+    lock_.write(known, mark_name);
+    fs::rename(mark_, mark_.parent_path() / register_file);
+    sync_folder(mark_.parent_path());
 }
 
 }  // namespace emberline

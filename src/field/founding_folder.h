@@ -1,6 +1,6 @@
 #pragma once
 
-#include "store/files.h"
+#include "field/register.h"
 
 namespace emberline {
 
@@ -9,11 +9,12 @@ namespace emberline {
 class FoundingFolder {
 public:
     explicit FoundingFolder(const std::filesystem::path& folder);
-    void finish() const;  // once the register is written
+    // Writes the register, which makes the mesh. Call it when all else is there.
+    void finish(const Register& known) const;
 
 private:
     std::filesystem::path mark_;
-    File lock_;
+    RegisterLock lock_;
 };
 
 }  // namespace emberline

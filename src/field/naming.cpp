@@ -1,9 +1,9 @@
 #include "field/naming.h"
 
+#include <chrono>
 #include <map>
 #include <set>
 
-#include "bundle/names_file.h"
 #include "core/base/short_text.h"
 
 namespace emberline {
@@ -20,35 +20,27 @@ std::vector<std::string> shared_names(const Directory& directory) {
     return shared;
 }
 
-// A console refuses a name or a zone that it does not know, so only those that it knows can mislead it.
-bool outdates(const Directory& after, const Directory& before) {
-    std::set<std::string> zones;
-    std::set<std::string> names;
-    for (const UnitLabel& unit : before.units) {
-        zones.insert(unit.zones.begin(), unit.zones.end());
-        names.insert(plain_name(unit.name));
-    }
-    return std::ranges::any_of(after.units, [&](const UnitLabel& unit) {
-        const UnitLabel old = before.label_of(unit.id);
-        const std::string name = plain_name(unit.name);
-        const auto joins = [&](const std::string& zone) {
-            return zones.contains(zone) && std::ranges::count(old.zones, zone) == 0;
-        };
-        return std::ranges::any_of(unit.zones, joins) ||
-               (!name.empty() && name != plain_name(old.name) && names.contains(name));
-    });
+// An earlier release folded fewer letters. Its spelling stays, since commands in the log have it.
+std::vector<std::string> zones_as_before(std::vector<std::string> zones, const UnitLabel& old) {
+    std::set<std::string> folded;
+    std::ranges::transform(old.zones, std::inserter(folded, folded.end()), plain_name);
+    return std::ranges::equal(zones, folded) ? old.zones : std::move(zones);
 }
 
-Directory merge(const Directory& before, const Roster& roster, std::span<const NodeId> fixed,
-                Naming& naming) {
+}  // namespace
+
+Naming name_units(const Directory& before, const Roster& roster, std::span<const NodeId> fixed) {
+    Naming naming;
     std::map<NodeId, UnitLabel> labels;
     for (const UnitLabel& unit : before.units) {
         labels[unit.id] = unit;
     }
     for (const Unit& unit : roster.units) {
         const UnitLabel old = before.label_of(unit.id);
-        const UnitLabel wanted{unit.id, roster.has_names ? unit.label.name : old.name,
-                               roster.has_zones ? unit.label.zones : old.zones,
+        const bool has_name =
+            roster.has_names && std::ranges::count(roster.lines_of_unfit_names, unit.line) == 0;
+        const UnitLabel wanted{unit.id, has_name ? unit.label.name : old.name,
+                               roster.has_zones ? zones_as_before(unit.label.zones, old) : old.zones,
                                unit.label.place ? unit.label.place : old.place};
         if (wanted != old && std::ranges::binary_search(fixed, unit.id)) {
             naming.kept.push_back(unit.id);
@@ -56,37 +48,25 @@ Directory merge(const Directory& before, const Roster& roster, std::span<const N
             labels[unit.id] = wanted;
         }
     }
-    Directory directory;
     for (auto& [id, label] : labels) {
-        directory.add(std::move(label));
+        naming.directory.add(std::move(label));
     }
-    directory.revision = before.revision + (outdates(directory, before) ? 1 : 0);
-    return directory;
+    naming.shared = shared_names(naming.directory);
+    return naming;
 }
 
-}  // namespace
-
-Naming name_units(const Roster& roster, const Provisioned& done, bool rename,
-                  const std::filesystem::path& folder) {
-    Naming naming;
-    const Directory directory = merge(read_names(folder, done.mesh), roster,
-                                      rename ? std::span<const NodeId>{} : done.skipped, naming);
-    naming.shared = shared_names(directory);
-    // First, so that an interrupted run is finished by the next, whatever its roster.
-    write_names(folder, done.mesh, directory);
-    std::set<NodeId> fresh{done.added.begin(), done.added.end()};
-    fresh.insert(done.replaced.begin(), done.replaced.end());
-    for (const auto& [id, role] : done.roles) {
-        const std::filesystem::path bundle = bundle_folder(folder, id);
-        if (const Directory share = directory.share_of(id, role);
-            exists(bundle) && read_names(bundle, done.mesh).units != share.units) {
-            write_names(bundle, done.mesh, share);
-            if (!fresh.contains(id)) {
-                naming.to_install.push_back(id);
-            }
-        }
+// A restored register would count a revision a second time, so they follow the clock where it allows.
+void revise(Directory& directory, const Directory& before) {
+    using namespace std::chrono;
+    constexpr sys_days first_day = 2025y / January / 1;
+    constexpr std::int64_t clock_max = std::numeric_limits<std::int32_t>::max();
+    const std::int64_t now = floor<seconds>(system_clock::now() - first_day).count();
+    directory.revise_from(before);
+    if (directory.revision != before.revision && now > directory.revision && now < clock_max) {
+        const bool moves_name = directory.names_revision == directory.revision;
+        directory.revision = static_cast<std::uint32_t>(now);
+        directory.names_revision = moves_name ? directory.revision : directory.names_revision;
     }
-    return naming;
 }
 
 }  // namespace emberline

@@ -1,19 +1,21 @@
-// Gives a provisioning folder's bundles the roster's names and zones.
+// Takes a roster's names and zones into a mesh's.
 #pragma once
 
-#include "field/provision.h"
+#include "scenario/roster.h"
 
 namespace emberline {
 
 struct Naming {
-    std::vector<NodeId> to_install;   // earlier bundles whose names have changed
-    std::vector<NodeId> kept;         // units that the roster would rename, had `rename` been set
+    Directory directory;
+    std::vector<NodeId> kept;         // of the `fixed` units, those that the roster would have changed
     std::vector<std::string> shared;  // names that several units have
 };
 
-// A unit that had its bundle already keeps its name and zones unless `rename` is set, since a row with its id
-// may be meant for another unit. A column that the roster lacks changes nothing.
-Naming name_units(const Roster& roster, const Provisioned& done, bool rename,
-                  const std::filesystem::path& folder);
+// The `fixed` units, which are rising, stay as they are. A column that the roster lacks changes nothing, and
+// neither does a name that is unfit.
+[[nodiscard]] Naming name_units(const Directory& before, const Roster& roster, std::span<const NodeId> fixed);
+
+// Sets the revisions of a directory that replaces `before` in a mesh that may be running.
+void revise(Directory& directory, const Directory& before);
 
 }  // namespace emberline

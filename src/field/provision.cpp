@@ -4,15 +4,18 @@
 
 #include <algorithm>
 #include <map>
-#include <ranges>
+#include <nlohmann/json.hpp>
 #include <set>
 
-#include "bundle/private_files.h"
+#include "bundle/names_file.h"
 #include "bundle/secrets.h"
 #include "core/base/names.h"
 #include "core/base/require.h"
+#include "field/bundle_maker.h"
 #include "field/founders.h"
 #include "field/founding_folder.h"
+#include "field/naming.h"
+#include "field/unfinished_note.h"
 
 namespace emberline {
 namespace {
@@ -34,7 +37,7 @@ void require_on_roster(const Roster& roster, std::span<const NodeId> ids) {
 // A console may have been stolen, so its replacement always voids it. A relay has no way to bring an order to
 // the mesh, so its replacement gets the same keys unless `emberline revoke` has voided them.
 UnitChange change_for(const Register& known, std::span<const Unit> units) {
-    UnitChange change;
+    UnitChange change{.salt = fresh_number()};
     for (const Unit& unit : units) {
         change.added[unit.id] = unit.role;
         if (const auto before = known.roles.find(unit.id);
@@ -46,47 +49,101 @@ UnitChange change_for(const Register& known, std::span<const Unit> units) {
     return change;
 }
 
-// The register comes last, so an interrupted run registers nothing, and can be run again.
-Provisioned issue(Register known, std::span<const Unit> units, const fs::path& folder,
-                  const BundleProgress& progress) {
-    const bool founding = known.roles.empty();
-    Provisioned result{.mesh = known.mesh.config.mesh};
-    for (const Founder& founder : known.mesh.config.founders) {
-        result.founders.push_back(founder.node);
+// Only the first bundles can found a mesh, and no copy of the folder can tell whether they have been used.
+void require_founders_left(const Register& known, std::span<const NodeId> replace, const fs::path& folder) {
+    const std::vector<NodeId> founders = founders_of(known.mesh.config);
+    const auto left = static_cast<std::size_t>(
+        std::ranges::count_if(founders, [&](NodeId id) { return !contains(replace, id); }));
+    const auto is_unused = [&](NodeId id) { return exists(bundle_folder(folder, id) / bundle_founder_file); };
+    if (2 * left <= founders.size() && known.history.confirmed == 0 &&
+        std::ranges::all_of(founders, is_unused)) {
+        throw InputError(
+            fmt::format("no founder was installed from {0}, and without those that you replace the mesh "
+                        "could never begin. If it "
+                        "has not begun, provision it anew, into another folder. If it has, delete {0}/*/{1}, "
+                        "and run this again",
+                        folder.string(), bundle_founder_file));
     }
-    std::ranges::sort(result.founders);
-    std::map<NodeId, Role> roles = known.roles;
-    const std::set<NodeId> revoked = known.history.revoked;
-    if (known.authority && !founding) {
-        const UnitChange change = change_for(known, units);
-        result.voided = change.replaced;
-        order_change(change, *known.authority, roles, known.history);
-    }
-    for (const Unit& unit : units) {
-        roles[unit.id] = unit.role;
-    }
-    const std::optional<CredentialIssuer> issuer =
-        known.authority ? std::optional{CredentialIssuer{*known.authority, roles}} : std::nullopt;
-    for (const Unit& unit : units) {
-        Bundle bundle = blank_bundle(known, roles, unit.id);
-        if (issuer) {
-            bundle.config.credentials = issuer->credentials_for(unit.id);
-        }
-        apply_history(known.history, bundle.config);
-        bundle.founder_entry = founding && contains(result.founders, unit.id);
-        write_bundle(bundle_folder(folder, unit.id), bundle);
+}
 
-        const bool is_new = known.roles.insert_or_assign(unit.id, unit.role).second;
+// Registers the units, and signs the orders that they need.
+Provisioned enrol(Register& known, std::span<const Unit> units) {
+    Provisioned result{.mesh = known.mesh.config.mesh, .founders = founders_of(known.mesh.config)};
+    const UnitChange change = change_for(known, units);
+    if (known.authority) {
+        result.voided = change.replaced;
+    }
+    for (const Unit& unit : units) {
+        const bool is_new = !known.roles.contains(unit.id);
         (is_new ? result.added : result.replaced).push_back(unit.id);
-        if (!is_new && !revoked.contains(unit.id) && !contains(result.voided, unit.id)) {
+        if (!is_new && !known.history.revoked.contains(unit.id) && !contains(result.voided, unit.id)) {
             result.still_valid.push_back(unit.id);
         }
-        progress(result.added.size() + result.replaced.size(), units.size());
     }
-    write_register(folder, known);
+    if (known.authority && !known.roles.empty()) {
+        order_change(change, *known.authority, known.roles, known.history);
+    }
+    for (const Unit& unit : units) {
+        known.roles[unit.id] = unit.role;
+    }
     result.registered = known.roles.size();
-    result.roles = known.roles;
     return result;
+}
+
+// Nodes save air by the mesh's size. It costs a visit to every unit to change that, so small steps do not.
+void note_growth(Register& known) {
+    std::size_t& planned = known.mesh.config.nodes_at_founding;
+    const std::size_t size = known.roles.size();
+    if (size >= thrifty_nodes_min && (planned < thrifty_nodes_min || 2 * size >= 3 * planned)) {
+        planned = size;
+    }
+}
+
+bool tells_the_same(const NodeConfig& one, const NodeConfig& other) {
+    return one.directory.units == other.directory.units && one.roster == other.roster &&
+           one.nodes_at_founding == other.nodes_at_founding;
+}
+
+// The bundles of earlier units that differ now, from the register that was or from what the folder holds.
+std::vector<Bundle> changed_bundles(const Register& before, const Register& known,
+                                    const std::set<NodeId>& untold, const fs::path& folder,
+                                    Provisioned& result) {
+    const BundleMaker old_maker{before};
+    const BundleMaker maker{known};
+    std::vector<Bundle> bundles;
+    for (const auto& [id, role] : before.roles) {
+        if (contains(result.replaced, id) || known.history.revoked.contains(id)) {
+            continue;
+        }
+        NodeConfig was{.id = id, .role = role};
+        old_maker.bring_up_to_date(was);
+        std::optional<Bundle> bundle = find_bundle(bundle_folder(folder, id));
+        const auto is_behind = [&maker](const NodeConfig& config) {
+            NodeConfig now = config;
+            maker.bring_up_to_date(now);
+            return !tells_the_same(config, now);
+        };
+        if (!is_behind(was) && !untold.contains(id) && !(bundle && is_behind(bundle->config))) {
+            continue;
+        }
+        if (!bundle) {
+            bundle = maker.stand_in_bundle(id);
+            result.new_tokens.push_back(id);
+        }
+        maker.bring_up_to_date(bundle->config);
+        bundles.push_back(std::move(*bundle));
+        result.to_install.push_back(id);
+    }
+    return bundles;
+}
+
+// Adds what an interrupted run had to tell of the units that `may_be` among them.
+void take_over(std::vector<NodeId>& ids, const nlohmann::json& note, const char* field,
+               std::span<const NodeId> may_be) {
+    std::set<NodeId> all{ids.begin(), ids.end()};
+    std::ranges::copy_if(note.value(field, std::vector<NodeId>{}), std::inserter(all, all.end()),
+                         [&](NodeId id) { return contains(may_be, id); });
+    ids.assign(all.begin(), all.end());
 }
 
 }  // namespace
@@ -95,16 +152,11 @@ fs::path bundle_folder(const fs::path& folder, NodeId id) {
     return folder / std::to_string(fmt::underlying(id));
 }
 
-Bundle blank_bundle(const Register& known, const std::map<NodeId, Role>& roles, NodeId id) {
-    Bundle bundle = known.mesh;
-    bundle.config.id = id;
-    bundle.config.role = roles.at(id);
-    if (bundle.config.role == Role::console) {
-        std::ranges::copy(roles | std::views::keys, std::back_inserter(bundle.config.roster));
-    }
-    bundle.api_token = fresh_token();
-    bundle.read_token = fresh_token();
-    return bundle;
+std::vector<NodeId> founders_of(const NodeConfig& mesh) {
+    std::vector<NodeId> ids;
+    std::ranges::transform(mesh.founders, std::back_inserter(ids), &Founder::node);
+    std::ranges::sort(ids);
+    return ids;
 }
 
 bool holds_mesh(const fs::path& folder) {
@@ -132,19 +184,39 @@ Bundle draw_mesh(const Roster& roster, std::span<const NodeId> not_founders, int
 }
 
 Provisioned found_mesh(const Bundle& mesh, const Roster& roster, const fs::path& folder,
-                       const BundleProgress& progress, ProofPolicy policy) {
+                       const BundleProgress& progress, ProofPolicy policy,
+                       const std::function<void()>& enclose) {
     const FoundingFolder held{folder};
-    Provisioned result = issue(
-        {.mesh = mesh, .authority = Authority{.secret = fresh_key<AuthoritySecret>(), .policy = policy}},
-        roster.units, folder, progress);
-    held.finish();
+    Naming naming = name_units({}, roster, {});
+    Register known{.mesh = mesh,
+                   .authority = Authority{.secret = fresh_key<AuthoritySecret>(), .policy = policy},
+                   .names = std::move(naming.directory)};
+    Provisioned result = enrol(known, roster.units);
+    result.shared_names = std::move(naming.shared);
+    const BundleMaker maker{known};
+    for (std::size_t written = 0; const Unit& unit : roster.units) {
+        Bundle bundle = maker.new_bundle(unit.id);
+        bundle.founder_entry = contains(result.founders, unit.id);
+        write_bundle(bundle_folder(folder, unit.id), bundle);
+        progress(++written, roster.units.size());
+    }
+    write_names(folder, result.mesh, known.names);
+    if (enclose) {
+        enclose();
+    }
+    held.finish(known);
     return result;
 }
 
+// The register comes last, so an interrupted run registers nothing, and the next does it all again.
 Provisioned extend_mesh(const Roster& roster, std::span<const NodeId> replace, const fs::path& folder,
-                        const BundleProgress& progress) {
+                        const BundleProgress& progress, bool rename,
+                        const std::function<void(const Provisioned&)>& tell) {
     require_on_roster(roster, replace);
-    Register known = read_register(folder);
+    const RegisterLock lock{folder};
+    const Register before = lock.read();
+    require_founders_left(before, replace, folder);
+    Register known = before;
     std::vector<Unit> wanted;
     std::vector<NodeId> skipped;
     for (const Unit& unit : roster.units) {
@@ -158,8 +230,49 @@ Provisioned extend_mesh(const Roster& roster, std::span<const NodeId> replace, c
             skipped.push_back(unit.id);
         }
     }
-    Provisioned result = issue(std::move(known), wanted, folder, progress);
+    Provisioned result = enrol(known, wanted);
+    Naming naming = name_units(before.names, roster, rename ? std::span<const NodeId>{} : skipped);
+    known.names = std::move(naming.directory);
+    revise(known.names, before.names);
+    result.not_renamed = std::move(naming.kept);
+    result.shared_names = std::move(naming.shared);
+    if (!result.added.empty()) {
+        note_growth(known);
+    }
+
+    const UnfinishedNote unfinished{folder, "provision"};
+    const nlohmann::json note = unfinished.read();
+    const std::vector<Bundle> changed =
+        changed_bundles(before, known, note.value("to_install", std::set<NodeId>{}), folder, result);
+    take_over(result.new_tokens, note, "new_tokens", result.to_install);
+    take_over(result.added, note, "added", skipped);
+    std::erase_if(skipped, [&](NodeId id) { return contains(result.added, id); });
     result.skipped = std::move(skipped);
+    unfinished.write(
+        {{"to_install", result.to_install}, {"new_tokens", result.new_tokens}, {"added", result.added}});
+
+    const BundleMaker maker{known};
+    std::size_t written = 0;
+    for (const Unit& unit : wanted) {
+        Bundle bundle = maker.new_bundle(unit.id);
+        bundle.config.orders.is_keyless_addition = !known.authority && unit.role == Role::console;
+        result.changes_key =
+            result.changes_key || std::ranges::any_of(bundle.config.orders.open, [](const Bytes& order) {
+                return read_order_as<KeyPage>(order).has_value();
+            });
+        write_bundle(bundle_folder(folder, unit.id), bundle);
+        progress(++written, wanted.size() + changed.size());
+    }
+    for (const Bundle& bundle : changed) {
+        update_bundle(bundle_folder(folder, bundle.config.id), bundle);
+        progress(++written, wanted.size() + changed.size());
+    }
+    write_names(folder, result.mesh, known.names);
+    lock.write(known);
+    if (tell) {
+        tell(result);
+    }
+    unfinished.remove();
     return result;
 }
 

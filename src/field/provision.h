@@ -10,6 +10,8 @@
 
 namespace emberline {
 
+inline constexpr std::string_view inherited_log_file = "inherited-log.jsonl";  // in a successor's folder
+
 using BundleProgress = std::function<void(std::size_t written, std::size_t total)>;
 
 struct Provisioned {
@@ -21,13 +23,17 @@ struct Provisioned {
     std::vector<NodeId> still_valid;  // and those whose old bundles still work
     std::vector<NodeId> skipped;      // on the roster, with ids that the mesh had already
     std::size_t registered = 0;       // all the nodes that the mesh now has
-    std::map<NodeId, Role> roles;     // of those
+    bool changes_key = false;         // a new console does, as soon as it is on the air
+    std::vector<NodeId> to_install;   // earlier bundles that have changed
+    std::vector<NodeId> new_tokens;   // of those: they were not in the folder, and are written anew
+    std::vector<NodeId> not_renamed;  // units that the roster would rename, had that been asked for
+    std::vector<std::string> shared_names;
 };
 
 [[nodiscard]] std::filesystem::path bundle_folder(const std::filesystem::path& folder, NodeId id);
 [[nodiscard]] bool holds_mesh(const std::filesystem::path& folder);
-// For one of `roles`, with fresh API tokens, and as yet no credentials or founder's entry.
-[[nodiscard]] Bundle blank_bundle(const Register& known, const std::map<NodeId, Role>& roles, NodeId id);
+// Rising.
+[[nodiscard]] std::vector<NodeId> founders_of(const NodeConfig& mesh);
 
 // A fresh id, key and founders, as a bundle for no node. For a successor mesh, fill in its predecessor and
 // inheritance before found_mesh().
@@ -35,12 +41,16 @@ struct Provisioned {
                                int slowdown = 1);
 
 // Draws an authority, and writes every unit's bundle into a new or empty folder. Only this ever writes a
-// founder's entry.
+// founder's entry. `enclose` may add the inherited log to the folder, before the mesh counts as made.
 Provisioned found_mesh(const Bundle& mesh, const Roster& roster, const std::filesystem::path& folder,
-                       const BundleProgress& progress, ProofPolicy policy = {});
+                       const BundleProgress& progress, ProofPolicy policy = {},
+                       const std::function<void()>& enclose = {});
 
 // Writes bundles for the roster's units that the folder's mesh does not have yet, and anew for `replace`.
+// Other units keep their names and zones unless `rename` is set, since a row with such an id may be meant for
+// another unit. Until `tell` has returned, a later run lists this one's bundles too.
 Provisioned extend_mesh(const Roster& roster, std::span<const NodeId> replace,
-                        const std::filesystem::path& folder, const BundleProgress& progress);
+                        const std::filesystem::path& folder, const BundleProgress& progress,
+                        bool rename = false, const std::function<void(const Provisioned&)>& tell = {});
 
 }  // namespace emberline

@@ -1,16 +1,32 @@
 #include "field/register.h"
 
+#include <fcntl.h>
+#include <fmt/core.h>
+
+#include <thread>
+
 #include "bundle/credentials_document.h"
 #include "bundle/mesh_document.h"
+#include "bundle/names_file.h"
 #include "bundle/orders_document.h"
 #include "bundle/secrets.h"
 #include "core/base/names.h"
+#include "core/base/require.h"
 
 namespace emberline {
+namespace {
+
+constexpr std::chrono::seconds lock_patience{60};
+constexpr std::chrono::milliseconds lock_poll_gap{20};
+
+using Salts = std::map<NodeId, OrderSalt>;
+
+}  // namespace
 
 Register read_register(const std::filesystem::path& folder) {
     Register result;
-    read_document(folder / register_file, [&result](const nlohmann::json& document) {
+    std::optional<Directory> names;
+    read_document(folder / register_file, [&](const nlohmann::json& document) {
         result.mesh = mesh_from_json(document);
         for (const Role role : {Role::relay, Role::console}) {
             for (const nlohmann::json& node : document.at("nodes").at(std::string{role_name(role)})) {
@@ -23,14 +39,33 @@ Register read_register(const std::filesystem::path& folder) {
         if (const auto authority = document.find("authority"); authority != document.end()) {
             result.authority = {key_from_hex<AuthoritySecret>(authority->at("secret").get<std::string>()),
                                 authority->at("generations").get<std::map<NodeId, std::uint32_t>>(),
-                                policy_from_json(authority->at("policy"))};
+                                policy_from_json(authority->at("policy")),
+                                authority->value("node_salts", Salts{}),
+                                authority->value("console_salts", Salts{})};
+        }
+        if (document.contains("names")) {
+            names = directory_from_json(document.at("names"));
         }
     });
+    // Earlier releases kept them only beside the register.
+    result.names = names ? std::move(*names) : read_names(folder, result.mesh.config.mesh);
     return result;
 }
 
-void write_register(const std::filesystem::path& folder, const Register& known) {
+RegisterLock::RegisterLock(const std::filesystem::path& folder)
+    : folder_(folder), lock_(folder, O_RDONLY | O_DIRECTORY) {
+    const auto deadline = std::chrono::steady_clock::now() + lock_patience;
+    while (!lock_.try_lock()) {
+        if (std::chrono::steady_clock::now() >= deadline) {
+            throw InputError(fmt::format("another emberline process is using {}", folder.string()));
+        }
+        std::this_thread::sleep_for(lock_poll_gap);
+    }
+}
+
+void RegisterLock::write(const Register& known, std::string_view file) const {
     nlohmann::json document = mesh_to_json(known.mesh);
+    document["names"] = directory_to_json(known.names);
     for (const Role role : {Role::relay, Role::console}) {
         document["nodes"][std::string{role_name(role)}] = nlohmann::json::array();
     }
@@ -40,12 +75,14 @@ void write_register(const std::filesystem::path& folder, const Register& known) 
     if (known.authority) {
         document["authority"] = {{"secret", key_to_hex(known.authority->secret)},
                                  {"policy", policy_to_json(known.authority->policy)},
-                                 {"generations", known.authority->generations}};
+                                 {"generations", known.authority->generations},
+                                 {"node_salts", known.authority->node_salts},
+                                 {"console_salts", known.authority->console_salts}};
     }
     if (!known.history.orders.empty()) {
         document["orders"] = history_to_json(known.history);
     }
-    write_document(folder / register_file, std::move(document));
+    write_document(folder_ / file, std::move(document));
 }
 
 }  // namespace emberline

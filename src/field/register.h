@@ -3,6 +3,7 @@
 
 #include "bundle/bundle.h"
 #include "core/revocation/order_issuer.h"
+#include "store/files.h"
 
 namespace emberline {
 
@@ -13,10 +14,24 @@ struct Register {
     std::map<NodeId, Role> roles;
     std::optional<Authority> authority;  // a mesh of release 1.0.0 has none until it is given one
     OrderHistory history;
+    Directory names;
 };
 
-// Throws InputError if it is missing or damaged.
+// To look at it. Throws InputError if it is missing or damaged.
 [[nodiscard]] Register read_register(const std::filesystem::path& folder);
-void write_register(const std::filesystem::path& folder, const Register& known);
+
+// The only way to write a register. It keeps every other writer out of the folder for as long as it lives.
+class RegisterLock {
+public:
+    // Waits for another holder, and throws InputError if that takes too long.
+    explicit RegisterLock(const std::filesystem::path& folder);
+
+    [[nodiscard]] Register read() const { return read_register(folder_); }
+    void write(const Register& known, std::string_view file = register_file) const;
+
+private:
+    std::filesystem::path folder_;
+    File lock_;
+};
 
 }  // namespace emberline

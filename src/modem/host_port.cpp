@@ -9,12 +9,16 @@
 namespace emberline {
 
 std::optional<HostPort> parse_host_port(std::string_view text, std::optional<std::uint16_t> usual_port) {
-    const auto parsed = boost::urls::parse_authority(text);
-    if (!parsed || parsed->encoded_host().empty() || parsed->has_userinfo()) {
+    // Boost.URL 1.81 drops the rest of a name that begins like an IPv4 address. Behind a letter, none does.
+    const std::string_view guard = text.starts_with('[') ? "" : "x";
+    const std::string guarded = fmt::format("{}{}", guard, text);
+    const auto parsed = boost::urls::parse_authority(guarded);
+    if (!parsed || parsed->size() != guarded.size() || parsed->encoded_host().size() == guard.size() ||
+        parsed->has_userinfo()) {
         return std::nullopt;
     }
     const auto port = parsed->has_port() ? parse_number<std::uint16_t>(parsed->port()) : usual_port;
-    return port ? std::optional{HostPort{parsed->host_address(), *port}} : std::nullopt;
+    return port ? std::optional{HostPort{parsed->host_address().substr(guard.size()), *port}} : std::nullopt;
 }
 
 std::string to_string(const HostPort& place) {

@@ -4,6 +4,8 @@
 
 #include <boost/algorithm/string/classification.hpp>
 #include <boost/algorithm/string/split.hpp>
+#include <boost/locale/encoding_utf.hpp>
+#include <boost/regex.hpp>
 
 #include "core/base/short_text.h"
 #include "table/text.h"
@@ -12,6 +14,8 @@ namespace emberline {
 namespace {
 
 constexpr std::size_t name_bytes_max = 64;
+// A receiver writes its UTM zone beside these, in a column that it calls zone.
+constexpr std::string_view easting_names = "easting|easting_m|easting_metres|easting_meters";
 
 // A number would be taken for an id, a comma parts targets, and "zone:" begins a zone.
 bool can_be_a_target(std::string_view name) {
@@ -24,14 +28,32 @@ bool can_be_a_target(std::string_view name) {
 LabelColumns::LabelColumns(const CsvReader& table, Roster& roster)
     : roster_(roster),
       name_(table.find_column("name|unit name|node name")),
-      zones_(table.find_column("zone|zones")) {
+      zones_(table.find_column("zones|zone")),
+      may_be_utm_(table.find_column(easting_names) && !table.find_column("zones")) {
+    if (table.find_column("zone") && table.find_column("zones") && !table.find_column(easting_names)) {
+        roster.doubt_of_labels = "it has a column zone and a column zones; keep one";
+    }
     roster.has_names = name_.has_value();
     roster.has_zones = zones_.has_value();
 }
 
 UnitLabel LabelColumns::read(const CsvReader& table, NodeId id) const {
     UnitLabel label{.id = id, .zones = read_zones(table)};
-    if (const std::string_view name = name_ ? table.text(*name_) : ""; !can_be_a_target(name)) {
+    const std::string name{name_ ? table.text(*name_) : ""};
+    const auto doubt = [&](std::string_view cell, std::string_view why) {
+        if (roster_.doubt_of_labels.empty()) {
+            roster_.doubt_of_labels = fmt::format("on line {}, {} {}", table.line(), in_quotes(cell), why);
+        }
+    };
+    if (boost::locale::conv::utf_to_utf<char>(name, boost::locale::conv::skip) != name) {
+        doubt(name, "is not UTF-8. Save the roster as \"CSV UTF-8\"");
+    }
+    static const boost::regex utm_zone{R"(\d\d? ?[C-HJ-NP-X])"};
+    if (may_be_utm_ && zones_ && boost::regex_match(std::string{table.text(*zones_)}, utm_zone)) {
+        doubt(table.text(*zones_),
+              "looks like a UTM zone. Call its column grid if it is one, and zones if not");
+    }
+    if (!can_be_a_target(name)) {
         roster_.lines_of_unfit_names.push_back(table.line());
     } else if (!plain_name(name).empty()) {
         label.name = name;

@@ -17,6 +17,7 @@ private:
     Roster& roster_;
     std::optional<CsvColumn> name_;
     std::optional<CsvColumn> zones_;
+    bool may_be_utm_;
 };
 
 }  // namespace emberline

@@ -5,6 +5,7 @@
 #include <GeographicLib/AzimuthalEquidistant.hpp>
 #include <GeographicLib/DMS.hpp>
 #include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
 #include <boost/regex.hpp>
 
 #include "scenario/geometry.h"
@@ -45,6 +46,9 @@ constexpr double unnamed_width_min = 30;
 // UTM and local grids stay within these. Web Mercator stretches its metres, and state planes count feet.
 constexpr double unnamed_east_max = 1e6;
 constexpr double unnamed_north_max = 1e7;
+// Across a UTM zone's edge, eastings leap by over 200 km as far north as there are forests.
+constexpr double utm_east_min = 1e5;
+constexpr double utm_width_max = 2e5;
 
 std::size_t count_numbers(std::string_view text) {
     constexpr std::string_view numeral = "0123456789.,";
@@ -55,12 +59,23 @@ std::size_t count_numbers(std::string_view text) {
     return count;
 }
 
-double read_angle(const CsvReader& table, CsvColumn column, DMS::flag axis) {
+double read_angle(const CsvReader& table, CsvColumn column, DMS::flag axis, bool has_minutes) {
     const double limit = axis == DMS::LATITUDE ? latitude_max : longitude_max;
     std::string text{table.text(column)};
     if (text.find_first_not_of("0123456789+-.,") == std::string::npos || parse_number<double>(text)) {
-        return table.number(column, -limit, limit);
+        const double angle = table.number(column, -limit, limit);
+        if (has_minutes && angle != std::trunc(angle)) {
+            table.fail(column, "may be degrees, or degrees and minutes run together; write it like 38°30.6'");
+        }
+        return angle;
     }
+    // The library knows these for minus signs too.
+    for (const std::string_view dash : {"\u2010", "\u2011", "\u2013", "\u2014", "\u2212", "\u2796"}) {
+        boost::replace_all(text, dash, "-");
+    }
+    // Navigators put the mark before the point: 30'.617 is 30.617'.
+    static const boost::regex mark_before_point{R"((\d)([^\d.,: ]+)[.,](\d+))"};
+    text = boost::regex_replace(text, mark_before_point, "$1.$3$2");
     // Fire maps part degrees, minutes and seconds by spaces alone.
     static const boost::regex space_between_parts{R"((\d) +(?=\d\d))"};
     text = boost::regex_replace(text, space_between_parts, "$1:");
@@ -68,12 +83,14 @@ double read_angle(const CsvReader& table, CsvColumn column, DMS::flag axis) {
     const std::size_t numbers = count_numbers(text);
     std::erase(text, ' ');
     std::ranges::replace(text, ',', '.');
+    // The library would add parts that have signs of their own, and take a bare fraction for the next part.
+    static const boost::regex misleading{R"(\d.*[-+]|\d[^\d]+\.)"};
     try {
         DMS::flag hemisphere = DMS::NONE;
         const double angle = DMS::Decode(text, hemisphere);
         const bool signed_twice = hemisphere != DMS::NONE && text.find('-') != std::string::npos;
         if ((hemisphere == DMS::NONE || hemisphere == axis) && std::abs(angle) <= limit && !signed_twice &&
-            count_numbers(text) == numbers) {
+            count_numbers(text) == numbers && !boost::regex_search(text, misleading)) {
             return angle;
         }
     } catch (const GeographicLib::GeographicErr&) {  // NOLINT(bugprone-empty-catch): reported below
@@ -102,6 +119,14 @@ PlaceColumns::PlaceColumns(const CsvReader& table) {
     if (in_degrees_) {
         east_ = table.column(longitude_names);
         north_ = table.column(latitude_names);
+        has_minutes_ = north_ == table.find_column(names_with({"latitude", "lat"},
+                                                              {"_ddm", "_dms", "_wgs84_ddm", "_wgs84_dms"}));
+        is_split_ =
+            table
+                .find_column(names_with({"latitude", "lat", "longitude", "lon", "long", "lng"},
+                                        {"_min", "_minutes", "_dir", "_direction", "_hemisphere", "_ref"}) +
+                             "|hemisphere|n/s|e/w")
+                .has_value();
     } else if (table.find_column(east_names) || table.find_column(north_names)) {
         east_ = table.column(east_names);
         north_ = table.column(north_names);
@@ -114,14 +139,19 @@ std::optional<Point> PlaceColumns::read(const CsvReader& table) const {
         return std::nullopt;
     }
     if (in_degrees_) {
-        const double latitude = read_angle(table, *north_, DMS::LATITUDE);
-        return Point{read_angle(table, *east_, DMS::LONGITUDE), latitude};
+        const double latitude = read_angle(table, *north_, DMS::LATITUDE, has_minutes_);
+        return Point{read_angle(table, *east_, DMS::LONGITUDE, has_minutes_), latitude};
     }
     return Point{table.number(*east_, -scenario_metres_max, scenario_metres_max),
                  table.number(*north_, -scenario_metres_max, scenario_metres_max)};
 }
 
 std::string PlaceColumns::doubt_of(const Roster& roster) const {
+    if (is_split_) {
+        return "minutes or hemispheres have columns of their own. Give each latitude and longitude in one "
+               "cell, "
+               "like 38°30.6'N";
+    }
     std::vector<Point> places;
     for (const Unit& unit : roster.units) {
         if (in_degrees_ && unit.place == Point{}) {
@@ -154,6 +184,12 @@ std::string PlaceColumns::doubt_of(const Roster& roster) const {
     if (width < 1 && is_within(longitude_max, latitude_max)) {
         return "the places look like degrees, and their columns mean metres. If they are degrees, call the "
                "columns longitude and latitude";
+    }
+    if (width > utm_width_max && west.x_m >= utm_east_min && east.x_m <= unnamed_east_max) {
+        return fmt::format(
+            "the places lie {:.0f} km apart, as if they were from two UTM zones. Give latitude and "
+            "longitude, or put all on one zone's grid",
+            width / 1000);
     }
     if (!names_metres_ && (width < unnamed_width_min || !is_within(unnamed_east_max, unnamed_north_max))) {
         return fmt::format(

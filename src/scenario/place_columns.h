@@ -21,6 +21,8 @@ private:
     std::optional<CsvColumn> east_;
     std::optional<CsvColumn> north_;
     bool in_degrees_ = false;
+    bool has_minutes_ = false;  // by the header
+    bool is_split_ = false;     // over more than two columns
     bool names_metres_ = false;
 };
 

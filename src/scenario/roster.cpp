@@ -60,6 +60,12 @@ void Roster::require_trusted_places() const {
     }
 }
 
+void Roster::require_trusted_labels() const {
+    if (!doubt_of_labels.empty()) {
+        throw InputError(fmt::format("{}: {}", path.string(), doubt_of_labels));
+    }
+}
+
 NodeId node_id_in(const CsvReader& table, CsvColumn column) {
     return static_cast<NodeId>(table.integer(column, 1, node_id_max));
 }
@@ -67,6 +73,8 @@ NodeId node_id_in(const CsvReader& table, CsvColumn column) {
 Roster read_roster(const std::filesystem::path& path) {
     CsvReader table{path, {id_names, role_names}};
     const CsvColumn id = table.column(id_names);
+    // A map program numbers its rows under id.
+    const std::optional<CsvColumn> other_id = table.find_column("unit id|node id");
     const CsvColumn role = table.column(role_names);
     const PlaceColumns places{table};
 
@@ -76,6 +84,11 @@ Roster read_roster(const std::filesystem::path& path) {
     std::size_t consoles = 0;
     while (table.next()) {
         Unit unit{.id = node_id_in(table, id), .role = read_role(table, role, roster), .line = table.line()};
+        if (other_id &&
+            parse_number<std::uint16_t>(table.text(*other_id)).value_or(fmt::underlying(unit.id)) !=
+                fmt::underlying(unit.id)) {
+            table.fail(*other_id, "is not the id that another column gives; keep one column of ids");
+        }
         unit.place = places.read(table);
         unit.label = labels.read(table, unit.id);
         if (const auto [first, is_new] = lines.emplace(unit.id, unit.line); !is_new) {

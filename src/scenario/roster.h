@@ -27,6 +27,8 @@ struct Roster {
     std::vector<Unit> units;  // sorted by id
     // Why the places cannot be trusted, in words; empty if they can. The units then have none.
     std::string doubt_of_places;
+    // Likewise for the names and zones, which must then not be provisioned.
+    std::string doubt_of_labels;
     // The words of a column of types, such as "Gate", that were read as relays.
     std::set<std::string> relay_types;
     bool has_names = false;  // a column of them
@@ -37,6 +39,7 @@ struct Roster {
     // Names `relay_types` in a sentence, since one may be meant for a console. Empty if there are none.
     [[nodiscard]] std::string note_on_types() const;
     void require_trusted_places() const;                                   // throws InputError
+    void require_trusted_labels() const;                                   // throws InputError
     [[noreturn]] void fail(const Unit& unit, std::string_view why) const;  // throws InputError
 };
 

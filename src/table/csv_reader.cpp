@@ -119,6 +119,9 @@ bool CsvReader::next() {
         throw InputError(fmt::format("{}, line {}: a quotation mark is out of place or never closed",
                                      path_.string(), *misquoted));
     }
+    if (!doubt_of_point_.empty() && !has_sure_point_) {
+        throw InputError(doubt_of_point_);
+    }
     return false;
 }
 
@@ -142,6 +145,20 @@ double CsvReader::number(CsvColumn column, double low, double high) const {
         fail(column, high == std::numeric_limits<double>::max()
                          ? fmt::format("must be at least {}", low)
                          : fmt::format("must be from {} to {}", low, high));
+    }
+    // Where cells are not parted by commas, 1.200 may be a thousand, unless some other number shows
+    // otherwise.
+    if (delimiter_ != ',' && text(column).find('.') != std::string_view::npos) {
+        constexpr double thousand = 1000;
+        const bool may_group = parse_spelled_number(text(column)).value().mark_may_group &&
+                               value * thousand >= low && value * thousand <= high;
+        has_sure_point_ = has_sure_point_ || !may_group;
+        if (may_group && doubt_of_point_.empty()) {
+            doubt_of_point_ = fmt::format(
+                "{}, line {}: {} is ambiguous; write it with no thousands separator, or with more or fewer "
+                "than three decimals",
+                path_.string(), line(), in_quotes(text(column)));
+        }
     }
     return value;
 }

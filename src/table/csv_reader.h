@@ -60,6 +60,8 @@ private:
     std::vector<std::string> header_;
     std::size_t header_line_ = 0;
     mutable std::optional<Decimal> first_decimal_;
+    mutable std::string doubt_of_point_;  // the message for the first point that may part thousands
+    mutable bool has_sure_point_ = false;
 };
 
 }  // namespace emberline

@@ -21,7 +21,8 @@ public:
     // Throws InputError unless the register has an authority, and the node is of its mesh.
     explicit OrderDesk(const OrderDeskOptions& options);
 
-    [[nodiscard]] Register& known() { return known_; }
+    // As it was at the start.
+    [[nodiscard]] const Register& known() const { return known_; }
     // The node's, as last seen.
     [[nodiscard]] const nlohmann::json& status() const { return status_; }
     void hand_over(const Bytes& signed_order);

@@ -8,7 +8,6 @@
 #include "core/base/names.h"
 #include "field/add_authority.h"
 #include "field/founders.h"
-#include "field/naming.h"
 #include "tools/commands.h"
 
 namespace emberline {
@@ -46,11 +45,15 @@ std::string describe_extension(const Provisioned& done, const std::string& folde
     }
     if (!done.voided.empty()) {
         words += fmt::format(
-            "The old bundles of {} stop working, and the mesh changes its key, once a new console is on the "
-            "air.\n"
+            "The old bundles of {} stop working{} once the new ones are on the air.\n"
             "If one was stolen, do not wait for that: at another console, run `emberline revoke --register "
             "{}`.\n",
-            listed(done.voided), folder);
+            listed(done.voided), done.changes_key ? ", and the mesh changes its key," : "", folder);
+    }
+    if (!done.voided.empty() && !done.changes_key) {
+        words +=
+            "They can read along until that command has changed the key. Every unit needs a bundle with the "
+            "authority key by then.\n";
     }
     if (!done.still_valid.empty()) {
         words += fmt::format(
@@ -71,7 +74,12 @@ std::string describe_extension(const Provisioned& done, const std::string& folde
     return words;
 }
 
-std::string describe_naming(const Naming& naming, const Roster& roster) {
+std::string describe_new_tokens(std::span<const NodeId> ids) {
+    return fmt::format("The folder had no bundle for {}. Their new ones have a new api-token.\n",
+                       listed(ids));
+}
+
+std::string describe_naming(const Provisioned& done, const Roster& roster) {
     std::string words;
     if (const auto& lines = roster.lines_of_unfit_names; !lines.empty()) {
         words += fmt::format(
@@ -79,25 +87,28 @@ std::string describe_naming(const Naming& naming, const Roster& roster) {
             "most.\n",
             counted(lines.size(), "name"), lines.front());
     }
-    if (!naming.shared.empty()) {
+    if (!done.shared_names.empty()) {
         words += fmt::format("Several units share a name, such as {}. Commands to those need their ids.\n",
-                             in_quotes(naming.shared.front()));
+                             in_quotes(done.shared_names.front()));
     }
-    if (!naming.kept.empty()) {
+    if (!done.not_renamed.empty()) {
         words +=
             fmt::format("The roster has other names, zones or places for: {}. To take them, add --rename.\n",
-                        listed(naming.kept));
+                        listed(done.not_renamed));
     }
-    if (!naming.to_install.empty()) {
+    if (!done.to_install.empty()) {
         words += fmt::format(
-            "Names or zones have changed in these bundles: {}. Install each again, and restart its node.\n",
-            listed(naming.to_install));
+            "Names, zones or the list of units have changed in these bundles: {}. Install each again, and "
+            "restart its node.\n",
+            listed(done.to_install));
+    }
+    if (!done.new_tokens.empty()) {
+        words += describe_new_tokens(done.new_tokens);
     }
     return words;
 }
 
-ExitCode run_add_authority(const ProvisionOptions& options, const BundleProgress& progress, Output& output) {
-    const std::vector<NodeId> missing = add_authority(options.folder, options.demands_proof, progress);
+void tell_of_authority(const ProvisionOptions& options, const std::vector<NodeId>& missing, Output& output) {
     const std::string folder = printable(options.folder.string());
     std::string words = fmt::format(
         "The mesh in {0} has an authority key now, and each bundle there has its node's keys.\n"
@@ -106,15 +117,32 @@ ExitCode run_add_authority(const ProvisionOptions& options, const BundleProgress
         "Then send one command from every console, and back up {0}/{1} again.\n",
         folder, register_file);
     if (!missing.empty()) {
-        words += fmt::format("The folder had no bundle for {}. Their new ones have a new api-token.\n",
-                             listed(missing));
+        words += describe_new_tokens(missing);
     }
     output.result({{"folder", options.folder.string()}, {"missing", missing}}, words);
-    return ExitCode::ok;
+}
+
+// The command that founded a mesh may be run again, so an option is wrong only if it asks for a change.
+void require_same_settings(const ProvisionOptions& options, const std::string& folder) {
+    const Register known = read_register(options.folder);
+    if (std::ranges::find_first_of(options.not_founders, founders_of(known.mesh.config)) !=
+        options.not_founders.end()) {
+        throw InputError(fmt::format(
+            "the mesh in {} has its founders; to found again, give a new folder as --out", folder));
+    }
+    if (options.slowdown && options.slowdown != known.mesh.config.radio.slowdown) {
+        throw InputError(
+            fmt::format("the mesh in {} has its slow-down; for another, give a new folder as --out", folder));
+    }
+    if (options.demands_proof && !options.adds_authority &&
+        !(known.authority && known.authority->policy.demands_proof)) {
+        throw InputError("--require-proof goes with a new mesh, or with --add-authority");
+    }
 }
 
 ExitCode run_provision(const ProvisionOptions& options, Output& output) {
     const Roster roster = read_roster(options.roster);
+    roster.require_trusted_labels();
     if (!roster.doubt_of_places.empty()) {
         output.note("The roster's places are not used: " + roster.doubt_of_places + ".");
     }
@@ -127,16 +155,12 @@ ExitCode run_provision(const ProvisionOptions& options, Output& output) {
         throw InputError(fmt::format("--replace needs the mesh's own folder as --out, and {} has no {}",
                                      folder, register_file));
     }
-    if (!founding && !options.not_founders.empty()) {
-        throw InputError(fmt::format(
-            "the mesh in {} has its founders; to found again, give a new folder as --out", folder));
+    if (founding && options.adds_authority) {
+        throw InputError(fmt::format("--add-authority needs the mesh's own folder as --out, and {} has no {}",
+                                     folder, register_file));
     }
-    if (!founding && options.slowdown) {
-        throw InputError(
-            fmt::format("the mesh in {} has its slow-down; for another, give a new folder as --out", folder));
-    }
-    if (!founding && options.demands_proof && !options.adds_authority) {
-        throw InputError("--require-proof goes with a new mesh, or with --add-authority");
+    if (!founding) {
+        require_same_settings(options, folder);
     }
     if (founding && roster.units.size() > voters_max && !can_spread_founders(roster.units)) {
         output.note(
@@ -146,26 +170,31 @@ ExitCode run_provision(const ProvisionOptions& options, Output& output) {
     const auto progress = [&output](std::size_t written, std::size_t total) {
         output.progress(static_cast<double>(written) / static_cast<double>(total), "writing bundles");
     };
+    const auto tell = [&](const Provisioned& done) {
+        output.result({{"mesh", hex_name(done.mesh)},
+                       {"folder", options.folder.string()},
+                       {"founded", founding},
+                       {"founders", done.founders},
+                       {"added", done.added},
+                       {"replaced", done.replaced},
+                       {"voided", done.voided},
+                       {"skipped", done.skipped},
+                       {"to_install_again", done.to_install},
+                       {"missing", done.new_tokens},
+                       {"nodes", done.registered}},
+                      (founding ? describe_founding(done, folder) : describe_extension(done, folder)) +
+                          describe_naming(done, roster));
+    };
     if (options.adds_authority) {
-        return run_add_authority(options, progress, output);
+        add_authority(options.folder, options.demands_proof, progress, [&](const std::set<NodeId>& missing) {
+            tell_of_authority(options, {missing.begin(), missing.end()}, output);
+        });
+    } else if (founding) {
+        tell(found_mesh(draw_mesh(roster, options.not_founders, options.slowdown.value_or(1)), roster,
+                        options.folder, progress, {options.demands_proof}));
+    } else {
+        extend_mesh(roster, options.replace, options.folder, progress, options.rename, tell);
     }
-    const Provisioned done =
-        founding ? found_mesh(draw_mesh(roster, options.not_founders, options.slowdown.value_or(1)), roster,
-                              options.folder, progress, {options.demands_proof})
-                 : extend_mesh(roster, options.replace, options.folder, progress);
-    const Naming naming = name_units(roster, done, options.rename, options.folder);
-    output.result({{"mesh", hex_name(done.mesh)},
-                   {"folder", options.folder.string()},
-                   {"founded", founding},
-                   {"founders", done.founders},
-                   {"added", done.added},
-                   {"replaced", done.replaced},
-                   {"voided", done.voided},
-                   {"skipped", done.skipped},
-                   {"to_install_again", naming.to_install},
-                   {"nodes", done.registered}},
-                  (founding ? describe_founding(done, folder) : describe_extension(done, folder)) +
-                      describe_naming(naming, roster));
     return ExitCode::ok;
 }
 

@@ -1,8 +1,8 @@
 #include <fmt/format.h>
 
-#include "bundle/names_file.h"
 #include "bundle/secrets.h"
 #include "cli/frame/wording.h"
+#include "field/unfinished_note.h"
 #include "table/text.h"
 #include "tools/commands.h"
 #include "tools/order_desk.h"
@@ -14,6 +14,7 @@ struct RevokeOptions {
     std::vector<std::string> units;
     bool new_key = false;
     bool update_register = false;
+    bool despite_gap = false;
     OrderDeskOptions desk;
 };
 
@@ -30,17 +31,19 @@ void require_current_register(const OrderHistory& history, const nlohmann::json&
 }
 
 std::vector<NodeId> ids_of(const RevokeOptions& options, const Register& known) {
-    const Directory directory = read_names(options.desk.folder, known.mesh.config.mesh);
     std::vector<NodeId> ids;
     for (const std::string& unit : options.units) {
         const std::optional<std::uint16_t> id = parse_number<std::uint16_t>(unit);
-        const std::vector<NodeId> meant = id ? std::vector{NodeId{*id}} : directory.called(unit);
+        const std::vector<NodeId> meant = id ? std::vector{NodeId{*id}} : known.names.called(unit);
         if (meant.size() > 1) {
             throw InputError(
                 fmt::format("nodes {} are all called {}: give an id", listed(meant), in_quotes(unit)));
         }
         if (meant.empty() || !known.roles.contains(meant.front())) {
-            throw InputError(fmt::format("this mesh has no node {}", printable(unit)));
+            throw InputError(
+                fmt::format("this mesh has no node {}. If the register is an old copy, run `provision` with "
+                            "the whole roster first",
+                            printable(unit)));
         }
         ids.push_back(meant.front());
     }
@@ -59,12 +62,36 @@ void require_carrier(const std::vector<NodeId>& nodes, const Register& known, co
     }
 }
 
-// `provision` may have written the register meanwhile.
-void confirm_in_register(const std::filesystem::path& folder, const OrderHistory& done) {
-    if (Register known = read_register(folder); known.history.orders == done.orders) {
-        confirm_orders(known.history);
-        write_register(folder, known);
+bool has_order(const OrderHistory& history, const std::string& name) {
+    return std::ranges::any_of(history.orders,
+                               [&](const Bytes& order) { return key_to_hex(name_of_order(order)) == name; });
+}
+
+// Signs what is asked for, unless a run that did not see it through has. Gives the register as it was saved.
+Register sign(const RevokeOptions& options, const OrderDesk& desk, const std::vector<NodeId>& nodes) {
+    const RegisterLock lock{options.desk.folder};
+    Register known = lock.read();
+    require_current_register(known.history, desk.status().at("orders"));
+
+    const UnfinishedNote unfinished{options.desk.folder, "revoke"};
+    const nlohmann::json note = unfinished.read();
+    const bool is_repeat = has_order(known.history, note.value("order", ""));
+    std::set<NodeId> begun = is_repeat ? note.at("units").get<std::set<NodeId>>() : std::set<NodeId>{};
+    UnitChange change{.salt = fresh_number()};
+    std::ranges::copy_if(nodes, std::back_inserter(change.revoked),
+                         [&](NodeId node) { return begun.insert(node).second; });
+    // A key that was begun before more units were registered has no wraps for those.
+    const bool has_begun_key = is_repeat && note.value("new_key_for", std::size_t{0}) == known.roles.size();
+    change.new_key = options.new_key && !has_begun_key;
+    if (change.new_key || !change.revoked.empty()) {
+        order_change(change, known.authority.value(), known.roles, known.history);
+        // It counts only once the register has its order.
+        unfinished.write({{"order", key_to_hex(name_of_order(known.history.orders.back()))},
+                          {"units", begun},
+                          {"new_key_for", options.new_key || has_begun_key ? known.roles.size() : 0}});
+        lock.write(known);
     }
+    return known;
 }
 
 std::string describe_done(const RevokeOptions& options, const OrderHistory& history) {
@@ -94,9 +121,37 @@ std::string describe_unfinished(const OrderHistory& history, const nlohmann::jso
         printable(status.value("summary", "")));
 }
 
+std::string describe_reissued(const std::vector<NodeId>& nodes) {
+    return fmt::format(
+        "The revocation that was begun earlier is finished. But {} has had a new bundle since, WHICH STILL "
+        "WORKS.\n"
+        "If the unit with the new bundle is lost too, run this again. If not, nothing is left to do.",
+        listed(nodes));
+}
+
+std::string describe_update(const OrderHistory& history) {
+    std::string words = fmt::format(
+        "The register has the mesh's {}. They do not show relays that got their bundles since this copy was "
+        "made.\n"
+        "Run `provision` with the whole roster, or the next key leaves those out. Their bundles need not be "
+        "installed again.",
+        counted(history.confirmed, "order"));
+    if (const std::set<NodeId> again = voided_after(history, history.confirmed); !again.empty()) {
+        words += fmt::format(
+            "\nThe mesh has not taken this copy's order against {}, so those are STILL IN. Run `revoke` with "
+            "no id "
+            "to shut them out.",
+            listed(std::vector<NodeId>{again.begin(), again.end()}));
+    } else if (!history.pages.empty()) {
+        words += "\nThen run `revoke` with no id: the last change of key is not finished.";
+    }
+    return words;
+}
+
 ExitCode update_register(const RevokeOptions& options, Output& output) {
-    OrderDesk desk{options.desk};
-    Register& known = desk.known();
+    const OrderDesk desk{options.desk};
+    const RegisterLock lock{options.desk.folder};
+    Register known = lock.read();
     const nlohmann::json listing = options.desk.node.ask("GET", "/v1/orders");
     std::vector<Bytes> orders;
     for (const nlohmann::json& order : listing.at("orders")) {
@@ -107,66 +162,101 @@ ExitCode update_register(const RevokeOptions& options, Output& output) {
         throw InputError(
             "that node may not have all the orders yet: wait until it has caught up, or ask another");
     }
-    if (orders.size() <= known.history.orders.size() &&
-        std::ranges::equal(orders, std::span{known.history.orders}.first(orders.size()))) {
-        throw InputError("this register has all the mesh's orders already");
+    std::string words;
+    if (std::ranges::mismatch(orders, known.history.orders).in1 != orders.end()) {
+        const bool had_untaken =
+            std::ranges::mismatch(orders, known.history.orders).in2 != known.history.orders.end();
+        restore_orders(std::move(orders), key, known.authority.value(), known.roles, known.history,
+                       fresh_number());
+        lock.write(known);
+        words = had_untaken ? "\nConsoles that got their bundles from this copy need new ones, from "
+                              "`provision --replace`."
+                            : "";
     }
-    restore_orders(std::move(orders), key, known.authority.value(), known.roles, known.history);
-    write_register(options.desk.folder, known);
-    const std::vector<NodeId> revoked(known.history.revoked.begin(), known.history.revoked.end());
-    const std::string words = fmt::format(
-        "The register has the mesh's {} again. They do not show relays that got their bundles since this "
-        "copy was made.\n"
-        "Run `provision` with the whole roster{}, or the next key leaves those out. The bundles need not be "
-        "installed again.{}",
-        counted(known.history.confirmed, "order"),
-        revoked.empty()
-            ? ""
-            : fmt::format(", and --replace for any of {} that is back in the field", listed(revoked)),
-        known.history.pages.empty()
-            ? ""
-            : "\nThen run `revoke --new-key`: the last change of key was not finished.");
-    output.result({{"orders", known.history.confirmed}, {"revoked", revoked}}, words);
+    output.result({{"orders", known.history.confirmed}, {"revoked", known.history.revoked}},
+                  describe_update(known.history) + words);
     return ExitCode::ok;
 }
 
-ExitCode revoke(const RevokeOptions& options, Output& output) {
-    OrderDesk desk{options.desk};
-    Register& known = desk.known();
-    const OrderHistory& history = known.history;
-    const std::vector<NodeId> nodes = ids_of(options, known);
-    require_carrier(nodes, known, desk.status());
-    require_current_register(history, desk.status().at("orders"));
-    // Saved before it is sent, so that a second run sends the same order.
-    order_change({.revoked = nodes, .new_key = options.new_key}, known.authority.value(), known.roles,
-                 known.history);
-    write_register(options.desk.folder, known);
-
-    bool has_handed_over = false;
+// Hands the open orders over until the mesh has them all. Others may sign more meanwhile, and `history`
+// follows those.
+bool see_through(const RevokeOptions& options, OrderDesk& desk, OrderHistory& history, Output& output) {
+    std::vector<Bytes> handed_over;
     const auto has_taken_effect = [&] {
+        OrderHistory present = read_register(options.desk.folder).history;
+        if (std::ranges::mismatch(history.orders, present.orders).in1 != history.orders.end()) {
+            throw InputError("the register was replaced meanwhile, and has lost this order: run this again");
+        }
+        history = std::move(present);
         const nlohmann::json& orders = desk.status().at("orders");
         require_current_register(history, orders);
         if (orders.at("count") == history.orders.size() && orders.at("key") >= newest_key(history)) {
             return true;
         }
         // A console forgets them when it restarts.
-        if (!std::exchange(has_handed_over, true) ||
+        if (const std::vector<Bytes> open = open_orders(history);
+            std::exchange(handed_over, open) != open ||
             (orders.at("carrying") == false && orders.at("next_key").is_null())) {
-            std::ranges::for_each(open_orders(history), [&](const Bytes& order) { desk.hand_over(order); });
+            std::ranges::for_each(open, [&](const Bytes& order) { desk.hand_over(order); });
         }
         return false;
     };
-    const bool done = desk.wait_until(has_taken_effect, output);
-    if (done) {
-        confirm_in_register(options.desk.folder, history);
+    return desk.wait_until(has_taken_effect, output);
+}
+
+// While the console has the whole log, shutting others out cannot take the last copy of an entry.
+void await_whole_log(OrderDesk& desk, Output& output) {
+    const auto is_whole = [&desk] { return desk.status().at("entries_missing") == 0; };
+    if (!is_whole()) {
+        output.note(
+            "Waiting for this console to fill a gap in its log. If there is no time, add --despite-gap.");
+    }
+    if (!desk.wait_until(is_whole, output)) {
+        throw CommandFailure(ExitCode::undecided,
+                             fmt::format("Nothing was signed. This console lacks {} of the log's entries, "
+                                         "and those that only the revoked "
+                                         "hold would be lost. Use another console, or add --despite-gap",
+                                         desk.status().at("entries_missing").dump()));
+    }
+}
+
+ExitCode revoke(const RevokeOptions& options, Output& output) {
+    OrderDesk desk{options.desk};
+    const std::vector<NodeId> nodes = ids_of(options, desk.known());
+    require_carrier(nodes, desk.known(), desk.status());
+    if (!nodes.empty() && !options.despite_gap) {
+        await_whole_log(desk, output);
+    }
+    const Register at_signing = sign(options, desk, nodes);
+    OrderHistory history = at_signing.history;
+    const bool is_through = see_through(options, desk, history, output);
+    // Nobody can tell whether these are named for the old unit's sake, or the new one's.
+    std::vector<NodeId> reissued = nodes;
+    std::erase_if(reissued, [&](NodeId node) { return at_signing.history.revoked.contains(node); });
+    const bool done = is_through && reissued.empty();
+
+    const RegisterLock lock{options.desk.folder};
+    Register known = lock.read();
+    if (is_through && known.history.orders == history.orders) {
+        confirm_orders(known.history);
+        lock.write(known);
     }
     output.result({{"done", done},
                    {"revoked", history.revoked},
                    {"orders", history.orders.size()},
                    {"orders_in_force", desk.status().at("orders").at("count")},
                    {"key", desk.status().at("orders").at("key")}},
-                  done ? describe_done(options, history) : describe_unfinished(history, desk.status()));
-    return done ? ExitCode::ok : ExitCode::undecided;
+                  done         ? describe_done(options, history)
+                  : is_through ? describe_reissued(reissued)
+                               : describe_unfinished(history, desk.status()));
+    if (!is_through) {
+        return ExitCode::undecided;
+    }
+    if (const UnfinishedNote unfinished{options.desk.folder, "revoke"};
+        has_order(history, unfinished.read().value("order", ""))) {
+        unfinished.remove();
+    }
+    return done ? ExitCode::ok : ExitCode::negative;
 }
 
 }  // namespace
@@ -185,6 +275,7 @@ void add_revoke_command(Command program) {
               "Only bring an old copy of the register up to the mesh's orders")
         .excludes(ids)
         .excludes(new_key);
+    command.flag("--despite-gap", options.despite_gap, "Do not wait for the console to have the whole log");
     options.desk.add_options(command);
     command.on_run([&options](Output& output) {
         return options.update_register ? update_register(options, output) : revoke(options, output);

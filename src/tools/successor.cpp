@@ -5,15 +5,13 @@
 #include "cli/operate/log_source.h"
 #include "core/base/names.h"
 #include "core/log/transfer.h"
-#include "field/naming.h"
+#include "field/provision.h"
 #include "tools/commands.h"
 
 namespace emberline {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr std::string_view inherited_log_file = "inherited-log.jsonl";
 
 struct SuccessorOptions {
     NodeTarget node;
@@ -22,6 +20,7 @@ struct SuccessorOptions {
     std::vector<NodeId> not_founders;
     std::optional<int> slowdown;
     std::optional<std::string> abandoned;
+    std::optional<LogIndex> lost_through;
     bool demands_proof = false;
 };
 
@@ -38,13 +37,13 @@ std::string warning(MeshId old_mesh, LogIndex entries) {
         hex_name(old_mesh), entries);
 }
 
-std::string instructions(const Provisioned& done, const Bundle& mesh, const fs::path& folder) {
+std::string instructions(const Bundle& mesh, const fs::path& folder) {
     return fmt::format(
         "Mesh {0} succeeds mesh {1}, and inherits its log through index {2}. Founders: {3}.\n"
         "On every unit: stop the node, move its data folder aside, and install its bundle from {4}\n"
         "On the founders at least, before starting: emberline log import {4}/{5} --bundle BUNDLE --data DATA",
-        hex_name(done.mesh), hex_name(mesh.predecessor.value()), mesh.config.inheritance.entries,
-        listed(done.founders), printable(folder.string()), inherited_log_file);
+        hex_name(mesh.config.mesh), hex_name(mesh.predecessor.value()), mesh.config.inheritance.entries,
+        listed(founders_of(mesh.config)), printable(folder.string()), inherited_log_file);
 }
 
 struct Settings {
@@ -55,60 +54,100 @@ struct Settings {
 Settings settings_of(const NodeTarget& node) {
     if (!node.bundle()) {
         const nlohmann::json status = node.ask("GET", "/v1/status");
-        return {status.at("radio").at("slowdown"), status.at("demands_proof")};
+        return {status.value("provisioned_slowdown", status.at("radio").at("slowdown")),
+                status.at("demands_proof")};
     }
     const NodeConfig config = read_bundle(*node.bundle()).config;
     return {config.radio.slowdown, config.credentials && config.credentials->policy.demands_proof};
 }
 
 // Copies the chosen node's log, checking it, and makes it `mesh`'s inheritance.
-void inherit_log(const NodeTarget& node, Bundle& mesh, LogExport& copy, Output& output) {
+LogExtent inherit_log(const NodeTarget& node, Bundle& mesh, LogExport& copy, Output& output) {
     std::optional<LogChain> chain;
-    read_log(node, {.from = 1, .stale = true}, output, [&](const LogLine& line, LogIndex newest) {
-        if (!chain) {
-            chain.emplace(line.mesh, mesh.config.mesh);
-            mesh.predecessor = line.mesh;
-        }
-        chain->add(line.entry);
-        copy.add(line, newest);
-    });
+    const LogExtent extent =
+        read_log(node, {.from = 1, .stale = true}, output, [&](const LogLine& line, LogIndex newest) {
+            if (!chain) {
+                chain.emplace(line.mesh, mesh.config.mesh);
+                mesh.predecessor = line.mesh;
+            }
+            chain->add(line.entry);
+            if (line.entry.verdict == Verdict::forged) {
+                mesh.config.inherited_forged.push_back(line.entry.index);
+            }
+            copy.add(line, newest);
+        });
     if (!chain) {
         throw InputError(
             "that node's log is empty; for a new mesh with no history, use `emberline provision`");
     }
     mesh.config.inheritance = chain->inheritance();
+    return extent;
+}
+
+void require_no_known_loss(const SuccessorOptions& options, LogIndex inherited, LogIndex known) {
+    if (known > inherited && options.lost_through.value_or(0) < known) {
+        throw CommandFailure(
+            ExitCode::negative,
+            fmt::format(
+                "ENTRIES {0} TO {1} WOULD BE LOST: that node knows of them, but its log ends at index {2}.\n"
+                "Nothing was done. Let it catch up, or choose another node. If none has a longer log, add "
+                "--lose-through {1}",
+                inherited + 1, known, inherited));
+    }
+}
+
+// The successor that the same command has made in that folder, if it has.
+std::optional<Bundle> made_already(const fs::path& folder, const Bundle& wanted, const Roster& roster) {
+    if (!holds_mesh(folder)) {
+        return std::nullopt;
+    }
+    const Register known = read_register(folder);
+    const auto is_same_unit = [](const auto& registered, const Unit& unit) {
+        return registered.first == unit.id && registered.second == unit.role;
+    };
+    const bool is_same = known.mesh.predecessor == wanted.predecessor &&
+                         known.mesh.config.inheritance.entries == wanted.config.inheritance.entries &&
+                         known.mesh.config.radio.slowdown == wanted.config.radio.slowdown &&
+                         std::ranges::equal(known.roles, roster.units, is_same_unit) &&
+                         exists(folder / inherited_log_file);
+    return is_same ? std::optional{known.mesh} : std::nullopt;
 }
 
 ExitCode start_successor(const SuccessorOptions& options, Output& output) {
     const Roster roster = read_roster(options.roster);
+    roster.require_trusted_labels();
     const Settings old = settings_of(options.node);
     Bundle mesh = draw_mesh(roster, options.not_founders, options.slowdown.value_or(old.slowdown));
     // The copy waits beside the folder, which must be empty when the mesh is founded.
     const fs::path copy_path = (fs::weakly_canonical(fs::absolute(options.folder)) / "")
                                    .parent_path()
-                                   .concat("-")
+                                   .concat("-unfinished-")
                                    .concat(inherited_log_file);
+    fs::remove(copy_path);
     LogExport copy{copy_path, output};
-    inherit_log(options.node, mesh, copy, output);
+    const LogExtent extent = inherit_log(options.node, mesh, copy, output);
+    require_no_known_loss(options, mesh.config.inheritance.entries, extent.known);
     if (options.abandoned != hex_name(mesh.predecessor.value())) {
         throw CommandFailure(ExitCode::negative, warning(*mesh.predecessor, mesh.config.inheritance.entries));
     }
-    const Provisioned done = found_mesh(
-        mesh, roster, options.folder,
-        [&](std::size_t written, std::size_t total) {
+    if (const std::optional<Bundle> made = made_already(options.folder, mesh, roster)) {
+        mesh = *made;
+    } else {
+        const auto progress = [&](std::size_t written, std::size_t total) {
             output.progress(static_cast<double>(written) / static_cast<double>(total), "writing bundles");
-        },
-        {options.demands_proof || old.demands_proof});
-    name_units(roster, done, false, options.folder);
-    copy.finish();
-    fs::rename(copy_path, options.folder / inherited_log_file);
-    sync_folder(options.folder);
-    output.result({{"mesh", hex_name(done.mesh)},
+        };
+        found_mesh(mesh, roster, options.folder, progress, {options.demands_proof || old.demands_proof}, [&] {
+            copy.finish();
+            fs::rename(copy_path, options.folder / inherited_log_file);
+            sync_folder(options.folder);
+        });
+    }
+    output.result({{"mesh", hex_name(mesh.config.mesh)},
                    {"predecessor", hex_name(*mesh.predecessor)},
                    {"entries", mesh.config.inheritance.entries},
-                   {"founders", done.founders},
+                   {"founders", founders_of(mesh.config)},
                    {"log", options.folder / inherited_log_file}},
-                  instructions(done, mesh, options.folder));
+                  instructions(mesh, options.folder));
     return ExitCode::ok;
 }
 
@@ -130,6 +169,10 @@ void add_successor_command(Command program) {
         .option("--abandon-mesh", options.abandoned,
                 "The old mesh's id. Without it, this only says what would be lost")
         .value_name("ID");
+    command
+        .option("--lose-through", options.lost_through,
+                "Go ahead although the node lacks entries up to this index")
+        .value_name("INDEX");
     command.flag("--require-proof", options.demands_proof,
                  "As for `provision`, if the old mesh did not require it");
     options.node.add_options_for_stopped_too(command);

@@ -42,6 +42,11 @@ def test_lintian_finds_no_error(packages):
     run("lintian", "--allow-root", "--fail-on", "error", *packages.values())
 
 
+def test_the_tools_take_over_the_files_that_the_first_release_had_in_one_package(packages):
+    for field in ("Replaces", "Breaks"):
+        assert run("dpkg-deb", "--field", packages["emberline-tools"], field) == "emberline (<< 2.0.0)\n"
+
+
 def test_the_field_package_has_no_simulator_and_names_the_package_that_does(packages, unpack, emberline):
     program = unpack("emberline") / "usr/bin/emberline"
     depends = run("dpkg-deb", "--field", packages["emberline"], "Depends")

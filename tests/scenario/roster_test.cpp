@@ -27,7 +27,7 @@ TEST(Roster, DegreesBecomeMetresHoweverTheyAreSpelled) {
     // At 45 degrees on WGS 84, a degree of latitude is 111,132 m and one of longitude 78,847 m.
     for (const std::string_view second :
          {"45.01;-121.99", "45,01;-121,99", "45.01 N;121.99 W", "N45.01°;W121.99°", "45° 0' 36″ N;121°59.4'W",
-          "45:00:36;-121:59:24", "N45 00.600;W121 59 24"}) {
+          "45:00:36;-121:59:24", "N45 00.600;W121 59 24", "45°00'.6N;121°59',4W", "45°.01;\u2212121°59.4'"}) {
         const Point offset =
             offset_of_second(read(fmt::format("id;role;lat;lon\n1;relay;45;-122\n2;relay;{}", second)));
         EXPECT_NEAR(offset.x_m, 788.4, 0.5) << second;
@@ -76,6 +76,43 @@ TEST(Roster, AWrongPlaceIsNamedByLine) {
     EXPECT_THAT(reading(good + "3,relay,45,-122W\n"), is_refused_with("is not a longitude"));
     EXPECT_THAT(reading(good + "3,relay,45,\n"), is_refused_with("line 4: lon is empty"));
     EXPECT_THAT(reading("id,role,lat\n1,relay,45\n"), is_refused_with("no column longitude"));
+}
+
+TEST(Roster, AnAngleThatCouldBeMisreadIsRefused) {
+    for (const std::string_view angle : {"38°-30'", "38°30' .617", "\u2212120°24.1'W"}) {
+        EXPECT_THAT(reading(fmt::format("id,role,lat,lon\n1,relay,45,{}\n", angle)),
+                    is_refused_with("is not a longitude"))
+            << angle;
+    }
+    EXPECT_THAT(reading("id,role,lat_ddm,lon_ddm\n1,relay,38.3060,-120.2410\n"),
+                is_refused_with("run together"));
+    for (const std::string_view column : {"Lat min", "E/W"}) {
+        EXPECT_THAT(
+            read(fmt::format("id,role,Lat deg,Lon deg,{}\n1,relay,38,120,30\n", column)).doubt_of_places,
+            testing::HasSubstr("columns of their own"));
+    }
+}
+
+TEST(Roster, PlacesFromTwoUtmZonesAreDoubted) {
+    EXPECT_THAT(read("id,role,x,y\n1,relay,761400,4265000\n2,relay,238600,4265000\n").doubt_of_places,
+                testing::HasSubstr("two UTM zones"));
+}
+
+TEST(Roster, AReceiversZoneIsNeverTakenForTheUnits) {
+    EXPECT_THAT(
+        read("id,role,zones,Zone,Easting,Northing\n1,relay,north,10S,761000,4265000\n").units[0].label.zones,
+        testing::ElementsAre("north"));
+    EXPECT_THAT(read("id,role,Zone,Easting,Northing\n1,relay,10S,761000,4265000\n").doubt_of_labels,
+                testing::HasSubstr("UTM zone"));
+    EXPECT_THAT(read("id,role,zone,zones\n1,relay,a,b\n").doubt_of_labels, testing::HasSubstr("keep one"));
+    EXPECT_THAT(reading("id,Unit ID,role\n1,214,relay\n"), is_refused_with("one column of ids"));
+}
+
+TEST(Roster, APointThatMayPartThousandsIsNotGuessed) {
+    EXPECT_THAT(reading("id;role;x_m;y_m\n1;relay;800;0\n2;relay;1.200;0\n"),
+                is_refused_with("line 3: \"1.200\" is ambiguous"));
+    EXPECT_EQ(read("id;role;x_m;y_m\n1;relay;1.200;0\n2;relay;3.5;0\n").units[0].place, (Point{1.2, 0}));
+    EXPECT_TRUE(read("id;role;lat;lon\n1;relay;45.004;-122.001\n").units[0].place);
 }
 
 TEST(Roster, ABadRowIsNamedByLine) {

@@ -2,10 +2,9 @@
 
 #include <fmt/format.h>
 
-#include <boost/algorithm/string/trim.hpp>
 #include <nlohmann/json.hpp>
 
-#include "bundle/private_files.h"
+#include "bundle/bundle.h"
 #include "daemon/client/address_file.h"
 #include "daemon/http/exchange.h"
 #include "table/csv_reader.h"
@@ -39,7 +38,7 @@ void NodeTarget::add_options_for_stopped_too(Command& command) {
 
 NodeAddress NodeTarget::address() const {
     if (url_) {
-        return {.url = *url_, .token = boost::trim_copy(read_small_file(token_file_.value()))};
+        return {.url = *url_, .token = read_token(token_file_.value())};
     }
     if (cluster_) {
         return address_in_cluster();

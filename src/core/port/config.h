@@ -23,6 +23,10 @@ struct Inheritance {
     bool operator==(const Inheritance&) const = default;
 };
 
+// Unicasts cost about as many frames in any mesh. Shared among fewer nodes than this, they cannot keep the
+// cost promise, so it is not worth making commands wait and noticing failures later.
+inline constexpr std::size_t thrifty_nodes_min = 130;
+
 // All that provisioning, and its radio, tell a node.
 struct NodeConfig {
     NodeId id{};
@@ -34,7 +38,8 @@ struct NodeConfig {
     Inheritance inheritance;
     std::vector<LogIndex> inherited_forged;  // those that were forged in the old mesh, rising
     RadioTiming radio;
-    std::size_t nodes_at_founding = 0;  // the same in every bundle, however the mesh grows
+    int provisioned_slowdown = 1;       // the bundle's, where `radio` has a simulated medium's
+    std::size_t nodes_at_founding = 0;  // or when it last grew by much
     Caps caps;
     Directory directory;
     std::vector<NodeId> roster;  // at a console: all that were provisioned when it was, rising; else empty

@@ -9,6 +9,8 @@ namespace emberline {
 
 using OrderNumber = std::uint32_t;  // the authority's first order is 1
 using KeyNumber = OrderNumber;      // that of the order which made the key; 0 for a mesh's first
+// Drawn for each change, so that two copies of a register never make the same order or the same keys.
+using OrderSalt = std::uint64_t;
 
 using MeshKeys = std::map<KeyNumber, MeshKey>;
 using KeyWrap = std::array<std::uint8_t, 24>;  // a mesh key that only one node can read
@@ -19,7 +21,9 @@ struct OrdersAtIssue {
     OrderNumber own_since = 0;  // the last one that voided this id, and so began this bundle's keys
     KeyNumber key_number = 0;   // of the bundle's key, which the mesh is known to have reached
     MeshKeys later_keys;        // that it may have reached too
-    std::vector<Bytes> open;    // at a console: the orders that may not be in the log yet
+    std::vector<Bytes> open;    // orders that may not be in the log yet; at a relay, up to `own_since`
+    // A console from a register with no authority. If the mesh has one, that register is an old copy.
+    bool is_keyless_addition = false;
     bool operator==(const OrdersAtIssue&) const = default;
 };
 

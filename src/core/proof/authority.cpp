@@ -9,11 +9,14 @@ namespace {
 
 constexpr unsigned generation_bits = 32;
 
-Bytes name_of_holder(const Authority& authority, NodeId id) {
+Bytes name_of_holder(const Authority& authority, NodeId id, const std::map<NodeId, OrderSalt>& salts) {
     const auto generation = authority.generations.find(id);
     BitWriter name;
     name.bits(static_cast<std::uint64_t>(id), node_bits);
     name.bits(generation == authority.generations.end() ? 0 : generation->second, generation_bits);
+    if (const auto salt = salts.find(id); salt != salts.end()) {
+        name.bits(salt->second, std::numeric_limits<OrderSalt>::digits);
+    }
     return std::move(name).take();
 }
 
@@ -28,11 +31,11 @@ PublicKey Authority::public_key() const {
 }
 
 NodeKey Authority::node_key(NodeId id) const {
-    return derive_key<NodeKey>(secret, "node", name_of_holder(*this, id));
+    return derive_key<NodeKey>(secret, "node", name_of_holder(*this, id, node_salts));
 }
 
 SigningKey Authority::console_key(NodeId id) const {
-    return derive_key<SigningKey>(secret, "console", name_of_holder(*this, id));
+    return derive_key<SigningKey>(secret, "console", name_of_holder(*this, id, console_salts));
 }
 
 CredentialIssuer::CredentialIssuer(Authority authority, const std::map<NodeId, Role>& roles)

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/port/credentials.h"
+#include "core/port/mesh_keys.h"
 
 namespace emberline {
 
@@ -13,6 +14,10 @@ struct Authority {
     // How often each id has been revoked, if ever. Each generation of an id has keys of its own.
     std::map<NodeId, std::uint32_t> generations;
     ProofPolicy policy;
+    // An old copy of the register counts a generation again, so keys also depend on the salt of the order
+    // that last voided the id, and a console's on that of the order that named it.
+    std::map<NodeId, OrderSalt> node_salts;
+    std::map<NodeId, OrderSalt> console_salts;
 
     [[nodiscard]] SigningKey signing_key() const;  // for orders
     [[nodiscard]] PublicKey public_key() const;

@@ -28,13 +28,27 @@ void note_first_consoles(const Authority& authority, const std::map<NodeId, Role
     }
 }
 
+void set_salt(std::map<NodeId, OrderSalt>& salts, NodeId node, std::optional<OrderSalt> salt) {
+    if (salt) {
+        salts[node] = *salt;
+    } else {
+        salts.erase(node);
+    }
+}
+
+void draw_next_keys(Authority& authority, NodeId node, std::optional<OrderSalt> salt) {
+    ++authority.generations[node];
+    set_salt(authority.node_salts, node, salt);
+}
+
 // A long change takes several orders. Each voids before it grants, so all the voiding comes first.
-void sign_unit_orders(std::vector<NodeId> voided, std::vector<NodeId> consoles, const Authority& authority,
-                      OrderHistory& history) {
+void sign_unit_orders(std::vector<NodeId> voided, std::vector<NodeId> consoles, OrderSalt salt,
+                      const Authority& authority, OrderHistory& history) {
     do {
         UnitOrder order{
             .number = static_cast<OrderNumber>(history.orders.size() + 1),
-            .previous = history.orders.empty() ? OrderName{} : name_of_order(history.orders.back())};
+            .previous = history.orders.empty() ? OrderName{} : name_of_order(history.orders.back()),
+            .salt = salt};
         for (; !voided.empty() && order.voided.size() < order_voided_max; voided.pop_back()) {
             order.voided.push_back(voided.back());
         }
@@ -46,12 +60,19 @@ void sign_unit_orders(std::vector<NodeId> voided, std::vector<NodeId> consoles, 
     } while (!voided.empty() || !consoles.empty());
 }
 
+KeyNumber confirmed_key(const OrderHistory& history) {
+    const auto later = history.keys.upper_bound(history.confirmed);
+    return later == history.keys.begin() ? 0 : std::prev(later)->first;
+}
+
 void sign_key_pages(const Authority& authority, const std::map<NodeId, Role>& roles, OrderHistory& history) {
     const auto number = static_cast<KeyNumber>(history.orders.size());
     const MeshKey key = key_made_by(authority, history.orders.back());
+    // An id that was revoked earlier gets a wrap for its next bundle, which this copy may not know of.
+    const std::set<NodeId> leaving = voided_after(history, confirmed_key(history));
     std::vector<KeyPage> pages(1);
     for (const auto& [node, role] : roles) {
-        if (history.revoked.contains(node)) {
+        if (history.revoked.contains(node) && leaving.contains(node)) {
             continue;
         }
         KeyPage& page = pages.back().wraps.size() < page_wraps_max ? pages.back() : pages.emplace_back();
@@ -70,13 +91,11 @@ void sign_key_pages(const Authority& authority, const std::map<NodeId, Role>& ro
 void order_change(const UnitChange& change, Authority& authority, std::map<NodeId, Role>& roles,
                   OrderHistory& history) {
     note_first_consoles(authority, roles, history);
-    std::vector<NodeId> voided;
-    for (const auto& nodes : {change.revoked, change.replaced}) {
-        std::ranges::copy_if(nodes, std::back_inserter(voided),
-                             [&](NodeId node) { return history.revoked.insert(node).second; });
-    }
+    std::set<NodeId> voided{change.revoked.begin(), change.revoked.end()};
+    voided.insert(change.replaced.begin(), change.replaced.end());
     for (const NodeId node : voided) {
-        ++authority.generations[node];
+        history.revoked.insert(node);
+        draw_next_keys(authority, node, change.salt);
     }
     std::vector<NodeId> consoles;
     for (const auto& [node, role] : change.added) {
@@ -84,11 +103,12 @@ void order_change(const UnitChange& change, Authority& authority, std::map<NodeI
         history.revoked.erase(node);
         if (role == Role::console) {
             consoles.push_back(node);
+            authority.console_salts[node] = change.salt;
         }
     }
     const bool changes_key = change.new_key || !voided.empty();
     if (changes_key || !consoles.empty()) {
-        sign_unit_orders(voided, consoles, authority, history);
+        sign_unit_orders({voided.begin(), voided.end()}, consoles, change.salt, authority, history);
     }
     if (changes_key) {
         sign_key_pages(authority, roles, history);
@@ -111,13 +131,26 @@ void confirm_orders(OrderHistory& history) {
     history.pages.clear();
 }
 
+std::set<NodeId> voided_after(const OrderHistory& history, OrderNumber count) {
+    std::set<NodeId> nodes;
+    for (std::size_t place = count; place < history.orders.size(); ++place) {
+        const UnitOrder order = read_order_as<UnitOrder>(history.orders[place]).value();
+        nodes.insert(order.voided.begin(), order.voided.end());
+    }
+    return nodes;
+}
+
 void restore_orders(std::vector<Bytes> orders, KeyNumber key_in_use, Authority& authority,
-                    std::map<NodeId, Role>& roles, OrderHistory& history) {
+                    std::map<NodeId, Role>& roles, OrderHistory& history, OrderSalt salt) {
     note_first_consoles(authority, roles, history);
+    const auto shared =
+        static_cast<OrderNumber>(std::ranges::mismatch(orders, history.orders).in1 - orders.begin());
+    const std::set<NodeId> untaken = voided_after(history, shared);
     OrderHistory restored{.first_consoles = history.first_consoles,
                           .confirmed = static_cast<OrderNumber>(orders.size())};
-    std::map<NodeId, std::uint32_t> generations;
-    bool owes_a_key = false;
+    Authority current{.secret = authority.secret, .policy = authority.policy};
+    std::map<NodeId, PublicKey> named = history.first_consoles;
+    bool owes_a_key = newest_key(history) > std::min(shared, key_in_use);
     for (Bytes& bytes : orders) {
         const std::optional<UnitOrder> order = read_order_as<UnitOrder>(bytes);
         if (!order || !is_order_of(authority.public_key(), bytes) ||
@@ -126,13 +159,15 @@ void restore_orders(std::vector<Bytes> orders, KeyNumber key_in_use, Authority& 
             throw InputError("those are not the orders of this register's authority");
         }
         for (const NodeId node : order->voided) {
-            ++generations[node];
-            owes_a_key = order->number > key_in_use;
+            draw_next_keys(current, node, order->salt);
+            owes_a_key = owes_a_key || order->number > key_in_use;
             restored.revoked.insert(node);
             roles.try_emplace(node, Role::relay);
         }
         for (const auto& [console, key] : order->consoles) {
             restored.revoked.erase(console);
+            named[console] = key;
+            set_salt(current.console_salts, console, order->salt);
             roles[console] = Role::console;
         }
         if (order->number == key_in_use) {
@@ -141,13 +176,19 @@ void restore_orders(std::vector<Bytes> orders, KeyNumber key_in_use, Authority& 
         restored.orders.push_back(std::move(bytes));
     }
     // This copy may know that a revoked id has had a new bundle.
+    const std::set<NodeId> voided_since = voided_after(restored, shared);
     std::erase_if(restored.revoked, [&](NodeId node) {
-        return authority.generations.contains(node) &&
-               authority.generations.at(node) == generations.at(node) && !history.revoked.contains(node);
+        return !voided_since.contains(node) && !history.revoked.contains(node);
     });
-    authority.generations = std::move(generations);
+    // A console that only this copy has named is none, until it is provisioned again.
+    std::erase_if(roles, [&](const auto& unit) {
+        return unit.second == Role::console && !untaken.contains(unit.first) &&
+               !voided_since.contains(unit.first) && !named.contains(unit.first);
+    });
+    authority = std::move(current);
     history = std::move(restored);
-    order_change({.new_key = owes_a_key}, authority, roles, history);
+    order_change({.revoked = {untaken.begin(), untaken.end()}, .new_key = owes_a_key, .salt = salt},
+                 authority, roles, history);
 }
 
 void apply_history(const OrderHistory& history, NodeConfig& config) {
@@ -170,7 +211,13 @@ void apply_history(const OrderHistory& history, NodeConfig& config) {
             config.orders.later_keys[number] = key;
         }
     }
-    if (config.role == Role::console) {
+    const OrderNumber last = config.role == Role::console ? config.orders.count : config.orders.own_since;
+    config.orders.open.assign(history.orders.begin() + std::min(history.confirmed, last),
+                              history.orders.begin() + last);
+    // While an older mesh gets its authority, its units cannot follow a change of key. Only the operator
+    // knows when all can, so the first change is left to `revoke`.
+    const bool may_change_key = !config.credentials.value().policy.added_later || confirmed_key(history) > 0;
+    if (config.role == Role::console && may_change_key) {
         config.orders.open = open_orders(history);
     }
 }

@@ -25,10 +25,12 @@ struct UnitChange {
     std::vector<NodeId> replaced;  // likewise, and they get new ones
     std::map<NodeId, Role> added;  // also replaced or once revoked ids, in the role that they will have
     bool new_key = false;          // even if it voids nothing
+    OrderSalt salt = 0;            // fresh for each change
 };
 
 // Signs the orders that bring a change about, and applies it to the authority, the roles and the history.
-// If it voids any bundle they come with a new key. Adding relays needs no order.
+// If it voids any bundle they come with a new key. Adding relays needs no order. An id that is revoked
+// already is voided again, since another copy of the register may have given it a new bundle.
 void order_change(const UnitChange& change, Authority& authority, std::map<NodeId, Role>& roles,
                   OrderHistory& history);
 // The orders and pages that are not confirmed, in the order in which to send them.
@@ -37,11 +39,13 @@ void order_change(const UnitChange& change, Authority& authority, std::map<NodeI
 [[nodiscard]] KeyNumber newest_key(const OrderHistory& history);
 // The mesh has been seen with all the orders, and on the newest key.
 void confirm_orders(OrderHistory& history);
-// Brings an old copy of the register up to the mesh's orders, in place of any that it has and the mesh lacks.
-// A change of key that was left unfinished is signed anew.
+// Brings an old copy of the register up to the mesh's orders. What it had voided in orders that the mesh
+// never took is revoked anew under `salt`, and so is a change of key that was left unfinished signed anew.
 // Relays that were added or given new bundles since show in no order. Throws InputError for another's orders.
 void restore_orders(std::vector<Bytes> orders, KeyNumber key_in_use, Authority& authority,
-                    std::map<NodeId, Role>& roles, OrderHistory& history);
+                    std::map<NodeId, Role>& roles, OrderHistory& history, OrderSalt salt = 0);
+// By the orders after the first `count`.
+[[nodiscard]] std::set<NodeId> voided_after(const OrderHistory& history, OrderNumber count);
 // Brings a new bundle, which has the mesh's first key and its credentials, up to the history.
 void apply_history(const OrderHistory& history, NodeConfig& config);
 

@@ -11,6 +11,10 @@ namespace {
 // Not text in any encoding, and too long to come about by chance.
 constexpr std::array<std::uint8_t, 8> order_mark{0xff, 0x00, 'o', 'r', 'd', 'e', 'r', 0xe7};
 
+// The other kinds are numbered by their place in SignedOrder.
+constexpr std::uint64_t salted_kind = std::variant_size_v<SignedOrder>;
+constexpr unsigned salt_bits = std::numeric_limits<OrderSalt>::digits;
+
 template <std::size_t size>
 void read_bytes(BitReader& in, std::array<std::uint8_t, size>& bytes) {
     std::ranges::copy(in.raw(size), bytes.begin());
@@ -63,13 +67,19 @@ void write_fields(BitWriter& out, const UnitOrder& order) {
     out.raw(order.previous);
     write_nodes(out, order.voided);
     write_keys(out, order.consoles);
+    if (order.salt) {
+        out.bits(*order.salt, salt_bits);
+    }
 }
 
-UnitOrder read_unit_order(BitReader& in) {
+UnitOrder read_unit_order(BitReader& in, bool is_salted) {
     UnitOrder order{.number = read_number(in)};
     read_bytes(in, order.previous);
     order.voided = read_nodes(in, order_voided_max);
     read_keys(in, order.consoles, order_consoles_max);
+    if (is_salted) {
+        order.salt = in.bits(salt_bits);
+    }
     return order;
 }
 
@@ -129,7 +139,8 @@ OrderName name_of_order(ByteView signed_order) {
 Bytes sign_order(const SigningKey& authority, const SignedOrder& order) {
     BitWriter out;
     out.raw(order_mark);
-    out.number(order.index());
+    const auto* const of_units = std::get_if<UnitOrder>(&order);
+    out.number(of_units != nullptr && of_units->salt ? salted_kind : order.index());
     std::visit([&](const auto& kind) { write_fields(out, kind); }, order);
     out.raw(sign(authority, out.bytes()));
     require(out.bytes().size() <= command_bytes_max, "an order fits a command");
@@ -142,8 +153,8 @@ std::optional<SignedOrder> read_order(ByteView signed_order) {
     }
     BitReader in{signed_order.subspan(order_mark.size())};
     SignedOrder order;
-    if (const std::uint64_t kind = in.number_up_to(std::variant_size_v<SignedOrder> - 1); kind == 0) {
-        order = read_unit_order(in);
+    if (const std::uint64_t kind = in.number_up_to(salted_kind); kind == 0 || kind == salted_kind) {
+        order = read_unit_order(in, kind == salted_kind);
     } else if (kind == 1) {
         order = read_key_page(in);
     } else {

@@ -23,6 +23,7 @@ struct UnitOrder {
     OrderName previous{};
     std::vector<NodeId> voided;            // the bundles that these have had so far count no more
     std::map<NodeId, PublicKey> consoles;  // and then these count
+    std::optional<OrderSalt> salt;         // none in an order from before release 2.0.0
     bool operator==(const UnitOrder&) const = default;
 };
 

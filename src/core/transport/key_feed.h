@@ -28,7 +28,8 @@ public:
     [[nodiscard]] virtual std::optional<KeyWrap> wrap_for(NodeId /*node*/) const { return std::nullopt; }
 
 protected:
-    void add_key(KeyNumber number, const MeshKey& key) { keys_.emplace(number, key); }
+    // It replaces the bundle's key of that number, which may be of an order that the mesh never took.
+    void add_key(KeyNumber number, const MeshKey& key) { keys_[number] = key; }
     void forget_before(KeyNumber number) { keys_.erase(keys_.begin(), keys_.lower_bound(number)); }
 
 private:

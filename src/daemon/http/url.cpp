@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <boost/algorithm/string/predicate.hpp>
 #include <boost/url.hpp>
 
 #include "core/base/require.h"
@@ -10,12 +11,12 @@ namespace emberline {
 
 HostPort parse_url(std::string_view url) {
     constexpr std::uint16_t http_port = 80;
-    const std::string whole =
-        fmt::format("{}{}", url.find("://") == std::string_view::npos ? "http://" : "", url);
-    const auto parsed = boost::urls::parse_uri(whole);
-    const bool is_http = parsed && parsed->scheme_id() == boost::urls::scheme::http;
-    const auto place =
-        is_http ? parse_host_port(std::string{parsed->encoded_authority()}, http_port) : std::nullopt;
+    constexpr std::string_view scheme = "http://";
+    const bool has_scheme = boost::istarts_with(url, scheme);
+    const std::string_view rest = url.substr(has_scheme ? scheme.size() : 0);
+    const auto place = has_scheme || url.find("://") == std::string_view::npos
+                           ? parse_host_port(rest.substr(0, rest.find_first_of("/?#")), http_port)
+                           : std::nullopt;
     if (!place) {
         throw InputError(fmt::format("'{}' is not an address such as http://127.0.0.1:7600", url));
     }

@@ -164,6 +164,80 @@ TEST_F(Orders, ARestoredRegisterFinishesAChangeOfKeyThatWasLeftOpen) {
     EXPECT_FALSE(read_order_as<KeyPage>(old.pages.at(0)).value().wraps.contains(console));
 }
 
+TEST_F(Orders, AnIdThatIsRevokedAlreadyIsVoidedAgain) {
+    change({.revoked = {relay}});
+    confirm_orders(history);
+    const NodeKey of_replacement = authority.node_key(relay);
+    change({.revoked = {relay}});
+    EXPECT_THAT(voided_after(history, 1), testing::ElementsAre(relay));
+    EXPECT_NE(authority.node_key(relay), of_replacement);
+}
+
+TEST_F(Orders, TwoCopiesOfARegisterMakeNeitherTheSameOrderNorTheSameKeys) {
+    Authority copy = authority;
+    OrderHistory of_copy;
+    constexpr NodeId spare{9};
+    UnitChange what{
+        .replaced = {console}, .added = {{console, Role::console}, {spare, Role::console}}, .salt = 1};
+    auto roles_of_copy = roles;
+    change(what);
+    what.salt = ~OrderSalt{0};
+    order_change(what, copy, roles_of_copy, of_copy);
+    EXPECT_EQ(read_order_as<UnitOrder>(of_copy.orders.at(0)).value().salt, what.salt);
+    EXPECT_NE(of_copy.keys, history.keys);
+    EXPECT_NE(copy.node_key(console), authority.node_key(console));
+    EXPECT_NE(copy.console_key(console), authority.console_key(console));
+    EXPECT_NE(copy.console_key(spare), authority.console_key(spare));
+}
+
+TEST_F(Orders, ARestoredRegisterRevokesAgainWhatTheMeshNeverTook) {
+    Authority copy = authority;
+    OrderHistory of_copy;
+    auto roles_of_copy = roles;
+    constexpr NodeId spare{9};
+    order_change(
+        {.replaced = {console}, .added = {{console, Role::console}, {spare, Role::console}}, .salt = 1}, copy,
+        roles_of_copy, of_copy);
+    change({.revoked = {relay}, .salt = 2});
+    restore_orders(history.orders, 1, copy, roles_of_copy, of_copy, 3);
+    EXPECT_THAT(voided_after(of_copy, of_copy.confirmed), testing::ElementsAre(console));
+    EXPECT_EQ(newest_key(of_copy), 2);
+    EXPECT_EQ(copy.node_key(relay), authority.node_key(relay));
+    EXPECT_EQ(roles_of_copy, roles);
+}
+
+TEST_F(Orders, AReplacementThatTheRegisterDoesNotKnowOfGetsTheNextKeyAndTheOldUnitDoesNot) {
+    change({.revoked = {relay}});
+    confirm_orders(history);
+    change({.revoked = {console}});
+    EXPECT_EQ(unwrap_key(authority.node_key(relay), 2, wrap_for_relay()), history.keys.at(2));
+    EXPECT_FALSE(unwrap_key(config.credentials.value().own, 2, wrap_for_relay()));
+}
+
+TEST_F(Orders, TheMeshsKeyReplacesTheBundlesOfAnOrderThatWasLost) {
+    NodeConfig misled = config;
+    misled.orders.later_keys[1] = {42};
+    KeyStore store{misled, {}, writes, notices};
+    change({.revoked = {console}});
+    store.hear_wrap({}, 1, wrap_for_relay());
+    EXPECT_EQ(store.keys(), history.keys);
+}
+
+TEST_F(Orders, NoBundleBringsTheFirstChangeOfKeyToAMeshThatGotItsAuthorityLater) {
+    const auto pages_carried = [&] {
+        change({.replaced = {console}, .added = {{console, Role::console}}});
+        NodeConfig bundle{.id = console,
+                          .role = Role::console,
+                          .credentials = CredentialIssuer{authority, roles}.credentials_for(console)};
+        apply_history(history, bundle);
+        return bundle.orders.open.size() - 1;
+    };
+    authority.policy.added_later = true;
+    EXPECT_EQ(pages_carried(), 0);
+    confirm_orders(history);
+    EXPECT_EQ(pages_carried(), 1);
+}
+
 TEST(KeyNumber, CostsAFullLabelNothingAtFirstAndAnyFits) {
     const auto label_of = [](ViewNumber view, KeyNumber key) {
         return read_label(FrameCipher{{}}.seal({relay, BootId{1}, 5, view, key}, LabelForm::full, Bytes(1)))

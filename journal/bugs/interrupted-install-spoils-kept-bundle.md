@@ -1,0 +1,3 @@
+# An interrupted `install` spoilt the kept bundle
+
+Found by the tester of the operator's tools. [This account](interrupted-provision-drops-zones.md) has the cause, the fix and the test.

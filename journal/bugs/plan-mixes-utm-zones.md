@@ -1,0 +1,3 @@
+# `plan` took two UTM zones for one grid
+
+Found by the tester of other projects' failures. [This account](plan-reads-minutes-as-seconds.md) has the cause, the fix and the test.

@@ -1,0 +1,60 @@
+#include "bundle/founder_entry.h"
+
+#include <fmt/core.h>
+
+#include "bundle/private_files.h"
+#include "bundle/secrets.h"
+#include "core/base/names.h"
+#include "store/files.h"
+
+namespace emberline {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view claim_prefix = "founder-claim-";
+
+std::string entry_text(const NodeConfig& config) {
+    return fmt::format("Node {} founds mesh {}. Its first start uses this file up. Never restore it.",
+                       static_cast<unsigned>(config.id), hex_name(config.mesh));
+}
+
+}  // namespace
+
+void write_founder_entry(const fs::path& folder, const NodeConfig& config) {
+    write_private_file(folder / bundle_founder_file, entry_text(config) + '\n');
+}
+
+bool has_founder_entry(const fs::path& folder, const NodeConfig& config) {
+    const fs::path entry = folder / bundle_founder_file;
+    return exists(entry) && read_one_line(entry) == entry_text(config);
+}
+
+// No rename reaches from a stick to the unit. So the unit writes a claim under a name of its own, the source
+// gives its entry that name, and only a claim that is answered so becomes the unit's entry.
+void move_founder_entry(const fs::path& source, const fs::path& folder, const NodeConfig& config) {
+    if (has_founder_entry(source, config)) {
+        const std::string claim = fmt::format("{}{}", claim_prefix, hex_name(fresh_number()));
+        write_private_file(folder / claim, entry_text(config) + '\n');
+        fs::rename(source / bundle_founder_file, source / claim);
+    }
+    for (const fs::path& claim : std::vector<fs::path>{fs::directory_iterator{folder}, {}}) {
+        if (!claim.filename().string().starts_with(claim_prefix)) {
+            continue;
+        }
+        if (const fs::path answer = source / claim.filename(); exists(answer)) {
+            sync_folder(source);
+            fs::rename(claim, folder / bundle_founder_file);
+            sync_folder(folder);
+            remove_for_good(answer);
+        } else {
+            remove_for_good(claim);
+        }
+    }
+}
+
+void spend_founder_entry(const fs::path& folder) {
+    remove_for_good(folder / bundle_founder_file);
+}
+
+}  // namespace emberline

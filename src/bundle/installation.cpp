@@ -1,0 +1,156 @@
+#include "bundle/installation.h"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "bundle/founder_entry.h"
+#include "bundle/handover.h"
+#include "bundle/mesh_document.h"
+#include "bundle/names_file.h"
+#include "bundle/private_files.h"
+#include "bundle/secrets.h"
+#include "core/base/names.h"
+#include "core/base/require.h"
+#include "core/proof/crypto.h"
+
+namespace emberline {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The hashes of all the tokens that this node has had or been offered.
+constexpr std::string_view past_tokens_file = "past-tokens.json";
+using TokenHashes = std::set<std::string>;
+
+std::string hash_of(const std::string& token) {
+    return key_to_hex(hmac_sha256(Bytes{token.begin(), token.end()}, Bytes(1)));
+}
+
+std::optional<TokenHashes> past_tokens_in(const fs::path& folder) {
+    std::optional<TokenHashes> hashes;
+    try {
+        read_document(folder / past_tokens_file, [&](const nlohmann::json& document) {
+            hashes = document.at("hashes").get<TokenHashes>();
+        });
+    } catch (const InputError&) {
+        return std::nullopt;
+    }
+    return hashes;
+}
+
+bool is_same_node(const NodeConfig& one, const NodeConfig& other) {
+    return one.mesh == other.mesh && one.id == other.id;
+}
+
+fs::path kept_folder(const fs::path& folder, const NodeConfig& config) {
+    return fmt::format("{}-{}-{}", (fs::weakly_canonical(fs::absolute(folder)) / "").parent_path().string(),
+                       hex_name(config.mesh), fmt::underlying(config.id));
+}
+
+void require_no_older_keys(const NodeConfig& next, const NodeConfig& before, const fs::path& folder) {
+    if (next.mesh != before.mesh || !before.credentials) {
+        return;
+    }
+    const bool lacks_authority =
+        !next.credentials || next.credentials->authority != before.credentials->authority;
+    const bool is_void = next.id == before.id &&
+                         next.orders.own_since < std::min(before.orders.own_since, before.orders.key_number);
+    if (lacks_authority || is_void) {
+        throw InputError(fmt::format(
+            "that bundle {}, so it is an old one, or comes from an old copy of the register. If it is the "
+            "installed one that is wrong, remove {} first",
+            lacks_authority ? "lacks the authority key that this unit has already"
+                            : "has keys that were revoked before this unit got its own",
+            folder.string()));
+    }
+}
+
+// A token may have been changed because it leaked, so only one that the node has never seen replaces it.
+// Gives the new list of past tokens.
+TokenHashes choose_tokens(Bundle& bundle, const fs::path& folder) {
+    TokenHashes hashes{hash_of(bundle.api_token), hash_of(bundle.read_token)};
+    for (const fs::path& place : {folder, kept_folder(folder, bundle.config)}) {
+        const std::optional<Bundle> before = find_bundle(place);
+        if (!before || !is_same_node(before->config, bundle.config)) {
+            continue;
+        }
+        const std::optional<TokenHashes> past = past_tokens_in(place);
+        // With no list, as after an earlier release, only new keys show that the tokens are new.
+        const bool has_new_keys = bundle.config.orders.own_since > before->config.orders.own_since;
+        for (const auto token : {&Bundle::api_token, &Bundle::read_token}) {
+            const std::string& own = *before.*token;
+            if (past ? past->contains(hash_of(bundle.*token)) : !has_new_keys && !own.empty()) {
+                bundle.*token = own;
+            }
+            hashes.insert(hash_of(own));
+        }
+        hashes.merge(past.value_or(TokenHashes{}));
+        break;
+    }
+    return hashes;
+}
+
+}  // namespace
+
+Bundle install_bundle(const fs::path& source, const fs::path& folder) {
+    Bundle bundle = read_bundle(source);
+    if (is_symlink(folder) || (exists(folder) && equivalent(source, folder))) {
+        throw InputError(fmt::format("cannot install into {}: it is a link, or the source", folder.string()));
+    }
+    if (const std::optional<Bundle> before = find_bundle(folder)) {
+        require_no_older_keys(bundle.config, before->config, folder);
+    }
+    const TokenHashes hashes = choose_tokens(bundle, folder);
+    const Handover handover{folder, folder / ".."};
+    create_private_folder(folder);
+    handover.finish();  // or an interrupted installation would leave the folder root's for good
+    // Installing twice before the first start must not lose the entry that the first time moved.
+    if (!has_founder_entry(folder, bundle.config)) {
+        spend_founder_entry(folder);
+    }
+    update_bundle(folder, bundle);
+    write_document(folder / past_tokens_file, {{"hashes", hashes}});
+    move_founder_entry(source, folder, bundle.config);
+    bundle.founder_entry = has_founder_entry(folder, bundle.config);
+    handover.finish();
+    return bundle;
+}
+
+void require_whole_bundle(const fs::path& source) {
+    const Bundle bundle = read_bundle(source);
+    bool always_has_names = false;
+    read_document(source / bundle_config_file,
+                  [&](const nlohmann::json& document) { always_has_names = document.at("format") > 1; });
+    if (always_has_names && !exists(source / names_file)) {
+        throw InputError(fmt::format("{} lacks its {}: copy the whole folder", source.string(), names_file));
+    }
+    if (exists(source / bundle_founder_file) && !bundle.founder_entry) {
+        throw InputError(fmt::format("{} is damaged, or another node's: copy the bundle again",
+                                     (source / bundle_founder_file).string()));
+    }
+}
+
+std::optional<fs::path> keep_other_bundle(const fs::path& source, const fs::path& folder) {
+    const NodeConfig next = read_bundle(source).config;
+    const std::optional<Bundle> before = find_bundle(folder);
+    if (!before || is_same_node(before->config, next) || is_symlink(folder)) {
+        return std::nullopt;
+    }
+    require_no_older_keys(next, before->config, folder);
+    fs::path kept = kept_folder(folder, before->config);
+    const Handover handover{kept, kept / ".."};
+    create_private_folder(kept);
+    handover.finish();
+    update_bundle(kept, *before);
+    if (const std::optional<TokenHashes> hashes = past_tokens_in(folder)) {
+        write_document(kept / past_tokens_file, {{"hashes", *hashes}});
+    }
+    move_founder_entry(folder, kept, before->config);
+    handover.finish();
+    // From here on the folder holds no bundle, so a second run cannot take a mix of the two for the old one.
+    remove_for_good(folder / bundle_config_file);
+    return kept;
+}
+
+}  // namespace emberline

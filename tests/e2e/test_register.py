@@ -1,0 +1,222 @@
+"""Old copies of the register, repeated commands, and bundles that are installed again."""
+
+import fcntl
+import json
+import os
+import shutil
+import sqlite3
+import subprocess
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import pytest
+from live_mesh import PATIENCE_S, LiveMesh, LiveNode, eventually
+from test_proofs import edit_document
+
+Cli = Callable[..., Any]
+KEPT = Path(__file__).parent / "kept_folders"
+ROSTER = "id,role,name,zone\n1,console,base,\n2,relay,Cañada gate,south\n3,relay,,\n"
+
+
+def read(path: Path) -> Any:
+    return json.loads(path.read_text())
+
+
+@pytest.fixture
+def bundles(cli: Cli, tmp_path: Path) -> Path:
+    """A mesh that never runs, whose console is installed in `unit`."""
+    (tmp_path / "roster.csv").write_text(ROSTER)
+    cli("provision", "roster.csv")
+    cli("install", "bundles/1", "--to", "unit")
+    return tmp_path / "bundles"
+
+
+@pytest.fixture
+def revoke(lone_console: LiveNode, cli: Cli, tmp_path: Path) -> Cli:
+    """Through a console that has founded its mesh alone. Console 2 and relay 3 never start."""
+    (tmp_path / "roster.csv").write_text("id,role\n1,console\n2,console\n3,relay\n")
+    cli("provision", "roster.csv")
+
+    def run(*words: object, code: int = 0, timeout: float = PATIENCE_S) -> Any:
+        return cli("revoke", *words, "--data", lone_console.data, "--timeout", timeout, code=code)
+
+    return run
+
+
+def voided(console: LiveNode) -> list[list[int]]:
+    return [order["voided"] for order in console.call("GET", "/v1/orders").json["orders"] if order["voided"]]
+
+
+def test_a_backup_that_misses_a_replacement_still_revokes_it(revoke: Cli, lone_console: LiveNode, cli: Cli,
+                                                             tmp_path: Path) -> None:
+    register = tmp_path / "bundles/mesh.json"
+    revoke(3)
+    backup = register.read_text()
+    cli("provision", "roster.csv", "--replace", 3)
+    register.write_text(backup)
+    revoke(3)
+    assert voided(lone_console) == [[3], [3]]
+
+
+def test_the_recipe_on_an_old_copy_ends_well_only_once_the_thief_is_out(revoke: Cli, lone_console: LiveNode, cli: Cli,
+                                                                        tmp_path: Path) -> None:
+    register = tmp_path / "bundles/mesh.json"
+    backup = register.read_text()
+    cli("provision", "roster.csv", "--replace", 2)
+    stolen = read(tmp_path / "bundles/2/node.json")["credentials"]
+    revoke()
+    register.write_text(backup)
+    cli("provision", "roster.csv", "--replace", 2)
+    again = read(tmp_path / "bundles/2/node.json")["credentials"]
+    assert again["signing"] != stolen["signing"] and again["own"] != stolen["own"]
+    assert "old copy" in revoke(code=2).stderr
+    for _ in range(2):
+        assert "STILL IN" in revoke("--update-register").stdout
+    revoke()
+    assert voided(lone_console) == [[2], [2]]
+
+
+def test_a_repeat_resumes_its_order_and_spares_a_replacement(revoke: Cli, lone_console: LiveNode, cli: Cli) -> None:
+    first = revoke("--new-key", "--json", code=4, timeout=0)["orders"]
+    assert revoke("--new-key", "--json")["orders"] == first
+    revoke(3, code=4, timeout=0)
+    cli("provision", "roster.csv", "--replace", 3)
+    assert "STILL WORKS" in revoke(3, code=1).stdout
+    assert voided(lone_console) == [[3]]
+
+
+def test_a_writer_waits_for_the_one_before_it_and_builds_on_its_register(bundles: Path, emberline: Path, cli: Cli,
+                                                                         tmp_path: Path) -> None:
+    shutil.copytree(bundles, tmp_path / "other")
+    for name, row in [("first.csv", "4,console"), ("second.csv", "5,relay")]:
+        (tmp_path / name).write_text(f"id,role\n{row}\n")
+    cli("provision", "first.csv", "--out", "other")
+    lock = os.open(bundles, os.O_RDONLY)
+    fcntl.flock(lock, fcntl.LOCK_EX)
+    with subprocess.Popen([emberline, "provision", "second.csv"], cwd=tmp_path) as second:
+        with pytest.raises(subprocess.TimeoutExpired):
+            second.wait(1)
+        shutil.copy(tmp_path / "other/mesh.json", bundles)
+        os.close(lock)
+    assert read(bundles / "mesh.json")["nodes"] == {"console": [1, 4], "relay": [2, 3, 5]}
+
+
+def test_earlier_releases_refuse_these_files_and_have_another_number(bundles: Path, cli: Cli) -> None:
+    earlier = read(KEPT / "format-2/register/mesh.json")["format"]
+    assert read(bundles / "mesh.json")["format"] > earlier and read(bundles / "1/node.json")["format"] > earlier
+    assert not cli("--version").stdout.startswith("emberline 1.")
+    edit_document(bundles / "mesh.json", lambda document: document.update(format=document["format"] + 1))
+    assert "later release" in cli("provision", "roster.csv", code=2).stderr
+
+
+def test_a_backup_from_before_the_authority_leads_to_no_second_one(lone_console: LiveNode, cli: Cli,
+                                                                   tmp_path: Path) -> None:
+    cli("install", "bundles/1", "--to", "unit")
+    edit_document(tmp_path / "bundles/mesh.json", lambda document: document.pop("authority"))
+    assert "a copy from before" in cli("revoke", "--data", lone_console.data, code=2).stderr
+    assert "a copy from before" in cli("provision", "nodes.csv", "--add-authority", code=2).stderr
+    shutil.rmtree(lone_console.bundle)
+    cli("provision", "nodes.csv", "--add-authority")
+    assert "lacks the authority key" in cli("install", "bundles/1", "--to", "unit", code=2).stderr
+
+
+@pytest.mark.parametrize("name", ["api-token", "read-token"])
+@pytest.mark.parametrize("has_list", [True, False])
+def test_an_installation_never_brings_a_changed_token_back(bundles: Path, cli: Cli, tmp_path: Path, name: str,
+                                                           has_list: bool) -> None:
+    token = tmp_path / "unit" / name
+    if not has_list:
+        (tmp_path / "unit/past-tokens.json").unlink(missing_ok=True)
+    token.write_text("changed\n")
+    for source in ("bundles/1", "bundles/2", "bundles/1"):
+        cli("install", source, "--to", "unit")
+        assert (token.read_text() == "changed\n") == (source == "bundles/1")
+    (bundles / "1" / name).write_text("changed in the folder\n")
+    cli("install", "bundles/1", "--to", "unit")
+    assert token.read_text() == "changed in the folder\n"
+
+
+def test_a_copy_is_installed_rightly_or_refused_with_its_cause(bundles: Path, cli: Cli, tmp_path: Path) -> None:
+    source = bundles / "2"
+    token = (source / "api-token").read_text()
+    for file in source.iterdir():
+        file.write_text(file.read_text(), encoding="utf-8-sig", newline="\r\n")
+    for name, content, cause in [("api-token", token.encode("utf-16"), "UTF-8"), ("founder-entry", b"", "damaged"),
+                                 ("names.json", None, "lacks its names.json")]:
+        sound = (source / name).read_bytes()
+        (source / name).unlink() if content is None else (source / name).write_bytes(content)
+        assert cause in cli("install", source, "--to", "gate", code=2).stderr
+        (source / name).write_bytes(sound)
+    assert cli("install", source, "--to", "gate", "--json")["founder_entry"]
+    assert (tmp_path / "gate/api-token").read_text() == token
+
+
+def test_a_name_that_cannot_be_read_erases_none(bundles: Path, cli: Cli, tmp_path: Path) -> None:
+    (tmp_path / "roster.csv").write_text(ROSTER, encoding="cp1252")
+    assert "line 3" in cli("provision", "roster.csv", "--rename", code=2).stderr
+    (tmp_path / "roster.csv").write_text(ROSTER.replace("Cañada gate", "12"))
+    assert cli("provision", "roster.csv", "--rename", "--json")["to_install_again"] == []
+
+
+def test_a_restored_register_gives_out_no_revision_twice(bundles: Path, cli: Cli, tmp_path: Path) -> None:
+    backup = (bundles / "mesh.json").read_text()
+
+    def revision_with(zone: str) -> int:
+        (bundles / "mesh.json").write_text(backup)
+        (tmp_path / "roster.csv").write_text(ROSTER.replace("south", zone))
+        cli("provision", "roster.csv", "--rename")
+        return read(bundles / "1/names.json")["revision"]
+
+    first = revision_with("north")
+    eventually(lambda: revision_with("east") > first)
+
+
+def test_a_mesh_that_grows_large_tells_every_unit(bundles: Path, cli: Cli, tmp_path: Path) -> None:
+    (tmp_path / "more.csv").write_text("id,role\n" + "".join(f"{node},relay\n" for node in range(4, 131)))
+    assert cli("provision", "more.csv", "--json")["to_install_again"] == [1, 2, 3]
+    assert {read(path)["nodes_at_founding"] for path in bundles.glob("*/node.json")} == {130}
+
+
+def test_founders_are_not_replaced_before_their_mesh_may_have_begun(cli: Cli, tmp_path: Path) -> None:
+    (tmp_path / "roster.csv").write_text(ROSTER)
+    cli("provision", "roster.csv")
+    assert "could never begin" in cli("provision", "roster.csv", "--replace", "2,3", code=2).stderr
+    assert (tmp_path / "bundles/2/founder-entry").exists()
+
+
+def test_a_name_that_begins_like_an_address_is_a_name(lone_console: LiveNode) -> None:
+    port = lone_console.address[1]
+    for name in ("127.0.0.1.other.example", "192.0.2.1-other.example"):
+        headers = {"Host": f"{name}:{port}", "Origin": f"http://{name}:{port}"}
+        assert lone_console.call("GET", "/v1/status", headers=headers).refusal == (403, "other_host")
+
+
+def test_a_successor_of_a_running_node_keeps_its_slowdown(make_mesh: Callable[..., LiveMesh], cli: Cli,
+                                                          tmp_path: Path) -> None:
+    mesh = make_mesh(consoles=1, relays=0)
+    [console] = mesh.consoles
+    cli("provision", "nodes.csv", "--out", "slow", "--slowdown", 2)
+    console.bundle = tmp_path / "slow/1"
+    mesh.start()
+    console.send(b"old", wait="delivered")
+    cli("successor", "nodes.csv", "--out", "heirs", "--data", console.data, "--abandon-mesh", console.status()["mesh"])
+    assert read(tmp_path / "heirs/mesh.json").get("slowdown") == 2
+
+
+def test_nobody_is_revoked_unasked_while_the_console_lacks_an_entry(lone_console: LiveNode, cli: Cli,
+                                                                    tmp_path: Path) -> None:
+    console = lone_console
+    for text in (b"first", b"the second", b"third"):
+        console.send(text, wait="delivered")
+    (tmp_path / "more.csv").write_text("id,role\n2,relay\n")
+    cli("provision", "more.csv")
+    console.stop()
+    with sqlite3.connect(console.data / "node.db") as database:
+        database.execute("DELETE FROM entries WHERE rowid = 2")
+    database.close()
+    console.start()
+    eventually(lambda: console.status()["entries_missing"])
+
+    assert "--despite-gap" in cli("revoke", 2, "--data", console.data, "--timeout", 0, code=4).stderr
+    assert "orders" not in read(tmp_path / "bundles/mesh.json")
