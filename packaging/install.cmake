@@ -30,6 +30,7 @@ install(CODE "install_public_headers(\"${PROJECT_SOURCE_DIR}/src\"
                                      \"\${CMAKE_INSTALL_PREFIX}/${CMAKE_INSTALL_INCLUDEDIR}/emberline\"
                                      core/node.h core/base/require.h bundle/data_folder.h bundle/secrets.h)"
         COMPONENT core)
-write_basic_package_version_file(EmberlineConfigVersion.cmake COMPATIBILITY SameMajorVersion)
+# The major version follows the formats. A program that was written for an earlier one still builds.
+write_basic_package_version_file(EmberlineConfigVersion.cmake COMPATIBILITY AnyNewerVersion)
 install(FILES packaging/EmberlineConfig.cmake ${PROJECT_BINARY_DIR}/EmberlineConfigVersion.cmake
         DESTINATION ${package_folder} COMPONENT core)

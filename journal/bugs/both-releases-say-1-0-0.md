@@ -6,6 +6,6 @@ Found by the tester of the operator's tools. `--version` and the packages said 1
 
 **Fix.** This release is 2.0.0, and `emberline-tools` replaces and breaks every earlier `emberline`.
 
-**Cost.** A CMake project that asks for version 1 must ask for 2.
+**Cost.** None: a CMake project that asks for version 1 gets this one.
 
 **Test.** `test_earlier_releases_refuse_these_files_and_have_another_number`, and one in `test_packages.py`.

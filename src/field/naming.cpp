@@ -21,10 +21,10 @@ std::vector<std::string> shared_names(const Directory& directory) {
 }
 
 // An earlier release folded fewer letters. Its spelling stays, since commands in the log have it.
-std::vector<std::string> zones_as_before(std::vector<std::string> zones, const UnitLabel& old) {
+std::vector<std::string> zones_as_before(const std::vector<std::string>& zones, const UnitLabel& old) {
     std::set<std::string> folded;
     std::ranges::transform(old.zones, std::inserter(folded, folded.end()), plain_name);
-    return std::ranges::equal(zones, folded) ? old.zones : std::move(zones);
+    return std::ranges::equal(zones, folded) ? old.zones : zones;
 }
 
 }  // namespace
