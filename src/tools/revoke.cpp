@@ -241,14 +241,13 @@ ExitCode revoke(const RevokeOptions& options, Output& output) {
         confirm_orders(known.history);
         lock.write(known);
     }
+    const std::string words = done ? describe_done(options, history) : describe_reissued(reissued);
     output.result({{"done", done},
                    {"revoked", history.revoked},
                    {"orders", history.orders.size()},
                    {"orders_in_force", desk.status().at("orders").at("count")},
                    {"key", desk.status().at("orders").at("key")}},
-                  done         ? describe_done(options, history)
-                  : is_through ? describe_reissued(reissued)
-                               : describe_unfinished(history, desk.status()));
+                  is_through ? words : describe_unfinished(history, desk.status()));
     if (!is_through) {
         return ExitCode::undecided;
     }
