@@ -67,7 +67,7 @@ public:
     // newer one.
     void want_census(Instant now, bool eager);
     // A technician's order: give up the history that this node lacks, and deliver from the present on.
-    void start_at_present(Instant now);
+    WriteId start_at_present(Instant now);  // it stands once that write is durable
     // This console puts the authority's orders in the log, unless it restarts first. Any node takes an order
     // to go on. Gives the reason for a refusal.
     [[nodiscard]] std::optional<std::string> carry_orders(Instant now, std::span<const Bytes> signed_orders);
@@ -84,6 +84,8 @@ public:
     [[nodiscard]] Effects take_effects();
     [[nodiscard]] std::optional<Instant> next_deadline() const;
     [[nodiscard]] RadioSettings radio_settings() const;
+    // For a radio that must authenticate what it adds to a frame. The first is in use.
+    [[nodiscard]] const MeshKeys& mesh_keys() const;
 
     [[nodiscard]] bool is_durable(WriteId write) const;
     // It has delivered all that any node had when this boot began. Until then its disk may be an old one, so
