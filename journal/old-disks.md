@@ -1,5 +1,7 @@
 # Old disks, and cards that lose their last seconds
 
+The quorum of seven and the early end of the wait, both chosen below, were [withdrawn](bugs/three-old-disks-fork.md) after they [forked logs](bugs/power-cut-after-shift-change-forks.md).
+
 ## The problem
 
 Release 1.0.0 bore two old disks among nine voters, and two stories showed that this was too few. Three voters restored from the morning's backups came up beside four that had

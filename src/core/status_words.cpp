@@ -149,7 +149,7 @@ std::optional<PauseReport> find_pause(const NodeFacts& facts, const NodeStatus& 
         const bool blames = order.waiting_for.size() > order.voters_wiped.size();
         return {{cause_of(order.pause),
                  describe_pause(order) +
-                     (blames ? " They are off, out of this node's reach, or still fetching commands." : ""),
+                     (blames ? " They are off, cut off from this node, or still fetching commands." : ""),
                  order.waiting_for, now - order.paused_since.value_or(now)}};
     }
     if (const Duration lasted = now - facts.troubles.gap_since.value_or(now); lasted >= gap_pause_min) {

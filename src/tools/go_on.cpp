@@ -142,7 +142,9 @@ ExitCode go_on(const GoOnOptions& options, Output& output) {
     output.result(
         {{"done", done}, {"view", status.at("view")}, {"voters", status.at("voters")}},
         done ? fmt::format(
-                   "The mesh goes on, in view {}, with the voters {}. Other nodes fill the empty seats.",
+                   "The mesh goes on, in view {}, with the voters {}. Other nodes fill the empty "
+                   "seats.\nBefore a unit that was lost with the missing voters is switched on again, export "
+                   "its log and empty its data folder: if it went further, its neighbours halt.",
                    status.at("view").dump(), listed(nodes_in(status, "voters")))
              : "The order stands, but needs every other voter to answer. " +
                    printable(status.value("summary", "")));

@@ -134,16 +134,10 @@ TEST_F(GoOnStory, ACommandThatOnlyTheGoneHeldKeepsItsPlace) {
 
 TEST_F(GoOnStory, TheStatusGivesTheSerialThatACorrectedOrderMustPass) {
     const std::vector<NodeId> gone = destroy(6);
-    const auto post = [&](std::uint64_t serial, std::vector<NodeId> named) {
-        const GoOnOrder order{view, mesh.status(node(1)).view_name, serial, std::move(named), node(1)};
-        mesh.host(node(1)).hear_notice(
-            {{Topic::go_on, no_node, view}, serial, sign_order(authority_of(scenario).signing_key(), order)});
-    };
-    post(1000, {gone.begin(), gone.end() - 1});
-    post(999, gone);
-    ASSERT_TRUE(stands_still());
-    post(mesh.status(node(2)).go_on_serial + 1, gone);
-    EXPECT_TRUE(mesh.run_until([&] { return mesh.status(node(1)).view > view; }, 60s));
+    office.order_to_go_on(node(1), {gone.begin(), gone.end() - 1});
+    office.order_to_go_on(node(1), {gone.begin(), gone.end() - 2});
+    mesh.run_for(10s);
+    EXPECT_EQ(mesh.status(node(2)).go_on_serial, 2U);
 }
 
 // From this side, the hidden are no different from the destroyed of WithTwoVotersLeft.

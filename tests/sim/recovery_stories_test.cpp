@@ -136,7 +136,10 @@ TEST(RecoveryStory, ASmallMeshResumesAfterAPowerCutThoughAVoterStartedAtThePrese
     ASSERT_GT(mesh.status(node(5)).first_index, 1U);
     for (int cut = 0; cut < 2; ++cut) {
         restart(mesh, mesh.nodes(), {});
-        EXPECT_TRUE(makes_progress(mesh, 60s));
+        const Mesh::Label command = mesh.submit(node(1), "after cut " + std::to_string(cut));
+        EXPECT_TRUE(
+            mesh.run_until([&] { return mesh.submitted().at(command).accepted_at.has_value(); }, 60s));
+        mesh.run_for(10s);
         EXPECT_EQ(mesh.status(node(1)).voters_to_spare, 1);
     }
 }

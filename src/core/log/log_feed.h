@@ -26,7 +26,8 @@ public:
     virtual void hear_entry(LogIndex index, ByteView packed) = 0;
 
     [[nodiscard]] virtual LogPosition tip() const = 0;
-    // Compares a neighbour's tip with our log. A difference is a fork: the node halts and says so.
+    // Compares a neighbour's tip with our log. A difference is a fork: the node halts and says so,
+    // until that neighbour has this log.
     virtual void hear_tip(NodeId neighbour, LogPosition theirs) = 0;
 };
 

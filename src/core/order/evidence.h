@@ -43,7 +43,7 @@ private:
 
     void follow_quorum(Timers& timers, Duration crossing);
     [[nodiscard]] bool has_steady_quorum(std::uint64_t round) const;
-    [[nodiscard]] bool is_first_founding() const;
+    [[nodiscard]] bool has_every_console_spoken() const;
     [[nodiscard]] bool has_waited_for_consoles(Timers& timers, Instant since);
 
     const Common& common_;

@@ -32,10 +32,6 @@ std::string describe_pause(const OrderStatus& status) {
         case Pause::sources:
             return fmt::format("Waiting for the clocks of consoles: {}.", nodes);
         case Pause::voters:
-            if (status.voters_wiped.empty() && status.waiting_for == status.voters) {
-                return fmt::format("No voter answers, so this node may be cut off. Not confirmed by: {}.",
-                                   nodes);
-            }
             return fmt::format("Waiting for a majority of voters. Not confirmed by: {}.", nodes) +
                    (status.voters_wiped.empty()
                         ? ""
@@ -57,8 +53,8 @@ std::string describe(Alarm alarm) {
         case Alarm::records_damaged:
             return "Saved ordering records were damaged. This node has rejoined as if it had been wiped.";
         case Alarm::views_conflict:
-            return "Two different views were decided, because too many voters had old disks. Logs may "
-                   "differ.";
+            return "Two different views were decided, by an order to go on or because disks lost what they "
+                   "had saved. Logs may differ: compare them, and empty the data folders on the wrong side.";
     }
     return {};
 }

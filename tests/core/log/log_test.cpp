@@ -102,7 +102,7 @@ TEST(Log, HaltsWhenARefillDoesNotChainOntoItsPrefix) {
     EXPECT_EQ(node.log->delivered(), 4U);
 }
 
-TEST(Log, HaltsForGoodWhenANeighboursTipDiffers) {
+TEST(Log, HaltsThroughARestartWhenANeighboursTipDiffers) {
     LogRig neighbour;
     LogRig node;
     neighbour.grow_to(2);
@@ -120,6 +120,24 @@ TEST(Log, HaltsForGoodWhenANeighboursTipDiffers) {
     EXPECT_EQ(node.log->delivered(), 6U);
     EXPECT_FALSE(node.log->is_whole());
     EXPECT_EQ(node.log->packed_entry(1), std::nullopt);
+}
+
+TEST(Log, GoesOnOnceTheNeighbourThatDifferedHasThisLog) {
+    LogRig neighbour;
+    LogRig node;
+    neighbour.grow_to(4, "forked");
+    node.grow_to(6);
+    node.log->hear_tip(NodeId{9}, neighbour.log->tip());
+    node.log->hear_tip(NodeId{9}, {});
+    node.log->hear_tip(NodeId{8}, node.log->tip());
+    node.grow_to(8);
+    ASSERT_TRUE(node.log->is_halted());
+
+    node.log->hear_tip(NodeId{9}, node.log->tip());
+    node.grow_to(9);
+    node.boot();
+    EXPECT_FALSE(node.log->is_halted());
+    EXPECT_EQ(node.log->delivered(), 9U);
 }
 
 TEST(Log, RefillsARunOfDamageAndDeliversOnMeanwhile) {

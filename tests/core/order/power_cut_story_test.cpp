@@ -121,8 +121,8 @@ void play(PowerCut& cut, Spell spell) {
 TEST(OrderPowerSchedules, NoTwoSpellsOfPartialPowerLoseAnAcceptedCommand) {
     for (unsigned first = 1; first <= everyone; first += 2) {
         for (unsigned second = 0; second <= everyone; ++second) {
-            const Spell before{first, Spell{first}.has_quorum() ? 8s : 20s};
-            const Spell between{second, 20s};
+            const Spell before{first, Spell{first}.has_quorum() ? 8s : 30s};
+            const Spell between{second, 30s};
             if (between.has_quorum()) {
                 continue;
             }
@@ -175,6 +175,17 @@ TEST_F(OrderPowerCuts, TheVotersWaitForAConsoleThatIsNoSourceOfTheViewThatTheyRe
     expect_no_loss();
 }
 
+TEST_F(OrderPowerCuts, AConsoleThatIsBackInTimeMayTakeLongToBeHeard) {
+    lose_a_command_of(post);
+    switch_on(truck, end);
+    mesh.submit(truck);
+    mesh.run_for(10s);
+    mesh.boot(post);
+    mesh[post].side = 1;
+    mesh.run_for(14s);
+    expect_no_loss();
+}
+
 TEST_F(OrderPowerCuts, WhileNoConsoleIsOnTheVotersWaitAMinute) {
     lose_a_command_of(truck);
     switch_on(first_voter, end);
@@ -189,7 +200,7 @@ TEST_F(OrderPowerCuts, AConsoleThatStaysOffDoesNotBlockTheOther) {
     switch_off(0, end);
     mesh.boot(post);
     switch_on(first_voter, end);
-    EXPECT_TRUE(mesh.run_until_accepted(mesh.submit(post), 20s));
+    EXPECT_TRUE(mesh.run_until_accepted(mesh.submit(post), 30s));
 }
 
 TEST_F(OrderPowerCuts, ThreeOldDisksForkNothingHoweverManyOthersRestart) {
@@ -206,9 +217,8 @@ TEST_F(OrderPowerCuts, OnlyBootsThatStillRunAreCountedAndSeated) {
     switch_on(first_voter + 4, end - 1);
     mesh.run_for(25s);
     switch_on(first_voter + 1, first_voter + 4);
-    ASSERT_TRUE(mesh.run_until(
-        60s, [&] { return mesh.status(post).view > 1 && mesh.status(first_voter + 1).view > 1; }));
     for (std::size_t voter = first_voter; voter < end - 1; ++voter) {
+        ASSERT_TRUE(mesh.run_until(60s, [&] { return mesh.status(voter).view > 1; }));
         EXPECT_TRUE(mesh.status(voter).voter) << voter;
     }
 }

@@ -127,6 +127,35 @@ TEST(OrderSeats, AConsoleThatSignsOffKnowsWhetherItsVoteIsNeeded) {
     }
 }
 
+TEST(OrderSeats, AnEmptySecondCopyOfOneOfTwoVotersStopsNothing) {
+    Mesh mesh{{.nodes = 2, .consoles = 1, .founders = 2}, Seed{1}};
+    found(mesh);
+    mesh.add_twin(0, {});
+    mesh.run_for(15s);
+    EXPECT_TRUE(mesh.run_until_accepted(mesh.submit(0), 10s));
+}
+
+// The other mesh stands for voters that went through some views, and then burnt, before an order to go on.
+TEST(OrderHistories, ALaterViewWithAShorterLogIsNotAdopted) {
+    const Shape shape{.nodes = 4, .consoles = 1, .founders = 3};
+    Mesh burnt{shape, Seed{1}};
+    Mesh mesh{shape, Seed{1}};
+    found(burnt);
+    found(mesh);
+    for (int shift = 0; shift < 3; ++shift) {
+        burnt.order(0).sign_off();
+        burnt.run_for(10s);
+        burnt.order(0).sign_on();
+        burnt.run_for(10s);
+    }
+    ASSERT_TRUE(mesh.run_until_accepted(mesh.submit(0), 10s));
+    mesh.run_for(2s);
+    const ViewNumber view = mesh.status(1).view;
+    mesh.order(1).adopt(mesh.now(), burnt.order(1).checkpoint(false));
+    EXPECT_EQ(mesh.status(1).view, view);
+    EXPECT_THAT(mesh.status(1).alarms, Contains(Alarm::views_conflict));
+}
+
 // Two consoles, and nine voters.
 class OrderMissing : public testing::Test {
 protected:
