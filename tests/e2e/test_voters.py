@@ -12,13 +12,19 @@ def test_go_on_refuses_to_discard_voters_that_answer_and_takes_a_corrected_order
     for node in mesh.consoles + running:
         node.start()
     ids = [relay.id for relay in gone]
-    eventually(lambda: sorted(console.status()["voters_missing"]) == ids and console.status()["pause"]["cause"] == "voters")
+
+    def names_the_gone():
+        status = console.status()
+        return sorted(status["voters_missing"]) == ids and (status["pause"] or {}).get("cause") == "voters"
+
+    eventually(names_the_gone)
     advice = cli("go-on", "--data", console.data, "--json", code=1)
     assert (sorted(advice["gone"]), advice["can_fork"]) == (ids, False)
 
     def go_on(relays, timeout, code):
         names = ",".join(str(relay.id) for relay in relays)
-        return cli("go-on", "--data", console.data, "--view", advice["view"], "--gone", names, "--timeout", timeout, code=code)
+        return cli("go-on", "--data", console.data, "--view", advice["view"], "--gone", names,
+                   "--timeout", timeout, code=code)
 
     assert "most voters still answer" in go_on(mesh.relays, PATIENCE_S, code=2).stderr
     assert console.status()["go_on_serial"] == 0
