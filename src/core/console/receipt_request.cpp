@@ -25,11 +25,8 @@ constexpr Duration gap_max = 16min;
 constexpr Duration answered_gap = 15s;
 constexpr Duration prompt_gap = 5s;
 
-Duration patience_for(const OpenReceipt& receipt, LogIndex tip) {
-    if (receipt.delivered) {
-        return outcome_patience;
-    }
-    return tip < receipt.index + quiet_entries_max ? quiet_delivery_patience : delivery_patience;
+Duration delivery_patience_for(LogIndex index, LogIndex tip) {
+    return tip < index + quiet_entries_max ? quiet_delivery_patience : delivery_patience;
 }
 
 }  // namespace
@@ -38,19 +35,50 @@ void ReceiptRequests::watch(Instant now) {
     next_look_ = next_look_.value_or(now + look_gap);
 }
 
+void ReceiptRequests::follow(Instant now, const ReceiptRequest& open) {
+    const std::map<LogIndex, Watched> before = std::exchange(watched_, {});
+    for (const OpenReceipt& receipt : open) {
+        ++watched_[receipt.index].open;
+    }
+    for (auto& [index, watched] : watched_) {
+        if (const auto seen = before.find(index); seen != before.end()) {
+            watched.since = seen->second.since;
+            watched.last_outcome = watched.open < seen->second.open ? now : seen->second.last_outcome;
+        } else {
+            // Whatever was sent while this console was down is lost.
+            watched.since = has_looked_ ? now : now - outcome_patience;
+        }
+    }
+    has_looked_ = true;
+}
+
+// Once some targets have reported and no more do, the others' reports are probably lost.
+bool ReceiptRequests::is_overdue(Instant now, const OpenReceipt& receipt, LogIndex tip) const {
+    const Watched& watched = watched_.at(receipt.index);
+    const Duration patience = delivery_patience_for(receipt.index, tip);
+    const Duration waited = now - watched.since - receipt.spread;
+    if (!receipt.delivered) {
+        return waited >= patience;
+    }
+    return waited >= outcome_patience || (watched.last_outcome && now - *watched.last_outcome >= patience);
+}
+
 bool ReceiptRequests::is_new(const OpenReceipt& receipt) const {
     const auto asked = asked_through_.find({receipt.target, receipt.delivered});
     return asked == asked_through_.end() || asked->second < receipt.index;
 }
 
-// A target that has left a request unanswered is probably gone, and a missing outcome was probably never
-// reported. Asking promptly for those would cost a flood for every command.
+// A target that has left a request unanswered is probably gone, and where no target has reported, probably
+// none will. Asking promptly for those would cost a flood for every command.
 Duration ReceiptRequests::gap_for(const ReceiptRequest& overdue, Duration excess) const {
     Duration gap = gap_;
     std::set<NodeId> silent;
     for (const OpenReceipt& receipt : overdue) {
         if (is_new(receipt)) {
-            gap = std::min(gap, receipt.delivered || silent.contains(receipt.target) ? gap_min : prompt_gap);
+            const bool is_likely_lost = receipt.delivered
+                                            ? watched_.at(receipt.index).last_outcome.has_value()
+                                            : !silent.contains(receipt.target);
+            gap = std::min(gap, is_likely_lost ? prompt_gap : gap_min);
         } else if (!receipt.delivered) {
             silent.insert(receipt.target);
         }
@@ -85,19 +113,10 @@ ReceiptRequest ReceiptRequests::choose(const ReceiptRequest& overdue) {
 
 ReceiptRequest ReceiptRequests::look(Instant now, const ReceiptRequest& open, LogIndex tip, Duration excess) {
     next_look_ = open.empty() ? std::nullopt : std::optional{now + look_gap};
-    const std::map<LogIndex, Instant> before = std::exchange(open_since_, {});
+    follow(now, open);
     ReceiptRequest overdue;
-    for (const OpenReceipt& receipt : open) {
-        const auto seen = before.find(receipt.index);
-        // Whatever was sent while this console was down is lost.
-        const Instant first_seen = has_looked_ ? now : now - outcome_patience;
-        const Instant since = seen != before.end() ? seen->second : first_seen;
-        open_since_.emplace(receipt.index, since);
-        if (now - since - receipt.spread >= patience_for(receipt, tip)) {
-            overdue.push_back(receipt);
-        }
-    }
-    has_looked_ = true;
+    std::ranges::copy_if(open, std::back_inserter(overdue),
+                         [&](const OpenReceipt& receipt) { return is_overdue(now, receipt, tip); });
     // A request that was answered shows a loss, and not a target that is gone.
     if (std::ranges::any_of(asked_for_,
                             [&](const OpenReceipt& asked) { return std::ranges::count(open, asked) == 0; })) {

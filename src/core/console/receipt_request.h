@@ -22,12 +22,20 @@ public:
 private:
     // A target, and whether it is asked only for outcomes.
     using Question = std::pair<NodeId, bool>;
+    struct Watched {
+        std::size_t open = 0;  // receipts
+        Instant since;
+        std::optional<Instant> last_outcome;
+    };
+
+    void follow(Instant now, const ReceiptRequest& open);
+    [[nodiscard]] bool is_overdue(Instant now, const OpenReceipt& receipt, LogIndex tip) const;
     [[nodiscard]] bool is_new(const OpenReceipt& receipt) const;
     [[nodiscard]] Duration gap_for(const ReceiptRequest& overdue, Duration excess) const;
     [[nodiscard]] ReceiptRequest choose(const ReceiptRequest& overdue);
 
     std::optional<Instant> next_look_;
-    std::map<LogIndex, Instant> open_since_;
+    std::map<LogIndex, Watched> watched_;
     std::optional<Instant> asked_;
     ReceiptRequest asked_for_;
     std::map<Question, LogIndex> asked_through_;  // one answer covers the earlier entries too

@@ -318,6 +318,15 @@ TEST(ReceiptRequests, OneThatStaysOpenDelaysNoOther) {
     }
 }
 
+TEST(ReceiptRequests, OnceOtherTargetsHaveReportedAMissingOutcomeIsAskedForSoon) {
+    ReceiptRequests requests;
+    const ReceiptRequest last{{gate, 1, true}};
+    std::ignore = requests.look({}, {}, 1);
+    EXPECT_TRUE(requests.look(Instant{5s}, {last[0], {NodeId{8}, 1, true}}, 1).empty());
+    EXPECT_TRUE(requests.look(Instant{30s}, last, 1).empty());
+    EXPECT_EQ(requests.look(Instant{35s}, last, 1), last);
+}
+
 TEST(ReceiptRequests, CommandsToADeadTargetCostOneFloodAMinute) {
     ReceiptRequests requests;
     ReceiptRequest open;
