@@ -90,12 +90,16 @@ public:
     // the end of its log, and a ticket that it does not know, prove nothing.
     [[nodiscard]] bool is_caught_up() const;
     [[nodiscard]] LogIndex first_index() const;  // above 1 after a late start
-    // A delivered entry. If the disk has lost it, nothing, and the node starts to refill it.
+    // A delivered entry. If the disk has lost it, nothing, and the node starts to refill it. Nothing, too,
+    // while this node cannot tell whether it had joined the entry's zone; a durable write ends that.
     [[nodiscard]] std::optional<Entry> entry(LogIndex index);
     // What proves that entry here. Until its host runs this, an entry is neither authenticated nor forged.
-    // Nothing if the disk has lost another of its pack, or a refill has yet to bring it.
+    // Nothing while this node lacks another entry of its pack, or an order that it may depend on.
     [[nodiscard]] std::optional<ProofCheck> proof_check(const Entry& entry);
+    [[nodiscard]] bool has_damaged_entries() const;  // among those that it has delivered
     [[nodiscard]] EntrySearch::Progress advance(EntrySearch& search);
+    [[nodiscard]] bool matches(const EntryFilter& filter, const Entry& entry) const;
+    [[nodiscard]] std::optional<std::string> filter_fault(const EntryFilter& filter) const;
     [[nodiscard]] Freshness freshness(Instant now, const Entry& entry) const;
     // A command of this console's, unless it has left the history.
     [[nodiscard]] std::optional<CommandReport> command(Ticket ticket) const;

@@ -9,8 +9,10 @@
 #include "core/health/health.h"
 #include "core/health/roster_revision.h"
 #include "core/log/installation.h"
+#include "core/log/zone_history.h"
 #include "core/node.h"
 #include "core/order/order.h"
+#include "core/proof/order_watch.h"
 #include "core/proof/verifier.h"
 #include "core/revocation/revocation.h"
 #include "core/status_words.h"
@@ -50,7 +52,13 @@ private:
     // The earliest timer above the transport.
     [[nodiscard]] std::optional<Instant> own_deadline() const;
 
+    // These five are in node_meaning.cpp.
+    [[nodiscard]] std::optional<std::string> address(Submission& submission) const;
+    [[nodiscard]] std::optional<ProofCheck> proof_check(const Entry& entry);
     void on_entry(LogIndex index, const StoredEntry& entry);
+    void check_own_entries();
+    void look_at_meaning(Instant now, Stamp mesh_time);
+
     void offer_receipts(const Notice& notice);
     void take_receipts(NodeId target, const ReceiptSheet& sheet);
     void tend_receipts(Instant now);
@@ -63,7 +71,6 @@ private:
     [[nodiscard]] std::optional<SubmitResult> obstacle_to_commands() const;
 
     NodeConfig config_;
-    UnitLabel label_;
     BootId boot_;
     WriteQueue writes_;
     Trust trust_;
@@ -76,7 +83,7 @@ private:
     ReceiptInbox receipt_inbox_;
     UnitState state_;
     Census census_;
-    RosterRevision roster_revision_{config_.directory.revision, gossip_store_};
+    RosterRevision roster_revision_;
     // Every event touches these, so they lie together: a simulator meets each node with a cold cache.
     std::unique_ptr<Console> console_;  // null at a relay
     Revocation revocation_;
@@ -90,6 +97,9 @@ private:
 
     Troubles troubles_;
     Installation installation_;
+    ZoneHistory zones_;
+    OrderWatch order_watch_;
+    std::map<LogIndex, StoredEntry> own_unchecked_;  // the console has not been told of these yet
     Duration retry_delay_{};
     SignOff sign_off_ = SignOff::no;
 };

@@ -39,7 +39,7 @@ std::vector<NodeId> Node::units() const {
 UnitStatus Node::unit(Instant now, NodeId id) {
     Parts& parts = *parts_;
     UnitStatus status = parts.census_.status_of(id, parts.transport_->mesh_time(now));
-    EntrySearch search{{.unit = parts.config_.directory.label_of(id)}, 1, parts.log_.delivered(), 1};
+    EntrySearch search{{.unit = id}, 1, parts.log_.delivered(), 1};
     const bool is_finished = advance(search) == EntrySearch::Progress::finished;
     if (search.found().empty()) {
         status.knows_last_command = is_finished && first_index() == 1;

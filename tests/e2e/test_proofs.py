@@ -86,8 +86,14 @@ def test_a_relays_own_bundle_cannot_move_the_gate(make_mesh, repository, cli, ma
 
     edit_document(stolen.bundle / "node.json", pose_as_the_absent_console)
     stolen.start()
+
+    def forge(text: str) -> None:
+        """Its own node may refuse to call it accepted, but it reaches the gate's log."""
+        answer = stolen.submit(text, targets=gate.node.id).json
+        gate.node.log(1, start=eventually(lambda: stolen.command(answer)["index"]))
+
     for text in ("open", "open".ljust(200)):
-        stolen.send(text, targets=gate.node.id)
+        forge(text)
     eventually(lambda: gate.node.status()["newest_forged"] == first + 1)  # before anything reads its log
     eventually(lambda: console.status()["newest_forged"])
     assert any("is forged" in alarm for alarm in console.status()["alarms"])
@@ -96,10 +102,10 @@ def test_a_relays_own_bundle_cannot_move_the_gate(make_mesh, repository, cli, ma
 
     # A forgery neither moves the gate, nor hides the true command before it.
     closing = gate.order(b"close")
-    stolen.send(b"open", targets=gate.node.id, wait="delivered")
+    forge("open")
     gate.start("--open-within", 3600, "--replay")
     gate.await_confirmation(closing)
-    stolen.send(b"open".ljust(200), targets=gate.node.id, wait="delivered")
+    forge("open".ljust(200))
     mesh.send_until_live_at(gate.node)
     assert gate.order(b"close", wait="confirmed").status == 200
     assert gate.moves() == ["close", "close"]

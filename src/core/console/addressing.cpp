@@ -4,11 +4,15 @@
 
 #include "core/base/short_text.h"
 #include "core/log/address.h"
+#include "core/revocation/signed_order.h"
 
 namespace emberline {
 
 std::optional<std::string> complete_address(Submission& submission, const Directory& directory,
                                             bool is_outdated) {
+    if (has_order_mark(submission.payload)) {
+        return "a command must not begin with the eight bytes that mark the authority's orders";
+    }
     if (!submission.subject.empty() && plain_name(submission.subject).empty()) {
         return "the subject has no letter or digit";
     }
@@ -29,10 +33,44 @@ std::optional<std::string> complete_address(Submission& submission, const Direct
     } else if (submission.if_quiet_since && submission.subject.empty()) {
         std::set<NameCode> zones;
         for (const NodeId target : submission.targets) {
-            std::ranges::transform(directory.label_of(target).zones, std::inserter(zones, zones.end()),
-                                   code_of);
+            std::ranges::transform(zone_spellings(directory.label_of(target)),
+                                   std::inserter(zones, zones.end()), code_of);
         }
         submission.quiet_zones.assign(zones.begin(), zones.end());
+    }
+    return std::nullopt;
+}
+
+void cover_former_names(Submission& submission, std::string_view typed, const Log& log,
+                        const ZoneHistory& zones) {
+    if (!submission.if_quiet_since) {
+        return;
+    }
+    const LogIndex since = *submission.if_quiet_since;
+    if (!submission.subject.empty()) {
+        // A condition watches one code. Under this one it is broken already, and every node will say so.
+        if (std::string former = former_name(typed); log.last_named(subject_key(code_of(former))) > since) {
+            submission.subject = std::move(former);
+        }
+    } else if (submission.zone.empty()) {
+        std::set<NameCode> codes{submission.quiet_zones.begin(), submission.quiet_zones.end()};
+        for (const NodeId target : submission.targets) {
+            std::ranges::transform(zones.zones_of(target, since), std::inserter(codes, codes.end()), code_of);
+        }
+        submission.quiet_zones.assign(codes.begin(), codes.end());
+    }
+}
+
+std::optional<std::string> roster_fault(const Submission& submission, const RosterRevision& roster) {
+    if (submission.by_name && roster.has_outdated_names()) {
+        return "this console's roster is outdated, and a name may now mean another unit; give the unit's id, "
+               "or "
+               "install the console's new bundle";
+    }
+    if (submission.if_quiet_since && submission.subject.empty() && roster.is_outdated()) {
+        return "this console's roster is outdated, so a condition could miss a command to a target's zone; "
+               "put "
+               "it on a subject, or install the console's new bundle";
     }
     return std::nullopt;
 }

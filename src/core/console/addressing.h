@@ -1,7 +1,9 @@
 #pragma once
 
 #include "core/console/command.h"
-#include "core/port/directory.h"
+#include "core/health/roster_revision.h"
+#include "core/log/log.h"
+#include "core/log/zone_history.h"
 
 namespace emberline {
 
@@ -10,5 +12,12 @@ namespace emberline {
 // If the directory `is_outdated`, no_node stands for the members that it may lack, and never answers.
 [[nodiscard]] std::optional<std::string> complete_address(Submission& submission, const Directory& directory,
                                                           bool is_outdated = false);
+// Makes a condition cover what the log has under other names: a zone that a target has left, or a subject as
+// an earlier release spelled it. `typed` is the subject before complete_address().
+void cover_former_names(Submission& submission, std::string_view typed, const Log& log,
+                        const ZoneHistory& zones);
+// Why a console would have to guess at this command's meaning, in words; nothing if it would not.
+[[nodiscard]] std::optional<std::string> roster_fault(const Submission& submission,
+                                                      const RosterRevision& roster);
 
 }  // namespace emberline

@@ -40,6 +40,7 @@ struct Submission {
     std::string zone;                   // in place of targets, which the console then fills with its members
     std::string subject;                // a condition is then on this alone
     std::vector<NameCode> quiet_zones;  // the console fills these in
+    bool by_name = false;               // its client gave a target's name
     Duration waited{};                  // on its way here, at most; its expiry and its age count that too
 };
 

@@ -1,30 +1,29 @@
 #pragma once
 
+#include "core/disk/write_queue.h"
 #include "core/order/gossip_store.h"
+#include "core/port/directory.h"
 
 namespace emberline {
 
-// Tells a console that some unit has a later roster than its own, so that a zone may have members that it
-// does not know of. The whole mesh shares one notice, whose version is the highest revision in any running
-// bundle.
+// Tells a console that some unit has a later roster than its own. The whole mesh shares one notice for each
+// of a directory's revisions, whose version is the highest in any bundle. Every node saves both, so that no
+// restart makes a console forget.
 class RosterRevision {
 public:
-    RosterRevision(std::uint32_t own, GossipStore& gossip) : own_(own), gossip_(gossip) { hear({key, own}); }
+    RosterRevision(const Directory& own, const Records& records, WriteQueue& writes, GossipStore& gossip);
 
-    void hear(const Notice& notice) {
-        if (notice.key == key && notice.body.empty() && notice.version > 0) {
-            gossip_.post(notice);
-        }
-    }
-    [[nodiscard]] bool is_outdated() const {
-        const auto highest = gossip_.notices().find(key);
-        return highest != gossip_.notices().end() && highest->second.version > own_;
-    }
+    void hear(const Notice& notice);
+    // A unit may be in other zones than this node's directory says.
+    [[nodiscard]] bool is_outdated() const;
+    // A name may mean another unit than it says.
+    [[nodiscard]] bool has_outdated_names() const;
 
 private:
-    static constexpr NoticeKey key{.topic = Topic::roster};
+    [[nodiscard]] std::uint64_t highest(const NoticeKey& key) const;
 
-    std::uint32_t own_;
+    const Directory& own_;
+    WriteQueue& writes_;
     GossipStore& gossip_;
 };
 

@@ -77,12 +77,6 @@ bool is_target(const Entry& entry, const UnitLabel& unit) {
            std::ranges::count(entry.zone->except, unit.id) == 0;
 }
 
-void list_as_member(Entry& entry, const UnitLabel& self) {
-    if (entry.zone && is_target(entry, self)) {
-        entry.targets = {self.id};
-    }
-}
-
 std::optional<std::string> address_fault(const Entry& entry) {
     if (const std::optional<std::string> fault = short_text_fault(entry.subject)) {
         return "the subject " + *fault;

@@ -24,11 +24,9 @@ inline constexpr std::size_t entry_keys_max = targets_max + 1;
 [[nodiscard]] std::vector<NameKey> keys_named(const Entry& entry);
 // Those that no entry may have named since its condition's index.
 [[nodiscard]] std::vector<NameKey> keys_watched(const Entry& entry);
-// Those by which an entry can reach that unit.
+// Those by which an entry can reach that unit today. ZoneHistory knows about earlier entries.
 [[nodiscard]] std::vector<NameKey> keys_of(const UnitLabel& unit);
 [[nodiscard]] bool is_target(const Entry& entry, const UnitLabel& unit);
-// A zone's members are not on the air, so each lists itself as the target.
-void list_as_member(Entry& entry, const UnitLabel& self);
 
 // Why its zone, subject or condition cannot travel, in words; nothing if they can.
 [[nodiscard]] std::optional<std::string> address_fault(const Entry& entry);

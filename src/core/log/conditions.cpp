@@ -82,6 +82,10 @@ std::vector<NodeId> Conditions::units_named() const {
     return units;
 }
 
+bool Conditions::has_named_a_zone() const {
+    return last_named_.lower_bound(zone_key(0)) != last_named_.lower_bound(subject_key(0));
+}
+
 Verdict Conditions::verdict_if_none_named(LogIndex since) const {
     return since < entry_store_.state().base.index ? Verdict::unknown : Verdict::applies;
 }

@@ -24,6 +24,7 @@ public:
     [[nodiscard]] bool is_judging(LogIndex index) const { return unfinished_.contains(index); }
     [[nodiscard]] LogIndex last_named(NameKey key) const;
     [[nodiscard]] std::vector<NodeId> units_named() const;  // rising
+    [[nodiscard]] bool has_named_a_zone() const;
 
 private:
     [[nodiscard]] Verdict verdict_if_none_named(LogIndex since) const;

@@ -1,10 +1,14 @@
 #include "core/log/entry_search.h"
 
+#include <fmt/format.h>
+
 #include <ranges>
 
+#include "core/base/short_text.h"
 #include "core/log/address.h"
 #include "core/log/command_body.h"
 #include "core/log/log.h"
+#include "core/log/zone_history.h"
 
 namespace emberline {
 
@@ -13,26 +17,43 @@ namespace {
 // A random read of a cold disk is slow, and the same thread serves the radio.
 constexpr int reads_at_once_max = 128;
 
-std::vector<NameKey> keys_to_follow(const EntryFilter& filter) {
+std::vector<NameKey> keys_to_follow(const EntryFilter& filter, const ZoneHistory& zones) {
     if (!filter.subject.empty()) {
-        return {subject_key(code_of(filter.subject))};
+        return {subject_key(code_of(filter.subject)), subject_key(code_of(plain_name(filter.subject)))};
     }
-    return filter.unit ? keys_of(*filter.unit) : std::vector{zone_key(code_of(filter.zone))};
+    return filter.unit
+               ? keys_of({.id = *filter.unit, .zones = zones.zones_of(*filter.unit)})
+               : std::vector{zone_key(code_of(filter.zone)), zone_key(code_of(plain_name(filter.zone)))};
+}
+
+bool is_called(const std::string& name, const std::string& wanted) {
+    return name == wanted || name == plain_name(wanted);
 }
 
 }  // namespace
 
-bool EntryFilter::matches(const Entry& entry) const {
-    return (!unit || is_target(entry, *unit)) && (zone.empty() || (entry.zone && entry.zone->name == zone)) &&
-           (subject.empty() || entry.subject == subject);
+bool EntryFilter::matches(const Entry& entry, const ZoneHistory& zones) const {
+    return (!unit || zones.is_target(entry, *unit)) &&
+           (zone.empty() || (entry.zone && is_called(entry.zone->name, zone))) &&
+           (subject.empty() || is_called(entry.subject, subject));
+}
+
+std::optional<std::string> EntryFilter::fault(const Log& log, const ZoneHistory& zones) const {
+    if (!unit || zones.knows(*unit) || !log.has_named_a_zone()) {
+        return std::nullopt;
+    }
+    return fmt::format(
+        "a relay does not know the zones of node {}, and would leave out the commands to them; "
+        "ask a console, or that node",
+        fmt::underlying(*unit));
 }
 
 EntrySearch::EntrySearch(EntryFilter filter, LogIndex first, LogIndex last, std::uint64_t count_max)
     : filter_(std::move(filter)), first_(first), last_(last), count_left_(count_max) {}
 
-EntrySearch::Progress EntrySearch::advance(Log& log) {
+EntrySearch::Progress EntrySearch::advance(Log& log, const ZoneHistory& zones) {
     if (next_.empty()) {
-        for (const NameKey key : keys_to_follow(filter_)) {
+        for (const NameKey key : keys_to_follow(filter_, zones)) {
             next_[key] = log.last_named(key);
         }
     }
@@ -46,7 +67,10 @@ EntrySearch::Progress EntrySearch::advance(Log& log) {
             return Progress::damaged;
         }
         const Entry entry = open_entry(index, *stored);
-        if (index <= last_ && filter_.matches(entry)) {
+        if (index <= last_ && filter_.unit && !zones.can_tell(entry, *filter_.unit)) {
+            return Progress::damaged;
+        }
+        if (index <= last_ && filter_.matches(entry, zones)) {
             found_.push_back(index);
             --count_left_;
         }

@@ -53,6 +53,7 @@ public:
     [[nodiscard]] LogIndex first_live() const { return first_live_; }
     [[nodiscard]] LogIndex last_named(NameKey key) const { return conditions_.last_named(key); }
     [[nodiscard]] std::vector<NodeId> units_named() const { return conditions_.units_named(); }
+    [[nodiscard]] bool has_named_a_zone() const { return conditions_.has_named_a_zone(); }
     [[nodiscard]] EntryStore& entry_store() { return entry_store_; }
     [[nodiscard]] const EntryStore& entry_store() const { return entry_store_; }
     [[nodiscard]] const GapFiller& filler() const { return filler_; }

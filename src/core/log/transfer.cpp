@@ -6,6 +6,7 @@
 #include "core/log/command_body.h"
 #include "core/log/log.h"
 #include "core/log/recovery.h"
+#include "core/log/zone_history.h"
 
 namespace emberline {
 
@@ -26,13 +27,14 @@ StoredEntry stored_form(const Entry& entry) {
 }  // namespace
 
 SavedLog::SavedLog(const NodeConfig& config, const Recovered& recovered, const LogReader& reader)
-    : label_(config.directory.label_of(config.id)), unsaved_(std::make_unique<WriteQueue>()) {
+    : unsaved_(std::make_unique<WriteQueue>()) {
     check_identity(config, recovered.records);
     std::optional<LogRecords> records = decode_log_records(config, recovered.records);
     if (!records || recovered.damaged) {
         throw InputError("this data folder's records are damaged: start its node once, and let it catch up");
     }
     log_ = std::make_unique<Log>(std::move(*records), reader, *unsaved_);
+    zones_ = std::make_unique<ZoneHistory>(config, recovered, log_->state(), *unsaved_);
 }
 
 SavedLog::~SavedLog() = default;
@@ -58,14 +60,17 @@ Entry SavedLog::entry(LogIndex index) {
     if (!entry) {
         throw InputError(fmt::format("entry {} is missing or damaged here: use another node's log", index));
     }
-    list_as_member(*entry, label_);
+    zones_->list_as_member(*entry);
     return std::move(*entry);
 }
 
 void SavedLog::finish(EntrySearch& search) {
+    if (const std::optional<std::string> fault = search.filter().fault(*log_, *zones_)) {
+        throw InputError(*fault);
+    }
     auto progress = EntrySearch::Progress::unfinished;
     while (progress == EntrySearch::Progress::unfinished) {
-        progress = search.advance(*log_);
+        progress = search.advance(*log_, *zones_);
     }
     if (progress == EntrySearch::Progress::damaged) {
         throw InputError("an entry is missing or damaged here: use another node's log");

@@ -30,9 +30,9 @@ public:
 private:
     friend class LogImport;
     friend class SavedProofs;
-    UnitLabel label_;
     std::unique_ptr<WriteQueue> unsaved_;
     std::unique_ptr<Log> log_;
+    std::unique_ptr<ZoneHistory> zones_;
 };
 
 // Checks a copy of mesh `source`'s log, entry by entry from index 1, and hashes it as mesh `heir` would.

@@ -7,13 +7,14 @@
 namespace emberline {
 
 Finding run_check(const ProofCheck& check) {
-    const auto finding_if = [](bool holds) { return holds ? Finding::authentic : Finding::forged; };
     if (const auto* claim = std::get_if<SignatureCheck>(&check)) {
-        return finding_if(is_signed_by(claim->key, claim->text, claim->signature));
+        return is_signed_by(claim->key, claim->text, claim->signature) ? Finding::authentic
+                                                                       : claim->otherwise;
     }
     if (const auto* claim = std::get_if<MacCheck>(&check)) {
         const auto expected = hmac_sha256(claim->key, claim->text);
-        return finding_if(CRYPTO_memcmp(expected.data(), claim->mac.data(), claim->mac.size()) == 0);
+        const bool holds = CRYPTO_memcmp(expected.data(), claim->mac.data(), claim->mac.size()) == 0;
+        return holds ? Finding::authentic : claim->otherwise;
     }
     return std::get<Finding>(check);
 }
@@ -24,6 +25,8 @@ void apply_finding(Finding finding, Entry& entry) {
         entry.verdict = Verdict::forged;
     } else if (finding == Finding::order) {
         entry.verdict = Verdict::order;
+    } else if (finding == Finding::unknown) {
+        entry.verdict = Verdict::unknown;
     }
 }
 

@@ -14,9 +14,9 @@ std::size_t Prover::pack_proof_bytes() const {
 ProofKind Prover::proof_alone(const Entry& command, bool is_demanded) const {
     const ProofKind weakest = weakest_proof(command);
     const auto is_paired = [this](NodeId target) { return trust_.pair_key(target).has_value(); };
-    const bool suffices = weakest == ProofKind::none
-                              ? !is_demanded && !config_.credentials.value().policy.demands_proof
-                              : std::ranges::all_of(command.targets, is_paired);
+    const bool suffices = !is_demanded && !trust_.signs_all() &&
+                          (weakest == ProofKind::none ? !config_.credentials.value().policy.demands_proof
+                                                      : std::ranges::all_of(command.targets, is_paired));
     return suffices ? weakest : ProofKind::signature;
 }
 

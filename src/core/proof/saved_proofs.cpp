@@ -9,9 +9,12 @@ namespace emberline {
 SavedProofs::SavedProofs(const NodeConfig& config, const Records& records, SavedLog& log)
     : log_(log),
       orders_(config.credentials, records, unsaved_, gossip_store_),
+      watch_(records, unsaved_, *log.log_, orders_),
       trust_(config),
       verifier_(config, trust_, records, unsaved_) {
-    trust_.follow(orders_);
+    watch_.note_key(config.orders.key_number);
+    trust_.follow(orders_, &watch_);
+    verifier_.start(records, *log.log_, orders_);
 }
 
 UncheckedEntry SavedProofs::with_check(LogIndex index) {

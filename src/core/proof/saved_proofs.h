@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/log/transfer.h"
+#include "core/proof/order_watch.h"
 #include "core/proof/verifier.h"
 
 namespace emberline {
@@ -18,6 +19,7 @@ private:
     WriteQueue unsaved_;
     GossipStore gossip_store_;
     OrderChain orders_;
+    OrderWatch watch_;
     Trust trust_;
     Verifier verifier_;
 };

@@ -5,45 +5,39 @@
 
 namespace emberline {
 
+class OrderWatch;
+
 // Whose proofs count at this node, and which of its pair keys still do.
 class Trust {
 public:
     explicit Trust(const NodeConfig& config) : credentials_(config.credentials), at_issue_(config.orders) {}
 
     // Until then it goes by the bundle alone.
-    void follow(const OrderChain& orders) { orders_ = &orders; }
+    void follow(const OrderChain& orders, const OrderWatch* watch = nullptr) {
+        orders_ = &orders;
+        watch_ = watch;
+    }
 
     // Nothing if that id was no valid console at that index.
-    [[nodiscard]] std::optional<PublicKey> console_key(NodeId console, LogIndex index) const {
-        if (orders_ != nullptr) {
-            return orders_->console_key(console, index);
-        }
-        return credentials_ ? find(credentials_->consoles, console) : std::nullopt;
-    }
-    // At a console. Nothing if the target has a key that this console's bundle does not know.
-    [[nodiscard]] std::optional<PairKey> pair_key(NodeId target) const {
-        if (orders_ != nullptr && orders_->voided(at_issue_.count).contains(target)) {
-            return std::nullopt;
-        }
-        return credentials_ ? find(credentials_->pair_keys, target) : std::nullopt;
-    }
-    // False if a MAC at that index was made for an earlier unit with this id.
-    [[nodiscard]] bool has_own_key_at(LogIndex index) const {
-        const OrderNumber since = at_issue_.own_since;
-        return since == 0 ||
-               (orders_ != nullptr && since <= orders_->count() && orders_->links()[since - 1].index < index);
-    }
+    [[nodiscard]] std::optional<PublicKey> console_key(NodeId console, LogIndex index) const;
+    // The order that gave the id its key at that index, if another unit had that id before.
+    [[nodiscard]] const OrderChain::Link* replacement(NodeId console, LogIndex index) const;
+    // As OrderWatch has them.
+    [[nodiscard]] bool may_lack_orders() const;
+    [[nodiscard]] bool lacks_orders() const;
+
+    // At a console. Nothing if the target may have a key that this console's bundle does not know.
+    [[nodiscard]] std::optional<PairKey> pair_key(NodeId target) const;
+    // A console that replaces another signs all that it sends, until the log shows that it has taken over.
+    [[nodiscard]] bool signs_all() const { return signs_all_; }
+    void set_signs_all(bool signs_all) { signs_all_ = signs_all; }
 
 private:
-    template <typename Key>
-    static std::optional<Key> find(const std::map<NodeId, Key>& keys, NodeId id) {
-        const auto key = keys.find(id);
-        return key == keys.end() ? std::nullopt : std::optional{key->second};
-    }
-
     const std::optional<Credentials>& credentials_;
     const OrdersAtIssue& at_issue_;
     const OrderChain* orders_ = nullptr;
+    const OrderWatch* watch_ = nullptr;
+    bool signs_all_ = false;
 };
 
 }  // namespace emberline

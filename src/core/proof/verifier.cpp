@@ -15,6 +15,8 @@ namespace emberline {
 namespace {
 
 constexpr std::string_view first_proven_prefix = "proof/first/";
+constexpr std::string_view takeover_prefix = "proof/takeover/";
+constexpr const char* unchecked_key = "proof/unchecked";  // empty until the node has keys
 
 // A proof covers the fields as a reader sees them, so a body must not hold anything else.
 std::optional<Entry> open_exactly(LogIndex index, const StoredEntry& stored) {
@@ -69,6 +71,44 @@ Verifier::Verifier(const NodeConfig& config, const Trust& trust, const Records& 
         const auto console = static_cast<NodeId>(in.bits(node_bits));
         first_proven_[console] = in.number_up_to(log_index_max);
     }
+    for (const auto& [key, bytes] : records_under(records, takeover_prefix)) {
+        BitReader in{bytes};
+        const Takeover takeover{in.number_up_to(~OrderNumber{0}), static_cast<NodeId>(in.bits(node_bits))};
+        takeovers_[takeover] = in.number_up_to(log_index_max);
+    }
+    if (config.credentials && config.credentials->signing) {
+        own_key_ = public_key_of(*config.credentials->signing);
+    }
+}
+
+void Verifier::start(const Records& records, Log& log, OrderChain& orders) {
+    const auto record = records.find(unchecked_key);
+    const bool is_saved = record != records.end();
+    if (is_saved && !record->second.empty()) {
+        unchecked_ = BitReader{record->second}.number_up_to(log_index_max);
+        return;
+    }
+    if (!config_.credentials && !is_saved) {
+        writes_.put(unchecked_key, {});
+    }
+    if (!config_.credentials || !config_.credentials->policy.added_later) {
+        return;
+    }
+    const LogIndex last = log.state().judged.index;
+    for (LogIndex index = std::max(log.first_index(), config_.inheritance.entries + 1); index <= last;
+         ++index) {
+        if (const std::optional<StoredEntry> stored = log.entry_store().peek(index)) {
+            const Bytes payload = may_hold_order(stored->body) ? open_entry(index, *stored).payload : Bytes{};
+            if (const auto order = read_order_as<UnitOrder>(payload)) {
+                orders.on_entry(index, *order, payload);
+            }
+            on_prefix(index, *stored, log);
+        }
+    }
+    unchecked_ = is_saved ? last : 0;
+    BitWriter out;
+    out.number(unchecked_);
+    writes_.put(unchecked_key, std::move(out).take());
 }
 
 void Verifier::on_entry(LogIndex index, const StoredEntry& entry) {
@@ -88,10 +128,64 @@ void Verifier::on_entry(LogIndex index, const StoredEntry& entry) {
     }
 }
 
-bool Verifier::predates_proofs(const Entry& entry) const {
-    const auto first = first_proven_.find(entry.console);
+void Verifier::on_prefix(LogIndex index, const StoredEntry& entry, Log& log) {
+    const OrderChain::Link* const order = trust_.replacement(entry.console, index);
+    const ProofKind kind =
+        awaits_takeover(order, entry.console, index) ? proof_kind_of(entry) : ProofKind::none;
+    if (kind != ProofKind::signature && kind != ProofKind::in_pack) {
+        return;
+    }
+    const std::optional<ProofCheck> check =
+        check_under(order->order.consoles.at(entry.console), open_entry(index, entry), log);
+    if (check && run_check(*check) == Finding::authentic) {
+        takeovers_[{order->order.number, entry.console}] = index;
+        BitWriter out;
+        out.number(order->order.number);
+        out.bits(static_cast<std::uint64_t>(entry.console), node_bits);
+        out.number(index);
+        writes_.put(
+            fmt::format("{}{}/{}", takeover_prefix, order->order.number, fmt::underlying(entry.console)),
+            std::move(out).take());
+    }
+}
+
+bool Verifier::awaits_takeover(const OrderChain::Link* order, NodeId console, LogIndex index) const {
+    if (order == nullptr) {
+        return false;
+    }
+    const auto first = takeovers_.find({order->order.number, console});
+    return first == takeovers_.end() || index < first->second;
+}
+
+bool Verifier::has_taken_over() const {
+    const OrderChain::Link* const order = trust_.replacement(config_.id, log_index_max);
+    return config_.orders.own_since == 0 ||
+           (order != nullptr && order->order.number >= config_.orders.own_since &&
+            !awaits_takeover(order, config_.id, log_index_max));
+}
+
+bool Verifier::needs_check(LogIndex index, bool is_stamped_here) const {
+    const std::optional<PublicKey> key = trust_.console_key(config_.id, index);
+    return config_.credentials && (!key || (is_stamped_here && key != own_key_) ||
+                                   awaits_takeover(trust_.replacement(config_.id, index), config_.id, index));
+}
+
+// Under an order with no salt, which an earlier release signed, a replacement did not have to sign first. And
+// a node that started after the order has not seen whether it did.
+bool Verifier::is_of_replaced_unit(const Entry& entry, const Log& log) const {
+    const OrderChain::Link* const order = trust_.replacement(entry.console, entry.index);
+    return (entry.proof.kind == ProofKind::none || entry.proof.kind == ProofKind::macs) &&
+           awaits_takeover(order, entry.console, entry.index) && /*SALT*/
+           order->index >= log.first_index();
+}
+
+// An id that is no console now may have been one, but not since the first console got its keys.
+bool Verifier::predates_proofs(const Entry& entry, bool is_console) const {
+    const auto came_first = [&](const auto& first) {
+        return (first.first == entry.console || !is_console) && first.second <= entry.index;
+    };
     return config_.credentials.value().policy.added_later && entry.proof.kind == ProofKind::none &&
-           (first == first_proven_.end() || entry.index < first->second);
+           std::ranges::none_of(first_proven_, came_first);
 }
 
 bool Verifier::is_strong_enough(const Entry& entry) const {
@@ -107,20 +201,34 @@ std::optional<ProofCheck> Verifier::check_of(const Entry& entry, Log& log) const
     if (has_order_mark(entry.payload)) {
         return Finding::order;
     }
-    if (!config_.credentials || entry.index <= config_.inheritance.entries) {
+    if (entry.index <= config_.inheritance.entries) {
+        return std::ranges::binary_search(config_.inherited_forged, entry.index) ? Finding::forged
+                                                                                 : Finding::unproven;
+    }
+    if (!config_.credentials) {
         return Finding::unproven;
     }
     const std::optional<PublicKey> console = trust_.console_key(entry.console, entry.index);
-    if (console && predates_proofs(entry)) {
+    if (trust_.lacks_orders() || (!console && trust_.may_lack_orders())) {
+        return Finding::unknown;
+    }
+    if (is_of_replaced_unit(entry, log)) {
+        return Finding::forged;
+    }
+    if (predates_proofs(entry, console.has_value())) {
         return Finding::unproven;
     }
     if (!console || !is_strong_enough(entry)) {
         return Finding::forged;
     }
+    return entry.index <= unchecked_ ? Finding::unproven : check_under(*console, entry, log);
+}
+
+std::optional<ProofCheck> Verifier::check_under(const PublicKey& console, const Entry& entry,
+                                                Log& log) const {
     const auto place = std::ranges::find(entry.targets, config_.id);
     const bool has_macs = entry.proof.kind == ProofKind::macs;
-    if (entry.proof.kind == ProofKind::none ||
-        (has_macs && (place == entry.targets.end() || !trust_.has_own_key_at(entry.index)))) {
+    if (entry.proof.kind == ProofKind::none || (has_macs && place == entry.targets.end())) {
         return Finding::unproven;
     }
     const std::optional<std::vector<Entry>> message =
@@ -134,12 +242,17 @@ std::optional<ProofCheck> Verifier::check_of(const Entry& entry, Log& log) const
     }
     Bytes text = proven_text(config_.mesh, *message);
     const Bytes& proof = message->back().proof.bytes;
+    const Finding otherwise = trust_.may_lack_orders() ? Finding::unknown : Finding::forged;
     if (!has_macs) {
-        return SignatureCheck{*console, std::move(text), proof};
+        return SignatureCheck{console, std::move(text), proof, otherwise};
     }
+    // A console makes MACs for the unit that had this id before, until it has the order that voids that.
+    const bool may_be_for_another = config_.orders.own_since > 0;
     const ByteView mac = ByteView{proof}.subspan((place - entry.targets.begin()) * mac_bytes, mac_bytes);
-    return MacCheck{
-        pair_key_of(config_.credentials->own, *console), std::move(text), {mac.begin(), mac.end()}};
+    return MacCheck{pair_key_of(config_.credentials.value().own, console),
+                    std::move(text),
+                    {mac.begin(), mac.end()},
+                    may_be_for_another ? Finding::unproven : otherwise};
 }
 
 }  // namespace emberline

@@ -6,26 +6,49 @@
 
 namespace emberline {
 
-// Works out what would prove a delivered entry to this node. It does none of the slow arithmetic.
+// Works out what would prove a delivered entry to this node, and so is the only judge of what is forged. It
+// leaves the slow arithmetic to its caller, but for the few signatures around a console's replacement.
 class Verifier {
 public:
     Verifier(const NodeConfig& config, const Trust& trust, const Records& records, WriteQueue& writes);
 
+    // Call it once. The first boot with an authority key reads the orders that the log has already.
+    void start(const Records& records, Log& log, OrderChain& orders);
     // Takes every entry that the log stores, in any order.
     void on_entry(LogIndex index, const StoredEntry& entry);
-    // Nothing while another entry of its pack is being refilled.
+    // Takes each entry again as it joins the gapless prefix, after any order in it.
+    void on_prefix(LogIndex index, const StoredEntry& entry, Log& log);
+
+    // Nothing while another entry of its pack is missing.
     [[nodiscard]] std::optional<ProofCheck> check_of(const Entry& entry, Log& log) const;
+    // False if orders alone show that a console's entry under this node's own id is sound.
+    [[nodiscard]] bool needs_check(LogIndex index, bool is_stamped_here) const;
+    // False at a console that replaces another, until the log has a signature of its own.
+    [[nodiscard]] bool has_taken_over() const;
+    [[nodiscard]] bool has_seen_proofs() const { return !first_proven_.empty(); }
 
 private:
-    [[nodiscard]] bool predates_proofs(const Entry& entry) const;
+    using Takeover = std::pair<OrderNumber, NodeId>;
+
+    [[nodiscard]] bool predates_proofs(const Entry& entry, bool is_console) const;
     [[nodiscard]] bool is_strong_enough(const Entry& entry) const;
+    [[nodiscard]] bool awaits_takeover(const OrderChain::Link* order, NodeId console, LogIndex index) const;
+    [[nodiscard]] bool is_of_replaced_unit(const Entry& entry, const Log& log) const;
+    [[nodiscard]] std::optional<ProofCheck> check_under(const PublicKey& console, const Entry& entry,
+                                                        Log& log) const;
 
     const NodeConfig& config_;
     const Trust& trust_;
     WriteQueue& writes_;
+    std::optional<PublicKey> own_key_;
     // In a mesh that began without an authority, each console's first entry with a proof. Its consoles get
     // their keys one by one, and none goes back. Bounded by the number of node ids.
     std::map<NodeId, LogIndex> first_proven_;
+    // Each replacement's first signed entry. Until then, the unit before it may have had commands on their
+    // way.
+    std::map<Takeover, LogIndex> takeovers_;
+    // So many were handed over before this node had keys. Applications have passed them over for good.
+    LogIndex unchecked_ = 0;
 };
 
 }  // namespace emberline

@@ -132,6 +132,29 @@ std::optional<PublicKey> OrderChain::console_key(NodeId console, LogIndex index)
     return credentials_->consoles.at(console);
 }
 
+const OrderChain::Link* OrderChain::replacement(NodeId console, LogIndex index) const {
+    const Link* granted = nullptr;
+    bool was_voided = false;
+    for (const Link& link : links_) {
+        if (link.index >= index) {
+            break;
+        }
+        if (std::ranges::count(link.order.voided, console) > 0) {
+            was_voided = true;
+            granted = nullptr;
+        }
+        granted = was_voided && link.order.consoles.contains(console) ? &link : granted;
+    }
+    return granted;
+}
+
+bool OrderChain::supersedes(std::span<const Bytes> signed_orders) const {
+    return std::ranges::any_of(signed_orders, [&](const Bytes& bytes) {
+        const std::optional<UnitOrder> order = read_order_as<UnitOrder>(bytes);
+        return order && order->number <= count() && name_of(order->number) != name_of_order(bytes);
+    });
+}
+
 std::set<NodeId> OrderChain::former_consoles() const {
     std::set<NodeId> nodes = voided(0);
     std::erase_if(nodes, [&](NodeId node) {

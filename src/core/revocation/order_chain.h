@@ -23,7 +23,7 @@ public:
     OrderChain(const std::optional<Credentials>& credentials, const Records& records, WriteQueue& writes,
                GossipStore& gossip_store);
 
-    // Takes the orders of the log's gapless prefix, in turn.
+    // Takes the orders of the log. It passes over one that does not follow those that it has.
     void on_entry(LogIndex index, const UnitOrder& order, ByteView signed_order);
     void hear(const Notice& notice);
     // Asks the other consoles to put an order in the log.
@@ -40,6 +40,10 @@ public:
     [[nodiscard]] std::set<NodeId> voided(OrderNumber after, OrderNumber through = ~OrderNumber{0}) const;
     // Nothing if that id was no valid console at that index.
     [[nodiscard]] std::optional<PublicKey> console_key(NodeId console, LogIndex index) const;
+    // The order that gave the id its key at that index, if that or an earlier one voided the id. Else null.
+    [[nodiscard]] const Link* replacement(NodeId console, LogIndex index) const;
+    // Whether the mesh has given the number of any of these to another order.
+    [[nodiscard]] bool supersedes(std::span<const Bytes> signed_orders) const;
     // Those that were consoles once, and are none now, nor about to be.
     [[nodiscard]] std::set<NodeId> former_consoles() const;
     // Whether the notices have changed since the last call.

@@ -25,10 +25,19 @@ Revocation::Revocation(const NodeConfig& config, const Records& records, WriteQu
       keys_(config, records, writes, gossip_store) {
     if (console != nullptr) {
         courier_.emplace(*console, chain_, keys_).add(config.orders.open);
+        return;
+    }
+    // A relay that was a console has new keys, which no console uses until the order is in the log.
+    for (const Bytes& bytes : config.orders.open) {
+        if (const auto order = read_order_as<UnitOrder>(bytes)) {
+            chain_.hand_on(*order, bytes);
+        }
     }
 }
 
-void Revocation::on_entry(LogIndex index, const StoredEntry& entry) {
+// An order counts at once, even past a gap, so that a console that is still fetching the log knows of its
+// end.
+void Revocation::on_entry(LogIndex index, const StoredEntry& entry, bool is_in_prefix) {
     if (!config_.credentials || index <= config_.inheritance.entries || !may_hold_order(entry.body)) {
         return;
     }
@@ -36,7 +45,7 @@ void Revocation::on_entry(LogIndex index, const StoredEntry& entry) {
     if (const auto order = read_order_as<UnitOrder>(payload)) {
         chain_.on_entry(index, *order, payload);
     } else if (const auto page = read_order_as<KeyPage>(payload);
-               page && page->order == chain_.name_of(page->number)) {
+               page && is_in_prefix && page->order == chain_.name_of(page->number)) {
         keys_.add_page(*page, payload);
     }
 }
@@ -97,7 +106,7 @@ void Revocation::follow_news(Instant now, Order& order) {
     std::ignore = keys_.take_news();
     revoked_since_ = is_revoked_ ? revoked_since_ : now;
     is_disowned_ = is_named_by_no_order();
-    is_revoked_ = is_disowned_ || chain_.voided(config_.orders.count).contains(config_.id);
+    is_revoked_ = is_void();
     if (courier_ && is_revoked_) {
         courier_->give_up();
         order.sign_off();
@@ -115,13 +124,7 @@ void Revocation::follow_news(Instant now, Order& order) {
 
 // An old copy of the register signs an order whose number the mesh has given to another, so it never counts.
 bool Revocation::is_named_by_no_order() const {
-    const auto is_superseded = [&](const Bytes& bytes) {
-        const std::optional<UnitOrder> order = read_order_as<UnitOrder>(bytes);
-        return order && order->number <= chain_.count() &&
-               chain_.name_of(order->number) != name_of_order(bytes);
-    };
-    return std::ranges::any_of(config_.orders.open, is_superseded) && config_.credentials &&
-           config_.credentials->signing &&
+    return chain_.supersedes(config_.orders.open) && config_.credentials && config_.credentials->signing &&
            chain_.console_key(config_.id, log_index_max) != public_key_of(*config_.credentials->signing);
 }
 
@@ -160,11 +163,8 @@ void Revocation::step_key_change(Instant now, Order& order) {
     }
 }
 
-bool Revocation::is_revoked_at(LogIndex index) const {
-    return is_disowned_ || std::ranges::any_of(chain_.links(), [&](const OrderChain::Link& link) {
-               return link.order.number > config_.orders.count && link.index < index &&
-                      std::ranges::count(link.order.voided, config_.id) > 0;
-           });
+bool Revocation::is_void() const {
+    return is_named_by_no_order() || chain_.voided(config_.orders.count).contains(config_.id);
 }
 
 RevocationStatus Revocation::status(Instant now) const {

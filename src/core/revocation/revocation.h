@@ -14,8 +14,8 @@ public:
     Revocation(const NodeConfig& config, const Records& records, WriteQueue& writes,
                GossipStore& gossip_store, Console* console);
 
-    // Takes each entry as it joins the log's gapless prefix.
-    void on_entry(LogIndex index, const StoredEntry& entry);
+    // Takes each entry as it is appended, and again as it joins the log's gapless prefix.
+    void on_entry(LogIndex index, const StoredEntry& entry, bool is_in_prefix);
     void hear_notice(const Notice& notice);
     // Why this node does not take them, in words; nothing if it does.
     [[nodiscard]] std::optional<std::string> carry(Instant now, std::span<const Bytes> signed_orders,
@@ -27,11 +27,12 @@ public:
     [[nodiscard]] std::optional<Instant> next_deadline() const { return deadline_; }
 
     [[nodiscard]] const OrderChain& chain() const { return chain_; }
+    [[nodiscard]] OrderChain& chain() { return chain_; }
     [[nodiscard]] KeyFeed& keys() { return keys_; }
     [[nodiscard]] bool is_revoked() const { return is_revoked_; }
     [[nodiscard]] bool is_disowned() const { return is_disowned_; }
-    // Whether its own commands are forged from that index on.
-    [[nodiscard]] bool is_revoked_at(LogIndex index) const;
+    // What is_revoked() will say after the next step.
+    [[nodiscard]] bool is_void() const;
     [[nodiscard]] RevocationStatus status(Instant now) const;
 
 private:

@@ -32,6 +32,7 @@ Submission read_submission(const QueryOptions& options, const std::string& body,
                           .demands_proof = options.flag("require_proof"),
                           .zone = targets.zone,
                           .subject = options.text("subject").value_or(""),
+                          .by_name = targets.by_name,
                           .waited = options.seconds("waited_s", expiry_max).value_or(Duration{})};
     if (options.text("subject") == "") {
         throw InputError("the subject is empty; give one, or leave it out");

@@ -22,6 +22,9 @@ constexpr std::chrono::milliseconds clock_reuse_max{100};
 constexpr std::size_t line_bytes_min = 400;  // roughly, beside the payload in its two forms
 constexpr int reads_at_once_max = 256;       // of which a filter may pass none
 
+// For the rest of a pack, an order or the date of a zone, which take seconds while the mesh is heard.
+constexpr std::chrono::seconds meaning_patience{5};
+
 // Longer than a busy memory card takes for a write.
 constexpr std::chrono::seconds report_patience{10};
 
@@ -56,6 +59,9 @@ void LogRoutes::read(const HttpRequest& request, const ExchangePointer& exchange
         .filter = parse_filter(options.text("target"), options.text("subject"), host_.config().directory)};
     if (refuse_other_mesh(options.text("mesh"), *exchange)) {
         return;
+    }
+    if (const std::optional<std::string> fault = host_.node().filter_fault(wanted.filter)) {
+        throw InputError(*fault);
     }
     // Entries are final, so only an answer that ends with the log can be wrong.
     const bool is_all_here = wanted.filter.is_empty() && !tail && wanted.next &&
@@ -195,12 +201,33 @@ void LogRoutes::send_part(const ReaderPointer& reader, Instant now) {
         reader->begun ? reader->exchange->abort() : reader->exchange->reply(*refusal);
         return;
     }
+    if (stuck && !reader->follows && !reader->begun) {
+        wait_before_beginning(reader);
+        return;
+    }
     reader->begun = true;
     reader->busy = true;
     host_.checker().check(std::move(entries), [this, reader, stuck, now](std::vector<Entry> checked) {
         with_clock(reader, now, [this, reader, stuck, checked = std::move(checked)](Instant later) {
             stream_part(reader, lines_of(*reader, checked, later), stuck, later);
         });
+    });
+}
+
+// Once an answer has begun, it can no longer say why it ends.
+void LogRoutes::wait_before_beginning(const ReaderPointer& reader) {
+    reader->busy = false;
+    if (std::exchange(reader->has_waited, true)) {
+        return;
+    }
+    reader->exchange->after(meaning_patience, [reader] {
+        if (!reader->begun) {
+            reader->busy = true;
+            reader->exchange->reply(error_response(
+                HttpStatus::unavailable, "catching_up",
+                fmt::format("this node is still fetching what it needs to judge entry {}; ask again shortly",
+                            reader->next.value_or(1))));
+        }
     });
 }
 
@@ -239,7 +266,11 @@ std::vector<UncheckedEntry> LogRoutes::take_entries(Reader& reader) {
                         reader.next && is_behind(reader);
          ++reads) {
         std::optional<Entry> entry = host_.entry(*reader.next);
-        if (!entry || reader.filter.matches(*entry)) {
+        if (entry && entry->zone && host_.node().filter_fault(reader.filter)) {
+            reader.stuck = true;
+            break;
+        }
+        if (!entry || host_.node().matches(reader.filter, *entry)) {
             std::optional<UncheckedEntry> next = entry ? host_.with_check(std::move(*entry)) : std::nullopt;
             if (!next) {
                 reader.stuck = true;
@@ -274,7 +305,10 @@ std::optional<HttpResponse> LogRoutes::obstacle(const Reader& reader) const {
             HttpStatus::gone, "before_first_index",
             fmt::format("this node was started at index {}, and has no entry {}", first, wanted));
     }
-    if (reader.follows) {
+    if (const std::optional<std::string> fault = host_.node().filter_fault(reader.filter)) {
+        return error_response(HttpStatus::bad_request, "invalid", *fault);
+    }
+    if (reader.follows || !host_.node().has_damaged_entries()) {
         return std::nullopt;
     }
     return error_response(HttpStatus::unavailable, "refilling",

@@ -61,6 +61,7 @@ Targets parse_targets(std::string_view list, const Directory& directory) {
     for (const std::string& word : words) {
         if (const std::string plain = plain_name(word); !plain.starts_with(zone_prefix)) {
             targets.units.push_back(parse_unit(trimmed(word), directory));
+            targets.by_name = targets.by_name || !parse_number<std::int64_t>(trimmed(word));
         } else if (words.size() > 1) {
             throw InputError("give units or one zone, and not both");
         } else if (targets.zone = plain_name(plain.substr(zone_prefix.size())); targets.zone.empty()) {
@@ -72,8 +73,8 @@ Targets parse_targets(std::string_view list, const Directory& directory) {
 
 EntryFilter parse_filter(const std::optional<std::string>& target, const std::optional<std::string>& subject,
                          const Directory& directory) {
-    EntryFilter filter{.subject = plain_name(subject.value_or(""))};
-    if (subject && filter.subject.empty()) {
+    EntryFilter filter{.subject = former_name(subject.value_or(""))};
+    if (subject && plain_name(*subject).empty()) {
         throw InputError("the subject is empty");
     }
     if (target) {
@@ -81,9 +82,12 @@ EntryFilter parse_filter(const std::optional<std::string>& target, const std::op
         if (targets.units.size() > 1) {
             throw InputError("give one unit or one zone");
         }
-        filter.zone = std::move(targets.zone);
-        filter.unit =
-            targets.units.empty() ? std::nullopt : std::optional{directory.label_of(targets.units.front())};
+        if (const std::string typed = former_name(*target); !targets.zone.empty()) {
+            filter.zone =
+                typed.starts_with(zone_prefix) ? former_name(typed.substr(zone_prefix.size())) : targets.zone;
+        } else {
+            filter.unit = targets.units.front();
+        }
     }
     return filter;
 }

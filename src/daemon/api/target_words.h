@@ -3,12 +3,14 @@
 
 #include "core/console/command.h"
 #include "core/log/entry_search.h"
+#include "core/port/directory.h"
 
 namespace emberline {
 
 struct Targets {
     std::vector<NodeId> units;
     std::string zone;
+    bool by_name = false;  // any of the units
 };
 
 // Both throw InputError for a name that the directory lacks, or gives to several units.

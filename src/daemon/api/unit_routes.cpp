@@ -97,7 +97,7 @@ void UnitRoutes::begin_after_census(const ReaderPointer& reader) {
 
 std::vector<NodeId> UnitRoutes::units_in(const EntryFilter& filter) const {
     if (filter.unit) {
-        return {filter.unit->id};
+        return {*filter.unit};
     }
     return filter.zone.empty() ? host_.node().units() : host_.config().directory.members_of(filter.zone);
 }

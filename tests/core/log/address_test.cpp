@@ -6,6 +6,7 @@
 #include "core/base/random.h"
 #include "core/base/short_text.h"
 #include "core/log/entry_search.h"
+#include "core/log/zone_history.h"
 #include "core/support/log_rig.h"
 
 namespace emberline {
@@ -27,10 +28,16 @@ Entry about(std::string subject, std::optional<LogIndex> since = {}) {
     return {.payload = bytes_of("take"), .subject = std::move(subject), .if_quiet_since = since};
 }
 
+// As a console has it that was installed before the log began.
+ZoneHistory zones_of_the_gate() {
+    static WriteQueue unsaved;
+    return {{.id = gate, .role = Role::console, .directory = {{northern_gate()}}}, {}, {}, unsaved};
+}
+
 std::vector<LogIndex> search(LogRig& node, const EntryFilter& filter,
                              std::uint64_t count_max = log_index_max) {
     EntrySearch under_way{filter, 1, node.log->delivered(), count_max};
-    while (under_way.advance(*node.log) == EntrySearch::Progress::unfinished) {
+    while (under_way.advance(*node.log, zones_of_the_gate()) == EntrySearch::Progress::unfinished) {
     }
     return under_way.found();
 }
@@ -45,6 +52,12 @@ TEST(Address, NamesHaveOneSpelling) {
     for (const char* name : {"Gate 7", " gate_7 ", "GATE - 7", "gate\u00a07"}) {
         EXPECT_EQ(plain_name(name), "gate-7");
     }
+    for (const char* name : {"Ca\u00f1ada", "Can\u0303ada", "CA\u00d1ADA", "\uff23a\u00f1\u200bada"}) {
+        EXPECT_EQ(plain_name(name), "ca\u00f1ada");
+    }
+    EXPECT_EQ(plain_name("\u039f\u0394\u039f\u03a3"), plain_name("\u03bf\u03b4\u03bf\u03c2"));
+    EXPECT_EQ(plain_name(""), "");
+    EXPECT_NE(short_text_fault(plain_name("not \xff text")), std::nullopt);
     EXPECT_EQ(code_of("north"), 56830) << "saved verdicts rest on it";
 }
 
@@ -64,7 +77,8 @@ TEST(Address, EveryFieldComesBackAndAMembersOwnIdDoesNotChangeTheBody) {
         ASSERT_EQ(command_body_fault(entry), std::nullopt);
         const Draft draft = seal(entry);
         EXPECT_EQ(open_entry(0, {.kind = draft.kind, .body = draft.body}), entry);
-        list_as_member(entry, northern_gate());
+        entry.index = 1;
+        zones_of_the_gate().list_as_member(entry);
         EXPECT_EQ(seal(entry).body, draft.body);
     }
 }
@@ -106,8 +120,8 @@ TEST(EntrySearch, ReadsOnlyWhatItFindsHoweverLongTheLog) {
     node.grow_to(6000);
     node.boot();
     node.disk.reads = 0;
-    EXPECT_THAT(search(node, {.unit = northern_gate()}), ElementsAre(3001, 1));
-    EXPECT_THAT(search(node, {.unit = northern_gate()}, 1), ElementsAre(3001));
+    EXPECT_THAT(search(node, {.unit = gate}), ElementsAre(3001, 1));
+    EXPECT_THAT(search(node, {.unit = gate}, 1), ElementsAre(3001));
     EXPECT_THAT(search(node, {.subject = "sector-3"}), ElementsAre());
     EXPECT_EQ(node.disk.reads, 5U);
 }
@@ -122,11 +136,11 @@ TEST(EntrySearch, WaitsAtDamageAndScansPastAnEntryWithNoLinksALittleAtATime) {
     node.disk = whole.disk;
     node.boot();
     node.disk.entries.erase(1000);
-    EntrySearch under_way{{.unit = UnitLabel{gate}}, 1, 1000, 9};
-    EXPECT_EQ(under_way.advance(*node.log), EntrySearch::Progress::damaged);
+    EntrySearch under_way{{.unit = gate}, 1, 1000, 9};
+    EXPECT_EQ(under_way.advance(*node.log, zones_of_the_gate()), EntrySearch::Progress::damaged);
     node.refill(whole);
-    EXPECT_EQ(under_way.advance(*node.log), EntrySearch::Progress::unfinished);
-    EXPECT_THAT(search(node, {.unit = UnitLabel{gate}}), ElementsAre(1000, 1));
+    EXPECT_EQ(under_way.advance(*node.log, zones_of_the_gate()), EntrySearch::Progress::unfinished);
+    EXPECT_THAT(search(node, {.unit = gate}), ElementsAre(1000, 1));
 }
 
 RC_GTEST_PROP(EntrySearch, FindsWhatAScanWouldThoughSomeLinksAreLacking, (std::uint64_t seed)) {
@@ -145,13 +159,13 @@ RC_GTEST_PROP(EntrySearch, FindsWhatAScanWouldThoughSomeLinksAreLacking, (std::u
         stored.links.resize(random.chance(0.2) ? 0 : stored.links.size());
         bytes = encode_stored(stored);
     }
-    for (const EntryFilter& filter : {EntryFilter{.unit = northern_gate()},
+    for (const EntryFilter& filter : {EntryFilter{.unit = gate},
                                       {.zone = "north"},
                                       {.subject = "drill"},
-                                      {.unit = northern_gate(), .subject = "drill"}}) {
+                                      {.unit = gate, .subject = "drill"}}) {
         std::vector<LogIndex> scanned;
         for (const Entry& entry : node.delivered()) {
-            if (filter.matches(entry)) {
+            if (filter.matches(entry, zones_of_the_gate())) {
                 scanned.insert(scanned.begin(), entry.index);
             }
         }

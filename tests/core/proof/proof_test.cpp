@@ -7,6 +7,7 @@
 #include "core/proof/verifier.h"
 #include "core/support/console_rig.h"
 #include "core/support/log_rig.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -123,6 +124,13 @@ TEST_F(Proofs, ASenderOrAMeshCanDemandOne) {
     strict.credentials.value().policy.demands_proof = true;
     EXPECT_THAT(findings_at(strict), ElementsAre(authentic, forged, authentic));
     EXPECT_EQ(ConsoleRig{}.offer(demanding).refusal, Refusal::invalid);
+}
+
+TEST_F(Proofs, OneThatItsSenderDemandsHoldsEverywhereThoughItHasATarget) {
+    Submission demanding = of_length(200, {gate});
+    demanding.demands_proof = true;
+    order(stamp({demanding}));
+    EXPECT_THAT(findings_at(siren), ElementsAre(authentic));
 }
 
 TEST_F(Proofs, NoChangedBitOfABodyIsAuthentic) {
@@ -252,6 +260,45 @@ TEST_F(Proofs, InheritedEntriesNeedNone) {
     NodeConfig heir = config_of(gate);
     heir.inheritance.entries = 1;
     EXPECT_THAT(findings_at(heir), ElementsAre(unproven, forged));
+}
+
+TEST_F(Proofs, AnInheritedEntryThatWasForgedStaysSo) {
+    inject({.payload = bytes_of("open"), .targets = {gate}});
+    inject({.payload = bytes_of("open"), .targets = {gate}});
+    NodeConfig heir = config_of(gate);
+    heir.inheritance.entries = 2;
+    heir.inherited_forged = {2};
+    EXPECT_THAT(findings_at(heir), ElementsAre(unproven, forged));
+}
+
+TEST_F(Proofs, WhatAFormerConsoleSentBeforeThereWereAnyIsNotForged) {
+    inject({.payload = bytes_of("open"), .targets = {gate}}, siren);
+    NodeConfig upgraded = config_of(gate);
+    upgraded.credentials.value().policy.added_later = true;
+    EXPECT_THAT(findings_at(upgraded), ElementsAre(unproven));
+}
+
+TEST_F(Proofs, OpenBugALongBroadcastThatARelayMakesUpIsForged) {
+    inject({.payload = Bytes(200)});
+    expect_open_bug([&] { EXPECT_THAT(findings_at(gate), ElementsAre(forged)); });
+}
+
+TEST_F(Proofs, OpenBugNobodyCanPassForAConsoleThatHasItsKeysAndHasSentNothing) {
+    inject({.payload = bytes_of("open"), .targets = {gate}});
+    NodeConfig upgraded = config_of(gate);
+    upgraded.credentials.value().policy.added_later = true;
+    expect_open_bug([&] { EXPECT_THAT(findings_at(upgraded), ElementsAre(forged)); });
+}
+
+// All that the node has is its bundle, and the revoked unit has the key in that too.
+TEST_F(Proofs, OpenBugAnOldCommandIsNotAuthenticInALogThatARevokedUnitMakesUp) {
+    const Message open = stamp({of_length(10, {gate})});
+    order(stamp({of_length(10, {gate})}));  // the true log never had the first
+    LogRig wiped;
+    wiped.log->append(sender, open);
+    wiped.sync();
+    const Finding finding = run_check(check_at(config_of(gate), wiped, 1).value());
+    expect_open_bug([&] { EXPECT_NE(finding, authentic); });
 }
 
 TEST_F(Proofs, InAMeshThatBeganWithoutThemEachConsoleNeedsThemFromItsFirst) {

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+
+#include "core/disk/write_queue.h"
+#include "core/log/log_records.h"
+
+namespace emberline {
+
+// Which zones each unit of this node's directory was in, and for which entries. An entry names only its zone,
+// and must have the same targets after a change of the roster as before it.
+//
+// A unit leaves a zone after the last entry that this node had delivered with the old bundle, and joins one
+// when the node starts with the new. So what was sent while it was off, and perhaps on its way to another
+// post, reaches it only through the zones that it stays in.
+class ZoneHistory {
+public:
+    ZoneHistory(const NodeConfig& config, const Recovered& recovered, const LogState& log,
+                WriteQueue& writes);
+
+    [[nodiscard]] bool is_dated() const { return !has_undated_; }
+    // The zones that are new in the bundle count for all later stamps.
+    void date(Stamp stamp);
+    // False while it depends on a date that is not yet saved whether that unit is a target.
+    [[nodiscard]] bool can_tell(const Entry& entry, NodeId unit) const;
+
+    // A relay is told only its own zones.
+    [[nodiscard]] bool knows(NodeId unit) const { return knows_all_ || unit == self_; }
+    [[nodiscard]] bool is_target(const Entry& entry, NodeId unit) const;
+    // A zone's members are not on the air, so each lists itself as the target.
+    void list_as_member(Entry& entry) const;
+    // Those through which an entry after that index can reach the unit.
+    [[nodiscard]] std::vector<std::string> zones_of(NodeId unit, LogIndex since = 0) const;
+
+private:
+    struct Spell {
+        std::string zone;
+        LogIndex after = 0;
+        std::optional<Stamp> from = 0;    // nothing until it is dated
+        std::optional<LogIndex> through;  // nothing while it lasts
+
+        [[nodiscard]] bool spans(const Entry& entry) const;
+        bool operator==(const Spell&) const = default;
+    };
+
+    [[nodiscard]] bool load(ByteView record);
+    void follow(const Directory& directory, LogIndex delivered, LogIndex newest);
+    WriteId save();
+
+    NodeId self_;
+    bool knows_all_;
+    WriteQueue& writes_;
+    std::multimap<NodeId, Spell> spells_;  // one for each zone of each unit, and one more for each return
+    bool has_undated_ = false;
+    std::vector<Spell> just_dated_;  // this node's own, which count once `dated_by_` is durable
+    WriteId dated_by_ = 0;
+};
+
+}  // namespace emberline

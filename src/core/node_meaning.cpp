@@ -1,0 +1,118 @@
+// What a command means: whom it reaches, and whether it counts.
+#include "core/console/addressing.h"
+#include "core/log/command_body.h"
+#include "core/node_parts.h"
+
+namespace emberline {
+
+std::optional<Entry> Node::entry(LogIndex index) {
+    std::optional<Entry> entry = parts_->log_.entry(index);
+    if (!entry || !parts_->zones_.can_tell(*entry, parts_->config_.id)) {
+        return std::nullopt;
+    }
+    parts_->zones_.list_as_member(*entry);
+    return entry;
+}
+
+std::optional<ProofCheck> Node::proof_check(const Entry& entry) {
+    return parts_->proof_check(entry);
+}
+
+bool Node::has_damaged_entries() const {
+    const Gaps& gaps = parts_->log_.state().gaps;
+    return !gaps.empty() && gaps.ranges().front().first <= parts_->log_.delivered();
+}
+
+EntrySearch::Progress Node::advance(EntrySearch& search) {
+    return search.advance(parts_->log_, parts_->zones_);
+}
+
+bool Node::matches(const EntryFilter& filter, const Entry& entry) const {
+    return filter.matches(entry, parts_->zones_);
+}
+
+std::optional<std::string> Node::filter_fault(const EntryFilter& filter) const {
+    return filter.fault(parts_->log_, parts_->zones_);
+}
+
+std::optional<std::string> Node::Parts::address(Submission& submission) const {
+    const std::string typed = submission.subject;
+    if (std::optional<std::string> fault =
+            complete_address(submission, config_.directory, roster_revision_.is_outdated())) {
+        return fault;
+    }
+    cover_former_names(submission, typed, log_, zones_);
+    return roster_fault(submission, roster_revision_);
+}
+
+std::optional<ProofCheck> Node::Parts::proof_check(const Entry& entry) {
+    std::optional<ProofCheck> check = verifier_.check_of(entry, log_);
+    const Finding* const finding = check ? std::get_if<Finding>(&*check) : nullptr;
+    return finding != nullptr && *finding == Finding::unknown ? std::nullopt : check;
+}
+
+void Node::Parts::on_entry(LogIndex index, const StoredEntry& entry) {
+    const bool is_in_prefix = index <= log_.state().judged.index;
+    verifier_.on_entry(index, entry);
+    if (is_in_prefix || index == log_.tip().index) {
+        revocation_.on_entry(index, entry, is_in_prefix);
+    }
+    if (is_in_prefix) {
+        verifier_.on_prefix(index, entry, log_);
+    }
+    if (!console_ || entry.console != config_.id || index <= config_.inheritance.entries) {
+        return;
+    }
+    const bool is_stamped_here = !console_->book().find_stamped(entry.stamp).empty();
+    if (!is_stamped_here && !is_in_prefix && config_.orders.own_since > 0) {
+        return;  // it may be the replaced unit's, and must answer no retry until that is known
+    }
+    if (verifier_.needs_check(index, is_stamped_here)) {
+        own_unchecked_[index] = entry;
+    } else {
+        own_unchecked_.erase(index);
+        console_->on_own_entry(index, entry);
+    }
+    receipt_requests_.watch(latest_);
+}
+
+// A console tells of its own entries what any reader of its log is told.
+void Node::Parts::check_own_entries() {
+    trust_.set_signs_all(!verifier_.has_taken_over());
+    std::erase_if(own_unchecked_, [this](const auto& own) {
+        auto [index, stored] = own;
+        // Past a gap, the order that names this console may be missing. One that voids it is proof enough.
+        const bool can_judge =
+            index >= log_.first_index() && (index <= log_.state().judged.index || revocation_.is_void());
+        const std::optional<ProofCheck> check =
+            can_judge ? proof_check(open_entry(index, stored)) : Finding::unproven;
+        if (!check) {
+            return false;
+        }
+        if (run_check(*check) == Finding::forged) {
+            stored.verdict = Verdict::forged;
+        }
+        if (stored.verdict != Verdict::forged || !console_->book().find_stamped(stored.stamp).empty()) {
+            console_->on_own_entry(index, stored);
+        }
+        return true;
+    });
+}
+
+void Node::Parts::look_at_meaning(Instant now, Stamp mesh_time) {
+    if (!installation_.is_dated() || !zones_.is_dated()) {
+        if (const std::optional<Stamp> stamp = health_.boot_stamp(now, mesh_time)) {
+            if (!installation_.is_dated()) {
+                installation_.date(*stamp);
+            }
+            if (!zones_.is_dated()) {
+                zones_.date(*stamp);
+            }
+        }
+    }
+    if (config_.credentials && order_watch_.may_lack_some()) {
+        order_watch_.look(now, health_.is_caught_up() && transport_->status(now).neighbours > 0);
+    }
+}
+
+}  // namespace emberline

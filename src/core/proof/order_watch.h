@@ -1,0 +1,35 @@
+#pragma once
+
+#include "core/log/log.h"
+#include "core/revocation/order_chain.h"
+
+namespace emberline {
+
+// Whether this node may lack some of the authority's orders. It reads them in its log, but one that started
+// late depends on notices for those that it skipped, and nothing says when the last of these has come.
+class OrderWatch {
+public:
+    OrderWatch(const Records& records, WriteQueue& writes, const Log& log, const OrderChain& orders);
+
+    // A key has the number of the order that made it.
+    void note_key(KeyNumber number) { key_ = number; }
+    // Call it about once a second while may_lack_some().
+    void look(Instant now, bool hears_mesh);
+
+    // These two speak of the orders before the end of the delivered log.
+    [[nodiscard]] bool may_lack_some() const { return log_.state().base.index > known_through_; }
+    [[nodiscard]] bool lacks_some() const { return may_lack_some() && orders_.count() < key_; }
+    // It knows every order that the mesh had when this node last heard of it.
+    [[nodiscard]] bool is_abreast() const;
+
+private:
+    WriteQueue& writes_;
+    const Log& log_;
+    const OrderChain& orders_;
+    KeyNumber key_ = 0;
+    LogIndex known_through_ = 0;
+    std::optional<Instant> quiet_since_;
+    std::pair<LogIndex, OrderNumber> last_seen_;  // the log's base, and the count of orders
+};
+
+}  // namespace emberline

@@ -1,0 +1,269 @@
+// What nodes and senders make of commands while units are replaced.
+#include "sim/simulated_register.h"
+#include "sim/stories.h"
+
+namespace emberline {
+namespace {
+
+using testing::Each;
+using testing::Not;
+
+constexpr NodeId gate = node(6);
+
+class VerdictStory : public testing::Test {
+protected:
+    void SetUp() override {
+        warm_up(mesh);
+        mesh.run_for(5s);
+    }
+
+    // Too long for a signature in the same frame.
+    Mesh::Label send(NodeId console, std::vector<NodeId> targets = {}, std::size_t bytes = 200) {
+        const std::string name = std::to_string(++sent);
+        Submission submission{.payload = Bytes(bytes, '.'), .retry_key = name, .expiry = std::nullopt};
+        std::ranges::copy(name, submission.payload.begin());
+        submission.targets = std::move(targets);
+        submission.first_try = true;
+        return mesh.submit(console, std::move(submission));
+    }
+
+    CommandUpdate progress_of(Mesh::Label label) {
+        const Mesh::Submitted& command = mesh.submitted().at(label);
+        CommandUpdate progress;
+        mesh.call(command.console, [&](Node& console, Instant) {
+            progress = console.command(command.progress.ticket).value_or(CommandReport{}).progress;
+        });
+        return progress;
+    }
+
+    CommandUpdate outcome_of(Mesh::Label label) {
+        EXPECT_TRUE(mesh.run_until([&] { return progress_of(label).index.has_value(); }, 90s));
+        mesh.run_for(5s);
+        return progress_of(label);
+    }
+
+    void carry_orders() {
+        ASSERT_TRUE(office.hand_to(node(1)));
+        ASSERT_TRUE(mesh.run_until([&] { return office.has_taken_effect(node(1)); }, 60s));
+        office.confirm();
+    }
+
+    void swap(NodeId unit, bool wipes = true) {
+        mesh.crash(unit);
+        mesh.host(unit).install(office.bundle_for(unit));
+        if (wipes) {
+            mesh.act(ActionKind::wipe_disk, unit);
+        }
+        mesh.boot(unit);
+    }
+
+    // With their findings applied, up to the first that it cannot judge yet.
+    std::vector<Entry> log_at(NodeId reader) {
+        std::vector<Entry> log;
+        mesh.call(reader, [&](Node& one, Instant now) {
+            for (LogIndex index = one.first_index(); index <= one.status(now).delivered; ++index) {
+                Entry entry = one.entry(index).value();
+                const std::optional<ProofCheck> check = one.proof_check(entry);
+                if (!check) {
+                    return;
+                }
+                apply_finding(run_check(*check), entry);
+                log.push_back(std::move(entry));
+            }
+        });
+        return log;
+    }
+
+    // Of a console's commands after the first order.
+    std::vector<Verdict> verdicts_after_order(NodeId reader, NodeId console) {
+        std::vector<Verdict> verdicts;
+        bool is_after = false;
+        for (const Entry& entry : log_at(reader)) {
+            is_after = is_after || entry.verdict == Verdict::order;
+            if (is_after && entry.console == console && entry.verdict != Verdict::order) {
+                verdicts.push_back(entry.verdict);
+            }
+        }
+        return verdicts;
+    }
+
+    std::vector<Mesh::Label> send_while_replaced(const UnitChange& change, std::vector<NodeId> targets,
+                                                 std::size_t bytes = 200) {
+        std::vector<Mesh::Label> labels(100);
+        std::ranges::generate(labels, [&] { return send(node(2), targets, bytes); });
+        mesh.run_for(1s);
+        office.sign(change);
+        carry_orders();
+        return labels;
+    }
+
+    const UnitChange new_console{.replaced = {node(2)}, .added = {{node(2), Role::console}}};
+    const Scenario scenario = field(yard_of(8), 2);
+    Mesh mesh{scenario};
+    SimulatedRegister office{scenario, mesh};
+    int sent = 0;
+};
+
+TEST_F(VerdictStory, AReplacedConsolesUnsignedCommandsAreForgedAndItsSuccessorsAreNot) {
+    send_while_replaced(new_console, {});
+    std::vector<Verdict> verdicts = verdicts_after_order(gate, node(2));
+    ASSERT_THAT(verdicts, testing::AllOf(Not(IsEmpty()), Each(Verdict::forged)));
+
+    swap(node(2));
+    EXPECT_EQ(outcome_of(send(node(2))).proof, ProofKind::signature);
+    mesh.run_for(30s);
+    EXPECT_EQ(outcome_of(send(node(2))).proof, ProofKind::none);
+    verdicts.insert(verdicts.end(), 2, Verdict::applies);
+    swap(node(7));
+    swap(gate, false);
+    mesh.run_for(60s);
+    for (const NodeId reader : {node(2), gate, node(7)}) {
+        EXPECT_EQ(verdicts_after_order(reader, node(2)), verdicts);
+    }
+}
+
+TEST_F(VerdictStory, AForgedEntryAnswersNoRetryAtTheReplacement) {
+    const std::vector<Mesh::Label> labels = send_while_replaced(new_console, {gate}, 120);
+    const auto lost = std::ranges::find(labels, Verdict::forged,
+                                        [&](Mesh::Label label) { return progress_of(label).verdict; });
+    ASSERT_NE(lost, labels.end());
+    const std::vector<Entry> log = log_at(gate);
+    const Entry sound = log.at(progress_of(labels.front()).index.value() - 1);
+    const Entry forged = log.at(progress_of(*lost).index.value() - 1);
+    swap(node(2));
+    mesh.run_for(60s);
+    const auto is_repeat = [&](const Entry& first) {
+        const std::string key{first.payload.begin(), std::ranges::find(first.payload, '.')};
+        bool repeated = false;
+        mesh.call(node(2), [&](Node& console, Instant now) {
+            repeated =
+                console.submit(now, {.payload = first.payload, .retry_key = key, .targets = {gate}}).repeated;
+        });
+        return repeated;
+    };
+    EXPECT_TRUE(is_repeat(sound));
+    EXPECT_FALSE(is_repeat(forged));
+}
+
+TEST_F(VerdictStory, ARecoveredConsoleSendsNothingThatItTookUnderItsOldKey) {
+    mesh.cut(FaultKind::partition, {node(2)});
+    const Mesh::Label thiefs = send(node(2));
+    office.sign({.revoked = {node(2)}});
+    carry_orders();
+    office.sign(new_console);
+    swap(node(2), false);
+    mesh.heal();
+    outcome_of(send(node(2)));
+    EXPECT_THAT(verdicts_after_order(gate, node(2)), ElementsAre(Verdict::applies));
+    EXPECT_GE(progress_of(thiefs).state, CommandState::in_doubt);
+}
+
+TEST_F(VerdictStory, AMacThatWasOnItsWayToTheOldGateIsNotForgedAtTheNew) {
+    send_while_replaced({.revoked = {gate}}, {gate});
+    office.sign({.added = {{gate, Role::relay}}});
+    swap(gate);
+    mesh.run_for(60s);
+    EXPECT_THAT(verdicts_after_order(gate, node(2)), testing::AllOf(Not(IsEmpty()), Each(Verdict::applies)));
+}
+
+TEST_F(VerdictStory, AConsoleThatIsFetchingTheLogMakesNoMac) {
+    for (int count = 0; count < 400; ++count) {
+        send(node(1));
+    }
+    outcome_of(send(node(1)));
+    swap(node(2));
+    const Mesh::Label early = send(node(2), {gate});
+    ASSERT_TRUE(mesh.run_until([&] { return progress_of(early).proof.has_value(); }, 60s));
+    ASSERT_GT(mesh.status(node(2)).entries_missing, 0);
+    EXPECT_EQ(progress_of(early).proof, ProofKind::signature);
+    mesh.run_for(2min);
+    EXPECT_EQ(outcome_of(send(node(2), {gate})).proof, ProofKind::macs);
+}
+
+TEST_F(VerdictStory, AConsoleThatIsFetchingTheLogKnowsWhichOfItsCommandsAreForged) {
+    for (int count = 0; count < 1500; ++count) {
+        send(node(1));
+    }
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.delivered_count(gate) == 1500; }, 10min));
+    swap(node(2));
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(node(2)).source; }, 60s));
+    office.sign({.revoked = {node(2)}});
+    std::vector<Mesh::Label> labels(100);
+    std::ranges::generate(labels, [&] { return send(node(2)); });
+    mesh.run_for(1s);
+    ASSERT_TRUE(office.hand_to(node(1)));
+    std::map<LogIndex, std::optional<Verdict>> first_told;
+    for (const TrueTime end = mesh.now() + 10s; mesh.now() < end; mesh.run_for(10ms)) {
+        for (const Mesh::Label label : labels) {
+            if (const CommandUpdate progress = progress_of(label); progress.index) {
+                first_told.emplace(*progress.index, progress.verdict);
+            }
+        }
+    }
+    ASSERT_GT(mesh.status(node(2)).entries_missing, 0);
+    std::vector<std::optional<Verdict>> told;
+    for (const Entry& entry : log_at(gate)) {
+        if (entry.verdict == Verdict::forged && first_told.contains(entry.index)) {
+            told.push_back(first_told.at(entry.index));
+        }
+    }
+    EXPECT_THAT(told, testing::AllOf(Not(IsEmpty()), Each(Verdict::forged)));
+}
+
+TEST_F(VerdictStory, ANodeThatStartedLateWaitsForTheOrderThatNamesAConsole) {
+    office.sign({.replaced = {node(8)}, .added = {{node(8), Role::console}}});
+    swap(node(8));
+    outcome_of(send(node(8)));
+    mesh.run_for(30s);
+    swap(gate);
+    mesh.call(gate, [](Node& late, Instant now) { late.start_at_present(now); });
+    mesh.run_for(20s);
+    outcome_of(send(node(8), {gate}));
+
+    mesh.cut(FaultKind::partition, {gate});
+    mesh.crash(gate);
+    ASSERT_EQ(mesh.host(gate).disk().folder.records.erase("authority/order/1"),
+              1);  // as if it had yet to come
+    mesh.boot(gate);
+    mesh.run_for(2min);
+    EXPECT_THAT(log_at(gate), IsEmpty());
+    mesh.heal();
+    mesh.run_for(30s);
+    EXPECT_THAT(log_at(gate), ElementsAre(testing::Field(&Entry::authenticated, true)));
+}
+
+TEST_F(VerdictStory, AUnitThatGetsItsKeysLateReadsTheOrdersAndChangesNoEarlierReading) {
+    NodeConfig keyed = mesh.host(gate).config();
+    keyed.credentials.value().policy.added_later = true;
+    NodeConfig keyless = keyed;
+    keyless.credentials.reset();
+    mesh.crash(gate);
+    mesh.host(gate).install(keyless);
+    mesh.boot(gate);
+    mesh.crash(node(8));
+    office.sign({.added = {{node(8), Role::console}}});
+    mesh.host(node(8)).install(office.bundle_for(node(8)));
+    mesh.boot(node(8));
+    outcome_of(send(node(8), {gate}));
+    outcome_of(send(node(1), {gate}));
+    const std::vector<Entry> before = log_at(gate);
+
+    mesh.crash(gate);
+    mesh.host(gate).install(keyed);
+    mesh.boot(gate);
+    EXPECT_EQ(log_at(gate), before);
+    mesh.run_for(20s);
+    outcome_of(send(node(8), {gate}));
+    EXPECT_TRUE(log_at(gate).back().authenticated);
+}
+
+TEST_F(VerdictStory, AConsoleThatIsMadeARelayBringsItsOwnOrder) {
+    office.sign({.replaced = {node(2)}, .added = {{node(2), Role::relay}}});
+    swap(node(2));
+    mesh.run_for(60s);
+    outcome_of(send(node(1), {node(2)}));
+    EXPECT_TRUE(log_at(node(2)).back().authenticated);
+}
+
+}  // namespace
+}  // namespace emberline

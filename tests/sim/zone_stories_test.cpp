@@ -1,0 +1,135 @@
+// The roster changes while the mesh runs.
+#include "sim/stories.h"
+
+namespace emberline {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+
+constexpr NodeId console = node(1);
+constexpr NodeId gate = node(4);
+
+Scenario two_zones() {
+    Scenario scenario = field(yard_of(6), 1);
+    scenario.nodes.at(2).label = {node(3), "east-gate", {"north"}};
+    scenario.nodes.at(3).label = {gate, "spare", {"south"}};
+    scenario.nodes.at(4).label = {node(5), "", {"south"}};
+    return scenario;
+}
+
+class ZoneStory : public testing::Test {
+protected:
+    void SetUp() override {
+        warm_up(mesh);
+        mesh.run_for(5s);
+        roster = mesh.host(console).config().directory;
+    }
+
+    void relabel(const UnitLabel& unit) {
+        const Directory before = roster;
+        *std::ranges::find(roster.units, unit.id, &UnitLabel::id) = unit;
+        roster.revise_from(before);
+    }
+
+    void boot_with_roster(NodeId unit) {
+        NodeConfig config = mesh.host(unit).config();
+        config.directory = roster.share_of(unit, config.role);
+        mesh.host(unit).install(config);
+        mesh.boot(unit);
+    }
+
+    void reinstall(NodeId unit) {
+        mesh.crash(unit);
+        boot_with_roster(unit);
+        mesh.run_for(30s);
+    }
+
+    Mesh::Submitted send(Submission submission) {
+        submission.payload = {++sent};
+        submission.expiry.reset();
+        const Mesh::Submitted& command = mesh.submitted().at(mesh.submit(console, std::move(submission)));
+        EXPECT_TRUE(mesh.run_until([&] { return command.refusal || command.accepted_at; }, 60s));
+        mesh.run_for(5s);
+        Mesh::Submitted latest = command;
+        mesh.call(console, [&](Node& sender, Instant) {
+            latest.progress = sender.command(command.progress.ticket).value_or(CommandReport{}).progress;
+        });
+        return latest;
+    }
+
+    // The entries that a unit finds its id in.
+    std::vector<LogIndex> naming(NodeId unit) {
+        std::vector<LogIndex> found;
+        mesh.call(unit, [&](Node& reader, Instant now) {
+            for (LogIndex index = 1; index <= reader.status(now).delivered; ++index) {
+                if (std::ranges::count(reader.entry(index).value().targets, unit) > 0) {
+                    found.push_back(index);
+                }
+            }
+        });
+        return found;
+    }
+
+    Mesh mesh{two_zones(), {.simulation = {.targets_report_done = true}}};
+    Directory roster;
+    std::uint8_t sent = 0;
+};
+
+TEST_F(ZoneStory, AUnitThatMovesKeepsItsPastAndTakesNothingThatWasSentOnItsWay) {
+    send({.zone = "north"});
+    send({.zone = "south"});
+    mesh.crash(gate);
+    send({.zone = "north"});
+    send({.zone = "south"});
+    relabel({gate, "spare", {"north"}});
+    boot_with_roster(gate);
+    mesh.run_for(30s);
+    send({.zone = "north"});
+    send({.zone = "south"});
+    EXPECT_THAT(naming(gate), ElementsAre(2, 5));
+
+    relabel({gate, "spare", {"south"}});
+    reinstall(gate);
+    send({.zone = "north"});
+    send({.zone = "south"});
+    reinstall(gate);
+    EXPECT_THAT(naming(gate), ElementsAre(2, 5, 8));
+}
+
+TEST_F(ZoneStory, AConsoleShowsNoOldCommandOfAZoneAsItsNewMembersLast) {
+    send({.targets = {gate}});
+    send({.zone = "north"});
+    relabel({gate, "spare", {"north"}});
+    reinstall(console);
+    mesh.call(console, [](Node& at, Instant now) {
+        EXPECT_EQ(at.unit(now, gate).last_command.value().entry.index, 1U);
+    });
+}
+
+TEST_F(ZoneStory, AnOutdatedConsoleStaysSoAcrossARestartAndGuessesAtNothing) {
+    relabel({gate, "spare", {"evacuation", "south"}});
+    reinstall(gate);
+    mesh.crash(console);
+    mesh.boot(console);
+    EXPECT_THAT(mesh.status(console).alarms, Contains(HasSubstr("roster is outdated")));
+    EXPECT_FALSE(is_confirmed(send({.zone = "north"}).progress));
+    EXPECT_EQ(send({.targets = {gate}, .if_quiet_since = 1}).refusal, Refusal::invalid);
+    EXPECT_EQ(send({.if_quiet_since = 1, .subject = "sector"}).refusal, std::nullopt);
+
+    reinstall(console);
+    EXPECT_EQ(send({.targets = {gate}, .if_quiet_since = 1}).progress.verdict, Verdict::applies);
+}
+
+TEST_F(ZoneStory, AConditionCoversAZoneThatItsTargetHasLeftSince) {
+    send({.zone = "south"});
+    relabel({gate, "spare", {"north"}});
+    reinstall(gate);
+    reinstall(console);
+    EXPECT_EQ(send({.targets = {gate}, .if_quiet_since = 0}).progress.verdict, Verdict::overridden);
+    send({.zone = "south"});
+    EXPECT_EQ(send({.targets = {gate}, .if_quiet_since = 2}).progress.verdict, Verdict::applies);
+}
+
+}  // namespace
+}  // namespace emberline
