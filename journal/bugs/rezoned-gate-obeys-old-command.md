@@ -1,0 +1,16 @@
+# A gate that joined a zone obeyed the zone's old command
+
+The tester of the operator's tools moved an open gate to zone north, and restarted it. It closed, for a command that north had confirmed long before.
+
+**Cause.** An entry names only its zone, and every reading looked the unit up in today's bundle.
+
+**Fix.** `ZoneHistory` saves each spell of a unit in a zone. A spell begins at the stamp at which the node first started with the bundle, and ends with the
+last entry that it had delivered. One date for both ends was the first plan, but a gate that is carried to another post would then obey what its old zone
+was told while it was on the truck. A reader waits at an entry of the new zone until the date is on disk. A console keeps the spells of all units, for
+its filters, its table of units and its conditions.
+
+**Cost.** A command to the new zone does not reach a unit that has yet to start with its bundle, or started under 5 s before. Its sender gets no `done`.
+A console dates others' spells by its own bundle, so between the two installations its filter can differ from the unit's reading. A folder with no record
+counts its zones from the start: a new one marks those entries `before_installation`, and one of an earlier release cannot know better.
+
+**Tests.** `ZoneStory.AUnitThatMovesKeepsItsPastAndTakesNothingThatWasSentOnItsWay`, `ZoneHistory.*`.
