@@ -59,7 +59,7 @@ private:
     void check_own_entries();
     void look_at_meaning(Instant now, Stamp mesh_time);
 
-    void offer_receipts(const Notice& notice);
+    void offer_receipts(Instant now, const Notice& notice);
     void take_receipts(NodeId target, const ReceiptSheet& sheet);
     void tend_receipts(Instant now);
     void hear_receipt_notice(Instant now, const Notice& notice);
@@ -78,6 +78,7 @@ private:
     Log log_;
     GossipStore gossip_store_;
     ReceiptBoard receipt_board_;
+    FloodPace flood_pace_;
     ReceiptWriter receipt_writer_;
     ReceiptRequests receipt_requests_;
     ReceiptInbox receipt_inbox_;
