@@ -78,6 +78,9 @@ void Node::Parts::on_entry(LogIndex index, const StoredEntry& entry) {
 
 // A console tells of its own entries what any reader of its log is told.
 void Node::Parts::check_own_entries() {
+    if (verifier_.has_seen_proofs()) {
+        revocation_.note_proofs();
+    }
     trust_.set_signs_all(!verifier_.has_taken_over());
     std::erase_if(own_unchecked_, [this](const auto& own) {
         auto [index, stored] = own;

@@ -257,6 +257,21 @@ TEST_F(VerdictStory, AUnitThatGetsItsKeysLateReadsTheOrdersAndChangesNoEarlierRe
     EXPECT_TRUE(log_at(gate).back().authenticated);
 }
 
+TEST_F(VerdictStory, AConsoleFromARegisterWithNoAuthorityTakesNoCommandOnceItSeesAProof) {
+    outcome_of(send(node(1), {gate}));
+    NodeConfig keyless = mesh.host(node(8)).config();
+    keyless.role = Role::console;
+    keyless.credentials.reset();
+    keyless.orders.is_keyless_addition = true;
+    mesh.crash(node(8));
+    mesh.host(node(8)).install(keyless);
+    mesh.act(ActionKind::wipe_disk, node(8));
+    mesh.boot(node(8));
+    mesh.run_for(30s);
+    EXPECT_TRUE(mesh.status(node(8)).revocation.is_disowned);
+    EXPECT_EQ(mesh.submitted().at(send(node(8))).refusal, Refusal::revoked);
+}
+
 TEST_F(VerdictStory, AConsoleThatIsMadeARelayBringsItsOwnOrder) {
     office.sign({.replaced = {node(2)}, .added = {{node(2), Role::relay}}});
     swap(node(2));

@@ -175,7 +175,7 @@ bool Verifier::needs_check(LogIndex index, bool is_stamped_here) const {
 bool Verifier::is_of_replaced_unit(const Entry& entry, const Log& log) const {
     const OrderChain::Link* const order = trust_.replacement(entry.console, entry.index);
     return (entry.proof.kind == ProofKind::none || entry.proof.kind == ProofKind::macs) &&
-           awaits_takeover(order, entry.console, entry.index) && /*SALT*/
+           awaits_takeover(order, entry.console, entry.index) && order->order.salt &&
            order->index >= log.first_index();
 }
 

@@ -105,7 +105,7 @@ void Revocation::follow_news(Instant now, Order& order) {
     std::ignore = chain_.take_news();
     std::ignore = keys_.take_news();
     revoked_since_ = is_revoked_ ? revoked_since_ : now;
-    is_disowned_ = is_named_by_no_order();
+    is_disowned_ = lacks_keys_ || is_named_by_no_order();
     is_revoked_ = is_void();
     if (courier_ && is_revoked_) {
         courier_->give_up();
@@ -164,7 +164,7 @@ void Revocation::step_key_change(Instant now, Order& order) {
 }
 
 bool Revocation::is_void() const {
-    return is_named_by_no_order() || chain_.voided(config_.orders.count).contains(config_.id);
+    return lacks_keys_ || is_named_by_no_order() || chain_.voided(config_.orders.count).contains(config_.id);
 }
 
 RevocationStatus Revocation::status(Instant now) const {

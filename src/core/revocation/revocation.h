@@ -17,11 +17,15 @@ public:
     // Takes each entry as it is appended, and again as it joins the log's gapless prefix.
     void on_entry(LogIndex index, const StoredEntry& entry, bool is_in_prefix);
     void hear_notice(const Notice& notice);
+    // The log has a proof, so the mesh has an authority, whatever this node's bundle says.
+    void note_proofs() { lacks_keys_ = config_.orders.is_keyless_addition && !config_.credentials; }
     // Why this node does not take them, in words; nothing if it does.
     [[nodiscard]] std::optional<std::string> carry(Instant now, std::span<const Bytes> signed_orders,
                                                    Order& ordering);
 
-    [[nodiscard]] bool has_news() const { return chain_.has_news() || keys_.has_news(); }
+    [[nodiscard]] bool has_news() const {
+        return chain_.has_news() || keys_.has_news() || (lacks_keys_ && !is_disowned_);
+    }
     // Call this after every change above the transport.
     void step(Instant now, Order& order);
     [[nodiscard]] std::optional<Instant> next_deadline() const { return deadline_; }
@@ -53,6 +57,7 @@ private:
     Instant revoked_since_;  // as far as this boot knows
     bool is_revoked_ = false;
     bool is_disowned_ = false;
+    bool lacks_keys_ = false;           // a register from before the authority added this console
     bool is_barred_by_others_ = false;  // it replaces a unit whose id they keep out
 };
 
