@@ -4,6 +4,6 @@ The tester who checked a record of requests read a relay's log while it refilled
 
 **Cause.** The first entries of a pack were delivered while its signature was still in the gap, and every entry that could not be judged was called damaged.
 
-**Fix.** A read says "damaged" only if a delivered entry is lost. Otherwise it waits, and after 5 s says `catching_up`.
+**Fix.** The log delivers no part of a pack. And a read says "damaged" only if a delivered entry is lost. Otherwise it waits, and after 5 s says `catching_up`.
 
 **Test.** `test_a_log_that_is_being_refilled_is_never_called_damaged`.

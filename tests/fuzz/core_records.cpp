@@ -5,6 +5,7 @@
 #include "core/console/receipt_writer.h"
 #include "core/log/command_pack.h"
 #include "core/log/entry_search.h"
+#include "core/log/zone_history.h"
 #include "core/proof/authority.h"
 #include "core/proof/verifier.h"
 #include "core/support/console_rig.h"
@@ -69,8 +70,9 @@ void fuzz_log(const std::string& key, LogIndex index, const Bytes& bytes) {
         node.log->hear_entry(each, bytes);
         node.sync();
     }
-    EntrySearch search{{.unit = UnitLabel{gate}}, 1, entries, entries};
-    std::ignore = search.advance(*node.log);
+    const ZoneHistory zones{{.id = gate}, {{{"zones", bytes}}}, node.log->state(), *node.writes};
+    EntrySearch search{{.unit = gate}, 1, entries, entries};
+    std::ignore = search.advance(*node.log, zones);
     ReceiptWriter writer{{gate}, *node.log, node.disk.records, *node.writes};
     writer.report({1, Outcome::done});
     node.sync();
