@@ -45,10 +45,15 @@ std::optional<std::string> Node::Parts::address(Submission& submission) const {
     return roster_fault(submission, roster_revision_);
 }
 
+// An application passes over for good what is not authenticated, so a proof that fails while an order may be
+// missing must hold its reader up. Only in that spell is the arithmetic done here.
 std::optional<ProofCheck> Node::Parts::proof_check(const Entry& entry) {
     std::optional<ProofCheck> check = verifier_.check_of(entry, log_);
-    const Finding* const finding = check ? std::get_if<Finding>(&*check) : nullptr;
-    return finding != nullptr && *finding == Finding::unknown ? std::nullopt : check;
+    if (!check || !order_watch_.may_lack_some()) {
+        return check;
+    }
+    const Finding finding = run_check(*check);
+    return finding == Finding::unknown ? std::nullopt : std::optional<ProofCheck>{finding};
 }
 
 void Node::Parts::on_entry(LogIndex index, const StoredEntry& entry) {

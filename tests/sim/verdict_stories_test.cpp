@@ -232,6 +232,23 @@ TEST_F(VerdictStory, ANodeThatStartedLateWaitsForTheOrderThatNamesAConsole) {
     EXPECT_THAT(log_at(gate), ElementsAre(testing::Field(&Entry::authenticated, true)));
 }
 
+TEST_F(VerdictStory, ANodeThatStartedLateHoldsBackAWrongProofForAMinuteAndThenCallsItForged) {
+    outcome_of(send(node(1)));
+    swap(gate);
+    mesh.call(gate, [](Node& late, Instant now) { late.start_at_present(now); });
+    mesh.run_for(20s);
+    outcome_of(send(node(2), {}, 20));
+    NodeConfig misled = mesh.host(gate).config();
+    misled.credentials.value().consoles.at(node(2)) = misled.credentials.value().consoles.at(node(1));
+    mesh.crash(gate);
+    mesh.host(gate).install(misled);
+    mesh.boot(gate);
+    mesh.run_for(30s);
+    EXPECT_THAT(log_at(gate), IsEmpty());
+    mesh.run_for(60s);
+    EXPECT_THAT(log_at(gate), ElementsAre(testing::Field(&Entry::verdict, Verdict::forged)));
+}
+
 TEST_F(VerdictStory, AUnitThatGetsItsKeysLateReadsTheOrdersAndChangesNoEarlierReading) {
     NodeConfig keyed = mesh.host(gate).config();
     keyed.credentials.value().policy.added_later = true;

@@ -165,6 +165,9 @@ bool Verifier::has_taken_over() const {
 }
 
 bool Verifier::needs_check(LogIndex index, bool is_stamped_here) const {
+    if (index <= config_.inheritance.entries) {
+        return std::ranges::binary_search(config_.inherited_forged, index);
+    }
     const std::optional<PublicKey> key = trust_.console_key(config_.id, index);
     return config_.credentials && (!key || (is_stamped_here && key != own_key_) ||
                                    awaits_takeover(trust_.replacement(config_.id, index), config_.id, index));
@@ -247,7 +250,7 @@ std::optional<ProofCheck> Verifier::check_under(const PublicKey& console, const 
         return SignatureCheck{console, std::move(text), proof, otherwise};
     }
     // A console makes MACs for the unit that had this id before, until it has the order that voids that.
-    const bool may_be_for_another = config_.orders.own_since > 0;
+    const bool may_be_for_another = config_.orders.own_since > 0 && otherwise == Finding::forged;
     const ByteView mac = ByteView{proof}.subspan((place - entry.targets.begin()) * mac_bytes, mac_bytes);
     return MacCheck{pair_key_of(config_.credentials.value().own, console),
                     std::move(text),
