@@ -99,6 +99,17 @@ void note_growth(Register& known) {
     }
 }
 
+// A register that was restored beside later bundles must not take their names and zones back.
+void take_later_names(Register& known, const fs::path& folder) {
+    for (const auto& [id, role] : known.roles) {
+        const auto bundle = role == Role::console ? find_bundle(bundle_folder(folder, id)) : std::nullopt;
+        if (bundle && bundle->config.mesh == known.mesh.config.mesh && bundle->config.role == role &&
+            bundle->config.directory.revision > known.names.revision) {
+            known.names = bundle->config.directory;
+        }
+    }
+}
+
 bool tells_the_same(const NodeConfig& one, const NodeConfig& other) {
     return one.directory.units == other.directory.units && one.roster == other.roster &&
            one.nodes_at_founding == other.nodes_at_founding;
@@ -214,7 +225,13 @@ Provisioned extend_mesh(const Roster& roster, std::span<const NodeId> replace, c
                         const std::function<void(const Provisioned&)>& tell) {
     require_on_roster(roster, replace);
     const RegisterLock lock{folder};
-    const Register before = lock.read();
+    const UnfinishedNote unfinished{folder, "provision"};
+    const nlohmann::json note = unfinished.read();
+    Register before = lock.read();
+    // Those of an interrupted run were never the mesh's.
+    if (note.empty()) {
+        take_later_names(before, folder);
+    }
     require_founders_left(before, replace, folder);
     Register known = before;
     std::vector<Unit> wanted;
@@ -240,8 +257,6 @@ Provisioned extend_mesh(const Roster& roster, std::span<const NodeId> replace, c
         note_growth(known);
     }
 
-    const UnfinishedNote unfinished{folder, "provision"};
-    const nlohmann::json note = unfinished.read();
     const std::vector<Bundle> changed =
         changed_bundles(before, known, note.value("to_install", std::set<NodeId>{}), folder, result);
     take_over(result.new_tokens, note, "new_tokens", result.to_install);

@@ -56,6 +56,11 @@ void require_carrier(const std::vector<NodeId>& nodes, const Register& known, co
         throw InputError(fmt::format("node {} is a relay, and only a console can carry an order",
                                      fmt::underlying(carrier)));
     }
+    if (status.at("signing_off") == true) {
+        throw InputError(
+            fmt::format("console {} has signed off, and sends nothing: use another, or `sign-off --undo`",
+                        fmt::underlying(carrier)));
+    }
     if (std::ranges::count(nodes, carrier) > 0 || known.history.revoked.contains(carrier)) {
         throw InputError(fmt::format("console {} cannot carry its own revocation: use another console",
                                      fmt::underlying(carrier)));
@@ -65,6 +70,13 @@ void require_carrier(const std::vector<NodeId>& nodes, const Register& known, co
 bool has_order(const OrderHistory& history, const std::string& name) {
     return std::ranges::any_of(history.orders,
                                [&](const Bytes& order) { return key_to_hex(name_of_order(order)) == name; });
+}
+
+// As after `go-on` without the only nodes that had it. Its pages are gone, so it takes a new key.
+bool has_lost_key(const OrderHistory& history, const nlohmann::json& status) {
+    const nlohmann::json& orders = status.at("orders");
+    return history.pages.empty() && status.at("caught_up") == true && orders.at("next_key").is_null() &&
+           orders.at("key") < newest_key(history);
 }
 
 // Signs what is asked for, unless a run that did not see it through has. Gives the register as it was saved.
@@ -82,7 +94,7 @@ Register sign(const RevokeOptions& options, const OrderDesk& desk, const std::ve
                          [&](NodeId node) { return begun.insert(node).second; });
     // A key that was begun before more units were registered has no wraps for those.
     const bool has_begun_key = is_repeat && note.value("new_key_for", std::size_t{0}) == known.roles.size();
-    change.new_key = options.new_key && !has_begun_key;
+    change.new_key = (options.new_key && !has_begun_key) || has_lost_key(known.history, desk.status());
     if (change.new_key || !change.revoked.empty()) {
         order_change(change, known.authority.value(), known.roles, known.history);
         // It counts only once the register has its order.
@@ -138,7 +150,7 @@ std::string describe_update(const OrderHistory& history) {
         counted(history.confirmed, "order"));
     if (const std::set<NodeId> again = voided_after(history, history.confirmed); !again.empty()) {
         words += fmt::format(
-            "\nThe mesh has not taken this copy's order against {}, so those are STILL IN. Run `revoke` with "
+            "\nThe mesh lacks this register's order against {}, so those are STILL IN. Run `revoke` with "
             "no id "
             "to shut them out.",
             listed(std::vector<NodeId>{again.begin(), again.end()}));
@@ -158,10 +170,11 @@ ExitCode update_register(const RevokeOptions& options, Output& output) {
         orders.push_back(bytes_from_hex(order.at("signed").get<std::string>()));
     }
     const auto key = desk.status().at("orders").at("key").get<KeyNumber>();
-    if (desk.status().at("caught_up") == false || orders.size() < std::max(key, known.history.confirmed)) {
+    if (desk.status().at("caught_up") == false || orders.size() < key) {
         throw InputError(
             "that node may not have all the orders yet: wait until it has caught up, or ask another");
     }
+    const auto count = static_cast<OrderNumber>(orders.size());
     std::string words;
     if (std::ranges::mismatch(orders, known.history.orders).in1 != orders.end()) {
         const bool had_untaken =
@@ -173,6 +186,8 @@ ExitCode update_register(const RevokeOptions& options, Output& output) {
                               "`provision --replace`."
                             : "";
     }
+    // The mesh may have lost some.
+    known.history.confirmed = std::min(known.history.confirmed, count);
     output.result({{"orders", known.history.confirmed}, {"revoked", known.history.revoked}},
                   describe_update(known.history) + words);
     return ExitCode::ok;
@@ -193,6 +208,7 @@ bool see_through(const RevokeOptions& options, OrderDesk& desk, OrderHistory& hi
         if (orders.at("count") == history.orders.size() && orders.at("key") >= newest_key(history)) {
             return true;
         }
+        history.confirmed = std::min(history.confirmed, orders.at("count").get<OrderNumber>());
         // A console forgets them when it restarts.
         if (const std::vector<Bytes> open = open_orders(history);
             std::exchange(handed_over, open) != open ||

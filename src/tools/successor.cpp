@@ -1,3 +1,5 @@
+#include <fcntl.h>
+
 #include <nlohmann/json.hpp>
 
 #include "cli/frame/wording.h"
@@ -138,7 +140,10 @@ ExitCode start_successor(const SuccessorOptions& options, Output& output) {
         };
         found_mesh(mesh, roster, options.folder, progress, {options.demands_proof || old.demands_proof}, [&] {
             copy.finish();
-            fs::rename(copy_path, options.folder / inherited_log_file);
+            // No rename reaches a folder that is a stick's own root.
+            fs::copy_file(copy_path, options.folder / inherited_log_file);
+            File{options.folder / inherited_log_file, O_RDONLY}.sync();
+            fs::remove(copy_path);
             sync_folder(options.folder);
         });
     }

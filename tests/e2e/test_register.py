@@ -86,6 +86,26 @@ def test_a_repeat_resumes_its_order_and_spares_a_replacement(revoke: Cli, lone_c
     assert voided(lone_console) == [[3]]
 
 
+def test_a_revocation_that_the_mesh_has_lost_is_sent_again(revoke: Cli, lone_console: LiveNode, tmp_path: Path) -> None:
+    console = lone_console
+    console.stop()
+    shutil.copytree(console.data, tmp_path / "before")
+    console.start()
+    revoke(3)
+    console.stop()
+    console.data = tmp_path / "before"
+    console.start()
+    eventually(lambda: console.status()["caught_up"])
+    assert "STILL IN" in revoke("--update-register").stdout
+    revoke()
+    assert voided(console) == [[3]] and console.status()["orders"]["key"] > 0
+
+
+def test_a_console_that_has_signed_off_is_given_no_order(mesh: LiveMesh, cli: Cli) -> None:
+    cli("sign-off", "--data", mesh.consoles[1].data, "--timeout", PATIENCE_S)
+    assert "signed off" in cli("revoke", 7, "--data", mesh.consoles[1].data, "--timeout", 0, code=2).stderr
+
+
 def test_a_writer_waits_for_the_one_before_it_and_builds_on_its_register(bundles: Path, emberline: Path, cli: Cli,
                                                                          tmp_path: Path) -> None:
     shutil.copytree(bundles, tmp_path / "other")
@@ -163,6 +183,7 @@ def test_a_restored_register_gives_out_no_revision_twice(bundles: Path, cli: Cli
     backup = (bundles / "mesh.json").read_text()
 
     def revision_with(zone: str) -> int:
+        shutil.rmtree(bundles / "1")
         (bundles / "mesh.json").write_text(backup)
         (tmp_path / "roster.csv").write_text(ROSTER.replace("south", zone))
         cli("provision", "roster.csv", "--rename")
@@ -170,6 +191,15 @@ def test_a_restored_register_gives_out_no_revision_twice(bundles: Path, cli: Cli
 
     first = revision_with("north")
     eventually(lambda: revision_with("east") > first)
+
+
+def test_a_register_restored_beside_later_bundles_takes_no_zone_back(bundles: Path, cli: Cli, tmp_path: Path) -> None:
+    backup = (bundles / "mesh.json").read_text()
+    (tmp_path / "roster.csv").write_text(ROSTER.replace("south", "north"))
+    cli("provision", "roster.csv", "--rename")
+    (bundles / "mesh.json").write_text(backup)
+    assert cli("provision", "roster.csv", "--json")["to_install_again"] == []
+    assert read(bundles / "2/names.json")["units"][0]["zones"] == ["north"]
 
 
 def test_a_mesh_that_grows_large_tells_every_unit(bundles: Path, cli: Cli, tmp_path: Path) -> None:
