@@ -8,4 +8,4 @@ Found by the project's own record. Revoking could shut out the last copy of an e
 
 **Cost.** Damage that no node has noticed, and entries that the chosen node never heard of, cannot be seen.
 
-**Test.** `test_nobody_is_revoked_unasked_while_the_console_lacks_an_entry`.
+**Test.** `test_nobody_is_revoked_unasked_while_the_console_lacks_an_entry`, `test_a_successor_gives_up_no_entry_unasked_that_its_node_knows_of`.

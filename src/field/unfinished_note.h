@@ -14,11 +14,14 @@ public:
 
     // An empty object if there is none.
     [[nodiscard]] nlohmann::json read() const;
+    // Whether it was copied here, with a whole folder that may have been overtaken since.
+    [[nodiscard]] bool is_copy() const;
     void write(nlohmann::json note) const;
     void remove() const;
 
 private:
     std::filesystem::path path_;
+    std::filesystem::path seal_;  // an empty file, whose time of change no copy keeps
 };
 
 }  // namespace emberline

@@ -89,6 +89,10 @@ Register sign(const RevokeOptions& options, const OrderDesk& desk, const std::ve
     const nlohmann::json note = unfinished.read();
     const bool is_repeat = has_order(known.history, note.value("order", ""));
     std::set<NodeId> begun = is_repeat ? note.at("units").get<std::set<NodeId>>() : std::set<NodeId>{};
+    // The original folder may have given those new bundles.
+    if (unfinished.is_copy()) {
+        std::erase_if(begun, [&](NodeId node) { return known.history.revoked.contains(node); });
+    }
     UnitChange change{.salt = fresh_number()};
     std::ranges::copy_if(nodes, std::back_inserter(change.revoked),
                          [&](NodeId node) { return begun.insert(node).second; });

@@ -86,6 +86,16 @@ def test_a_repeat_resumes_its_order_and_spares_a_replacement(revoke: Cli, lone_c
     assert voided(lone_console) == [[3]]
 
 
+def test_a_copy_of_the_whole_folder_takes_no_later_theft_for_a_repeat(revoke: Cli, lone_console: LiveNode, cli: Cli,
+                                                                      tmp_path: Path) -> None:
+    revoke(3, code=4, timeout=0)
+    shutil.copytree(tmp_path / "bundles", tmp_path / "backup")
+    revoke(3)
+    cli("provision", "roster.csv", "--replace", 3)
+    revoke(3, "--register", "backup")
+    assert voided(lone_console) == [[3], [3]]
+
+
 def test_a_revocation_that_the_mesh_has_lost_is_sent_again(revoke: Cli, lone_console: LiveNode, tmp_path: Path) -> None:
     console = lone_console
     console.stop()
@@ -202,6 +212,12 @@ def test_a_register_restored_beside_later_bundles_takes_no_zone_back(bundles: Pa
     assert read(bundles / "2/names.json")["units"][0]["zones"] == ["north"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a small grid in feet looks like one in metres")
+def test_a_small_grid_in_feet_is_not_taken_for_metres(cli: Cli, tmp_path: Path) -> None:
+    (tmp_path / "site.csv").write_text("id,role,x,y\n1,console,0,0\n2,relay,1000,0\n")
+    assert cli("plan", "site.csv", "--range-m", 520, "--json")["connected"]
+
+
 def test_a_mesh_that_grows_large_tells_every_unit(bundles: Path, cli: Cli, tmp_path: Path) -> None:
     (tmp_path / "more.csv").write_text("id,role\n" + "".join(f"{node},relay\n" for node in range(4, 131)))
     assert cli("provision", "more.csv", "--json")["to_install_again"] == [1, 2, 3]
@@ -250,3 +266,25 @@ def test_nobody_is_revoked_unasked_while_the_console_lacks_an_entry(lone_console
 
     assert "--despite-gap" in cli("revoke", 2, "--data", console.data, "--timeout", 0, code=4).stderr
     assert "orders" not in read(tmp_path / "bundles/mesh.json")
+
+
+def test_a_successor_gives_up_no_entry_unasked_that_its_node_knows_of(mesh: LiveMesh, cli: Cli) -> None:
+    console, relay = mesh.consoles[0], mesh.relays[0]
+    relay.log(1, console.send(b"saved")["index"])
+    relay.set_disk_full(True)
+    console.send(b"only heard")
+    eventually(lambda: relay.status()["newest_index"] == 2 and relay.status()["disk_failing"])
+    words = ("successor", "nodes.csv", "--out", "heirs", "--data", relay.data, "--abandon-mesh", relay.status()["mesh"])
+    assert "ENTRIES 2 TO 2 WOULD BE LOST" in cli(*words, code=1).stderr
+    assert cli(*words, "--lose-through", 2, "--json")["entries"] == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows which units have their new bundles")
+def test_the_key_does_not_change_while_most_voters_lack_their_authority(make_mesh: Callable[..., LiveMesh], cli: Cli,
+                                                                        tmp_path: Path) -> None:
+    mesh = make_mesh(consoles=1, relays=4)
+    for relay in mesh.relays:
+        edit_document(relay.bundle / "node.json", lambda document: document.pop("credentials"))
+    mesh.start()
+    cli("revoke", "--new-key", "--data", mesh.consoles[0].data, "--timeout", PATIENCE_S)
+    assert {node.status()["orders"]["key"] for node in mesh.nodes} == {mesh.consoles[0].status()["orders"]["key"]}
