@@ -215,7 +215,7 @@ def test_a_register_restored_beside_later_bundles_takes_no_zone_back(bundles: Pa
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a small grid in feet looks like one in metres")
 def test_a_small_grid_in_feet_is_not_taken_for_metres(cli: Cli, tmp_path: Path) -> None:
     (tmp_path / "site.csv").write_text("id,role,x,y\n1,console,0,0\n2,relay,1000,0\n")
-    assert cli("plan", "site.csv", "--range-m", 520, "--json")["connected"]
+    assert "feet" in cli("plan", "site.csv", code=2).stderr
 
 
 def test_a_mesh_that_grows_large_tells_every_unit(bundles: Path, cli: Cli, tmp_path: Path) -> None:
