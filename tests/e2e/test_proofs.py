@@ -3,6 +3,7 @@
 import ctypes
 import json
 import shutil
+import signal
 from pathlib import Path
 
 import pytest
@@ -55,8 +56,10 @@ def test_a_stopped_nodes_log_is_checked_past_one_batch(lone_console, cli):
 
 def test_every_command_of_a_pack_is_authenticated_and_an_export_keeps_the_proofs(mesh, cli, tmp_path):
     console, relay = mesh.consoles[0], mesh.relays[0]
+    mesh.medium.send_signal(signal.SIGSTOP)  # so that they wait together, however slowly they come
     for number in range(40):
         console.send(f"short {number}", wait="queued")
+    mesh.medium.send_signal(signal.SIGCONT)
     entries = relay.log(40)
     assert "in_pack" in [entry["proof"] for entry in entries]
     assert all(entry["authenticated"] for entry in entries)
