@@ -1,5 +1,7 @@
 """What a name, a zone or a filter means, as the roster changes."""
 
+import contextlib
+import sqlite3
 import time
 from typing import Any
 
@@ -62,3 +64,18 @@ def test_a_log_that_is_being_refilled_is_never_called_damaged(mesh: Any) -> None
             entry["index"] == index for entry in answer.lines):
         assert answer.status == 200 or answer.refusal == (503, "catching_up")
         assert time.monotonic() < deadline
+
+
+def test_a_report_on_a_lost_entry_is_put_off_and_not_refused(mesh: Any) -> None:
+    console, gate = mesh.consoles[0], mesh.relays[-1]
+    for text in (b"close", b"open"):
+        console.send(text, targets=gate.id, wait="delivered")
+    for node in mesh.nodes:
+        node.stop()
+    [database] = [path for path in gate.data.iterdir() if path.read_bytes().startswith(b"SQLite")]
+    with contextlib.closing(sqlite3.connect(database)) as connection, connection:
+        connection.execute("DELETE FROM entries WHERE place = 1")
+    gate.start()
+    assert gate.call("POST", "/v1/log/1/done", stale="true").refusal == (503, "refilling")
+    console.start()
+    eventually(lambda: gate.call("POST", "/v1/log/1/done", stale="true").status == 200)

@@ -133,6 +133,12 @@ void LogRoutes::report(const HttpRequest& request, LogIndex index, Outcome outco
         reporter->taken = node.report_outcome(now, reporter->index, reporter->outcome, reporter->reason);
         if (reporter->taken) {
             answer_once_saved(*reporter);
+        } else if (reporter->index >= node.first_index() && reporter->index <= host_.delivered() &&
+                   !node.entry(reporter->index)) {
+            reporter->exchange->reply(
+                error_response(HttpStatus::unavailable, "refilling",
+                               fmt::format("this node cannot read entry {} just now; repeat the report later",
+                                           reporter->index)));
         } else {
             reporter->exchange->reply(error_response(
                 HttpStatus::not_found, "not_a_target",
