@@ -336,6 +336,8 @@ components:
         expires_after_s: {type: integer, nullable: true, description: "What was left of that expiry at the stamp."}
         stamp: {type: integer, format: int64}
         waited_s: {type: integer}
+        long_wait_s: {type: integer, nullable: true, description: "If `waited_s` is 255, which means unknown: the wait in mesh time, at most."}
+        lead: {type: integer, nullable: true, description: "On a slowed radio: how many ticks its stamp lay ahead of mesh time, at most."}
         retry_tag: {type: integer, format: int64, nullable: true}
         proof: {type: string, enum: [none, signature, macs, in_pack]}
         proof_base64: {type: string, format: byte}

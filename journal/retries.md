@@ -1,5 +1,7 @@
 # Retries that outlive a console's disk
 
+The tag's width, the index and its life have changed since: see [bugs/retry-key-forgotten-early.md](bugs/retry-key-forgotten-early.md).
+
 ## The problem
 
 Release 1.0.0 kept retry keys only on the console. Three stories broke it:

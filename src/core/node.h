@@ -31,6 +31,7 @@ struct TakenReport {
 struct UnbrokenTime {
     Stamp since = 0;
     Stamp present = 0;
+    Stamp last_break = 0;  // a stamp up to this one may come from a time that lagged
 };
 
 // The records that installation writes into a founder's empty data folder; none for other nodes.
@@ -50,6 +51,9 @@ public:
     // For a host whose clock stood still and then jumped: that command was really submitted this late. Call
     // it before any other event with the new time.
     void postdate(Ticket ticket, Instant submitted);
+    // Its client waits no longer for the log to reach its condition's index, so it is withdrawn if still
+    // unsaved.
+    void stop_holding(Instant now, Ticket ticket);
     // Clients still wait for these, so no later submission pushes them out of the history. Replaces the last
     // list.
     void keep_commands(std::vector<Ticket> tickets);

@@ -56,6 +56,19 @@ std::optional<ProofCheck> Node::Parts::proof_check(const Entry& entry) {
     return finding == Finding::unknown ? std::nullopt : std::optional<ProofCheck>{finding};
 }
 
+Console::OwnLog Node::Parts::own_log() {
+    const auto read = [this](LogIndex index) {
+        std::ignore = log_.entry(index);  // judges it again after a refill
+        std::optional<StoredEntry> entry = log_.entry_store().read(index);
+        if (const auto check = entry ? proof_check(open_entry(index, *entry)) : std::nullopt;
+            check && run_check(*check) == Finding::forged) {
+            entry->verdict = Verdict::forged;
+        }
+        return entry;
+    };
+    return {log_.state(), read, config_.inheritance.entries};
+}
+
 void Node::Parts::on_entry(LogIndex index, const StoredEntry& entry) {
     const bool is_in_prefix = index <= log_.state().judged.index;
     verifier_.on_entry(index, entry);
@@ -65,7 +78,7 @@ void Node::Parts::on_entry(LogIndex index, const StoredEntry& entry) {
     if (is_in_prefix) {
         verifier_.on_prefix(index, entry, log_);
     }
-    if (!console_ || entry.console != config_.id || index <= config_.inheritance.entries) {
+    if (!console_ || entry.console != config_.id) {
         return;
     }
     const bool is_stamped_here = !console_->book().find_stamped(entry.stamp).empty();

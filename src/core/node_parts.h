@@ -52,9 +52,10 @@ private:
     // The earliest timer above the transport.
     [[nodiscard]] std::optional<Instant> own_deadline() const;
 
-    // These five are in node_meaning.cpp.
+    // These six are in node_meaning.cpp.
     [[nodiscard]] std::optional<std::string> address(Submission& submission) const;
     [[nodiscard]] std::optional<ProofCheck> proof_check(const Entry& entry);
+    [[nodiscard]] Console::OwnLog own_log();
     void on_entry(LogIndex index, const StoredEntry& entry);
     void check_own_entries();
     void look_at_meaning(Instant now, Stamp mesh_time);

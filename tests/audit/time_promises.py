@@ -6,6 +6,7 @@ from operator import itemgetter
 from .history import History, by_time, grouped, precedes
 from .log_promises import Findings, unless
 from .plan import DEFAULT_EXPIRY_S
+from .record import Event
 
 EVIDENCE_MAX_S = 100
 CONSOLE_SILENCE_MAX_S = 15
@@ -52,6 +53,13 @@ def no_age_is_too_small(history: History) -> Findings:
             yield unless(entry["age_s"] >= least_s, complaint)
 
 
+def is_from_before_a_power_cut(history: History, reading: Event) -> bool:
+    """Nobody can tell for how long the field was off."""
+    node, index = reading["node"], reading["entry"]["index"]
+    cuts = (fault["t"] for fault in history.all("fault") if fault["fault"] == "power_cut" and fault["node"] == node)
+    return any(index <= history.newest_before(cut) and history.rebooted(node, cut, reading["began"]) for cut in cuts)
+
+
 def a_chosen_expiry_travels(history: History) -> Findings:
     for event in history.all("entry"):
         entry = event["entry"]
@@ -60,8 +68,10 @@ def a_chosen_expiry_travels(history: History) -> Findings:
             holds = left_s is None and not entry["expired"]
         elif left_s is None or left_s > chosen_s:
             holds = False
-        elif entry["age_s"] is None or history.least_time_since_s(entry["stamp"], event["began"]) > left_s:
+        elif history.least_time_since_s(entry["stamp"], event["began"]) > left_s:
             holds = entry["expired"]
+        elif entry["age_s"] is None:
+            holds = entry["expired"] or not is_from_before_a_power_cut(history, event)
         else:
             holds = not entry["expired"] or entry["age_s"] + ROUNDING_S >= left_s
         yield unless(holds, f"node {event['node']} gave {entry}, which was sent with an expiry of {chosen_s}")

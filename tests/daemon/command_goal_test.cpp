@@ -12,13 +12,19 @@ using testing::StartsWith;
 // At a console that is refilling its log, and so has no verdict yet.
 CommandReport unjudged(ReceiptState receipt) {
     return {.submission = {.targets = {NodeId{7}}, .if_quiet_since = 3},
-            .progress = {.state = CommandState::accepted, .index = 9, .receipts = {{NodeId{7}, receipt}}}};
+            .progress = {.state = CommandState::accepted,
+                         .index = 9,
+                         .receipts = {{NodeId{7}, receipt}},
+                         .is_conditional = true}};
 }
 
-TEST(CommandGoal, AConditionThatItsTargetActedOnNeedsNoVerdictFromTheConsole) {
-    const CommandReport report = unjudged(ReceiptState::done);
+TEST(CommandGoal, ATargetsReportIsNoVerdict) {
+    CommandReport report = unjudged(ReceiptState::done);
+    EXPECT_THAT(describe(report), StartsWith("accepted"));
+    EXPECT_EQ(reach_of(report, Goal::accepted, 0), GoalReach::not_yet);
+    EXPECT_EQ(reach_of(report, Goal::confirmed, 0), GoalReach::not_yet);
+    report.progress.verdict = Verdict::applies;
     EXPECT_THAT(describe(report), StartsWith("confirmed"));
-    EXPECT_EQ(reach_of(report, Goal::accepted, 0), GoalReach::reached);
     EXPECT_EQ(reach_of(report, Goal::confirmed, 0), GoalReach::reached);
 }
 
@@ -29,12 +35,27 @@ TEST(CommandGoal, AConditionThatNobodyHasJudgedIsWaitedFor) {
     EXPECT_EQ(reach_of(report, Goal::accepted, 0), GoalReach::not_yet);
 }
 
-TEST(CommandGoal, AConsoleThatStartedLateIsInDoubtUntilTheTargetHasActed) {
+TEST(CommandGoal, AConsoleThatStartedLateIsInDoubtWhateverTheTargetReports) {
     CommandReport report = unjudged(ReceiptState::delivered);
     report.progress.verdict = Verdict::unknown;
     EXPECT_EQ(reach_of(report, Goal::accepted, 9), GoalReach::in_doubt);
     report.progress.receipts.front().state = ReceiptState::done;
-    EXPECT_EQ(reach_of(report, Goal::accepted, 9), GoalReach::reached);
+    EXPECT_EQ(reach_of(report, Goal::accepted, 9), GoalReach::in_doubt);
+}
+
+TEST(CommandGoal, AnOverriddenCommandReachesNoGoal) {
+    CommandReport report = unjudged(ReceiptState::done);
+    report.progress.verdict = Verdict::overridden;
+    EXPECT_FALSE(is_confirmed(report.progress));
+    for (const Goal goal : {Goal::queued, Goal::accepted, Goal::delivered, Goal::confirmed}) {
+        EXPECT_EQ(reach_of(report, goal, 9), GoalReach::overridden);
+    }
+}
+
+TEST(CommandGoal, AcceptedWaitsForTheIndexWhileThereIsTime) {
+    const CommandReport report{.progress = {.state = CommandState::accepted}};
+    EXPECT_EQ(reach_of(report, Goal::accepted, 0), GoalReach::not_yet);
+    EXPECT_EQ(reach_of(report, Goal::accepted, 0, true), GoalReach::reached);
 }
 
 }  // namespace

@@ -52,5 +52,19 @@ TEST(DayClock, SettingTheMachinesClockChangesNoEarlierDate) {
     expect_date(clock, 2, 2000, noon - 1h, false);
 }
 
+TEST(DayClock, WhatItRefilledJustBeforeItHeardOfABreakIsAnEstimate) {
+    DayClock clock;
+    clock.note(reading(1, 1000, 0, noon));
+    clock.note(reading(2, 61'000, 0, noon + 10min));
+    DayClock::Reading later = reading(2, 61'200, 0, noon + 10min + 2s);
+    later.last_break = 61'100;
+    EXPECT_TRUE(clock.note(later));
+    later.delivered = 3;
+    clock.note(later);
+    expect_date(clock, 1, 1000, noon, false);
+    expect_date(clock, 2, 31'000, noon + 5min, true);
+    expect_date(clock, 3, 61'200, noon + 10min + 2s, false);
+}
+
 }  // namespace
 }  // namespace emberline

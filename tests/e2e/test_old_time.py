@@ -1,10 +1,12 @@
 """Nothing old passes for fresh, whatever was frozen or restarted meanwhile."""
 
+import re
 import signal
 import time
+from pathlib import Path
 
 import pytest
-from live_mesh import SPEED, LiveMesh, LiveNode, eventually
+from live_mesh import SPEED, LiveMesh, LiveNode, eventually, private_address
 
 SLEEP_MESH_S = 15
 
@@ -28,3 +30,32 @@ def test_a_node_that_outlives_the_field_in_a_freeze_counts_its_sleep(mesh: LiveM
     time.sleep(thaws_after_s)
     sleeper.process.send_signal(signal.SIGCONT)
     assert age_s(sleeper, index) > SLEEP_MESH_S
+
+
+def test_an_old_units_command_stays_marked_while_the_radio_does_not_answer(mesh: LiveMesh) -> None:
+    gate = mesh.relays[-1]
+    index = mesh.send_until_live_at(gate)["index"]
+    gate.kill()
+    gate.data = gate.data.with_name("replacement")
+    eventually(lambda: age_s(mesh.consoles[0], index) > 10)
+    gate.start()
+    assert gate.log(1, start=index)[0]["before_installation"]
+    mesh.medium.kill()
+    eventually(lambda: gate.status()["cut_off"])
+    assert gate.log(1, start=index)[0]["before_installation"]
+
+
+def test_the_time_of_day_is_true_on_a_slowed_radio(emberline: Path, tmp_path: Path) -> None:
+    mesh = LiveMesh(emberline, tmp_path, consoles=1, relays=0, slowdown=4)
+    [console] = mesh.nodes
+    _, port = private_address()
+    console.radio = ["--radio", f"udp:127.255.255.255:{port}", "--interface", "lo"]
+    try:
+        mesh.start()
+        console.send(b"first", wait="delivered")
+        stamp_s = console.status()["stamp_s"]
+        console.stop()
+    finally:
+        mesh.close()
+    saved = b"".join(file.read_bytes() for file in (console.data / "logbook").iterdir())
+    assert [float(found) for found in set(re.findall(rb'"stamp_s":([0-9.]+)', saved))] == [pytest.approx(stamp_s)]

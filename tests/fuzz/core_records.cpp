@@ -86,6 +86,7 @@ void fuzz_console(std::uint64_t version, const Bytes& bytes) {
     console.disk.records[command ? command_key(command->progress.ticket) : last_id_key] = bytes;
     console.disk.records[hole_key] = bytes;
     console.disk.records[std::string{retry_index_key_prefix} + "1"] = bytes;
+    console.disk.records[std::string{retry_page_key_prefix} + "0"] = bytes;
     console.boot();
     console.submit(urgent("close", {gate}));
     BitReader in{bytes};

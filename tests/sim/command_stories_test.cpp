@@ -289,7 +289,7 @@ TEST_F(CommandStory, ShortCommandsShareMessagesAndEachCountsInTheWindow) {
     EXPECT_EQ(mesh.status(post).pending, Caps{}.unaccepted_fragments);
 }
 
-TEST_F(CommandStory, AConsoleWithAnOldDiskReportsDoubtAndRepeatsNothing) {
+TEST_F(CommandStory, AConsoleWithAnOldDiskFindsWhatItHasSentAndRepeatsNothing) {
     mesh.cut(FaultKind::partition, {truck});
     restart(truck);
     const Ticket ticket = send(truck, lasting("close gate 7"));
@@ -299,7 +299,7 @@ TEST_F(CommandStory, AConsoleWithAnOldDiskReportsDoubtAndRepeatsNothing) {
     mesh.crash(truck);
     mesh.act(ActionKind::restore_disk, truck, 1);
     mesh.boot(truck);
-    ASSERT_TRUE(reaches(truck, ticket, CommandState::in_doubt));
+    ASSERT_TRUE(reaches(truck, ticket, CommandState::accepted));
     send(truck, lasting("sound siren"));
     ASSERT_TRUE(all_deliver(2));
     EXPECT_THAT(log_of(gate), ElementsAre("close gate 7", "sound siren"));

@@ -7,6 +7,7 @@
 #include "bundle/names_file.h"
 #include "cli/operate/stopped_node.h"
 #include "core/base/names.h"
+#include "core/log/installation.h"
 #include "core/proof/saved_proofs.h"
 #include "daemon/api/target_words.h"
 #include "daemon/host/batch_verifier.h"
@@ -155,10 +156,15 @@ LogExtent read_saved_log(StoppedNode& folder, const LogRange& range, Output& out
     note_what_is_missing(extent_of(log, config), range, output);
     const Logbook* const logbook = range.with_record ? &folder.logbook() : nullptr;
     const LogIndex last = log.delivered();
+    WriteQueue unsaved;
+    const Installation installation{recovered.records, unsaved};
     const auto hand_over = [&](const auto& indexes) {
         const auto limit = static_cast<std::int64_t>(std::min(range.limit.value_or(last), last));
         read_checked(proofs, indexes | std::views::take(limit), [&](Entry entry) {
             LogLine line{.mesh = config.mesh, .entry = std::move(entry)};
+            line.freshness.before_installation =
+                line.entry.index <= config.inheritance.entries ||
+                installation.is_after(submitted_stamp(line.entry, config.radio.slowdown));
             if (logbook != nullptr) {
                 line.record = logbook->record_of(line.entry);
             }

@@ -19,10 +19,13 @@ inline constexpr std::chrono::hours expiry_max{24 * 365};
 // Over four minutes of the whole mesh's peak load, at one console.
 inline constexpr std::size_t queue_commands_max = 8192;
 inline constexpr std::size_t queue_urgent_room = 256;  // further places, for urgent commands only
-// Settled commands whose outcome and retry key a console remembers.
+// Settled commands whose tickets and receipts a console remembers. Their keys last longer, in RetryIndex.
 inline constexpr std::size_t history_commands_max = 4096;
 inline constexpr std::size_t commands_known_max =
     queue_commands_max + queue_urgent_room + history_commands_max;
+
+// A client may have read its condition's index at a node that is a crossing or two ahead of this console.
+inline constexpr std::chrono::seconds condition_patience{5};
 
 // The commands that an urgent one names as overtaken. The rest name it all the same.
 inline constexpr std::size_t overtaken_named_max = 64;
@@ -42,6 +45,9 @@ struct Submission {
     std::vector<NameCode> quiet_zones;  // the console fills these in
     bool by_name = false;               // its client gave a target's name
     Duration waited{};                  // on its way here, at most; its expiry and its age count that too
+    std::uint64_t names_typed =
+        0;                      // a hash of the units' names, which may mean others by the time of a retry
+    std::string address_fault;  // why its targets are not known; only a retry gets past that
 };
 
 enum class CommandState : std::uint8_t {
@@ -93,20 +99,23 @@ struct CommandUpdate {
     std::vector<Receipt> receipts;       // one for each target
     std::vector<Ticket> overtook;        // if it is urgent
     std::map<NodeId, std::string> reasons;  // of the targets that failed and gave one
+    bool is_conditional = false;
     bool operator==(const CommandUpdate&) const = default;
 };
 
-// Never true without a receipt.
+// Never true without a receipt. An application can report "done" of an entry that it should have ignored.
 inline bool is_confirmed(const CommandUpdate& progress) {
-    return !progress.receipts.empty() && std::ranges::all_of(progress.receipts, [](const Receipt& receipt) {
-        return receipt.state == ReceiptState::done;
-    });
+    const bool applies = progress.verdict ? progress.verdict == Verdict::applies : !progress.is_conditional;
+    return applies && !progress.receipts.empty() &&
+           std::ranges::all_of(progress.receipts,
+                               [](const Receipt& receipt) { return receipt.state == ReceiptState::done; });
 }
 
 struct CommandReport {
     Submission submission;
     CommandUpdate progress;
-    bool held = false;  // it is queued until this console has searched the log for it
+    bool held = false;          // it is queued until this console has searched the log for it
+    bool awaits_index = false;  // or until its log has reached the condition's index
 };
 
 enum class Refusal : std::uint8_t {

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "core/console/retry_tag.h"
 #include "core/disk/records.h"
 
 namespace emberline {
@@ -29,6 +30,11 @@ void take_out(std::multimap<Key, BookedCommand*>& index, Key key, const BookedCo
     index.erase(found);
 }
 
+std::set<std::uint64_t> stems_of(const BookedCommand& command) {
+    return {stem_of(retry_tag_of(command.submission, command.progress.ticket)),
+            stem_of(former_tag_of(command.submission, command.progress.ticket))};
+}
+
 // Another try may have reached the targets that this one lost. Only the log's entry can rule that out.
 bool may_have_reached_all(const BookedCommand& command) {
     return !command.submission.retry_key.empty() && !command.submission.first_try && !command.from_format_1 &&
@@ -37,11 +43,11 @@ bool may_have_reached_all(const BookedCommand& command) {
 
 // A restart would take back a receipt that is not saved. But "done" must not stand once it is in dispute.
 ReceiptState told_state(const BookedCommand& command, const Receipt& receipt) {
-    if (receipt.state == ReceiptState::cancelled && command.progress.index) {
+    if (receipt.state == ReceiptState::cancelled && command.saved_index) {
         return receipt.state;  // the log proves it
     }
     const auto saved = std::ranges::lower_bound(command.saved_receipts, receipt.target, {}, &Receipt::target);
-    if (saved == command.saved_receipts.end() ||
+    if (saved == command.saved_receipts.end() || saved->target != receipt.target ||
         (saved->state == ReceiptState::cancelled && receipt.state != saved->state)) {
         return ReceiptState::unknown;
     }
@@ -53,6 +59,10 @@ ReceiptState told_state(const BookedCommand& command, const Receipt& receipt) {
 CommandUpdate told_progress(const BookedCommand& command) {
     CommandUpdate progress = command.progress;
     progress.state = command.told;
+    progress.index = command.saved_index;
+    if (progress.verdict == Verdict::applies) {
+        progress.verdict = command.saved_verdict;  // any other must keep its sender from hearing of success
+    }
     if (command.told < CommandState::pending) {
         progress.stamp.reset();
     }
@@ -74,12 +84,14 @@ CommandUpdate told_progress(const BookedCommand& command) {
 }
 
 CommandBook::CommandBook(const Records& records, WriteQueue& writes, Seed seed)
-    : writes_(writes), next_ticket_(first_ticket_min + Random{seed}.below(first_ticket_spread)) {
+    : writes_(writes),
+      other_keys_(records, writes),
+      next_ticket_(first_ticket_min + Random{seed}.below(first_ticket_spread)) {
     for (const auto& [key, bytes] : records_under(records, command_key_prefix)) {
         std::optional<CommandRecord> record = decode_command(bytes);
         if (record && key == command_key(record->progress.ticket) && !commands_.contains(record->sequence)) {
             const CommandState state = record->progress.state;
-            insert({std::move(*record), state});
+            insert({std::move(*record), state}).has_lookalike = state == CommandState::in_doubt;
         } else {
             lost_records_ = true;
             writes_.erase(key);
@@ -114,11 +126,16 @@ BookedCommand& CommandBook::insert(BookedCommand command) {
     const std::uint64_t sequence = command.sequence;
     BookedCommand& kept = commands_.emplace(sequence, std::move(command)).first->second;
     kept.saved_receipts = kept.progress.receipts;
+    kept.saved_index = kept.progress.index;
+    kept.saved_verdict = kept.progress.verdict;
+    kept.progress.is_conditional = kept.submission.if_quiet_since.has_value();
     by_ticket_[kept.progress.ticket] = &kept;
-    kept.tag = retry_tag_of(kept.submission, kept.progress.ticket);
-    by_tag_.emplace(kept.tag, &kept);
+    for (const std::uint64_t stem : stems_of(kept)) {
+        by_stem_.emplace(stem, &kept);
+    }
     if (!kept.submission.retry_key.empty()) {
-        by_retry_key_[kept.submission.retry_key] = &kept;
+        BookedCommand*& holder = by_retry_key_[kept.submission.retry_key];
+        holder = holder != nullptr && holder->sequence > sequence ? holder : &kept;
     }
     if (kept.id) {
         by_stamp_.emplace(kept.id->stamp, &kept);
@@ -126,17 +143,33 @@ BookedCommand& CommandBook::insert(BookedCommand command) {
     return kept;
 }
 
+// An urgent command can settle before thousands that were submitted earlier.
 void CommandBook::forget_oldest() {
     BookedCommand& command = *settled_.front();
     settled_.pop_front();
-    if (std::ranges::count(kept_, command.progress.ticket) > 0) {
+    if (std::ranges::count(kept_, command.progress.ticket) > 0 ||
+        command.sequence + history_commands_max >= next_sequence()) {
         settled_.push_back(&command);
         return;
     }
-    set_id(command, std::nullopt);
-    take_out(by_tag_, command.tag, command);
+    other_keys_.add_forgotten(command);
     writes_.erase(command_key(command.progress.ticket));
-    by_retry_key_.erase(command.submission.retry_key);
+    erase(command);
+}
+
+void CommandBook::withdraw(BookedCommand& command) {
+    updates_.push_back({.ticket = command.progress.ticket});
+    erase(command);
+}
+
+void CommandBook::erase(BookedCommand& command) {
+    set_id(command, std::nullopt);
+    for (const std::uint64_t stem : stems_of(command)) {
+        take_out(by_stem_, stem, command);
+    }
+    if (find_retry(command.submission.retry_key) == &command) {
+        by_retry_key_.erase(command.submission.retry_key);
+    }
     by_ticket_.erase(command.progress.ticket);
     commands_.erase(commands_.find(command.sequence));
 }
@@ -158,12 +191,9 @@ void CommandBook::set_state(BookedCommand& command, CommandState state) {
     }
     command.progress.state = state;
     const WriteId write = writes_.put(command_key(command.progress.ticket), encode_command(command));
-    // "Accepted" rests on the voters' disks. Any other state is true only if a restart would find it.
-    if (state == CommandState::accepted) {
-        command.told = state;
-        updates_.push_back(told_progress(command));
-    }
-    untold_.push_back({write, command.progress.ticket, state, command.progress.receipts});
+    // Nothing is told that a restart would take back.
+    const CommandUpdate& progress = command.progress;
+    untold_.push_back({write, progress.ticket, state, progress.receipts, progress.index, progress.verdict});
 }
 
 void CommandBook::save(BookedCommand& command) {
@@ -174,12 +204,13 @@ void CommandBook::on_durable() {
     for (; !untold_.empty() && writes_.is_durable(untold_.front().write); untold_.pop_front()) {
         Untold& untold = untold_.front();
         BookedCommand* const command = find(untold.ticket);
-        if (command == nullptr ||
-            (command->told == CommandState::accepted && command->saved_receipts == untold.receipts)) {
+        if (command == nullptr) {
             continue;
         }
-        command->told = command->told == CommandState::accepted ? command->told : untold.state;
+        command->told = untold.state;
         command->saved_receipts = std::move(untold.receipts);
+        command->saved_index = untold.index;
+        command->saved_verdict = untold.verdict;
         updates_.push_back(told_progress(*command));
     }
 }
@@ -203,7 +234,7 @@ std::vector<BookedCommand*> CommandBook::find_stamped(Stamp stamp) const {
 }
 
 std::vector<BookedCommand*> CommandBook::find_tagged(RetryTag tag) const {
-    return all_with(by_tag_, tag);
+    return all_with(by_stem_, stem_of(tag));
 }
 
 std::uint64_t CommandBook::next_sequence() const {

@@ -1,7 +1,6 @@
 #include "core/console/command_record.h"
 
 #include <fmt/core.h>
-#include <xxhash.h>
 
 #include "core/base/short_text.h"
 #include "core/log/address.h"
@@ -12,8 +11,6 @@ namespace emberline {
 namespace {
 
 constexpr unsigned receipt_bits = 2;
-// From here on a byte costs capacity, and few senders repeat so long a payload thousands of times.
-constexpr std::size_t short_tag_payload_bytes_min = 180;
 
 // Both map "nothing" to 0.
 template <typename Value>
@@ -80,17 +77,42 @@ CommandUpdate read_progress(BitReader& in, const std::vector<NodeId>& targets) {
     return progress;
 }
 
-// At most. The room that a body has beside the longest payload is kept for the other fields and a proof.
-std::size_t name_bytes_of(const Entry& entry) {
-    const auto with_length = [](std::size_t bytes) { return bytes > 0 ? bytes + 2 : 0; };
-    return with_length(entry.subject.size()) + with_length(entry.quiet_zones.size() * sizeof(NameCode)) +
-           with_length(entry.zone ? entry.zone->name.size() + 2 * sizeof(NodeId) + 1 : 0);
+// With every field that the console may add, and a signature.
+std::size_t body_bytes_at_most(const Submission& submission) {
+    Entry entry = entry_of(submission);
+    entry.waited_s = waited_unknown;
+    entry.long_wait_s = entry.expires_after_s = carried_seconds_max;
+    entry.lead = 0;
+    entry.retry_tag = RetryTag{1} << retry_tag_bits_min;
+    if (entry.zone) {
+        entry.zone->size = units_max;
+    }
+    return seal(entry).body.size() + proof_bytes(ProofKind::signature, 0);
+}
+
+// What disk format 3 puts after the names.
+bool has_origin(const CommandRecord& record) {
+    return record.came_at || record.submission.names_typed != 0;
+}
+
+Bytes encode_origin(const CommandRecord& record) {
+    BitWriter out;
+    write_optional(out, record.came_at);
+    out.bits(record.submission.names_typed, hash_bits);
+    return std::move(out).take();
+}
+
+bool decode_origin(ByteView bytes, CommandRecord& record) {
+    BitReader in{bytes};
+    record.came_at = read_optional(in, static_cast<Stamp>(log_index_max));
+    record.submission.names_typed = in.bits(hash_bits);
+    return in.ok();
 }
 
 bool has_names(const CommandRecord& record) {
     const Submission& submission = record.submission;
     return !submission.zone.empty() || !submission.subject.empty() || !submission.quiet_zones.empty() ||
-           !record.progress.reasons.empty();
+           !record.progress.reasons.empty() || has_origin(record);
 }
 
 Bytes encode_names(const CommandRecord& record) {
@@ -105,6 +127,9 @@ Bytes encode_names(const CommandRecord& record) {
     for (const auto& [target, reason] : record.progress.reasons) {
         out.bits(static_cast<std::uint64_t>(target), node_bits);
         write_short_text(out, reason);
+    }
+    if (has_origin(record)) {
+        out.raw(encode_origin(record));
     }
     return std::move(out).take();
 }
@@ -121,7 +146,8 @@ bool decode_names(ByteView bytes, CommandRecord& record) {
         const auto target = static_cast<NodeId>(in.bits(node_bits));
         record.progress.reasons[target] = read_short_text(in);
     }
-    return in.ok();
+    const ByteView origin = in.rest();
+    return in.ok() && (origin.empty() || decode_origin(origin, record));
 }
 
 // What disk format 2 puts after the fields of format 1, whose receipts have too few bits.
@@ -237,22 +263,9 @@ std::vector<NodeId> remaining_targets(const CommandRecord& record) {
     return targets;
 }
 
-// Tags are in saved logs, so this must never change.
-RetryTag retry_tag_of(const Submission& submission, Ticket ticket) {
-    BitWriter name;
-    name.blob(Bytes(submission.retry_key.begin(), submission.retry_key.end()));
-    name.number(submission.retry_key.empty() ? ticket : 0);
-    write_optional(name, submission.if_quiet_since);
-    for (const NodeId target : entry_of(submission).targets) {
-        name.bits(static_cast<std::uint64_t>(target), node_bits);
-    }
-    if (!submission.zone.empty() || !submission.subject.empty()) {
-        write_short_text(name, submission.zone);
-        write_short_text(name, submission.subject);
-    }
-    const bool is_short = submission.payload.size() >= short_tag_payload_bytes_min;
-    return lowest_bits(XXH3_64bits(name.bytes().data(), name.bytes().size()),
-                       is_short ? retry_tag_bits_min : retry_tag_bits_max);
+std::size_t exceptions_max(const Submission& submission) {
+    const std::size_t taken = body_bytes_at_most(submission) + 1;  // their count grows too
+    return std::min(targets_max, (message_bytes_max - std::min(taken, message_bytes_max)) / sizeof(NodeId));
 }
 
 std::optional<std::string> submission_fault(const Submission& submission) {
@@ -266,9 +279,12 @@ std::optional<std::string> submission_fault(const Submission& submission) {
     if (std::optional<std::string> fault = command_body_fault(entry)) {
         return fault;
     }
-    if (const std::size_t names = name_bytes_of(entry); entry.payload.size() + names > command_bytes_max) {
-        return fmt::format("with this zone, subject or condition, a command is {} bytes at most",
-                           command_bytes_max - names);
+    // Only the zones of many targets, which a condition names, can outgrow the room beside the payload.
+    const std::size_t names = submission.zone.size() + submission.subject.size();
+    const std::size_t fields = body_bytes_at_most(submission) - entry.payload.size();
+    if (const std::size_t room = std::min(command_bytes_max - names, message_bytes_max - fields);
+        entry.payload.size() > room) {
+        return fmt::format("with this zone, subject or condition, a command is {} bytes at most", room);
     }
     return std::nullopt;
 }

@@ -13,9 +13,10 @@ inline constexpr Ticket ticket_max = (Ticket{1} << 53U) - 1;
 struct CommandRecord {
     std::uint64_t sequence = 0;  // its place among this console's submissions
     Submission submission;
-    CommandUpdate progress;       // its stamp is the id's
-    std::optional<CommandId> id;  // once stamped, unless a cut has proved that stamp void
-    bool from_format_1 = false;   // so the log may have it without its tag
+    CommandUpdate progress;        // its stamp is the id's
+    std::optional<CommandId> id;   // once stamped, unless a cut has proved that stamp void
+    bool from_format_1 = false;    // so the log may have it without its tag
+    std::optional<Stamp> came_at;  // mesh time was no earlier when it came; only if a restart would send it
 };
 
 [[nodiscard]] std::string command_key(Ticket ticket);
@@ -28,8 +29,8 @@ struct CommandRecord {
 [[nodiscard]] Entry entry_of(const CommandRecord& record);
 // Those for which no urgent command has overtaken it.
 [[nodiscard]] std::vector<NodeId> remaining_targets(const CommandRecord& record);
-// Names the command in the log: by its retry key, or by its ticket if it has none.
-[[nodiscard]] RetryTag retry_tag_of(const Submission& submission, Ticket ticket);
+// How many units a command to a zone has room to leave out.
+[[nodiscard]] std::size_t exceptions_max(const Submission& submission);
 // Why this cannot be submitted, in words; nothing if it can.
 [[nodiscard]] std::optional<std::string> submission_fault(const Submission& submission);
 

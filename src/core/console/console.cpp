@@ -2,25 +2,27 @@
 
 #include <fmt/core.h>
 
+#include "core/console/overtaking.h"
+#include "core/console/retry_tag.h"
 #include "core/log/command_body.h"
 
 namespace emberline {
 
 namespace {
 
-bool is_same_command(const Submission& first, const Submission& retry) {
-    // What the roster adds may have changed since.
-    const auto typed = [](const Submission& one) {
-        return std::tie(one.payload, one.zone, one.subject, one.if_quiet_since, one.urgent);
-    };
-    return typed(first) == typed(retry) && (!first.zone.empty() || first.targets == retry.targets);
+bool is_entry_of(const BookedCommand& command, const Entry& entry) {
+    return (entry.retry_tag ? is_try_of(command.submission, command.progress.ticket, entry)
+                            : has_content_of(command.submission, entry)) &&
+           (entry.zone || remaining_targets(command) == entry.targets);
 }
 
-bool is_entry_of(const BookedCommand& command, const Entry& entry) {
-    const Entry own = entry_of(command);
-    return own.payload == entry.payload && own.targets == entry.targets && own.zone == entry.zone &&
-           own.subject == entry.subject && own.if_quiet_since == entry.if_quiet_since &&
-           entry.retry_tag.value_or(command.tag) == command.tag;
+// The log has yet to show which entry it is, if any.
+bool is_unplaced(const BookedCommand& command) {
+    return !command.progress.index && (command.progress.state != CommandState::accepted || !command.id);
+}
+
+SubmitResult repeated(const BookedCommand& command) {
+    return {.command = told_progress(command), .repeated = true};
 }
 
 // Another try of the command may have been overtaken for other targets than this one was.
@@ -37,31 +39,26 @@ void take_targets_from(const Entry& entry, CommandUpdate& progress) {
 
 }  // namespace
 
-Console::Console(const Recovered& recovered, const LogState& log, WriteQueue& writes,
-                 const ReceiptBoard& receipts, Prover prover, Seed seed, int slowdown)
-    : log_(log),
+Console::Console(const Recovered& recovered, OwnLog log, WriteQueue& writes, const ReceiptBoard& receipts,
+                 Prover prover, Seed seed, int slowdown)
+    : log_(std::move(log)),
       receipts_(receipts),
       can_sign_(prover.can_sign()),
       book_(recovered.records, writes, seed),
-      queue_(book_, {recovered.records, recovered.damaged || book_.has_lost_records(), log, writes}, writes,
-             prover, slowdown),
-      retries_(recovered.records, writes) {}
+      queue_(book_,
+             {recovered.records, recovered.damaged || book_.has_lost_records(), log_.state, writes,
+              log_.inherited},
+             writes, prover, slowdown) {}
 
 SubmitResult Console::submit(Instant now, Submission submission, std::optional<SubmitResult> obstacle) {
     std::vector<NodeId>& targets = submission.targets;
     std::ranges::sort(targets);
     targets.erase(std::unique(targets.begin(), targets.end()), targets.end());
-    if (std::optional<std::string> fault = submission_fault(submission)) {
-        return refused(Refusal::invalid, std::move(*fault));
-    }
-    if (submission.demands_proof && !can_sign_) {
-        return refused(Refusal::invalid, "this console cannot sign, since its mesh has no authority key yet");
-    }
     queue_.expire(now);
     std::optional<SubmitResult> answer = answer_retry(now, submission);
+    answer = answer ? answer : check(submission);
     answer = answer ? answer : std::move(obstacle);
     answer = answer ? answer : queue_.check_room(submission.urgent);
-    answer = answer ? answer : check_condition(submission);
     if (answer) {
         return std::move(*answer);
     }
@@ -70,42 +67,82 @@ SubmitResult Console::submit(Instant now, Submission submission, std::optional<S
     return {.command = told_progress(command)};
 }
 
+std::optional<SubmitResult> Console::check(const Submission& submission) const {
+    if (!submission.address_fault.empty()) {
+        return refused(Refusal::invalid, submission.address_fault);
+    }
+    if (std::optional<std::string> fault = submission_fault(submission)) {
+        return refused(Refusal::invalid, std::move(*fault));
+    }
+    if (submission.demands_proof && !can_sign_) {
+        return refused(Refusal::invalid, "this console cannot sign, since its mesh has no authority key yet");
+    }
+    return std::nullopt;
+}
+
 std::optional<SubmitResult> Console::answer_retry(Instant now, const Submission& submission) {
-    retries_.retire(book_.next_sequence());
     if (submission.retry_key.empty()) {
         return std::nullopt;
     }
-    if (const BookedCommand* first = book_.find_retry(submission.retry_key)) {
-        if (!is_same_command(first->submission, submission)) {
-            return refused(
-                Refusal::key_reused,
+    const BookedCommand* const first = book_.find_retry(submission.retry_key);
+    if (first != nullptr && is_same_command(first->submission, submission)) {
+        return repeated(*first);
+    }
+    if (submission_fault(submission)) {
+        return std::nullopt;  // no such command was ever taken
+    }
+    if (first == nullptr) {
+        return recall(now, submission);
+    }
+    const SubmitResult reused =
+        refused(Refusal::key_reused,
                 fmt::format("this retry key belongs to command {}, which differs", first->progress.ticket));
-        }
-        return SubmitResult{.command = told_progress(*first), .repeated = true};
-    }
-    const RetryIndex::Logged* logged = retries_.find(retry_tag_of(submission, 0), submission.payload);
-    if (logged == nullptr) {
-        return std::nullopt;
-    }
-    BookedCommand& command = book_.add(now, submission);
-    note_entry(command, open_entry(logged->index, logged->entry), logged->entry.verdict);
-    return SubmitResult{.command = told_progress(command), .repeated = true};
+    // That one may have taken the key during a search, and been rejected.
+    return first->progress.state == CommandState::unsent ? recall(now, submission).value_or(reused) : reused;
 }
 
-// Entries between the log's end and such an index would escape the condition.
-std::optional<SubmitResult> Console::check_condition(const Submission& submission) const {
-    if (submission.if_quiet_since.value_or(0) <= log_.tip.index) {
-        return std::nullopt;
+// Books a command again whose key the book has forgotten, or never had.
+std::optional<SubmitResult> Console::recall(Instant now, const Submission& submission) {
+    std::optional<CommandState> ending;
+    bool is_taken = false;
+    for (const RetryIndex::Key& key : book_.other_keys().find(submission)) {
+        if (key.digest && key.digest != digest_of(submission)) {
+            is_taken = true;
+        } else if (key.index <= log_.state.base.index) {
+            ending = ending.value_or(key.digest ? key.state : CommandState::in_doubt);
+        } else if (const std::optional<StoredEntry> stored = log_.read(key.index); !stored) {
+            return refused(
+                Refusal::disk_failing,
+                fmt::format("this retry key may belong to entry {}, which is being refilled", key.index));
+        } else if (const Entry entry = open_entry(key.index, *stored);
+                   key.digest ? has_content_of(submission, entry)
+                              : is_try_of(submission, 0, entry) && !is_too_short_for(submission, entry)) {
+            BookedCommand& command = book_.add(now, submission);
+            note_entry(command, entry, stored->verdict);
+            return repeated(command);
+        } else {
+            is_taken = is_taken || key.digest || has_key_taken_by(submission, entry);
+        }
     }
-    return refused(
-        Refusal::past_log,
-        fmt::format("the condition's index, {}, is past the end of this console's log, at index {}",
-                    submission.if_quiet_since.value(), log_.tip.index));
+    if (ending) {
+        BookedCommand& command = book_.add(now, submission);
+        command.from_format_1 = ending == CommandState::in_doubt;  // no search can end this doubt now
+        if (ending == CommandState::cancelled) {
+            withdraw_all_targets(command);
+        }
+        book_.set_state(command, is_settled(*ending) ? *ending : CommandState::in_doubt);
+        return repeated(command);
+    }
+    if (is_taken) {
+        return refused(Refusal::key_reused, "this retry key belongs to an earlier command, which differs");
+    }
+    return std::nullopt;
 }
 
 CommandReport Console::report_of(const BookedCommand& command) const {
     return {command.submission, told_progress(command),
-            command.told == CommandState::queued && queue_.awaits_search(command)};
+            command.told == CommandState::queued && queue_.awaits_search(command),
+            queue_.awaits_index(command.progress.ticket)};
 }
 
 std::optional<CommandReport> Console::report(Ticket ticket) const {
@@ -122,12 +159,57 @@ std::vector<CommandReport> Console::newest(std::size_t count_max) const {
     return reports;
 }
 
+// Only its stamp places an entry that is not judged yet. Another mesh's stamps mean nothing here.
 void Console::on_own_entry(LogIndex index, const StoredEntry& stored) {
     const Entry entry = open_entry(index, stored);
-    if (BookedCommand* command = command_of(entry)) {
+    const bool is_judged = index <= log_.state.judged.index;
+    if (BookedCommand* command = is_judged ? command_of(entry) : command_stamped(entry)) {
         note_entry(*command, entry, stored.verdict);
-    } else if (entry.retry_tag) {
-        retries_.add({index, stored, *entry.retry_tag}, book_.next_sequence());
+    } else if (is_judged) {
+        note_unbooked(entry);
+    }
+}
+
+// A lost disk sent it, or another copy of this console.
+void Console::note_unbooked(const Entry& entry) {
+    if (entry.retry_tag) {
+        book_.other_keys().add_logged(entry.index, *entry.retry_tag);
+        for (BookedCommand* command : book_.find_tagged(*entry.retry_tag)) {
+            if (has_key_taken_by(command->submission, entry)) {
+                queue_.reject(*command);
+            }
+        }
+        return;
+    }
+    for (auto& [sequence, command] : book_.by_sequence()) {
+        if (is_unplaced(command) && command.submission.retry_key.empty() &&
+            has_content_of(command.submission, entry)) {
+            queue_.note_lookalike(command);
+        }
+    }
+}
+
+void Console::set_mesh_time(Instant now, Stamp present, std::optional<Stamp> unbroken) {
+    queue_.set_mesh_time(now, present, unbroken);
+    book_.other_keys().retire(present);
+}
+
+void Console::on_roster_outdated() {
+    if (std::exchange(is_outdated_, true)) {
+        return;
+    }
+    queue_.on_roster_outdated();
+    for (auto& [sequence, command] : book_.by_sequence()) {
+        std::vector<NodeId>& targets = command.submission.targets;
+        if (command.submission.zone.empty() || std::ranges::count(targets, no_node) > 0 ||
+            command.progress.state == CommandState::cancelled || is_confirmed(told_progress(command))) {
+            continue;
+        }
+        targets.insert(targets.begin(), no_node);
+        command.progress.receipts.insert(command.progress.receipts.begin(), {.target = no_node});
+        if (command.progress.state != CommandState::saving) {
+            book_.save(command);
+        }
     }
 }
 
@@ -145,7 +227,10 @@ std::pair<ReceiptState, std::string> Console::receipt_of(const Entry& entry, Nod
     return {receipt->state, reason == progress.reasons.end() ? "" : reason->second};
 }
 
-BookedCommand* Console::command_of(const Entry& entry) const {
+BookedCommand* Console::command_stamped(const Entry& entry) const {
+    if (entry.index <= log_.inherited) {
+        return nullptr;
+    }
     const std::vector<BookedCommand*> stamped = book_.find_stamped(entry.stamp);
     for (BookedCommand* command : stamped) {
         if (command->progress.index == entry.index) {
@@ -157,12 +242,17 @@ BookedCommand* Console::command_of(const Entry& entry) const {
             return command;
         }
     }
-    if (!entry.retry_tag) {
-        return nullptr;
+    return nullptr;
+}
+
+BookedCommand* Console::command_of(const Entry& entry) const {
+    if (BookedCommand* const command = command_stamped(entry); command != nullptr || !entry.retry_tag) {
+        return command;
     }
     for (BookedCommand* command : book_.find_tagged(*entry.retry_tag)) {
-        if (!command->progress.index && command->progress.state != CommandState::accepted &&
-            command->submission.payload == entry.payload) {
+        if (command->progress.index == entry.index ||
+            (is_unplaced(*command) && is_try_of(command->submission, command->progress.ticket, entry) &&
+             !(command->submitted && is_too_short_for(command->submission, entry)))) {
             return command;
         }
     }
@@ -187,7 +277,7 @@ void Console::note_entry(BookedCommand& command, const Entry& entry, std::option
     }
     // Ordering tells the queue of its own stamps.
     const bool is_own_stamp = progress.state == CommandState::pending && progress.stamp == entry.stamp;
-    if (is_own_stamp || progress.state == CommandState::accepted) {
+    if (is_own_stamp || (progress.state == CommandState::accepted && command.id)) {
         book_.save(command);
     } else {
         queue_.accept_as_logged(command, entry.stamp);
@@ -201,7 +291,10 @@ ReceiptRequest Console::open_receipts() {
         const auto spread =
             zone_receipt_gap * (command.submission.zone.empty() ? 0 : progress.receipts.size());
         for (const Receipt& receipt : progress.receipts) {
-            if (progress.index && receipt.state < ReceiptState::done && receipt.target != no_node) {
+            // Nobody acts on an overridden command, so nobody reports on it.
+            const ReceiptState last =
+                progress.verdict == Verdict::overridden ? ReceiptState::delivered : ReceiptState::done;
+            if (progress.index && receipt.state < last && receipt.target != no_node) {
                 open.push_back(
                     {receipt.target, *progress.index, receipt.state == ReceiptState::delivered, spread});
             }
@@ -213,15 +306,16 @@ ReceiptRequest Console::open_receipts() {
 // A receipt only moves forward, so that a target that was wiped cannot take back its "done".
 bool Console::raise(CommandUpdate& progress, Receipt& receipt, const ReceiptSheet& sheet) const {
     const ReceiptState heard = receipt_for(sheet, progress.index.value());
-    if (receipt.state >= ReceiptState::done || heard <= receipt.state) {
-        return false;
+    const bool moves = receipt.state < ReceiptState::done && heard > receipt.state;
+    if (moves) {
+        const bool is_disputed =
+            heard == ReceiptState::done && std::ranges::count(twins_, receipt.target) > 0;
+        receipt.state = is_disputed ? ReceiptState::disputed : heard;
     }
-    const bool is_disputed = heard == ReceiptState::done && std::ranges::count(twins_, receipt.target) > 0;
-    receipt.state = is_disputed ? ReceiptState::disputed : heard;
-    if (std::string reason = reason_for(sheet, *progress.index); !reason.empty()) {
-        progress.reasons[receipt.target] = std::move(reason);
-    }
-    return true;
+    // A reason can come after its failure.
+    std::string reason = receipt.state == ReceiptState::failed ? reason_for(sheet, *progress.index) : "";
+    return (!reason.empty() && progress.reasons.try_emplace(receipt.target, std::move(reason)).second) ||
+           moves;
 }
 
 void Console::set_twins(std::vector<NodeId> twins, Stamp since) {

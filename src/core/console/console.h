@@ -1,15 +1,24 @@
 #pragma once
 
+#include <functional>
+
 #include "core/console/command_queue.h"
 #include "core/console/receipt_board.h"
-#include "core/console/retry_index.h"
+#include "core/log/stored_entry.h"
 
 namespace emberline {
 
 // A console's commands from submission to receipt: the queue, and what the log and targets later say.
 class Console {
 public:
-    Console(const Recovered& recovered, const LogState& log, WriteQueue& writes, const ReceiptBoard& receipts,
+    struct OwnLog {
+        const LogState& state;
+        // A judged entry, as on_own_entry() would get it. Nothing while it is being refilled.
+        std::function<std::optional<StoredEntry>(LogIndex)> read;
+        LogIndex inherited = 0;  // the entries of the mesh that this one succeeds
+    };
+
+    Console(const Recovered& recovered, OwnLog log, WriteQueue& writes, const ReceiptBoard& receipts,
             Prover prover, Seed seed, int slowdown = 1);
 
     // A retry is answered even when `obstacle` refuses new commands.
@@ -27,6 +36,10 @@ public:
     // An entry under this console's id.
     void on_own_entry(LogIndex index, const StoredEntry& stored);
     void on_receipts(NodeId target, const ReceiptSheet& sheet);
+    // Call it about once a second. Mesh time has kept pace with real time after `unbroken`.
+    void set_mesh_time(Instant now, Stamp present, std::optional<Stamp> unbroken);
+    // A zone may have members that this console does not know, so no command to one is confirmed from now on.
+    void on_roster_outdated();
     // Two units run under each of these ids. Their "done" proves nothing, now or on commands stamped after
     // `since`.
     void set_twins(std::vector<NodeId> twins, Stamp since);
@@ -35,21 +48,24 @@ public:
 
 private:
     [[nodiscard]] std::optional<SubmitResult> answer_retry(Instant now, const Submission& submission);
-    [[nodiscard]] std::optional<SubmitResult> check_condition(const Submission& submission) const;
+    [[nodiscard]] std::optional<SubmitResult> recall(Instant now, const Submission& submission);
+    [[nodiscard]] std::optional<SubmitResult> check(const Submission& submission) const;
+    [[nodiscard]] BookedCommand* command_stamped(const Entry& entry) const;
     [[nodiscard]] BookedCommand* command_of(const Entry& entry) const;
+    void note_unbooked(const Entry& entry);
     void note_entry(BookedCommand& command, const Entry& entry, std::optional<Verdict> verdict);
     // False if the sheet is no news.
     bool raise(CommandUpdate& progress, Receipt& receipt, const ReceiptSheet& sheet) const;
     [[nodiscard]] CommandReport report_of(const BookedCommand& command) const;
 
-    const LogState& log_;
+    OwnLog log_;
     const ReceiptBoard& receipts_;
     bool can_sign_;
+    bool is_outdated_ = false;
 
     std::vector<NodeId> twins_;
     CommandBook book_;
     CommandQueue queue_;
-    RetryIndex retries_;
 };
 
 }  // namespace emberline

@@ -10,8 +10,9 @@ namespace {
 constexpr LogIndex end_unknown = log_index_max;
 }  // namespace
 
-LogSearch::LogSearch(const Records& records, bool damaged, const LogState& log, WriteQueue& writes)
-    : log_(log), writes_(writes) {
+LogSearch::LogSearch(const Records& records, bool damaged, const LogState& log, WriteQueue& writes,
+                     LogIndex inherited)
+    : log_(log), writes_(writes), inherited_(inherited) {
     if (const auto record = records.find(last_id_key); record != records.end()) {
         BitReader in{record->second};
         const CommandId last = read_command_id(in, console_stamp_order);
@@ -22,6 +23,8 @@ LogSearch::LogSearch(const Records& records, bool damaged, const LogState& log, 
     }
     if (damaged) {
         open_hole(end_unknown);
+    } else if (!hole_end_ && log.judged.index < inherited) {
+        open_hole(inherited);
     }
 }
 
@@ -44,10 +47,11 @@ bool LogSearch::on_admitted(std::optional<CommandId> last) {
     if (last == last_ && hole_end_ != end_unknown) {
         return true;
     }
+    has_lost_accepted_ = has_lost_accepted_ || (last_ && (!last || last->stamp < last_->stamp));
     if (last) {
         on_accepted(*last);
     }
-    open_hole(last ? log_.tip.index : 0);
+    open_hole(last ? log_.tip.index : inherited_);
     return !last;
 }
 

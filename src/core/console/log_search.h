@@ -11,10 +11,11 @@ inline constexpr const char* hole_key = "console/hole";
 
 // Whether this console knows every entry that the log has under its id. After a wipe, a restore, damage or a
 // spell on another machine it does not, and has a hole until its own log has reached the admission that
-// showed it.
+// showed it. A successor mesh's console has one until it has the `inherited` entries.
 class LogSearch {
 public:
-    LogSearch(const Records& records, bool damaged, const LogState& log, WriteQueue& writes);
+    LogSearch(const Records& records, bool damaged, const LogState& log, WriteQueue& writes,
+              LogIndex inherited);
 
     void on_accepted(const CommandId& id);
     // False if this disk did not know the log's last command of this console's.
@@ -23,6 +24,9 @@ public:
     bool on_log_changed();
 
     [[nodiscard]] bool has_hole() const { return hole_end_.has_value(); }
+    // An admission of this boot's has shown that the log lacks a command that had been accepted.
+    [[nodiscard]] bool has_lost_accepted() const { return has_lost_accepted_; }
+    [[nodiscard]] LogIndex tip() const { return log_.tip.index; }
     // A console that started late has given up the entries that it lacked.
     [[nodiscard]] bool has_seen_all() const { return !has_hole() && log_.base.index == 0; }
 
@@ -31,8 +35,10 @@ private:
 
     const LogState& log_;
     WriteQueue& writes_;
+    LogIndex inherited_;
     std::optional<CommandId> last_;  // this console's last command known to be in the log
     std::optional<LogIndex> hole_end_;
+    bool has_lost_accepted_ = false;
 };
 
 }  // namespace emberline

@@ -2,7 +2,10 @@
 
 #include <fmt/core.h>
 
+#include <ranges>
+
 #include "core/base/bits.h"
+#include "core/console/retry_tag.h"
 #include "core/disk/records.h"
 #include "core/log/command_body.h"
 
@@ -10,59 +13,119 @@ namespace emberline {
 
 namespace {
 
-std::string key_of(LogIndex index) {
-    return fmt::format("{}{}", retry_index_key_prefix, index);
+// A key's second word, from its lowest bit: the state, whether it has a digest, that digest, and the index.
+constexpr unsigned state_bits = 3;
+constexpr unsigned digest_shift = state_bits + 1;
+constexpr unsigned index_shift = digest_shift + 16;
+static_assert(command_state_names.size() <= 1U << state_bits);
+
+std::uint64_t fate_of(const RetryIndex::Key& key) {
+    return key.index << index_shift | std::uint64_t{key.digest.value_or(0)} << digest_shift |
+           (key.digest ? 1U : 0U) << state_bits | static_cast<std::uint64_t>(key.state);
+}
+
+RetryIndex::Key key_from(std::uint64_t hash, std::uint64_t fate) {
+    RetryIndex::Key key{hash, fate >> index_shift, static_cast<CommandState>(lowest_bits(fate, state_bits))};
+    if ((fate >> state_bits & 1U) != 0) {
+        key.digest = static_cast<std::uint16_t>(fate >> digest_shift);
+    }
+    return key;
+}
+
+std::string record_of(std::uint64_t page) {
+    return fmt::format("{}{}", retry_page_key_prefix, page);
 }
 
 }  // namespace
 
 RetryIndex::RetryIndex(const Records& records, WriteQueue& writes) : writes_(writes) {
-    for (const auto& [key, bytes] : records_under(records, retry_index_key_prefix)) {
+    for (const auto& [record, bytes] : records_under(records, retry_page_key_prefix)) {
         BitReader in{bytes};
-        const LogIndex index = in.number_up_to(log_index_max);
-        const std::uint64_t sequence = in.number_up_to(log_index_max);
-        const std::optional<StoredEntry> entry = decode_stored(in.rest());
-        if (const std::optional<RetryTag> tag = entry ? open_entry(index, *entry).retry_tag : std::nullopt) {
-            entries_[index] = {index, entry.value(), *tag};
-            added_at_ = std::max(added_at_, sequence);
+        Page page{in.number_up_to(log_index_max), static_cast<Stamp>(in.number_up_to(log_index_max))};
+        page.keys.resize(in.number_up_to(retry_page_keys));
+        for (auto& [hash, fate] : page.keys) {
+            hash = in.bits(hash_bits);
+            fate = in.bits(hash_bits);
+        }
+        if (in.ok() && record == record_of(page.number) && std::ranges::is_sorted(page.keys)) {
+            mesh_time_ = std::max(mesh_time_, page.written);
+            pages_.push_back(std::move(page));
         } else {
-            writes_.erase(key);
+            writes_.erase(record);
         }
     }
-}
-
-void RetryIndex::add(Logged logged, std::uint64_t sequence) {
-    const LogIndex index = logged.index;
-    BitWriter out;
-    out.number(index);
-    out.number(sequence);
-    out.raw(encode_stored(logged.entry));
-    writes_.put(key_of(index), std::move(out).take());
-    entries_[index] = std::move(logged);
-    added_at_ = sequence;
-    if (entries_.size() > history_commands_max) {
-        drop_oldest();
+    std::ranges::sort(pages_, {}, &Page::number);
+    for (const auto& [record, bytes] : records_under(records, retry_index_key_prefix)) {
+        BitReader in{bytes};
+        const LogIndex index = in.number_up_to(log_index_max);
+        std::ignore = in.number_up_to(log_index_max);
+        const std::optional<StoredEntry> entry = decode_stored(in.rest());
+        if (const std::optional<RetryTag> tag = entry ? open_entry(index, *entry).retry_tag : std::nullopt) {
+            add_logged(index, *tag);
+        }
+        writes_.erase(record);
     }
 }
 
-void RetryIndex::retire(std::uint64_t sequence) {
-    while (!entries_.empty() && sequence > added_at_ + history_commands_max) {
+void RetryIndex::add_forgotten(const CommandRecord& command) {
+    if (!command.submission.retry_key.empty()) {
+        add({key_hash_of(command.submission), command.progress.index.value_or(0), command.progress.state,
+             digest_of(command.submission)});
+    }
+}
+
+void RetryIndex::add_logged(LogIndex index, RetryTag tag) {
+    add({.hash = stem_of(tag), .index = index});
+}
+
+void RetryIndex::add(const Key& key) {
+    if (pages_.empty() || pages_.back().keys.size() == retry_page_keys) {
+        pages_.push_back({.number = pages_.empty() ? 0 : pages_.back().number + 1});
+    }
+    if (pages_.size() > retry_pages_max) {
+        drop_oldest();
+    }
+    Page& page = pages_.back();
+    const PackedKey packed{key.hash, fate_of(key)};
+    page.keys.insert(std::ranges::lower_bound(page.keys, packed), packed);
+    page.written = mesh_time_;
+    BitWriter out;
+    out.number(page.number);
+    out.number(static_cast<std::uint64_t>(page.written));
+    out.number(page.keys.size());
+    for (const auto& [hash, fate] : page.keys) {
+        out.bits(hash, hash_bits);
+        out.bits(fate, hash_bits);
+    }
+    writes_.put(record_of(page.number), std::move(out).take());
+}
+
+void RetryIndex::retire(Stamp mesh_time) {
+    mesh_time_ = std::max(mesh_time_, mesh_time);
+    while (pages_.size() > retry_pages_min &&
+           mesh_time_ - pages_.front().written > retry_keys_last / stamp_tick) {
         drop_oldest();
     }
 }
 
 void RetryIndex::drop_oldest() {
-    writes_.erase(key_of(entries_.begin()->first));
-    entries_.erase(entries_.begin());
+    writes_.erase(record_of(pages_.front().number));
+    pages_.pop_front();
 }
 
-const RetryIndex::Logged* RetryIndex::find(RetryTag tag, const Bytes& payload) const {
-    for (const auto& [index, logged] : entries_) {
-        if (logged.tag == tag && open_entry(index, logged.entry).payload == payload) {
-            return &logged;
+std::vector<RetryIndex::Key> RetryIndex::find(const Submission& submission) const {
+    const std::array hashes{key_hash_of(submission), stem_of(retry_tag_of(submission)),
+                            stem_of(former_tag_of(submission))};
+    std::vector<Key> found;
+    for (const Page& page : std::views::reverse(pages_)) {
+        for (const std::uint64_t hash : hashes) {
+            for (auto key = std::ranges::lower_bound(page.keys, PackedKey{hash, 0});
+                 key != page.keys.end() && key->first == hash; ++key) {
+                found.push_back(key_from(hash, key->second));
+            }
         }
     }
-    return nullptr;
+    return found;
 }
 
 }  // namespace emberline

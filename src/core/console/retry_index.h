@@ -1,41 +1,56 @@
 #pragma once
 
-#include <map>
+#include <deque>
 
-#include "core/console/command.h"
+#include "core/console/command_record.h"
 #include "core/disk/write_queue.h"
-#include "core/log/stored_entry.h"
 
 namespace emberline {
 
-inline constexpr std::string_view retry_index_key_prefix = "console/logged/";
+inline constexpr std::string_view retry_page_key_prefix = "console/keys/";
+inline constexpr std::string_view retry_index_key_prefix = "console/logged/";  // of disk format 2
 
-// The newest tagged entries under this console's id of which its book knows nothing: a lost disk sent them,
-// or another copy. Their clients may yet try again.
-//
-// The book knows its own commands by their whole keys. So two keys with one tag can be confused only here,
-// which is why it is emptied once the console has taken as many commands as it would have remembered.
+inline constexpr std::chrono::hours retry_keys_last{72};
+inline constexpr std::size_t retry_page_keys = 512;
+// All that the mesh can carry in that time, were it one console's.
+inline constexpr std::size_t retry_pages_max = 12'800;
+// These stay however old they are.
+inline constexpr std::size_t retry_pages_min = history_commands_max / retry_page_keys + 1;
+
+// The retry keys of a console's that its book does not hold, in 16 bytes each: those of the commands that it
+// has forgotten, and those that only the log shows, since a lost disk or another copy sent them.
 class RetryIndex {
 public:
-    struct Logged {
-        LogIndex index = 0;
-        StoredEntry entry;
-        RetryTag tag = 0;
+    struct Key {
+        std::uint64_t hash = 0;
+        LogIndex index = 0;  // of its entry; 0 if none is known
+        CommandState state = CommandState::accepted;
+        std::optional<std::uint16_t> digest;  // nothing if only the log showed it: the hash is then a stem
     };
 
     RetryIndex(const Records& records, WriteQueue& writes);
 
-    // `sequence` is that of the console's next command.
-    void add(Logged logged, std::uint64_t sequence);
-    void retire(std::uint64_t sequence);
-    [[nodiscard]] const Logged* find(RetryTag tag, const Bytes& payload) const;
+    void add_forgotten(const CommandRecord& command);
+    void add_logged(LogIndex index, RetryTag tag);
+    // Mesh time runs no faster than real time, so no key goes too soon.
+    void retire(Stamp mesh_time);
+    // Those that are, or may be, this submission's. The newest is first.
+    [[nodiscard]] std::vector<Key> find(const Submission& submission) const;
 
 private:
+    using PackedKey = std::pair<std::uint64_t, std::uint64_t>;
+    struct Page {
+        std::uint64_t number = 0;
+        Stamp written = 0;
+        std::vector<PackedKey> keys;  // rising
+    };
+
+    void add(const Key& key);
     void drop_oldest();
 
     WriteQueue& writes_;
-    std::map<LogIndex, Logged> entries_;  // history_commands_max at most
-    std::uint64_t added_at_ = 0;          // the sequence at the last addition
+    std::deque<Page> pages_;  // oldest first
+    Stamp mesh_time_ = 0;
 };
 
 }  // namespace emberline

@@ -5,7 +5,7 @@
 namespace emberline {
 
 // Turns a stamp into an age that is never too small, given a mesh time that has not stood still since.
-// `view_start` is that of the entry's view, or of any later one.
-[[nodiscard]] Freshness gauge_age(Stamp mesh_time, Stamp view_start, const Entry& entry);
+// `view_start` is that of the entry's view, or of any later one. The age is in real time.
+[[nodiscard]] Freshness gauge_age(Stamp mesh_time, Stamp view_start, const Entry& entry, int slowdown = 1);
 
 }  // namespace emberline

@@ -50,7 +50,7 @@ public:
     // Its applications have been given every entry that any node had delivered when this boot began.
     [[nodiscard]] bool is_caught_up() const { return owed_ && log_.delivered() >= *owed_; }
     [[nodiscard]] const TrustedTime& time() const { return time_; }
-    [[nodiscard]] Freshness freshness(Instant now, Stamp mesh_time, const Entry& entry) const;
+    [[nodiscard]] Freshness freshness(Instant now, Stamp mesh_time, const Entry& entry, int slowdown) const;
     // Once it has caught up: no entry that was delivered before this boot has a later stamp.
     [[nodiscard]] std::optional<Stamp> boot_stamp(Instant now, Stamp mesh_time) const;
     [[nodiscard]] std::vector<NodeId> twins() const { return twins_.ids(); }
@@ -62,6 +62,7 @@ private:
     void follow_order(Instant now, Stamp mesh_time);
     void seek_evidence(Instant now, Stamp mesh_time);
     void want_time_hello(Instant now, bool is_wanted);
+    [[nodiscard]] bool has_break_to_tell() const { return time_.break_to_tell() > break_told_; }
 
     NodeId self_;
     Order& order_;
@@ -80,6 +81,7 @@ private:
     std::optional<Instant> evidence_;
     ViewNumber view_ = 0;
     Stamp commit_point_ = 0;
+    Stamp break_told_ = 0;
     std::uint64_t messages_ = 0;
     Instant busy_at_;  // when messages last waited, or were put in order
     bool is_source_ = false;

@@ -41,9 +41,11 @@ struct Head {
     [[nodiscard]] ProofKind proof() const { return static_cast<ProofKind>(fields >> proof_shift); }
 };
 
-// An expiry is a binary floating-point number: exact to 127 s, and at most 1.6% short beyond.
+// An expiry is a binary floating-point number, if that holds it exactly. The last shift is an escape, for any
+// other expiry, a long wait and a lead.
 constexpr unsigned expiry_digit_bits = 7;
 constexpr unsigned expiry_shift_bits = 5;
+constexpr unsigned expiry_escape = (1U << expiry_shift_bits) - 1;
 
 // The address also carries the seconds waited. A command that has those but no target is addressed to
 // no_node.
@@ -55,9 +57,13 @@ bool has_zones(const Entry& entry) {
     return entry.zone || !entry.quiet_zones.empty();
 }
 
+bool has_times(const Entry& entry) {
+    return entry.expires_after_s || entry.long_wait_s || entry.lead;
+}
+
 unsigned fields_of(const Entry& entry) {
     return (entry.retry_tag ? tag_field : 0U) | (has_address(entry) ? address_field : 0U) |
-           (entry.expires_after_s ? expiry_field : 0U) | (has_zones(entry) ? zones_field : 0U) |
+           (has_times(entry) ? expiry_field : 0U) | (has_zones(entry) ? zones_field : 0U) |
            (entry.subject.empty() ? 0U : subject_field) |
            static_cast<unsigned>(entry.proof.kind) << proof_shift;
 }
@@ -79,15 +85,40 @@ RetryTag read_tag(BitReader& in) {
     return in.bits(in.flag() ? retry_tag_bits_max : retry_tag_bits_min);
 }
 
-void write_expiry(BitWriter& out, std::uint32_t seconds) {
-    const auto shift = static_cast<unsigned>(std::bit_width(seconds >> expiry_digit_bits));
-    out.bits(shift, expiry_shift_bits);
-    out.bits(seconds >> shift, expiry_digit_bits);
+void write_times(BitWriter& out, const Entry& entry) {
+    const std::uint32_t expiry = entry.expires_after_s.value_or(0);
+    const auto shift = static_cast<unsigned>(std::bit_width(expiry >> expiry_digit_bits));
+    if (!entry.long_wait_s && !entry.lead && lowest_bits(expiry, shift) == 0) {
+        out.bits(shift, expiry_shift_bits);
+        out.bits(expiry >> shift, expiry_digit_bits);
+        return;
+    }
+    out.bits(expiry_escape, expiry_shift_bits);
+    for (const std::optional<std::uint32_t>& seconds : {entry.expires_after_s, entry.long_wait_s}) {
+        out.flag(seconds.has_value());
+        if (seconds) {
+            out.bits(*seconds, carried_seconds_bits);
+        }
+    }
+    out.flag(entry.lead.has_value());
+    if (entry.lead) {
+        out.bits(*entry.lead, carried_lead_bits);
+    }
 }
 
-std::uint32_t read_expiry(BitReader& in) {
-    const std::uint64_t shift = in.bits(expiry_shift_bits);
-    return static_cast<std::uint32_t>(in.bits(expiry_digit_bits) << shift);
+void read_times(BitReader& in, Entry& entry) {
+    if (const std::uint64_t shift = in.bits(expiry_shift_bits); shift != expiry_escape) {
+        entry.expires_after_s = static_cast<std::uint32_t>(in.bits(expiry_digit_bits) << shift);
+        return;
+    }
+    for (std::optional<std::uint32_t>* seconds : {&entry.expires_after_s, &entry.long_wait_s}) {
+        if (in.flag()) {
+            *seconds = static_cast<std::uint32_t>(in.bits(carried_seconds_bits));
+        }
+    }
+    if (in.flag()) {
+        entry.lead = static_cast<std::uint32_t>(in.bits(carried_lead_bits));
+    }
 }
 
 void write_address(BitWriter& out, const Entry& entry) {
@@ -160,8 +191,8 @@ void write_fields(BitWriter& out, const Entry& entry) {
     if (has_address(entry)) {
         write_address(out, entry);
     }
-    if (entry.expires_after_s) {
-        write_expiry(out, *entry.expires_after_s);
+    if (has_times(entry)) {
+        write_times(out, entry);
     }
     if (has_zones(entry)) {
         write_zones(out, entry);
@@ -179,7 +210,7 @@ void read_fields(BitReader& in, unsigned fields, Entry& entry) {
         read_address(in, entry);
     }
     if ((fields & expiry_field) != 0) {
-        entry.expires_after_s = read_expiry(in);
+        read_times(in, entry);
     }
     if ((fields & zones_field) != 0) {
         read_zones(in, entry);
@@ -222,6 +253,10 @@ std::optional<std::string> command_body_fault(const Entry& entry) {
     }
     if (entry.retry_tag.value_or(0) >> retry_tag_bits_max != 0) {
         return "the retry tag is too long";
+    }
+    if (entry.long_wait_s > carried_seconds_max || entry.expires_after_s > carried_seconds_max ||
+        entry.lead > carried_lead_max) {
+        return "the wait, the expiry or the lead is too long";
     }
     if (entry.proof.bytes.size() != proof_bytes(entry.proof.kind, targets.size())) {
         return "the proof has the wrong length";

@@ -15,6 +15,12 @@ inline constexpr LogIndex log_index_max = LogIndex{1} << 53U;
 inline constexpr unsigned retry_tag_bits_min = 30;
 inline constexpr unsigned retry_tag_bits_max = 46;
 
+// Of an expiry or a long wait: a little over a year.
+inline constexpr unsigned carried_seconds_bits = 25;
+inline constexpr std::uint32_t carried_seconds_max = (1U << carried_seconds_bits) - 1;
+inline constexpr unsigned carried_lead_bits = 9;
+inline constexpr std::uint32_t carried_lead_max = (1U << carried_lead_bits) - 1;
+
 // A forger can only guess, and each guess takes a frame: at the channel's 113 a second, one succeeds in 300
 // years. Longer ones slow every command; journal/proofs.md has the figures.
 inline constexpr std::size_t mac_bytes = 5;

@@ -64,11 +64,16 @@ struct Entry {
     std::string subject;  // what it is about, such as "sector-3"; empty for nothing
     std::optional<LogIndex> if_quiet_since;
     std::vector<NameCode> quiet_zones;  // its targets' zones, which a condition on them also covers
-    // Seconds at its console before it was stamped, or waited_unknown. Only commands with targets carry it.
+    // Seconds at its console before it was stamped, or waited_unknown. A broadcast leaves out an ordinary
+    // wait.
     std::uint8_t waited_s = 0;
+    // With waited_unknown: seconds that cover all the mesh time of that wait. A power cut may have been
+    // longer.
+    std::optional<std::uint32_t> long_wait_s;
     std::optional<RetryTag> retry_tag;
     // What was left, when it was stamped, of an expiry that its sender chose. Rounded down.
     std::optional<std::uint32_t> expires_after_s;
+    std::optional<std::uint32_t> lead;  // of its stamp over mesh time, at most. Only on a slowed radio
     Proof proof;
     // The hash covers every field but these two.
     Verdict verdict = Verdict::applies;
@@ -78,16 +83,22 @@ struct Entry {
 
 // How old an entry is as it is handed over.
 struct Freshness {
-    std::optional<Duration> age;       // rounded up; nothing if unknown
-    bool catch_up = true;              // not live: later entries may supersede it already
-    bool before_installation = false;  // it is older than this node's data folder, or may be
+    std::optional<Duration> age;          // rounded up; nothing if unknown
+    std::optional<Duration> since_stamp;  // at most; it can be known where the age is not
+    bool catch_up = true;                 // not live: later entries may supersede it already
+    bool before_installation = true;      // it is older than this node's data folder, or may be
 };
+
+// The stamp that it would have had without its wait, as far as it tells of that.
+[[nodiscard]] inline Stamp submitted_stamp(const Entry& entry, int slowdown) {
+    const std::chrono::seconds wait{entry.long_wait_s.value_or(entry.waited_s)};
+    return entry.stamp - Duration{wait} / slowdown / stamp_tick;
+}
 
 // Whether an expiry that its sender chose has passed, or may have.
 [[nodiscard]] inline bool has_expired(const Entry& entry, const Freshness& freshness) {
-    using std::chrono::seconds;
     return entry.expires_after_s &&
-           (!freshness.age || *freshness.age - seconds{entry.waited_s} > seconds{*entry.expires_after_s});
+           (!freshness.since_stamp || *freshness.since_stamp > std::chrono::seconds{*entry.expires_after_s});
 }
 
 }  // namespace emberline

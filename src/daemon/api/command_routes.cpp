@@ -6,6 +6,7 @@
 
 #include "core/base/names.h"
 #include "core/base/require.h"
+#include "core/console/retry_tag.h"
 #include "daemon/api/log_routes.h"
 #include "daemon/api/query_options.h"
 #include "daemon/api/target_words.h"
@@ -14,14 +15,20 @@ namespace emberline {
 namespace {
 
 constexpr std::uint64_t listed_default = 100;
-// A client may have read its condition's index at a node that is a crossing or two ahead of this one.
-constexpr std::chrono::seconds condition_patience{5};
+// Long enough to read every request that has waited through a stall.
+constexpr std::chrono::milliseconds stall_gathering{50};
 // A follower further behind has missed commands that the console has forgotten, and is cut off.
 constexpr std::size_t changes_max = commands_known_max;
 
 Submission read_submission(const QueryOptions& options, const std::string& body, const Directory& directory) {
     const std::optional<std::string> list = options.text("targets");
-    const Targets targets = list ? parse_targets(*list, directory) : Targets{};
+    Targets targets;
+    std::string address_fault;
+    try {
+        targets = list ? parse_targets(*list, directory) : Targets{};
+    } catch (const InputError& error) {
+        address_fault = error.what();  // the roster may have changed since the first try
+    }
     Submission submission{.payload = {body.begin(), body.end()},
                           .retry_key = options.text("retry_key").value_or(""),
                           .urgent = options.flag("urgent"),
@@ -34,6 +41,8 @@ Submission read_submission(const QueryOptions& options, const std::string& body,
                           .subject = options.text("subject").value_or(""),
                           .by_name = targets.by_name,
                           .waited = options.seconds("waited_s", expiry_max).value_or(Duration{})};
+    submission.address_fault = std::move(address_fault);
+    submission.names_typed = list && targets.zone.empty() ? hash_of_names(*list) : 0;
     if (options.text("subject") == "") {
         throw InputError("the subject is empty; give one, or leave it out");
     }
@@ -63,6 +72,10 @@ HttpStatus status_of(Refusal refusal) {
     }
 }
 
+HttpResponse refusal_response(Refusal refusal, std::string_view reason) {
+    return error_response(status_of(refusal), name_of(refusal, refusal_names), reason);
+}
+
 // Only success is a 2xx, so that no client takes a command that still waits for an accepted one.
 HttpStatus status_of(GoalReach reach) {
     switch (reach) {
@@ -83,9 +96,17 @@ HttpResponse unknown_ticket(Ticket ticket) {
                           fmt::format("this node remembers no command {}", ticket));
 }
 
+HttpResponse past_log(LogIndex condition, LogIndex end) {
+    return refusal_response(
+        Refusal::past_log,
+        fmt::format("the condition's index, {}, is past the end of this console's log, at index {}",
+                    condition, end));
+}
+
 }  // namespace
 
-CommandRoutes::CommandRoutes(NodeHost& host, const Logbook& logbook) : host_(host), logbook_(logbook) {
+CommandRoutes::CommandRoutes(NodeHost& host, const Logbook& logbook)
+    : host_(host), logbook_(logbook), gathering_timer_(host.loop()) {
     const std::vector<CommandReport> newest_first = host.node().commands(commands_known_max);
     std::for_each(newest_first.rbegin(), newest_first.rend(),
                   [&](const CommandReport& report) { stats_.recall(report.progress, WallClock::now()); });
@@ -124,47 +145,46 @@ void CommandRoutes::submit(const HttpRequest& request, const ExchangePointer& ex
                                 "targets", "subject", "if_quiet_since", "wait", "timeout_s"}};
     Submission submission = read_submission(options, request.body, host_.config().directory);
     Waiter wanted = read_wait(options, exchange);
-    if (wanted.goal == Goal::confirmed && submission.targets.empty() && submission.zone.empty()) {
+    if (wanted.goal == Goal::confirmed && !options.text("targets")) {
         throw InputError("only a command with targets can be confirmed");
     }
     // The place is taken first, so that a refusal for want of one means that nothing was submitted.
-    const auto waiter = waiters_.add(std::move(wanted));
+    const auto waiter = waiters_.add(std::move(wanted), submission.urgent ? urgent_waiters_room : 0);
     if (!waiter) {
         return;
     }
-    waiter->submission = std::move(submission);
-    host_.soon([this, waiter](Node& node, Instant now) {
-        if (!offer(waiter, node, now, false)) {
-            const Duration wait = std::min<Duration>(waiter->patience, condition_patience);
-            waiter->exchange->after(std::chrono::ceil<std::chrono::milliseconds>(wait),
-                                    [this, waiter] { offer_soon(waiter, true); });
-        }
-    });
+    waiter->condition = submission.if_quiet_since;
+    arrivals_.emplace(WallClock::now() - request.unread_for, Arrival{waiter, std::move(submission)});
+    if (request.unread_for >= stall_min) {
+        gathering_until_ = WallClock::now() + stall_gathering;
+    }
+    submit_arrivals();
 }
 
-void CommandRoutes::offer_soon(const std::shared_ptr<Waiter>& waiter, bool out_of_time) {
-    host_.soon(
-        [this, waiter, out_of_time](Node& node, Instant now) { offer(waiter, node, now, out_of_time); });
-}
-
-// False if the submission waits for this console's log to reach its condition's index.
-bool CommandRoutes::offer(const std::shared_ptr<Waiter>& waiter, Node& node, Instant now, bool out_of_time) {
-    if (!waiter->submission) {
-        return true;
+// After a stall the sockets are read in any order, and "open" must not get its place behind a later "close".
+void CommandRoutes::submit_arrivals() {
+    const bool is_gathering = !arrivals_.empty() && arrivals_.size() < command_waiters_max;
+    if (const WallDuration left = gathering_until_ - WallClock::now();
+        is_gathering && left > WallDuration{}) {
+        gathering_timer_.expires_after(left);
+        gathering_timer_.async_wait([this](auto error) {
+            if (!error) {
+                submit_arrivals();
+            }
+        });
+        return;
     }
-    node.keep_commands(awaited_tickets());
-    const SubmitResult result = host_.submit(now, *waiter->submission);
-    if (result.refusal == Refusal::past_log && !out_of_time) {
-        return false;
+    for (auto& next : std::exchange(arrivals_, {})) {
+        host_.soon([this, arrived = next.first, arrival = std::move(next.second)](Node& node, Instant now) {
+            node.keep_commands(awaited_tickets());
+            const SubmitResult result = host_.submit(now, arrival.submission, arrived);
+            if (result.refusal) {
+                arrival.waiter->exchange->reply(refusal_response(*result.refusal, result.reason));
+            } else {
+                start_waiting(arrival.waiter, result.command.ticket);
+            }
+        });
     }
-    waiter->submission.reset();
-    if (result.refusal) {
-        waiter->exchange->reply(error_response(status_of(*result.refusal),
-                                               name_of(*result.refusal, refusal_names), result.reason));
-    } else {
-        start_waiting(waiter, result.command.ticket);
-    }
-    return true;
 }
 
 std::vector<Ticket> CommandRoutes::awaited_tickets() const {
@@ -195,8 +215,20 @@ void CommandRoutes::start_waiting(const std::shared_ptr<Waiter>& waiter, Ticket 
     waiter->ticket = ticket;
     if (!answer(*waiter, false)) {
         waiter->exchange->after(std::chrono::ceil<std::chrono::milliseconds>(waiter->patience),
-                                [this, waiter] { answer(*waiter, true); });
+                                [this, waiter] { end_wait(waiter); });
     }
+}
+
+void CommandRoutes::end_wait(const std::shared_ptr<Waiter>& waiter) {
+    const std::optional<CommandReport> report = host_.node().command(waiter->ticket.value());
+    if (!waiter->condition || !report || !report->awaits_index) {
+        answer(*waiter, true);
+        return;
+    }
+    host_.soon([this, waiter](Node& node, Instant now) {
+        node.stop_holding(now, waiter->ticket.value());
+        answer(*waiter, true);
+    });
 }
 
 // False if there is nothing to say yet.
@@ -204,7 +236,9 @@ bool CommandRoutes::answer(const Waiter& waiter, bool out_of_time) {
     const Ticket ticket = waiter.ticket.value();
     const std::optional<CommandReport> report = host_.node().command(ticket);
     if (!report) {
-        waiter.exchange->reply(unknown_ticket(ticket));
+        // A command that somebody waits for is never forgotten, so it was withdrawn.
+        waiter.exchange->reply(waiter.condition ? past_log(*waiter.condition, host_.delivered())
+                                                : unknown_ticket(ticket));
         return true;
     }
     const GoalReach reach = reach_of(*report, waiter.goal, host_.delivered(), out_of_time);
@@ -230,19 +264,27 @@ void CommandRoutes::list(const HttpRequest& request, const ExchangePointer& exch
     }
     if (options.flag("open")) {
         for (const Ticket ticket : stats_.newest_open(count)) {
-            note_change(*follower, ticket);
+            if (host_.node().command(ticket)) {
+                note_change(*follower, ticket);
+            }
         }
     } else {
         const std::vector<CommandReport> newest_first = host_.node().commands(count);
-        std::for_each(newest_first.rbegin(), newest_first.rend(),
-                      [&](const CommandReport& report) { note_change(*follower, report.progress.ticket); });
+        std::for_each(newest_first.rbegin(), newest_first.rend(), [&](const CommandReport& report) {
+            if (!report.awaits_index || report.progress.state != CommandState::saving) {
+                note_change(*follower, report.progress.ticket);
+            }
+        });
     }
     send_changes(follower);
 }
 
 void CommandRoutes::on_update(const CommandUpdate& update) {
-    stats_.note(update, WallClock::now(),
-                std::chrono::floor<DayTime::duration>(std::chrono::system_clock::now()));
+    const bool is_withdrawn = update.state == CommandState::saving;
+    if (!is_withdrawn) {
+        stats_.note(update, WallClock::now(),
+                    std::chrono::floor<DayTime::duration>(std::chrono::system_clock::now()));
+    }
     if (stats_.size() > 2 * commands_known_max) {
         std::ignore = totals();
     }
@@ -252,7 +294,7 @@ void CommandRoutes::on_update(const CommandUpdate& update) {
         }
     }
     for (const auto& follower : followers_) {
-        if (follower->follows) {
+        if (follower->follows && !is_withdrawn) {
             note_change(*follower, update.ticket);
             if (!follower->busy) {
                 send_changes(follower);
@@ -265,8 +307,6 @@ void CommandRoutes::on_log_changed() {
     for (const auto& waiter : waiters_) {
         if (waiter->ticket && waiter->goal == Goal::delivered) {
             answer(*waiter, false);
-        } else if (waiter->submission && waiter->submission->if_quiet_since <= host_.delivered()) {
-            offer_soon(waiter, false);
         }
     }
 }
@@ -283,9 +323,12 @@ void CommandRoutes::send_changes(const std::shared_ptr<Follower>& follower) {
     std::string lines;
     for (; !follower->changed.empty() && lines.size() < stream_part_bytes; follower->changed.pop_front()) {
         follower->listed.erase(follower->changed.front());
-        if (const std::optional<CommandReport> report = host_.node().command(follower->changed.front())) {
-            lines += to_line(document_of(*report));
+        const std::optional<CommandReport> report = host_.node().command(follower->changed.front());
+        if (!report) {
+            follower->exchange->abort();  // it has missed how that command ended
+            return;
         }
+        lines += to_line(document_of(*report));
     }
     follower->busy = true;
     follower->exchange->stream(std::move(lines), [this, follower] {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/asio/steady_timer.hpp>
 #include <deque>
 #include <set>
 
@@ -31,8 +32,12 @@ private:
         ExchangePointer exchange;
         Goal goal = Goal::accepted;
         Duration patience{};
-        std::optional<Submission> submission;  // until the console has taken or refused it
+        std::optional<LogIndex> condition;  // of the command that it submitted
         std::optional<Ticket> ticket;
+    };
+    struct Arrival {
+        std::shared_ptr<Waiter> waiter;
+        Submission submission;
     };
     // It gets each changed command's newest state, so a slow one misses steps and never an outcome.
     struct Follower {
@@ -44,8 +49,8 @@ private:
     };
 
     [[nodiscard]] static Waiter read_wait(const QueryOptions& options, const ExchangePointer& exchange);
-    void offer_soon(const std::shared_ptr<Waiter>& waiter, bool out_of_time);
-    bool offer(const std::shared_ptr<Waiter>& waiter, Node& node, Instant now, bool out_of_time);
+    void submit_arrivals();
+    void end_wait(const std::shared_ptr<Waiter>& waiter);
     [[nodiscard]] std::vector<Ticket> awaited_tickets() const;
     void start_waiting(const std::shared_ptr<Waiter>& waiter, Ticket ticket);
     bool answer(const Waiter& waiter, bool out_of_time);
@@ -56,6 +61,9 @@ private:
     NodeHost& host_;
     const Logbook& logbook_;
     CommandStats stats_;
+    std::multimap<WallTime, Arrival> arrivals_;  // not yet submitted
+    WallTime gathering_until_;
+    boost::asio::steady_timer gathering_timer_;
     HeldRequests<Waiter> waiters_{command_waiters_max};
     HeldRequests<Follower> followers_{command_followers_max};
 };

@@ -11,10 +11,11 @@ namespace emberline {
 // status.
 inline constexpr std::size_t log_readers_max = 384;
 inline constexpr std::size_t command_waiters_max = 448;
+inline constexpr std::size_t urgent_waiters_room = 8;  // further places, for urgent commands only
 inline constexpr std::size_t command_followers_max = 64;
 inline constexpr std::size_t reporters_max = 32;
 inline constexpr std::size_t unit_readers_max = 16;
-static_assert(unit_readers_max + reporters_max + log_readers_max + command_waiters_max +
+static_assert(unit_readers_max + reporters_max + log_readers_max + command_waiters_max + urgent_waiters_room +
                   command_followers_max <
               connections_max);
 
@@ -30,8 +31,8 @@ public:
     explicit HeldRequests(std::size_t count_max) : count_max_(count_max) {}
 
     // Null, after refusing the request, if there are too many.
-    Pointer add(State state) {
-        if (states_.size() >= count_max_) {
+    Pointer add(State state, std::size_t further_places = 0) {
+        if (states_.size() >= count_max_ + further_places) {
             state.exchange->reply(error_response(
                 HttpStatus::too_many, "too_many_requests",
                 "this node already serves " + std::to_string(count_max_) + " requests like this one"));

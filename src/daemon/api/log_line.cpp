@@ -61,6 +61,11 @@ LogLine parse_log_line(std::string_view line) {
         read_address(document, parsed.entry);
         read_if_given(document, "if_quiet_since", parsed.entry.if_quiet_since);
         read_if_given(document, "expires_after_s", parsed.entry.expires_after_s);
+        read_if_given(document, "long_wait_s", parsed.entry.long_wait_s);
+        read_if_given(document, "lead", parsed.entry.lead);
+        if (!document.value("expired", true)) {
+            parsed.freshness.since_stamp = Duration{};  // a line tells only that it is within the expiry
+        }
         read_if_given(document, "retry_tag", parsed.entry.retry_tag);
         if (const auto& age = document.at("age_s"); age.is_number()) {
             parsed.freshness.age =

@@ -40,11 +40,12 @@ public:
     void start(NodeObserver& observer);
     // Runs `task` with a fresh reading of the clock, then carries out the node's effects.
     void soon(std::function<void(Node&, Instant)> task);
-    // Only from such a task.
-    SubmitResult submit(Instant now, Submission submission);
+    // Only from such a task. The request `arrived` long before if this process was frozen.
+    SubmitResult submit(Instant now, Submission submission, WallTime arrived);
     // Calls `then` once the write is durable, or with false as soon as the disk fails.
     void once_saved(WriteId write, std::function<void(bool is_saved)> then);
 
+    [[nodiscard]] boost::asio::io_context& loop() const { return loop_; }
     [[nodiscard]] const Node& node() const { return node_; }
     [[nodiscard]] const NodeConfig& config() const { return config_; }
     [[nodiscard]] LogIndex delivered() const { return delivered_; }

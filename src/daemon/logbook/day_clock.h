@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 
@@ -18,25 +19,31 @@ public:
         Stamp mesh_time = 0;
         Stamp unbroken_since = 0;  // mesh time has not stood still after this stamp
         DayTime day_time;
-        double stamp_s = 0;  // on the machine's clock
+        double stamp_s = 0;    // on the machine's clock
+        Stamp last_break = 0;  // a stamp up to this one may come from a time that lagged
     };
     // It dates the entries after those of the span before, through `last`.
     struct Span {
         LogIndex last = 0;
         Reading reading;
+        // Entries after this index, with stamps before that one, may have been stamped by a time that lagged.
+        LogIndex doubted_after = 0;
+        Stamp doubted_through = 0;
     };
     struct Date {
         DayTime time;
         bool estimated = false;  // mesh time may have stood still between the stamp and the reading
     };
 
-    void restore(const Span& span) { spans_[span.last] = span.reading; }
-    // Gives the span that it began or lengthened, if the log has grown. `reading.delivered` names a span.
+    void restore(const Span& span) { spans_[span.last] = span; }
+    // Gives the span that it began or lengthened, if the log has grown, or one that it now doubts.
+    // `reading.delivered` names a span.
     std::optional<Span> note(const Reading& reading);
     [[nodiscard]] std::optional<Date> date_of(LogIndex index, Stamp stamp) const;
 
 private:
-    std::map<LogIndex, Reading> spans_;
+    std::map<LogIndex, Span> spans_;
+    std::deque<std::pair<Stamp, LogIndex>> growth_;  // in the last moments: when it grew, and from what
 };
 
 }  // namespace emberline

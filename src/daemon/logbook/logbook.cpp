@@ -21,7 +21,9 @@ Bytes encode(const DayClock::Span& span) {
                      {"mesh_time", reading.mesh_time},
                      {"unbroken_since", reading.unbroken_since},
                      {"unix_ms", reading.day_time.time_since_epoch().count()},
-                     {"stamp_s", reading.stamp_s}});
+                     {"stamp_s", reading.stamp_s},
+                     {"doubted_after", span.doubted_after},
+                     {"doubted_through", span.doubted_through}});
 }
 
 DayClock::Span decode(const Bytes& bytes) {
@@ -31,7 +33,9 @@ DayClock::Span decode(const Bytes& bytes) {
                         .mesh_time = span.at("mesh_time"),
                         .unbroken_since = span.at("unbroken_since"),
                         .day_time = DayTime{DayTime::duration{span.at("unix_ms").get<std::int64_t>()}},
-                        .stamp_s = span.at("stamp_s")}};
+                        .stamp_s = span.at("stamp_s")},
+            .doubted_after = span.value("doubted_after", LogIndex{}),
+            .doubted_through = span.value("doubted_through", Stamp{})};
 }
 
 }  // namespace

@@ -24,6 +24,8 @@ TEST(CommandQueue, TellsEachStateOnlyOnceItIsTrue) {
     console.queue().on_accepted(console.now, console.source.stamp - 1);
     EXPECT_EQ(console.state(ticket), pending);
     console.queue().on_accepted(console.now, console.source.stamp);
+    EXPECT_EQ(console.progress(ticket).state, pending);  // as a restart would find it
+    EXPECT_EQ(console.state(ticket), accepted);
 
     std::vector<CommandState> told;
     for (const CommandUpdate& update : console.console->book().take_updates()) {
@@ -129,7 +131,7 @@ TEST(CommandQueue, AnOldDiskLeavesItsCommandsInDoubtRatherThanRepeatOrDenyThem) 
     console.admit();
     const Ticket delivered = console.submit({.payload = {1}, .targets = {gate}});
     const MemoryDisk old = console.disk;
-    console.stamp();
+    const StoredEntry entry = console.stamp_entry();
     const CommandId last = console.source;
     console.disk = old;
     console.boot();
@@ -137,10 +139,14 @@ TEST(CommandQueue, AnOldDiskLeavesItsCommandsInDoubtRatherThanRepeatOrDenyThem) 
     console.queue().expire(console.now += 1h);
     EXPECT_EQ(console.state(delivered), queued);
 
+    console.log.tip.index = 1;
     console.admit(last);
+    EXPECT_EQ(console.state(delivered), in_doubt);
+    console.deliver(entry);  // it has no tag, so it may be another of the same words
     EXPECT_EQ(console.state(delivered), in_doubt);
     console.boot();
     console.admit(last);
+    EXPECT_EQ(console.state(delivered), in_doubt);
     EXPECT_EQ(console.state(fresh), queued);
     EXPECT_EQ(console.queue().queued(), 1U);
 }
@@ -205,12 +211,110 @@ TEST(CommandQueue, AnUrgentCommandCancelsMoreThanItNames) {
     EXPECT_EQ(console.progress(last).cancelled_by, close);
 }
 
-TEST(CommandQueue, RefusesAConditionPastTheEndOfItsLog) {
+Submission if_quiet_since(LogIndex index, Submission submission = lasting("open", {gate})) {
+    submission.if_quiet_since = index;
+    return submission;
+}
+
+TEST(CommandQueue, WithdrawsAConditionThatStaysPastTheEndOfItsLog) {
     ConsoleRig console;
     console.log.tip.index = 53;
-    EXPECT_EQ(console.offer({.payload = {1}, .targets = {gate}, .if_quiet_since = 54}).refusal,
-              Refusal::past_log);
-    EXPECT_EQ(console.offer({.payload = {1}, .targets = {gate}, .if_quiet_since = 53}).refusal, std::nullopt);
+    console.admit();
+    const Ticket early = console.submit(if_quiet_since(54));
+    EXPECT_EQ(console.state(early), saving);
+    EXPECT_FALSE(console.queue().has_next());
+    console.queue().on_timer(console.now = console.queue().next_deadline().value());
+    EXPECT_EQ(console.console->report(early), std::nullopt);
+    EXPECT_EQ(console.queue().queued(), 0U);
+    EXPECT_FALSE(console.disk.records.contains(command_key(early)));
+    console.submit(if_quiet_since(53));
+    EXPECT_TRUE(console.queue().has_next());
+}
+
+TEST(CommandQueue, ACommandThatWaitsForItsConditionsIndexKeepsItsPlaceAndItsTime) {
+    ConsoleRig console;
+    console.admit();
+    const Ticket overtaken = console.submit(if_quiet_since(1));
+    Submission brief = if_quiet_since(1, lasting("hush", {siren}));
+    brief.expiry = 3s;
+    const Ticket late = console.submit(brief);
+    console.submit(if_quiet_since(1, lasting("sound", {siren})));
+    console.submit(urgent("close", {gate}));
+    console.stamp();
+    console.submit(lasting("later", {siren}));
+    EXPECT_FALSE(console.queue().has_next());
+    console.now += 4s;
+    console.log.tip.index = 1;
+    console.queue().on_log_changed();
+    const Entry entry = open_entry(2, console.stamp_entry());
+    EXPECT_EQ(std::pair(entry.payload, entry.waited_s), std::pair(bytes_of("sound"), std::uint8_t{4}));
+    EXPECT_EQ(std::pair(console.state(overtaken), console.state(late)), std::pair(cancelled, expired));
+}
+
+TEST(CommandQueue, AnUrgentCommandThatIsWithdrawnCancelsNothing) {
+    ConsoleRig console;
+    const Ticket open = console.submit(lasting("open", {gate}));
+    const Ticket close = console.submit(if_quiet_since(9, urgent("close", {gate})));
+    console.admit();
+    EXPECT_FALSE(console.queue().has_next());
+    console.queue().stop_holding(close);
+    console.stamp();
+    EXPECT_EQ(console.state(open), pending);
+}
+
+TEST(CommandQueue, ABroadcastTellsOfAWaitThatWasNotOrdinary) {
+    ConsoleRig console;
+    console.submit(lasting("before the admission"));
+    console.now += 20s;
+    console.admit();
+    console.submit({.payload = {1}, .expiry = 1h, .waited = 120s});
+    EXPECT_EQ(open_entry(1, console.stamp_entry()).waited_s, 20);
+    EXPECT_EQ(open_entry(2, console.stamp_entry()).waited_s, 120);
+}
+
+TEST(CommandQueue, ALongWaitTravelsAsMeshTimeAlsoAcrossARestart) {
+    ConsoleRig console;
+    constexpr Stamp submitted = 1'000'000;
+    console.console->set_mesh_time(console.now, submitted, 0);
+    console.submit(urgent("close", {gate}));
+    console.boot();
+    console.submit(lasting("sound", {siren}));
+    console.now += 1h;
+    const Stamp later = submitted + 1h / stamp_tick;
+    console.console->set_mesh_time(console.now, later, 0);
+    console.source.stamp = later;
+    console.admit();
+    for (const LogIndex index : {1, 2}) {
+        const Entry entry = open_entry(index, console.stamp_entry());
+        EXPECT_EQ(entry.waited_s, waited_unknown);
+        EXPECT_NEAR(submitted_stamp(entry, 1), submitted, 3s / stamp_tick);
+    }
+}
+
+TEST(CommandQueue, SaysSoIfTheLogHasLostWhatItCalledAccepted) {
+    ConsoleRig console;
+    console.admit();
+    console.submit(lasting("close"));
+    console.stamp();
+    console.queue().on_accepted(console.now, console.source.stamp);
+    console.admit(console.source);
+    EXPECT_FALSE(console.queue().has_lost_accepted());
+    console.admit();
+    EXPECT_TRUE(console.queue().has_lost_accepted());
+}
+
+TEST(CommandQueue, AnUrgentCommandThatPassedALongQueueKeepsItsTicket) {
+    ConsoleRig console;
+    for (std::size_t count = 0; count < history_commands_max + 100; ++count) {
+        console.offer(lasting("routine"));
+    }
+    const Ticket close = console.submit(urgent("close"));
+    console.admit();
+    while (console.stamp()) {
+        console.queue().on_accepted(console.now, console.source.stamp);
+    }
+    console.submit(lasting("one more"));
+    EXPECT_NE(console.console->report(close), std::nullopt);
 }
 
 TEST(CommandQueue, OnlyAChosenExpiryTravelsAndAsTheTimeThatIsLeft) {

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
 
+#include "core/console/retry_tag.h"
 #include "core/log/command_body.h"
 #include "core/support/console_rig.h"
 
@@ -69,19 +70,145 @@ TEST_F(Retry, AfterTheSearchARetryIsAnsweredFromTheLogAlsoAcrossARestart) {
     spare.boot();
     const SubmitResult retry = spare.offer(keyed("a"));
     EXPECT_TRUE(retry.repeated);
-    EXPECT_EQ(std::pair(retry.command.state, retry.command.index),
-              std::pair(accepted, std::optional<LogIndex>{1}));
+    EXPECT_EQ(spare.state(retry.command.ticket), accepted);
+    EXPECT_EQ(spare.progress(retry.command.ticket).index, 1U);
     EXPECT_FALSE(spare.offer(keyed("b")).repeated);
 }
 
-TEST_F(Retry, AnotherPayloadOrTargetUnderALostKeyIsAnotherCommand) {
+TEST_F(Retry, AnythingElseUnderALostKeyIsRefused) {
     admit(original);
     send(original, keyed("a"));
     send(original, keyed("b", "open", {gate}));
     admit(spare);
     catch_up(spare);
-    EXPECT_FALSE(spare.offer(keyed("a", "close")).repeated);
-    EXPECT_FALSE(spare.offer(keyed("b", "open", {siren})).repeated);
+    std::vector others{keyed("a", "close"), keyed("b", "open", {siren}), keyed("b", "open", {gate, siren})};
+    others.push_back(keyed("b", "open", {gate}));
+    others.back().urgent = true;
+    others.push_back(keyed("b", "open", {gate}));
+    others.back().if_quiet_since = 1;
+    for (const Submission& other : others) {
+        EXPECT_EQ(spare.offer(other).refusal, Refusal::key_reused);
+    }
+    EXPECT_TRUE(spare.offer(keyed("a")).repeated);
+}
+
+TEST_F(Retry, AnotherCommandUnderALostKeyIsNotSentThoughItCameDuringTheSearch) {
+    admit(original);
+    send(original, keyed("a", "close"));
+    admit(spare);
+    const Ticket other = spare.submit(keyed("a", "open"));
+    catch_up(spare);
+    EXPECT_EQ(spare.state(other), unsent);
+    const Ticket retry = spare.submit(keyed("a", "close"));
+    spare.boot();
+    EXPECT_EQ(spare.submit(keyed("a", "close")), retry);
+    EXPECT_EQ(spare.state(retry), accepted);
+}
+
+TEST_F(Retry, AKeyIsSettledBeforeTheRosterOrTheConditionIsJudged) {
+    admit(original);
+    send(original, keyed("first"));
+    Submission take = keyed("a", "take", {gate});
+    take.if_quiet_since = original.log.tip.index = 1;
+    take.names_typed = hash_of_names("gate-7");
+    const Ticket ticket = original.submit(take);
+    order_next(original);
+    Submission renamed = take;
+    renamed.targets.clear();
+    renamed.address_fault = "no such unit";
+    EXPECT_EQ(original.offer(renamed).command.ticket, ticket);
+
+    const Ticket retry = spare.submit(take);
+    spare.queue().on_timer(spare.now += 2 * condition_patience);
+    spare.queue().stop_holding(retry);
+    EXPECT_EQ(spare.state(retry), queued);
+    admit(spare);
+    catch_up(spare);
+    EXPECT_EQ(spare.state(retry), accepted);
+}
+
+TEST_F(Retry, AnUrgentRetryOvertakesOnlyIfItProvesNew) {
+    const auto urgently = [](Submission submission) {
+        submission.urgent = true;
+        return submission;
+    };
+    admit(original);
+    send(original, urgently(keyed("a", "close", {gate})));
+    const Ticket open = spare.submit(lasting("open", {gate}));
+    const Ticket hush = spare.submit(lasting("hush", {siren}));
+    spare.submit(urgently(keyed("a", "close", {gate})));
+    spare.submit(urgently(keyed("b", "sound", {siren})));
+    spare.queue().expire(spare.now += 1min);
+    admit(spare);
+    EXPECT_FALSE(spare.queue().has_next());
+    catch_up(spare);
+    EXPECT_EQ(std::pair(spare.state(open), spare.state(hush)), std::pair(queued, cancelled));
+    EXPECT_TRUE(spare.queue().has_next());
+}
+
+TEST_F(Retry, AFirstTryFromBeforeTheAdmissionGoesIfNoOtherBootHasSentSince) {
+    admit(original);
+    send(original, keyed("a"));
+    spare.submit(first_try(keyed("b")));
+    admit(spare);
+    const Stamp much_later = last.value().stamp + 1min / stamp_tick;
+    spare.console->set_mesh_time(spare.now + 1min, much_later, 0);
+    EXPECT_FALSE(spare.queue().has_next());
+    spare.console->set_mesh_time(spare.now, much_later, std::nullopt);
+    EXPECT_FALSE(spare.queue().has_next());
+    spare.console->set_mesh_time(spare.now, much_later, 0);
+    EXPECT_TRUE(spare.queue().has_next());
+}
+
+TEST_F(Retry, ASuccessorsConsoleSearchesTheInheritedLog) {
+    admit(original);
+    send(original, keyed("a"));
+    last.reset();
+    spare.inherited = 1;
+    spare.boot();
+    admit(spare);
+    const Ticket retry = spare.submit(keyed("a"));
+    EXPECT_FALSE(spare.queue().has_next());
+    catch_up(spare);
+    EXPECT_EQ(spare.state(retry), accepted);
+}
+
+TEST_F(Retry, AnOldDiskSettlesItsCommandsThatHaveNoKey) {
+    const Ticket sent = original.submit(lasting("close", {gate}));
+    const Ticket lapsed = original.submit({.payload = bytes_of("sound"), .targets = {siren}});
+    copy_to_spare();
+    original.now += 1min;
+    admit(original);
+    order_next(original);
+    admit(spare);
+    catch_up(spare);
+    EXPECT_EQ(std::pair(spare.state(sent), spare.state(lapsed)), std::pair(accepted, unsent));
+}
+
+TEST_F(Retry, KeysWhoseShortTagsClashAreTwoCommands) {
+    const std::string payload(200, 'x');
+    std::map<RetryTag, std::string> keys;
+    std::string second;
+    std::pair<std::map<RetryTag, std::string>::iterator, bool> first;
+    do {
+        second = std::to_string(keys.size());
+        first = keys.emplace(former_tag_of(keyed(second, payload)), second);
+    } while (first.second);
+    for (const bool is_first_try : {false, true}) {
+        ConsoleRig lost{3};
+        ConsoleRig wiped{4};
+        Submission submission = keyed(first.first->second, payload);
+        submission.first_try = is_first_try;
+        log.clear();
+        last.reset();
+        admit(lost);
+        send(lost, submission);
+        admit(wiped);
+        catch_up(wiped);
+        submission.retry_key = second;
+        EXPECT_FALSE(wiped.offer(submission).repeated);
+        EXPECT_TRUE(wiped.offer(keyed(first.first->second, payload)).repeated);
+    }
 }
 
 TEST_F(Retry, ARetryWaitsForTheSearchAndAFirstTryDoesNot) {
@@ -233,6 +360,7 @@ TEST_F(Retry, NoTargetOfAnOvertakenRetryIsCalledSparedUntilTheLogShowsIt) {
     catch_up(spare);
     order_next(spare);
     order_next(spare);
+    spare.sync();
     EXPECT_EQ(spare.progress(whole).receipts, (std::vector<Receipt>{{gate, unknown}}));
     EXPECT_EQ(spare.progress(part).receipts,
               (std::vector<Receipt>{{gate, ReceiptState::cancelled}, {siren, unknown}}));
@@ -307,32 +435,58 @@ TEST_F(Retry, ARetryLearnsForWhichTargetsTheFirstTryWasOvertaken) {
     order_next(original);
     admit(spare);
     catch_up(spare);
-    EXPECT_EQ(spare.offer(keyed("a", "open", {gate, siren})).command.receipts,
+    EXPECT_EQ(spare.progress(spare.submit(keyed("a", "open", {gate, siren}))).receipts,
               (std::vector<Receipt>{{gate, ReceiptState::cancelled}, {siren, ReceiptState::unknown}}));
 }
 
-TEST_F(Retry, OnlyTheNewestTagsAreKeptAndOnlyAsLongAsTheirCommandsWouldHaveBeen) {
+TEST_F(Retry, AKeyOutlastsItsTicketByAWholeIncident) {
     admit(original);
-    for (std::size_t count = 0; count <= history_commands_max; ++count) {
+    original.submit(first_try(keyed("overtaken", "open", {gate})));
+    send(original, urgent("close", {gate}));
+    for (std::size_t count = 0; count < 3 * history_commands_max; ++count) {
         send(original, keyed(std::to_string(count)));
+        catch_up(original);
     }
+    original.boot();
     admit(spare);
     catch_up(spare);
-    EXPECT_FALSE(spare.offer(keyed("0")).repeated);
-    EXPECT_TRUE(spare.offer(keyed("1")).repeated);
-    for (std::size_t count = 0; count < history_commands_max; ++count) {
-        spare.offer(lasting("routine"));
+    for (ConsoleRig* console : {&original, &spare}) {
+        console->console->set_mesh_time(console->now, retry_keys_last / stamp_tick, 0);
+        EXPECT_EQ(console->progress(console->submit(keyed("0"))).index, 2U);
+        EXPECT_EQ(console->offer(keyed("1", "close")).refusal, Refusal::key_reused);
     }
+    EXPECT_EQ(original.state(original.submit(keyed("overtaken", "open", {gate}))), cancelled);
+
+    spare.console->set_mesh_time(spare.now, 2 * retry_keys_last / stamp_tick, 0);
+    EXPECT_FALSE(spare.offer(keyed("2")).repeated);
     spare.sync();
     EXPECT_EQ(std::ranges::count_if(
                   spare.disk.records,
-                  [](const auto& record) { return record.first.starts_with(retry_index_key_prefix); }),
-              0);
+                  [](const auto& record) { return record.first.starts_with(retry_page_key_prefix); }),
+              retry_pages_min);
+}
+
+TEST_F(Retry, TheKeysThatFormat2FoundInTheLogStillHold) {
+    Entry entry = entry_of(keyed("a"));
+    entry.retry_tag = former_tag_of(keyed("a"));
+    const StoredEntry stored{.kind = MessageKind::extended, .body = seal(entry).body};
+    BitWriter record;
+    record.number(1);
+    record.number(0);
+    record.raw(encode_stored(stored));
+    spare.disk.records[std::string{retry_index_key_prefix} + "1"] = std::move(record).take();
+    spare.disk.entries[1] = encode_stored(stored);
+    spare.boot();
+    spare.sync();
+    spare.boot();
+    EXPECT_EQ(spare.progress(spare.submit(keyed("a"))).index, 1U);
 }
 
 TEST_F(Retry, TagsNeverChange) {
-    EXPECT_EQ(retry_tag_of(keyed("shift2-14", "open", {gate}), 0), 52140394733451U);
-    EXPECT_EQ(retry_tag_of({.payload = Bytes(200)}, 744288704161), 423257256U);
+    EXPECT_EQ(former_tag_of(keyed("shift2-14", "open", {gate})), 52140394733451U);
+    EXPECT_EQ(former_tag_of({.payload = Bytes(200)}, 744288704161), 423257256U);
+    EXPECT_EQ(retry_tag_of(keyed("shift2-14", "open", {gate})), 1708227794648U);
+    EXPECT_EQ(retry_tag_of({.payload = Bytes(200)}, 744288704161), 63346125071684U);
 }
 
 // A few commands and their retries, at three machines that copy, lose and damage one console's disk. All may

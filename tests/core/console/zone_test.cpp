@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "core/console/addressing.h"
+#include "core/console/retry_tag.h"
 #include "core/log/command_body.h"
 #include "core/support/console_rig.h"
 
@@ -47,6 +48,65 @@ TEST(Zone, ACommandThatWouldLeaveOutTooManyIsCancelledForAll) {
     }
 }
 
+TEST(Zone, AnUrgentCommandsTargetIsLeftOutThoughTheRosterDoesNotHaveItInTheZone) {
+    ConsoleRig rig;
+    rig.submit(to_north(lasting("open"), 2));
+    rig.submit(urgent("close", {NodeId{5}}));
+    rig.admit();
+    rig.stamp();
+    EXPECT_THAT(open_entry(2, rig.stamp_entry()).zone.value().except, ElementsAre(NodeId{5}));
+}
+
+TEST(Zone, AtAnOutdatedConsoleAnUrgentOneNeitherCancelsNorPassesCommandsToOthers) {
+    ConsoleRig rig;
+    rig.console->on_roster_outdated();
+    rig.submit(lasting("routine"));
+    rig.submit({.payload = bytes_of("south"),
+                .targets = {no_node, NodeId{9}},
+                .if_quiet_since = 0,
+                .zone = "south",
+                .subject = "road"});
+    rig.submit(lasting("unit", {NodeId{5}}));
+    const Ticket open =
+        rig.submit({.payload = bytes_of("open"), .targets = {no_node, NodeId{1}}, .zone = "north"});
+    rig.submit(
+        {.payload = bytes_of("close"), .urgent = true, .targets = {no_node, NodeId{1}}, .zone = "north"});
+    rig.admit();
+    for (const char* const text : {"south", "unit", "close", "routine"}) {
+        EXPECT_EQ(open_entry(1, rig.stamp_entry()).payload, bytes_of(text));
+    }
+    EXPECT_EQ(rig.state(open), CommandState::cancelled);
+}
+
+TEST(Zone, WhatWasPassedOnTheWordOfARosterThatProvesOutdatedIsCancelled) {
+    ConsoleRig rig;
+    rig.admit();
+    const Ticket open = rig.submit(lasting("open", {NodeId{5}}));
+    const Ticket close = rig.submit(to_north(urgent("close"), 2));
+    rig.stamp();
+    const Ticket crowded = rig.submit(to_north(lasting("open"), 2));
+    for (std::size_t unit = 0; unit <= targets_max; ++unit) {
+        rig.submit(urgent("close", {static_cast<NodeId>(10 + unit)}));
+        rig.stamp();
+    }
+    rig.console->on_roster_outdated();
+    EXPECT_EQ(rig.stamp(), std::nullopt);
+    EXPECT_EQ(std::pair(rig.state(open), rig.state(crowded)),
+              std::pair(CommandState::cancelled, CommandState::cancelled));
+    EXPECT_EQ(rig.progress(open).cancelled_by, close);
+    EXPECT_EQ(rig.progress(close).receipts.front().target, no_node);
+}
+
+TEST(Zone, ItsNameAndTheSubjectCountAsTheirBytesAlone) {
+    Submission submission = to_north(lasting(""), 600);
+    submission.subject = "sector-3";
+    submission.if_quiet_since = 4'000'000;
+    submission.payload.resize(command_bytes_max - 13);
+    EXPECT_EQ(submission_fault(submission), std::nullopt);
+    submission.payload.push_back(0);
+    EXPECT_NE(submission_fault(submission), std::nullopt);
+}
+
 TEST(Zone, ARetryIsKnownThoughTheRosterHasChanged) {
     ConsoleRig rig;
     Submission keyed = lasting("open");
@@ -83,9 +143,10 @@ TEST(Zone, TheLongestCommandThatAConsoleTakesFitsAMessageWithItsSignature) {
         }
         Entry entry = entry_of(submission);
         entry.retry_tag = retry_tag_of(submission, 1);
-        entry.expires_after_s = 1;
+        entry.long_wait_s = entry.expires_after_s = carried_seconds_max;
+        entry.lead = carried_lead_max;
         if (entry.zone) {
-            entry.zone->except = eight;
+            entry.zone->except.assign(exceptions_max(submission), NodeId{1});
         }
         EXPECT_LE(seal(entry).body.size() + signature_bytes, message_bytes_max);
     }

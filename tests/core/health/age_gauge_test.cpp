@@ -43,5 +43,20 @@ TEST(AgeGauge, CountsTheWaitAtTheConsoleAndMarksWhatWasHeldUp) {
     EXPECT_TRUE(held_up.catch_up);
 }
 
+TEST(AgeGauge, AnUnknownWaitDoesNotEndAnExpiry) {
+    const Entry entry{.stamp = time_at(1s), .waited_s = waited_unknown, .expires_after_s = 60};
+    EXPECT_FALSE(has_expired(entry, gauge_age(time_at(50s), old_view, entry)));
+    EXPECT_TRUE(has_expired(entry, gauge_age(time_at(61s), old_view, entry)));
+}
+
+TEST(AgeGauge, OnASlowedRadioItTakesTheLeadThatTheEntryTells) {
+    const Entry first{.stamp = time_at(1s) + ordering::head_start, .lead = ordering::head_start};
+    const Freshness freshness = gauge_age(time_at(1500ms), time_at(1s), first, 32);
+    EXPECT_GE(freshness.age, 16s);
+    EXPECT_LE(freshness.age, 22s);
+    const Entry live{.stamp = time_at(20s), .lead = 10};
+    EXPECT_LE(gauge_age(time_at(20500ms), time_at(20s), live, 32).age, 25s);
+}
+
 }  // namespace
 }  // namespace emberline

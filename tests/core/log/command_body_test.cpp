@@ -30,11 +30,15 @@ TEST(CommandBody, KeepsToItsByteBudget) {
     EXPECT_EQ(overhead({.retry_tag = long_tag}), 7U);
     EXPECT_EQ(overhead({.targets = gate}), 4U);
     EXPECT_EQ(overhead({.targets = gate, .retry_tag = short_tag}), 9U);
+    EXPECT_EQ(
+        overhead(
+            {.targets = gate, .if_quiet_since = 4'000'000, .retry_tag = short_tag, .expires_after_s = 3584}),
+        14U);
     EXPECT_EQ(overhead({.targets = gate,
                         .if_quiet_since = 4'000'000,
                         .retry_tag = short_tag,
                         .expires_after_s = a_year_s}),
-              14U);
+              17U);
 }
 
 TEST(CommandBody, TheUsualTargetedCommandOf216BytesTakesOneFrameWithItsMac) {
@@ -49,9 +53,11 @@ TEST(CommandBody, TheUsualTargetedCommandOf216BytesTakesOneFrameWithItsMac) {
 TEST(CommandBody, TheLongestLeavesRoomForASignature) {
     const Entry longest{.payload = Bytes(command_bytes_max, 7),
                         .targets = std::vector(targets_max, NodeId{65535}),
-                        .if_quiet_since = log_index_max,
-                        .retry_tag = short_tag,
-                        .expires_after_s = a_year_s};
+                        .if_quiet_since = 4'000'000,
+                        .long_wait_s = a_year_s,
+                        .retry_tag = long_tag,
+                        .expires_after_s = a_year_s,
+                        .lead = 1};
     EXPECT_EQ(command_body_fault(longest), std::nullopt);
     EXPECT_LE(seal(longest).body.size() + signature_bytes, message_bytes_max);
 }
@@ -82,14 +88,28 @@ RC_GTEST_PROP(CommandBody, EveryFieldComesBackFromTheDiskAndTheAir, (std::uint64
     RC_ASSERT(may_have_targets(stored) == !entry.targets.empty());
 }
 
-TEST(CommandBody, ALongExpiryIsRoundedDownByLittleAndOnlyOnce) {
+TEST(CommandBody, ALongExpiryIsExact) {
     for (std::uint32_t seconds = 1; seconds <= a_year_s; seconds += 1 + seconds / 50) {
         const StoredEntry stored = stored_form({.payload = {1}, .expires_after_s = seconds});
         const Entry entry = open_entry(1, stored);
-        EXPECT_LE(entry.expires_after_s, seconds);
-        EXPECT_GE(entry.expires_after_s, seconds - seconds / 64);
+        EXPECT_EQ(entry.expires_after_s, seconds);
         EXPECT_EQ(stored_form(entry), stored);
     }
+}
+
+TEST(CommandBody, AnExpiryThatWasRoundedKeepsItsBytes) {
+    constexpr std::uint8_t head = 9;
+    EXPECT_EQ(seal({.payload = {7}, .expires_after_s = 2048}).body, (Bytes{head, 5, 8, 7}));
+}
+
+TEST(CommandBody, ALongWaitAndALeadComeBack) {
+    const Entry entry{.index = 1,
+                      .payload = {1},
+                      .targets = {NodeId{7}},
+                      .waited_s = waited_unknown,
+                      .long_wait_s = 300,
+                      .lead = 40};
+    EXPECT_EQ(open_entry(1, stored_form(entry)), entry);
 }
 
 TEST(CommandBody, OneTooShortForItsProofGivesAnEmptyEntry) {

@@ -28,8 +28,10 @@ const CredentialIssuer issuer{
 
 Submission of_length(std::size_t bytes, std::vector<NodeId> targets = {}) {
     static int count = 0;
-    return {
-        .payload = Bytes(bytes, 'x'), .retry_key = std::to_string(++count), .targets = std::move(targets)};
+    return {.payload = Bytes(bytes, 'x'),
+            .retry_key = std::to_string(++count),
+            .targets = std::move(targets),
+            .first_try = true};
 }
 
 class Proofs : public testing::Test {

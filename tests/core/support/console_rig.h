@@ -22,8 +22,14 @@ public:
             disk.entries.clear();  // a damaged node verifies its log again from the start
         }
         log.judged.index = log.tip.index = disk.entries.size();
-        console = std::make_unique<Console>(Recovered{disk.records, damaged}, log, *writes, board,
-                                            Prover{config, trust}, Seed{boots});
+        const auto read = [this](LogIndex index) {
+            const Bytes* const unsaved = writes->find_entry(index);
+            const std::optional<Bytes> bytes = unsaved != nullptr ? *unsaved : disk.read_entry(index);
+            return bytes ? decode_stored(*bytes) : std::nullopt;
+        };
+        console =
+            std::make_unique<Console>(Recovered{disk.records, damaged}, Console::OwnLog{log, read, inherited},
+                                      *writes, board, Prover{config, trust}, Seed{boots});
     }
 
     void sync() {
@@ -91,6 +97,7 @@ public:
     CommandId source;
     MemoryDisk disk;
     LogState log;
+    LogIndex inherited = 0;
     GossipStore gossip_store;
     ReceiptBoard board{gossip_store};
     std::unique_ptr<WriteQueue> writes;

@@ -1,0 +1,12 @@
+# After a new disk, a key took a second, different command
+
+**Found by** the tester of the clients: "open" under the key of a delivered "close" got 200.
+
+**Cause.** The tag mixed the key with the fields, so the log could not show that a key was taken. From 180 bytes on it had 30 bits, so a new command could also be taken for a lost one, and never sent.
+
+**Fix.** 40 of the tag's 46 bits come from the key alone, and the fields are compared with the entry. The old tag is still searched for.
+The long tag for everybody put a command of 220 bytes into two frames. So a long first try keeps the short tag, and no first try is taken for an entry with a short one.
+
+**Cost.** 3 to 5 bytes on a long command with a key and no `first_try`. After a lost disk, the misuse of a long first try's key goes unseen.
+
+**Test.** `Retry.AnythingElseUnderALostKeyIsRefused`, `AnotherCommandUnderALostKeyIsNotSentThoughItCameDuringTheSearch` and `KeysWhoseShortTagsClashAreTwoCommands`.

@@ -1,0 +1,99 @@
+// Nothing old passes for fresh, and nothing live reads as expired when a node can know better.
+#include "sim/stories.h"
+
+namespace emberline {
+namespace {
+
+constexpr NodeId post = node(1);
+constexpr NodeId truck = node(2);
+constexpr NodeId gate = node(12);
+
+class FreshnessStory : public testing::Test {
+protected:
+    void SetUp() override {
+        mesh.run_for(90s);
+        send(post, "first");
+        ASSERT_TRUE(delivers(gate, 1));
+    }
+
+    void send(NodeId console, std::string_view text) {
+        mesh.submit(console, {.payload = Bytes(text.begin(), text.end()),
+                              .expiry = 1h,
+                              .targets = {gate},
+                              .expiry_travels = true});
+    }
+
+    bool delivers(NodeId reader, LogIndex index) {
+        return mesh.run_until(
+            [&] { return mesh.status(reader).caught_up && mesh.status(reader).delivered >= index; }, 120s);
+    }
+
+    // With whether it reads as expired.
+    std::pair<Freshness, bool> read(NodeId reader, LogIndex index) {
+        std::pair<Freshness, bool> reading;
+        mesh.call(reader, [&](Node& at, Instant now) {
+            const Entry entry = at.entry(index).value();
+            reading = {at.freshness(now, entry), has_expired(entry, at.freshness(now, entry))};
+        });
+        return reading;
+    }
+
+    Mesh mesh{field(grid_of(12), 2)};
+};
+
+TEST_F(FreshnessStory, ARestartedGateKnowsThatAnExpiryHasNotPassed) {
+    mesh.crash(gate);
+    send(post, "while it is off");
+    mesh.run_for(10s);
+    mesh.boot(gate);
+    ASSERT_TRUE(delivers(gate, 2));
+    const auto [freshness, expired] = read(gate, 2);
+    EXPECT_EQ(freshness.age, std::nullopt);
+    EXPECT_FALSE(expired);
+}
+
+TEST_F(FreshnessStory, WhatWaitedLongAtItsConsoleIsLiveButOlderThanAGateInstalledMeanwhile) {
+    mesh.cut(FaultKind::partition, {truck});
+    send(truck, "for the old gate");
+    mesh.run_for(30s);
+    mesh.crash(gate);
+    mesh.act(ActionKind::wipe_disk, gate);
+    mesh.boot(gate);
+    mesh.run_for(30s);
+    send(truck, "for the new gate");
+    mesh.run_for(5min);
+    mesh.heal();
+    ASSERT_TRUE(delivers(gate, 3));
+    EXPECT_TRUE(read(gate, 2).first.before_installation);
+    EXPECT_FALSE(read(gate, 3).first.before_installation);
+    EXPECT_FALSE(read(gate, 3).second);
+}
+
+TEST_F(FreshnessStory, AConsoleThatKeptTimeThroughAPowerCutLeavesNobodyAFalseAge) {
+    mesh.cut(FaultKind::partition, {truck});
+    std::vector<NodeId> rest = mesh.nodes();
+    std::erase(rest, truck);
+    for (const NodeId id : rest) {
+        mesh.crash(id);
+    }
+    mesh.run_for(30s);
+    for (const NodeId id : rest) {
+        mesh.boot(id);
+    }
+    mesh.run_for(60s);
+    send(post, "sound in 50 s");
+    ASSERT_TRUE(delivers(gate, 2));
+    ASSERT_NE(read(gate, 2).first.age, std::nullopt);
+    mesh.heal();
+    ASSERT_TRUE(delivers(truck, 2));
+    mesh.run_for(30s);
+    send(post, "afterwards");
+    for (const NodeId id : mesh.nodes()) {
+        ASSERT_TRUE(delivers(id, 3));
+        EXPECT_EQ(read(id, 2).first.age, std::nullopt);
+        EXPECT_NE(read(id, 3).first.age, std::nullopt);
+    }
+}
+
+}  // namespace
+}  // namespace emberline
