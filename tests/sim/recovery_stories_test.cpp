@@ -61,7 +61,7 @@ TEST(RecoveryStory, EveryRelayLosesItsLastSecondsInAPowerCutAndNothingIsLost) {
         if (seed % 4 != 0) {  // or else the consoles have batteries
             add_fault(scenario, FaultKind::crash, nodes(1, 4), 10s, 15s);
         }
-        EXPECT_LE(play(scenario, 90s).stall, 30) << seed;
+        EXPECT_LE(play(scenario, 60s).stall, 30) << seed;
     }
 }
 

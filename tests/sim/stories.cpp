@@ -1,6 +1,7 @@
 #include "sim/stories.h"
 
 #include "scenario/geometry.h"
+#include "scenario/provisioning.h"
 #include "sim/swarm/draw.h"
 
 namespace emberline {
@@ -24,6 +25,29 @@ Scenario incident_field() {
     Random random{Seed{1}};
     shuffle(random, places);
     return field(places, 12);
+}
+
+Scenario two_meshes_field() {
+    std::vector<Point> places;
+    for (const Point place : grid_of(16)) {
+        places.push_back({1.3 * place.x_m, 1.3 * place.y_m});
+        places.push_back({1.3 * place.x_m + 0.1, 1.3 * place.y_m + 0.1});
+    }
+    return field(places, 0);
+}
+
+MeshOptions in_two_meshes(const Scenario& scenario) {
+    std::array<Scenario, 2> meshes{Scenario{.seed = 1}, Scenario{.seed = 2}};
+    for (std::size_t station = 0; station < scenario.nodes.size(); ++station) {
+        // Both number their nodes from 1, with node 1 as the console.
+        meshes.at(station % 2)
+            .nodes.push_back({node(station / 2 + 1), station < 2 ? Role::console : Role::relay});
+    }
+    MeshOptions options;
+    for (std::size_t station = 0; station < scenario.nodes.size(); ++station) {
+        options.simulation.configs.push_back(provision_run(meshes.at(station % 2)).at(station / 2));
+    }
+    return options;
 }
 
 void add_load(Scenario& scenario, const std::vector<NodeId>& consoles, double per_second, TrueTime from,

@@ -24,6 +24,10 @@ std::vector<NodeId> nodes(std::size_t first, std::size_t last);
 Scenario field(const std::vector<Point>& places, std::size_t consoles);
 // A grid of 100 nodes, some six hops wide, with consoles 1 to 12 scattered over it.
 Scenario incident_field();
+// Sixteen pairs of nodes, some four hops wide, for in_two_meshes().
+Scenario two_meshes_field();
+// The field's nodes belong to two meshes in turn, and nodes 1 and 2 are their consoles.
+MeshOptions in_two_meshes(const Scenario& scenario);
 // 200-byte commands at an even pace, from the consoles in turn.
 void add_load(Scenario& scenario, const std::vector<NodeId>& consoles, double per_second, TrueTime from,
               TrueTime until);

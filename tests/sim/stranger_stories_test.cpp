@@ -1,6 +1,5 @@
 // Frames from another time or another mesh.
 #include "core/wire/frame_cipher.h"
-#include "scenario/provisioning.h"
 #include "sim/stories.h"
 
 namespace emberline {
@@ -32,6 +31,40 @@ TEST(StrangerStory, FramesReplayedMinutesLaterChangeNothing) {
     EXPECT_TRUE(makes_progress(mesh));
 }
 
+// Two radios with no key stand between the mesh and a gate that has restarted out of its range.
+TEST(StrangerStory, NoAgeIsTooSmallAtANodeThatHearsEverythingLate) {
+    constexpr Duration delay = 20s;
+    constexpr Point far_off{10 * layout_range_m, 0};
+    constexpr NodeId gate = node(12);
+    Scenario scenario = field(yard_of(12), 1);
+    scenario.radio.loss_min = scenario.radio.loss_max = 0;
+    scenario.nodes.back().moves = {{TrueTime{1s}, far_off}};
+    add_fault(scenario, FaultKind::crash, {gate}, -scenario.warmup, -30s);  // too late to get a vote
+    add_fault(scenario, FaultKind::crash, {gate}, 0s, 60s);
+    add_load(scenario, {node(1)}, 0.2, 80s, 400s);
+    Mesh mesh{scenario, {.spares = {{gate, far_off}, {gate, {}}}}};
+    warm_up(mesh);
+    mesh.run_for(60s);
+
+    std::multimap<TrueTime, std::pair<NodeId, Bytes>> held;
+    mesh.on_air = [&](const AirRecord& air) {
+        const Bytes frame{air.frame.begin(), air.frame.end()};
+        if (air.sender == mesh.station_of(gate)) {
+            held.emplace(mesh.now() + 10ms, std::pair{spare_node(1), frame});
+        } else if (air.sender < mesh.station_of(gate)) {
+            held.emplace(air.started + delay, std::pair{spare_node(0), frame});
+        }
+    };
+    while (mesh.now() < 400s) {  // the simulator checks every age
+        mesh.run_for(held.empty() ? 5ms : std::min<Duration>(5ms, held.begin()->first - mesh.now()));
+        for (; !held.empty() && held.begin()->first <= mesh.now(); held.erase(held.begin())) {
+            mesh.transmit(held.begin()->second.first, held.begin()->second.second);
+        }
+    }
+    EXPECT_GT(mesh.status(gate).transport.frames_received, 0);
+    EXPECT_FALSE(mesh.status(gate).caught_up);
+}
+
 // One node is cut off and one is frozen, while the rest count on: hours of ticks and batches, thousands of
 // commands, and hundreds of views.
 TEST(StrangerStory, ACutOutlastsTheWrapOfEveryShortenedNumber) {
@@ -57,21 +90,6 @@ TEST(StrangerStory, ACutOutlastsTheWrapOfEveryShortenedNumber) {
     EXPECT_TRUE(makes_progress(mesh, 3min));
 }
 
-// The field's nodes belong to two meshes in turn, and nodes 1 and 2 are their consoles.
-MeshOptions in_two_meshes(const Scenario& scenario) {
-    std::array<Scenario, 2> meshes{Scenario{.seed = 1}, Scenario{.seed = 2}};
-    for (std::size_t station = 0; station < scenario.nodes.size(); ++station) {
-        // Both number their nodes from 1, with node 1 as the console.
-        meshes.at(station % 2)
-            .nodes.push_back({node(station / 2 + 1), station < 2 ? Role::console : Role::relay});
-    }
-    MeshOptions options;
-    for (std::size_t station = 0; station < scenario.nodes.size(); ++station) {
-        options.simulation.configs.push_back(provision_run(meshes.at(station % 2)).at(station / 2));
-    }
-    return options;
-}
-
 TEST(StrangerStory, TwoMeshesShareTheAirAndNeverMix) {
     const Scenario scenario = field(grid_of(24), 0);
     Mesh mesh{scenario, in_two_meshes(scenario)};
@@ -86,13 +104,8 @@ TEST(StrangerStory, TwoMeshesShareTheAirAndNeverMix) {
 }
 
 TEST(StrangerStory, ABusyMeshOnTheSameChannelSlowsOursButDoesNotStopIt) {
-    std::vector<Point> places;
-    for (const Point place : grid_of(16)) {
-        places.push_back({1.3 * place.x_m, 1.3 * place.y_m});
-        places.push_back({1.3 * place.x_m + 0.1, 1.3 * place.y_m + 0.1});
-    }
-    for (std::uint64_t seed = 1; seed <= 4; ++seed) {
-        Scenario scenario = field(places, 0);
+    for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+        Scenario scenario = two_meshes_field();
         scenario.seed = seed;
         Mesh mesh{scenario, in_two_meshes(scenario)};
         warm_up(mesh);

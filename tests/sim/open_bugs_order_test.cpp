@@ -1,0 +1,151 @@
+// The README's known issues in which the order stops or stalls, or a reader is misled. Each story states the
+// promise, and is expected to miss it.
+#include "core/base/require.h"
+#include "core/health/time_offers.h"
+#include "sim/stories.h"
+#include "support/open_bug.h"
+
+namespace emberline {
+namespace {
+
+// In seconds, among the commands of every console but node 1.
+double longest_wait_of_the_others(const Mesh& mesh) {
+    Duration longest{};
+    for (const auto& [label, command] : mesh.submitted()) {
+        if (command.console != node(1)) {
+            longest = std::max(longest, command.accepted_at.value_or(mesh.now()) - command.at);
+        }
+    }
+    return to_seconds(longest);
+}
+
+// They are relays, so that every console stays on.
+std::vector<NodeId> some_voters(Mesh& mesh, std::size_t count) {
+    std::vector<NodeId> voters = mesh.status(node(1)).voters;
+    std::erase_if(voters, [&](NodeId id) { return mesh.host(id).config().role == Role::console; });
+    require(voters.size() >= count, "the story's field has enough relays that vote");
+    voters.resize(count);
+    return voters;
+}
+
+TEST(OpenBug, TheOrderGoesOnWhenFiveVotersBurnAtOnce) {
+    Mesh mesh{field(yard_of(20), 2)};
+    warm_up(mesh);
+    ASSERT_TRUE(makes_progress(mesh));
+    std::ranges::for_each(some_voters(mesh, 5), [&](NodeId id) { mesh.crash(id); });
+    expect_open_bug([&] { EXPECT_TRUE(makes_progress(mesh, 5min)); });
+}
+
+TEST(OpenBug, SixOfNineVotersGoOnAfterAPowerCut) {
+    Mesh mesh{field(yard_of(20), 2)};
+    warm_up(mesh);
+    ASSERT_TRUE(makes_progress(mesh));
+    const std::vector<NodeId> dead = some_voters(mesh, 3);
+    std::ranges::for_each(mesh.nodes(), [&](NodeId id) { mesh.crash(id); });
+    mesh.run_for(5s);
+    for (const NodeId id : mesh.nodes()) {
+        if (std::ranges::count(dead, id) == 0) {
+            mesh.boot(id);
+        }
+    }
+    expect_open_bug([&] { EXPECT_TRUE(makes_progress(mesh, 5min)); });
+}
+
+TEST(OpenBug, AMeshOfSixBeginsThoughOneUnitIsDeadOnArrival) {
+    Scenario scenario = field(yard_of(6), 1);
+    add_fault(scenario, FaultKind::crash, {node(6)}, -scenario.warmup);
+    Mesh mesh{scenario};
+    warm_up(mesh);
+    expect_open_bug([&] { EXPECT_TRUE(makes_progress(mesh, 5min)); });
+}
+
+TEST(OpenBug, AConsoleThatCrashesDelaysNobodyElse) {
+    Scenario scenario = incident_field();
+    add_load(scenario, nodes(1, 12), 3, 0s, 90s);
+    for (TrueTime at = 10s; at < 90s; at += 30s) {
+        add_fault(scenario, FaultKind::crash, {node(1)}, at, at + 20s);
+    }
+    Mesh mesh{scenario};
+    warm_up(mesh);
+    mesh.run_for(100s);
+    expect_open_bug([&] { EXPECT_LE(longest_wait_of_the_others(mesh), 2); });
+}
+
+// A card that is always this slow delays only its own console, since that can foresee it.
+TEST(OpenBug, AConsoleWhoseCardIsSlowNowAndThenDelaysNobodyElse) {
+    Scenario scenario = field(grid_of(25), 2);
+    add_load(scenario, nodes(1, 2), 10, 0s, 120s);
+    for (TrueTime at = 5s; at < 120s; at += 12s) {
+        scenario.faults.push_back(
+            {.at = at, .until = at + 1s, .kind = FaultKind::slow_disk, .nodes = {node(1)}, .sync_time = 4s});
+    }
+    Mesh mesh{scenario};
+    warm_up(mesh);
+    mesh.run_for(130s);
+    expect_open_bug([&] { EXPECT_LE(longest_wait_of_the_others(mesh), 2); });
+}
+
+TEST(OpenBug, ACommandThatArrivesLongAfterTheDefaultExpiryIsMarkedExpired) {
+    Mesh mesh{field(line_of(5), 1)};
+    warm_up(mesh);
+    mesh.cut(FaultKind::partition, {node(5)});
+    mesh.submit(node(1), Submission{.payload = {'o', 'p', 'e', 'n'}});
+    mesh.run_for(10min);
+    mesh.heal();
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.delivered_count(node(5)) == 1; }, 2min));
+    mesh.call(node(5), [](Node& gate, Instant now) {
+        const Entry entry = gate.entry(1).value();
+        expect_open_bug([&] { EXPECT_TRUE(has_expired(entry, gate.freshness(now, entry))); });
+    });
+}
+
+TEST(OpenBug, AReportThatIsMadeDuringACutReachesTheConsoleSoonAfterTheHeal) {
+    Mesh mesh{field(grid_of(25), 1)};
+    warm_up(mesh);
+    const NodeId gate = node(25);
+    const auto receipt_is = [&](ReceiptState state) {
+        bool is = false;
+        mesh.call(node(1), [&](Node& console, Instant) {
+            is = std::ranges::count(console.commands(1).at(0).progress.receipts, state, &Receipt::state) > 0;
+        });
+        return is;
+    };
+    mesh.submit(node(1), {.payload = {1}, .targets = {gate}});
+    ASSERT_TRUE(mesh.run_until([&] { return receipt_is(ReceiptState::delivered); }, 2min));
+    mesh.cut(FaultKind::partition, {gate});
+    mesh.call(gate, [](Node& at, Instant now) { EXPECT_TRUE(at.report_outcome(now, 1, Outcome::done)); });
+    mesh.run_for(90s);
+    mesh.heal();
+    const auto is_done = [&] { return receipt_is(ReceiptState::done); };
+    expect_open_bug([&] { EXPECT_TRUE(mesh.run_until(is_done, 30s)); });
+}
+
+// A hello names a boot by 16 bits, so a recording of one may give a later boot an old time, and small ages.
+TEST(OpenBug, ARecordedOfferOfTimeNeverCountsForAnotherBoot) {
+    constexpr BootId earlier{1};
+    BootId later{2};
+    while (tag_of(later) != tag_of(earlier)) {
+        later = BootId{static_cast<std::uint64_t>(later) + 1};
+    }
+    constexpr BootId neighbour{3};
+    TimeOffers offering{neighbour, Seed{1}};
+    offering.hear_untrusted({}, earlier);
+    BitWriter recording;
+    offering.write({}, recording);
+
+    TimeOffers restarted{later, Seed{2}};
+    BitReader replay{recording.bytes()};
+    expect_open_bug([&] { EXPECT_FALSE(restarted.hear_trusted(neighbour, replay)); });
+}
+
+TEST(OpenBug, ARelayThatIsCutOffSaysSoWithinTenSeconds) {
+    Mesh mesh{field(grid_of(25), 2)};
+    warm_up(mesh);
+    ASSERT_TRUE(makes_progress(mesh));
+    mesh.cut(FaultKind::partition, {node(24), node(25)});
+    mesh.run_for(10s);
+    expect_open_bug([&] { EXPECT_TRUE(mesh.status(node(25)).pause); });
+}
+
+}  // namespace
+}  // namespace emberline
