@@ -31,6 +31,7 @@ struct TakenReport {
 struct UnbrokenTime {
     Stamp since = 0;
     Stamp present = 0;
+    Stamp last_break = 0;  // a stamp up to this one may come from a time that lagged
 };
 
 // The records that installation writes into a founder's empty data folder; none for other nodes.
@@ -50,6 +51,9 @@ public:
     // For a host whose clock stood still and then jumped: that command was really submitted this late. Call
     // it before any other event with the new time.
     void postdate(Ticket ticket, Instant submitted);
+    // Its client waits no longer for the log to reach its condition's index, so it is withdrawn if still
+    // unsaved.
+    void stop_holding(Instant now, Ticket ticket);
     // Clients still wait for these, so no later submission pushes them out of the history. Replaces the last
     // list.
     void keep_commands(std::vector<Ticket> tickets);
@@ -92,12 +96,16 @@ public:
     // the end of its log, and a ticket that it does not know, prove nothing.
     [[nodiscard]] bool is_caught_up() const;
     [[nodiscard]] LogIndex first_index() const;  // above 1 after a late start
-    // A delivered entry. If the disk has lost it, nothing, and the node starts to refill it.
+    // A delivered entry. If the disk has lost it, nothing, and the node starts to refill it. Nothing, too,
+    // while this node cannot tell whether it had joined the entry's zone; a durable write ends that.
     [[nodiscard]] std::optional<Entry> entry(LogIndex index);
     // What proves that entry here. Until its host runs this, an entry is neither authenticated nor forged.
-    // Nothing if the disk has lost another of its pack, or a refill has yet to bring it.
+    // Nothing while this node lacks another entry of its pack, or an order that it may depend on.
     [[nodiscard]] std::optional<ProofCheck> proof_check(const Entry& entry);
+    [[nodiscard]] bool has_damaged_entries() const;  // among those that it has delivered
     [[nodiscard]] EntrySearch::Progress advance(EntrySearch& search);
+    [[nodiscard]] bool matches(const EntryFilter& filter, const Entry& entry) const;
+    [[nodiscard]] std::optional<std::string> filter_fault(const EntryFilter& filter) const;
     [[nodiscard]] Freshness freshness(Instant now, const Entry& entry) const;
     // A command of this console's, unless it has left the history.
     [[nodiscard]] std::optional<CommandReport> command(Ticket ticket) const;

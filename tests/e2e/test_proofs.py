@@ -3,6 +3,7 @@
 import ctypes
 import json
 import shutil
+import signal
 from pathlib import Path
 
 import pytest
@@ -55,8 +56,10 @@ def test_a_stopped_nodes_log_is_checked_past_one_batch(lone_console, cli):
 
 def test_every_command_of_a_pack_is_authenticated_and_an_export_keeps_the_proofs(mesh, cli, tmp_path):
     console, relay = mesh.consoles[0], mesh.relays[0]
+    mesh.medium.send_signal(signal.SIGSTOP)  # so that they wait together, however slowly they come
     for number in range(40):
         console.send(f"short {number}", wait="queued")
+    mesh.medium.send_signal(signal.SIGCONT)
     entries = relay.log(40)
     assert "in_pack" in [entry["proof"] for entry in entries]
     assert all(entry["authenticated"] for entry in entries)
@@ -86,8 +89,14 @@ def test_a_relays_own_bundle_cannot_move_the_gate(make_mesh, repository, cli, ma
 
     edit_document(stolen.bundle / "node.json", pose_as_the_absent_console)
     stolen.start()
+
+    def forge(text: str) -> None:
+        """Its own node may refuse to call it accepted, but it reaches the gate's log."""
+        answer = stolen.submit(text, targets=gate.node.id).json
+        gate.node.log(1, start=eventually(lambda: stolen.command(answer)["index"]))
+
     for text in ("open", "open".ljust(200)):
-        stolen.send(text, targets=gate.node.id)
+        forge(text)
     eventually(lambda: gate.node.status()["newest_forged"] == first + 1)  # before anything reads its log
     eventually(lambda: console.status()["newest_forged"])
     assert any("is forged" in alarm for alarm in console.status()["alarms"])
@@ -96,10 +105,10 @@ def test_a_relays_own_bundle_cannot_move_the_gate(make_mesh, repository, cli, ma
 
     # A forgery neither moves the gate, nor hides the true command before it.
     closing = gate.order(b"close")
-    stolen.send(b"open", targets=gate.node.id, wait="delivered")
+    forge("open")
     gate.start("--open-within", 3600, "--replay")
     gate.await_confirmation(closing)
-    stolen.send(b"open".ljust(200), targets=gate.node.id, wait="delivered")
+    forge("open".ljust(200))
     mesh.send_until_live_at(gate.node)
     assert gate.order(b"close", wait="confirmed").status == 200
     assert gate.moves() == ["close", "close"]
