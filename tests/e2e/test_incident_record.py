@@ -99,3 +99,4 @@ def test_a_map_has_every_command_and_needs_places(make_mesh, cli, tmp_path):
     assert [(each["properties"]["text"], each["properties"]["target_name"], each["geometry"]) for each in features] == [
         ("close", "gate-3", {"type": "Point", "coordinates": [-122.5, 38.5]}),
         ("close", "gate-4", None), ("hello", None, None)]
+    assert [each["properties"]["target_from"] for each in features] == ["today's roster", "today's roster", None]

@@ -25,7 +25,7 @@ Document properties_of(const LogLine& line, const Directory& units) {
     properties["subject"] = text_or_null(entry.subject);
     properties["verdict"] = name_of(entry.verdict, verdict_names);
     properties["authenticated"] = entry.authenticated;
-    for (const char* const of_target : {"target", "target_name", "receipt", "reason"}) {
+    for (const char* const of_target : {"target", "target_name", "target_from", "receipt", "reason"}) {
         properties[of_target] = nullptr;
     }
     return properties;
@@ -70,6 +70,8 @@ void LogMap::write(const LogLine& line) {
         const UnitLabel unit = units_.label_of(receipt.at("target"));
         properties["target"] = unit.id;
         properties["target_name"] = text_or_null(unit.name);
+        properties["target_from"] =
+            line.entry.zone && !receipt.contains("state") ? "today's roster" : "command";
         properties["receipt"] = text_or_null(receipt.value("state", ""));
         properties["reason"] = text_or_null(receipt.value("reason", ""));
         write_feature(unit.place, properties);
