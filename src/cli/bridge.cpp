@@ -7,8 +7,10 @@
 
 #include "bundle/private_files.h"
 #include "cli/bridge/bridge_session.h"
+#include "cli/bridge/broker_visit.h"
 #include "cli/commands.h"
 #include "cli/operate/node_target.h"
+#include "modem/wall_clock.h"
 #include "table/text.h"
 
 namespace emberline {
@@ -17,6 +19,7 @@ namespace {
 constexpr std::uint16_t plain_port = 1883;
 constexpr std::uint16_t tls_port = 8883;
 constexpr std::chrono::seconds reconnect_interval{1};
+constexpr std::chrono::seconds visit_interval{5};  // to the broker, while the node is down
 
 struct BridgeOptions {
     NodeTarget node;
@@ -45,6 +48,11 @@ Broker broker_of(const BridgeOptions& options) {
     return broker;
 }
 
+// A retry key holds at one console, so two bridges must never take commands from one topic.
+Topics topics_of(const BridgeOptions& options, std::uint64_t node, const std::string& mesh) {
+    return {.root = fmt::format("{}/{}", options.topic, node), .mesh = mesh};
+}
+
 BridgePlan plan_of(const BridgeOptions& options, const Broker& broker, const CursorFile& file) {
     const nlohmann::json status = options.node.ask("GET", "/v1/status");
     const std::string mesh = status.at("mesh");
@@ -52,17 +60,64 @@ BridgePlan plan_of(const BridgeOptions& options, const Broker& broker, const Cur
     if (options.commands && status.at("role") != "console") {
         throw InputError("only a console takes commands, and this node is a relay");
     }
-    if (file.cursor() && file.cursor()->mesh != mesh) {
+    OwnCursor cursor = file.cursor().value_or(OwnCursor{.mesh = mesh});
+    if (cursor.mesh != mesh) {
         throw InputError(fmt::format("{} is for mesh {}, and this node is in mesh {}; give another --cursor",
-                                     options.cursor.string(), printable(file.cursor()->mesh), mesh));
+                                     options.cursor.string(), printable(cursor.mesh), mesh));
     }
-    // A retry key holds at one console, so two bridges must never take commands from one topic.
+    // A node that starts at the present learns its first index only as it catches up.
+    if (cursor.index == 0) {
+        cursor.index = options.from.value_or(first) - 1;
+    }
+    if (cursor.index + 1 < first) {
+        throw CommandFailure(ExitCode::negative,
+                             fmt::format("this node was started at index {0}, and has no entry {1}; to go on "
+                                         "from {0} and leave a gap, "
+                                         "remove {2} and give no earlier --from",
+                                         first, cursor.index + 1, options.cursor.string()));
+    }
+    cursor.node = status.at("node");
     return {.node = options.node.address(),
             .broker = broker,
-            .topic = fmt::format("{}/{}", options.topic, status.at("node").dump()),
-            .cursor = file.cursor().value_or(Cursor{mesh, options.from.value_or(first) - 1}),
+            .topics = topics_of(options, cursor.node, mesh),
+            .cursor = cursor,
             .first_index = std::max(first, options.from.value_or(1)),
             .takes_commands = options.commands};
+}
+
+void announce(const BridgePlan& plan, LogIndex from, Output& output) {
+    const std::string topic = printable(plan.topics.root);
+    try {
+        output.result(
+            {{"topic", plan.topics.root}, {"from", from}, {"commands", plan.takes_commands}},
+            fmt::format("Publishing the log to {}/log, from index {}.{}", topic, from,
+                        plan.takes_commands ? fmt::format(" Taking commands from {}/commands.", topic) : ""));
+    } catch (const std::system_error& error) {
+        output.note(error.what());  // the work goes on, though nobody reads of it
+    }
+}
+
+// Whatever else is wrong at the broker comes up again once the node is back.
+void correct_status(const Broker& broker, const Topics& topics) {
+    try {
+        visit_broker(broker, topics, Visit::correct_status);
+    } catch (const CommandFailure&) {
+        return;
+    }
+}
+
+// False if the node or the broker is out of reach; `trouble` then says which.
+bool attempt(const std::function<void()>& work, std::string& trouble) {
+    try {
+        work();
+        return true;
+    } catch (const CommandFailure& failure) {
+        if (failure.code() != ExitCode::unreachable) {
+            throw;
+        }
+        trouble = failure.what();
+        return false;
+    }
 }
 
 [[noreturn]] void run_bridge(const BridgeOptions& options, Output& output) {
@@ -74,33 +129,25 @@ BridgePlan plan_of(const BridgeOptions& options, const Broker& broker, const Cur
     }
     std::signal(SIGPIPE, SIG_IGN);
     const Broker broker = broker_of(options);
-    CursorFile file{options.cursor};
-    for (std::string told;;) {
-        try {
-            const BridgePlan plan = plan_of(options, broker, file);
-            BridgeSession{
-                plan, file,
-                [&](const Cursor& cursor) {
-                    told.clear();
-                    output.result(
-                        {{"topic", plan.topic},
-                         {"from", cursor.index + 1},
-                         {"commands", plan.takes_commands}},
-                        fmt::format("Publishing the log to {0}/log, from index {1}.{2}",
-                                    printable(plan.topic), cursor.index + 1,
-                                    plan.takes_commands ? fmt::format(" Taking commands from {}/commands.",
-                                                                      printable(plan.topic))
-                                                        : ""));
-                }}
-                .run();
-        } catch (const CommandFailure& failure) {
-            if (failure.code() != ExitCode::unreachable) {
-                throw;
-            }
-            if (std::exchange(told, failure.what()) != failure.what()) {
-                output.note(printable(told) + "; trying again");
-            }
-            std::this_thread::sleep_for(reconnect_interval);
+    CursorFile file{options.cursor, [&](std::string_view words) { output.note(printable(words)); }};
+    ToldAnswers answers;
+    WallTime next_visit = WallClock::now();
+    for (std::string told;; std::this_thread::sleep_for(reconnect_interval)) {
+        std::string trouble;
+        BridgePlan plan;
+        if (attempt([&] { plan = plan_of(options, broker, file); }, trouble)) {
+            const auto on_ready = [&](LogIndex from) {
+                told.clear();
+                announce(plan, from, output);
+            };
+            attempt([&] { BridgeSession{plan, file, answers, on_ready}.run(); }, trouble);
+        } else if (const auto& cursor = file.cursor();
+                   cursor && cursor->node != 0 && WallClock::now() >= next_visit) {
+            correct_status(broker, topics_of(options, cursor->node, cursor->mesh));
+            next_visit = WallClock::now() + visit_interval;
+        }
+        if (std::exchange(told, trouble) != trouble) {
+            output.note(printable(told) + "; trying again");
         }
     }
 }

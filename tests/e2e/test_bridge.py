@@ -1,6 +1,5 @@
 """`emberline bridge`, between a real node and a real broker."""
 
-import json
 import os
 import signal
 import subprocess
@@ -8,9 +7,9 @@ import time
 
 import pytest
 from broker import Broker
+from live_bridge import (ANSWERS, COMMANDS, LOG, arguments, await_answer, await_log, end, next_session, saved_index,
+                         send, start_bridge, unread_bytes_at, whole_log)
 from live_mesh import eventually
-
-LOG, COMMANDS, ANSWERS = (f"emberline/1/{name}" for name in ("log", "commands", "answers"))
 
 
 @pytest.fixture
@@ -18,50 +17,6 @@ def broker(tmp_path):
     made = Broker(tmp_path)
     yield made
     made.close()
-
-
-def arguments(node, broker, *more):
-    return ["bridge", broker.address, "--cursor", "cursor.json", "--data", node.data, *more]
-
-
-def start_bridge(node, broker, *more):
-    bridge = node.mesh.spawn(*arguments(node, broker, *more), "--json")
-    bridge.first_index = next_session(bridge)
-    return bridge
-
-
-def next_session(bridge):
-    return json.loads(bridge.stdout.readline())["from"]
-
-
-def end(process):
-    process.kill()
-    process.wait()
-
-
-def saved_index(node):
-    return json.loads((node.mesh.folder / "cursor.json").read_text())["index"]
-
-
-def send(node, count):
-    for _ in range(count - 1):
-        node.send(b"x", wait="queued")
-    return node.send(b"x", wait="delivered")["index"]
-
-
-def await_log(client, last):
-    """Entries may come twice, but none may come before all earlier ones have."""
-    eventually(lambda: any(entry["index"] == last for entry in client.documents(LOG)))
-    assert list(dict.fromkeys(entry["index"] for entry in client.documents(LOG))) == list(range(1, last + 1))
-
-
-def await_answer(client, key, **fields):
-    return eventually(lambda: next((answer for answer in client.documents(ANSWERS)
-                                    if answer.get("retry_key") == key and fields.items() <= answer.items()), None))
-
-
-def whole_log(node):
-    return node.texts(node.send(b"end", wait="delivered")["index"])[:-1]
 
 
 def test_the_log_has_no_gap_through_restarts_of_the_bridge_the_broker_and_the_node(lone_console, broker):
@@ -127,11 +82,6 @@ def test_a_command_is_submitted_once_however_often_it_comes(lone_console, broker
     start_bridge(lone_console, broker, "--commands")
     await_answer(client, "b", state="accepted")
     assert whole_log(lone_console) == ["close é", "\\x00\\xff"]
-
-
-def unread_bytes_at(node):
-    listing = subprocess.run(["ss", "-Htn", f"sport = :{node.address[1]}"], capture_output=True, text=True, check=True)
-    return sum(int(line.split()[1]) for line in listing.stdout.splitlines())
 
 
 @pytest.mark.parametrize("node_took_it", [False, True])
@@ -217,6 +167,12 @@ def test_a_bad_message_is_answered_and_submits_nothing(lone_console, broker):
              ({"text": "close"}, "needs a retry_key"), ({**good, "payload_base64": "AA=="}, "either text or"),
              ({**good, "expiry": 5}, "expiry"), ({**good, "first_try": True}, "cannot set first_try"),
              ({**good, "text": "x" * 1025}, "1024"), ({**good, "targets": [1] * 2000}, "too long"),
+             ({**good, "subject": False}, "subject"), ({**good, "urgent": []}, "urgent"),
+             ({**good, "urgent": ""}, "urgent"), ({**good, "targets": []}, "targets"),
+             ({**good, "targets": [None]}, "targets"),
+             ({"retry_key": "a", "payload_base64": "QQ==QQ=="}, "base 64"),
+             (b'{"retry_key": "a", "text": "open", "targets": [2], "targets": [3]}', "given twice"),
+             (b'{"retry_key": "a", "text": "open"}\0 and more', "JSON object"),
              ({**good, "if_quiet_since": None}, "if_quiet_since")]
     for message, _ in cases:
         client.publish(COMMANDS, message)

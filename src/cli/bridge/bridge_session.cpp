@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
-#include "cli/bridge/command_message.h"
+#include "cli/bridge/broker_visit.h"
 #include "cli/operate/node_target.h"
-#include "core/console/command.h"
 #include "daemon/http/url.h"
+#include "table/text.h"
 
 namespace emberline {
 namespace {
@@ -13,83 +13,104 @@ namespace {
 using Retain = MqttClient::Retain;
 
 constexpr std::chrono::seconds save_interval{1};
-constexpr LogIndex entries_per_read = 256;     // and so the most that wait in memory for the broker
-constexpr std::size_t unanswered_max = 16384;  // MQTT numbers them in 16 bits
+constexpr int unheard_saves_max = 30;
+constexpr LogIndex entries_per_read = 256;  // and so the most that wait in memory for the broker
+
+// Also for a clean end, which a proxy gives to the answer of a node that has died. The next session's first
+// request meets whatever is wrong for good.
+[[noreturn]] void end_with(const ApiReply& reply) {
+    throw CommandFailure(ExitCode::unreachable, reply.ok() ? "the node's answer has ended" : reply.problem());
+}
 
 }  // namespace
 
-BridgeSession::BridgeSession(BridgePlan plan, CursorFile& file, std::function<void(const Cursor&)> on_ready)
+BridgeSession::BridgeSession(BridgePlan plan, CursorFile& file, ToldAnswers& told,
+                             std::function<void(LogIndex)> on_ready)
     : plan_(std::move(plan)),
       file_(file),
       on_ready_(std::move(on_ready)),
-      cursor_(plan_.cursor),
-      mqtt_(loop_, plan_.broker, mqtt_session()) {}
-
-MqttClient::Session BridgeSession::mqtt_session() {
-    return {.client_id = fmt::format("{}/{}", plan_.topic, cursor_.mesh),
-            .lasts = plan_.takes_commands,
-            .will_topic = topic("status"),
-            .will = "offline",
-            .on_connected = std::bind_front(&BridgeSession::on_connected, this),
-            .on_message = std::bind_front(&BridgeSession::on_message, this)};
+      mqtt_(loop_, plan_.broker,
+            {.client_id = plan_.topics.client_id("/log"),
+             .will_topic = plan_.topics["status"],
+             .will = "offline",
+             .on_connected = [this](bool /*resumed*/) { on_connected(); },
+             .on_message = [this](const MqttClient::Message& message) { on_cursor(message.payload); }}),
+      answers_(plan_, mqtt_, told) {
+    if (plan_.takes_commands) {
+        inbox_.emplace(
+            loop_, plan_, file_,
+            CommandInbox::Handlers{.on_answer = [this](const Answer& answer) { answers_.publish(answer); },
+                                   .on_drained = [this] { go_online(); },
+                                   .on_flooded = [this] { end_after_flood(); }});
+    }
 }
 
-std::string BridgeSession::topic(std::string_view name) const {
-    return fmt::format("{}/{}", plan_.topic, name);
+// The connections are open by now, so they end if the broker restarts after the visit.
+void BridgeSession::run() {
+    retained_ = visit_broker(plan_.broker, plan_.topics, Visit::look);
+    OwnCursor cursor = plan_.cursor;
+    // A broker with no cursor may have lost every entry, and nothing vouches for the commands that it holds.
+    cursor.index = std::min(cursor.index, std::max(retained_ ? retained_->index : 0, plan_.first_index - 1));
+    if (!retained_) {
+        ++cursor.refusals;
+    } else if (!file_.cursor() && retained_->mark) {
+        cursor.refusals = retained_->mark->refusals;
+    }
+    file_.save(cursor);
+    published_ = acknowledged_ = cursor.index;
+    from_ = cursor.index + 1;
+    mqtt_.start();
+    loop_.run();
 }
 
 void BridgeSession::on_connected() {
-    mqtt_.fetch_retained(topic("cursor"), [this] {
-        if (plan_.takes_commands) {
-            mqtt_.subscribe(topic("commands"), [this] { save_cursor_once_drained(); });
-        } else {
-            save_cursor_once_drained();
-        }
+    mqtt_.subscribe(plan_.topics["cursor"], Retain::yes);
+    if (inbox_) {
+        const Mark held = retained_ ? retained_->mark.value_or(Mark{}) : Mark{};
+        answers_.start(loop_, held, end_with);
+        inbox_->start(held, acknowledged_);
+    }
+    save_cursor();
+    read_log();
+    if (!inbox_) {
+        go_online();
+    }
+}
+
+// Another mesh's bridge may have begun at the same moment, or after someone cleared the cursor.
+void BridgeSession::on_cursor(const std::string& text) {
+    const std::optional<RetainedCursor> cursor = parse_retained_cursor(text);
+    if (cursor && cursor->mesh == plan_.topics.mesh) {
+        unheard_saves_.reset();
+    } else if (cursor || !unheard_saves_) {
+        throw CommandFailure(ExitCode::unreachable, "someone else has changed " + plan_.topics["cursor"]);
+    }
+}
+
+void BridgeSession::go_online() {
+    mqtt_.publish(plan_.topics["status"], "online", Retain::yes, [this] { on_ready_(from_); });
+}
+
+// Once the broker has every answer so far.
+void BridgeSession::end_after_flood() {
+    mqtt_.publish(plan_.topics["status"], "offline", Retain::yes, [] {
+        throw CommandFailure(ExitCode::unreachable,
+                             "so many commands came at once that the broker may have held some back");
     });
 }
 
-void BridgeSession::on_message(const std::string& from, const std::string& payload) {
-    if (from == topic("commands") && plan_.takes_commands) {
-        // MQTT does not say when a message was published, but it was after the broker last held none.
-        using Wait = std::chrono::milliseconds;
-        const Wait waited = std::min<Wait>(file_.age().value_or(expiry_max), expiry_max);
-        took_command_ = true;
-        publish_answer(submit_message(plan_.node, payload, waited));
-    } else if (const std::optional<Cursor> held = parse_cursor(payload);
-               from == topic("cursor") && held && held->mesh == cursor_.mesh) {
-        // A broker that crashes goes back to its last save, and loses entries that it had acknowledged.
-        // Its copy of the cursor goes back with them.
-        cursor_.index = std::min(cursor_.index, std::max(held->index, plan_.first_index - 1));
-    }
-}
-
-void BridgeSession::begin() {
-    published_ = cursor_.index;
-    read_log();
-    if (plan_.takes_commands) {
-        start_call(
-            loop_, plan_.node, {.target = "/v1/commands?follow=true"},
-            [](const ApiReply& reply) { fail_with(reply); },
-            [this](std::string_view line) {
-                publish_answer(line);
-                return true;
-            });
-    }
-    mqtt_.publish(topic("status"), "online", Retain::yes, [this, from = cursor_] { on_ready_(from); });
-}
-
 void BridgeSession::read_log() {
-    if (reading_ || cursor_.index < published_) {
+    if (reading_ || acknowledged_ < published_) {
         return;
     }
     reading_ = true;
     const std::string target = fmt::format("/v1/log?mesh={}&from={}&limit={}&follow=true&record=true",
-                                           url_encoded(cursor_.mesh), published_ + 1, entries_per_read);
+                                           url_encoded(plan_.topics.mesh), published_ + 1, entries_per_read);
     start_call(
         loop_, plan_.node, {.target = target},
-        [this](const ApiReply& reply) {
-            if (!reply.ok()) {
-                fail_with(reply);
+        [this, last = published_ + entries_per_read](const ApiReply& reply) {
+            if (!reply.ok() || published_ < last) {
+                end_with(reply);
             }
             reading_ = false;
             read_log();
@@ -102,41 +123,31 @@ void BridgeSession::read_log() {
 
 // A node never skips an entry, and a broker acknowledges in order.
 void BridgeSession::publish_entry(std::string_view line) {
-    mqtt_.publish(topic("log"), line, Retain::no, [this, index = ++published_] {
-        cursor_.index = index;
+    mqtt_.publish(plan_.topics["log"], line, Retain::no, [this, index = ++published_] {
+        acknowledged_ = index;
         read_log();
     });
 }
 
-void BridgeSession::publish_answer(std::string_view line) {
-    if (mqtt_.unanswered() >= unanswered_max) {
-        throw CommandFailure(ExitCode::unreachable, "the broker does not keep up");
+void BridgeSession::save_cursor() {
+    if (unheard_saves_ && ++*unheard_saves_ > unheard_saves_max) {
+        throw CommandFailure(ExitCode::negative, fmt::format("the broker does not let this client read {}",
+                                                             printable(plan_.topics["cursor"])));
     }
-    mqtt_.publish(topic("answers"), line.substr(0, line.find('\n')), Retain::no);
-}
-
-// The broker sends a few messages at a time, and more as they are acknowledged. So it held none if it answers
-// a request with none in between. This request changes nothing, and no subscriber sees it.
-void BridgeSession::save_cursor_once_drained() {
-    took_command_ = false;
-    mqtt_.unsubscribe(topic("cursor"), [this, asked = CursorFile::Clock::now()] {
-        took_command_ ? save_cursor_once_drained() : save_cursor(asked);
-    });
-}
-
-void BridgeSession::save_cursor(CursorFile::Clock::time_point drained) {
-    file_.save(cursor_, drained);
-    const std::optional<Cursor> before = std::exchange(retained_, cursor_);
-    if (before != cursor_) {
-        mqtt_.publish(topic("cursor"), to_text(cursor_), Retain::yes);
-    }
-    if (!before) {
-        begin();
+    OwnCursor own = file_.cursor().value();
+    own.index = acknowledged_;
+    file_.save(own);
+    if (inbox_) {
+        inbox_->tick(acknowledged_, answers_.retell_from());
+    } else if (!retained_ || retained_->index != acknowledged_) {
+        // The mark stays, for the commands that wait for another bridge.
+        retained_ = RetainedCursor{own.mesh, own.index, retained_ ? retained_->mark : std::nullopt};
+        mqtt_.publish(plan_.topics["cursor"], to_text(*retained_), Retain::yes);
     }
     timer_.expires_after(save_interval);
     timer_.async_wait([this](boost::system::error_code error) {
         if (!error) {
-            save_cursor_once_drained();
+            save_cursor();
         }
     });
 }

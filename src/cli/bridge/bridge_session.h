@@ -2,52 +2,43 @@
 
 #include <boost/asio/io_context.hpp>
 
-#include "cli/bridge/cursor_file.h"
-#include "cli/bridge/mqtt_client.h"
-#include "daemon/client/api_client.h"
+#include "cli/bridge/answer_feed.h"
+#include "cli/bridge/command_inbox.h"
 
 namespace emberline {
 
-struct BridgePlan {
-    NodeAddress node;
-    Broker broker;
-    std::string topic;  // the node's own topics are below it
-    Cursor cursor;
-    LogIndex first_index = 1;  // the broker's cursor takes it no further back
-    bool takes_commands = false;
-};
-
-// One connection between a node and a broker. When either fails, both end, and the next session starts from
-// the cursor; so no state needs mending.
+// One spell of contact between a node and a broker. When any connection fails, all end, and the next session
+// starts from the cursor; so no state needs mending.
 class BridgeSession {
 public:
-    BridgeSession(BridgePlan plan, CursorFile& file, std::function<void(const Cursor&)> on_ready);
-    // Ends only by throwing CommandFailure: `unreachable` if a later session may do better.
-    void run() { loop_.run(); }
+    BridgeSession(BridgePlan plan, CursorFile& file, ToldAnswers& told,
+                  std::function<void(LogIndex from)> on_ready);
+    // Ends only by throwing: a CommandFailure that is `unreachable` if a later session may do better.
+    void run();
 
 private:
-    [[nodiscard]] MqttClient::Session mqtt_session();
-    [[nodiscard]] std::string topic(std::string_view name) const;
     void on_connected();
-    void on_message(const std::string& from, const std::string& payload);
-    void begin();
+    void on_cursor(const std::string& text);
+    void go_online();
+    void end_after_flood();
     void read_log();
     void publish_entry(std::string_view line);
-    void publish_answer(std::string_view line);
-    void save_cursor_once_drained();
-    void save_cursor(CursorFile::Clock::time_point drained);
+    void save_cursor();
 
     BridgePlan plan_;
     CursorFile& file_;
-    std::function<void(const Cursor&)> on_ready_;
+    std::function<void(LogIndex)> on_ready_;
     boost::asio::io_context loop_{1};
     boost::asio::steady_timer timer_{loop_};
-    Cursor cursor_;
-    std::optional<Cursor> retained_;
+    std::optional<RetainedCursor> retained_;
+    LogIndex from_ = 0;
     LogIndex published_ = 0;
+    LogIndex acknowledged_ = 0;
     bool reading_ = false;
-    bool took_command_ = false;  // since the broker was last asked whether it has more
+    std::optional<int> unheard_saves_ = 0;  // until the broker first passes the cursor on
     MqttClient mqtt_;
+    AnswerFeed answers_;
+    std::optional<CommandInbox> inbox_;  // on its own connection, so that a long queue holds up nothing else
 };
 
 }  // namespace emberline

@@ -2,10 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <boost/algorithm/string/trim.hpp>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "cli/operate/node_target.h"
 #include "core/base/require.h"
+#include "core/console/command.h"
 #include "daemon/api/documents.h"
 #include "daemon/http/url.h"
 #include "table/text.h"
@@ -19,16 +22,40 @@ constexpr std::size_t message_bytes_limit = 8192;  // the longest command fits w
 constexpr std::size_t target_bytes_max = 4096;     // within the API's limit on headers
 // The bridge goes on to the next message once this one is queued. A redelivery looks like any other message.
 constexpr std::array<std::string_view, 4> bridges_own{"wait", "timeout_s", "first_try", "waited_s"};
+constexpr std::array<std::string_view, 2> flags{"urgent", "require_proof"};
+constexpr std::chrono::seconds save_patience{10};  // longer than a busy memory card takes for a write
+static_assert(save_patience < answer_patience);
 
-std::string option_text(const json& value) {
-    const auto plain = [](const json& each) {
-        return each.is_string() ? each.get<std::string>() : each.dump();
+// The parser would let the last one count.
+void refuse_repeated_names(const std::string& text) {
+    std::set<std::string> names;
+    const auto check_name = [&](int depth, json::parse_event_t event, const json& name) {
+        if (depth == 1 && event == json::parse_event_t::key && !names.insert(name).second) {
+            throw InputError(fmt::format("{} is given twice", in_quotes(name.get<std::string>())));
+        }
+        return true;
     };
-    if (!value.is_array()) {
-        return plain(value);
+    std::ignore = json::parse(text, check_name, false);
+}
+
+// A query has only text, in which null would pass for a name, and an empty value for true.
+std::string value_text(const std::string& name, const json& value) {
+    if (value.is_number() || (value.is_boolean() && std::ranges::count(flags, name) > 0)) {
+        return value.dump();
+    }
+    if (!value.is_string() || value.get_ref<const std::string&>().empty()) {
+        throw InputError(fmt::format("{} cannot be {}", in_quotes(name),
+                                     value.is_structured() ? "that list or object" : value.dump()));
+    }
+    return value;
+}
+
+std::string option_text(const std::string& name, const json& value) {
+    if (name != "targets" || !value.is_array() || value.empty()) {
+        return value_text(name, value);
     }
     std::vector<std::string> parts;
-    std::transform(value.begin(), value.end(), std::back_inserter(parts), plain);
+    std::transform(value.begin(), value.end(), std::back_inserter(parts), std::bind_front(value_text, name));
     return fmt::to_string(fmt::join(parts, ","));
 }
 
@@ -41,26 +68,34 @@ std::string payload_of(const json& message) {
     if (text.is_string()) {
         return text;
     }
-    const Bytes bytes = from_base64(encoded);
+    const Bytes bytes = from_base64(boost::trim_copy(encoded.get<std::string>()));
     return {bytes.begin(), bytes.end()};
 }
 
 // The node judges the options, so a mistyped one never passes as none.
-ApiRequest request_of(const json& message, std::chrono::milliseconds waited) {
+ApiRequest request_of(const json& message, const Provenance& provenance) {
     if (!message.is_object()) {
         throw InputError(fmt::format("a command is a JSON object of {} bytes at most", message_bytes_limit));
     }
     if (!message.value("retry_key", json{}).is_string()) {
         throw InputError("a command needs a retry_key, as a string: MQTT may deliver a message twice");
     }
-    std::string target = fmt::format("/v1/commands?wait=queued&waited_s={:.3f}",
-                                     std::chrono::duration<double>{waited}.count());
+    using Wait = std::chrono::milliseconds;
+    // A suspect goes in as run out. The console never sends that, and tells the true state of a key that it
+    // knows.
+    const Wait waited = provenance.is_suspect
+                            ? expiry_max
+                            : std::min<Wait>(provenance.waited.value_or(expiry_max), expiry_max);
+    std::string target = fmt::format("/v1/commands?wait=queued&timeout_s={}&waited_s={:.3f}",
+                                     save_patience.count(), std::chrono::duration<double>{waited}.count());
     for (const auto& [name, value] : message.items()) {
         if (std::ranges::count(bridges_own, name) > 0) {
             throw InputError(fmt::format("a message cannot set {}", name));
         }
-        if (name != "text" && name != "payload_base64") {
-            target += fmt::format("&{}={}", url_encoded(name), url_encoded(option_text(value)));
+        const bool is_unset = (name == "subject" && value.is_null()) ||  // as entries and answers write it
+                              (name == "expiry_s" && value == "never" && provenance.is_suspect);
+        if (name != "text" && name != "payload_base64" && !is_unset) {
+            target += fmt::format("&{}={}", url_encoded(name), url_encoded(option_text(name, value)));
         }
     }
     if (target.size() > target_bytes_max) {
@@ -71,23 +106,36 @@ ApiRequest request_of(const json& message, std::chrono::milliseconds waited) {
 
 }  // namespace
 
-std::string submit_message(const NodeAddress& node, const std::string& message,
-                           std::chrono::milliseconds waited) {
-    const json fields = message.size() <= message_bytes_limit ? json::parse(message, nullptr, false) : json{};
-    Document answer;
+Answer submit_message(const NodeAddress& node, const std::string& message, const Provenance& provenance) {
+    // The parser would stop at a zero byte.
+    const bool is_readable = message.size() <= message_bytes_limit && message.find('\0') == std::string::npos;
+    const json fields = is_readable ? json::parse(message, nullptr, false) : json{};
+    Answer answer;
+    Document document;
     try {
-        const ApiReply reply = call_node(node, request_of(fields, waited));
+        if (provenance.is_retained) {
+            throw InputError(
+                "a command must not be retained, since a broker may pass it on again at any time");
+        }
+        ApiRequest request = request_of(fields, provenance);
+        refuse_repeated_names(message);
+        const ApiReply reply = call_node(node, std::move(request));
         if (!reply.failure.empty()) {
             fail_with(reply);
         }
-        answer = Document::parse(reply.body);
+        document = Document::parse(reply.body);
+        if (document.contains("ticket")) {
+            answer.ticket = document.at("ticket").get<Ticket>();
+        }
+        answer.is_nodes_refusal = !answer.ticket;
     } catch (const InputError& error) {
-        answer = {{"error", "invalid"}, {"message", error.what()}};
+        document = {{"error", "invalid"}, {"message", error.what()}};
     }
     if (fields.contains("retry_key") && fields.at("retry_key").is_string()) {
-        answer.emplace("retry_key", printable(fields.at("retry_key").get<std::string>()));
+        document.emplace("retry_key", printable(fields.at("retry_key").get<std::string>()));
     }
-    return to_line(answer);
+    answer.line = to_line(document);
+    return answer;
 }
 
 }  // namespace emberline

@@ -1,12 +1,25 @@
 #pragma once
 
+#include "core/console/command.h"
 #include "daemon/client/api_client.h"
 
 namespace emberline {
 
-// Submits the command in an MQTT message, and gives the answer to publish: the node's own, or a refusal in
-// its form. Throws CommandFailure if the node did not answer.
-[[nodiscard]] std::string submit_message(const NodeAddress& node, const std::string& message,
-                                         std::chrono::milliseconds waited);
+// What is known of a message's way here.
+struct Provenance {
+    std::optional<std::chrono::milliseconds> waited;  // at most; nothing if there is no bound
+    bool is_suspect = false;  // it may have been refused before, or meant for another mesh
+    bool is_retained = false;
+};
+
+struct Answer {
+    std::string line;  // the node's own, or a refusal in its form
+    std::optional<Ticket> ticket;
+    bool is_nodes_refusal = false;  // of which it keeps no record, so it might take the same message later
+};
+
+// Submits the command in an MQTT message. Throws CommandFailure if the node did not answer.
+[[nodiscard]] Answer submit_message(const NodeAddress& node, const std::string& message,
+                                    const Provenance& provenance);
 
 }  // namespace emberline

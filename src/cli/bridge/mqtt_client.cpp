@@ -15,10 +15,12 @@ using boost::system::error_code;
 using Socket = boost::asio::posix::stream_descriptor;
 
 constexpr int keepalive_s = 15;
-constexpr int at_most_once = 0;
 constexpr int at_least_once = 1;
 constexpr std::uint32_t never_expires = 0xFFFFFFFF;
 constexpr std::uint32_t packet_bytes_max = 1U << 20U;  // the broker drops longer ones for us
+// The most that MQTT allows. Mosquitto lets new messages overtake those that it holds back beyond this
+// number, once some of them have expired, and counts each that it drops as too long against it for good.
+constexpr int in_flight_max = 65535;
 
 mosquitto* new_client(const MqttClient::Session& session, MqttClient* owner) {
     static const int started = mosquitto_lib_init();
@@ -45,25 +47,29 @@ MqttClient::MqttClient(boost::asio::io_context& loop, const Broker& broker, Sess
     set_callbacks();
     connect(broker);
     socket_.assign(::dup(mosquitto_socket(client_.get())));
+}
+
+void MqttClient::start() {
     read();
     keep_alive();
 }
 
 void MqttClient::set_callbacks() {
     mosquitto_connect_v5_callback_set(
-        client_.get(), [](mosquitto*, void* owner, int reason, int, const mosquitto_property*) {
+        client_.get(), [](mosquitto*, void* owner, int reason, int flags, const mosquitto_property*) {
             auto* const self = static_cast<MqttClient*>(owner);
-            self->events_.emplace_back([self, reason] {
+            self->events_.emplace_back([self, reason, resumed = flags != 0] {
                 self->check_reason(reason, "this client");
-                self->session_.on_connected();
+                self->session_.on_connected(resumed);
             });
         });
     mosquitto_message_callback_set(
         client_.get(), [](mosquitto*, void* owner, const mosquitto_message* message) {
             auto* const self = static_cast<MqttClient*>(owner);
             const auto* const payload = static_cast<const char*>(message->payload);
-            self->events_.emplace_back(std::bind_front(self->session_.on_message, std::string{message->topic},
-                                                       std::string{payload, payload + message->payloadlen}));
+            self->events_.emplace_back(std::bind_front(
+                self->session_.on_message,
+                Message{message->topic, {payload, payload + message->payloadlen}, message->retain}));
         });
     mosquitto_publish_v5_callback_set(
         client_.get(), [](mosquitto*, void* owner, int id, int reason, const mosquitto_property*) {
@@ -82,6 +88,7 @@ void MqttClient::connect(const Broker& broker) {
     mosquitto* const client = client_.get();
     check(mosquitto_int_option(client, MOSQ_OPT_PROTOCOL_VERSION, MQTT_PROTOCOL_V5));
     check(mosquitto_int_option(client, MOSQ_OPT_TCP_NODELAY, 1));
+    check(mosquitto_int_option(client, MOSQ_OPT_RECEIVE_MAXIMUM, in_flight_max));
     if (mosquitto_username_pw_set(client, or_null(broker.user), or_null(broker.password)) !=
         MOSQ_ERR_SUCCESS) {
         throw InputError("MQTT does not allow that user name");
@@ -90,7 +97,8 @@ void MqttClient::connect(const Broker& broker) {
                                                 nullptr, nullptr) != MOSQ_ERR_SUCCESS) {
         throw InputError(fmt::format("cannot read {}", broker.authorities->string()));
     }
-    if (mosquitto_will_set(client, session_.will_topic.c_str(), static_cast<int>(session_.will.size()),
+    if (!session_.will_topic.empty() &&
+        mosquitto_will_set(client, session_.will_topic.c_str(), static_cast<int>(session_.will.size()),
                            session_.will.data(), at_least_once, true) != MOSQ_ERR_SUCCESS) {
         throw InputError("MQTT does not allow that topic");
     }
@@ -111,19 +119,13 @@ void MqttClient::publish(const std::string& topic, std::string_view payload, Ret
                  id, {"a message to " + topic, std::move(done)});
 }
 
-void MqttClient::subscribe(const std::string& topic, Done done) {
+void MqttClient::subscribe(const std::string& topic, Retain retain, Done done) {
+    const int options =
+        MQTT_SUB_OPT_RETAIN_AS_PUBLISHED |
+        (retain == Retain::yes ? MQTT_SUB_OPT_SEND_RETAIN_ALWAYS : MQTT_SUB_OPT_SEND_RETAIN_NEVER);
     int id = 0;
-    await_answer(mosquitto_subscribe_v5(client_.get(), &id, topic.c_str(), at_least_once,
-                                        MQTT_SUB_OPT_SEND_RETAIN_NEVER, nullptr),
+    await_answer(mosquitto_subscribe_v5(client_.get(), &id, topic.c_str(), at_least_once, options, nullptr),
                  id, {"a subscription to " + topic, std::move(done)});
-}
-
-// MQTT has no word for "nothing is retained". But the broker sends what is before it takes the next request.
-void MqttClient::fetch_retained(const std::string& topic, Done done) {
-    int id = 0;
-    await_answer(
-        mosquitto_subscribe(client_.get(), &id, topic.c_str(), at_most_once), id,
-        {"a subscription to " + topic, [this, topic, done = std::move(done)] { unsubscribe(topic, done); }});
 }
 
 void MqttClient::unsubscribe(const std::string& topic, Done done) {

@@ -25,30 +25,36 @@ struct Broker {
 class MqttClient {
 public:
     using Done = std::function<void()>;
+    struct Message {
+        std::string topic;
+        std::string payload;
+        bool retained = false;  // its sender, which may be another broker, set that flag
+    };
     struct Session {
         std::string client_id;
-        bool lasts = false;  // the broker keeps it, and its messages, between connections
-        std::string will_topic;
-        std::string will;  // retained
-        Done on_connected;
+        bool lasts = false;      // the broker keeps it, and its messages, between connections
+        std::string will_topic;  // empty: no will
+        std::string will;        // retained
+        std::function<void(bool resumed)> on_connected;
         // The broker is not told that a message has arrived until this returns, so if it throws, or the
         // process dies, the session keeps the message.
-        std::function<void(const std::string& topic, const std::string& payload)> on_message;
+        std::function<void(const Message&)> on_message;
     };
     enum class Retain : bool { no, yes };
 
+    // Opens the connection, which ties it to this run of the broker, and says nothing until start().
     MqttClient(boost::asio::io_context& loop, const Broker& broker, Session session);
     MqttClient(const MqttClient&) = delete;
     MqttClient& operator=(const MqttClient&) = delete;
     ~MqttClient() = default;
 
+    void start();
+
     // All are at least once, and `done` runs when the broker has agreed.
     void publish(const std::string& topic, std::string_view payload, Retain retain, Done done = {});
-    // To what is published from now on. A retained message would come again at every connection.
-    void subscribe(const std::string& topic, Done done);
-    // The topic's retained message, if it has one, goes to on_message before `done` runs.
-    void fetch_retained(const std::string& topic, Done done);
-    // Whatever the broker had ready to send goes to on_message before `done` runs.
+    // `retain`: whether to get the topic's retained message too, which would come again at every connection.
+    void subscribe(const std::string& topic, Retain retain, Done done = {});
+    // Mosquitto sends whatever it has ready before it answers.
     void unsubscribe(const std::string& topic, Done done);
 
     [[nodiscard]] std::size_t unanswered() const { return requests_.size(); }

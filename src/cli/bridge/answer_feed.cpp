@@ -1,0 +1,130 @@
+#include "cli/bridge/answer_feed.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/operate/node_target.h"
+
+namespace emberline {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::size_t unanswered_max = 16384;  // MQTT numbers them in 16 bits
+constexpr std::size_t told_again_min = 100;    // also covers those that are submitted during start()
+
+bool is_final(const json& command) {
+    const json& state = command.at("state");
+    if (state != "accepted") {
+        return state == "expired" || state == "cancelled" || state == "unsent";
+    }
+    return !command.at("index").is_null() &&
+           (command.at("if_quiet_since").is_null() || !command.at("verdict").is_null()) &&
+           std::ranges::none_of(command.at("receipts"), [](const json& receipt) {
+               return receipt.at("state") == "unknown" || receipt.at("state") == "delivered";
+           });
+}
+
+// What it forgets is told once more, or without a second look.
+template <typename Container>
+void bound(Container& tickets) {
+    if (tickets.size() > 2 * commands_known_max) {
+        tickets.clear();
+    }
+}
+
+}  // namespace
+
+void AnswerFeed::start(boost::asio::io_context& loop, const Mark& held, ReplyHandler on_end) {
+    // A broker that has crashed may have lost what it took after its mark.
+    std::erase_if(told_, [&](const auto& each) {
+        return held.boot != this_boot() || each.second.taken_ms >= held.sent_ms;
+    });
+    held_ = held;
+    std::size_t count = 0;
+    const ApiReply listing = call_node(
+        plan_.node,
+        {.target = fmt::format("/v1/commands?limit={}", commands_known_max), .patience = answer_patience},
+        [&](std::string_view line) {
+            count = json::parse(line).at("ticket") == held.retell_from ? 1 : count + 1;
+            return true;
+        });
+    if (!listing.ok()) {
+        on_end(listing);
+        return;
+    }
+    start_call(loop, plan_.node,
+               {.target = fmt::format("/v1/commands?follow=true&limit={}", count + told_again_min)},
+               std::move(on_end), [this](std::string_view line) {
+                   on_change(line);
+                   return true;
+               });
+}
+
+Ticket AnswerFeed::retell_from() {
+    // The console has forgotten a command that is further back than it can list.
+    while (order_.size() > 1 && (!is_open_.at(order_.front()) || order_.size() > commands_known_max)) {
+        is_open_.erase(order_.front());
+        order_.pop_front();
+    }
+    return order_.empty() ? held_.retell_from : order_.front();
+}
+
+void AnswerFeed::publish(const Answer& answer) {
+    if (answer.ticket) {
+        bound(ahead_);
+        ahead_.insert(*answer.ticket);
+        told_.erase(*answer.ticket);
+    }
+    publish(answer.line, {});
+}
+
+void AnswerFeed::on_change(std::string_view line) {
+    const json command = json::parse(line);
+    const Ticket ticket = command.at("ticket");
+    if (is_open_.insert_or_assign(ticket, true).second) {
+        order_.push_back(ticket);
+    }
+    const auto settle = [this, ticket, is_open = !is_final(command)] {
+        if (const auto found = is_open_.find(ticket); found != is_open_.end()) {
+            found->second = is_open;
+        }
+    };
+    const std::string newest = ahead_.contains(ticket) ? look_again(ticket, line) : std::string{line};
+    const std::size_t hash = std::hash<std::string>{}(newest);
+    if (const auto told = told_.find(ticket);
+        told != told_.end() && told->second.hash == hash && told->second.taken_ms < held_.sent_ms) {
+        settle();
+        return;
+    }
+    told_.erase(ticket);
+    publish(newest, [this, ticket, hash, settle] {
+        bound(told_);
+        told_[ticket] = {hash, boot_time_ms()};
+        settle();
+    });
+}
+
+std::string AnswerFeed::look_again(Ticket ticket, std::string_view line) {
+    const ApiReply reply = call_node(
+        plan_.node, {.target = fmt::format("/v1/commands/{}", ticket), .patience = answer_patience});
+    if (!reply.failure.empty()) {
+        fail_with(reply);
+    }
+    std::string newest = reply.ok() ? reply.body.substr(0, reply.body.find('\n')) : std::string{line};
+    if (newest == line) {
+        ahead_.erase(ticket);
+    }
+    return newest;
+}
+
+void AnswerFeed::publish(std::string_view line, MqttClient::Done done) {
+    if (mqtt_.unanswered() >= unanswered_max) {
+        throw CommandFailure(ExitCode::unreachable, "the broker does not keep up");
+    }
+    mqtt_.publish(plan_.topics["answers"], line.substr(0, line.find('\n')), MqttClient::Retain::no,
+                  std::move(done));
+}
+
+}  // namespace emberline

@@ -1,0 +1,35 @@
+// The message on `cursor`. A broker that crashes goes back to its last save, and loses what it had
+// acknowledged since. This message goes back with the rest, so it always describes the broker that holds it.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "core/console/command.h"
+
+namespace emberline {
+
+// Times are on the clock of one boot, since the time of day may stand still through a power cut.
+[[nodiscard]] const std::string& this_boot();
+[[nodiscard]] std::int64_t boot_time_ms();
+
+struct Mark {
+    std::string boot;
+    std::int64_t sent_ms = 0;
+    std::optional<std::int64_t> drained_ms;  // no command that the broker holds for the bridge is older
+    std::uint64_t refusals = 0;              // OwnCursor's, once the broker holds none of those commands
+    Ticket retell_from = 0;                  // of each command before this, the broker has the last answer
+    bool operator==(const Mark&) const = default;
+};
+
+struct RetainedCursor {
+    std::string mesh;
+    LogIndex index = 0;        // the last entry that the broker has taken
+    std::optional<Mark> mark;  // of the last bridge that took commands
+    bool operator==(const RetainedCursor&) const = default;
+};
+
+[[nodiscard]] std::string to_text(const RetainedCursor& cursor);
+[[nodiscard]] std::optional<RetainedCursor> parse_retained_cursor(const std::string& text);
+
+}  // namespace emberline
