@@ -9,7 +9,7 @@ and make no command twice. Most of the design follows from what MQTT and Mosquit
 | An acknowledged message was taken | in MQTT 3.1.1 a message that the access list refuses is acknowledged too | MQTT 5 only, and the reason code is checked |
 | A redelivery can be recognised | packet ids are used again, a sender's own repeat is a new message, and the library does not pass the DUP flag on | every command must bring a retry key. A hash of the message would swallow a second "close gate 7" |
 | The library acknowledges after its callback | before it (its issues 118 and 2884), so a kill in between loses the command | in threaded mode it only queues the acknowledgement, and our loop writes that after the submit |
-| A retained command comes once | it comes at every subscription, and after 4,096 commands its key is forgotten | the subscription asks for no retained messages |
+| A retained command comes once | it comes at every subscription, and after 4,096 commands its key is forgotten | the subscription asks for no retained messages, and one that has the flag is refused |
 | A session with an expiry outlasts the broker's restart | not if it began with a clean start: the restart test lost its queued commands, and the saved file lacked the session | a bridge that takes commands never starts clean |
 
 Taking away the retained cursor, the threaded mode or the subscription's option each made one test fail.
@@ -20,7 +20,7 @@ Taking away the retained cursor, the threaded mode or the subscription's option 
 - **At the broker alone.** No file is needed, but a broker without persistence would get the whole log again at each restart.
 - **Both, and the lower counts.** Chosen. Each is saved once a second, so a restart repeats at most that much, plus what the broker lost.
 
-A gap remains possible if the broker's last save is older than the bridge's first connection, or if it drops a slow subscriber's messages.
+A broker with no cursor gets the whole log again after all, since [its save may predate the bridge](bugs/bridge-broker-crash-gap.md). A gap remains possible if it drops a slow subscriber's messages.
 
 ## Old commands
 
@@ -32,6 +32,8 @@ A lasting session would hand over an "open" from hours ago, with a fresh expiry.
 - **Bound the wait, and let the console judge.** Chosen. Each second the bridge makes a request that changes nothing. If no command comes before the answer, the broker held none, and the cursor file
   gets the request's date. That date's age goes with each command as `waited_s`, and the console's rules for retries and expiry give the answer. This also covers a suspended bridge and a broker that was off.
   The price is that a command published late in an outage counts as old as the outage.
+
+That bound was wrong in five ways. [The marks that mend it](bugs/bridge-broker-crash-sends-refused.md) go through the broker only while something happens.
 
 ## One topic for each node
 
