@@ -9,12 +9,14 @@ already, because a kill between moving the gate and saving the cursor repeats th
 
 import argparse
 import base64
+import contextlib
 import dataclasses
 import http.client
 import itertools
 import json
 import logging
 import os
+import signal
 import subprocess
 import sys
 import time
@@ -87,8 +89,6 @@ class Controller:
         [entry] = self.call("GET", f"/v1/log?mesh={self.state.mesh}&from={entry['index']}&limit=1")  # its age now
         position = position_in(entry)
         stale = entry["age_s"] is None or entry["age_s"] > self.options.open_within
-        if not position:
-            return "not understood"
         if entry["verdict"] != "applies":
             return "condition not judged"
         if entry["expired"] or (position == "open" and stale):
@@ -150,11 +150,11 @@ class Controller:
             logging.warning("the node has no entries before index %d", status["first_index"])
             self.state.index, self.state.new = status["first_index"] - 1, not self.options.replay
         named, last = self.read_to_end(status["node"])
-        newest = next((one for one in reversed(named) if one["authenticated"] and one["verdict"] != "overridden"), None)
+        newest = choose(named)
         end = last["index"] if last else self.state.index
         if end < status["delivered"]:
             return
-        if not self.has_read_to_end and newest:
+        if not self.has_read_to_end and any(map(position_in, named)):
             self.state.position = "unknown"
         self.has_read_to_end = True
         # While the log ends in a catch-up entry, one that supersedes this command may still be on its way.
@@ -167,7 +167,7 @@ class Controller:
         for entry in named[-OWED_MAX:]:
             # The sender of an overridden command is told so, and a forged one has no sender.
             if entry is not newest and entry["verdict"] not in ("overridden", "forged"):
-                self.owe(entry, "superseded" if entry["authenticated"] else "not authenticated")
+                self.owe(entry, excuse(entry))
         if newest:
             self.owe(newest, reason)
             self.state.new = False
@@ -201,17 +201,51 @@ def position_in(entry: Document) -> str:
     return word if word in POSITIONS else ""
 
 
+def start_keeper() -> tuple[int, int]:
+    """A process and a pipe to it. It is sent a session's id, and ends that session once the pipe closes."""
+    theirs, ours = os.pipe()
+    if keeper := os.fork():
+        os.close(theirs)
+        return keeper, ours
+    try:
+        os.setsid()
+        os.close(ours)
+        session = int(open(theirs).read())
+        for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
+            with contextlib.suppress(OSError):
+                if os.getsid(pid) == session:
+                    os.killpg(os.getpgid(pid), signal.SIGKILL)
+    finally:
+        os._exit(0)
+
+
 def actuate(words: list[str], limit_s: float) -> str:
     """Gives the reason for a failure, or nothing. Neither the actuator nor what it starts outlives the call."""
-    # The keeper ends their group once its input closes, which even a SIGKILL of this program brings about.
-    with subprocess.Popen(["sh", "-c", "read _; kill -KILL 0"], stdin=subprocess.PIPE, process_group=0) as keeper:
-        try:
-            code = subprocess.run(words, process_group=keeper.pid, timeout=limit_s).returncode
-        except subprocess.TimeoutExpired:
-            return "stuck"
-        except OSError:
-            return "actuator does not start"
+    keeper, pipe = start_keeper()  # even a SIGKILL of this program closes the pipe
+    try:
+        code = subprocess.run(words, timeout=limit_s, start_new_session=True,
+                              preexec_fn=lambda: os.write(pipe, b"%d" % os.getpid())).returncode
+    except subprocess.TimeoutExpired:
+        return "stuck"
+    except OSError:
+        return "actuator does not start"
+    finally:
+        os.close(pipe)
+        os.waitpid(keeper, 0)
     return f"actuator ended with {code}" if code else ""
+
+
+def choose(named: list[Document]) -> Document | None:
+    """The newest "open" or "close". A later command that is not understood may mean stop, so it bars an "open"."""
+    heeded = [entry for entry in named if entry["authenticated"] and entry["verdict"] != "overridden"]
+    newest = next(filter(position_in, reversed(heeded)), None)
+    return None if newest and position_in(newest) == "open" and newest is not heeded[-1] else newest
+
+
+def excuse(entry: Document) -> str:
+    if not entry["authenticated"]:
+        return "not authenticated"
+    return "superseded" if position_in(entry) else "not understood"
 
 
 def main() -> None:

@@ -134,6 +134,14 @@ def test_a_gate_heeds_what_came_during_a_long_read_and_does_not_read_it_all_agai
     assert start_gate().state.index == 1999
 
 
+@pytest.mark.parametrize("first, report", [("close", "done?"), ("open", "failed?reason=superseded&")])
+def test_a_command_that_is_not_understood_bars_an_open_but_no_close(start_gate, node, first, report):
+    node.log = [entry(1, first), entry(2, "evacuate north")]
+    start_gate().step()
+    assert {post for post in node.posts if "/log/" in post} == {
+        f"/v1/log/1/{report}mesh=m", "/v1/log/2/failed?reason=not%20understood&mesh=m"}
+
+
 def test_a_new_gate_begins_where_its_node_does(start_gate, node):
     gate = start_gate()
     node.status.update(caught_up=False, delivered=0)

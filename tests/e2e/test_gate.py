@@ -100,7 +100,9 @@ def test_every_command_is_answered_and_only_the_newest_is_obeyed(gate):
 
 
 def test_a_kill_in_mid_move_ends_the_actuator_and_leaves_the_position_unknown(gate):
-    gate.start("--open-within", 3600, actuator='[ "$0" = close ] || { sleep 600 & echo $! > pid; wait; }')
+    # `timeout` makes a process group of its own.
+    gate.start("--open-within", 3600,
+               actuator='[ "$0" = close ] || { timeout 600 sleep 600 & echo $! > pid; wait; }')
     assert gate.order(b"close", wait="confirmed").status == 200
     opening = gate.order(b"open")
     pid_file = gate.mesh.folder / "pid"
