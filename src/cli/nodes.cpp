@@ -56,10 +56,20 @@ std::string command_words(const json& unit) {
                        in_quotes(last.at("text").get<std::string>()));
 }
 
+// The battery and the state are as old as the unit's last answer, unless this says otherwise.
+std::string state_words(const json& unit) {
+    const std::string state = text_in(unit.at("state"));
+    const json& age = unit.at("state_age_s");
+    if (age == unit.at("heard_age_s")) {
+        return state;
+    }
+    return age.is_null() ? "(unknown)" : fmt::format("(as of {}) {}", ago(age), state);
+}
+
 Row row_of(const json& unit) {
-    return {unit.at("node").dump(),    text_in(unit.at("name")),
-            heard_words(unit),         unit.at("battery").is_null() ? "" : unit.at("battery").dump() + "%",
-            text_in(unit.at("state")), command_words(unit)};
+    return {unit.at("node").dump(), text_in(unit.at("name")),
+            heard_words(unit),      unit.at("battery").is_null() ? "" : unit.at("battery").dump() + "%",
+            state_words(unit),      command_words(unit)};
 }
 
 std::string table_of(const std::vector<json>& units) {

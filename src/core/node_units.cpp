@@ -27,8 +27,12 @@ bool Node::awaits_census() const {
 std::vector<NodeId> Node::units() const {
     const std::vector<NodeId> listed = units_on_roster(parts_->config_);
     std::set<NodeId> units{listed.begin(), listed.end()};
+    // An id that a whole roster lacks is a slip of the keyboard, until something answers to it.
+    const bool may_lack_units = parts_->config_.roster.empty() || parts_->roster_revision_.is_outdated();
     for (const NodeId unit : parts_->log_.units_named()) {
-        units.insert(unit);
+        if (may_lack_units || parts_->receipt_board_.sheet_of(unit)) {
+            units.insert(unit);
+        }
     }
     for (const auto& [unit, row] : parts_->census_.table().rows()) {
         units.insert(unit);

@@ -34,6 +34,7 @@ constexpr Duration report_time = 250ms;
 constexpr Duration answer_time = 20ms;
 // Its caller's time has come along with it, so a call from further ahead is malformed.
 constexpr Stamp lead_max = stamps_in(2s);
+constexpr std::size_t calls_remembered = 64;
 // A level that wavers is no news.
 constexpr int battery_step = 5;
 
@@ -55,11 +56,13 @@ void Census::want(Instant now, Stamp mesh_time, bool eager) {
         latest_.caller == host_.config.id ? 0 : turn_gap * (1 + static_cast<Stamp>(host_.config.id) % turns);
     const Stamp gap = eager ? eager_gap : watch_gap + turn;
     looked_at_ = now;
+    is_awaited_ = is_awaited_ || eager;
     wanted_since_ = std::max({wanted_since_.value_or(0), mesh_time - gap, Stamp{1}});
     look(now, mesh_time);
 }
 
 void Census::look(Instant now, Stamp mesh_time) {
+    booted_ = booted_.value_or(now);
     if (round_ && mesh_time > latest_.at + round_life) {
         round_.reset();
         gathered_.reset();
@@ -70,8 +73,13 @@ void Census::look(Instant now, Stamp mesh_time) {
     if (!wanted_since_ || gathered_) {
         return;
     }
-    if (const Stamp reported = table_.reported(); std::max(reported, own_finished_) >= *wanted_since_) {
+    const Stamp reported = table_.reported();
+    // A unit whose last answer was lost says "no change", and only a call that reaches further back mends
+    // that.
+    const bool may_learn_more = is_awaited_ && reported < own_finished_.since;
+    if (reported >= *wanted_since_ || (own_finished_.at >= *wanted_since_ && !may_learn_more)) {
         wanted_since_.reset();
+        is_awaited_ = false;
     } else if (!is_anothers_under_way(now) && mesh_time > latest_.at) {
         join(now, mesh_time, {mesh_time, host_.config.id, reported});
     }
@@ -91,14 +99,18 @@ std::size_t Census::nodes() const {
 }
 
 void Census::join(Instant now, Stamp mesh_time, const CensusCall& call) {
+    const Instant called = now - (mesh_time - call.at) * stamp_tick;
+    // The caller keeps the first answer to a call of that time, which an earlier boot may have given.
+    const bool is_first_answer =
+        call.at > latest_.at && called > booted_.value_or(Instant::min()) + lead_max * stamp_tick;
     latest_ = call;
     const NodeId self = host_.config.id;
     const TransportStatus radio = host_.radio(now);
     const CensusRound::Setting setting{
         .call = call,
-        .called = now - (mesh_time - call.at) * stamp_tick,
+        .called = called,
         .self = self,
-        .report = answer_to(call),
+        .report = answer_to(call, is_first_answer),
         .forwarder = radio.forwarder,
         .moves = host_.config.role == Role::console,
         .wants_result = call.caller != self && (is_wanted() || now < looked_at_ + watch_gap * stamp_tick),
@@ -113,12 +125,19 @@ void Census::join(Instant now, Stamp mesh_time, const CensusCall& call) {
     }
 }
 
-std::optional<UnitReport> Census::answer_to(const CensusCall& call) {
+std::optional<UnitReport> Census::answer_to(const CensusCall& call, bool is_first_answer) {
     if (UnitReport present = host_.own_report(); !told_ || is_news(*told_, present)) {
         told_ = std::move(present);
-        changed_ = call.at;
+        told_at_.clear();
     }
-    const bool is_known = call.since > 0 ? changed_ <= call.since : told_ == UnitReport{};
+    // A caller has no report as of a call that this node missed.
+    const bool is_known = call.since > 0 ? told_at_.contains(call.since) : told_ == UnitReport{};
+    if (is_first_answer) {
+        told_at_.insert(call.at);
+    }
+    if (told_at_.size() > calls_remembered) {
+        told_at_.erase(told_at_.begin());
+    }
     return is_known ? std::nullopt : told_;
 }
 
@@ -144,8 +163,8 @@ Duration Census::quiet_needed() const {
 void Census::finish() {
     round_->stop_calling();
     table_.finish(latest_);
-    own_finished_ = latest_.at;
-    wanted_since_.reset();
+    own_finished_ = latest_;
+    wanted_since_ = std::min(wanted_since_.value_or(latest_.at), latest_.at);
     Answers answers = std::exchange(gathered_, std::nullopt).value();
     if (round_->is_result_wanted()) {
         share({latest_, true, std::move(answers)});

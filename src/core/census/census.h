@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "core/census/census_round.h"
 #include "core/census/census_table.h"
 #include "core/transport/transport.h"
@@ -41,7 +43,7 @@ public:
 
 private:
     void join(Instant now, Stamp mesh_time, const CensusCall& call);
-    [[nodiscard]] std::optional<UnitReport> answer_to(const CensusCall& call);
+    [[nodiscard]] std::optional<UnitReport> answer_to(const CensusCall& call, bool is_first_answer);
     void gather(Instant now, const Answers& answers);
     [[nodiscard]] std::optional<Instant> due() const;
     [[nodiscard]] Duration quiet_needed() const;
@@ -58,11 +60,13 @@ private:
     bool must_say_again_ = false;
     CensusCall latest_;  // that this node has answered
     std::optional<UnitReport> told_;
-    Stamp changed_ = 0;  // the call at which it first told that
+    std::set<Stamp> told_at_;  // the calls at which it stood by that
+    std::optional<Instant> booted_;
 
     CensusTable table_;
     Instant looked_at_ = Instant::min();
-    Stamp own_finished_ = 0;
+    CensusCall own_finished_;
+    bool is_awaited_ = false;            // somebody waits for the table
     std::optional<Stamp> wanted_since_;  // a census must be this recent
     std::optional<Answers> gathered_;    // while its own call is being answered
     Instant last_answer_;

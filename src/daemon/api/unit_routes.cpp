@@ -151,9 +151,10 @@ void UnitRoutes::stream_part(const ReaderPointer& reader, std::string lines) {
 
 void UnitRoutes::report_state(const HttpRequest& request, const ExchangePointer& exchange) {
     const QueryOptions options{request, {"battery", "state"}};
-    const std::optional<std::uint64_t> battery = options.whole_number("battery", 0);
-    UnitState state{.text = options.text("state").value_or("")};
-    if (battery) {
+    UnitState state{state_.battery_percent, options.text("state").value_or(state_.text)};
+    if (const std::optional<std::string> level = options.text("battery"); level && level->empty()) {
+        state.battery_percent.reset();
+    } else if (const std::optional<std::uint64_t> battery = options.whole_number("battery", 0)) {
         state.battery_percent = std::min<std::uint64_t>(*battery, battery_percent_max + 1);
     }
     if (!request.body.empty()) {
@@ -162,6 +163,7 @@ void UnitRoutes::report_state(const HttpRequest& request, const ExchangePointer&
     if (const std::optional<std::string> fault = state_fault(state)) {
         throw InputError(*fault);
     }
+    state_ = state;
     host_.soon([exchange, state](Node& node, Instant) {
         node.report_state(state);
         exchange->reply({.body = to_line({{"reported", true}})});

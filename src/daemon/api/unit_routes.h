@@ -31,6 +31,7 @@ private:
     [[nodiscard]] std::vector<NodeId> units_in(const EntryFilter& filter) const;
 
     NodeHost& host_;
+    UnitState state_;  // one program may report the battery, and another the state
     HeldRequests<Reader> readers_{unit_readers_max};
 };
 

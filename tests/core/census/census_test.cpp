@@ -202,5 +202,49 @@ TEST(Census, AResultThatOutgrowsANoticeLosesItsReportsAndThenIsNotShared) {
     }
 }
 
+TEST(Census, AUnitThatRestartsDuringACensusReportsAgainInTheNext) {
+    CensusRig unit{gate, Role::relay};
+    unit.own = closed_at(20);
+    const Stamp before_boot = unit.time() - 100;
+    unit.run_for(1s);
+    unit.hear(console, {.call = {before_boot, console}});
+    unit.run_for(100s);
+    EXPECT_EQ(unit.answer(before_boot), closed_at(20)) << "the caller kept what its last boot had answered";
+}
+
+TEST(Census, AUnitThatMissedItsCallersLastCensusReportsInFull) {
+    CensusRig unit{gate, Role::relay};
+    unit.own = closed_at(20);
+    std::ignore = unit.answer(0);
+    const Stamp missed = unit.time() - 100;
+    EXPECT_EQ(unit.answer(missed), closed_at(20));
+}
+
+TEST(Census, WhoeverWaitsGetsTheStateOfAUnitWhoseLastAnswerWasLost) {
+    CensusRig caller{console, Role::console};
+    const auto answer = [&](Answers answers) {
+        const CensusCall call = caller.run_for(1s).back().call;
+        caller.hear(gate, {.call = call, .place = {0, 1}, .parent = console, .answers = std::move(answers)});
+        while (caller.census.table().finished() < call.at) {
+            caller.run_for(50ms);
+        }
+        return call;
+    };
+    const auto ask = [&] {
+        caller.run_for(60s);
+        caller.census.want(caller.now, caller.time(), true);
+    };
+    ask();
+    const CensusCall first = answer({{gate, closed_at(90)}});
+    ask();
+    answer({});
+    ask();
+    answer({{gate, std::nullopt}});
+    ASSERT_TRUE(caller.census.is_wanted());
+    EXPECT_EQ(answer({{gate, closed_at(20)}}).since, first.at);
+    EXPECT_FALSE(caller.census.is_wanted());
+    EXPECT_EQ(caller.census.status_of(gate, caller.time()).state, closed_at(20).state);
+}
+
 }  // namespace
 }  // namespace emberline
