@@ -76,11 +76,17 @@ public:
             return false;
         }
         const MeshKeys keys = keys_();
+        return send_to_all([&] {
+            return datagrams_.write(keys, {std::chrono::floor<Duration>(WallClock::now() - start), frame});
+        });
+    }
+
+private:
+    bool send_to_all(const std::function<Bytes()>& make_datagram) {
         bool sent = false;
         error_code error;
         for (const udp::endpoint& target : targets_) {
-            const auto age = std::chrono::floor<Duration>(WallClock::now() - start);
-            const Bytes datagram = datagrams_.write(keys, {age, frame});
+            const Bytes datagram = make_datagram();
             error = send_to(target, boost::asio::buffer(datagram));
             sent = sent || !error;
         }
@@ -92,7 +98,6 @@ public:
         return sent;
     }
 
-private:
     // The kernel keeps datagrams for seconds while it looks for a host that is off, and counts them against
     // their socket. Once they fill it, it takes none for the hosts that are on, so a new one takes its place.
     error_code send_to(const udp::endpoint& target, boost::asio::const_buffer datagram) {
@@ -137,6 +142,9 @@ private:
         if (std::ranges::any_of(targets_,
                                 [](const auto& target) { return target.address().is_multicast(); })) {
             reopen_if_silent();
+        }
+        if (!fault_.empty()) {
+            send_to_all([] { return Bytes{}; });  // an idle node's next frame may be half a minute away
         }
     }
 
