@@ -140,8 +140,8 @@ paths:
       operationId: reportState
       summary: Report this unit's battery and state
       parameters:
-        - {name: battery, in: query, schema: {type: integer, minimum: 0, maximum: 100}}
-        - {name: state, in: query, schema: {type: string}, description: "Up to 32 bytes. Each report replaces both values, until the node restarts."}
+        - {name: battery, in: query, allowEmptyValue: true, schema: {type: integer, minimum: 0, maximum: 100}}
+        - {name: state, in: query, schema: {type: string}, description: "Up to 32 bytes. Either value stands until it is replaced, given as empty, or the node restarts."}
       responses:
         "200":
           description: It is taken
@@ -442,6 +442,7 @@ components:
         queued: {type: integer}
         pending: {type: integer}
         signing_off: {type: boolean, description: "It has signed off once `queued` and `pending` are 0 and `source` is false."}
+        dropped_in_sign_off: {type: array, items: {type: integer, format: int64}, description: "The tickets of the commands that it has given up since it began to sign off."}
         orders:
           type: object
           properties:

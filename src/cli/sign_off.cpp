@@ -28,9 +28,9 @@ std::vector<nlohmann::json> commands_at(const NodeTarget& node) {
     return node.ask_lines(fmt::format("/v1/commands?limit={}", commands_known_max));
 }
 
-bool was_given_up(const nlohmann::json& command) {
+bool is_open(const nlohmann::json& command) {
     const nlohmann::json& state = command.at("state");
-    return state == "expired" || state == "cancelled" || state == "in_doubt" || state == "unsent";
+    return state == "saving" || state == "queued" || state == "pending";
 }
 
 bool awaits_a_receipt(const nlohmann::json& command) {
@@ -55,21 +55,26 @@ std::string list_of(std::string_view title, const nlohmann::json& commands) {
     return words;
 }
 
-// Once the console is off, nobody can ask it about these. False if it gave up any but `given_up_before`.
-bool print_with_loose_ends(const NodeTarget& node, const std::set<Ticket>& given_up_before,
-                           nlohmann::json status, const std::string& words, Output& output) {
+// Once the console is off, nobody can ask it about these. False if it gave up any.
+bool print_with_loose_ends(const NodeTarget& node, nlohmann::json status, const std::string& words,
+                           Output& output) {
+    const auto dropped = status.at("dropped_in_sign_off").get<std::set<Ticket>>();
+    nlohmann::json& open = status["not_accepted_yet"] = nlohmann::json::array();
     nlohmann::json& given_up = status["given_up"] = nlohmann::json::array();
     nlohmann::json& awaited = status["awaiting_receipts"] = nlohmann::json::array();
     for (const nlohmann::json& command : commands_at(node)) {
-        if (was_given_up(command) && !given_up_before.contains(command.at("ticket").get<Ticket>())) {
+        if (dropped.contains(command.at("ticket").get<Ticket>())) {
             given_up.push_back(command);
+        } else if (is_open(command)) {
+            open.push_back(command);
         } else if (awaits_a_receipt(command)) {
             awaited.push_back(command);
         }
     }
     output.result(status, words + list_of("Commands given up meanwhile", given_up) +
+                              list_of("Commands that are not accepted yet, and may never be", open) +
                               list_of("Commands that still await a target's report", awaited));
-    return given_up.empty();
+    return dropped.empty();
 }
 
 ExitCode sign_off(const SignOffOptions& options, Output& output) {
@@ -81,29 +86,28 @@ ExitCode sign_off(const SignOffOptions& options, Output& output) {
                       "Signed on: this console takes commands again.");
         return ExitCode::ok;
     }
-    std::set<Ticket> given_up_before;
-    for (const nlohmann::json& command : commands_at(options.node)) {
-        if (was_given_up(command)) {
-            given_up_before.insert(command.at("ticket").get<Ticket>());
-        }
-    }
     const auto began = std::chrono::steady_clock::now();
     nlohmann::json status = options.node.ask("POST", "/v1/sign-off");
     while (!has_left(status)) {
         const std::chrono::duration<double> waited = std::chrono::steady_clock::now() - began;
         const std::string summary = printable(status.value("summary", ""));
         if (waited.count() >= options.timeout_s) {
-            print_with_loose_ends(options.node, given_up_before, status, "Still signing off. " + summary,
-                                  output);
+            print_with_loose_ends(options.node, status, "Still signing off. " + summary, output);
             return ExitCode::undecided;
         }
         output.progress(waited.count() / options.timeout_s, summary);
         std::this_thread::sleep_for(poll_interval);
         status = options.node.ask("GET", "/v1/status");
+        if (status.at("signing_off") == false) {
+            print_with_loose_ends(options.node, status,
+                                  "Not signed off: this console has restarted, or was signed on again.",
+                                  output);
+            return ExitCode::negative;
+        }
     }
     const bool sent_all = print_with_loose_ends(
-        options.node, given_up_before, status,
-        "Signed off: this console can be switched off, and nobody will wait for it.", output);
+        options.node, status, "Signed off: this console can be switched off, and nobody will wait for it.",
+        output);
     return sent_all ? ExitCode::ok : ExitCode::negative;
 }
 

@@ -111,7 +111,8 @@ public:
     [[nodiscard]] std::vector<NodeId> units() const;
     [[nodiscard]] UnitStatus unit(Instant now, NodeId id);
     [[nodiscard]] std::vector<Bytes> orders_in_force() const;  // signed, by number
-    [[nodiscard]] NodeStatus status(Instant now) const;
+    // A host that has seen it paused for so long, under whatever causes, says so.
+    [[nodiscard]] NodeStatus status(Instant now, Duration paused_for = {}) const;
     // Nothing until this boot has a time that it can trust.
     [[nodiscard]] std::optional<UnbrokenTime> unbroken_time(Instant now) const;
 

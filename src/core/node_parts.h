@@ -3,6 +3,7 @@
 
 #include "core/census/census.h"
 #include "core/console/console.h"
+#include "core/console/open_at_sign_off.h"
 #include "core/console/receipt_inbox.h"
 #include "core/console/receipt_request.h"
 #include "core/console/receipt_writer.h"
@@ -103,6 +104,7 @@ private:
     std::map<LogIndex, StoredEntry> own_unchecked_;  // the console has not been told of these yet
     Duration retry_delay_{};
     SignOff sign_off_ = SignOff::no;
+    OpenAtSignOff open_at_sign_off_;
 };
 
 }  // namespace emberline

@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "core/console/command.h"
 #include "core/revocation/revocation_status.h"
 #include "core/transport/transport.h"
 
@@ -67,9 +68,10 @@ struct NodeStatus {
 
     std::optional<LogIndex> newest_forged;  // of the entries that its host has checked in this boot
 
-    std::size_t queued = 0;    // this console's commands not yet stamped
-    std::size_t pending = 0;   // and those stamped, but not yet accepted
-    bool signing_off = false;  // asked to; it is safe to switch off once `source` is false
+    std::size_t queued = 0;                   // this console's commands not yet stamped
+    std::size_t pending = 0;                  // and those stamped, but not yet accepted
+    bool signing_off = false;                 // asked to; it is safe to switch off once `source` is false
+    std::vector<Ticket> dropped_in_sign_off;  // open when it was asked to, and then given up
 };
 
 }  // namespace emberline

@@ -8,8 +8,6 @@ namespace emberline {
 
 namespace {
 
-// A gap younger than this is an ordinary repair.
-constexpr std::chrono::seconds gap_pause_min{1};
 // A thousand times a usual sync, and more than a busy memory card takes.
 constexpr std::chrono::seconds write_time_max{10};
 // Two idle pulses: one may be late, while a silent console is dropped, and then slow to reach this node.
@@ -152,13 +150,13 @@ std::optional<PauseReport> find_pause(const NodeFacts& facts, const NodeStatus& 
                      (blames ? " They are off, out of this node's reach, or still fetching commands." : ""),
                  order.waiting_for, now - order.paused_since.value_or(now)}};
     }
-    if (const Duration lasted = now - facts.troubles.gap_since.value_or(now); lasted >= gap_pause_min) {
+    if (status.entries_missing > 0) {
         return {
             {PauseCause::refilling,
              fmt::format("This node is refilling its log from its neighbours: {} entries fetched, {} to go.",
                          status.entries_refilled, status.entries_missing),
              {},
-             lasted}};
+             now - facts.troubles.gap_since.value_or(now)}};
     }
     return find_doubt(facts);
 }
@@ -226,7 +224,7 @@ void describe_node(const NodeFacts& facts, NodeStatus& status) {
     status.cut_off = find_cut(facts, status.transport).has_value();
     status.pause = find_pause(facts, status);
     if (status.pause) {
-        status.pause->lasted *= facts.config.radio.slowdown;
+        status.pause->lasted = std::max(status.pause->lasted * facts.config.radio.slowdown, facts.paused_for);
     }
     status.disk_failing =
         facts.troubles.disk || (status.pause && status.pause->cause == PauseCause::disk_failing);

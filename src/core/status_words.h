@@ -32,6 +32,7 @@ struct NodeFacts {
     HealthReport health;
     const Troubles& troubles;
     bool has_outdated_roster = false;
+    Duration paused_for{};
 };
 
 // Fills in the rest of a status that has the figures of the transport, the backlog and a console's queue.

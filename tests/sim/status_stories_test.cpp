@@ -169,5 +169,70 @@ TEST_P(IdleMesh, ARestartedRelayAsksForAPulseAndNeedNotWaitForOne) {
     EXPECT_TRUE(mesh.run_until([&] { return mesh.status(relay).caught_up; }, 15s));
 }
 
+TEST_P(IdleMesh, AConsoleThatSignsOnAgainIsPausedUntilItIsAdmitted) {
+    mesh.call(inner_console, [](Node& console, Instant now) { console.sign_off(now); });
+    mesh.run_for(30s);
+    mesh.call(inner_console, [](Node& console, Instant now) { console.sign_on(now); });
+    EXPECT_EQ(cause(inner_console), PauseCause::not_admitted);
+}
+
+TEST(StatusStory, ANodeThatKnowsOfMissingEntriesIsPaused) {
+    Mesh mesh{field(grid_of(16), 1)};
+    warm_up(mesh);
+    std::vector<NodeId> relays = nodes(2, 16);
+    const NodeId relay = *std::ranges::find_if(relays, [&](NodeId id) { return !mesh.status(id).voter; });
+    mesh.cut(FaultKind::partition, {relay});
+    for (int sent = 0; sent < 300; ++sent, mesh.run_for(150ms)) {
+        mesh.submit(node(1), {.payload = Bytes(200, static_cast<std::uint8_t>(sent))});
+    }
+    mesh.heal();
+    bool had_gap = false;
+    for (const TrueTime end = mesh.now() + 60s; mesh.now() < end; mesh.run_for(50ms)) {
+        const NodeStatus status = mesh.status(relay);
+        had_gap = had_gap || status.entries_missing > 0;
+        ASSERT_TRUE(status.pause || status.entries_missing == 0) << status.summary;
+    }
+    EXPECT_TRUE(had_gap);
+}
+
+TEST(StatusStory, TheLastOfTwelveConsolesNoticesInAboutAMinuteThatItsPartIsCutOff) {
+    Mesh mesh{field(yard_of(28), 12)};
+    warm_up(mesh);
+    mesh.run_for(3min);
+    const NodeId console = mesh.status(node(1)).sources.back();
+    std::vector<NodeId> part = nodes(13, 28);
+    std::erase_if(part, [&](NodeId relay) { return mesh.status(relay).voter; });
+    part.push_back(console);
+    mesh.submit(console, {.payload = {1}});
+    mesh.run_for(2s);
+    mesh.cut(FaultKind::partition, part);
+    EXPECT_TRUE(mesh.run_until([&] { return mesh.status(console).pause.has_value(); }, 68s));
+}
+
+TEST(StatusStory, ALongFieldWithNoConsoleOnIsNotPausedAndARestartedRelayCatchesUp) {
+    Mesh mesh{field(ribbon_of(48), 1)};
+    warm_up(mesh);
+    mesh.run_for(100s);
+    mesh.call(node(1), [](Node& console, Instant now) { console.sign_off(now); });
+    mesh.run_for(30s);
+    mesh.crash(node(1));
+    std::size_t frames = 0;
+    mesh.on_air = [&](const AirRecord&) { ++frames; };
+    for (int look = 0; look < 60; ++look, mesh.run_for(10s)) {
+        for (const NodeId relay : nodes(2, 48)) {
+            ASSERT_FALSE(mesh.status(relay).pause) << mesh.status(relay).summary;
+        }
+    }
+    mesh.on_air = {};
+    EXPECT_LT(static_cast<double>(frames) / 47 / 600, 0.2) << "frames a node a second";
+    for (const NodeId relay : {node(2), node(3), node(47), node(48)}) {
+        if (!mesh.status(relay).voter) {
+            mesh.crash(relay);
+            mesh.boot(relay);
+            EXPECT_TRUE(mesh.run_until([&] { return mesh.status(relay).caught_up; }, 30s));
+        }
+    }
+}
+
 }  // namespace
 }  // namespace emberline

@@ -5,6 +5,7 @@
 #include "core/health/time_offers.h"
 #include "core/health/trusted_time.h"
 #include "core/health/twins.h"
+#include "core/health/vote_news.h"
 #include "core/health/voter_evidence.h"
 #include "core/log/log.h"
 #include "core/order/order.h"
@@ -34,7 +35,7 @@ public:
 
     [[nodiscard]] bool has_news() const {
         return order_.watermarks().commit_point.through != commit_point_ ||
-               order_.membership().number != view_;
+               order_.membership().number != view_ || vote_news_.is_news(votes_for_pulse());
     }
     // Call it about once a second, and when the order has changed and has_news().
     void look(Instant now, Stamp mesh_time);
@@ -59,6 +60,8 @@ public:
 private:
     // No command that was stamped before this boot has a later stamp. Nothing until the time is trusted.
     [[nodiscard]] std::optional<Stamp> last_stamp_before_boot() const;
+    [[nodiscard]] bool has_no_source() const { return order_.membership().source_indexes.empty(); }
+    [[nodiscard]] VoteNews::Count votes_for_pulse() const;
     void follow_order(Instant now, Stamp mesh_time);
     void seek_evidence(Instant now, Stamp mesh_time);
     void want_time_hello(Instant now, bool is_wanted);
@@ -74,6 +77,7 @@ private:
     PulseRequest pulses_;
     Contact contact_;
     Twins twins_;
+    VoteNews vote_news_;
     VoterEvidence voters_;
 
     std::optional<LogIndex> owed_;  // the log's tip when the commit point first proved to be the present one

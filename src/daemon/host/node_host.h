@@ -5,6 +5,7 @@
 
 #include "bundle/data_folder.h"
 #include "core/node.h"
+#include "daemon/host/pause_clock.h"
 #include "daemon/host/proof_checker.h"
 #include "daemon/host/submit_times.h"
 #include "modem/radio_port.h"
@@ -87,6 +88,7 @@ private:
     NodeObserver* observer_ = nullptr;
     LogIndex delivered_;
     SubmitTimes submit_times_;
+    mutable PauseClock pause_clock_;  // StatusLog reads the status every few seconds
     bool disk_failing_ = false;
     std::vector<std::pair<WriteId, std::function<void(bool)>>> awaiting_writes_;
     HostCounters counters_;
