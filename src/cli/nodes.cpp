@@ -58,7 +58,7 @@ std::string command_words(const json& unit) {
 
 // The battery and the state are as old as the unit's last answer, unless this says otherwise.
 std::string state_words(const json& unit) {
-    const std::string state = text_in(unit.at("state"));
+    std::string state = text_in(unit.at("state"));
     const json& age = unit.at("state_age_s");
     if (age == unit.at("heard_age_s")) {
         return state;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <utility>
 
@@ -30,8 +31,9 @@ public:
     }
 
     void on_hello(Instant now) {
-        const bool says_more = hellos_left_ > 0 && --hellos_left_ > 0;
-        due_ = says_more ? std::optional{now + delay_max + random_.between({}, delay_max)} : std::nullopt;
+        hellos_left_ = std::max(hellos_left_ - 1, 0);
+        due_ =
+            hellos_left_ > 0 ? std::optional{now + delay_max + random_.between({}, delay_max)} : std::nullopt;
     }
 
     [[nodiscard]] std::optional<Instant> hello_due() const { return due_; }
