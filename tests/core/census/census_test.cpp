@@ -223,7 +223,7 @@ TEST(Census, AUnitThatMissedItsCallersLastCensusReportsInFull) {
 TEST(Census, WhoeverWaitsGetsTheStateOfAUnitWhoseLastAnswerWasLost) {
     CensusRig caller{console, Role::console};
     const auto answer = [&](Answers answers) {
-        const CensusCall call = caller.run_for(1s).back().call;
+        const CensusCall call = caller.run_for(2s).at(0).call;
         caller.hear(gate, {.call = call, .place = {0, 1}, .parent = console, .answers = std::move(answers)});
         while (caller.census.table().finished() < call.at) {
             caller.run_for(50ms);
