@@ -17,7 +17,7 @@ import paho.mqtt.client as mqtt
 import pytest
 from broker import Broker
 from live_bridge import (ANSWERS, COMMANDS, LOG, arguments, await_answer, await_log, end, next_session, saved_index,
-                         send, start_bridge, unread_bytes_at, whole_log)
+                         send, start_bridge, whole_log)
 from live_mesh import eventually, private_address
 from paho.mqtt.packettypes import PacketTypes
 from paho.mqtt.properties import Properties
@@ -280,15 +280,13 @@ def test_on_a_full_card_every_command_is_answered(lone_console, broker):
     client = broker.client()
     start_bridge(lone_console, broker, "--commands")
     send(lone_console, 1)
-    await_answer(client, "", state="accepted")
-    lone_console.process.send_signal(signal.SIGSTOP)  # so that the command comes before any write has failed
+    time.sleep(3)  # so that no other write fails first, and warns the console
     lone_console.set_disk_full(True)
     client.publish(COMMANDS, order("first"))
-    eventually(lambda: unread_bytes_at(lone_console))
-    lone_console.process.send_signal(signal.SIGCONT)
     client.publish(COMMANDS, order("second"))
-    await_answer(client, "second", error="disk_failing")
+    eventually(lambda: "offline" in client.texts(STATUS) or any('"second"' in text for text in client.texts(ANSWERS)))
     assert "offline" not in client.texts(STATUS)
+    await_answer(client, "second", error="disk_failing")
 
 
 def test_a_status_that_a_crashed_broker_restored_is_corrected_while_the_node_is_down(lone_console, broker):
