@@ -74,6 +74,22 @@ void EntryStore::mark_damaged(LogIndex index) {
     change().gaps.add(run);
 }
 
+void EntryStore::reread_damaged() {
+    while (!state_.gaps.empty() && state_.gaps.ranges().front().last <= state_.judged.index) {
+        const IndexRange gap = state_.gaps.ranges().front();
+        std::optional<LogHash> hash = hash_at(gap.first - 1);
+        for (LogIndex index = gap.first; hash && index <= gap.last; ++index) {
+            const std::optional<StoredEntry> entry = peek(index);
+            hash = entry ? std::optional{chain(*hash, *entry)} : std::nullopt;
+        }
+        if (!hash ||
+            !(LogPosition{gap.last, *hash} == state_.judged || continues({gap.last, *hash}) == true)) {
+            return;
+        }
+        change().gaps.remove_through(gap.last);
+    }
+}
+
 void EntryStore::halt(Fork fork) {
     if (!state_.fork) {
         change().fork = fork;

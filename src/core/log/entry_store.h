@@ -29,6 +29,8 @@ public:
     [[nodiscard]] std::optional<bool> continues(LogPosition position);
 
     void mark_damaged(LogIndex index);
+    // Closes the gaps in the delivered prefix whose entries the disk gives again. They may be the last copy.
+    void reread_damaged();
     [[nodiscard]] std::uint64_t entries_damaged() const { return entries_damaged_; }
     void halt(Fork fork);
 

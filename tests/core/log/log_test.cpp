@@ -273,6 +273,20 @@ TEST(LogRefill, DeliversNoPartOfAPackBeforeItsSignature) {
     EXPECT_EQ(node.log->delivered(), 3U);
 }
 
+TEST(LogRefill, ARestartTakesBackEntriesThatTheDiskGivesAgain) {
+    LogRig node;
+    node.grow_to(20);
+    auto kept = std::exchange(node.disk.entries, {});
+    EXPECT_EQ(node.log->entry(7), std::nullopt);
+    node.sync();
+    node.boot();
+    EXPECT_FALSE(node.log->is_whole());
+    node.disk.entries = std::move(kept);
+    node.boot();
+    EXPECT_TRUE(node.log->is_whole());
+    EXPECT_EQ(node.delivered().size(), 20U);
+}
+
 TEST(LateStart, TheOrderIsSpentOnce) {
     LogRig mesh;
     LogRig node;
