@@ -50,7 +50,7 @@ public:
     [[nodiscard]] const LogState& state() const { return entry_store_.state(); }
     [[nodiscard]] LogIndex first_index() const { return state().base.index + 1; }
     [[nodiscard]] LogIndex delivered() const { return delivered_; }
-    [[nodiscard]] bool is_halted() const { return state().fork.has_value(); }
+    [[nodiscard]] bool is_halted() const override { return state().fork.has_value(); }
     // Entries from this index on were all ordered here, in this boot.
     [[nodiscard]] LogIndex first_live() const { return first_live_; }
     [[nodiscard]] LogIndex last_named(NameKey key) const { return conditions_.last_named(key); }

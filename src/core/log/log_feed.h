@@ -28,6 +28,7 @@ public:
     [[nodiscard]] virtual LogPosition tip() const = 0;
     // Compares a neighbour's tip with our log. A difference is a fork: the node halts and says so.
     virtual void hear_tip(NodeId neighbour, LogPosition theirs) = 0;
+    [[nodiscard]] virtual bool is_halted() const { return false; }
 };
 
 inline constexpr std::size_t packed_entry_overhead = 10;

@@ -1,0 +1,25 @@
+# A gate behind a new relay waited for the relay's whole refill
+
+Found by the tester of the core. A gate had missed ten commands when its only relay was swapped. It delivered nothing for 54 to 156 s, a time that grew with the log, and by extrapolation 12 hours late in an incident.
+
+A node fetches its gaps from their start, and serves only what it has. What the gate lacked was at the very end of the relay's gap.
+
+## The fix
+
+A node now runs [errands](../../docs/maintainers/repair.md#errands): it fetches what a stuck neighbour lacks before its own entries, and carries it in memory. Nothing on the air or on the disk changes.
+Saving those entries in the log was set aside. They cannot be checked before the entries that precede them, and a relay with a full card could not save them.
+
+It took four steps, on real processes with 3,200 entries and 30% loss:
+
+| form | the gate caught up after |
+| --- | --- |
+| errands after 1 s for wants that claim to be brief | 24 s, in one run: a gate that hears poorly never claims that |
+| also for wants near the tip | 15 to 25 s, in three runs |
+| the relay's own refill pauses for the handover | 6 to 22 s, in five |
+| and for a neighbour's request for a checkpoint | 6 to 12 s, in six |
+
+The last two have one cause: a relay that has booked the air hardly hears the node behind it. With the relay's own disk the tester measured 7 s.
+
+Each errand or pause costs the relay's own refill 3 to 10 s, and an errand that nobody can serve 30 s of every 90. The entries of an errand cross that link twice.
+
+Tests: `ErrandStory.*` and `ErrandsTest.*`.
