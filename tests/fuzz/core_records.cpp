@@ -5,6 +5,7 @@
 #include "core/console/receipt_writer.h"
 #include "core/log/command_pack.h"
 #include "core/log/entry_search.h"
+#include "core/log/zone_history.h"
 #include "core/proof/authority.h"
 #include "core/proof/verifier.h"
 #include "core/support/console_rig.h"
@@ -69,8 +70,9 @@ void fuzz_log(const std::string& key, LogIndex index, const Bytes& bytes) {
         node.log->hear_entry(each, bytes);
         node.sync();
     }
-    EntrySearch search{{.unit = UnitLabel{gate}}, 1, entries, entries};
-    std::ignore = search.advance(*node.log);
+    const ZoneHistory zones{{.id = gate}, {{{"zones", bytes}}}, node.log->state(), *node.writes};
+    EntrySearch search{{.unit = gate}, 1, entries, entries};
+    std::ignore = search.advance(*node.log, zones);
     ReceiptWriter writer{{gate}, *node.log, node.disk.records, *node.writes};
     writer.report({1, Outcome::done});
     node.sync();
@@ -84,6 +86,7 @@ void fuzz_console(std::uint64_t version, const Bytes& bytes) {
     console.disk.records[command ? command_key(command->progress.ticket) : last_id_key] = bytes;
     console.disk.records[hole_key] = bytes;
     console.disk.records[std::string{retry_index_key_prefix} + "1"] = bytes;
+    console.disk.records[std::string{retry_page_key_prefix} + "0"] = bytes;
     console.boot();
     console.submit(urgent("close", {gate}));
     BitReader in{bytes};
