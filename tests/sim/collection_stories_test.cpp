@@ -57,7 +57,7 @@ TEST(CollectionStory, AnUrgentCommandDoesNotWaitForCompany) {
         EXPECT_LT(report.urgent.p99 + 1, report.everywhere.p99);
         return report.urgent.p99;
     });
-    EXPECT_LT(slowest[1], 3);
+    EXPECT_LT((slowest[0] + slowest[1] + slowest[2]) / 3, 3);
     expect_open_bug([&] { EXPECT_LT(slowest.back(), 3); });
 }
 

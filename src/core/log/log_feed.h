@@ -29,6 +29,7 @@ public:
     // Compares a neighbour's tip with our log. A difference is a fork: the node halts and says so,
     // until that neighbour has this log.
     virtual void hear_tip(NodeId neighbour, LogPosition theirs) = 0;
+    [[nodiscard]] virtual bool is_halted() const { return false; }
 };
 
 inline constexpr std::size_t packed_entry_overhead = 10;
