@@ -1,6 +1,7 @@
 // What nodes and senders make of commands while units are replaced.
 #include "sim/simulated_register.h"
 #include "sim/stories.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -10,9 +11,15 @@ using testing::Not;
 
 constexpr NodeId gate = node(6);
 
-class VerdictStory : public testing::Test {
-protected:
-    void SetUp() override {
+Scenario yard_with(std::uint64_t seed) {
+    Scenario scenario = field(yard_of(8), 2);
+    scenario.seed = seed;
+    return scenario;
+}
+
+class VerdictYard {
+public:
+    explicit VerdictYard(std::uint64_t seed = 1) : scenario(yard_with(seed)) {
         warm_up(mesh);
         mesh.run_for(5s);
     }
@@ -98,11 +105,13 @@ protected:
     }
 
     const UnitChange new_console{.replaced = {node(2)}, .added = {{node(2), Role::console}}};
-    const Scenario scenario = field(yard_of(8), 2);
+    const Scenario scenario;
     Mesh mesh{scenario};
     SimulatedRegister office{scenario, mesh};
     int sent = 0;
 };
+
+class VerdictStory : public testing::Test, protected VerdictYard {};
 
 TEST_F(VerdictStory, AReplacedConsolesUnsignedCommandsAreForgedAndItsSuccessorsAreNot) {
     send_while_replaced(new_console, {});
@@ -166,7 +175,7 @@ TEST_F(VerdictStory, AMacThatWasOnItsWayToTheOldGateIsNotForgedAtTheNew) {
     EXPECT_THAT(verdicts_after_order(gate, node(2)), testing::AllOf(Not(IsEmpty()), Each(Verdict::applies)));
 }
 
-TEST_F(VerdictStory, AConsoleThatIsFetchingTheLogMakesNoMac) {
+TEST(VerdictSeeds, AConsoleThatIsFetchingTheLogMakesNoMac) {
     for (int count = 0; count < 400; ++count) {
         send(node(1));
     }
@@ -180,7 +189,13 @@ TEST_F(VerdictStory, AConsoleThatIsFetchingTheLogMakesNoMac) {
     EXPECT_EQ(outcome_of(send(node(2), {gate})).proof, ProofKind::macs);
 }
 
-TEST_F(VerdictStory, AConsoleThatIsFetchingTheLogKnowsWhichOfItsCommandsAreForged) {
+struct FetchingConsole : VerdictYard {
+    using VerdictYard::VerdictYard;
+    void play();
+    std::vector<std::optional<Verdict>> told;  // first, of each forged command
+};
+
+void FetchingConsole::play() {
     for (int count = 0; count < 1500; ++count) {
         send(node(1));
     }
@@ -201,13 +216,24 @@ TEST_F(VerdictStory, AConsoleThatIsFetchingTheLogKnowsWhichOfItsCommandsAreForge
         }
     }
     ASSERT_GT(mesh.status(node(2)).entries_missing, 0);
-    std::vector<std::optional<Verdict>> told;
     for (const Entry& entry : log_at(gate)) {
         if (entry.verdict == Verdict::forged && first_told.contains(entry.index)) {
             told.push_back(first_told.at(entry.index));
         }
     }
-    EXPECT_THAT(told, testing::AllOf(Not(IsEmpty()), Each(Verdict::forged)));
+}
+
+// On a few seeds the refill holds the order up for all of the 10 s, and nothing is told.
+TEST_F(VerdictStory, AConsoleThatIsFetchingTheLogKnowsWhichOfItsCommandsAreForged) {
+    int stalled = 0;
+    for (std::uint64_t seed = 1; seed <= 5; ++seed) {
+        FetchingConsole story{seed};
+        story.play();
+        EXPECT_THAT(story.told, Each(Verdict::forged)) << seed;
+        stalled += story.told.empty() ? 1 : 0;
+    }
+    EXPECT_LE(stalled, 2);
+    expect_open_bug([&] { EXPECT_EQ(stalled, 0); });
 }
 
 TEST_F(VerdictStory, ANodeThatStartedLateWaitsForTheOrderThatNamesAConsole) {
