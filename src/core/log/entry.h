@@ -89,10 +89,12 @@ struct Freshness {
     bool before_installation = true;      // it is older than this node's data folder, or may be
 };
 
-// The stamp that it would have had without its wait, as far as it tells of that.
+// The stamp that it would have had without its wait, as far as it tells of that. Waits travel rounded up, and
+// a command that was sent just after a unit's installation must not pass for older.
 [[nodiscard]] inline Stamp submitted_stamp(const Entry& entry, int slowdown) {
-    const std::chrono::seconds wait{entry.long_wait_s.value_or(entry.waited_s)};
-    return entry.stamp - Duration{wait} / slowdown / stamp_tick;
+    const std::int64_t told =
+        entry.long_wait_s.value_or(entry.waited_s == waited_unknown ? 0 : entry.waited_s);
+    return entry.stamp - std::chrono::seconds{std::max<std::int64_t>(told - 1, 0)} / stamp_tick / slowdown;
 }
 
 // Whether an expiry that its sender chose has passed, or may have.

@@ -287,7 +287,22 @@ TEST(CommandQueue, ALongWaitTravelsAsMeshTimeAlsoAcrossARestart) {
     for (const LogIndex index : {1, 2}) {
         const Entry entry = open_entry(index, console.stamp_entry());
         EXPECT_EQ(entry.waited_s, waited_unknown);
-        EXPECT_NEAR(submitted_stamp(entry, 1), submitted, 3s / stamp_tick);
+        EXPECT_GE(submitted_stamp(entry, 1), submitted);
+        EXPECT_LE(submitted_stamp(entry, 1), submitted + 1100ms / stamp_tick);
+    }
+}
+
+TEST(CommandQueue, NoWaitMakesACommandSeemToHaveBeenSentSoonerThanItWas) {
+    ConsoleRig console;
+    constexpr Stamp submitted = 1'000'000;
+    console.submit(lasting("inherited broadcast"));
+    console.boot();
+    console.submit(lasting("open", {gate}));
+    console.now += 1100ms;
+    console.source.stamp = submitted + 1100ms / stamp_tick;
+    console.admit();
+    for (const LogIndex index : {1, 2}) {
+        EXPECT_GE(submitted_stamp(open_entry(index, console.stamp_entry()), 1), submitted);
     }
 }
 
