@@ -295,8 +295,9 @@ def test_a_wall_display_cannot_send_and_marks_forged_and_unsigned_entries(make_m
     edit_document(keyless.bundle / "node.json",
                   lambda bundle: bundle["credentials"].update(signing=bundle["credentials"]["own"] * 2))
     mesh.start()
-    for console, text in [(honest, "signed"), (honest, "x" * 200), (keyless, "under a wrong key")]:
-        console.send(text)
+    for text in ["signed", "x" * 200]:
+        honest.send(text)
+    assert keyless.submit("under a wrong key").json["verdict"] == "forged"
     browser.get(f"{honest.url}/#token={(honest.bundle / 'read-token').read_text().strip()}")
     await_text(browser, "#log", "FORGED")
     assert [("FORGED" in row, "unsigned" in row) for row in texts_of(browser, "#log tr")] == [
