@@ -8,8 +8,6 @@ from harness.results import Result, problem_of
 from harness.runs import Contender
 from harness.suites import COST, INCIDENT_TARGETS
 
-RADIOS_WITH_PROMISED_COST = ("disc", "bursty")
-
 
 @dataclass(frozen=True)
 class Distribution:
@@ -27,15 +25,14 @@ def distribution_of(contender: Contender, results: list[Result]) -> Distribution
     runs = [(run, figures) for result in results for run, figures in zip(result.runs, result.figures)]
     # A fault's own cost is judged by the catch-up and resume times, so p99 here is of the calm commands.
     p99s = sorted(figures.get("calm", math.inf) for _, figures in runs)
-    costs = [figures.get("cost", math.inf) for run, figures in runs
-             if run.about["drawn"]["radio"] in RADIOS_WITH_PROMISED_COST]
+    costs = [figures.get("cost", math.inf) for _, figures in runs]
     counts = {"unfinished": sum(problem_of(run) is not None for run, _ in runs),
               "unconfirmed": sum(not run.report or run.report["commands"].get("unconfirmed") != 0 for run, _ in runs),
               "over cost": sum(cost > (COST.required or 0) for cost in costs)}
     return Distribution(contender, len(runs), counts, {
         "median p99": median(p99s), "nine in ten": p99s[math.ceil(len(p99s) * 9 / 10) - 1], "worst": p99s[-1],
         "median confirm": median(figures.get("confirm", math.inf) for _, figures in runs),
-        "median cost": median(costs or [math.nan])})
+        "median cost": median(costs)})
 
 
 def distributions_of(results: list[Result]) -> list[Distribution]:

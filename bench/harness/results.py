@@ -95,12 +95,17 @@ class Result:
     def reaches(self, target: Target, bound: float | None) -> bool:
         return bound is None or meets(target.figure, self.worst(target.figure), bound)
 
+    def missed_promises(self) -> list[str]:
+        """Catch-up and cost bind every row, whatever its own targets are."""
+        return sorted({promise["name"] for report in self.reports() for promise in report["promises"][3:]
+                       if promise["verdict"] in ("missed", "broken")})
+
     def verdict(self) -> str:
         if any(not report["safe"] for report in self.reports()):
             return "WRONG"
         if self.problems():
             return "FAILED"
-        if not all(self.reaches(target, target.required) for target in self.row.targets):
+        if self.missed_promises() or not all(self.reaches(target, target.required) for target in self.row.targets):
             return "MISSED"
         goals = [self.reaches(target, target.goal) for target in self.row.targets if target.goal is not None]
         return "goal" if goals and all(goals) else "met"

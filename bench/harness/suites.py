@@ -36,6 +36,7 @@ def disturbed(name: str, usual: str) -> Row:
 COST = Target("cost", 0.6)
 BUSY_COST = Target("cost", 0.6, 0.35)
 CATCH_UP = Target("catch_up", 5)
+RESUME = Target("resume", 5)
 CONSOLE_DIES = row("console-dies", Target("stall", 5, 3), COST)
 # No figure is required of the odd fields; the goal is that of the random one.
 ODD_P99 = p99(None, 3)
@@ -46,9 +47,9 @@ TIMES_MORE_GOODPUT_GOAL = 5
 LIGHT_LOAD_ROW = "steady-3"
 FULL_LOAD_ROW = "steady-30"
 
-# Over all the incidents of a run. The counts are shares of them.
+# Over all the incidents of a run. The counts are shares of them. By the worst time, a command would have expired.
 INCIDENT_TARGETS = {"unfinished": 0, "unconfirmed": 0, "median p99": 4, "nine in ten": 10, "median confirm": 8,
-                    "over cost": 0.05}
+                    "worst": 30, "over cost": 0}
 
 SUITES = {
     "air": [
@@ -63,7 +64,7 @@ SUITES = {
         row("thousand-10", p99(3, 2), COST),
         row("bursty-10", p99(3, 2), COST),
         row("one-console-30", goodput(15, 25), BUSY_COST),
-        row("sinr-5", p99(4, 3), Target("cost", None, 0.6)),
+        row("sinr-5", p99(4, 3), COST),
         row("sinr-30", goodput(12, 18)),
         row("idle", Target("slowest", 3, 1.5), Target("frame_rate", 0.1, 0.05)),
         CONSOLE_DIES,
@@ -77,7 +78,7 @@ SUITES = {
         row("heal-quiet", CATCH_UP),
         row("refill-node", Target("refill_rate", 40)),
         row("refill-region", Target("refill_rate", 12)),
-        row("blackout", Target("resume", 30)),
+        row("blackout", RESUME),
         row("fire", Target("stall", 10)),
     ],
     "odd": [
@@ -106,9 +107,9 @@ SUITES = {
         row("console-loop", p99(6), COST),
         *(row(name, CATCH_UP, COST) for name in ("churn", "quarter-restarts", "rolling")),
         row("newcomer", CATCH_UP),
-        row("cut-at-peak", Target("catch_up", 8), Target("bystanders", 11), COST),
-        row("cut-long", Target("catch_up", 45), Target("bystanders", 5)),
-        row("power-cuts", Target("resume", 15)),
+        row("cut-at-peak", CATCH_UP, Target("bystanders", 11), COST),
+        row("cut-long", CATCH_UP, Target("bystanders", 5)),
+        row("power-cuts", RESUME),
         row("size220-10", p99(2.2), COST),
         row("size220-peak", p99(7)),
         row("size20-100", p99(3), Target("cost", 0.2)),
@@ -120,7 +121,7 @@ SUITES = {
         row("post-peak", p99(6), COST),
         row("slow-card", Target("bystanders", 3), COST),
         *(row(name, COST) for name in ("on-off", "fades-3")),
-        row("nodes150-1", Target("cost", 0.8, 0.6)),
+        row("nodes150-1", COST),
         *(row(name) for name in ("duds", "fire-quiet", "blast")),
     ],
     "incidents": [row(f"incident-{number:02}") for number in range(1, 41)],

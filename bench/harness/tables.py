@@ -52,10 +52,12 @@ def figures_table(results: list[Result]) -> Table:
     lines = []
     for result in results:
         judged = not result.contender.is_baseline
+        targets = [*(target_text(result, target) for target in result.row.targets),
+                   *(f"!{name}" for name in result.missed_promises())]
         lines.append([result.row.name, result.contender.name, str(max(run.about["hops"] for run in result.runs)),
                       *(worst_and_mean(result, figure) for figure in MAIN_FIGURES),
                       result.verdict() if judged or result.problems() else "",
-                      ", ".join(target_text(result, target) for target in result.row.targets if judged)])
+                      ", ".join(targets) if judged else ""])
     return Table("Worst seed (and mean). Targets are required/goal, and ! marks a miss",
                  ["scenario", "contender", "hops", "p50 s", "p99 s", "goodput", "cost", "air cost", "", "targets"],
                  lines)

@@ -32,9 +32,20 @@ PromiseVerdict verdict_of(std::string name, const Findings& violations, std::uin
 
 }  // namespace
 
+bool RunReport::failed() const {
+    return !safe || !complete ||
+           std::ranges::count(promises, Judgement::broken, &PromiseVerdict::judgement) > 0;
+}
+
 bool RunReport::passed() const {
-    return safe && complete &&
-           std::ranges::count(promises, Judgement::broken, &PromiseVerdict::judgement) == 0;
+    return !failed() && std::ranges::count(promises, Judgement::missed, &PromiseVerdict::judgement) == 0;
+}
+
+std::string_view RunReport::result() const {
+    if (failed()) {
+        return "failed";
+    }
+    return passed() ? "passed" : "missed";
 }
 
 std::optional<double> RunReport::per_command_and_node(double frames) const {

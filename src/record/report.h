@@ -89,8 +89,9 @@ enum class Judgement : std::uint8_t {
     held,
     broken,
     not_judged,  // the run lies outside the promise's stated conditions, or never put it to the test
+    missed,      // its time or cost was passed, in a way that is a known issue
 };
-inline constexpr std::array<std::string_view, 3> judgement_names{"held", "broken", "not judged"};
+inline constexpr std::array<std::string_view, 4> judgement_names{"held", "broken", "not judged", "missed"};
 
 struct PromiseVerdict {
     std::string name;
@@ -139,7 +140,9 @@ struct RunReport {
     bool complete = true;
     std::string first_late;  // in words, if it is not complete
 
-    [[nodiscard]] bool passed() const;  // safe, complete, and no promise broken
+    [[nodiscard]] bool failed() const;              // not safe, not complete, or a promise broken
+    [[nodiscard]] bool passed() const;              // neither that, nor a promise missed
+    [[nodiscard]] std::string_view result() const;  // "passed", "missed" or "failed"
     // A count of transmissions, for each command delivered everywhere and each node.
     [[nodiscard]] std::optional<double> per_command_and_node(double frames) const;
 };

@@ -80,6 +80,7 @@ Json airtime_json(const RunReport& report) {
 
 std::string report_json(const RunReport& report) {
     const Json json{{"passed", report.passed()},
+                    {"result", report.result()},
                     {"safe", report.safe},
                     {"complete", report.complete},
                     {"first_late", report.first_late},

@@ -34,7 +34,11 @@ std::string summary_text(const RunReport& report) {
         text += fmt::format("promise {}  {:<{}}{:<{}} {}\n", promise + 1, verdict.name, promise_width,
                             name_of(verdict.judgement, judgement_names), cell_width, verdict.detail);
     }
-    return text + (report.passed() ? "PASSED\n" : "FAILED\n");
+    if (report.failed()) {
+        return text + "FAILED\n";
+    }
+    return text +
+           (report.passed() ? "PASSED\n" : "MISSED a promised time or cost, with no wrong answer or loss\n");
 }
 
 }  // namespace emberline

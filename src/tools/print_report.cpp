@@ -6,7 +6,7 @@ namespace emberline {
 
 ExitCode print_report(Output& output, const RunReport& report) {
     output.result(nlohmann::json::parse(report_json(report)), summary_text(report));
-    return report.passed() ? ExitCode::ok : ExitCode::negative;
+    return report.failed() ? ExitCode::negative : ExitCode::ok;
 }
 
 }  // namespace emberline

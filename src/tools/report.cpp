@@ -21,7 +21,7 @@ ExitCode write_page(const ReportOptions& options, Output& output) {
     write_text_file(page, report_page(load_scenario(options.folder / scenario_copy_folder), report));
     output.result(
         {{"page", page.string()}, {"passed", report.passed()}},
-        (report.passed() ? "The run passed. Wrote " : "The run failed. Wrote ") + printable(page.string()));
+        "The run's result: " + std::string{report.result()} + ". Wrote " + printable(page.string()));
     return ExitCode::ok;
 }
 

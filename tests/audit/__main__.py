@@ -11,6 +11,7 @@ from dataclasses import asdict, replace
 from pathlib import Path
 
 from .faults import VOTER_DISKS_MAX
+from .figures import catch_up, cost
 from .history import History
 from .judge import describe, judge
 from .plan import Settings
@@ -32,15 +33,17 @@ def settings_from(options: argparse.Namespace) -> Settings:
     return Settings(**{name: getattr(options, name) for name in SETTING_HELP})
 
 
-def judge_folders(folders: list[Path]) -> bool:
+def judge_folders(folders: list[Path]) -> tuple[bool, set[str]]:
+    """Whether every answer was right, and the figures that missed their promise."""
     history = History(read_records(folder / "record.jsonl" for folder in folders))
-    verdicts = judge(history)
-    print(describe(history, verdicts), flush=True)
-    return not any(verdict.violations for verdict in verdicts)
+    verdicts, figures = judge(history), [*catch_up(history), cost(history)]
+    print(describe(history, verdicts, figures), flush=True)
+    return not any(verdict.violations for verdict in verdicts), {each.name for each in figures if each.is_missed}
 
 
 def run_seeds(options: argparse.Namespace) -> bool:
     failed = []
+    missed: set[str] = set()
     for seed in range(options.seed, options.seed + options.seeds):
         options.out.mkdir(parents=True, exist_ok=True)
         folder = Path(tempfile.mkdtemp(prefix=f"seed-{seed}-", dir=options.out)).resolve()
@@ -52,11 +55,18 @@ def run_seeds(options: argparse.Namespace) -> bool:
         )
         with Run(placement) as run:
             run.play()
-        if not judge_folders([folder]):
+        is_right, misses = judge_folders([folder])
+        missed |= misses
+        if not is_right:
             failed.append(seed)
         elif not options.keep:
             shutil.rmtree(folder)
-    print(f"FAILED: seeds {failed}, whose folders are kept" if failed else "No promise was broken.")
+    if failed:
+        print(f"FAILED: seeds {failed}, whose folders are kept")
+    elif missed:
+        print(f"MISSED the promised {' and '.join(sorted(missed))}, a known issue. No other promise was broken.")
+    else:
+        print("No promise was broken.")
     return not failed
 
 
@@ -116,7 +126,7 @@ def make_parser() -> argparse.ArgumentParser:
 
     verb = verbs.add_parser("judge", help="judge the merged records of a run")
     verb.add_argument("folders", type=Path, nargs="+")
-    verb.set_defaults(act=lambda options: judge_folders(options.folders))
+    verb.set_defaults(act=lambda options: judge_folders(options.folders)[0])
     return parser
 
 

@@ -100,13 +100,18 @@ def final_states_stay(history: History) -> Findings:
 def nothing_is_dropped_without_cause(history: History) -> Findings:
     by_ticket = {(event["node"], event["body"]["ticket"]): event["body"]["command"] for event in history.statements}
 
+    def urgent_targets(event: Event) -> set[int]:
+        """Of the urgent commands that its console had been asked for by then."""
+        rivals = (other for other in history.commands.values() if other["urgent"] and other["console"] == event["node"])
+        return {target for rival in rivals for target in rival["targets"]
+                if rival["command"] in history.asks and history.first_ask(rival["command"])["began"] <= event["t"]}
+
     def overtaken(event: Event, targets: list[int]) -> bool:
         body, console = event["body"], event["node"]
         command, began = history.commands[body["command"]], history.first_ask(body["command"])["began"]
         if command["urgent"] or not targets:
             return False
-        rivals = (other for other in history.commands.values() if other["urgent"] and other["console"] == console)
-        taken = {target for rival in rivals for target in rival["targets"]}
+        taken = urgent_targets(event)
         if body["cancelled_by"] is None:  # It has not been given up, or not yet.
             return body["state"] not in DROPPED and set(targets) <= taken
         if (console, body["cancelled_by"]) not in by_ticket:  # A crash, or a copy's end, hid the ticket from all.
@@ -123,7 +128,9 @@ def nothing_is_dropped_without_cause(history: History) -> Findings:
         perishable = command["expiry_s"] or (command["targets"] and not command["urgent"])
         inherited = perishable and history.rebooted(console, began, event["t"])
         retried = (expired or cancelled) and len(history.asks[body["command"]]) > 1
-        unproven = inherited or retried or history.disk_changed(console, until=event["t"])
+        # A disk that changed before the command was given is no cause to drop it, only to doubt what became of it.
+        doubted = (expired or cancelled) and history.disk_changed(console, until=event["t"])
+        unproven = inherited or retried or doubted or history.disk_changed(console, began, event["t"])
         cause = {"expired": expired, "cancelled": cancelled}.get(body["state"], unproven)
         yield unless(cause, f"{body['command']} is {body['state']} for no stated reason")
     # `cancelled_by` names only the last of several urgent commands.
@@ -135,7 +142,8 @@ def nothing_is_dropped_without_cause(history: History) -> Findings:
         if withdrawn := [each["target"] for each in event["body"]["receipts"] if each["state"] == "cancelled"]:
             taken = set() if event["body"]["urgent"] else taken_from[event["node"], event["body"]["ticket"]]
             cause = overtaken(event, withdrawn) or set(withdrawn) <= taken
-            cause = cause or history.disk_changed(event["node"], until=event["t"])
+            if not event["body"]["urgent"] and history.disk_changed(event["node"], until=event["t"]):
+                cause = cause or set(withdrawn) <= urgent_targets(event)  # Another disk had the urgent ticket.
             yield unless(cause, f"{event['body']['command']} is cancelled for {withdrawn} for no stated reason")
 
 

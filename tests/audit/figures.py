@@ -1,4 +1,4 @@
-"""Catch-up time and cost, as clients see them. They are figures beside their promise, and never fail a run."""
+"""Catch-up time and cost, as clients see them. A miss is said as one, but fails no run: it is a known issue."""
 
 from bisect import bisect_left
 from collections import defaultdict
@@ -10,13 +10,18 @@ from typing import Iterator
 from .history import TICK_S, History, by_time, grouped
 
 CATCH_UP_S = 5
-REGION_NODES = 3  # So many that return within `TOGETHER_S` are a region.
-TOGETHER_S = 3
-FREE_BACKLOG = {False: 100, True: 50}  # For one node, and for a region.
-REFILL_PER_S = {False: 40, True: 12}
 ABSENCE_S = 3  # Real time. A status is read three times as often.
 COST_MAX = 0.6
-COST_NODES_MIN = 250
+
+
+@dataclass(frozen=True)
+class Figure:
+    name: str
+    words: str
+    is_missed: bool
+
+    def __str__(self) -> str:
+        return f"  {'MISSED' if self.is_missed else 'kept':9} {self.name} {self.words}"
 
 
 class MeshClock:
@@ -77,7 +82,7 @@ def outages(history: History, clock: MeshClock) -> Iterator[Outage]:
                 yield Outage("another absence", after["node"], began, last_seen)
 
 
-def catch_up(history: History) -> Iterator[str]:
+def catch_up(history: History) -> Iterator[Figure]:
     """Times each return until the node has all that anyone had by then, unless it fails again first."""
     clock = MeshClock(history)
     stolen = history.settings.stolen_ids()
@@ -86,11 +91,10 @@ def catch_up(history: History) -> Iterator[str]:
     for event in by_time(history.all("entry") + history.all("status")):
         index = event["entry"]["index"] if "entry" in event else event["delivered"]
         progress[event["node"]].append((event["t"], index))
-    ends = sorted(outage.ended for outage in known)
     by_node: dict[int, list[Outage]] = defaultdict(list)
     for outage in known:
         by_node[outage.node].append(outage)
-    rows: dict[str, list[tuple[float, int, float]]] = defaultdict(list)
+    rows: dict[str, list[tuple[float, int]]] = defaultdict(list)
     for outage in known:
         due, own = history.newest_before(outage.ended), progress[outage.node]
         at = bisect_left(own, (outage.ended, 0))
@@ -100,20 +104,19 @@ def catch_up(history: History) -> Iterator[str]:
             continue
         if any(other.ended > outage.ended and other.began < reached for other in by_node[outage.node]):
             continue
-        together = bisect_left(ends, outage.ended + TOGETHER_S) - bisect_left(ends, outage.ended - TOGETHER_S)
-        region = together >= REGION_NODES
-        bound_s = CATCH_UP_S + max(backlog - FREE_BACKLOG[region], 0) / REFILL_PER_S[region]
-        rows[outage.cause].append((clock.mesh_s(reached) - clock.mesh_s(outage.ended), backlog, bound_s))
+        rows[outage.cause].append((clock.mesh_s(reached) - clock.mesh_s(outage.ended), backlog))
     for cause, cases in sorted(rows.items()):
-        took_s, backlog, bound_s = max(cases)
-        yield (
-            f"  catch-up  after {cause}: {len(cases)} returns, median {median(case[0] for case in cases):.1f} s, "
-            f"{sum(case[0] > case[2] for case in cases)} past their bound; "
-            f"the longest {took_s:.1f} s for {backlog} commands (bound {bound_s:.1f} s)"
+        took_s, backlog = max(cases)
+        yield Figure(
+            "catch-up",
+            f"after {cause}: {len(cases)} returns, median {median(case[0] for case in cases):.1f} s, "
+            f"{sum(case[0] > CATCH_UP_S for case in cases)} over {CATCH_UP_S} s; "
+            f"the longest {took_s:.1f} s for {backlog} commands",
+            took_s > CATCH_UP_S,
         )
 
 
-def cost(history: History) -> str:
+def cost(history: History) -> Figure:
     """From the first submission to the last, by the nodes' own counters. A kill loses a moment's count."""
     clock = MeshClock(history)
     asked = [history.first_ask(name)["began"] for name in history.commands.keys() & history.asks]
@@ -125,7 +128,10 @@ def cost(history: History) -> str:
             if event["t"] <= moment:
                 counts[event["node"], event["booted"]][side] = event["count"]
     frames, commands = sum(last - first for first, last in counts.values()), history.newest_before(end)
-    return (
-        f"  cost      {frames / max(commands, 1) / history.settings.nodes:.3f} frames a node a command, for {commands} "
-        f"commands in {clock.mesh_s(end) - clock.mesh_s(start):.0f} s (bound {COST_MAX} from {COST_NODES_MIN} nodes)"
+    each = frames / max(commands, 1) / history.settings.nodes
+    return Figure(
+        "cost",
+        f"of {each:.3f} frames a node a command, for {commands} commands in "
+        f"{clock.mesh_s(end) - clock.mesh_s(start):.0f} s (bound {COST_MAX})",
+        each > COST_MAX,
     )

@@ -10,7 +10,7 @@ from . import log_promises as logs
 from . import node_promises as nodes
 from . import time_promises as times
 from . import unit_promises as units
-from .figures import catch_up, cost
+from .figures import Figure
 from .history import History, by_time
 
 EXAMPLES = 3
@@ -89,7 +89,7 @@ def judge(history: History) -> list[Verdict]:
     return verdicts
 
 
-def describe(history: History, verdicts: list[Verdict]) -> str:
+def describe(history: History, verdicts: list[Verdict], figures: list[Figure]) -> str:
     """Says what the run went through too, since a verdict is worth no more than that."""
     seated = {voter: status["t"] for status in reversed(by_time(history.all("status"))) for voter in status["voters"]}
     voters = {event["node"] for event in history.all("disk") if seated.get(event["node"], event["t"]) < event["t"]}
@@ -108,7 +108,6 @@ def describe(history: History, verdicts: list[Verdict]) -> str:
         f"  faults    {dict(faults)}; nodes that said so: {felt}",
         f"  disks     lost by voters {sorted(voters)} and consoles {sorted(harmed & set(consoles))}",
         *map(str, verdicts),
-        *catch_up(history),
-        cost(history),
+        *map(str, figures),
         f"Replay: python3 -m tests.audit run --seed {history.settings.seed} {options}",
     ])

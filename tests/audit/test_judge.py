@@ -353,9 +353,8 @@ def test_catch_up_is_timed_on_the_clock_of_the_mesh():
     story.add("boot", node=2)
     story.deliver(2, 4, "missed")
     story.status(1, mesh_time=round(4 * 6 / TICK_S))  # Six seconds from each event to the next.
-    assert list(catch_up(History(story.events))) == [
-        "  catch-up  after a restart: 1 returns, median 6.0 s, 1 past their bound; "
-        "the longest 6.0 s for 1 commands (bound 5.0 s)"
+    assert list(map(str, catch_up(History(story.events)))) == [
+        "  MISSED    catch-up after a restart: 1 returns, median 6.0 s, 1 over 5 s; the longest 6.0 s for 1 commands"
     ]
 
 
@@ -366,7 +365,7 @@ def test_cost_counts_each_boot_from_the_first_submission():
     story.add("frames", node=1, count=54)
     story.add("frames", node=1, count=2, booted=9)
     story.submit("next", 6)
-    assert "0.500 frames a node a command, for 3 commands" in cost(History(story.events))
+    assert "0.500 frames a node a command, for 3 commands" in cost(History(story.events)).words
 
 
 def test_an_old_disk_excuses_forgetting_but_not_a_false_expiry():
@@ -379,6 +378,18 @@ def test_an_old_disk_excuses_forgetting_but_not_a_false_expiry():
 
     story.answer("open", 1, wait=None, state="expired")
     assert story.broken() == ["dropped is never delivered"]
+
+
+@pytest.mark.parametrize("answer", [
+    {"status": 409, "error": "unsent", "state": "unsent"},
+    {"status": 409, "error": "in_doubt", "state": "in_doubt"},
+    {"status": 409, "error": "overtaken", "state": "pending", "receipt": "cancelled", "urgent": True},
+])
+def test_an_earlier_change_of_disk_is_no_cause_to_drop_a_later_command(answer: dict[str, object]) -> None:
+    story = Story()
+    story.add("disk", node=1, change="wipe")
+    story.submit("later", 6, **answer)
+    assert "nothing is dropped without cause" in story.broken()
 
 
 def test_a_retry_on_a_wiped_disk_may_send_what_had_expired():

@@ -1,4 +1,4 @@
-"""Sixteen real nodes under load meet every kind of fault, and keep every promise."""
+"""Sixteen real nodes under load meet every kind of fault, and keep every promise but those of catch-up time and cost."""
 
 import subprocess
 import sys
@@ -9,3 +9,4 @@ def test_no_promise_is_broken(emberline, repository, tmp_path):
     result = subprocess.run(command, cwd=repository, capture_output=True, text=True)
     assert result.returncode == 0, result.stdout + result.stderr
     assert "untested" not in result.stdout, result.stdout
+    assert ("MISSED" in result.stdout) != ("No promise was broken" in result.stdout), result.stdout

@@ -57,9 +57,10 @@ def test_incidents_are_judged_by_their_distribution(harness):
         figures = [{"calm": p99, "confirm": 1, "cost": p99 / 10} for p99 in p99s]
         return harness("incidents").distributions_of([results.Result(None, contender, [run] * len(p99s), figures)])[0]
 
-    assert distribution([2] * 19 + [99]).misses() == []
-    assert distribution([2] * 8 + [99] * 2).misses() == ["nine in ten", "over cost"]
-    assert distribution([7] * 10, radio="sinr").misses() == ["median p99"]
+    assert distribution([2] * 19 + [99]).misses() == ["worst", "over cost"]
+    assert distribution([2] * 20).misses() == []
+    assert distribution([2] * 8 + [99] * 2).misses() == ["nine in ten", "worst", "over cost"]
+    assert distribution([7] * 10, radio="sinr").misses() == ["median p99", "over cost"]
     assert distribution([2], late="command 1 was refused", unconfirmed=1).misses() == ["unfinished", "unconfirmed"]
 
 
@@ -75,7 +76,7 @@ def test_bench_judges_each_program_and_passes_the_environment_on(repository, emb
         capture_output=True, text=True)
 
     assert result.returncode == 1, result.stderr
-    assert "!goodput >= 29/30" in result.stdout
+    assert "!goodput >= 29/30" in result.stdout and "!cost at most 0.6" in result.stdout
     results = json.loads((tmp_path / "out/results.json").read_text())
     assert [(row["contender"], row["verdict"]) for row in results] == [("small", "MISSED"), ("broken", "FAILED")]
     assert "| steady-30 | small |" in (tmp_path / "out/results.md").read_text()

@@ -122,6 +122,18 @@ TEST(Cost, IsJudgedOnlyWhereItIsPromised) {
     EXPECT_EQ(cost_judgement(8, 221), Judgement::not_judged);
 }
 
+TEST(Cost, AKnownMissIsNeitherAPassNorAFailure) {
+    ToldRun run{told_line(2, {1s})};
+    run.spread(0, {1, 2});
+    for (int frame = 0; frame < 2; ++frame) {
+        run.recorder.transmitted({1s, NodeId{1}, 255});
+    }
+    const RunReport report = run.recorder.finish();
+    EXPECT_EQ(report.promises[4].judgement, Judgement::missed);
+    EXPECT_EQ(report.result(), "missed");
+    EXPECT_THAT(summary_text(report), testing::Not(testing::HasSubstr("PASSED")));
+}
+
 TEST(Stall, CountsOnlyWhileAConnectedConsolesCommandWaits) {
     ToldRun run{with_faults(told_line(3, {1s, 2s, 30s}), {fault_on(FaultKind::mute, {1}, 29s, 50s)})};
     for (const auto& [command, at] : {std::pair{0, 4s}, {1, 8s}, {2, 52s}}) {
@@ -152,6 +164,19 @@ TEST(CatchUp, EndsWithWhatHadBeenDeliveredAtTheHeal) {
     EXPECT_EQ(report.promises[3].judgement, Judgement::held);
     EXPECT_THAT(heal_with_catch_up_at(25s).promises[3], is_broken_by("6.00 s"));
     EXPECT_THAT(heal_with_catch_up_at(std::nullopt).promises[3], is_broken_by("never"));
+}
+
+TEST(CatchUp, NoBacklogOrLoadExcusesMoreThanFiveSeconds) {
+    for (const Duration gap : {50ms, 200ms}) {
+        ToldRun run{with_faults(told_line(3, every(gap, 200)), {fault_on(FaultKind::jam, {3}, 0s, 50s)})};
+        for (std::size_t command = 0; command < 200; ++command) {
+            run.spread(command, {1, 2});
+        }
+        for (std::size_t command = 0; command < 200; ++command) {
+            run.deliver(3, command, 56s);
+        }
+        EXPECT_EQ(run.recorder.finish().promises[3].judgement, Judgement::missed);
+    }
 }
 
 TEST(Resume, RunsFromTheLastBootToTheNextCommandEverywhere) {

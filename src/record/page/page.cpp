@@ -91,6 +91,8 @@ std::string cause_items(const RunReport& report) {
     for (const PromiseVerdict& verdict : report.promises) {
         if (verdict.judgement == Judgement::broken) {
             items += fmt::format("<li>It broke the promise “{}”: {}\n", verdict.name, verdict.detail);
+        } else if (verdict.judgement == Judgement::missed) {
+            items += fmt::format("<li>It missed the promise “{}”: {}\n", verdict.name, verdict.detail);
         }
     }
     if (!report.complete) {
@@ -135,7 +137,7 @@ std::string figure_rows(const RunReport& report) {
 
 std::string report_page(const Scenario& scenario, const RunReport& report) {
     using fmt::arg;
-    return fmt::format(fmt::runtime(frame), arg("result", report.passed() ? "passed" : "failed"),
+    return fmt::format(fmt::runtime(frame), arg("result", report.result()),
                        arg("name", as_text(scenario.name)), arg("scenario", scenario_words(scenario)),
                        arg("causes", cause_items(report)), arg("style", embedded::report_css),
                        arg("promises", promise_rows(report)), arg("figures", figure_rows(report)),
