@@ -76,8 +76,10 @@ Trial resume_trial(const RunReport& report, double boot) {
         first = timing.submitted >= boot ? std::min(first, timing.submitted) : first;
     }
     const double idle = first - boot;
-    return {first, std::ranges::find(report.resumes, boot, &Resume::last_boot)->took - idle,
-            resume_limit_s - idle, fmt::format("the first command after the boot at {:g} s", boot)};
+    const double resume = std::ranges::find(report.resumes, boot, &Resume::last_boot)->took;
+    return {first, resume - idle, resume_limit_s - idle,
+            fmt::format("resume {} after the boot at {:g} s, counted from the first command",
+                        seconds_text(resume), boot)};
 }
 
 std::vector<Trial> trials_of(const Scenario& scenario, const RunReport& report) {

@@ -126,11 +126,13 @@ def nothing_is_dropped_without_cause(history: History) -> Findings:
         expired = command["expiry_s"] and command["expiry_s"] <= history.longest_mesh_time_s(began, event["t"])
         cancelled = overtaken(event, command["targets"])
         perishable = command["expiry_s"] or (command["targets"] and not command["urgent"])
-        inherited = perishable and history.rebooted(console, began, event["t"])
+        restarted = history.rebooted(console, began, event["t"])
         retried = (expired or cancelled) and len(history.asks[body["command"]]) > 1
-        # A disk that changed before the command was given is no cause to drop it, only to doubt what became of it.
-        doubted = (expired or cancelled) and history.disk_changed(console, until=event["t"])
-        unproven = inherited or retried or doubted or history.disk_changed(console, began, event["t"])
+        # A disk that changed before the command was given is no cause alone. It may still be behind the log when
+        # the console restarts, or when a copy has run, and then the console cannot tell what it has sent.
+        behind = history.disk_changed(console, until=event["t"]) and (
+            expired or cancelled or restarted or console in history.copied)
+        unproven = (perishable and restarted) or retried or behind or history.disk_changed(console, began, event["t"])
         cause = {"expired": expired, "cancelled": cancelled}.get(body["state"], unproven)
         yield unless(cause, f"{body['command']} is {body['state']} for no stated reason")
     # `cancelled_by` names only the last of several urgent commands.
