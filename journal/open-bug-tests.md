@@ -15,3 +15,9 @@ expected to fail. Any change reshuffles the simulator's runs, so each story was 
 ## What was worse than recorded
 
 At 40% loss, 30 commands a second across one relay do not merely queue: in two runs of three, next to none got everywhere while the load lasted.
+
+## Checks that printed a pass
+
+`emberline check`, the benchmark and the audit now call every catch-up of over 5 s and every cost of over 0.6 a miss. The audit no longer takes any earlier change of
+a console's disk as a cause to drop a command. The first narrowing went too far, and failed 2 runs of 12: a console that restarts while its new disk is still behind
+the log gives up even urgent commands with no expiry, and says so. That is now a stated cause.

@@ -1,4 +1,4 @@
-"""Sixteen real nodes under load meet every kind of fault, and keep every promise but those of catch-up time and cost."""
+"""Sixteen real nodes under load meet every kind of fault. They may miss only the promised catch-up time and cost."""
 
 import subprocess
 import sys
