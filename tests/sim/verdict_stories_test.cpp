@@ -175,7 +175,7 @@ TEST_F(VerdictStory, AMacThatWasOnItsWayToTheOldGateIsNotForgedAtTheNew) {
     EXPECT_THAT(verdicts_after_order(gate, node(2)), testing::AllOf(Not(IsEmpty()), Each(Verdict::applies)));
 }
 
-TEST(VerdictSeeds, AConsoleThatIsFetchingTheLogMakesNoMac) {
+TEST_F(VerdictStory, AConsoleThatIsFetchingTheLogMakesNoMac) {
     for (int count = 0; count < 400; ++count) {
         send(node(1));
     }
@@ -224,7 +224,7 @@ void FetchingConsole::play() {
 }
 
 // On a few seeds the refill holds the order up for all of the 10 s, and nothing is told.
-TEST_F(VerdictStory, AConsoleThatIsFetchingTheLogKnowsWhichOfItsCommandsAreForged) {
+TEST(VerdictSeeds, AConsoleThatIsFetchingTheLogKnowsWhichOfItsCommandsAreForged) {
     int stalled = 0;
     for (std::uint64_t seed = 1; seed <= 5; ++seed) {
         FetchingConsole story{seed};
