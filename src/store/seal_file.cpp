@@ -35,13 +35,17 @@ SealFile::SealFile(std::filesystem::path path) : path_(std::move(path)) {
     is_ruined_ = !newest_ && std::filesystem::file_size(path_, absent) > sector_bytes && !absent;
 }
 
-void SealFile::save(const Seal& seal) {
+void SealFile::write(const Seal& seal) {
     if (!file_) {
         file_.emplace(path_, O_WRONLY | O_CREAT).give_to_folders_owner();
     }
     const Bytes stored = encode_seal(seal);
     file_->write_at(next_place_ * sector_bytes, std::string{stored.begin(), stored.end()});
-    file_->sync_content();
+}
+
+void SealFile::save(const Seal& seal) {
+    write(seal);
+    file_.value().sync_content();
     if (!is_listed_) {
         sync_folder(path_.parent_path());
         is_listed_ = true;

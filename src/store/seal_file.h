@@ -16,6 +16,8 @@ public:
     [[nodiscard]] bool is_ruined() const { return is_ruined_; }
     // Returns once it is synced. Throws std::system_error.
     void save(const Seal& seal);
+    // Without the sync. The last seal that was saved stays in the other place.
+    void write(const Seal& seal);
 
 private:
     std::filesystem::path path_;

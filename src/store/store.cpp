@@ -23,6 +23,9 @@ constexpr const char* replacement_name = "replacement.db";  // a draft that is w
 constexpr const char* damaged_prefix = "damaged-";
 constexpr const char* seal_name = "seal";
 constexpr std::chrono::minutes check_interval{10};  // a check of a long log holds writes up for seconds
+// A console whose writes take over 4 s holds up the others, so past this the seal is left to the kernel to
+// sync.
+constexpr std::chrono::seconds commit_time_sealed_max{2};
 
 fs::path usable_folder(const fs::path& folder) {
     std::error_code error;
@@ -43,7 +46,9 @@ fs::path usable_folder(const fs::path& folder) {
 // failed sync, whose pages Linux marks clean and never writes. They would be read as saved, and a power cut
 // could then take them back. After this, the cache has only what the card has. SQLite must open the files
 // afresh afterwards, since closing any descriptor drops the process's locks on them.
-void sync_leftovers(const fs::path& folder) {
+// False if a sync failed.
+bool sync_leftovers(const fs::path& folder) {
+    bool has_synced = true;
     for (const char* name : {database_name, journal_name, seal_name, "."}) {
         std::optional<File> file;
         try {
@@ -52,11 +57,13 @@ void sync_leftovers(const fs::path& folder) {
             }
         } catch (const std::system_error& error) {
             spdlog::debug("{}", error.what());  // what it failed to save is dropped
+            has_synced = false;
         }
         if (file) {
             file->drop_from_cache();
         }
     }
+    return has_synced;
 }
 
 std::uint64_t digest_of(const Records& records) {
@@ -94,9 +101,7 @@ Store::Store(const fs::path& folder, MeshId mesh, NodeId node)
     if (!lock_.try_lock()) {
         throw InputError(fmt::format("another emberline process is using {}", folder.string()));
     }
-    if (!fs::is_empty(folder_)) {
-        sync_leftovers(folder_);
-    }
+    const bool card_answers = fs::is_empty(folder_) || sync_leftovers(folder_);
     const std::optional<Seal> copy = seal_copy_.emplace(folder_ / seal_name).newest();
     if (copy) {
         check_owner(*copy);
@@ -119,6 +124,8 @@ Store::Store(const fs::path& folder, MeshId mesh, NodeId node)
     }
     seal_.records_digest = digest_of(records_);
     damage_pending_ = !damage_.empty();
+    // The files may be sound, and mending them would then destroy them.
+    write_protected_ = write_protected_ || (damage_pending_ && !card_answers);
     footing_ = damage_pending_ ? Footing::damaged : footing_;
     try {
         if (footing_ == Footing::unsettled) {
@@ -260,7 +267,8 @@ void Store::write(const WriteBatch& batch) {
     has_failed_ = true;
     if (write_protected_) {
         throw std::runtime_error(fmt::format(
-            "{} was write-protected when this node started; mend that, and restart it", folder_.string()));
+            "{} was write-protected or out of reach when this node started; mend that, and restart it",
+            folder_.string()));
     }
     const auto writing = [&] {
         require_files();
@@ -303,6 +311,16 @@ void Store::attempt(const std::function<void()>& writing) {
 void Store::regain_footing() {
     if (footing_ == Footing::stale) {
         reopen();
+    } else if (footing_ == Footing::damaged && !reader_ && !damage_pending_ && seal_.commits > 0) {
+        // It would not open, but the card may only have been out then. A rebuild would keep no entry.
+        try {
+            reopen();
+        } catch (const SqliteError& error) {
+            if (!error.is_damage()) {
+                throw;
+            }
+            require_working_card();
+        }
     }
     if (footing_ >= Footing::unsettled && fails_check()) {
         footing_ = Footing::damaged;
@@ -324,6 +342,13 @@ void Store::regain_footing() {
     }
 }
 
+// A read that fails shows damage only on a card that takes a write.
+void Store::require_working_card() {
+    if (seal_.commits > 0 && !damage_pending_) {
+        seal_copy_->save(seal_);
+    }
+}
+
 // The connections share one index of the journal, which is built anew only once both have closed.
 void Store::reopen() {
     require_files();
@@ -331,6 +356,7 @@ void Store::reopen() {
     for (const char* name : {database_name, journal_name}) {
         File{folder_ / name, O_RDWR | O_CREAT}.give_to_folders_owner();
     }
+    require_working_card();  // and on one that is out, they read what the cache has
     sync_leftovers(folder_);
     {
         const std::scoped_lock lock{reader_mutex_};
@@ -360,6 +386,7 @@ void Store::commit(const WriteBatch& batch) {
     Seal next = seal_;
     next.format = disk_format_version;
     ++next.commits;
+    const auto began = std::chrono::steady_clock::now();
     writer_->commit([&] {
         for (const auto& [key, value] : batch.records) {
             if (const auto old = records_.find(key); old != records_.end()) {
@@ -383,7 +410,12 @@ void Store::commit(const WriteBatch& batch) {
     }
     seal_ = next;
     damage_pending_ = false;
-    seal_copy_->save(seal_);  // after the commit, so that it never leads
+    // After the commit, so that it never leads.
+    if (std::chrono::steady_clock::now() - began < commit_time_sealed_max) {
+        seal_copy_->save(seal_);
+    } else {
+        seal_copy_->write(seal_);
+    }
     writer_->recycle_long_journal();
     require_files();
 }
@@ -423,7 +455,7 @@ void Store::put_replacement_in_place() {
     sync_folder(folder_);
 }
 
-void Store::copy_sound_rows(Database& to) const {
+void Store::copy_sound_rows(Database& to) {
     // Damage must show again at the next boot unless a commit comes first, and a missing seal shows it.
     if (!damage_pending_) {
         to.put_seal(seal_);
@@ -432,9 +464,22 @@ void Store::copy_sound_rows(Database& to) const {
         to.put_record(key, value);
     }
     // Each entry is looked up alone, so that a damaged page costs only those beneath it.
-    for (LogIndex index = 1; reader_ && index <= seal_.highest_index; ++index) {
-        if (const std::optional<Bytes> entry = writer_ ? writer_->read_entry(index) : read_entry(index)) {
+    const auto copy = [&](LogIndex index) {
+        const std::optional<Bytes> entry = writer_ ? writer_->read_entry(index) : read_entry(index);
+        if (entry) {
             to.put_entry(index, *entry);
+        }
+        return entry.has_value();
+    };
+    std::vector<bool> is_copied;
+    for (LogIndex index = 1; reader_ && index <= seal_.highest_index; ++index) {
+        is_copied.push_back(copy(index));
+    }
+    // The card may have been out meanwhile.
+    require_working_card();
+    for (std::size_t place = 0; place < is_copied.size(); ++place) {
+        if (!is_copied[place]) {
+            copy(place + 1);
         }
     }
 }

@@ -68,12 +68,13 @@ private:
     [[nodiscard]] bool fails_check();
     void attempt(const std::function<void()>& writing);
     void regain_footing();
+    void require_working_card();
     void reopen();
     void settle();
     void commit(const WriteBatch& batch);
     void make_replacement();
     void put_replacement_in_place();
-    void copy_sound_rows(Database& to) const;
+    void copy_sound_rows(Database& to);
 
     std::filesystem::path folder_;
     File lock_;

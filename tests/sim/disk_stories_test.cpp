@@ -164,6 +164,26 @@ TEST(DiskStory, AnOrderToStartAtThePresentDoesNotOutlastCatchingUp) {
     EXPECT_FALSE(mesh.host(node(16)).disk().folder.records.contains(log_late_start_key));
 }
 
+TEST(DiskStory, OnlyANeighbourThatHasBeenInTheMeshSpendsAnOrderToStartAtThePresent) {
+    for (const bool is_in_mesh : {true, false}) {
+        Mesh mesh{field(yard_of(12), 1)};
+        warm_up(mesh);
+        ASSERT_TRUE(makes_progress(mesh));
+        for (const NodeId off : {node(1), node(11), node(12)}) {
+            mesh.crash(off);
+        }
+        if (!is_in_mesh) {
+            mesh.cut(FaultKind::partition, {node(11), node(12)});
+        }
+        mesh.run_for(20s);
+        mesh.boot(node(11));
+        mesh.boot(node(12));
+        mesh.call(node(12), [](Node& relay, Instant now) { relay.start_at_present(now); });
+        mesh.run_for(30s);
+        EXPECT_NE(mesh.host(node(12)).disk().folder.records.contains(log_late_start_key), is_in_mesh);
+    }
+}
+
 TEST(DiskStory, ANodeTellsOfNoKeyThatItHasNotSaved) {
     const Scenario scenario = field(yard_of(12), 1);
     Mesh mesh{scenario};

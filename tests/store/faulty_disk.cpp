@@ -8,6 +8,9 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <thread>
+#include <utility>
+
 namespace emberline {
 namespace {
 
@@ -23,6 +26,9 @@ int fail_with(int cause) {
 }
 
 bool fails(FaultyDisk::Call call) {
+    if (disk != nullptr && disk->is_out && call != FaultyDisk::Call::write) {
+        return true;
+    }
     if (disk == nullptr || !disk->fault || disk->fault->call != call) {
         return false;
     }
@@ -44,6 +50,7 @@ int sync_file(int descriptor) {
     }
     if (disk != nullptr) {
         disk->synced.push_back(std::filesystem::read_symlink(path_of(descriptor)));
+        std::this_thread::sleep_for(std::exchange(disk->next_sync_takes, {}));
     }
     const bool works = !fails(FaultyDisk::Call::sync);
     if (card() != nullptr) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <vector>
 
 #include "store/forgetful_card.h"
@@ -25,6 +26,8 @@ struct FaultyDisk {
     std::optional<FileId> unreadable;
     bool write_protected = false;
     bool has_no_room_for_files = false;
+    bool is_out = false;  // syncs and reads fail, and no byte is harmed
+    std::chrono::milliseconds next_sync_takes{};
     bool is_dead = false;               // nothing changes a file, as after a kill
     std::optional<ForgetfulCard> card;  // it takes the syncs, in place of the real one
     bool evicts_at_once = false;        // what a failed sync did not save

@@ -284,6 +284,37 @@ TEST_F(StoreTest, AMendedFolderHoldsJustTheRecordsThatItGave) {
     EXPECT_TRUE(open().recover().records == given);
 }
 
+TEST_F(StoreTest, ACardThatIsOutForAWhileLosesNothing) {
+    open().write(batch_of_entries(1, 1000));
+    {
+        Store store = open();
+        store.write({});
+        disk.is_out = true;
+        for (int tries = 0; tries < 3; ++tries) {
+            EXPECT_THROW(store.write({}), std::runtime_error);
+        }
+        disk.is_out = false;
+        store.write({});
+    }
+    {
+        disk.is_out = true;
+        Store store = open();
+        disk.is_out = false;
+        EXPECT_THAT([&] { store.write({}); }, ThrowsMessage<std::runtime_error>(HasSubstr("restart")));
+    }
+    EXPECT_EQ(open().damage(), "");
+    EXPECT_EQ(entries_in(open(), 1000), 1000);
+}
+
+TEST_F(StoreTest, AVerySlowCardGetsOneSyncAWrite) {
+    Store store = open();
+    store.write(batch_of_entries(1, 1));
+    disk.synced.clear();
+    disk.next_sync_takes = std::chrono::seconds{2};
+    store.write(batch_of_entries(2, 2));
+    EXPECT_EQ(disk.synced.size(), 1);
+}
+
 TEST_F(StoreTest, NeverTakesALostDatabaseForANewOne) {
     open().write(batch_of_entries(1, 3));
     fs::resize_file(folder / "node.db", 0);

@@ -37,6 +37,10 @@ public:
     void start_at_present();
     // It has learnt that. An order that stayed armed would skip what a later outage makes it miss.
     void spend_late_start_order();
+    // The longest log that a neighbour has shown in this boot is as long as this one, and is not blank.
+    [[nodiscard]] bool is_level_with_neighbours() const {
+        return highest_tip_heard_ == tip().index && highest_tip_heard_ > inherited_;
+    }
 
     // Call step() after a durable write, and before a batch leaves if needs_step().
     [[nodiscard]] bool needs_step() const { return entry_store_.has_changed(); }
@@ -88,6 +92,9 @@ private:
     LogIndex inherited_;
     bool late_start_ordered_;
     bool has_heard_mesh_ = false;  // in this boot
+    LogIndex highest_tip_heard_ = 0;
+    std::uint64_t damage_seen_ = 0;
+    std::optional<WriteId> rereads_after_;  // it saves new damage, and shows that the card answers
     LogIndex delivered_;
     LogIndex reported_;
     LogIndex first_live_;

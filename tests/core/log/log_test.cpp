@@ -241,20 +241,15 @@ TEST(Conditions, ALateStarterJudgesOnlyWhatItsHistoryProves) {
     EXPECT_FALSE(node.log->is_whole());
 }
 
-TEST(LateStart, ANeighbourWithTheSameLogSpendsTheOrder) {
-    LogRig mesh;
+TEST(LogRefill, EntriesThatFailedToReadAreTakenBackOnceAWriteWorks) {
     LogRig node;
-    mesh.grow_to(5);
-    node.grow_to(5);
-    node.boot();
-    node.log->start_at_present();
-    node.log->hear_tip(NodeId{8}, mesh.log->tip());
+    node.grow_to(20);
+    auto kept = std::exchange(node.disk.entries, {});
+    EXPECT_EQ(node.log->entry(7), std::nullopt);
+    node.log->step();
+    node.disk.entries = std::move(kept);
     node.sync();
-    node.boot();
-    mesh.grow_to(120);
-    node.log->jump_to(mesh.log->tip());
-    EXPECT_EQ(node.refill(mesh), 115U);
-    EXPECT_EQ(node.log->first_index(), 1U);
+    EXPECT_TRUE(node.log->is_whole());
 }
 
 TEST(LogRefill, DeliversNoPartOfAPackBeforeItsSignature) {
