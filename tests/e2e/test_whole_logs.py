@@ -2,7 +2,9 @@
 
 import json
 import os
+import resource
 import shutil
+import signal
 import socket
 import subprocess
 import threading
@@ -34,6 +36,21 @@ def test_an_export_takes_in_no_message_for_a_closed_stream(mesh: LiveMesh, tmp_p
     subprocess.run([mesh.program, "log", "export", tmp_path / "log.jsonl", "--data", relay.data], check=True,
                    preexec_fn=lambda: os.close(2))
     assert [line[0] for line in (tmp_path / "log.jsonl").read_text().splitlines()] == ["{"]
+
+
+def test_a_warning_of_the_store_is_not_printed_among_the_entries(lone_console: LiveNode) -> None:
+    def fill_disk() -> None:
+        signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+        resource.setrlimit(resource.RLIMIT_FSIZE, (0, 0))
+
+    lone_console.send(b"one", wait="delivered")
+    lone_console.kill()
+    shown = subprocess.run(
+        [lone_console.mesh.program, "log", "--json", "--bundle", lone_console.bundle, "--data", lone_console.data],
+        check=True, capture_output=True, text=True,
+        preexec_fn=fill_disk)
+    assert "cannot write" in shown.stderr
+    assert [json.loads(line)["text"] for line in shown.stdout.splitlines()] == ["one"]
 
 
 def test_a_node_that_dies_resets_an_answer_that_has_no_chunks(lone_console: LiveNode) -> None:

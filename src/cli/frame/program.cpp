@@ -1,5 +1,7 @@
 // The only file that includes CLI11.
 #include <fcntl.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
@@ -141,6 +143,7 @@ Option Command::add_option(const std::string& names, const std::string& help, co
 int run_program(const CommandHelp& help, const std::function<void(Command)>& add_commands, int argc,
                 const char* const* argv) {
     fill_closed_streams();
+    spdlog::set_default_logger(spdlog::stderr_logger_mt("program"));  // standard output is for results
     Invocation invocation;
     const auto fail = [&](ExitCode code, const std::exception& error) {
         const bool json = std::find(argv, argv + argc, std::string_view{json_flag}) != argv + argc;
