@@ -5,6 +5,7 @@
 #include <map>
 
 #include "medium/small_field.h"
+#include "support/open_bug.h"
 
 namespace emberline::airlink {
 namespace {
@@ -166,6 +167,16 @@ TEST_F(Switchboards, NeitherASleeperNorALoneNodeVouchesForTheLastMediumsTime) {
     join(2, 22, 42s);
     pass(1s, {});
     EXPECT_NE(turns_of(11).front().era, 7U);
+}
+
+// To them, a medium that ran on without them looks like one that died.
+TEST_F(Switchboards, OpenBugMostNodesThatWereCutOffDoNotVouchForTheLastMediumsTime) {
+    join(1, 11, 42s, 7);
+    join(2, 22, 42s, 7);
+    pass(1s, {});
+    join(3, 33, 60s, 7);
+    pass(100ms, {});
+    expect_open_bug([&] { EXPECT_NE(turns_of(11).front().era, 7U); });
 }
 
 TEST_F(Switchboards, AMediumThatWasStarvedAsItBeganStillGathersItsPeers) {

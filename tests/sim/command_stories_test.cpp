@@ -4,6 +4,7 @@
 #include "core/support/console_rig.h"
 #include "sim/layouts.h"
 #include "sim/mesh.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -303,6 +304,15 @@ TEST_F(CommandStory, AConsoleWithAnOldDiskFindsWhatItHasSentAndRepeatsNothing) {
     send(truck, lasting("sound siren"));
     ASSERT_TRUE(all_deliver(2));
     EXPECT_THAT(log_of(gate), ElementsAre("close gate 7", "sound siren"));
+}
+
+TEST_F(CommandStory, OpenBugARetryAtAnotherConsoleMakesNoSecondCommand) {
+    const Submission submission{.payload = bytes_of("open"), .retry_key = "a"};
+    send(post, submission);
+    ASSERT_TRUE(all_deliver(1));
+    send(truck, submission);
+    mesh.run_for(30s);
+    expect_open_bug([&] { EXPECT_EQ(mesh.status(gate).delivered, 1U); });
 }
 
 TEST_F(CommandStory, ARetryGivenUpOutOfReachIsInDoubtUntilTheVotersHearItsConsoleAgain) {

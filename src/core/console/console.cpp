@@ -173,7 +173,8 @@ void Console::on_own_entry(LogIndex index, const StoredEntry& stored) {
 // A lost disk sent it, or another copy of this console.
 void Console::note_unbooked(const Entry& entry) {
     if (entry.retry_tag) {
-        book_.other_keys().add_logged(entry.index, *entry.retry_tag);
+        book_.other_keys().add_logged(entry.index, *entry.retry_tag,
+                                      entry.index > log_.inherited ? entry.stamp : 0);
         for (BookedCommand* command : book_.find_tagged(*entry.retry_tag)) {
             if (has_key_taken_by(command->submission, entry)) {
                 queue_.reject(*command);

@@ -61,7 +61,7 @@ RetryIndex::RetryIndex(const Records& records, WriteQueue& writes) : writes_(wri
         std::ignore = in.number_up_to(log_index_max);
         const std::optional<StoredEntry> entry = decode_stored(in.rest());
         if (const std::optional<RetryTag> tag = entry ? open_entry(index, *entry).retry_tag : std::nullopt) {
-            add_logged(index, *tag);
+            add_logged(index, *tag, entry.value().stamp);
         }
         writes_.erase(record);
     }
@@ -74,7 +74,8 @@ void RetryIndex::add_forgotten(const CommandRecord& command) {
     }
 }
 
-void RetryIndex::add_logged(LogIndex index, RetryTag tag) {
+void RetryIndex::add_logged(LogIndex index, RetryTag tag, Stamp stamp) {
+    mesh_time_ = std::max(mesh_time_, stamp);
     add({.hash = stem_of(tag), .index = index});
 }
 

@@ -31,7 +31,8 @@ public:
     RetryIndex(const Records& records, WriteQueue& writes);
 
     void add_forgotten(const CommandRecord& command);
-    void add_logged(LogIndex index, RetryTag tag);
+    // An imported log is searched before the node knows the time, so the key dates from `stamp` at least.
+    void add_logged(LogIndex index, RetryTag tag, Stamp stamp);
     // Mesh time runs no faster than real time, so no key goes too soon.
     void retire(Stamp mesh_time);
     // Those that are, or may be, this submission's. The newest is first.

@@ -5,6 +5,7 @@
 #include "core/console/retry_tag.h"
 #include "core/log/command_body.h"
 #include "core/support/console_rig.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -464,6 +465,46 @@ TEST_F(Retry, AKeyOutlastsItsTicketByAWholeIncident) {
                   spare.disk.records,
                   [](const auto& record) { return record.first.starts_with(retry_page_key_prefix); }),
               retry_pages_min);
+}
+
+TEST_F(Retry, TheKeysOfAnImportedLogOutlastTheConsoleLearningTheTime) {
+    constexpr Stamp present = 2 * retry_keys_last / stamp_tick;
+    admit(original);
+    original.source.stamp = present;
+    for (std::size_t count = 0; count < 2 * history_commands_max; ++count) {
+        send(original, keyed(std::to_string(count)));
+    }
+    catch_up(spare);
+    spare.console->set_mesh_time(spare.now, original.source.stamp, 0);
+    EXPECT_TRUE(spare.offer(keyed("0")).repeated);
+}
+
+TEST_F(Retry, OpenBugAKeyHoldsThoughAWipedConsoleStartedAtThePresent) {
+    admit(original);
+    send(original, keyed("a"));
+    spare.log.base.index = spare.log.judged.index = 1;
+    admit(spare);
+    spare.submit(keyed("a"));
+    expect_open_bug([&] { EXPECT_FALSE(spare.queue().has_next()); });
+}
+
+TEST_F(Retry, OpenBugACancelledCommandStaysSoOnAnotherDisk) {
+    admit(original);
+    const Ticket open = original.submit(first_try(keyed("a", "open", {gate})));
+    send(original, urgent("close", {gate}));
+    ASSERT_EQ(original.state(open), cancelled);
+    admit(spare);
+    catch_up(spare);
+    spare.submit(keyed("a", "open", {gate}));
+    expect_open_bug([&] { EXPECT_FALSE(spare.queue().has_next()); });
+}
+
+TEST_F(Retry, OpenBugTheKeyOfALongFirstTryTakesNoOtherCommandOnAnotherDisk) {
+    admit(original);
+    send(original, first_try(keyed("a", std::string(200, 'x'))));
+    admit(spare);
+    catch_up(spare);
+    expect_open_bug([&] { EXPECT_EQ(spare.offer(keyed("a", "other")).refusal, Refusal::key_reused); });
 }
 
 TEST_F(Retry, TheKeysThatFormat2FoundInTheLogStillHold) {

@@ -4,6 +4,7 @@
 #include "core/console/retry_tag.h"
 #include "core/log/command_body.h"
 #include "core/support/console_rig.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -95,6 +96,15 @@ TEST(Zone, WhatWasPassedOnTheWordOfARosterThatProvesOutdatedIsCancelled) {
               std::pair(CommandState::cancelled, CommandState::cancelled));
     EXPECT_EQ(rig.progress(open).cancelled_by, close);
     EXPECT_EQ(rig.progress(close).receipts.front().target, no_node);
+}
+
+TEST(Zone, OpenBugNothingOlderFollowsAnUrgentOneAtAMemberOfARosterThatTheConsoleHasNotHeardOf) {
+    ConsoleRig rig;
+    rig.submit(lasting("open", {NodeId{5}}));  // which has joined the zone
+    rig.submit(to_north(urgent("close"), 2));
+    rig.admit();
+    const bool has_passed = open_entry(1, rig.stamp_entry()).zone.has_value();
+    expect_open_bug([&] { EXPECT_FALSE(has_passed && rig.queue().has_next()); });
 }
 
 TEST(Zone, ItsNameAndTheSubjectCountAsTheirBytesAlone) {
