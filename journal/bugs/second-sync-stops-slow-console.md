@@ -5,7 +5,7 @@ Found by the tester of the store's fixes, and caused by [the synced seal](damage
 The two syncs cannot run side by side: a seal that may lead its commit would make every ordinary power cut look like damage. So after a commit of 2 s or more, the seal is written and not synced.
 On such a card, damage in a power cut can still pass for an older disk, back to the last seal that the kernel has written out.
 
-With that, all of the slow console's commands were accepted in each of three runs of the tester's script. In two of them the other console still stalled once, for 5.4 s, and the cause of that was not found.
-One write that is slower than the last, such as the first slow one or a checkpoint, is known to do this.
+With that, all of the slow console's commands were accepted in each of three runs of the tester's script. In two of them the other console still stalled once, for 5.4 s.
+Four more runs, two of which stalled, were traced: every slow write had one sync, and there was no checkpoint. So the stall is not the seal's. The first slow write, which nothing foresees, is the suspect.
 
 Test: `StoreTest.AVerySlowCardGetsOneSyncAWrite`.

@@ -66,6 +66,18 @@ bool sync_leftovers(const fs::path& folder) {
     return has_synced;
 }
 
+// Opening reads the whole journal, and the reader must not wait for the card meanwhile.
+void read_ahead(const fs::path& folder) {
+    constexpr std::size_t header_bytes = 4096;
+    constexpr std::size_t journal_bytes = std::size_t{2} << 20U;  // twice its usual limit
+    try {
+        std::ignore = File{folder / database_name, O_RDONLY}.read_at(0, header_bytes);
+        std::ignore = File{folder / journal_name, O_RDONLY}.read_at(0, journal_bytes);
+    } catch (const std::system_error& error) {
+        spdlog::debug("{}", error.what());  // SQLite will meet it too
+    }
+}
+
 std::uint64_t digest_of(const Records& records) {
     std::uint64_t digest = 0;
     for (const auto& [key, value] : records) {
@@ -358,6 +370,7 @@ void Store::reopen() {
     }
     require_working_card();  // and on one that is out, they read what the cache has
     sync_leftovers(folder_);
+    read_ahead(folder_);
     {
         const std::scoped_lock lock{reader_mutex_};
         close();
