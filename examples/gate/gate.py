@@ -34,7 +34,9 @@ PATIENCE_S = 30
 SETTLE_S = 5
 POSITIONS = ("open", "close")
 PAGE = 256  # entries. Only a short read shows the log as it is now
-OWED_MAX = 256  # a node keeps no more reports
+# One flood holds this many reports and reasons. More would hold up the report on the newest command.
+OWED_MAX = 64
+REASONS_MAX = 15
 
 
 @dataclasses.dataclass
@@ -102,10 +104,10 @@ class Controller:
     def tell_position(self, position: str) -> None:
         self.call("POST", f"/v1/state?state={position}")
 
-    def owe(self, entry: Document, reason: str) -> None:
+    def owe(self, entry: Document, outcome: str, reason: str) -> None:
         if reason:
             logging.warning("entry %d: %s", entry["index"], reason)
-        report = f"failed?reason={urllib.parse.quote(reason)}&" if reason else "done?"
+        report = f"{outcome}?reason={urllib.parse.quote(reason)}&" if reason else f"{outcome}?"
         paths = [*(self.state.owed or "").split(), f"/v1/log/{entry['index']}/{report}mesh={self.state.mesh}"]
         self.state.owed = "\n".join(paths[-OWED_MAX:])
 
@@ -164,12 +166,13 @@ class Controller:
 
     def deal_with(self, named: list[Document], newest: Document | None, end: int) -> None:
         reason = self.obey(newest) if newest else ""
-        for entry in named[-OWED_MAX:]:
+        answered = named[-OWED_MAX:]
+        for place, entry in enumerate(answered, start=-len(answered)):
             # The sender of an overridden command is told so, and a forged one has no sender.
             if entry is not newest and entry["verdict"] not in ("overridden", "forged"):
-                self.owe(entry, excuse(entry))
+                self.owe(entry, "failed", excuse(entry) if place >= -REASONS_MAX else "")
         if newest:
-            self.owe(newest, reason)
+            self.owe(newest, "failed" if reason else "done", reason)
             self.state.new = False
         has_turned_page = end // PAGE > self.state.index // PAGE
         self.state.index = end
@@ -201,6 +204,17 @@ def position_in(entry: Document) -> str:
     return word if word in POSITIONS else ""
 
 
+def groups_in(session: int) -> set[int]:
+    """The process groups in which something of that session still runs."""
+    groups = set()
+    for path in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError, ValueError):
+            state, _, group, its_session = (path / "stat").read_bytes().rpartition(b")")[2].split()[:4]
+            if int(its_session) == session and state != b"Z":
+                groups.add(int(group))
+    return groups
+
+
 def start_keeper() -> tuple[int, int]:
     """A process and a pipe to it. It is sent a session's id, and ends that session once the pipe closes."""
     theirs, ours = os.pipe()
@@ -210,21 +224,24 @@ def start_keeper() -> tuple[int, int]:
     try:
         os.setsid()
         os.close(ours)
-        session = int(open(theirs).read())
-        for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
+        for group in groups_in(int(open(theirs).read())):
             with contextlib.suppress(OSError):
-                if os.getsid(pid) == session:
-                    os.killpg(os.getpgid(pid), signal.SIGKILL)
+                os.killpg(group, signal.SIGKILL)
     finally:
         os._exit(0)
 
 
 def actuate(words: list[str], limit_s: float) -> str:
-    """Gives the reason for a failure, or nothing. Neither the actuator nor what it starts outlives the call."""
+    """Gives the reason for a failure, or nothing. The move lasts until all that the actuator starts has ended."""
     keeper, pipe = start_keeper()  # even a SIGKILL of this program closes the pipe
     try:
-        code = subprocess.run(words, timeout=limit_s, start_new_session=True,
-                              preexec_fn=lambda: os.write(pipe, b"%d" % os.getpid())).returncode
+        deadline = time.monotonic() + limit_s
+        move = subprocess.Popen(words, start_new_session=True, preexec_fn=lambda: os.write(pipe, b"%d" % os.getpid()))
+        code = move.wait(limit_s)
+        while not code and groups_in(move.pid):
+            if time.monotonic() > deadline:
+                return "stuck"
+            time.sleep(POLL_S)
     except subprocess.TimeoutExpired:
         return "stuck"
     except OSError:

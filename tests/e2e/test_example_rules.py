@@ -142,6 +142,19 @@ def test_a_command_that_is_not_understood_bars_an_open_but_no_close(start_gate, 
         f"/v1/log/1/{report}mesh=m", "/v1/log/2/failed?reason=not%20understood&mesh=m"}
 
 
+def test_a_move_in_the_background_is_awaited(load, tmp_path):
+    assert load("gate/gate.py").actuate(["sh", "-c", f"(sleep 0.5; touch {tmp_path}/moved) &"], 600) == ""
+    assert (tmp_path / "moved").exists()
+
+
+def test_after_a_long_absence_the_newest_report_goes_first_and_all_fit_one_flood(start_gate, node):
+    node.log = [entry(index, "close") for index in range(1, 301)]
+    start_gate().step()
+    reports = [post for post in node.posts if "/log/" in post]
+    assert (reports[0], len(reports)) == ("/v1/log/300/done?mesh=m", 64)
+    assert 0 < sum("reason" in report for report in reports) <= 16
+
+
 def test_a_new_gate_begins_where_its_node_does(start_gate, node):
     gate = start_gate()
     node.status.update(caught_up=False, delivered=0)
