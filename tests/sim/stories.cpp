@@ -3,6 +3,7 @@
 #include "scenario/geometry.h"
 #include "scenario/provisioning.h"
 #include "sim/swarm/draw.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 
@@ -92,13 +93,19 @@ RunReport play(Scenario scenario, TrueTime end) {
     return run.report;
 }
 
-std::array<double, 3> on_three_seeds(Scenario scenario,
+std::array<double, 3> on_three_seeds(Scenario scenario, double limit,
                                      const std::function<double(const Scenario&)>& figure) {
     std::array<double, 3> figures{};
     for (scenario.seed = 1; scenario.seed <= figures.size(); ++scenario.seed) {
         figures.at(scenario.seed - 1) = figure(scenario);
     }
     std::ranges::sort(figures);
+    double worst = figures.back();
+    for (const std::uint64_t end = scenario.seed + 100; worst <= limit && scenario.seed < end;
+         ++scenario.seed) {
+        worst = figure(scenario);
+    }
+    expect_open_bug([&] { EXPECT_LE(worst, limit); });
     return figures;
 }
 

@@ -39,8 +39,10 @@ std::vector<NodeId> relays_near(const Scenario& scenario, Point place, std::size
 // Plays the scenario until `end`, and expects no wrong answer and no command left behind.
 RunReport play(Scenario scenario, TrueTime end);
 
-// The figures of the same story on seeds 1 to 3, the least first.
-std::array<double, 3> on_three_seeds(Scenario scenario, const std::function<double(const Scenario&)>& figure);
+// For a limit that some seeds miss. Gives the figures of seeds 1 to 3, the least first, and expects as an
+// open bug that one of them, or of the next hundred, is over the limit.
+std::array<double, 3> on_three_seeds(Scenario scenario, double limit,
+                                     const std::function<double(const Scenario&)>& figure);
 
 void warm_up(Mesh& mesh);  // until time 0
 // Every running node gets the whole log, and every running console a new command accepted.

@@ -226,7 +226,7 @@ void FetchingConsole::play() {
 // On a few seeds the refill holds the order up for all of the 10 s, and nothing is told.
 TEST(VerdictSeeds, AConsoleThatIsFetchingTheLogKnowsWhichOfItsCommandsAreForged) {
     int stalled = 0;
-    for (std::uint64_t seed = 1; seed <= 5; ++seed) {
+    for (std::uint64_t seed = 1; seed <= 5 || (stalled == 0 && seed <= 200); ++seed) {
         FetchingConsole story{seed};
         story.play();
         EXPECT_THAT(story.told, Each(Verdict::forged)) << seed;

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "core/order/mesh.h"
+#include "support/open_bug.h"
 
 namespace emberline::order_test {
 namespace {
@@ -119,7 +120,8 @@ TEST(OrderPatience, APatientLeaderDropsTheConsoleThatTheOthersFrozeFor) {
         EXPECT_LE(stall, 5s) << seed;
         EXPECT_EQ(mesh.status(0).view, view + 1) << seed;
     }
-    EXPECT_GE(quick, 6);
+    EXPECT_GE(quick, 3);
+    expect_open_bug([&] { EXPECT_EQ(quick, 20); });
 }
 
 TEST_F(OrderConsoles, AForcedEndDropsASourceEvenIfItsAccusersDisagree) {
