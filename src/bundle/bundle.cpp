@@ -64,7 +64,7 @@ void update_bundle(const std::filesystem::path& folder, const Bundle& bundle) {
     write_document(folder / bundle_config_file, std::move(document));
 }
 
-Bundle read_bundle(const std::filesystem::path& folder) {
+Bundle read_bundle_config(const std::filesystem::path& folder) {
     Bundle bundle;
     read_document(folder / bundle_config_file, [&bundle](const nlohmann::json& document) {
         bundle = mesh_from_json(document);
@@ -78,6 +78,11 @@ Bundle read_bundle(const std::filesystem::path& folder) {
             bundle.config.credentials = credentials_from_json(document.at("credentials"));
         }
     });
+    return bundle;
+}
+
+Bundle read_bundle(const std::filesystem::path& folder) {
+    Bundle bundle = read_bundle_config(folder);
     bundle.config.directory = read_names(folder, bundle.config.mesh);
     bundle.api_token = read_token(folder / bundle_token_file);
     if (exists(folder / bundle_read_token_file)) {

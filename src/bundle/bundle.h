@@ -32,6 +32,8 @@ void update_bundle(const std::filesystem::path& folder, const Bundle& bundle);
 [[nodiscard]] std::string read_token(const std::filesystem::path& path);
 // Throws InputError if it is missing or damaged.
 [[nodiscard]] Bundle read_bundle(const std::filesystem::path& folder);
+// The same for `node.json` alone, which has no names and no tokens.
+[[nodiscard]] Bundle read_bundle_config(const std::filesystem::path& folder);
 // Nothing in that case.
 [[nodiscard]] std::optional<Bundle> find_bundle(const std::filesystem::path& folder);
 

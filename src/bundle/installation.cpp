@@ -66,20 +66,41 @@ void require_no_older_keys(const NodeConfig& next, const NodeConfig& before, con
     }
 }
 
+// Damage to one file of a bundle must not hide what the others say.
+std::optional<NodeConfig> config_in(const fs::path& folder) {
+    try {
+        return read_bundle_config(folder).config;
+    } catch (const InputError&) {
+        return std::nullopt;
+    }
+}
+
+// One that cannot be read may have been changed, so a fresh one takes its place.
+std::string token_in(const fs::path& folder, std::string_view file) {
+    try {
+        return file == bundle_read_token_file && !exists(folder / file) ? "" : read_token(folder / file);
+    } catch (const InputError&) {
+        return fresh_token();
+    }
+}
+
 // A token may have been changed because it leaked, so only one that the node has never seen replaces it.
 // Gives the new list of past tokens.
 TokenHashes choose_tokens(Bundle& bundle, const fs::path& folder) {
     TokenHashes hashes{hash_of(bundle.api_token), hash_of(bundle.read_token)};
     for (const fs::path& place : {folder, kept_folder(folder, bundle.config)}) {
-        const std::optional<Bundle> before = find_bundle(place);
-        if (!before || !is_same_node(before->config, bundle.config)) {
+        const std::optional<NodeConfig> before = config_in(place);
+        const std::optional<TokenHashes> past = past_tokens_in(place);
+        const bool may_be_its_own =
+            past ? past->contains(hash_of(bundle.api_token)) : exists(place / bundle_config_file);
+        if (before ? !is_same_node(*before, bundle.config) : !may_be_its_own) {
             continue;
         }
-        const std::optional<TokenHashes> past = past_tokens_in(place);
         // With no list, as after an earlier release, only new keys show that the tokens are new.
-        const bool has_new_keys = bundle.config.orders.own_since > before->config.orders.own_since;
-        for (const auto token : {&Bundle::api_token, &Bundle::read_token}) {
-            const std::string& own = *before.*token;
+        const bool has_new_keys = before && bundle.config.orders.own_since > before->orders.own_since;
+        for (const auto& [token, file] : {std::pair{&Bundle::api_token, bundle_token_file},
+                                          std::pair{&Bundle::read_token, bundle_read_token_file}}) {
+            const std::string own = token_in(place, file);
             if (past ? past->contains(hash_of(bundle.*token)) : !has_new_keys && !own.empty()) {
                 bundle.*token = own;
             }
@@ -98,8 +119,8 @@ Bundle install_bundle(const fs::path& source, const fs::path& folder) {
     if (is_symlink(folder) || (exists(folder) && equivalent(source, folder))) {
         throw InputError(fmt::format("cannot install into {}: it is a link, or the source", folder.string()));
     }
-    if (const std::optional<Bundle> before = find_bundle(folder)) {
-        require_no_older_keys(bundle.config, before->config, folder);
+    if (const std::optional<NodeConfig> before = config_in(folder)) {
+        require_no_older_keys(bundle.config, *before, folder);
     }
     const TokenHashes hashes = choose_tokens(bundle, folder);
     const Handover handover{folder, folder / ".."};
@@ -150,6 +171,7 @@ std::optional<fs::path> keep_other_bundle(const fs::path& source, const fs::path
     handover.finish();
     // From here on the folder holds no bundle, so a second run cannot take a mix of the two for the old one.
     remove_for_good(folder / bundle_config_file);
+    remove_for_good(folder / past_tokens_file);
     return kept;
 }
 

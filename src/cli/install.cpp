@@ -27,7 +27,9 @@ ExitCode run_install(const InstallOptions& options, Output& output) {
     const Bundle bundle = install_bundle(options.source, options.folder);
     if (const Bundle offered = read_bundle(options.source);
         offered.api_token != bundle.api_token || offered.read_token != bundle.read_token) {
-        output.note("This unit keeps its own tokens, which are not those in that bundle.");
+        output.note(
+            "This unit keeps its own tokens, which are not those in that bundle. One that could not be read "
+            "is drawn anew.");
     }
     const NodeConfig& config = bundle.config;
     const std::string mesh = hex_name(config.mesh);
