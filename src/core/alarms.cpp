@@ -33,8 +33,10 @@ std::vector<std::string> find_alarms(const NodeFacts& facts, const NodeStatus& s
     std::vector<std::string> alarms;
     if (status.revocation.is_disowned) {
         alarms.emplace_back(
-            "This console's bundle came from an old copy of the register, so its commands would be forged. "
-            "Run `revoke --update-register`, then `provision --replace`, and install the new bundle.");
+            "This console's bundle is outdated, or came from an old copy of the register, so its commands "
+            "may be forged. "
+            "If `provision --add-authority` has written it a new one, install that. Otherwise run `revoke "
+            "--update-register`, then `provision --replace`, and install the new bundle.");
     } else if (status.revocation.is_revoked) {
         alarms.emplace_back("This unit has been revoked. It needs a new bundle, from `provision --replace`.");
     } else if (status.revocation.is_left_behind && status.cut_off) {

@@ -1,6 +1,7 @@
 // What nodes and senders make of commands while units are replaced.
 #include "sim/simulated_register.h"
 #include "sim/stories.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -55,6 +56,18 @@ protected:
             mesh.act(ActionKind::wipe_disk, unit);
         }
         mesh.boot(unit);
+    }
+
+    void boot_keyless_console(NodeId unit) {
+        NodeConfig keyless = mesh.host(unit).config();
+        keyless.role = Role::console;
+        keyless.credentials.reset();
+        keyless.orders.is_keyless_addition = true;
+        mesh.crash(unit);
+        mesh.host(unit).install(keyless);
+        mesh.act(ActionKind::wipe_disk, unit);
+        mesh.boot(unit);
+        mesh.run_for(30s);
     }
 
     // With their findings applied, up to the first that it cannot judge yet.
@@ -276,17 +289,25 @@ TEST_F(VerdictStory, AUnitThatGetsItsKeysLateReadsTheOrdersAndChangesNoEarlierRe
 
 TEST_F(VerdictStory, AConsoleFromARegisterWithNoAuthorityTakesNoCommandOnceItSeesAProof) {
     outcome_of(send(node(1), {gate}));
-    NodeConfig keyless = mesh.host(node(8)).config();
-    keyless.role = Role::console;
-    keyless.credentials.reset();
-    keyless.orders.is_keyless_addition = true;
-    mesh.crash(node(8));
-    mesh.host(node(8)).install(keyless);
-    mesh.act(ActionKind::wipe_disk, node(8));
-    mesh.boot(node(8));
-    mesh.run_for(30s);
+    boot_keyless_console(node(8));
     EXPECT_TRUE(mesh.status(node(8)).revocation.is_disowned);
     EXPECT_EQ(mesh.submitted().at(send(node(8))).refusal, Refusal::revoked);
+}
+
+TEST_F(VerdictStory, AKeylessConsoleThatCameBeforeTheFirstProofIsNotDisowned) {
+    boot_keyless_console(node(2));
+    mesh.crash(node(2));
+    outcome_of(send(node(1), {gate}));
+    mesh.boot(node(2));
+    mesh.run_for(30s);
+    ASSERT_EQ(log_at(node(2)).size(), log_at(gate).size());
+    EXPECT_FALSE(mesh.status(node(2)).revocation.is_revoked);
+}
+
+TEST_F(VerdictStory, AConsoleFromAnOldRegisterIsDisownedEvenIfItCameBeforeTheFirstProof) {
+    boot_keyless_console(node(8));
+    outcome_of(send(node(1), {gate}));
+    expect_open_bug([&] { EXPECT_TRUE(mesh.status(node(8)).revocation.is_disowned); });
 }
 
 TEST_F(VerdictStory, AConsoleThatIsMadeARelayBringsItsOwnOrder) {

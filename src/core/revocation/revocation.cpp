@@ -15,14 +15,18 @@ constexpr Duration switch_delay = 5s;
 constexpr Duration volunteers_awaited = 10s;
 constexpr Duration look_gap = 1s;
 constexpr Duration later_key_remembered = 2min;
+constexpr const char* before_proofs_record = "authority/before-proofs";
 
 }  // namespace
 
 Revocation::Revocation(const NodeConfig& config, const Records& records, WriteQueue& writes,
                        GossipStore& gossip_store, Console* console)
     : config_(config),
+      writes_(writes),
       chain_(config.credentials, records, writes, gossip_store),
-      keys_(config, records, writes, gossip_store) {
+      keys_(config, records, writes, gossip_store),
+      may_postdate_authority_(config.orders.is_keyless_addition && !config.credentials &&
+                              !records.contains(before_proofs_record)) {
     if (console != nullptr) {
         courier_.emplace(*console, chain_, keys_).add(config.orders.open);
         return;
@@ -47,6 +51,13 @@ void Revocation::on_entry(LogIndex index, const StoredEntry& entry, bool is_in_p
     } else if (const auto page = read_order_as<KeyPage>(payload);
                page && is_in_prefix && page->order == chain_.name_of(page->number)) {
         keys_.add_page(*page, payload);
+    }
+}
+
+// So it was in the register that got the authority, and counts like any console whose keys are yet to come.
+void Revocation::note_no_proofs() {
+    if (std::exchange(may_postdate_authority_, false)) {
+        writes_.put(before_proofs_record, {});
     }
 }
 

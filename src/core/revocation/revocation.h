@@ -18,7 +18,9 @@ public:
     void on_entry(LogIndex index, const StoredEntry& entry, bool is_in_prefix);
     void hear_notice(const Notice& notice);
     // The log has a proof, so the mesh has an authority, whatever this node's bundle says.
-    void note_proofs() { lacks_keys_ = config_.orders.is_keyless_addition && !config_.credentials; }
+    void note_proofs() { lacks_keys_ = may_postdate_authority_; }
+    // This node has caught up on a whole log that has none.
+    void note_no_proofs();
     // Why this node does not take them, in words; nothing if it does.
     [[nodiscard]] std::optional<std::string> carry(Instant now, std::span<const Bytes> signed_orders,
                                                    Order& ordering);
@@ -46,6 +48,7 @@ private:
     void step_key_change(Instant now, Order& order);
 
     const NodeConfig& config_;
+    WriteQueue& writes_;
     OrderChain chain_;
     KeyStore keys_;
     std::optional<Courier> courier_;
@@ -57,7 +60,8 @@ private:
     Instant revoked_since_;  // as far as this boot knows
     bool is_revoked_ = false;
     bool is_disowned_ = false;
-    bool lacks_keys_ = false;           // a register from before the authority added this console
+    bool may_postdate_authority_;       // a register with no authority added this console, who knows when
+    bool lacks_keys_ = false;           // and the mesh had one when it came
     bool is_barred_by_others_ = false;  // it replaces a unit whose id they keep out
 };
 
