@@ -7,6 +7,7 @@
 #include "cli/operate/log_source.h"
 #include "core/base/names.h"
 #include "core/log/transfer.h"
+#include "field/naming.h"
 #include "field/provision.h"
 #include "tools/commands.h"
 
@@ -99,7 +100,8 @@ void require_no_known_loss(const SuccessorOptions& options, LogIndex inherited, 
 }
 
 // The successor that the same command has made in that folder, if it has.
-std::optional<Bundle> made_already(const fs::path& folder, const Bundle& wanted, const Roster& roster) {
+std::optional<Bundle> made_already(const fs::path& folder, const Bundle& wanted, const Roster& roster,
+                                   std::span<const NodeId> not_founders, ProofPolicy policy) {
     if (!holds_mesh(folder)) {
         return std::nullopt;
     }
@@ -107,11 +109,15 @@ std::optional<Bundle> made_already(const fs::path& folder, const Bundle& wanted,
     const auto is_same_unit = [](const auto& registered, const Unit& unit) {
         return registered.first == unit.id && registered.second == unit.role;
     };
-    const bool is_same = known.mesh.predecessor == wanted.predecessor &&
-                         known.mesh.config.inheritance.entries == wanted.config.inheritance.entries &&
-                         known.mesh.config.radio.slowdown == wanted.config.radio.slowdown &&
-                         std::ranges::equal(known.roles, roster.units, is_same_unit) &&
-                         exists(folder / inherited_log_file);
+    const bool is_same =
+        known.mesh.predecessor == wanted.predecessor &&
+        known.mesh.config.inheritance.entries == wanted.config.inheritance.entries &&
+        known.mesh.config.radio.slowdown == wanted.config.radio.slowdown &&
+        std::ranges::equal(known.roles, roster.units, is_same_unit) &&
+        name_units({}, roster, {}).directory.units == known.names.units &&
+        std::ranges::find_first_of(not_founders, founders_of(known.mesh.config)) == not_founders.end() &&
+        known.authority && known.authority->policy.demands_proof == policy.demands_proof &&
+        exists(folder / inherited_log_file);
     return is_same ? std::optional{known.mesh} : std::nullopt;
 }
 
@@ -132,13 +138,15 @@ ExitCode start_successor(const SuccessorOptions& options, Output& output) {
     if (options.abandoned != hex_name(mesh.predecessor.value())) {
         throw CommandFailure(ExitCode::negative, warning(*mesh.predecessor, mesh.config.inheritance.entries));
     }
-    if (const std::optional<Bundle> made = made_already(options.folder, mesh, roster)) {
+    const ProofPolicy policy{options.demands_proof || old.demands_proof};
+    if (const std::optional<Bundle> made =
+            made_already(options.folder, mesh, roster, options.not_founders, policy)) {
         mesh = *made;
     } else {
         const auto progress = [&](std::size_t written, std::size_t total) {
             output.progress(static_cast<double>(written) / static_cast<double>(total), "writing bundles");
         };
-        found_mesh(mesh, roster, options.folder, progress, {options.demands_proof || old.demands_proof}, [&] {
+        found_mesh(mesh, roster, options.folder, progress, policy, [&] {
             copy.finish();
             // No rename reaches a folder that is a stick's own root.
             fs::copy_file(copy_path, options.folder / inherited_log_file);
