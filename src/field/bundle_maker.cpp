@@ -1,8 +1,30 @@
 #include "field/bundle_maker.h"
 
+#include <algorithm>
+
 #include "bundle/secrets.h"
 
 namespace emberline {
+namespace {
+
+// Of an order of units, or of a page.
+OrderNumber number_of(const Bytes& order) {
+    const std::optional<KeyPage> page = read_order_as<KeyPage>(order);
+    return page ? page->number : read_order_as<UnitOrder>(order).value().number;
+}
+
+OrderNumber last_order_about(const OrderHistory& history, NodeId id) {
+    OrderNumber last = 0;
+    for (const Bytes& bytes : history.orders) {
+        const UnitOrder order = read_order_as<UnitOrder>(bytes).value();
+        if (order.consoles.contains(id) || std::ranges::count(order.voided, id) > 0) {
+            last = order.number;
+        }
+    }
+    return last;
+}
+
+}  // namespace
 
 BundleMaker::BundleMaker(const Register& known) : known_(known) {
     if (known.authority) {
@@ -24,19 +46,34 @@ Bundle BundleMaker::new_bundle(NodeId id) const {
     return bundle;
 }
 
+// An open order takes effect when a console brings it, and its replacement may be a spare in a box. So this
+// bundle is dated before all the open orders that it does not need itself.
 Bundle BundleMaker::stand_in_bundle(NodeId id) const {
     Bundle bundle = new_bundle(id);
-    // An open order may never count, and the pair keys would then be wrong. Without them a console signs.
-    if (bundle.config.credentials && known_.history.confirmed < known_.history.orders.size()) {
-        bundle.config.credentials->pair_keys.clear();
+    OrdersAtIssue& orders = bundle.config.orders;
+    orders.count = std::max(known_.history.confirmed, last_order_about(known_.history, id));
+    std::erase_if(orders.open, [&](const Bytes& order) { return number_of(order) > orders.count; });
+    // The register has only their next keys. A console signs what it sends to those.
+    for (const NodeId voided : voided_after(known_.history, orders.count)) {
+        bundle.config.credentials.value().pair_keys.erase(voided);
     }
     return bundle;
+}
+
+bool BundleMaker::has_present_keys(const NodeConfig& config) const {
+    const std::optional<Credentials>& held = config.credentials;
+    return known_.authority && held && held->own == known_.authority->node_key(config.id) &&
+           config.role == known_.roles.at(config.id) &&
+           (config.role == Role::relay || held->signing == known_.authority->console_key(config.id));
 }
 
 void BundleMaker::bring_up_to_date(NodeConfig& config) const {
     config.directory = known_.names.share_of(config.id, config.role);
     config.nodes_at_founding = known_.mesh.config.nodes_at_founding;
     if (config.role == Role::console) {
+        Directory& names = config.directory;
+        names.revision = known_.undisputed_revision.value_or(names.revision);
+        names.names_revision = std::min(names.names_revision, names.revision);
         std::set<NodeId> roster{config.roster.begin(), config.roster.end()};
         for (const auto& [id, role] : known_.roles) {
             roster.insert(id);

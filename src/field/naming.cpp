@@ -56,17 +56,26 @@ Naming name_units(const Directory& before, const Roster& roster, std::span<const
 }
 
 // A restored register would count a revision a second time, so they follow the clock where it allows.
-void revise(Directory& directory, const Directory& before) {
+void revise(Directory& directory, const Directory& before, bool outdates_all) {
     using namespace std::chrono;
     constexpr sys_days first_day = 2025y / January / 1;
     constexpr std::int64_t clock_max = std::numeric_limits<std::int32_t>::max();
     const std::int64_t now = floor<seconds>(system_clock::now() - first_day).count();
     directory.revise_from(before);
+    if (outdates_all) {
+        directory.revision = directory.names_revision = before.revision + 1;
+    }
     if (directory.revision != before.revision && now > directory.revision && now < clock_max) {
         const bool moves_name = directory.names_revision == directory.revision;
         directory.revision = static_cast<std::uint32_t>(now);
         directory.names_revision = moves_name ? directory.revision : directory.names_revision;
     }
+}
+
+bool contradicts(const Roster& roster, const Directory& directory) {
+    Directory wanted = name_units(directory, roster, {}).directory;
+    wanted.revise_from(directory);
+    return wanted.revision != directory.revision;
 }
 
 }  // namespace emberline

@@ -16,6 +16,10 @@ struct Naming {
 [[nodiscard]] Naming name_units(const Directory& before, const Roster& roster, std::span<const NodeId> fixed);
 
 // Sets the revisions of a directory that replaces `before` in a mesh that may be running.
-void revise(Directory& directory, const Directory& before);
+// With `outdates_all`, both rise even if nothing differs.
+void revise(Directory& directory, const Directory& before, bool outdates_all);
+
+// Whether taking all of the roster would move a name or a zone.
+[[nodiscard]] bool contradicts(const Roster& roster, const Directory& directory);
 
 }  // namespace emberline

@@ -85,6 +85,7 @@ Provisioned enrol(Register& known, std::span<const Unit> units) {
     }
     for (const Unit& unit : units) {
         known.roles[unit.id] = unit.role;
+        known.may_be_replaced.erase(unit.id);
     }
     result.registered = known.roles.size();
     return result;
@@ -106,40 +107,70 @@ void take_later_names(Register& known, const fs::path& folder) {
         if (bundle && bundle->config.mesh == known.mesh.config.mesh && bundle->config.role == role &&
             bundle->config.directory.revision > known.names.revision) {
             known.names = bundle->config.directory;
+            known.undisputed_revision.reset();
         }
     }
 }
 
+// If the roster contradicts the register, the register may be an old copy. A console that got its names under
+// the newest revision would then confirm a zone without some members.
+void rename_units(Register& known, const Roster& roster, std::span<const NodeId> fixed, bool rename,
+                  Provisioned& result) {
+    Naming naming = name_units(known.names, roster, rename ? std::span<const NodeId>{} : fixed);
+    const std::uint32_t undisputed = known.undisputed_revision.value_or(known.names.revision);
+    revise(naming.directory, known.names, rename && std::exchange(known.may_lack_revisions, false));
+    known.names = std::move(naming.directory);
+    result.outdates_consoles = known.names.revision != undisputed && contradicts(roster, known.names);
+    known.undisputed_revision = result.outdates_consoles ? std::optional{undisputed} : std::nullopt;
+    result.not_renamed = std::move(naming.kept);
+    result.shared_names = std::move(naming.shared);
+}
+
 bool tells_the_same(const NodeConfig& one, const NodeConfig& other) {
     return one.directory.units == other.directory.units && one.roster == other.roster &&
-           one.nodes_at_founding == other.nodes_at_founding;
+           one.nodes_at_founding == other.nodes_at_founding &&
+           (one.role == Role::relay || one.directory.revision == other.directory.revision);
 }
 
 // The bundles of earlier units that differ now, from the register that was or from what the folder holds.
-std::vector<Bundle> changed_bundles(const Register& before, const Register& known,
-                                    const std::set<NodeId>& untold, const fs::path& folder,
-                                    Provisioned& result) {
+std::vector<Bundle> changed_bundles(const Register& before, const Register& known, const nlohmann::json& note,
+                                    const fs::path& folder, Provisioned& result) {
     const BundleMaker old_maker{before};
     const BundleMaker maker{known};
+    const auto untold = note.value("to_install", std::set<NodeId>{});
+    // An interrupted run wrote these, perhaps with orders and keys that it never saved.
+    auto half_written = note.value("replaced", std::set<NodeId>{});
+    half_written.merge(note.value("new_tokens", std::set<NodeId>{}));
+    const std::set<NodeId> being_voided = voided_after(known.history, known.history.confirmed);
     std::vector<Bundle> bundles;
     for (const auto& [id, role] : before.roles) {
-        if (contains(result.replaced, id) || known.history.revoked.contains(id)) {
+        std::optional<Bundle> bundle = find_bundle(bundle_folder(folder, id));
+        const bool is_revoked = known.history.revoked.contains(id);
+        const bool has_keys = bundle && maker.has_present_keys(bundle->config);
+        if (contains(result.replaced, id) ||
+            (is_revoked && !has_keys && !known.may_be_replaced.contains(id))) {
             continue;
+        }
+        if (half_written.contains(id) || (is_revoked && !has_keys)) {
+            bundle.reset();
         }
         NodeConfig was{.id = id, .role = role};
         old_maker.bring_up_to_date(was);
-        std::optional<Bundle> bundle = find_bundle(bundle_folder(folder, id));
         const auto is_behind = [&maker](const NodeConfig& config) {
             NodeConfig now = config;
             maker.bring_up_to_date(now);
             return !tells_the_same(config, now);
         };
-        if (!is_behind(was) && !untold.contains(id) && !(bundle && is_behind(bundle->config))) {
+        if (!is_behind(was) && !untold.contains(id) && !half_written.contains(id) &&
+            !(bundle && is_behind(bundle->config))) {
             continue;
         }
         if (!bundle) {
             bundle = maker.stand_in_bundle(id);
             result.new_tokens.push_back(id);
+        }
+        if (is_revoked || being_voided.contains(id)) {
+            result.replacements_only.push_back(id);
         }
         maker.bring_up_to_date(bundle->config);
         bundles.push_back(std::move(*bundle));
@@ -248,23 +279,21 @@ Provisioned extend_mesh(const Roster& roster, std::span<const NodeId> replace, c
         }
     }
     Provisioned result = enrol(known, wanted);
-    Naming naming = name_units(before.names, roster, rename ? std::span<const NodeId>{} : skipped);
-    known.names = std::move(naming.directory);
-    revise(known.names, before.names);
-    result.not_renamed = std::move(naming.kept);
-    result.shared_names = std::move(naming.shared);
+    rename_units(known, roster, skipped, rename, result);
     if (!result.added.empty()) {
         note_growth(known);
     }
 
-    const std::vector<Bundle> changed =
-        changed_bundles(before, known, note.value("to_install", std::set<NodeId>{}), folder, result);
-    take_over(result.new_tokens, note, "new_tokens", result.to_install);
+    const std::vector<Bundle> changed = changed_bundles(before, known, note, folder, result);
     take_over(result.added, note, "added", skipped);
     std::erase_if(skipped, [&](NodeId id) { return contains(result.added, id); });
     result.skipped = std::move(skipped);
-    unfinished.write(
-        {{"to_install", result.to_install}, {"new_tokens", result.new_tokens}, {"added", result.added}});
+    std::set<NodeId> replaced = note.value("replaced", std::set<NodeId>{});
+    replaced.insert(result.replaced.begin(), result.replaced.end());
+    unfinished.write({{"to_install", result.to_install},
+                      {"new_tokens", result.new_tokens},
+                      {"added", result.added},
+                      {"replaced", replaced}});
 
     const BundleMaker maker{known};
     std::size_t written = 0;

@@ -28,6 +28,8 @@ struct Provisioned {
     std::vector<NodeId> new_tokens;   // of those: they were not in the folder, and are written anew
     std::vector<NodeId> not_renamed;  // units that the roster would rename, had that been asked for
     std::vector<std::string> shared_names;
+    std::vector<NodeId> replacements_only;  // of `to_install`: an earlier unit with that id must not get it
+    bool outdates_consoles = false;         // even those with new bundles, since the roster is disputed
 };
 
 [[nodiscard]] std::filesystem::path bundle_folder(const std::filesystem::path& folder, NodeId id);

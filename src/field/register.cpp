@@ -43,6 +43,11 @@ Register read_register(const std::filesystem::path& folder) {
                                 authority->value("node_salts", Salts{}),
                                 authority->value("console_salts", Salts{})};
         }
+        if (document.contains("undisputed_revision")) {
+            result.undisputed_revision = document.at("undisputed_revision").get<std::uint32_t>();
+        }
+        result.may_lack_revisions = document.value("may_lack_revisions", false);
+        result.may_be_replaced = document.value("may_be_replaced", std::set<NodeId>{});
         if (document.contains("names")) {
             names = directory_from_json(document.at("names"));
         }
@@ -66,6 +71,11 @@ RegisterLock::RegisterLock(const std::filesystem::path& folder)
 void RegisterLock::write(const Register& known, std::string_view file) const {
     nlohmann::json document = mesh_to_json(known.mesh);
     document["names"] = directory_to_json(known.names);
+    if (known.undisputed_revision) {
+        document["undisputed_revision"] = *known.undisputed_revision;
+    }
+    document["may_lack_revisions"] = known.may_lack_revisions;
+    document["may_be_replaced"] = known.may_be_replaced;
     for (const Role role : {Role::relay, Role::console}) {
         document["nodes"][std::string{role_name(role)}] = nlohmann::json::array();
     }

@@ -15,6 +15,12 @@ struct Register {
     std::optional<Authority> authority;  // a mesh of release 1.0.0 has none until it is given one
     OrderHistory history;
     Directory names;
+    // The roster has contradicted `names` since this revision, so consoles' bundles claim no later one.
+    std::optional<std::uint32_t> undisputed_revision;
+    // What no order tells an old copy: whether the mesh has had later names, and which revoked relays have
+    // had new bundles.
+    bool may_lack_revisions = false;
+    std::set<NodeId> may_be_replaced;
 };
 
 // To look at it. Throws InputError if it is missing or damaged.

@@ -96,11 +96,21 @@ std::string describe_naming(const Provisioned& done, const Roster& roster) {
             fmt::format("The roster has other names, zones or places for: {}. To take them, add --rename.\n",
                         listed(done.not_renamed));
     }
+    if (done.outdates_consoles) {
+        words +=
+            "Until you do, or put those rows right and run this again, the consoles' rosters count as "
+            "outdated, and they confirm no zone.\n";
+    }
     if (!done.to_install.empty()) {
         words += fmt::format(
             "Names, zones or the list of units have changed in these bundles: {}. Install each again, and "
             "restart its node.\n",
             listed(done.to_install));
+    }
+    if (!done.replacements_only.empty()) {
+        words += fmt::format(
+            "The bundles of {} are for the units that replace those. Never install them on the old ones.\n",
+            listed(done.replacements_only));
     }
     if (!done.new_tokens.empty()) {
         words += describe_new_tokens(done.new_tokens);

@@ -101,6 +101,8 @@ Register sign(const RevokeOptions& options, const OrderDesk& desk, const std::ve
     change.new_key = (options.new_key && !has_begun_key) || has_lost_key(known.history, desk.status());
     if (change.new_key || !change.revoked.empty()) {
         order_change(change, known.authority.value(), known.roles, known.history);
+        std::erase_if(known.may_be_replaced,
+                      [&](NodeId node) { return std::ranges::count(nodes, node) > 0; });
         // It counts only once the register has its order.
         unfinished.write({{"order", key_to_hex(name_of_order(known.history.orders.back()))},
                           {"units", begun},
@@ -149,8 +151,9 @@ std::string describe_update(const OrderHistory& history) {
     std::string words = fmt::format(
         "The register has the mesh's {}. They do not show relays that got their bundles since this copy was "
         "made.\n"
-        "Run `provision` with the whole roster, or the next key leaves those out. Their bundles need not be "
-        "installed again.",
+        "Run `provision --rename` with the whole roster, or the next key leaves those out. Their bundles "
+        "need "
+        "not be installed again.",
         counted(history.confirmed, "order"));
     if (const std::set<NodeId> again = voided_after(history, history.confirmed); !again.empty()) {
         words += fmt::format(
@@ -185,11 +188,17 @@ ExitCode update_register(const RevokeOptions& options, Output& output) {
             std::ranges::mismatch(orders, known.history.orders).in2 != known.history.orders.end();
         restore_orders(std::move(orders), key, known.authority.value(), known.roles, known.history,
                        fresh_number());
-        lock.write(known);
         words = had_untaken ? "\nConsoles that got their bundles from this copy need new ones, from "
                               "`provision --replace`."
                             : "";
     }
+    known.may_lack_revisions = true;
+    const std::set<NodeId> still_in = voided_after(known.history, count);
+    known.may_be_replaced = known.history.revoked;
+    std::erase_if(known.may_be_replaced, [&](NodeId node) {
+        return still_in.contains(node) || known.roles.at(node) != Role::relay;
+    });
+    lock.write(known);
     // The mesh may have lost some.
     known.history.confirmed = std::min(known.history.confirmed, count);
     output.result({{"orders", known.history.confirmed}, {"revoked", known.history.revoked}},

@@ -1,0 +1,141 @@
+"""What `provision`, `install` and `successor` write over earlier work that is old, damaged or unfinished."""
+
+import json
+import shutil
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import pytest
+from live_mesh import PATIENCE_S, LiveNode
+
+Cli = Callable[..., Any]
+ROSTER = "id,role,name,zone\n1,console,base,\n2,console,truck,\n3,relay,gate,south\n"
+MOVED = ROSTER.replace("south", "north")
+
+
+def read(path: Path) -> Any:
+    return json.loads(path.read_text())
+
+
+@pytest.fixture
+def provision(cli: Cli, tmp_path: Path) -> Cli:
+    def run(roster: str, *words: object) -> Any:
+        (tmp_path / "roster.csv").write_text(roster)
+        return cli("provision", "roster.csv", *words, "--json")
+
+    return run
+
+
+@pytest.fixture
+def bundles(provision: Cli, tmp_path: Path) -> Path:
+    """Of a mesh that never runs, and whose bundles have left the folder."""
+    provision(ROSTER)
+    for node in "123":
+        shutil.move(tmp_path / "bundles" / node, tmp_path / node)
+    return tmp_path / "bundles"
+
+
+def test_a_roster_that_contradicts_the_register_makes_no_console_current(bundles: Path, provision: Cli) -> None:
+    def is_outdated() -> bool:
+        return read(bundles / "1/names.json")["revision"] < read(bundles / "4/names.json")["revision"]
+
+    provision(MOVED + "4,relay,,east\n")
+    assert is_outdated()
+    provision(MOVED + "4,relay,,east\n5,relay,,\n")
+    assert is_outdated()
+    shutil.rmtree(bundles / "1")
+    assert provision(ROSTER + "4,relay,,east\n")["to_install_again"] == [1, 2]
+    assert not is_outdated()
+
+
+def test_a_restored_register_overtakes_the_revisions_that_it_never_knew(lone_console: LiveNode, provision: Cli,
+                                                                        cli: Cli, tmp_path: Path) -> None:
+    folder = tmp_path / "bundles"
+    provision(ROSTER, "--rename")
+    before = read(folder / "1/names.json")
+    cli("revoke", "--update-register", "--data", lone_console.data)
+    assert provision(ROSTER, "--rename")["to_install_again"] == [1, 2]
+    after = read(folder / "1/names.json")
+    assert after["names_revision"] == after["revision"] > before["revision"]
+    assert provision(ROSTER, "--rename")["to_install_again"] == []
+
+
+@pytest.mark.parametrize("in_folder", ["replacement", "revoked", "none"])
+def test_a_relay_that_was_replaced_after_the_backup_gets_its_new_zone(lone_console: LiveNode, provision: Cli, cli: Cli,
+                                                                      tmp_path: Path, in_folder: str) -> None:
+    folder, roster = tmp_path / "bundles", "id,role,zone\n1,console,\n3,relay,{}\n"
+    provision(roster.format("south"))
+    backup = (folder / "mesh.json").read_text()
+    shutil.copytree(folder / "3", tmp_path / "revoked")
+    cli("revoke", 3, "--data", lone_console.data, "--timeout", PATIENCE_S)
+    assert provision(roster.format("east"), "--rename")["to_install_again"] == [1]
+    provision(roster.format("east"), "--replace", 3)
+    shutil.move(folder / "3", tmp_path / "replacement")
+    if in_folder != "none":
+        shutil.copytree(tmp_path / in_folder, folder / "3")
+    (folder / "mesh.json").write_text(backup)
+    cli("revoke", "--update-register", "--data", lone_console.data)
+    assert provision(roster.format("north"), "--rename")["to_install_again"] == [1, 3]
+    assert read(folder / "3/names.json")["units"][0]["zones"] == ["north"]
+    assert read(folder / "3/node.json")["credentials"] == read(tmp_path / "replacement/node.json")["credentials"]
+
+
+def test_a_console_that_is_written_anew_brings_no_order_against_another(bundles: Path, provision: Cli, cli: Cli,
+                                                                        tmp_path: Path) -> None:
+    provision(ROSTER, "--replace", 2)
+    shutil.move(bundles / "2", tmp_path / "spare")
+    (tmp_path / "roster.csv").write_text(MOVED)
+    assert "bundles of 2 are for the units that replace" in cli("provision", "roster.csv", "--rename").stdout
+    orders = read(bundles / "1/node.json")["orders"]
+    assert (orders["count"], orders["open"]) == (0, [])
+    assert read(bundles / "2/node.json") == read(tmp_path / "spare/node.json")
+
+
+def test_a_console_that_is_written_anew_keeps_the_pair_keys_of_all_but_the_voided(bundles: Path, provision: Cli,
+                                                                                  tmp_path: Path) -> None:
+    first = dict(read(tmp_path / "1/node.json")["credentials"]["pairs"])
+    provision(ROSTER + "4,console,,\n", "--replace", 2)
+    pairs = dict(read(bundles / "1/node.json")["credentials"]["pairs"])
+    assert [pairs.get(node) == key for node, key in sorted(first.items())] == [True, False, True]
+    assert len(pairs) == 3
+
+
+def test_a_replacement_that_was_never_saved_is_taken_back(bundles: Path, provision: Cli, cli: Cli,
+                                                          tmp_path: Path) -> None:
+    (bundles / "names.json").unlink()
+    (bundles / "names.json/obstacle").mkdir(parents=True)
+    (tmp_path / "roster.csv").write_text(MOVED)
+    cli("provision", "roster.csv", "--replace", 2, "--rename", code=5)
+    assert read(bundles / "2/node.json")["orders"]["open"]
+    shutil.rmtree(bundles / "names.json")
+    assert provision(MOVED, "--rename")["to_install_again"] == [1, 2, 3]
+    for node in "123":
+        assert read(bundles / node / "node.json") == read(tmp_path / node / "node.json")
+
+
+@pytest.mark.parametrize("damaged", ["names.json", "node.json", "read-token", "api-token"])
+@pytest.mark.parametrize("has_list", [True, False])
+def test_mending_a_bundle_brings_no_changed_token_back(bundles: Path, cli: Cli, tmp_path: Path, damaged: str,
+                                                       has_list: bool) -> None:
+    token = tmp_path / "unit/api-token"
+    cli("install", "1", "--to", "unit")
+    leaked = token.read_text()
+    token.write_text("changed\n")
+    if not has_list:
+        (tmp_path / "unit/past-tokens.json").unlink()
+    (tmp_path / "unit" / damaged).write_text("")
+    assert "its own tokens" in cli("install", "1", "--to", "unit").stderr
+    assert token.read_text() not in ("", leaked)
+    assert damaged == "api-token" or token.read_text() == "changed\n"
+
+
+def test_a_successor_is_not_taken_for_one_with_other_settings(lone_console: LiveNode, cli: Cli, tmp_path: Path) -> None:
+    lone_console.send(b"old", wait="delivered")
+    (tmp_path / "roster.csv").write_text(ROSTER)
+    (tmp_path / "moved.csv").write_text(MOVED)
+    words = ("--out", "heirs", "--data", lone_console.data, "--abandon-mesh", lone_console.status()["mesh"])
+    made = cli("successor", "roster.csv", *words, "--json")
+    for other in (["roster.csv", "--not-founders", 3], ["roster.csv", "--require-proof"], ["moved.csv"]):
+        assert "not an empty folder" in cli("successor", *other, *words, code=2).stderr
+    assert cli("successor", "roster.csv", *words, "--json") == made
