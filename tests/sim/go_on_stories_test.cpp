@@ -4,6 +4,7 @@
 #include "scenario/provisioning.h"
 #include "sim/simulated_register.h"
 #include "sim/stories.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -129,6 +130,32 @@ TEST_F(GoOnStory, ACommandThatOnlyTheGoneHeldKeepsItsPlace) {
     mesh.run_for(7s);
     mesh.heal();
     expect_whole_again();
+}
+
+TEST_F(GoOnStory, TheStatusGivesTheSerialThatACorrectedOrderMustPass) {
+    const std::vector<NodeId> gone = destroy(6);
+    office.order_to_go_on(node(1), {gone.begin(), gone.end() - 1});
+    office.order_to_go_on(node(1), {gone.begin(), gone.end() - 2});
+    mesh.run_for(10s);
+    EXPECT_EQ(mesh.status(node(2)).go_on_serial, 2U);
+}
+
+// From this side, the hidden are no different from the destroyed of WithTwoVotersLeft.
+TEST_F(GoOnStory, OpenBugWithoutAMajorityThatRunsElsewhereSplitsTheLog) {
+    std::vector<NodeId> hidden(voters.begin(), voters.begin() + 5);
+    std::vector<NodeId> apart = hidden;
+    apart.push_back(node(2));
+    mesh.run_for(5s);
+    mesh.cut(FaultKind::partition, apart);
+    mesh.submit(node(2), "close");
+    mesh.submit(node(1), "open");
+    mesh.run_for(20s);
+    expect_open_bug([&] {
+        EXPECT_NO_THROW({
+            office.order_to_go_on(node(1), hidden);
+            mesh.run_for(90s);
+        });
+    });
 }
 
 TEST_F(GoOnStory, NotByAnotherKeysOrderOrOneForAnotherView) {

@@ -47,6 +47,7 @@ std::size_t frames_in(Mesh& mesh, Purpose purpose, const std::function<void()>& 
 TEST(UnitStory, AZoneConfirmsWithoutAFloodForEachMember) {
     Mesh mesh{zoned_field(), {.simulation = {.targets_report_done = true}}};
     warm_up(mesh);
+    mesh.run_for(90s);  // the voters' moves are notices too, and have ended by then
     mesh.submit(node(1), {.payload = {1}, .zone = "all"});
     const auto is_done = [&] { return is_confirmed(only_command(mesh)); };
     // One flood is some 60 frames. A receipt that is lost on its way is asked for, and flooded.

@@ -3,6 +3,7 @@
 
 #include "core/order/mesh.h"
 #include "core/order/view_change_state.h"
+#include "support/open_bug.h"
 
 namespace emberline::order_test {
 namespace {
@@ -80,7 +81,9 @@ TEST_F(OrderBallots, AForcedEndKeepsAPlanThatMayBeStableElsewhere) {
         restart(voter);
         mesh[voter].deaf = false;
     }
-    mesh.run_for(30s);  // the voters wait twice for the console
+    mesh.run_for(10s);
+    expect_open_bug([&] { EXPECT_TRUE(mesh.status(1).sources.empty()); });
+    mesh.run_for(70s);  // the voters wait a minute for a console, and again before they announce the end
     EXPECT_GE(mesh.status(1).view, mesh.status(0).view);
     EXPECT_TRUE(mesh.status(1).sources.empty());
 }
