@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "core/order/mesh.h"
+#include "support/open_bug.h"
 
 namespace emberline::order_test {
 namespace {
@@ -100,13 +101,14 @@ TEST(OrderSeats, AVoterThatDiesAsEveryConsoleGoesOffIsReplacedWithinThreeMinutes
     }
 }
 
-TEST(OrderSeats, AConsoleWhoseBootsDieBeforeTheyAreAdmittedIsMadeToWait) {
+ViewNumber views_while_a_consoles_boots_keep_dying(bool is_wiped) {
     Mesh mesh{{.nodes = 11, .consoles = 2, .founders = 9}, Seed{1}};
     found(mesh);
     mesh.crash(1);
-    ASSERT_TRUE(mesh.run_until_accepted(mesh.submit(0), 20s));
+    EXPECT_TRUE(mesh.run_until_accepted(mesh.submit(0), 20s));
     const ViewNumber view = mesh.status(0).view;
     for (int boot = 0; boot < 30; ++boot) {
+        mesh[1].disk = is_wiped ? Disk{} : mesh[1].disk;
         mesh.boot(1);
         mesh.submit(1);
         mesh.submit(0);
@@ -114,7 +116,16 @@ TEST(OrderSeats, AConsoleWhoseBootsDieBeforeTheyAreAdmittedIsMadeToWait) {
         mesh.crash(1);
         mesh.run_for(3s);
     }
-    EXPECT_LE(mesh.status(0).view, view + 4);
+    return mesh.status(0).view - view;
+}
+
+TEST(OrderSeats, AConsoleWhoseBootsDieBeforeTheyAreAdmittedIsMadeToWait) {
+    EXPECT_LE(views_while_a_consoles_boots_keep_dying(false), 4U);
+}
+
+TEST(OrderSeats, OpenBugAConsoleThatIsWipedAtEveryBootNeverWaits) {
+    const ViewNumber views = views_while_a_consoles_boots_keep_dying(true);
+    expect_open_bug([&] { EXPECT_LE(views, 4U); });
 }
 
 TEST(OrderSeats, AConsoleThatSignsOffKnowsWhetherItsVoteIsNeeded) {
@@ -136,24 +147,39 @@ TEST(OrderSeats, AnEmptySecondCopyOfOneOfTwoVotersStopsNothing) {
 }
 
 // The other mesh stands for voters that went through some views, and then burnt, before an order to go on.
-TEST(OrderHistories, ALaterViewWithAShorterLogIsNotAdopted) {
-    const Shape shape{.nodes = 4, .consoles = 1, .founders = 3};
+class OrderHistories : public testing::Test {
+protected:
+    void SetUp() override {
+        found(burnt);
+        found(mesh);
+        for (int shift = 0; shift < 3; ++shift) {
+            burnt.order(0).sign_off();
+            burnt.run_for(10s);
+            burnt.order(0).sign_on();
+            burnt.run_for(10s);
+        }
+    }
+
+    bool takes_the_dead_view() {
+        const ViewNumber view = mesh.status(1).view;
+        mesh.order(1).adopt(mesh.now(), burnt.order(1).checkpoint(false));
+        return mesh.status(1).view != view;
+    }
+
+    static constexpr Shape shape{.nodes = 4, .consoles = 1, .founders = 3};
     Mesh burnt{shape, Seed{1}};
     Mesh mesh{shape, Seed{1}};
-    found(burnt);
-    found(mesh);
-    for (int shift = 0; shift < 3; ++shift) {
-        burnt.order(0).sign_off();
-        burnt.run_for(10s);
-        burnt.order(0).sign_on();
-        burnt.run_for(10s);
-    }
+};
+
+TEST_F(OrderHistories, ALaterViewWithAShorterLogIsNotAdopted) {
     ASSERT_TRUE(mesh.run_until_accepted(mesh.submit(0), 10s));
     mesh.run_for(2s);
-    const ViewNumber view = mesh.status(1).view;
-    mesh.order(1).adopt(mesh.now(), burnt.order(1).checkpoint(false));
-    EXPECT_EQ(mesh.status(1).view, view);
+    EXPECT_FALSE(takes_the_dead_view());
     EXPECT_THAT(mesh.status(1).alarms, Contains(Alarm::views_conflict));
+}
+
+TEST_F(OrderHistories, OpenBugALaterViewWithTheSameLogIsAdopted) {
+    expect_open_bug([&] { EXPECT_FALSE(takes_the_dead_view()); });
 }
 
 // Two consoles, and nine voters.
