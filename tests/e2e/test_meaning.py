@@ -46,6 +46,14 @@ def test_case_and_the_form_of_an_accent_do_not_split_a_zone(make_mesh: Any) -> N
     assert [node.log(1)[0]["targets"] for node in mesh.relays] == [[2], [3]]
 
 
+def test_a_zone_that_folding_would_make_too_long_can_be_commanded(make_mesh: Any) -> None:
+    zone = "\u0e19\u0e33" * 5  # 30 bytes, and 45 once folded
+    mesh = make_mesh(consoles=1, relays=1, labels={2: f"gate,{zone}"})
+    mesh.start()
+    mesh.consoles[0].send(b"close", targets=f"zone:{zone}")
+    assert mesh.relays[0].log(1)[0]["targets"] == [2]
+
+
 def test_a_command_cannot_pass_for_an_order(lone_console: Any) -> None:
     assert lone_console.call("POST", "/v1/commands", b"\xff\x00order\xe7 close").refusal == (400, "invalid")
 

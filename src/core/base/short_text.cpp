@@ -44,7 +44,9 @@ std::optional<std::string> short_text_fault(std::string_view text) {
 }
 
 std::string plain_name(std::string_view name) {
-    return former_name(folded(name));
+    const std::string plain = former_name(folded(name));
+    const std::string former = former_name(name);
+    return plain.size() > short_text_bytes_max && former.size() <= short_text_bytes_max ? former : plain;
 }
 
 std::string former_name(std::string_view name) {

@@ -59,7 +59,9 @@ Targets parse_targets(std::string_view list, const Directory& directory) {
     boost::split(words, list, [](char letter) { return letter == ','; });
     Targets targets;
     for (const std::string& word : words) {
-        if (const std::string plain = plain_name(word); !plain.starts_with(zone_prefix)) {
+        const std::string typed = former_name(word);  // the prefix must not count towards a zone's length
+        const std::string plain = typed.starts_with(zone_prefix) ? typed : plain_name(word);
+        if (!plain.starts_with(zone_prefix)) {
             targets.units.push_back(parse_unit(trimmed(word), directory));
             targets.by_name = targets.by_name || !parse_number<std::int64_t>(trimmed(word));
         } else if (words.size() > 1) {
