@@ -9,7 +9,7 @@ last entry that it had delivered. One date for both ends was the first plan, but
 was told while it was on the truck. A reader waits at an entry of the new zone until the date is on disk. A console keeps the spells of all units, for
 its filters, its table of units and its conditions.
 
-**Cost.** A command to the new zone does not reach a unit that has yet to start with its bundle, or started under 5 s before. Its sender gets no `done`.
+**Cost.** A command to the new zone does not reach a unit that has yet to start with its bundle. Its sender's receipt stays `unknown`.
 A console dates others' spells by its own bundle, so between the two installations its filter can differ from the unit's reading. A folder with no record
 counts its zones from the start: a new one marks those entries `before_installation`, and one of an earlier release cannot know better.
 

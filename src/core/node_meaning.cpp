@@ -94,6 +94,22 @@ void Node::Parts::on_entry(LogIndex index, const StoredEntry& entry) {
     receipt_requests_.watch(latest_);
 }
 
+// A node that started late passes over the orders in its log until notices have brought the earlier ones.
+void Node::Parts::hear_authority(const Notice& notice) {
+    const auto places = [this] {
+        std::vector<LogIndex> indexes;
+        std::ranges::transform(revocation_.chain().links(), std::back_inserter(indexes),
+                               &OrderChain::Link::index);
+        return indexes;
+    };
+    const std::vector<LogIndex> before = places();
+    revocation_.hear_notice(notice);
+    const std::vector<LogIndex> after = places();
+    if (const auto changed = std::ranges::mismatch(before, after).in2; changed != after.end()) {
+        verifier_.look_again(*changed, log_);
+    }
+}
+
 // A console tells of its own entries what any reader of its log is told.
 void Node::Parts::check_own_entries() {
     if (verifier_.has_seen_proofs()) {
@@ -127,7 +143,8 @@ void Node::Parts::look_at_meaning(Instant now, Stamp mesh_time) {
                 installation_.date(*stamp);
             }
             if (!zones_.is_dated()) {
-                zones_.date(*stamp);
+                // That stamp is the latest that the boot can have, and a zone must miss nothing since.
+                zones_.date(std::clamp<Stamp>(mesh_time - (now - troubles_.booted) / stamp_tick, 0, *stamp));
             }
         }
     }

@@ -58,6 +58,7 @@ private:
     [[nodiscard]] std::optional<ProofCheck> proof_check(const Entry& entry);
     [[nodiscard]] Console::OwnLog own_log();
     void on_entry(LogIndex index, const StoredEntry& entry);
+    void hear_authority(const Notice& notice);
     void check_own_entries();
     void look_at_meaning(Instant now, Stamp mesh_time);
 
@@ -81,12 +82,13 @@ private:
     GossipStore gossip_store_;
     ReceiptBoard receipt_board_;
     FloodPace flood_pace_;
+    RosterRevision roster_revision_;
+    ZoneHistory zones_;
     ReceiptWriter receipt_writer_;
     ReceiptRequests receipt_requests_;
     ReceiptInbox receipt_inbox_;
     UnitState state_;
     Census census_;
-    RosterRevision roster_revision_;
     // Every event touches these, so they lie together: a simulator meets each node with a cold cache.
     std::unique_ptr<Console> console_;  // null at a relay
     Revocation revocation_;
@@ -100,7 +102,6 @@ private:
 
     Troubles troubles_;
     Installation installation_;
-    ZoneHistory zones_;
     OrderWatch order_watch_;
     std::map<LogIndex, StoredEntry> own_unchecked_;  // the console has not been told of these yet
     Duration retry_delay_{};

@@ -73,7 +73,10 @@ void fuzz_log(const std::string& key, LogIndex index, const Bytes& bytes) {
     const ZoneHistory zones{{.id = gate}, {{{"zones", bytes}}}, node.log->state(), *node.writes};
     EntrySearch search{{.unit = gate}, 1, entries, entries};
     std::ignore = search.advance(*node.log, zones);
-    ReceiptWriter writer{{gate}, *node.log, node.disk.records, *node.writes};
+    const Directory directory;
+    GossipStore gossip;
+    const RosterRevision roster{directory, {}, *node.writes, gossip};
+    ReceiptWriter writer{{gate}, zones, roster, *node.log, node.disk.records, *node.writes};
     writer.report({1, Outcome::done});
     node.sync();
     writer.on_log_changed({});

@@ -232,6 +232,26 @@ TEST_F(VerdictStory, ANodeThatStartedLateWaitsForTheOrderThatNamesAConsole) {
     EXPECT_THAT(log_at(gate), ElementsAre(testing::Field(&Entry::authenticated, true)));
 }
 
+TEST_F(VerdictStory, ANodeThatStartedLateFindsATakeoverThatCameBeforeItsOrder) {
+    outcome_of(send(node(1)));
+    swap(gate);
+    mesh.call(gate, [](Node& late, Instant now) { late.start_at_present(now); });
+    mesh.run_for(20s);
+    office.sign(new_console);
+    carry_orders();
+    swap(node(2));
+    outcome_of(send(node(2)));
+    mesh.run_for(90s);
+
+    mesh.crash(gate);
+    Records& records = mesh.host(gate).disk().folder.records;  // as if the order had yet to be linked
+    ASSERT_EQ(records.erase("authority/order/1") + records.erase("proof/takeover/1/2"), 2U);
+    mesh.boot(gate);
+    mesh.run_for(30s);
+    ASSERT_EQ(outcome_of(send(node(2), {gate})).proof, ProofKind::macs);
+    EXPECT_THAT(verdicts_after_order(gate, node(2)), ElementsAre(Verdict::applies, Verdict::applies));
+}
+
 TEST_F(VerdictStory, ANodeThatStartedLateHoldsBackAWrongProofForAMinuteAndThenCallsItForged) {
     outcome_of(send(node(1)));
     swap(gate);

@@ -1,5 +1,6 @@
 // The roster changes while the mesh runs.
 #include "sim/stories.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -71,6 +72,42 @@ protected:
         return found;
     }
 
+    ReceiptState gates_receipt(const Mesh::Submitted& command) {
+        ReceiptState state{};
+        mesh.call(console, [&](Node& sender, Instant) {
+            const std::vector<Receipt> all =
+                sender.command(command.progress.ticket).value().progress.receipts;
+            const auto receipt = std::ranges::find(all, gate, &Receipt::target);
+            ASSERT_NE(receipt, all.end());
+            state = receipt->state;
+        });
+        return state;
+    }
+
+    // The gate starts in north, out of the mesh's reach, and north gets entry 1 before that and entry 2
+    // after.
+    void move_gate_unheard() {
+        mesh.crash(gate);
+        send({.zone = "north"});
+        mesh.cut(FaultKind::partition, {gate});
+        relabel({gate, "spare", {"north"}});
+        boot_with_roster(gate);
+        mesh.run_for(1s);
+        send({.zone = "north"});
+        mesh.run_for(20s);
+    }
+
+    void heal_after_restart_of(const std::vector<NodeId>& units) {
+        for (const NodeId unit : units) {
+            mesh.crash(unit);
+        }
+        for (const NodeId unit : units) {
+            mesh.boot(unit);
+        }
+        mesh.heal();
+        mesh.run_for(60s);
+    }
+
     Mesh mesh{two_zones(), {.simulation = {.targets_report_done = true}}};
     Directory roster;
     std::uint8_t sent = 0;
@@ -95,6 +132,70 @@ TEST_F(ZoneStory, AUnitThatMovesKeepsItsPastAndTakesNothingThatWasSentOnItsWay) 
     send({.zone = "south"});
     reinstall(gate);
     EXPECT_THAT(naming(gate), ElementsAre(2, 5, 8));
+}
+
+TEST_F(ZoneStory, AUnitThatIsCutOffIsInItsNewZoneFromItsStart) {
+    move_gate_unheard();
+    heal_after_restart_of({});
+    EXPECT_THAT(naming(gate), ElementsAre(2));
+}
+
+TEST_F(ZoneStory, AUnitMissesNothingOfItsNewZoneIfTheFieldRestartsBeforeItIsHeard) {
+    move_gate_unheard();
+    heal_after_restart_of({console, node(2), node(3), node(5), node(6)});
+    EXPECT_THAT(naming(gate), Contains(2));
+}
+
+TEST_F(ZoneStory, AUnitMissesNothingOfItsNewZoneIfItRestartsBeforeItIsHeard) {
+    move_gate_unheard();
+    heal_after_restart_of({gate});
+    EXPECT_THAT(naming(gate), Contains(2));
+}
+
+TEST_F(ZoneStory, OpenBugAUnitThatRestartsBeforeItIsHeardTakesNothingThatWasSentOnItsWay) {
+    move_gate_unheard();
+    heal_after_restart_of({gate});
+    const std::vector<LogIndex> own = naming(gate);
+    expect_open_bug([&] { EXPECT_THAT(own, testing::Not(Contains(1))); });
+}
+
+TEST_F(ZoneStory, ASenderHearsNothingOfAUnitThatIsNotShownTheCommandAsItsOwn) {
+    relabel({gate, "spare", {"north"}});
+    reinstall(console);
+    const Mesh::Submitted to_old_bundle = send({.zone = "north"});
+    const Mesh::Submitted by_id = send({.targets = {gate}});
+    mesh.run_for(90s);
+    mesh.crash(gate);
+    const Mesh::Submitted while_off = send({.zone = "north"});
+    boot_with_roster(gate);
+    mesh.run_for(30s);
+    const Mesh::Submitted to_new_bundle = send({.zone = "north"});
+    mesh.run_for(3min);
+
+    EXPECT_THAT(naming(gate), ElementsAre(2, 4));
+    EXPECT_EQ(gates_receipt(to_old_bundle), ReceiptState::unknown);
+    EXPECT_EQ(gates_receipt(by_id), ReceiptState::done);
+    EXPECT_EQ(gates_receipt(while_off), ReceiptState::unknown);
+    EXPECT_EQ(gates_receipt(to_new_bundle), ReceiptState::done);
+}
+
+TEST_F(ZoneStory, AnOutdatedConsoleHearsNothingOfAUnitThatHasLeftTheZone) {
+    relabel({gate, "spare", {"north"}});
+    reinstall(gate);
+    const Mesh::Submitted to_old_zone = send({.zone = "south"});
+    send({.targets = {gate}});
+    mesh.run_for(3min);
+    EXPECT_EQ(gates_receipt(to_old_zone), ReceiptState::unknown);
+}
+
+TEST_F(ZoneStory, AnOutdatedConsoleAnswersTheRetryOfWhatItWouldNowRefuse) {
+    Submission close{.payload = {1}, .targets = {node(3)}, .if_quiet_since = 0};
+    close.retry_key = "close";
+    mesh.submit(console, close);
+    mesh.run_for(10s);
+    relabel({gate, "west-gate", {"north"}});
+    reinstall(gate);
+    mesh.call(console, [&](Node& sender, Instant now) { EXPECT_TRUE(sender.submit(now, close).repeated); });
 }
 
 TEST_F(ZoneStory, AConsoleShowsNoOldCommandOfAZoneAsItsNewMembersLast) {

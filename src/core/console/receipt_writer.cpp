@@ -48,12 +48,14 @@ std::size_t fitting(auto&& outcomes) {
 
 }  // namespace
 
-ReceiptWriter::ReceiptWriter(UnitLabel self, Log& log, const Records& records, WriteQueue& writes,
-                             BootTag boot)
+ReceiptWriter::ReceiptWriter(UnitLabel self, const ZoneHistory& zones, const RosterRevision& roster, Log& log,
+                             const Records& records, WriteQueue& writes, BootTag boot)
     : self_(std::move(self)),
       keys_(keys_of(self_)),
       boot_(boot),
       random_(Seed{static_cast<std::uint64_t>(self_.id) << 16U | static_cast<unsigned>(boot)}),
+      zones_(zones),
+      roster_(roster),
       log_(log),
       writes_(writes) {
     if (const auto record = records.find(receipts_key); record != records.end()) {
@@ -97,19 +99,23 @@ WriteId ReceiptWriter::save() {
     return writes_.put(receipts_key, std::move(out).take());
 }
 
-Duration ReceiptWriter::note(LogIndex index, TargetReceipt::Word word) {
-    const std::optional<Entry> entry = log_.entry(index);
-    if (!entry || !is_target(*entry, self_)) {
-        return {};
-    }
+bool ReceiptWriter::rosters_may_differ() const {
+    return zones_.is_revised() || roster_.is_outdated();
+}
+
+bool ReceiptWriter::is_own(const Entry& entry) const {
+    return zones_.can_tell(entry, self_.id) && zones_.is_target(entry, self_.id);
+}
+
+Duration ReceiptWriter::note(const Entry& entry, TargetReceipt::Word word) {
     const auto id = static_cast<std::uint16_t>(self_.id);
-    const std::uint16_t place = entry->zone ? id : place_in<std::uint16_t>(entry->targets, self_.id).value();
-    unsent_[index] = {entry->console, {index, place, word, boot_}};
+    const std::uint16_t place = entry.zone ? id : place_in<std::uint16_t>(entry.targets, self_.id).value();
+    unsent_[entry.index] = {entry.console, {entry.index, place, word, boot_}};
     if (unsent_.size() > scan_entries_max) {
         unsent_.erase(unsent_.begin());
     }
-    return entry->zone ? Random{Seed{entry->hash + id}}.between({}, zone_receipt_gap * entry->zone->size)
-                       : Duration{};
+    return entry.zone ? Random{Seed{entry.hash + id}}.between({}, zone_receipt_gap * entry.zone->size)
+                      : Duration{};
 }
 
 void ReceiptWriter::on_log_changed(Instant now) {
@@ -119,18 +125,29 @@ void ReceiptWriter::on_log_changed(Instant now) {
         named = std::max(named, log_.last_named(key));
     }
     Duration turn{};
-    const bool is_named = named > known_.through && named <= log_.delivered();
-    if (is_named) {
-        for (LogIndex index =
-                 std::max({scanned_, known_.through, named - std::min(named, scan_entries_max)}) + 1;
-             index <= named; ++index) {
-            turn = note(index, TargetReceipt::Word::delivered);
+    const LogIndex before = known_.through;
+    if (named <= log_.delivered()) {
+        scanned_ = std::max({scanned_, before, named - std::min(named, scan_entries_max)});
+        for (; scanned_ < named; ++scanned_) {
+            const std::optional<Entry> entry = log_.entry(scanned_ + 1);
+            if (entry && !zones_.can_tell(*entry, self_.id)) {
+                break;
+            }
+            if (entry && is_own(*entry)) {
+                turn = note(*entry, TargetReceipt::Word::delivered);
+                known_.through = entry->index;
+            } else if (scanned_ + 1 == named && !rosters_may_differ()) {
+                turn = {};  // it is unreadable, or leaves this unit out, which its console knows
+                known_.through = named;
+            }
         }
-        known_.through = named;
+        scanned_ = scanned_ < named ? scanned_ : log_.delivered();
+    }
+    const bool is_named = known_.through > before;
+    if (is_named) {
         has_news_ = true;
         save();
     }
-    scanned_ = named <= log_.delivered() ? log_.delivered() : scanned_;
     if (turn > Duration{}) {
         zone_turn_ = now + outcome_wait + turn;
     }
@@ -160,9 +177,10 @@ Outcome ReceiptWriter::report(const EntryOutcome& outcome) {
 void ReceiptWriter::take_saved_reports(Instant now) {
     for (; !unsaved_.empty() && writes_.is_durable(unsaved_.front().first); unsaved_.pop_front()) {
         const EntryOutcome& outcome = unsaved_.front().second;
-        const Duration turn =
-            note(outcome.index,
-                 outcome.outcome == Outcome::done ? TargetReceipt::Word::done : TargetReceipt::Word::failed);
+        const std::optional<Entry> entry = log_.entry(outcome.index);
+        const auto word =
+            outcome.outcome == Outcome::done ? TargetReceipt::Word::done : TargetReceipt::Word::failed;
+        const Duration turn = entry && is_own(*entry) ? note(*entry, word) : Duration{};
         if (!outcome.reason.empty()) {
             reasons_owed_.insert(outcome.index);
         }
@@ -189,10 +207,22 @@ void ReceiptWriter::hear_request(Instant now, const ReceiptRequest& request, con
     for (const OpenReceipt& open : request) {
         const ReceiptState told = std::max(receipt_for(flooded, open.index),
                                            open.delivered ? ReceiptState::delivered : ReceiptState::unknown);
-        if (open.target != self_.id || receipt_for(known_, open.index) <= told) {
+        if (open.target != self_.id) {
             continue;
         }
         const auto asked = std::ranges::find(outcomes, open.index, &EntryOutcome::index);
+        if (asked == outcomes.end() && told == ReceiptState::unknown && rosters_may_differ()) {
+            const std::optional<Entry> entry =
+                open.index <= log_.delivered() ? log_.entry(open.index) : std::nullopt;
+            if (!entry || !is_own(*entry)) {
+                continue;
+            }
+            known_.through = std::max(known_.through, open.index);
+            owe_flood(open.index);
+        }
+        if (receipt_for(known_, open.index) <= told) {
+            continue;
+        }
         unposted_ = std::max(unposted_, static_cast<std::size_t>(outcomes.end() - asked));
         has_news_ = must_flood_ = true;
         schedule(now);
@@ -213,13 +243,39 @@ bool ReceiptWriter::send_unicasts(const Unicaster& unicast) {
     });
 }
 
+void ReceiptWriter::owe_flood(LogIndex index) {
+    floods_owed_.insert(index);
+    if (floods_owed_.size() > request_receipts_max) {
+        floods_owed_.erase(floods_owed_.begin());
+    }
+}
+
+// A console takes each entry of the range as delivered to the targets that its own roster gave it.
+LogIndex ReceiptWriter::first_vouched(LogIndex through) {
+    if (!rosters_may_differ() || !log_.has_named_a_zone()) {
+        return log_.first_index();
+    }
+    LogIndex first = through + 1;
+    for (; first > log_.first_index() && first + scan_entries_max > through; --first) {
+        const std::optional<Entry> entry = log_.entry(first - 1);
+        if (!entry || (entry->zone && !is_own(*entry))) {
+            break;
+        }
+    }
+    return first;
+}
+
 Notice ReceiptWriter::flood() {
+    const LogIndex through =
+        unposted_ == 0 && !floods_owed_.empty() ? *floods_owed_.rbegin() : known_.through;
     const std::span all{known_.outcomes};
     // Room that new outcomes leave goes to recent ones, for a console that missed their notice.
     const auto waiting = all.last(std::max(unposted_, fitting(all | std::views::reverse)));
     const auto carried = waiting.first(fitting(waiting));
     unposted_ = waiting.size() - carried.size();
-    const ReceiptSheet sheet{log_.first_index(), known_.through, {carried.begin(), carried.end()}, boot_};
+    ReceiptSheet sheet{first_vouched(through), through, {carried.begin(), carried.end()}, boot_};
+    std::erase_if(sheet.outcomes, [&](const EntryOutcome& outcome) { return outcome.index > through; });
+    floods_owed_.erase(floods_owed_.lower_bound(std::min(sheet.first, through)), floods_owed_.end());
     version_ = std::max(version_ + 1, std::max(log_.tip().index, sheet.through) * receipt_versions_per_index);
     return receipt_notice(self_.id, version_, sheet);
 }
@@ -238,9 +294,12 @@ std::optional<Notice> ReceiptWriter::take_notice(Instant now, const Unicaster& u
     if (!has_room || (!must_flood_ && reasons_owed_.empty())) {
         must_flood_ = !send_unicasts(unicast) || must_flood_;
     }
+    const bool needs_flood = must_flood_ || !reasons_owed_.empty();
+    if (needs_flood && !unsent_.empty() && rosters_may_differ()) {
+        owe_flood(unsent_.rbegin()->first);
+    }
     unsent_.clear();
     due_.reset();
-    const bool needs_flood = must_flood_ || !reasons_owed_.empty();
     const bool floods = needs_flood && has_room;
     quiet_until_ = now + (floods ? flood_interval : unicast_interval);
     if (needs_flood && !floods) {
@@ -255,7 +314,7 @@ std::optional<Notice> ReceiptWriter::take_notice(Instant now, const Unicaster& u
         unposted_ = 0;
     }
     may_repeat_ = floods && has_news_;
-    must_flood_ = has_news_ = unposted_ > 0;
+    must_flood_ = has_news_ = unposted_ > 0 || !floods_owed_.empty();
     save();
     if (has_news_) {
         schedule(now);

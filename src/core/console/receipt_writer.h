@@ -5,8 +5,10 @@
 
 #include "core/console/flood_pace.h"
 #include "core/console/receipt_board.h"
+#include "core/health/roster_revision.h"
 #include "core/log/log.h"
 #include "core/log/target_receipt.h"
+#include "core/log/zone_history.h"
 
 namespace emberline {
 
@@ -17,7 +19,8 @@ inline constexpr const char* receipts_key = "receipts";
 // told only once it is saved.
 class ReceiptWriter {
 public:
-    ReceiptWriter(UnitLabel self, Log& log, const Records& records, WriteQueue& writes, BootTag boot = {});
+    ReceiptWriter(UnitLabel self, const ZoneHistory& zones, const RosterRevision& roster, Log& log,
+                  const Records& records, WriteQueue& writes, BootTag boot = {});
 
     // Looks for newly delivered entries that name this node, and for reports that are now saved.
     void on_log_changed(Instant now);
@@ -47,20 +50,28 @@ private:
     // False if any has no way.
     bool send_unicasts(const Unicaster& unicast);
     [[nodiscard]] Notice flood();
+    void owe_flood(LogIndex index);
+    // Where a sheet that ends there begins.
+    [[nodiscard]] LogIndex first_vouched(LogIndex through);
+    [[nodiscard]] bool rosters_may_differ() const;
+    [[nodiscard]] bool is_own(const Entry& entry) const;
     void schedule(Instant soonest);
     // Gives how long it should wait, as one of a zone.
-    Duration note(LogIndex index, TargetReceipt::Word word);
+    Duration note(const Entry& entry, TargetReceipt::Word word);
 
     UnitLabel self_;
     std::vector<NameKey> keys_;
     BootTag boot_;
     Random random_;
+    const ZoneHistory& zones_;
+    const RosterRevision& roster_;
     Log& log_;
     WriteQueue& writes_;
     ReceiptSheet known_;        // its outcomes are oldest first, and may be more than one notice carries
     std::size_t unposted_ = 0;  // the newest outcomes, which no notice has carried yet
     std::deque<std::pair<WriteId, EntryOutcome>> unsaved_;  // newer than those
     std::set<LogIndex> reasons_owed_;
+    std::set<LogIndex> floods_owed_;  // once the roster is revised, each may need a sheet of its own
     bool has_news_ = false;
     bool must_flood_ = false;
     bool may_repeat_ = false;

@@ -69,14 +69,6 @@ std::vector<NameKey> keys_of(const UnitLabel& unit) {
     return keys;
 }
 
-bool is_target(const Entry& entry, const UnitLabel& unit) {
-    if (!entry.zone) {
-        return std::ranges::count(entry.targets, unit.id) > 0;
-    }
-    return std::ranges::count(unit.zones, entry.zone->name) > 0 &&
-           std::ranges::count(entry.zone->except, unit.id) == 0;
-}
-
 std::optional<std::string> address_fault(const Entry& entry) {
     if (const std::optional<std::string> fault = short_text_fault(entry.subject)) {
         return "the subject " + *fault;

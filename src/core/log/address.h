@@ -26,7 +26,6 @@ inline constexpr std::size_t entry_keys_max = targets_max + 1;
 [[nodiscard]] std::vector<NameKey> keys_watched(const Entry& entry);
 // Those by which an entry can reach that unit today. ZoneHistory knows about earlier entries.
 [[nodiscard]] std::vector<NameKey> keys_of(const UnitLabel& unit);
-[[nodiscard]] bool is_target(const Entry& entry, const UnitLabel& unit);
 
 // Why its zone, subject or condition cannot travel, in words; nothing if they can.
 [[nodiscard]] std::optional<std::string> address_fault(const Entry& entry);

@@ -25,23 +25,33 @@ bool ZoneHistory::Spell::spans(const Entry& entry) const {
 
 ZoneHistory::ZoneHistory(const NodeConfig& config, const Recovered& recovered, const LogState& log,
                          WriteQueue& writes)
-    : self_(config.id), knows_all_(config.role == Role::console), writes_(writes) {
+    : self_(config.id),
+      knows_all_(config.role == Role::console),
+      is_revised_(config.directory.revision > 0),
+      writes_(writes) {
     const auto record = recovered.records.find(zones_key);
     const bool is_saved = record != recovered.records.end() && load(record->second);
-    // A new folder has no past to tell apart. One of an earlier release knew only the bundle's spellings.
-    if (record == recovered.records.end() && !recovered.damaged) {
-        const bool is_new = log.tip.index <= config.inheritance.entries;
-        for (const UnitLabel& unit : config.directory.units) {
-            for (const std::string& zone : is_new ? zone_spellings(unit) : unit.zones) {
-                spells_.emplace(unit.id, Spell{zone});
-            }
-        }
-    }
     const std::multimap<NodeId, Spell> before = spells_;
+    if (!is_saved) {
+        seed(config.directory, log.tip.index <= config.inheritance.entries ? 0 : log.judged.index);
+    }
+    // An earlier boot joined these, and nothing says how long ago. So its log's end is all that bounds them.
+    for (auto& [unit, spell] : spells_) {
+        spell.from = spell.from.value_or(0);
+    }
     follow(config.directory, log.judged.index, std::max(log.tip.index, config.inheritance.entries));
     has_undated_ = std::ranges::any_of(spells_, [](const auto& one) { return !one.second.from; });
     if (!is_saved || spells_ != before) {
         save();
+    }
+}
+
+// An earlier release delivered its entries under the bundle's spellings alone.
+void ZoneHistory::seed(const Directory& directory, LogIndex delivered) {
+    for (const UnitLabel& unit : directory.units) {
+        for (const std::string& zone : zone_spellings(unit)) {
+            spells_.emplace(unit.id, Spell{zone, std::ranges::count(unit.zones, zone) > 0 ? 0 : delivered});
+        }
     }
 }
 
@@ -51,7 +61,6 @@ void ZoneHistory::follow(const Directory& directory, LogIndex delivered, LogInde
             spell.through = delivered;
         }
     }
-    std::erase_if(spells_, [](const auto& one) { return one.second.through && !one.second.from; });
     for (const UnitLabel& unit : directory.units) {
         for (const std::string& zone : zone_spellings(unit)) {
             const auto lasts = [&](const Spell& spell) { return spell.zone == zone && !spell.through; };

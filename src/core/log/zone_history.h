@@ -12,7 +12,8 @@ namespace emberline {
 //
 // A unit leaves a zone after the last entry that this node had delivered with the old bundle, and joins one
 // when the node starts with the new. So what was sent while it was off, and perhaps on its way to another
-// post, reaches it only through the zones that it stays in.
+// post, reaches it only through the zones that it stays in. A folder with no record, be it new, damaged or
+// of an earlier release, has always been in the bundle's zones.
 class ZoneHistory {
 public:
     ZoneHistory(const NodeConfig& config, const Recovered& recovered, const LogState& log,
@@ -24,6 +25,8 @@ public:
     // False while it depends on a date that is not yet saved whether that unit is a target.
     [[nodiscard]] bool can_tell(const Entry& entry, NodeId unit) const;
 
+    // The bundle has a later roster than the mesh began with.
+    [[nodiscard]] bool is_revised() const { return is_revised_; }
     // A relay is told only its own zones.
     [[nodiscard]] bool knows(NodeId unit) const { return knows_all_ || unit == self_; }
     [[nodiscard]] bool is_target(const Entry& entry, NodeId unit) const;
@@ -44,11 +47,13 @@ private:
     };
 
     [[nodiscard]] bool load(ByteView record);
+    void seed(const Directory& directory, LogIndex delivered);
     void follow(const Directory& directory, LogIndex delivered, LogIndex newest);
     WriteId save();
 
     NodeId self_;
     bool knows_all_;
+    bool is_revised_;
     WriteQueue& writes_;
     std::multimap<NodeId, Spell> spells_;  // one for each zone of each unit, and one more for each return
     bool has_undated_ = false;

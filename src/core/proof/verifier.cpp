@@ -149,6 +149,15 @@ void Verifier::on_prefix(LogIndex index, const StoredEntry& entry, Log& log) {
     }
 }
 
+void Verifier::look_again(LogIndex order, Log& log) {
+    for (LogIndex index = std::max(log.first_index(), order + 1); index <= log.state().judged.index;
+         ++index) {
+        if (const std::optional<StoredEntry> stored = log.entry_store().peek(index)) {
+            on_prefix(index, *stored, log);
+        }
+    }
+}
+
 bool Verifier::awaits_takeover(const OrderChain::Link* order, NodeId console, LogIndex index) const {
     if (order == nullptr) {
         return false;

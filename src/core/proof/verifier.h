@@ -18,6 +18,8 @@ public:
     void on_entry(LogIndex index, const StoredEntry& entry);
     // Takes each entry again as it joins the gapless prefix, after any order in it.
     void on_prefix(LogIndex index, const StoredEntry& entry, Log& log);
+    // Call it when the chain has gained an order at that index, which the prefix may have passed.
+    void look_again(LogIndex order, Log& log);
 
     // Nothing while another entry of its pack is missing.
     [[nodiscard]] std::optional<ProofCheck> check_of(const Entry& entry, Log& log) const;

@@ -19,13 +19,21 @@ constexpr NodeId gate{7};
 struct Target {
     LogRig log;
     Instant now;
+    NodeConfig config{.id = gate};
+    GossipStore gossip;
+    std::unique_ptr<ZoneHistory> zones;
+    std::unique_ptr<RosterRevision> roster;
     std::unique_ptr<ReceiptWriter> writer;
 
     Target() { boot(); }
 
     void boot() {
         log.boot();
-        writer = std::make_unique<ReceiptWriter>(UnitLabel{gate}, *log.log, log.disk.records, *log.writes);
+        zones =
+            std::make_unique<ZoneHistory>(config, Recovered{log.disk.records}, log.log->state(), *log.writes);
+        roster = std::make_unique<RosterRevision>(config.directory, log.disk.records, *log.writes, gossip);
+        writer = std::make_unique<ReceiptWriter>(config.directory.label_of(gate), *zones, *roster, *log.log,
+                                                 log.disk.records, *log.writes);
         writer->on_log_changed(now);
     }
 
@@ -55,6 +63,29 @@ struct Target {
 ReceiptState receipt_in(const Notice& notice, LogIndex index) {
     GossipStore gossip_store;
     return receipt_for(ReceiptBoard{gossip_store}.offer(notice).value(), index);
+}
+
+TEST(Receipts, NoSheetCoversACommandToAZoneThatAConsoleMayWronglyThinkItsWriterIsIn) {
+    Target target;
+    target.config.directory.revision = 1;
+    target.boot();
+    const Entry by_id{.payload = bytes_of("open"), .targets = {gate}};
+    target.log.append(by_id);
+    target.log.append({.payload = bytes_of("close"), .zone = ZoneAddress{"north", 2}});
+    target.deliver(by_id);
+    std::vector<Notice> notices = target.notices();
+    ASSERT_EQ(notices.size(), 1U);
+    target.writer->hear_request(target.now, {{gate, 1}, {gate, 2}}, read_receipt_notice(notices[0]).value());
+    std::ranges::copy(target.notices(), std::back_inserter(notices));
+
+    std::vector<ReceiptState> heard(3, unknown);
+    for (const Notice& notice : notices) {
+        for (LogIndex index = 1; index <= heard.size(); ++index) {
+            heard[index - 1] =
+                std::max(heard[index - 1], receipt_for(read_receipt_notice(notice).value(), index));
+        }
+    }
+    EXPECT_EQ(heard, (std::vector{delivered, unknown, delivered}));
 }
 
 TEST(Receipts, OnlyATargetPostsAndAQuickOutcomeSharesItsOneTinyNotice) {

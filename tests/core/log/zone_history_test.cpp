@@ -6,6 +6,7 @@
 #include "core/console/addressing.h"
 #include "core/log/entry_search.h"
 #include "core/support/log_rig.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -43,11 +44,32 @@ TEST(ZoneHistory, CannotTellOfANewZoneUntilItsDateIsSaved) {
     EXPECT_TRUE(zones.is_target(to_zone("north", 6, 101), gate));
 }
 
-TEST(ZoneHistory, AFolderThatMayHaveLostItsRecordTakesNoOldCommand) {
+TEST(ZoneHistory, AFolderThatLostItsRecordMissesNoCommandOfItsZone) {
     LogRig node;
     ZoneHistory zones = boot(gate_in("north"), node, true);
     zones.date(100);
+    EXPECT_TRUE(zones.is_target(to_zone("north", 1, 50), gate));
+}
+
+TEST(ZoneHistory, ADamagedFolderThatKeptItsRecordTakesNoOldCommand) {
+    LogRig node;
+    std::ignore = boot(gate_in("south"), node);
+    node.sync();
+    ZoneHistory zones = boot(gate_in("north"), node, true);
+    zones.date(100);
     EXPECT_FALSE(zones.is_target(to_zone("north", 1, 50), gate));
+}
+
+TEST(ZoneHistory, OpenBugAUnitThatMovedAndThenLostItsRecordTakesNoOldCommand) {
+    LogRig node;
+    std::ignore = boot(gate_in("south"), node);
+    node.sync();
+    boot(gate_in("north"), node).date(100);
+    node.sync();
+    ASSERT_EQ(node.disk.records.erase("zones"), 1U);
+    ZoneHistory zones = boot(gate_in("north"), node, true);
+    zones.date(200);
+    expect_open_bug([&] { EXPECT_FALSE(zones.is_target(to_zone("north", 1, 50), gate)); });
 }
 
 // To that release, these were two zones.
@@ -60,7 +82,7 @@ TEST(ZoneHistory, AFolderOfAnEarlierReleaseKeepsItsTargetsAndJoinsTheFoldedZone)
     zones.date(100);
     EXPECT_TRUE(zones.is_target(to_zone(former, 5), gate));
     EXPECT_FALSE(zones.is_target(to_zone(folded, 5), gate));
-    EXPECT_TRUE(zones.is_target(to_zone(folded, 6, 101), gate));
+    EXPECT_TRUE(zones.is_target(to_zone(folded, 6, 50), gate));
     EXPECT_THAT(gate_in(former).directory.members_of(folded), testing::ElementsAre(gate));
 }
 
