@@ -181,6 +181,7 @@ void LogRoutes::on_log_changed(Instant now) {
         answer_once_saved(*reporter);
     }
     for (const ReaderPointer& reader : readers_) {
+        reader->has_news = true;
         if (!reader->busy && is_behind(*reader)) {
             advance(reader, now);
         }
@@ -253,7 +254,7 @@ void LogRoutes::stream_part(const ReaderPointer& reader, std::string lines, bool
     reader->exchange->stream(std::move(lines), [this, reader, stuck, now] {
         if (reader->entries_left == 0 || reader->next.value_or(1) > reader->last) {
             reader->exchange->end_stream();
-        } else if (stuck || !is_behind(*reader)) {
+        } else if ((stuck && !reader->has_news) || !is_behind(*reader)) {
             reader->busy = false;
         } else {
             with_clock(reader, now, [this, reader](Instant later) { send_part(reader, later); });
@@ -267,7 +268,7 @@ std::vector<UncheckedEntry> LogRoutes::take_entries(Reader& reader) {
     }
     std::vector<UncheckedEntry> entries;
     std::size_t bytes = 0;
-    reader.stuck = false;
+    reader.stuck = reader.has_news = false;
     for (int reads = 0; reads < reads_at_once_max && bytes < stream_part_bytes && skip_to_match(reader) &&
                         reader.next && is_behind(reader);
          ++reads) {

@@ -36,7 +36,8 @@ private:
         EntryFilter filter;
         std::optional<EntrySearch> search;
         LogIndex searched_through = 0;
-        bool stuck = false;  // at an entry that it cannot read
+        bool stuck = false;     // at an entry that it cannot read
+        bool has_news = false;  // the log has changed since it last tried
     };
     using ReaderPointer = std::shared_ptr<Reader>;
     struct Reporter {
