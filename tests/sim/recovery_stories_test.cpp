@@ -105,21 +105,43 @@ TEST(RecoveryStory, AnyNumberOfVotersMayRestartWhileOneIsLost) {
     }
 }
 
-TEST(RecoveryStory, WithThreeVotersDeadAfterAPowerCutTheStatusSaysThatNoQuorumRemains) {
+TEST(RecoveryStory, WithTwoVotersDeadAfterAPowerCutTheStatusSaysThatNoQuorumRemains) {
     Mesh mesh{field(grid_of(16), 2)};
     warm_up(mesh);
     const std::vector<NodeId> voters = mesh.status(node(1)).voters;
-    restart(mesh, mesh.nodes(), {voters.begin(), voters.begin() + 3});
+    restart(mesh, mesh.nodes(), {voters.begin(), voters.begin() + 2});
     mesh.submit(node(1), "close gate 7");
     mesh.run_for(60s);
     const NodeStatus status = mesh.status(node(1));
     ASSERT_TRUE(status.pause);
     EXPECT_EQ(status.pause->cause, PauseCause::voters);
     EXPECT_EQ(status.voters_to_spare, -1);
+    EXPECT_THAT(status.voters_missing, testing::ElementsAre(voters[0], voters[1]));
 
     mesh.boot(voters.front());
     mesh.run_for(60s);
     EXPECT_THAT(mesh.delivered(voters.back()), Contains("close gate 7"));
+}
+
+TEST(RecoveryStory, ASmallMeshResumesAfterAPowerCutThoughAVoterStartedAtThePresent) {
+    Scenario scenario = field(yard_of(6), 1);
+    add_load(scenario, {node(1)}, 5, 0s, 10s);
+    Mesh mesh{scenario};
+    mesh.run_for(15s - mesh.now());
+    mesh.crash(node(5));
+    mesh.act(ActionKind::wipe_disk, node(5));
+    mesh.boot(node(5));
+    mesh.call(node(5), [](Node& relay, Instant now) { relay.start_at_present(now); });
+    mesh.run_for(30s);
+    ASSERT_GT(mesh.status(node(5)).first_index, 1U);
+    for (int cut = 0; cut < 2; ++cut) {
+        restart(mesh, mesh.nodes(), {});
+        const Mesh::Label command = mesh.submit(node(1), "after cut " + std::to_string(cut));
+        EXPECT_TRUE(
+            mesh.run_until([&] { return mesh.submitted().at(command).accepted_at.has_value(); }, 60s));
+        mesh.run_for(10s);
+        EXPECT_EQ(mesh.status(node(1)).voters_to_spare, 1);
+    }
 }
 
 TEST(RecoveryStory, VotersThatDieWhileNoConsoleIsOnAreReplaced) {
