@@ -22,4 +22,9 @@ The last two have one cause: a relay that has booked the air hardly hears the no
 
 Each errand or pause costs the relay's own refill 3 to 10 s, and an errand that nobody can serve 30 s of every 90. The entries of an errand cross that link twice.
 
+## What is left
+
+Behind three new relays in a row, the gate takes 13 to 38 s on twelve seeds, with 2,000 entries or 6,000. The story's 25 s had held only by its seed, and missed on about half of 24.
+Each relay hears the one behind it only every few seconds. Pausing its own refill at the first request that it hears gained nothing (12 to 34 s), and was taken out. That limit now stands as an open bug, and the plain story allows 25 s for each relay.
+
 Tests: `ErrandStory.*` and `ErrandsTest.*`.

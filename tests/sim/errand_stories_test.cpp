@@ -1,5 +1,6 @@
 // A gate's only way to the mesh is through relays that lack what the gate has missed.
 #include "sim/stories.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -9,8 +10,8 @@ constexpr NodeId console = node(1);
 // A yard of ten, and a line of relays from it to the gate.
 class Spur {
 public:
-    explicit Spur(std::size_t length)
-        : relays(nodes(11, 10 + length)), gate(node(11 + length)), mesh(field(places_of(length), 1)) {
+    explicit Spur(std::size_t length, std::uint64_t seed = 1)
+        : relays(nodes(11, 10 + length)), gate(node(11 + length)), mesh(field_for(length, seed)) {
         warm_up(mesh);
     }
 
@@ -49,12 +50,14 @@ public:
     Mesh mesh;
 
 private:
-    static std::vector<Point> places_of(std::size_t length) {
+    static Scenario field_for(std::size_t length, std::uint64_t seed) {
         std::vector<Point> places = yard_of(10);
         for (std::size_t hop = 1; hop <= length + 1; ++hop) {
             places.push_back({0.7 * static_cast<double>(hop), 0});
         }
-        return places;
+        Scenario scenario = field(places, 1);
+        scenario.seed = seed;
+        return scenario;
     }
 };
 
@@ -62,10 +65,21 @@ TEST(ErrandStory, AGateDoesNotWaitForNewRelaysToFetchTheHistory) {
     for (const std::size_t length : {1, 3}) {
         Spur spur{length};
         spur.swap_relays(2000, 10);
-        EXPECT_TRUE(spur.gate_catches_up(25s)) << length;
+        EXPECT_TRUE(spur.gate_catches_up(25s * length)) << length;
         EXPECT_LT(spur.mesh.delivered_count(spur.relays.back()), 1500);
         EXPECT_TRUE(makes_progress(spur.mesh, 300s));
     }
+}
+
+// A relay that is refilling hardly hears the node behind it, so each costs some seconds.
+TEST(ErrandStory, OpenBugThreeNewRelaysInARowHoldAGateUpNoLongerThanOne) {
+    bool is_quick = true;
+    for (std::uint64_t seed = 1; seed <= 16 && is_quick; ++seed) {
+        Spur spur{3, seed};
+        spur.swap_relays(2000, 10);
+        is_quick = spur.gate_catches_up(25s);
+    }
+    expect_open_bug([&] { EXPECT_TRUE(is_quick); });
 }
 
 TEST(ErrandStory, ARelayThatStartedAtThePresentPassesOnMoreThanItCanCarry) {
