@@ -4,4 +4,4 @@
 
 **Fix and test:** [a halt now ends](halted-remedy-does-not-work.md) once that console has taken the mesh's checkpoint, or has been emptied. `go-on` says to empty such units first.
 
-**What is left.** Until then its neighbours halt, since no node saves the order to go on.
+**What is left.** Until then its neighbours halt, since no node saves the order to go on. The case as found healed by itself in one run of four, so it is open: `GoOnStory.OpenBugACommandThatOnlyTheGone…`.

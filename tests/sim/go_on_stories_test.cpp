@@ -140,6 +140,27 @@ TEST_F(GoOnStory, TheStatusGivesTheSerialThatACorrectedOrderMustPass) {
     EXPECT_EQ(mesh.status(node(2)).go_on_serial, 2U);
 }
 
+// When that console returns, its neighbours see two logs and halt.
+TEST_F(GoOnStory, OpenBugACommandThatOnlyTheGoneAndAnAbsentConsoleKnewLosesItsPlace) {
+    std::vector<NodeId> apart(voters.begin(), voters.begin() + 5);
+    apart.push_back(node(2));
+    mesh.run_for(5s);
+    mesh.cut(FaultKind::partition, apart);
+    const Mesh::Label last = mesh.submit(node(2), "close");
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.submitted().at(last).accepted_at.has_value(); }, 60s));
+    mesh.run_for(2s);
+    const std::vector<NodeId> gone = destroy(5);
+    mesh.crash(node(2));
+    mesh.heal();
+    mesh.submit(node(1), "open");
+    expect_open_bug([&] {
+        EXPECT_NO_THROW({
+            office.order_to_go_on(node(1), gone);
+            mesh.run_for(90s);
+        });
+    });
+}
+
 // From this side, the hidden are no different from the destroyed of WithTwoVotersLeft.
 TEST_F(GoOnStory, OpenBugWithoutAMajorityThatRunsElsewhereSplitsTheLog) {
     std::vector<NodeId> hidden(voters.begin(), voters.begin() + 5);
