@@ -74,13 +74,15 @@ void Census::look(Instant now, Stamp mesh_time) {
         return;
     }
     const Stamp reported = table_.reported();
-    // A unit whose last answer was lost says "no change", and only a call that reaches further back mends
-    // that.
-    const bool may_learn_more = is_awaited_ && reported < own_finished_.since;
-    if (reported >= *wanted_since_ || (own_finished_.at >= *wanted_since_ && !may_learn_more)) {
+    const bool is_fresh = own_finished_.at >= *wanted_since_;
+    // An answer may have been lost. If that was in an earlier census, the unit now says "no change", and only
+    // a call that reaches further back mends that.
+    const bool may_learn_more = is_awaited_ && is_fresh && (misses_units_ || reported < own_finished_.since);
+    if ((is_fresh || reported >= *wanted_since_) && !may_learn_more) {
         wanted_since_.reset();
         is_awaited_ = false;
     } else if (!is_anothers_under_way(now) && mesh_time > latest_.at) {
+        first_call_ = may_learn_more ? first_call_.value_or(own_finished_.at) : std::optional<Stamp>{};
         join(now, mesh_time, {mesh_time, host_.config.id, reported});
     }
 }
@@ -160,9 +162,18 @@ Duration Census::quiet_needed() const {
     return gathered_->size() + lacking_few >= expected ? quiet_end : long_quiet_end;
 }
 
+bool Census::has_newly_silent() const {
+    const auto lacks = [&](NodeId unit) { return gathered_ && !gathered_->contains(unit); };
+    return (table_.finished() == 0 && std::ranges::any_of(units_on_roster(host_.config), lacks)) ||
+           std::ranges::any_of(table_.rows(), [&](const auto& row) {
+               return table_.has_answered(row.first) && lacks(row.first);
+           });
+}
+
 void Census::finish() {
     round_->stop_calling();
-    table_.finish(latest_);
+    misses_units_ = !first_call_ && has_newly_silent();
+    table_.finish(latest_, first_call_);
     own_finished_ = latest_;
     wanted_since_ = std::min(wanted_since_.value_or(latest_.at), latest_.at);
     Answers answers = std::exchange(gathered_, std::nullopt).value();
@@ -256,7 +267,7 @@ UnitStatus Census::status_of(NodeId unit, Stamp mesh_time) const {
         .heard_age = age_of(row.heard), .state = row.report.state, .state_age = age_of(row.reported)};
     if (const Stamp latest = std::max(row.heard, table_.finished());
         latest > 0 && mesh_time - latest <= result_life) {
-        status.heard = row.heard == latest;
+        status.heard = table_.has_answered(unit);
     }
     return status;
 }

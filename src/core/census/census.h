@@ -48,6 +48,7 @@ private:
     [[nodiscard]] std::optional<Instant> due() const;
     [[nodiscard]] Duration quiet_needed() const;
     [[nodiscard]] bool is_anothers_under_way(Instant now) const;
+    [[nodiscard]] bool has_newly_silent() const;
     void finish();
     void share(CensusResult result);
     [[nodiscard]] std::size_t nodes() const;
@@ -66,6 +67,8 @@ private:
     CensusTable table_;
     Instant looked_at_ = Instant::min();
     CensusCall own_finished_;
+    bool misses_units_ = false;          // that census did, which the one before had heard
+    std::optional<Stamp> first_call_;    // if its last call only repeated that one
     bool is_awaited_ = false;            // somebody waits for the table
     std::optional<Stamp> wanted_since_;  // a census must be this recent
     std::optional<Answers> gathered_;    // while its own call is being answered

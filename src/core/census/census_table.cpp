@@ -14,6 +14,11 @@ void CensusTable::take(const CensusCall& call, const Answers& answers, bool has_
     }
 }
 
+bool CensusTable::has_answered(NodeId unit) const {
+    const auto row = rows_.find(unit);
+    return row != rows_.end() && row->second.heard >= heard_since_;
+}
+
 Stamp CensusTable::reported() const {
     Stamp oldest = finished_;
     for (const auto& [id, row] : rows_) {

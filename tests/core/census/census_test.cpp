@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
 
+#include "support/open_bug.h"
+
 namespace emberline {
 namespace {
 
@@ -238,12 +240,38 @@ TEST(Census, WhoeverWaitsGetsTheStateOfAUnitWhoseLastAnswerWasLost) {
     const CensusCall first = answer({{gate, closed_at(90)}});
     ask();
     answer({});
+    answer({});
     ask();
     answer({{gate, std::nullopt}});
     ASSERT_TRUE(caller.census.is_wanted());
     EXPECT_EQ(answer({{gate, closed_at(20)}}).since, first.at);
     EXPECT_FALSE(caller.census.is_wanted());
     EXPECT_EQ(caller.census.status_of(gate, caller.time()).state, closed_at(20).state);
+}
+
+TEST(Census, WhoeverWaitsHearsThatAUnitIsSilentOnlyOnceItHasMissedTwoCalls) {
+    CensusRig caller{console, Role::console};
+    caller.config.roster = {console, gate, NodeId{8}, NodeId{9}};
+    caller.census.want(caller.now, caller.time(), true);
+    for (const NodeId unit : {gate, NodeId{8}}) {
+        ASSERT_TRUE(caller.census.is_wanted());
+        const CensusCall call = caller.run_for(2s).at(0).call;
+        caller.hear(unit, {.call = call, .place = {0, 1}, .answers = {{unit, std::nullopt}}});
+        while (caller.census.table().finished() < call.at) {
+            caller.run_for(50ms);
+        }
+    }
+    EXPECT_EQ(caller.census.status_of(gate, caller.time()).heard, true);
+    EXPECT_EQ(caller.census.status_of(NodeId{8}, caller.time()).heard, true);
+    EXPECT_EQ(caller.census.status_of(NodeId{9}, caller.time()).heard, false);
+}
+
+TEST(Census, AWatcherIsNotToldThatALiveUnitIsSilent) {
+    CensusRig caller{console, Role::console};
+    caller.config.roster = {console, gate};
+    caller.census.want(caller.now, caller.time(), false);
+    caller.run_for(30s);  // the gate's one answer is lost
+    expect_open_bug([&] { EXPECT_NE(caller.census.status_of(gate, caller.time()).heard, false); });
 }
 
 }  // namespace
