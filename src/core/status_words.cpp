@@ -13,6 +13,9 @@ constexpr std::chrono::seconds write_time_max{10};
 // Two idle pulses: one may be late, while a silent console is dropped, and then slow to reach this node.
 constexpr std::chrono::seconds evidence_age_max{100};
 constexpr std::chrono::seconds silence_max{90};  // two hellos of a lone neighbour
+// Many neighbours are not all lost by chance, so their silence tells sooner. This is the sum of it.
+constexpr std::chrono::seconds summed_silence_max{600};
+constexpr std::chrono::seconds silence_min{45};
 
 PauseCause cause_of(Pause pause) {
     switch (pause) {
@@ -69,7 +72,11 @@ std::optional<PauseReport> find_cut(const NodeFacts& facts, const TransportStatu
         case Contact::Finding::good:
             break;
     }
-    if (transport.neighbours == 0 || (silence > silence_max && lacks_recent_evidence(facts))) {
+    const bool has_lost_many =
+        silence > silence_min &&
+        silence * static_cast<Duration::rep>(transport.neighbours) > summed_silence_max;
+    if (transport.neighbours == 0 || has_lost_many ||
+        (silence > silence_max && lacks_recent_evidence(facts))) {
         return cut("This node is cut off: it hears no other node.", silence);
     }
     return std::nullopt;

@@ -1,5 +1,6 @@
 // An operator acts on what a node says of itself, so it must be true, also while no command flows.
 #include "sim/stories.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -232,6 +233,26 @@ TEST(StatusStory, ALongFieldWithNoConsoleOnIsNotPausedAndARestartedRelayCatchesU
             EXPECT_TRUE(mesh.run_until([&] { return mesh.status(relay).caught_up; }, 30s));
         }
     }
+}
+
+std::optional<PauseReport> pause_a_minute_after_a_cut(const std::vector<NodeId>& relays) {
+    Mesh mesh{field(yard_of(16), 1)};
+    warm_up(mesh);
+    mesh.run_for(2min);
+    mesh.submit(node(1), "close gate 7");
+    mesh.run_for(3s);
+    mesh.cut(FaultKind::partition, relays);
+    mesh.run_for(60s);
+    return mesh.status(relays.front()).pause;
+}
+
+TEST(StatusStory, ARelayThatLosesManyNeighboursSaysSoWithinAMinute) {
+    EXPECT_EQ(pause_a_minute_after_a_cut({node(16)}).value().cause, PauseCause::cut_off);
+}
+
+TEST(StatusStory, RelaysThatAreCutOffTogetherSaySoWithinAMinute) {
+    const std::optional<PauseReport> pause = pause_a_minute_after_a_cut(nodes(14, 16));
+    expect_open_bug([&] { EXPECT_TRUE(pause.has_value()); });
 }
 
 }  // namespace
