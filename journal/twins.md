@@ -13,7 +13,7 @@ Both have the key, so the only sign is two boots that are alive at once, and a p
 | the console calls two boots' receipts a twin | a unit that restarts between "delivered" and "done" would be one |
 | the console then only asks, and the twins prove it by answering each other | chosen, at 2 bytes a receipt |
 
-These were weighed on paper. The gap that remains: twins that stand apart and have no vote are found only once a command names them, and that command can show as confirmed for the few seconds that this takes.
+These were weighed on paper. A unit that joins a running mesh [now announces itself](bugs/twins-confirm-a-failed-gate.md). The gap that remains: twins that start with the field, stand apart and have no vote are found only once a command names them, and that command can show as confirmed for the few seconds that this takes.
 
 ## Their vote
 

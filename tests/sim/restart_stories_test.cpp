@@ -1,6 +1,7 @@
 // A node cannot tell an old disk from its own, nor a restart from a power cut. Until it has proof of the
 // present, it must claim neither a whole log nor an age.
 #include "sim/stories.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -189,6 +190,60 @@ TEST(AgeStory, ARestartedNodeKnowsTheAgesOfLaterCommandsOnly) {
     EXPECT_EQ(freshness_at(mesh, gate, 1).age, std::nullopt);
     EXPECT_THAT(freshness_at(mesh, gate, 2).age,
                 testing::Optional(testing::AllOf(testing::Ge(20s), testing::Le(22s))));
+}
+
+// The mesh's time leaps while one node is cut off. An old disk boots beside that node, and `delay` later a
+// newer one, just as their time has passed its own. Both lack the last command.
+bool catches_up_on_a_lagging_time(Duration delay, bool brings_a_command = false) {
+    Mesh mesh{field(yard_of(16), 2)};
+    warm_up(mesh);
+    const std::vector<NodeId> spare = non_voters(mesh);
+    const auto [on_battery, lagging, older, newer] =
+        std::array{spare.at(0), spare.at(1), spare.at(2), spare.at(3)};
+    std::vector<NodeId> others = mesh.nodes();
+    std::erase(others, on_battery);
+    mesh.cut(FaultKind::partition, {on_battery});
+    std::ranges::for_each(others, [&](NodeId id) { mesh.crash(id); });
+    mesh.run_for(5min);
+    std::ranges::for_each(others, [&](NodeId id) { mesh.boot(id); });
+    mesh.run_for(60s);
+    mesh.crash(older);
+    mesh.heal();
+    mesh.cut(FaultKind::partition, {lagging, older});
+    mesh.run_for(60s);
+    if (brings_a_command) {
+        mesh.submit(node(1), "open gate 7");
+    }
+    mesh.run_for(1s);
+    EXPECT_TRUE(mesh.run_until([&] { return mesh.status(newer).evidence_age < 3s; }, 2min));
+    mesh.run_for(3s);
+    const Stamp saved = mesh.status(newer).mesh_time.value();
+    mesh.crash(newer);
+    mesh.submit(node(1), "close gate 7");
+    mesh.run_for(10s);
+    mesh.heal();
+    mesh.cut(FaultKind::partition, {lagging, older, newer});
+    const auto await = [&](Duration past) {
+        EXPECT_TRUE(mesh.run_until([&] { return mesh.status(lagging).mesh_time > saved + past / stamp_tick; },
+                                   10min));
+    };
+    await(-delay);
+    mesh.boot(older);
+    await(1s);
+    mesh.boot(newer);
+    return mesh.run_until([&] { return mesh.status(older).caught_up; }, 2min);
+}
+
+TEST(RestartStory, ACommitPointFromADiskProvesNothingToANodeWhoseTimeLags) {
+    EXPECT_FALSE(catches_up_on_a_lagging_time(2min));
+}
+
+TEST(RestartStory, NorDoesItIfTheDiskComesAtTheWorstMoment) {
+    expect_open_bug([] { EXPECT_NO_THROW(catches_up_on_a_lagging_time(20s)); });
+}
+
+TEST(RestartStory, ANodeWhoseTimeLagsGivesNoAgeToACommandFromADisk) {
+    expect_open_bug([] { EXPECT_NO_THROW(catches_up_on_a_lagging_time(2min, true)); });
 }
 
 }  // namespace

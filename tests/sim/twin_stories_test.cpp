@@ -1,5 +1,6 @@
 // One bundle runs on two units, as when a replaced unit was left on.
 #include "sim/stories.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -140,6 +141,30 @@ TEST(TwinStory, WithNobodyToReplaceThemTwinsOfAVoterStillLeaveTheViewAlone) {
     mesh.run_for(5min);
     EXPECT_EQ(mesh.status(node(1)).view, view);
     EXPECT_TRUE(makes_progress(mesh));
+}
+
+TEST(TwinStory, ADistantTwinThatJoinsARunningMeshIsFoundBeforeAnyCommandNamesIt) {
+    const NodeId gate = furthest_relay(false);
+    Mesh mesh{twin_field(), {.spares = {{gate, place_of(node(2))}}}};
+    mesh.run_for(3min);
+    mesh.boot_twin(twin, false);
+    EXPECT_TRUE(mesh.run_until([&] { return all_know_twins(mesh, {gate}); }, 40s));
+}
+
+TEST(TwinStory, DistantTwinsThatStartWithTheFieldNeverConfirmACommand) {
+    const NodeId gate = furthest_relay(false);
+    Mesh mesh{twin_field(), {.spares = {{gate, place_of(node(2))}}}};
+    mesh.run_for(20s);
+    mesh.boot_twin(twin, false);
+    mesh.run_for(3min);
+    const Mesh::Label close = mesh.submit(node(1), Submission{.payload = {'c'}, .targets = {gate}});
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(twin).delivered == 1; }, 10s));
+    report(mesh, twin, 1, Outcome::done);
+    expect_open_bug([&] {
+        EXPECT_FALSE(mesh.run_until([&] { return receipt_of(mesh, close) == ReceiptState::done; }, 20s));
+    });
+    mesh.run_for(20s);
+    EXPECT_EQ(receipt_of(mesh, close), ReceiptState::disputed);
 }
 
 }  // namespace

@@ -62,6 +62,8 @@ private:
     [[nodiscard]] std::optional<Stamp> last_stamp_before_boot() const;
     [[nodiscard]] bool has_no_source() const { return order_.membership().source_indexes.empty(); }
     [[nodiscard]] VoteNews::Count votes_for_pulse() const;
+    void doubt_late_proof(Stamp mesh_time, Stamp commit_point);
+    void seek_own_twin(Instant now, Stamp mesh_time);
     void follow_order(Instant now, Stamp mesh_time);
     void seek_evidence(Instant now, Stamp mesh_time);
     void want_time_hello(Instant now, bool is_wanted);
@@ -82,6 +84,10 @@ private:
     VoterEvidence voters_;
 
     std::optional<LogIndex> owed_;  // the log's tip when the commit point first proved to be the present one
+    std::optional<Stamp> waiting_anew_;  // for a commit point past this, in place of its first trusted time
+    Stamp proof_patience_ = std::chrono::seconds{30} / stamp_tick;
+    std::optional<Instant> twin_sought_at_;
+    bool has_sought_twin_ = false;
     std::optional<Instant> evidence_;
     ViewNumber view_ = 0;
     Stamp commit_point_ = 0;

@@ -49,6 +49,12 @@ void Twins::hear_receipts(Stamp mesh_time, NodeId target, BootTag tag) {
     senders_.push_back({target, tag, mesh_time});
 }
 
+void Twins::ask_after_self(Stamp mesh_time) {
+    if (said_.size() < ids_max / 2) {
+        post(mesh_time, self_, Kind::question);
+    }
+}
+
 void Twins::post(Stamp mesh_time, NodeId node, Kind kind) {
     if (const auto old = said_.find(node);
         old != said_.end() && kind <= old->second.kind && mesh_time < old->second.at + repeat_gap) {
@@ -73,7 +79,10 @@ void Twins::hear(Stamp mesh_time, const Notice& notice) {
     if (is_sound && is_timely && gossip_.post(notice)) {
         said_[node] = said;
         if (said_.size() > ids_max) {
-            retire(said_.rbegin()->first);
+            const auto rank = [](const auto& one) {
+                return std::pair{one.second.kind != Kind::proof, one.first};
+            };
+            retire(std::ranges::max_element(said_, {}, rank)->first);
         }
     }
 }

@@ -14,7 +14,8 @@ namespace emberline {
 // Twins that stand far apart find each other through one notice, in which each answers the other.
 class Twins {
 public:
-    static constexpr std::size_t ids_max = 8;  // each costs a flood a minute; the lowest are kept
+    static constexpr std::size_t ids_max =
+        8;  // each costs a flood a minute; proofs are kept, and then the lowest
     static constexpr Stamp lifetime = std::chrono::seconds{150} / stamp_tick;
 
     Twins(NodeId self, BootId boot, GossipStore& gossip) : self_(self), boot_(boot), gossip_(gossip) {}
@@ -23,6 +24,9 @@ public:
     void hear_hello(Stamp mesh_time, NodeId sender, BootId boot);
     void report(Stamp mesh_time, NodeId node) { post(mesh_time, node, Kind::proof); }
     void hear_receipts(Stamp mesh_time, NodeId target, BootTag tag);
+
+    // Any other boot of this node will answer. Nothing is asked while half the places are taken.
+    void ask_after_self(Stamp mesh_time);
 
     void hear(Stamp mesh_time, const Notice& notice);
     // Answers and retires notices. `alive_since` is a trusted time within this boot.
