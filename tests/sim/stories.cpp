@@ -92,6 +92,16 @@ RunReport play(Scenario scenario, TrueTime end) {
     return run.report;
 }
 
+std::array<double, 3> on_three_seeds(Scenario scenario,
+                                     const std::function<double(const Scenario&)>& figure) {
+    std::array<double, 3> figures{};
+    for (scenario.seed = 1; scenario.seed <= figures.size(); ++scenario.seed) {
+        figures.at(scenario.seed - 1) = figure(scenario);
+    }
+    std::ranges::sort(figures);
+    return figures;
+}
+
 void warm_up(Mesh& mesh) {
     mesh.run_for(-mesh.now());
 }

@@ -102,7 +102,7 @@ TEST(Log, HaltsWhenARefillDoesNotChainOntoItsPrefix) {
     EXPECT_EQ(node.log->delivered(), 4U);
 }
 
-TEST(Log, HaltsForGoodWhenANeighboursTipDiffers) {
+TEST(Log, HaltsThroughARestartWhenANeighboursTipDiffers) {
     LogRig neighbour;
     LogRig node;
     neighbour.grow_to(2);
@@ -120,6 +120,24 @@ TEST(Log, HaltsForGoodWhenANeighboursTipDiffers) {
     EXPECT_EQ(node.log->delivered(), 6U);
     EXPECT_FALSE(node.log->is_whole());
     EXPECT_EQ(node.log->packed_entry(1), std::nullopt);
+}
+
+TEST(Log, GoesOnOnceTheNeighbourThatDifferedHasThisLog) {
+    LogRig neighbour;
+    LogRig node;
+    neighbour.grow_to(4, "forked");
+    node.grow_to(6);
+    node.log->hear_tip(NodeId{9}, neighbour.log->tip());
+    node.log->hear_tip(NodeId{9}, {});
+    node.log->hear_tip(NodeId{8}, node.log->tip());
+    node.grow_to(8);
+    ASSERT_TRUE(node.log->is_halted());
+
+    node.log->hear_tip(NodeId{9}, node.log->tip());
+    node.grow_to(9);
+    node.boot();
+    EXPECT_FALSE(node.log->is_halted());
+    EXPECT_EQ(node.log->delivered(), 9U);
 }
 
 TEST(Log, RefillsARunOfDamageAndDeliversOnMeanwhile) {
@@ -241,20 +259,15 @@ TEST(Conditions, ALateStarterJudgesOnlyWhatItsHistoryProves) {
     EXPECT_FALSE(node.log->is_whole());
 }
 
-TEST(LateStart, ANeighbourWithTheSameLogSpendsTheOrder) {
-    LogRig mesh;
+TEST(LogRefill, EntriesThatFailedToReadAreTakenBackOnceAWriteWorks) {
     LogRig node;
-    mesh.grow_to(5);
-    node.grow_to(5);
-    node.boot();
-    node.log->start_at_present();
-    node.log->hear_tip(NodeId{8}, mesh.log->tip());
+    node.grow_to(20);
+    auto kept = std::exchange(node.disk.entries, {});
+    EXPECT_EQ(node.log->entry(7), std::nullopt);
+    node.log->step();
+    node.disk.entries = std::move(kept);
     node.sync();
-    node.boot();
-    mesh.grow_to(120);
-    node.log->jump_to(mesh.log->tip());
-    EXPECT_EQ(node.refill(mesh), 115U);
-    EXPECT_EQ(node.log->first_index(), 1U);
+    EXPECT_TRUE(node.log->is_whole());
 }
 
 TEST(LogRefill, DeliversNoPartOfAPackBeforeItsSignature) {
