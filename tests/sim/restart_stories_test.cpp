@@ -239,7 +239,7 @@ TEST(RestartStory, ACommitPointFromADiskProvesNothingToANodeWhoseTimeLags) {
 }
 
 TEST(RestartStory, NorDoesItIfTheDiskComesAtTheWorstMoment) {
-    expect_open_bug([] { EXPECT_NO_THROW(catches_up_on_a_lagging_time(20s)); });
+    expect_open_bug([] { EXPECT_NO_THROW(EXPECT_FALSE(catches_up_on_a_lagging_time(20s))); });
 }
 
 TEST(RestartStory, ANodeWhoseTimeLagsGivesNoAgeToACommandFromADisk) {
