@@ -39,6 +39,20 @@ def test_requests_that_reach_a_frozen_console_keep_their_time_and_their_order(st
     assert states == ["expired", "cancelled", "queued"]
 
 
+def test_a_request_that_comes_just_before_the_thaw_passes_no_older_one(stranded_console: LiveNode) -> None:
+    console = stranded_console
+    kept = connect(console)
+    console.status()
+    console.process.send_signal(signal.SIGSTOP)
+    time.sleep(0.3)
+    routine = connect(console)
+    post(routine, console, "open", targets=3, expiry_s="never")
+    time.sleep(1)
+    post(kept, console, "close", targets=3, expiry_s="never", urgent="true", wait="queued")
+    console.process.send_signal(signal.SIGCONT)
+    assert [json.loads(each.getresponse().read())["state"] for each in (routine, kept)] == ["cancelled", "queued"]
+
+
 def test_send_gives_its_retry_key_if_it_cannot_write_its_result(lone_console: LiveNode) -> None:
     with open("/dev/full", "w") as full:
         done = subprocess.run([lone_console.mesh.program, "send", "open", "--data", lone_console.data], stdout=full,

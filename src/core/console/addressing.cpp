@@ -8,6 +8,16 @@
 
 namespace emberline {
 
+namespace {
+
+// Empty if it is spelled the same today, or could never have been sent.
+std::string other_spelling(std::string_view typed) {
+    std::string former = former_name(typed);
+    return former == plain_name(typed) || short_text_fault(former) ? "" : former;
+}
+
+}  // namespace
+
 std::optional<std::string> complete_address(Submission& submission, const Directory& directory,
                                             bool is_outdated) {
     if (has_order_mark(submission.payload)) {
@@ -16,6 +26,8 @@ std::optional<std::string> complete_address(Submission& submission, const Direct
     if (!submission.subject.empty() && plain_name(submission.subject).empty()) {
         return "the subject has no letter or digit";
     }
+    submission.former_zone = other_spelling(submission.zone);
+    submission.former_subject = other_spelling(submission.subject);
     submission.subject = plain_name(submission.subject);
     submission.quiet_zones.clear();
     if (!submission.zone.empty()) {

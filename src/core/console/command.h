@@ -48,6 +48,9 @@ struct Submission {
     std::uint64_t names_typed =
         0;                      // a hash of the units' names, which may mean others by the time of a retry
     std::string address_fault;  // why its targets are not known; only a retry gets past that
+    // As former_name() spells what was typed, if that differs. An earlier try's tag may have hashed these.
+    std::string former_zone;
+    std::string former_subject;
 };
 
 enum class CommandState : std::uint8_t {

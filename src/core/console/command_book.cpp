@@ -32,7 +32,8 @@ void take_out(std::multimap<Key, BookedCommand*>& index, Key key, const BookedCo
 
 std::set<std::uint64_t> stems_of(const BookedCommand& command) {
     return {stem_of(retry_tag_of(command.submission, command.progress.ticket)),
-            stem_of(former_tag_of(command.submission, command.progress.ticket))};
+            stem_of(former_tag_of(command.submission, command.progress.ticket)),
+            stem_of(former_tag_as_typed(command.submission, command.progress.ticket))};
 }
 
 // Another try may have reached the targets that this one lost. Only the log's entry can rule that out.

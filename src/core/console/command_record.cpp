@@ -90,15 +90,36 @@ std::size_t body_bytes_at_most(const Submission& submission) {
     return seal(entry).body.size() + proof_bytes(ProofKind::signature, 0);
 }
 
+bool has_spellings(const Submission& submission) {
+    return !submission.former_zone.empty() || !submission.former_subject.empty();
+}
+
+Bytes encode_spellings(const Submission& submission) {
+    BitWriter out;
+    write_short_text(out, submission.former_zone);
+    write_short_text(out, submission.former_subject);
+    return std::move(out).take();
+}
+
+bool decode_spellings(ByteView bytes, Submission& submission) {
+    BitReader in{bytes};
+    submission.former_zone = read_short_text(in);
+    submission.former_subject = read_short_text(in);
+    return in.ok();
+}
+
 // What disk format 3 puts after the names.
 bool has_origin(const CommandRecord& record) {
-    return record.came_at || record.submission.names_typed != 0;
+    return record.came_at || record.submission.names_typed != 0 || has_spellings(record.submission);
 }
 
 Bytes encode_origin(const CommandRecord& record) {
     BitWriter out;
     write_optional(out, record.came_at);
     out.bits(record.submission.names_typed, hash_bits);
+    if (has_spellings(record.submission)) {
+        out.raw(encode_spellings(record.submission));
+    }
     return std::move(out).take();
 }
 
@@ -106,7 +127,8 @@ bool decode_origin(ByteView bytes, CommandRecord& record) {
     BitReader in{bytes};
     record.came_at = read_optional(in, static_cast<Stamp>(log_index_max));
     record.submission.names_typed = in.bits(hash_bits);
-    return in.ok();
+    const ByteView spellings = in.rest();
+    return in.ok() && (spellings.empty() || decode_spellings(spellings, record.submission));
 }
 
 bool has_names(const CommandRecord& record) {

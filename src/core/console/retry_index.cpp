@@ -116,7 +116,7 @@ void RetryIndex::drop_oldest() {
 
 std::vector<RetryIndex::Key> RetryIndex::find(const Submission& submission) const {
     const std::array hashes{key_hash_of(submission), stem_of(retry_tag_of(submission)),
-                            stem_of(former_tag_of(submission))};
+                            stem_of(former_tag_of(submission)), stem_of(former_tag_as_typed(submission))};
     std::vector<Key> found;
     for (const Page& page : std::views::reverse(pages_)) {
         for (const std::uint64_t hash : hashes) {

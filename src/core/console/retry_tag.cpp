@@ -79,6 +79,16 @@ RetryTag former_tag_of(const Submission& submission, Ticket ticket) {
     return lowest_bits(hash_of(name), is_long(submission) ? retry_tag_bits_min : retry_tag_bits_max);
 }
 
+RetryTag former_tag_as_typed(const Submission& submission, Ticket ticket) {
+    if (submission.former_zone.empty() && submission.former_subject.empty()) {
+        return former_tag_of(submission, ticket);
+    }
+    Submission typed = submission;
+    typed.zone = typed.former_zone.empty() ? typed.zone : typed.former_zone;
+    typed.subject = typed.former_subject.empty() ? typed.subject : typed.former_subject;
+    return former_tag_of(typed, ticket);
+}
+
 RetryTag tag_to_send(const Submission& submission, Ticket ticket) {
     const bool is_drawn = submission.first_try || submission.retry_key.empty();
     return is_drawn && is_long(submission) ? former_tag_of(submission, ticket)
@@ -123,7 +133,8 @@ bool has_content_of(const Submission& submission, const Entry& entry) {
 
 bool is_try_of(const Submission& submission, Ticket ticket, const Entry& entry) {
     return has_content_of(submission, entry) && (entry.retry_tag == retry_tag_of(submission, ticket) ||
-                                                 entry.retry_tag == former_tag_of(submission, ticket));
+                                                 entry.retry_tag == former_tag_of(submission, ticket) ||
+                                                 entry.retry_tag == former_tag_as_typed(submission, ticket));
 }
 
 bool is_too_short_for(const Submission& submission, const Entry& entry) {

@@ -13,6 +13,8 @@ namespace emberline {
 [[nodiscard]] RetryTag retry_tag_of(const Submission& submission, Ticket ticket = 0);
 // The tag that disk format 2 gave it. Logs still hold those, and it is shorter if the payload is long.
 [[nodiscard]] RetryTag former_tag_of(const Submission& submission, Ticket ticket = 0);
+// The same, with its zone and subject as that format spelled them.
+[[nodiscard]] RetryTag former_tag_as_typed(const Submission& submission, Ticket ticket = 0);
 
 // Where a byte costs capacity, a first try takes the short tag: its client draws its keys, and uses none
 // twice.

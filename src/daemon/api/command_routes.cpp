@@ -17,6 +17,8 @@ namespace {
 constexpr std::uint64_t listed_default = 100;
 // Long enough to read every request that has waited through a stall.
 constexpr std::chrono::milliseconds stall_gathering{50};
+constexpr std::chrono::milliseconds awake_period{100};
+static_assert(2 * awake_period <= stall_min);
 // A follower further behind has missed commands that the console has forgotten, and is cut off.
 constexpr std::size_t changes_max = commands_known_max;
 
@@ -41,6 +43,9 @@ Submission read_submission(const QueryOptions& options, const std::string& body,
                           .subject = options.text("subject").value_or(""),
                           .by_name = targets.by_name,
                           .waited = options.seconds("waited_s", expiry_max).value_or(Duration{})};
+    if (!targets.zone.empty()) {
+        submission.zone = parse_filter(list, std::nullopt, directory).zone;  // not yet folded
+    }
     submission.address_fault = std::move(address_fault);
     submission.names_typed = list && targets.zone.empty() ? hash_of_names(*list) : 0;
     if (options.text("subject") == "") {
@@ -106,10 +111,25 @@ HttpResponse past_log(LogIndex condition, LogIndex end) {
 }  // namespace
 
 CommandRoutes::CommandRoutes(NodeHost& host, const Logbook& logbook)
-    : host_(host), logbook_(logbook), gathering_timer_(host.loop()) {
+    : host_(host), logbook_(logbook), gathering_timer_(host.loop()), awake_timer_(host.loop()) {
     const std::vector<CommandReport> newest_first = host.node().commands(commands_known_max);
     std::for_each(newest_first.rbegin(), newest_first.rend(),
                   [&](const CommandReport& report) { stats_.recall(report.progress, WallClock::now()); });
+    watch_for_stalls();
+}
+
+// The first request that is read after a stall may be a young one, which shows nothing of it.
+void CommandRoutes::watch_for_stalls() {
+    const WallTime now = WallClock::now();
+    if (now - std::exchange(awake_at_, now) >= stall_min && arrivals_.empty()) {
+        gathering_until_ = now + stall_gathering;
+    }
+    awake_timer_.expires_after(awake_period);
+    awake_timer_.async_wait([this](auto error) {
+        if (!error) {
+            watch_for_stalls();
+        }
+    });
 }
 
 const CommandTotals& CommandRoutes::totals() {
@@ -155,7 +175,7 @@ void CommandRoutes::submit(const HttpRequest& request, const ExchangePointer& ex
     }
     waiter->condition = submission.if_quiet_since;
     arrivals_.emplace(WallClock::now() - request.unread_for, Arrival{waiter, std::move(submission)});
-    if (request.unread_for >= stall_min) {
+    if (request.unread_for >= stall_min || WallClock::now() - awake_at_ >= stall_min) {
         gathering_until_ = WallClock::now() + stall_gathering;
     }
     submit_arrivals();

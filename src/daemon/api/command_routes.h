@@ -49,6 +49,7 @@ private:
     };
 
     [[nodiscard]] static Waiter read_wait(const QueryOptions& options, const ExchangePointer& exchange);
+    void watch_for_stalls();
     void submit_arrivals();
     void end_wait(const std::shared_ptr<Waiter>& waiter);
     [[nodiscard]] std::vector<Ticket> awaited_tickets() const;
@@ -64,6 +65,8 @@ private:
     std::multimap<WallTime, Arrival> arrivals_;  // not yet submitted
     WallTime gathering_until_;
     boost::asio::steady_timer gathering_timer_;
+    WallTime awake_at_ = WallClock::now();  // when this process was last seen to run
+    boost::asio::steady_timer awake_timer_;
     HeldRequests<Waiter> waiters_{command_waiters_max};
     HeldRequests<Follower> followers_{command_followers_max};
 };

@@ -34,6 +34,24 @@ TEST(CommandQueue, TellsEachStateOnlyOnceItIsTrue) {
     EXPECT_THAT(told, testing::ElementsAre(queued, pending, accepted));
 }
 
+TEST(CommandQueue, ABroadcastCountsItsWaitIfTheQueueStoodButNotIfItMoved) {
+    ConsoleRig console;
+    console.admit();
+    for (int left = 12; left > 0; --left) {
+        console.submit(lasting("news"));
+    }
+    for (int left = 10; left > 0; --left) {
+        console.now += 1s;
+        EXPECT_EQ(open_entry(1, console.stamp_entry()).waited_s, 0);
+    }
+    console.now += 40s;
+    EXPECT_EQ(open_entry(1, console.stamp_entry()).waited_s, 50);
+    console.submit(lasting("fresh"));
+    console.now += 1s;
+    EXPECT_EQ(open_entry(1, console.stamp_entry()).waited_s, 51);
+    EXPECT_EQ(open_entry(1, console.stamp_entry()).waited_s, 0);
+}
+
 TEST(CommandQueue, ACommandThatWouldExpireBeforeItsStampIsPassedOverAndExpiresOnTime) {
     ConsoleRig console;
     console.admit();

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
 
+#include "core/console/addressing.h"
 #include "core/console/retry_tag.h"
 #include "core/log/command_body.h"
 #include "core/support/console_rig.h"
@@ -521,6 +522,31 @@ TEST_F(Retry, TheKeysThatFormat2FoundInTheLogStillHold) {
     spare.sync();
     spare.boot();
     EXPECT_EQ(spare.progress(spare.submit(keyed("a"))).index, 1U);
+}
+
+TEST(RetrySpelling, ATagThatHashedTheFormerSpellingHoldsBeforeAndAfterARestart) {
+    Directory directory;
+    directory.add({gate, "", {"\u00e9cluse"}});
+    Submission first = keyed("a");
+    first.urgent = true;
+    first.expiry.reset();
+    first.zone = first.subject = "\u00c9cluse";
+    Entry entry = entry_of(first);
+    entry.zone.value().size = 1;
+    entry.retry_tag = former_tag_of(first);
+    const StoredEntry stored{.kind = MessageKind::extended, .body = seal(entry).body};
+    Submission retry = first;
+    ASSERT_EQ(complete_address(retry, directory), std::nullopt);
+
+    ConsoleRig searched;
+    searched.deliver(stored);
+    EXPECT_TRUE(searched.offer(retry).repeated);
+
+    ConsoleRig searching;
+    const Ticket ticket = searching.submit(retry);
+    searching.boot();
+    searching.deliver(stored);
+    EXPECT_EQ(searching.state(ticket), accepted);
 }
 
 TEST_F(Retry, TagsNeverChange) {

@@ -79,6 +79,68 @@ TEST(Zone, AtAnOutdatedConsoleAnUrgentOneNeitherCancelsNorPassesCommandsToOthers
     EXPECT_EQ(rig.state(open), CommandState::cancelled);
 }
 
+TEST(Zone, AtAnOutdatedConsoleUrgentOnesDoNotWaitForABacklog) {
+    ConsoleRig rig;
+    rig.console->on_roster_outdated();
+    std::vector<Ticket> backlog(20);
+    std::ranges::generate(backlog, [&] { return rig.submit(lasting(std::string(1000, 'x'), {NodeId{6}})); });
+    const Ticket close = rig.submit(to_north(urgent("close"), 2));
+    rig.submit(urgent("stop", {NodeId{3}}));
+    rig.submit(lasting("later", {NodeId{6}}));
+    rig.admit();
+    for (const char* const text : {"close", "stop", "later"}) {
+        ASSERT_EQ(open_entry(1, rig.stamp_entry()).payload, bytes_of(text));
+    }
+    EXPECT_EQ(rig.state(backlog.back()), CommandState::cancelled);
+    EXPECT_EQ(rig.progress(backlog.back()).cancelled_by, close);
+}
+
+TEST(Zone, AtAnOutdatedConsoleAnUrgentOneGivesWayOnlyWhileItHasTime) {
+    ConsoleRig rig;
+    rig.console->on_roster_outdated();
+    rig.submit(lasting("first", {NodeId{6}}));
+    rig.submit(lasting("second", {NodeId{6}}));
+    rig.submit(to_north({.payload = bytes_of("close"), .urgent = true}, 2));
+    rig.admit();
+    EXPECT_EQ(open_entry(1, rig.stamp_entry()).payload, bytes_of("first"));
+    rig.now += expiry_default - std::chrono::seconds{1};
+    EXPECT_EQ(open_entry(1, rig.stamp_entry()).payload, bytes_of("close"));
+    EXPECT_EQ(rig.stamp(), std::nullopt);
+}
+
+TEST(Zone, AnUrgentOneWhoseStampIsVoidHasPassedNothing) {
+    ConsoleRig rig;
+    rig.console->on_roster_outdated();
+    rig.admit();
+    rig.submit(lasting("close", {NodeId{5}}));
+    const Ticket sound = rig.submit(to_north({.payload = bytes_of("sound"), .urgent = true}, 2));
+    rig.stamp();
+    rig.stamp();
+    rig.queue().on_dropped(rig.now);
+    rig.now += expiry_default;
+    rig.admit();
+    EXPECT_EQ(rig.state(sound), CommandState::expired);
+    EXPECT_TRUE(rig.stamp());
+}
+
+TEST(Zone, AVoidStampDoesNotHideThatAnEarlierUrgentOneHasPassed) {
+    ConsoleRig rig;
+    rig.admit();
+    const Ticket open = rig.submit(lasting("open", {NodeId{5}}));
+    const Ticket close = rig.submit(to_north(urgent("close"), 2));
+    rig.stamp();
+    const CommandId last = rig.source;
+    rig.submit(to_north({.payload = bytes_of("sound"), .urgent = true}, 2));
+    rig.stamp();
+    rig.queue().on_dropped(rig.now);
+    rig.now += expiry_default;
+    rig.console->on_roster_outdated();
+    rig.admit(last);
+    EXPECT_EQ(rig.stamp(), std::nullopt);
+    EXPECT_EQ(rig.state(open), CommandState::cancelled);
+    EXPECT_EQ(rig.progress(open).cancelled_by, close);
+}
+
 TEST(Zone, WhatWasPassedOnTheWordOfARosterThatProvesOutdatedIsCancelled) {
     ConsoleRig rig;
     rig.admit();
