@@ -8,6 +8,6 @@
 So at an outdated console it lets older commands with targets go first. Cancelling them all would have kept it quick, but drops commands to other zones.
 What was passed before the console heard that it is outdated is cancelled.
 
-**Cost.** Two bytes for each unit left out. At an outdated console an urgent command to a zone waits for the queue. A console that has not heard of a later roster can still pass a command to a zone's new member.
+**Cost.** Two bytes for each unit left out. At an outdated console an urgent command to a zone waits for the queue, [within a bound](urgent-close-expires-behind-routine.md). A console that has not heard of a later roster can still pass a command to a zone's new member.
 
 **Test.** `Zone.AnUrgentCommandsTargetIsLeftOutThoughTheRosterDoesNotHaveItInTheZone` and the two after it.

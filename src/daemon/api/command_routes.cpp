@@ -17,6 +17,8 @@ namespace {
 constexpr std::uint64_t listed_default = 100;
 // Long enough to read every request that has waited through a stall.
 constexpr std::chrono::milliseconds stall_gathering{50};
+// It passes in steps, so that a starved process too gets the turns to accept a connection and read it.
+constexpr std::chrono::milliseconds gathering_step{10};
 constexpr std::chrono::milliseconds awake_period{100};
 static_assert(2 * awake_period <= stall_min);
 // A follower further behind has missed commands that the console has forgotten, and is cut off.
@@ -186,9 +188,11 @@ void CommandRoutes::submit_arrivals() {
     const bool is_gathering = !arrivals_.empty() && arrivals_.size() < command_waiters_max;
     if (const WallDuration left = gathering_until_ - WallClock::now();
         is_gathering && left > WallDuration{}) {
-        gathering_timer_.expires_after(left);
-        gathering_timer_.async_wait([this](auto error) {
+        const WallDuration step = std::min<WallDuration>(left, gathering_step);
+        gathering_timer_.expires_after(step);
+        gathering_timer_.async_wait([this, rest = left - step](auto error) {
             if (!error) {
+                gathering_until_ = std::max(gathering_until_, WallClock::now() + rest);
                 submit_arrivals();
             }
         });
