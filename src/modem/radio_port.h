@@ -50,6 +50,8 @@ public:
     [[nodiscard]] virtual double speed_max() const { return 1; }
     // False while the radio does not answer, or now() may have missed a suspend.
     [[nodiscard]] virtual bool working() const = 0;
+    // Whether now() can be believed. A medium's clock stops with it.
+    [[nodiscard]] virtual bool keeps_time() const { return working(); }
     [[nodiscard]] virtual std::optional<ModemReport> report() const { return std::nullopt; }
 
     // Only during RadioClient::on_timer.

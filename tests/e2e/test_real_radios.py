@@ -89,6 +89,18 @@ def test_a_mesh_over_kiss_keeps_one_order_through_a_kill_and_unplugged_modems(tr
     assert_one_order(trio, payloads)
 
 
+def test_an_unplugged_modem_expires_no_entry(trio, channel):
+    modems = [channel.add(TcpModem(channel)) for _ in trio.nodes]
+    use_kiss(trio.nodes, modems)
+    trio.start()
+    console, _, relay = trio.nodes
+    trio.send_until_live_at(relay)
+    index = console.send(b"close", targets=relay.id, expiry_s=3600, wait="delivered")["index"]
+    modems[2].unplug()
+    eventually(lambda: "The radio does not answer" in relay.status()["summary"])
+    assert not relay.log(1, start=index)[0]["expired"]
+
+
 def test_ages_and_expiries_are_in_real_seconds(trio):
     use_udp(trio.nodes, "127.255.255.255")
     console, *relays = trio.nodes

@@ -61,6 +61,19 @@ def test_a_restored_register_overtakes_the_revisions_that_it_never_knew(lone_con
     assert provision(ROSTER, "--rename")["to_install_again"] == []
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells an old copy which relays have moved since")
+def test_a_relay_that_moved_after_the_backup_is_moved_back(lone_console: LiveNode, provision: Cli, cli: Cli,
+                                                           tmp_path: Path) -> None:
+    folder = tmp_path / "bundles"
+    provision(ROSTER, "--rename")
+    backup = (folder / "mesh.json").read_text()
+    provision(MOVED, "--rename")
+    shutil.rmtree(folder / "3")
+    (folder / "mesh.json").write_text(backup)
+    cli("revoke", "--update-register", "--data", lone_console.data)
+    assert 3 in provision(ROSTER, "--rename")["to_install_again"]
+
+
 @pytest.mark.parametrize("in_folder", ["replacement", "revoked", "none"])
 def test_a_relay_that_was_replaced_after_the_backup_gets_its_new_zone(lone_console: LiveNode, provision: Cli, cli: Cli,
                                                                       tmp_path: Path, in_folder: str) -> None:
