@@ -63,7 +63,7 @@ void withdraw_all_targets(BookedCommand& routine) {
 }
 
 bool may_overtake(const BookedCommand& routine, const BookedCommand& urgent, bool is_outdated) {
-    Reach reach{is_outdated};
+    TargetReach reach{is_outdated};
     reach.add(urgent);
     return !routine.submission.urgent && routine.sequence < urgent.sequence &&
            (reach.may_meet(routine) || (is_to_zone(routine) && !is_to_zone(urgent)));
@@ -82,18 +82,18 @@ bool leave_out_strangers(const BookedCommand& routine, Entry& entry) {
     return all_fit;
 }
 
-bool Reach::may_reach_any(const BookedCommand& command) const {
+bool TargetReach::may_reach_any(const BookedCommand& command) const {
     return is_outdated_ && is_to_zone(command);
 }
 
-void Reach::add(const BookedCommand& command) {
+void TargetReach::add(const BookedCommand& command) {
     has_all_ = has_all_ || may_reach_any(command);
     for (const NodeId target : remaining_targets(command)) {
         units_.insert(target);
     }
 }
 
-bool Reach::may_meet(const BookedCommand& command) const {
+bool TargetReach::may_meet(const BookedCommand& command) const {
     const std::vector<NodeId>& targets = command.submission.targets;
     return !units_.empty() && !targets.empty() &&
            (has_all_ || may_reach_any(command) ||

@@ -19,9 +19,9 @@ void withdraw_all_targets(BookedCommand& routine);
 bool leave_out_strangers(const BookedCommand& routine, Entry& entry);
 
 // The units that some commands may reach.
-class Reach {
+class TargetReach {
 public:
-    explicit Reach(bool is_outdated) : is_outdated_(is_outdated) {}
+    explicit TargetReach(bool is_outdated) : is_outdated_(is_outdated) {}
 
     void add(const BookedCommand& command);
     [[nodiscard]] bool may_meet(const BookedCommand& command) const;
