@@ -68,7 +68,8 @@ def test_a_relay_that_moved_after_the_backup_is_moved_back(lone_console: LiveNod
     provision(ROSTER, "--rename")
     backup = (folder / "mesh.json").read_text()
     provision(MOVED, "--rename")
-    shutil.rmtree(folder / "3")
+    for node in "123":
+        shutil.rmtree(folder / node)
     (folder / "mesh.json").write_text(backup)
     cli("revoke", "--update-register", "--data", lone_console.data)
     assert 3 in provision(ROSTER, "--rename")["to_install_again"]
