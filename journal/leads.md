@@ -11,9 +11,17 @@ The open bugs are the README's [known issues](../README.md#known-issues). These 
 - The alarm for a long gap is raised only while the order is paused.
 - Repeated short outages of a card during a rebuild. Errands during a mass refill, or across a fork.
 - A change of key over UDP, and the closing of connections at the limit of 960.
+- A halt may be lifted on the wrong side after a jump, and halted nodes may spread checkpoints that mix a dead view with their own log.
+- After a power cut, a wiped voter counts as absent until its whole refill ends. A console that the relays' bundles do not list is awaited for only 10 s.
+- Seeds 5095979, 9007192 and 13082888 of the fault search pass only because their runs changed. Their causes are not mended.
 
 ## Commands, zones and receipts
 
+- An outdated console on a slowed radio; an urgent command behind one that is held for a search; stalls of under 250 ms.
+- A voter that returns long after a leap of mesh time may tell of a new break, which would void all ages.
+- At a wiped console, the retry of a cancelled "open" may go out after the urgent "close".
+- `GET /v1/commands` may break off if a listed command is forgotten meanwhile. `sign-off` and the bridge use it.
+- Incident 7 of seed 2027, a scattered `sinr` field with no fault, went from 6 to 25 s with this release. The cause is not known.
 - Urgent retries with keys, mixed with held conditions, across restarts. Retries after 4,096 commands on a damaged log.
 - A rezoned node on a one-way link may never get its zone's date, and its followers would wait. Damage at the boot of a rezoning may erase the old zone's past.
 - Receipts while a mesh grows past 130 units and its bundles disagree on the size. Receipts of a zone on 600 real processes.
@@ -29,6 +37,7 @@ The open bugs are the README's [known issues](../README.md#known-issues). These 
 ## Connectors
 
 - The bridge does not count a pause between dating a command and sending it. Small queue limits at the broker, other brokers, and two meshes' bridges that start in the same instant are untried.
+- An actuator under `sudo` or `setsid` escapes the gate's kill.
 - The page cannot send through a proxy that changes the host or adds TLS.
 - A counter that has the same value after a quick restart raises no alert.
 - `log --follow --from N --tail K` forgets N when it connects again.
