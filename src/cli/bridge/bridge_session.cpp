@@ -142,7 +142,12 @@ void BridgeSession::save_cursor() {
     } else if (!retained_ || retained_->index != acknowledged_) {
         // The mark stays, for the commands that wait for another bridge.
         retained_ = RetainedCursor{own.mesh, own.index, retained_ ? retained_->mark : std::nullopt};
-        mqtt_.publish(plan_.topics["cursor"], to_text(*retained_), Retain::yes);
+        // That bridge's session gets cursors in its queue for commands. Only the first shows a refusal.
+        if (std::exchange(has_sent_cursor_, true)) {
+            mqtt_.retain_unqueued(plan_.topics["cursor"], to_text(*retained_));
+        } else {
+            mqtt_.publish(plan_.topics["cursor"], to_text(*retained_), Retain::yes);
+        }
     }
     timer_.expires_after(save_interval);
     timer_.async_wait([this](boost::system::error_code error) {

@@ -35,6 +35,7 @@ private:
     LogIndex published_ = 0;
     LogIndex acknowledged_ = 0;
     bool reading_ = false;
+    bool has_sent_cursor_ = false;
     std::optional<int> unheard_saves_ = 0;  // until the broker first passes the cursor on
     MqttClient mqtt_;
     AnswerFeed answers_;

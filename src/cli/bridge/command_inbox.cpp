@@ -65,9 +65,7 @@ void CommandInbox::take_command(const MqttClient::Message& message) {
             ++own.refusals;
             file_.save(own);
         }
-        if (on_their_way_.empty()) {
-            send_mark();
-        }
+        mark_refusals();
     }
     handlers_.on_answer(answer);
 }
@@ -82,10 +80,8 @@ void CommandInbox::tick(LogIndex index, Ticket retell_from) {
     if (is_lost && notice_flood()) {
         return;
     }
-    const Mark& told = last_->cursor.mark.value();
     if (is_lost || taken_ != last_->moment.taken || index != last_->cursor.index ||
-        retell_from != told.retell_from ||
-        (!is_suspect_ && told.refusals != file_.cursor().value().refusals)) {
+        retell_from != last_->cursor.mark.value().retell_from) {
         send_mark();
     } else if (on_their_way_.empty()) {
         probe();
@@ -104,6 +100,13 @@ void CommandInbox::send_mark() {
     mqtt_.publish(plan_.topics["cursor"], to_text(last_->cursor), Retain::yes);
 }
 
+// At once: if the session ended first, the next would take the broker for one that has crashed.
+void CommandInbox::mark_refusals() {
+    if (!is_suspect_ && mark_.refusals != file_.cursor().value().refusals) {
+        send_mark();
+    }
+}
+
 void CommandInbox::take_mark(const std::string& text) {
     const auto found = std::ranges::find(on_their_way_, parse_retained_cursor(text), &SentMark::cursor);
     if (found == on_their_way_.end() || notice_flood()) {
@@ -112,6 +115,7 @@ void CommandInbox::take_mark(const std::string& text) {
     const Moment moment = found->moment;
     on_their_way_.erase(on_their_way_.begin(), std::next(found));
     advance_to(moment);
+    mark_refusals();
     if (const auto on_drained = std::exchange(handlers_.on_drained, {})) {
         on_drained();
     }

@@ -43,6 +43,7 @@ private:
     void take_command(const MqttClient::Message& message);
     void take_mark(const std::string& text);
     void send_mark();
+    void mark_refusals();
     bool notice_flood();
     void probe();
     void advance_to(const Moment& moment);

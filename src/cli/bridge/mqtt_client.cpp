@@ -15,6 +15,7 @@ using boost::system::error_code;
 using Socket = boost::asio::posix::stream_descriptor;
 
 constexpr int keepalive_s = 15;
+constexpr int at_most_once = 0;
 constexpr int at_least_once = 1;
 constexpr std::uint32_t never_expires = 0xFFFFFFFF;
 constexpr std::uint32_t packet_bytes_max = 1U << 20U;  // the broker drops longer ones for us
@@ -110,6 +111,12 @@ void MqttClient::connect(const Broker& broker) {
                                                  keepalive_s, nullptr, properties);
     mosquitto_property_free_all(&properties);
     check(result);
+}
+
+void MqttClient::retain_unqueued(const std::string& topic, std::string_view payload) {
+    check(mosquitto_publish(client_.get(), nullptr, topic.c_str(), static_cast<int>(payload.size()),
+                            payload.data(), at_most_once, true));
+    write();
 }
 
 void MqttClient::publish(const std::string& topic, std::string_view payload, Retain retain, Done done) {

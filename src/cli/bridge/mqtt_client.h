@@ -50,7 +50,10 @@ public:
 
     void start();
 
-    // All are at least once, and `done` runs when the broker has agreed.
+    // At most once, so a broker queues it for no subscriber that is away.
+    void retain_unqueued(const std::string& topic, std::string_view payload);
+
+    // These are at least once, and `done` runs when the broker has agreed.
     void publish(const std::string& topic, std::string_view payload, Retain retain, Done done = {});
     // `retain`: whether to get the topic's retained message too, which would come again at every connection.
     void subscribe(const std::string& topic, Retain retain, Done done = {});
