@@ -417,6 +417,8 @@ components:
         caught_up: {type: boolean}
         mesh_time: {type: integer, format: int64, nullable: true, description: "The present, on the scale of entries' stamps; null until the node can trust it."}
         stamp_s: {type: number, description: "The seconds in one step of a stamp."}
+        installed: {type: integer, format: int64, nullable: true, description: "When its data folder began, at the latest, on that scale; null until the node knows."}
+        inherited: {type: integer, format: int64, description: "The entries through this index, and their stamps, are of the mesh that this one succeeds."}
         twins: {type: array, items: {type: integer}, description: "The ids that two running units have."}
         read_only: {type: boolean, description: The token of this request can only read.}
         checks_proofs: {type: boolean, description: "Its bundle has the keys for that."}

@@ -15,6 +15,7 @@ import http.client
 import itertools
 import json
 import logging
+import math
 import os
 import signal
 import subprocess
@@ -32,6 +33,7 @@ POLL_S = 0.2
 PATIENCE_S = 30
 # A node that hears the mesh learns within this long that it has missed something.
 SETTLE_S = 5
+CLOSE_HELD_S = 20  # at most, since a node that is paused or cut off may never learn more
 POSITIONS = ("open", "close")
 PAGE = 256  # entries. Only a short read shows the log as it is now
 # One flood holds this many reports and reasons. More would hold up the report on the newest command.
@@ -45,7 +47,7 @@ class State:
 
     mesh: str | None = None
     index: int = 0  # every entry through this one has been dealt with
-    new: bool = False  # it has dealt with no command yet
+    new: bool = False  # it has dealt with no command that is surely younger than its unit
     owed: str | None = None  # the paths of reports that the node has not yet taken, a line each
     position: str = "unknown"  # where its last move left the gate
 
@@ -67,6 +69,7 @@ class Controller:
         self.state = State(**json.loads(options.state.read_text())) if options.state.exists() else State()
         self.opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         self.settled_since: float | None = None
+        self.held_close: tuple[int, float] | None = None  # its index, and since when
         # A move that was cut short left nothing in the state. Only its command, still ahead in the log, shows it.
         self.has_read_to_end = False
 
@@ -86,6 +89,15 @@ class Controller:
         self.settled_since = self.settled_since or time.monotonic()
         return time.monotonic() - self.settled_since >= SETTLE_S * int(status["radio"]["slowdown"])
 
+    def has_held_close(self, newest: Document | None, status: Document) -> bool:
+        """Whether that is a "close" which has waited long enough, with no entry known to be missing."""
+        if not newest or position_in(newest) != "close" or status["entries_missing"]:
+            self.held_close = None
+            return False
+        if not self.held_close or self.held_close[0] != newest["index"]:
+            self.held_close = newest["index"], time.monotonic()
+        return time.monotonic() - self.held_close[1] >= CLOSE_HELD_S * int(status["radio"]["slowdown"])
+
     def obey(self, entry: Document) -> str:
         """Gives the reason for a failure, or nothing."""
         [entry] = self.call("GET", f"/v1/log?mesh={self.state.mesh}&from={entry['index']}&limit=1")  # its age now
@@ -95,6 +107,8 @@ class Controller:
             return "condition not judged"
         if entry["expired"] or (position == "open" and stale):
             return "too old"
+        if position == "open" and self.state.new and entry["before_installation"]:
+            return "may predate this unit"
         self.tell_position("unknown")
         logging.info("entry %d: %s", entry["index"], position)
         reason = actuate([*self.options.actuator, position], self.options.move_within)
@@ -128,14 +142,14 @@ class Controller:
             self.state.owed = "\n".join(left) or None
             self.state.save(self.options.state)
 
-    def read_to_end(self, node: int) -> tuple[list[Document], Document | None]:
+    def read_to_end(self, status: Document) -> tuple[list[Document], Document | None]:
         """The entries past the cursor that name the node, and the last of all."""
         named: list[Document] = []
         last, start = None, self.state.index + 1
         while True:
             page = self.call("GET", f"/v1/log?mesh={self.state.mesh}&from={start}&limit={PAGE}")
             named += [entry for entry in page
-                      if node in entry["targets"] and not (self.state.new and entry["before_installation"])]
+                      if status["node"] in entry["targets"] and not (self.state.new and is_history(entry, status))]
             last, start = page[-1] if page else last, start + len(page)
             if len(page) < PAGE:
                 return named, last
@@ -151,7 +165,9 @@ class Controller:
         if self.state.index < status["first_index"] - 1 and self.state.mesh == status["mesh"]:
             logging.warning("the node has no entries before index %d", status["first_index"])
             self.state.index, self.state.new = status["first_index"] - 1, not self.options.replay
-        named, last = self.read_to_end(status["node"])
+        if self.state.new and status.get("installed", 0) is None:
+            return  # until the node has dated its folder, every entry passes for older
+        named, last = self.read_to_end(status)
         newest = choose(named)
         end = last["index"] if last else self.state.index
         if end < status["delivered"]:
@@ -160,7 +176,8 @@ class Controller:
             self.state.position = "unknown"
         self.has_read_to_end = True
         # While the log ends in a catch-up entry, one that supersedes this command may still be on its way.
-        if not (last and newest and last["catch_up"] and not (settled and end == status["delivered"])):
+        has_waited = (self.has_held_close(newest, status) or settled) and end == status["delivered"]
+        if has_waited or not (last and last["catch_up"] and any(map(position_in, heeded(named)))):
             self.deal_with(named, newest, end)
         self.pay_reports()
 
@@ -173,7 +190,7 @@ class Controller:
                 self.owe(entry, "failed", excuse(entry) if place >= -REASONS_MAX else "")
         if newest:
             self.owe(newest, "failed" if reason else "done", reason)
-            self.state.new = False
+            self.state.new = self.state.new and newest["before_installation"]
         has_turned_page = end // PAGE > self.state.index // PAGE
         self.state.index = end
         if named or has_turned_page:  # a few others mean nothing here, however often they are read
@@ -193,7 +210,7 @@ class Controller:
 
     def note_outage(self, error: Exception) -> None:
         logging.warning("trying again: %s", error)
-        self.settled_since = None
+        self.settled_since = self.held_close = None
         time.sleep(1)
 
 
@@ -252,17 +269,30 @@ def actuate(words: list[str], limit_s: float) -> str:
     return f"actuator ended with {code}" if code else ""
 
 
+def is_history(entry: Document, status: Document) -> bool:
+    """Whether a unit that this one replaces may have got it. `before_installation` also counts the longest wait
+    that it can have had on its way to the log, which from an MQTT broker may be a year."""
+    is_later = entry["stamp"] > status.get("installed", math.inf) and entry["index"] > status["inherited"]
+    return entry["before_installation"] and not is_later
+
+
+def heeded(named: list[Document]) -> list[Document]:
+    return [entry for entry in named if entry["authenticated"] and entry["verdict"] != "overridden"]
+
+
 def choose(named: list[Document]) -> Document | None:
-    """The newest "open" or "close". A later command that is not understood may mean stop, so it bars an "open"."""
-    heeded = [entry for entry in named if entry["authenticated"] and entry["verdict"] != "overridden"]
-    newest = next(filter(position_in, reversed(heeded)), None)
-    return None if newest and position_in(newest) == "open" and newest is not heeded[-1] else newest
+    """The newest "open" or "close" that has not expired. Any later command may mean stop, so it bars an "open"."""
+    commands = heeded(named)
+    newest = next((entry for entry in reversed(commands) if position_in(entry) and not entry["expired"]), None)
+    return None if newest and position_in(newest) == "open" and newest is not commands[-1] else newest
 
 
 def excuse(entry: Document) -> str:
     if not entry["authenticated"]:
         return "not authenticated"
-    return "superseded" if position_in(entry) else "not understood"
+    if not position_in(entry):
+        return "not understood"
+    return "too old" if entry["expired"] else "superseded"
 
 
 def main() -> None:

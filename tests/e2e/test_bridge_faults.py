@@ -232,6 +232,37 @@ def test_a_bridge_without_commands_leaves_them_waiting(lone_console, broker):
     await_answer(client, "close", state="accepted")
 
 
+def test_a_bridge_without_commands_leaves_room_for_them(lone_console, tmp_path):
+    with contextlib.closing(Broker(tmp_path)) as broker:
+        broker.start("allow_anonymous true\nmax_queued_messages 6")
+        end(start_bridge(lone_console, broker, "--commands"))
+        client = broker.client()
+        bridge = start_bridge(lone_console, broker)
+        for _ in range(7):
+            index = send(lone_console, 1)
+            eventually(lambda index=index: any(cursor["index"] == index for cursor in client.documents(CURSOR)))
+        end(bridge)
+        client.publish(COMMANDS, order("close"))
+        start_bridge(lone_console, broker, "--commands")
+        await_answer(client, "close", state="accepted")
+
+
+def test_each_refusal_is_marked_at_once_so_that_an_outage_does_not_pass_for_a_crash(lone_console, broker):
+    client = broker.client()
+    end(start_bridge(lone_console, broker, "--commands"))
+    for key in "abc":
+        client.publish(COMMANDS, order(key, if_quiet_since=99))
+    before = json.loads((lone_console.mesh.folder / "cursor.json").read_text())["refusals"]
+    bridge = start_bridge(lone_console, broker, "--commands")
+    bridge.send_signal(signal.SIGSTOP)
+    assert json.loads((lone_console.mesh.folder / "cursor.json").read_text())["refusals"] == before + 3
+    eventually(lambda: client.documents(CURSOR)[-1]["mark"]["refusals"] == before + 3)
+    end(bridge)
+    client.publish(COMMANDS, order("close"))
+    start_bridge(lone_console, broker, "--commands")
+    await_answer(client, "close", state="accepted")
+
+
 def test_every_change_that_the_bridge_missed_is_told_and_none_again_at_a_reconnection(lone_console, broker):
     client = broker.client()
     end(start_bridge(lone_console, broker, "--commands"))

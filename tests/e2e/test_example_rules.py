@@ -7,13 +7,14 @@ import importlib.util
 import json
 import socket
 import threading
+import time
 import urllib.parse
 
 import pytest
 
 STATUS = {"node": 4, "name": "Ridge 4", "mesh": "m", "mesh_time": 10, "stamp_s": 1, "first_index": 1, "delivered": 1,
           "entries_missing": 0, "caught_up": True, "checks_proofs": True, "pause": None, "backlog": 0,
-          "cut_off": False, "radio": {"neighbours": 3, "slowdown": 1}}
+          "installed": 5, "inherited": 0, "cut_off": False, "radio": {"neighbours": 3, "slowdown": 1}}
 
 
 @pytest.fixture
@@ -140,6 +141,47 @@ def test_a_command_that_is_not_understood_bars_an_open_but_no_close(start_gate, 
     start_gate().step()
     assert {post for post in node.posts if "/log/" in post} == {
         f"/v1/log/1/{report}mesh=m", "/v1/log/2/failed?reason=not%20understood&mesh=m"}
+
+
+def reports_of(node):
+    return [post.removeprefix("/v1/log/").removesuffix("mesh=m") for post in node.posts if "/log/" in post]
+
+
+@pytest.mark.parametrize("text, stamp, inherited, reports", [
+    ("close", 6, 0, ["1/done?"]),
+    ("open", 6, 0, ["1/failed?reason=may%20predate%20this%20unit&"]),
+    ("close", 5, 0, []),
+    ("close", 6, 1, []),
+])
+def test_a_new_gate_answers_what_the_old_unit_cannot_have_got(start_gate, node, text, stamp, inherited, reports):
+    node.log = [entry(1, text, stamp=stamp, before_installation=True)]
+    gate = start_gate()
+    for installed in None, 5:
+        node.status.update(installed=installed, inherited=inherited)
+        gate.step()
+    assert reports_of(node) == reports
+
+
+@pytest.mark.parametrize("first, report", [("close", "1/done?"), ("open", "1/failed?reason=superseded&")])
+@pytest.mark.parametrize("second", ["open", "close"])
+def test_an_expired_command_bars_an_open_but_no_close(start_gate, node, first, second, report):
+    node.log = [entry(1, first), entry(2, second, expired=True)]
+    start_gate().step()
+    assert set(reports_of(node)) == {report, "2/failed?reason=too%20old&"}
+
+
+@pytest.mark.parametrize("text, missing, reports", [("close", 0, ["1/done?"]), ("close", 1, []), ("open", 0, [])])
+def test_a_pause_holds_a_close_only_for_a_while(start_gate, node, monkeypatch, text, missing, reports):
+    node.log = [entry(1, text, catch_up=True)]
+    node.status.update(pause={"reason": "no_majority"}, entries_missing=missing)
+    gate = start_gate()
+    gate.step()
+    assert not reports_of(node)
+    later = time.monotonic() + 21
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "monotonic", lambda: later)
+        gate.step()
+    assert reports_of(node) == reports
 
 
 def test_a_move_in_the_background_is_awaited(load, tmp_path):

@@ -124,6 +124,12 @@ def test_without_its_state_it_outlives_a_report_that_contradicts_its_earlier_one
     assert gate.process.poll() is None and gate.order(b"close", wait="confirmed").status == 200
 
 
+def test_a_new_gate_obeys_a_close_that_may_have_waited_since_before_its_installation(gate):
+    gate.start()
+    assert gate.order(b"close", expiry_s="never", waited_s=86400, wait="confirmed").status == 200
+    assert gate.moves() == ["close"]
+
+
 def test_a_stale_open_is_reported_as_failed(gate):
     gate.start("--open-within", -1)
     assert gate.order(b"open", wait="confirmed").refusal == (409, "failed")

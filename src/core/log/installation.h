@@ -11,6 +11,7 @@ public:
     Installation(const Records& records, WriteQueue& writes);
 
     [[nodiscard]] bool is_dated() const { return stamp_.has_value(); }
+    [[nodiscard]] std::optional<Stamp> stamp() const { return stamp_; }
     void date(Stamp stamp);
     // True of every stamp until it is dated.
     [[nodiscard]] bool is_after(Stamp stamp) const { return stamp <= stamp_.value_or(stamp); }
