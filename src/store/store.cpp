@@ -26,6 +26,9 @@ constexpr std::chrono::minutes check_interval{10};  // a check of a long log hol
 // A console whose writes take over 4 s holds up the others, so past this the seal is left to the kernel to
 // sync.
 constexpr std::chrono::seconds commit_time_sealed_max{2};
+// A loose contact can fail a read and pass the next sync, but hardly so many times in a row. A rebuild gives
+// an entry up only then.
+constexpr int vain_passes_max = 10;
 
 fs::path usable_folder(const fs::path& folder) {
     std::error_code error;
@@ -321,18 +324,10 @@ void Store::attempt(const std::function<void()>& writing) {
 }
 
 void Store::regain_footing() {
-    if (footing_ == Footing::stale) {
+    // A file that would not open again may be sound, and a rebuild would keep none of its entries.
+    const bool is_shut = footing_ == Footing::damaged && !reader_ && !damage_pending_ && seal_.commits > 0;
+    if (footing_ == Footing::stale || is_shut) {
         reopen();
-    } else if (footing_ == Footing::damaged && !reader_ && !damage_pending_ && seal_.commits > 0) {
-        // It would not open, but the card may only have been out then. A rebuild would keep no entry.
-        try {
-            reopen();
-        } catch (const SqliteError& error) {
-            if (!error.is_damage()) {
-                throw;
-            }
-            require_working_card();
-        }
     }
     if (footing_ >= Footing::unsettled && fails_check()) {
         footing_ = Footing::damaged;
@@ -484,16 +479,18 @@ void Store::copy_sound_rows(Database& to) {
         }
         return entry.has_value();
     };
-    std::vector<bool> is_copied;
-    for (LogIndex index = 1; reader_ && index <= seal_.highest_index; ++index) {
-        is_copied.push_back(copy(index));
-    }
-    // The card may have been out meanwhile.
-    require_working_card();
-    for (std::size_t place = 0; place < is_copied.size(); ++place) {
-        if (!is_copied[place]) {
-            copy(place + 1);
+    std::vector<bool> is_copied(reader_ ? seal_.highest_index : 0);
+    for (int vain_passes = 0; vain_passes < vain_passes_max; ++vain_passes) {
+        for (std::size_t place = 0; place < is_copied.size(); ++place) {
+            if (!is_copied[place] && copy(place + 1)) {
+                is_copied[place] = true;
+                vain_passes = -1;
+            }
         }
+        if (std::ranges::find(is_copied, false) == is_copied.end()) {
+            return;
+        }
+        require_working_card();  // it may have been out meanwhile
     }
 }
 

@@ -51,6 +51,9 @@ int sync_file(int descriptor) {
     if (disk != nullptr) {
         disk->synced.push_back(std::filesystem::read_symlink(path_of(descriptor)));
         std::this_thread::sleep_for(std::exchange(disk->next_sync_takes, {}));
+        if (disk->syncs_until_readable && --*disk->syncs_until_readable == 0) {
+            disk->unreadable.reset();
+        }
     }
     const bool works = !fails(FaultyDisk::Call::sync);
     if (card() != nullptr) {

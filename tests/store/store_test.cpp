@@ -11,6 +11,7 @@
 #include "core/base/random.h"
 #include "store/database.h"
 #include "store/faulty_disk.h"
+#include "support/open_bug.h"
 #include "support/refusal.h"
 #include "support/scratch_folder.h"
 
@@ -304,6 +305,38 @@ TEST_F(StoreTest, ACardThatIsOutForAWhileLosesNothing) {
     }
     EXPECT_EQ(open().damage(), "");
     EXPECT_EQ(entries_in(open(), 1000), 1000);
+}
+
+TEST_F(StoreTest, AFileThatWillNotOpenAgainIsNotReplacedByAnEmptyOne) {
+    Store store = open();
+    store.write(batch_of_entries(1, 1000));
+    disk.fault = {FaultyDisk::Call::sync};
+    disk.unreadable = id_of_file(folder / "node.db");
+    for (int tries = 0; tries < 3; ++tries) {
+        EXPECT_THROW(store.write({}), std::runtime_error);
+    }
+    disk.unreadable.reset();
+    store.write({});
+    EXPECT_EQ(entries_in(store, 1000), 1000);
+}
+
+TEST_F(StoreTest, ARebuildOutlastsReadsThatFailBetweenGoodSyncs) {
+    open().write(batch_of_entries(1, 1000));
+    Store store = open();
+    disk.unreadable = id_of_file(folder / "node.db");
+    disk.syncs_until_readable = 6;
+    EXPECT_EQ(store.read_entry(500), std::nullopt);  // which brings on a check
+    store.write({});
+    EXPECT_EQ(entries_in(store, 1000), 1000);
+}
+
+TEST_F(StoreTest, OpenBugReadsThatFailOnlyDuringTheStartLoseNothing) {
+    open().write(batch_of_entries(1, 1000));
+    disk.unreadable = id_of_file(folder / "node.db");
+    Store store = open();
+    disk.unreadable.reset();
+    store.write({});
+    expect_open_bug([&] { EXPECT_EQ(entries_in(store, 1000), 1000); });
 }
 
 TEST_F(StoreTest, AVerySlowCardGetsOneSyncAWrite) {
