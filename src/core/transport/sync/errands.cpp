@@ -112,7 +112,20 @@ bool Errands::step(Instant now) {
     return true;
 }
 
+// A node that gave up history may fetch it for a neighbour for hours. Its own deliveries must not wait for
+// that, so the gap that is nearer to the present wins.
+bool Errands::own_gap_comes_first() const {
+    const std::optional<IndexRange> own = log_.first_gap();
+    if (!own || (!errand_ && carried_.empty())) {
+        return false;
+    }
+    return own->first > (errand_ ? errand_->range.first : carried_.begin()->first);
+}
+
 std::optional<IndexRange> Errands::first_gap() const {
+    if (own_gap_comes_first()) {
+        return log_.first_gap();
+    }
     const std::optional<IndexRange> theirs = errand_ ? lacking_of(errand_->range) : std::nullopt;
     return theirs || errand_ || pauses_until_ ? theirs : log_.first_gap();
 }

@@ -25,7 +25,7 @@ public:
     bool step(Instant now);
     [[nodiscard]] std::optional<Instant> deadline() const { return pauses_until_; }
     // Whether first_gap() is a neighbour's, and that one is about to deliver again.
-    [[nodiscard]] bool is_brief() const { return errand_ && errand_->is_brief; }
+    [[nodiscard]] bool is_brief() const { return errand_ && errand_->is_brief && !own_gap_comes_first(); }
 
     [[nodiscard]] std::optional<IndexRange> first_gap() const override;
     [[nodiscard]] bool has_entry(LogIndex index) const override;
@@ -46,6 +46,7 @@ private:
         Instant moved;  // when it began, or last got further
     };
 
+    [[nodiscard]] bool own_gap_comes_first() const;
     [[nodiscard]] bool comes_soon(LogIndex index) const;
     [[nodiscard]] bool carries(LogIndex index) const;
     // From the first entry of these that this node lacks, unless its own refill is about to bring that.

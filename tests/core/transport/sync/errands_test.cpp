@@ -78,6 +78,24 @@ TEST_F(ErrandsTest, WhatItCarriesDoesNotHideWhatItsOwnLogLacks) {
     EXPECT_FALSE(errands.has_entry(301));
 }
 
+TEST_F(ErrandsTest, ALateStartersOwnGapComesBeforeANeighboursHistory) {
+    relay.log->start_at_present();
+    const auto miss_ten = [&] {
+        const LogIndex had = mesh.log->tip().index;
+        mesh.grow_to(had + 10);
+        relay.log->jump_to(mesh.log->tip());
+        return IndexRange{had + 1, had + 10};
+    };
+    gate_asks_for({1, 100}, 10s);
+    const IndexRange missed = miss_ten();
+    ASSERT_EQ(errands.first_gap(), missed);
+    serve();
+    ASSERT_EQ(errands.first_gap(), (IndexRange{1, 100}));
+    serve();
+    const IndexRange missed_in_handover = miss_ten();
+    EXPECT_EQ(errands.first_gap(), missed_in_handover);
+}
+
 TEST_F(ErrandsTest, AHaltedNodeRunsNone) {
     relay.log->hear_tip(NodeId{8}, {2000, 0});
     gate_asks_for({1991, 2000}, 5s);
