@@ -105,7 +105,8 @@ void check_choice(const GoOnOptions& options, const nlohmann::json& status) {
     if (waits_for_voters(status) && can_fork(options.gone, status) && !can_fork({}, status)) {
         const std::vector<NodeId> missing = missing_voters(status);
         throw InputError(fmt::format(
-            "most voters still answer, and going on without them could split the log; {}",
+            "most voters still answer, and going on without them could split the log; {}. Voters that "
+            "were lost just now take two to six minutes to show as missing",
             missing.empty() ? "none is missing" : "name only the missing: --gone " + joined(missing, ",")));
     }
 }

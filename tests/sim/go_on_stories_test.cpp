@@ -195,6 +195,33 @@ TEST_F(GoOnStory, NotByAnotherKeysOrderOrOneForAnotherView) {
     expect_whole_again();
 }
 
+TEST(GoOnLateStarter, NoViewRestsOnAVoterThatWillNeverConfirm) {
+    Scenario scenario = field(yard_of(3), 1);
+    add_load(scenario, {node(1)}, 5, 0s, 10s);
+    Mesh mesh{scenario};
+    SimulatedRegister office{scenario, mesh};
+    mesh.run_for(15s - mesh.now());
+    mesh.crash(node(3));
+    mesh.act(ActionKind::wipe_disk, node(3));
+    mesh.boot(node(3));
+    mesh.call(node(3), [](Node& relay, Instant now) { relay.start_at_present(now); });
+    mesh.run_for(30s);
+    ASSERT_GT(mesh.status(node(3)).first_index, 1U);
+    mesh.crash(node(2));
+    mesh.crash(node(1));
+    mesh.boot(node(1));
+    mesh.run_for(70s);
+
+    const ViewNumber view = mesh.status(node(1)).view;
+    office.order_to_go_on(node(1), {node(2)});
+    mesh.run_for(90s);
+    ASSERT_EQ(mesh.status(node(1)).view, view);
+    EXPECT_THAT(mesh.status(node(1)).voters_missing, testing::UnorderedElementsAre(node(2), node(3)));
+    office.order_to_go_on(node(1), {node(2), node(3)});
+    const Mesh::Label command = mesh.submit(node(1), "close");
+    EXPECT_TRUE(mesh.run_until([&] { return mesh.submitted().at(command).accepted_at.has_value(); }, 90s));
+}
+
 TEST(GoOnFounding, WithFiveOfManyFounders) {
     const Scenario scenario = field(yard_of(16), 1);
     Mesh mesh{scenario};

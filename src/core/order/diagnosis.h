@@ -17,6 +17,7 @@ public:
 
 private:
     [[nodiscard]] bool is_waiting() const;
+    [[nodiscard]] bool is_round_bound_to_end() const;
     [[nodiscard]] std::uint64_t round_owed(Instant now) const;
     [[nodiscard]] VoterSet unanswered(Instant now) const;
     // Returns the voters that it waits for.
@@ -26,6 +27,8 @@ private:
     const Common& common_;
     Instant waiting_since_;
     std::optional<Instant> promised_since_;  // some voter has, and nothing has been ordered
+    std::optional<Instant> majority_since_;  // one is in the newest round
+    Duration longest_round_{};               // in this view, counted from then
     Instant round_since_;
     std::uint64_t round_ = 0;
     std::uint64_t round_before_ = 0;  // the one that was owed when that began

@@ -178,6 +178,19 @@ TEST_F(OrderHistories, ALaterViewWithAShorterLogIsNotAdopted) {
     EXPECT_THAT(mesh.status(1).alarms, Contains(Alarm::views_conflict));
 }
 
+TEST_F(OrderHistories, NorOnceTheMeshIsOnlyOneViewBehindIt) {
+    ASSERT_TRUE(mesh.run_until_accepted(mesh.submit(0), 10s));
+    for (int shift = 0; shift < 2; ++shift) {
+        mesh.order(0).sign_off();
+        mesh.run_for(5s);
+        mesh.order(0).sign_on();
+        mesh.run_for(5s);
+    }
+    ASSERT_EQ(mesh.status(1).view + 1, burnt.status(1).view);
+    EXPECT_FALSE(takes_the_dead_view());
+    EXPECT_THAT(mesh.status(1).alarms, Contains(Alarm::views_conflict));
+}
+
 TEST_F(OrderHistories, OpenBugALaterViewWithTheSameLogIsAdopted) {
     expect_open_bug([&] { EXPECT_FALSE(takes_the_dead_view()); });
 }
@@ -235,6 +248,30 @@ TEST_F(OrderMissing, AVoterThatAnsweredAndThenDiedIsNamed) {
     mesh.crash(8);
     mesh.run_for(60s);
     expect_missing(ids(8, 11));
+}
+
+TEST_F(OrderMissing, AMajorityThatAnsweredAndThenDiedAtOnceIsNamed) {
+    switch_off(mesh, 0, 11);
+    switch_on(mesh, 0, 9);
+    mesh.run_for(60s);
+    expect_missing(ids(9, 11));
+    switch_off(mesh, 2, 9);
+    mesh.run_for(150s);
+    expect_missing(ids(2, 11));
+
+    switch_on(mesh, 2, 9);
+    mesh.run_for(60s);
+    expect_missing(ids(9, 11));
+}
+
+TEST_F(OrderMissing, AMajorityThatRunsIsNotNamedHoweverLongItsRoundsGrow) {
+    switch_off(mesh, 0, 11);
+    switch_on(mesh, 0, 9);
+    mesh.run_for(60s);
+    for (int look = 0; look < 360 && !HasFailure(); ++look) {
+        expect_missing(ids(9, 11));
+        mesh.run_for(10s);
+    }
 }
 
 TEST_F(OrderMissing, ANodeWithAGapBlamesNoVoter) {
