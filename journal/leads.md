@@ -17,7 +17,8 @@ The open bugs are the README's [known issues](../README.md#known-issues). These 
 
 ## Commands, zones and receipts
 
-- An outdated console on a slowed radio; an urgent command behind one that is held for a search; stalls of under 250 ms.
+- `Verifier::look_again` walks the rest of the log in one go, which may stall a node.
+- An outdated console on a slowed radio, where an urgent command to a zone may always cancel the others; an urgent command behind one that is held for a search; stalls of under 250 ms.
 - A voter that returns long after a leap of mesh time may tell of a new break, which would void all ages.
 - At a wiped console, the retry of a cancelled "open" may go out after the urgent "close".
 - `GET /v1/commands` may break off if a listed command is forgotten meanwhile. `sign-off` and the bridge use it.
@@ -38,6 +39,7 @@ The open bugs are the README's [known issues](../README.md#known-issues). These 
 
 - The bridge does not count a pause between dating a command and sending it. Small queue limits at the broker, other brokers, and two meshes' bridges that start in the same instant are untried.
 - An actuator under `sudo` or `setsid` escapes the gate's kill.
+- At the gate, a "close" whose verdict is `unknown` may hide an earlier valid one.
 - The page cannot send through a proxy that changes the host or adds TLS.
 - A counter that has the same value after a quick restart raises no alert.
 - `log --follow --from N --tail K` forgets N when it connects again.

@@ -281,9 +281,10 @@ def heeded(named: list[Document]) -> list[Document]:
 
 
 def choose(named: list[Document]) -> Document | None:
-    """The newest "open" or "close" that has not expired. Any later command may mean stop, so it bars an "open"."""
+    """The newest "open", or "close" that has not expired. Any later command may mean stop, so it bars an "open"."""
     commands = heeded(named)
-    newest = next((entry for entry in reversed(commands) if position_in(entry) and not entry["expired"]), None)
+    newest = next((entry for entry in reversed(commands)
+                   if position_in(entry) == "open" or (position_in(entry) and not entry["expired"])), None)
     return None if newest and position_in(newest) == "open" and newest is not commands[-1] else newest
 
 

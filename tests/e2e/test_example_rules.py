@@ -162,9 +162,10 @@ def test_a_new_gate_answers_what_the_old_unit_cannot_have_got(start_gate, node, 
     assert reports_of(node) == reports
 
 
-@pytest.mark.parametrize("first, report", [("close", "1/done?"), ("open", "1/failed?reason=superseded&")])
+@pytest.mark.parametrize("first", ["open", "close"])
 @pytest.mark.parametrize("second", ["open", "close"])
-def test_an_expired_command_bars_an_open_but_no_close(start_gate, node, first, second, report):
+def test_an_expired_command_supersedes_all_but_a_close_before_a_close(start_gate, node, first, second):
+    report = "1/done?" if first == second == "close" else "1/failed?reason=superseded&"
     node.log = [entry(1, first), entry(2, second, expired=True)]
     start_gate().step()
     assert set(reports_of(node)) == {report, "2/failed?reason=too%20old&"}
