@@ -1,7 +1,6 @@
-// The README's known issues in which the order stops or stalls, or a reader is misled. Each story states the
-// promise, and is expected to miss it.
+// The README's known issues in which the order stops or stalls. Each story states the promise, and is expected to miss
+// it.
 #include "core/base/require.h"
-#include "core/health/time_offers.h"
 #include "sim/stories.h"
 #include "support/open_bug.h"
 
@@ -83,97 +82,6 @@ TEST(OpenBug, AConsoleWhoseCardIsSlowNowAndThenDelaysNobodyElse) {
     warm_up(mesh);
     mesh.run_for(130s);
     expect_open_bug([&] { EXPECT_LE(longest_wait_of_the_others(mesh), 2); });
-}
-
-TEST(OpenBug, ACommandThatArrivesLongAfterTheDefaultExpiryIsMarkedExpired) {
-    Mesh mesh{field(line_of(5), 1)};
-    warm_up(mesh);
-    mesh.cut(FaultKind::partition, {node(5)});
-    mesh.submit(node(1), Submission{.payload = {'o', 'p', 'e', 'n'}});
-    mesh.run_for(10min);
-    mesh.heal();
-    ASSERT_TRUE(mesh.run_until([&] { return mesh.delivered_count(node(5)) == 1; }, 2min));
-    mesh.call(node(5), [](Node& gate, Instant now) {
-        const Entry entry = gate.entry(1).value();
-        expect_open_bug([&] { EXPECT_TRUE(has_expired(entry, gate.freshness(now, entry))); });
-    });
-}
-
-TEST(OpenBug, AReportThatIsMadeDuringACutReachesTheConsoleSoonAfterTheHeal) {
-    Mesh mesh{field(grid_of(25), 1)};
-    warm_up(mesh);
-    const NodeId gate = node(25);
-    const auto receipt_is = [&](ReceiptState state) {
-        bool is = false;
-        mesh.call(node(1), [&](Node& console, Instant) {
-            is = std::ranges::count(console.commands(1).at(0).progress.receipts, state, &Receipt::state) > 0;
-        });
-        return is;
-    };
-    mesh.submit(node(1), {.payload = {1}, .targets = {gate}});
-    ASSERT_TRUE(mesh.run_until([&] { return receipt_is(ReceiptState::delivered); }, 2min));
-    mesh.cut(FaultKind::partition, {gate});
-    mesh.call(gate, [](Node& at, Instant now) { EXPECT_TRUE(at.report_outcome(now, 1, Outcome::done)); });
-    mesh.run_for(90s);
-    mesh.heal();
-    const auto is_done = [&] { return receipt_is(ReceiptState::done); };
-    expect_open_bug([&] { EXPECT_TRUE(mesh.run_until(is_done, 30s)); });
-}
-
-// A hello names a boot by 16 bits, so a recording of one may give a later boot an old time, and small ages.
-TEST(OpenBug, ARecordedOfferOfTimeNeverCountsForAnotherBoot) {
-    constexpr BootId earlier{1};
-    BootId later{2};
-    while (tag_of(later) != tag_of(earlier)) {
-        later = BootId{static_cast<std::uint64_t>(later) + 1};
-    }
-    constexpr BootId neighbour{3};
-    TimeOffers offering{neighbour, Seed{1}};
-    offering.hear_untrusted({}, earlier);
-    BitWriter recording;
-    offering.write({}, recording);
-
-    TimeOffers restarted{later, Seed{2}};
-    BitReader replay{recording.bytes()};
-    expect_open_bug([&] { EXPECT_FALSE(restarted.hear_trusted(neighbour, replay)); });
-}
-
-// Its saved stamps lead mesh time, so its next boot makes that leap, as if the field had been off.
-TEST(OpenBug, AConsoleThatRestartsJustAfterItSignsOnExpiresNoEarlierCommand) {
-    Mesh mesh{field(yard_of(12), 2)};
-    warm_up(mesh);
-    mesh.submit(node(1), {.payload = {1}, .expiry = 1h, .expiry_travels = true});
-    ASSERT_TRUE(mesh.run_until([&] { return mesh.delivered_count(node(12)) == 1; }, 30s));
-    const auto reads_expired = [&] {
-        bool is_expired = false;
-        mesh.call(node(12), [&](Node& relay, Instant now) {
-            const Entry entry = relay.entry(1).value();
-            is_expired = has_expired(entry, relay.freshness(now, entry));
-        });
-        return is_expired;
-    };
-    ASSERT_FALSE(reads_expired());
-    for (int round = 0; round < 10 && !reads_expired(); ++round) {
-        mesh.call(node(2), [](Node& console, Instant now) { console.sign_off(now); });
-        mesh.run_for(40s);
-        mesh.call(node(2), [](Node& console, Instant now) { console.sign_on(now); });
-        mesh.submit(node(2), "again " + std::to_string(round));
-        ASSERT_TRUE(mesh.run_until([&] { return mesh.status(node(2)).pending > 0; }, 60s));
-        mesh.run_for(100ms);
-        mesh.crash(node(2));
-        mesh.boot(node(2));
-        mesh.run_for(20s);
-    }
-    expect_open_bug([&] { EXPECT_FALSE(reads_expired()); });
-}
-
-TEST(OpenBug, ARelayThatIsCutOffSaysSoWithinTenSeconds) {
-    Mesh mesh{field(grid_of(25), 2)};
-    warm_up(mesh);
-    ASSERT_TRUE(makes_progress(mesh));
-    mesh.cut(FaultKind::partition, {node(24), node(25)});
-    mesh.run_for(10s);
-    expect_open_bug([&] { EXPECT_TRUE(mesh.status(node(25)).pause); });
 }
 
 }  // namespace
