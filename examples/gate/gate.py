@@ -104,7 +104,7 @@ class Controller:
         position = position_in(entry)
         stale = entry["age_s"] is None or entry["age_s"] > self.options.open_within
         if entry["verdict"] != "applies":
-            return "condition not judged"
+            return "cannot tell if it applies"
         if entry["expired"] or (position == "open" and stale):
             return "too old"
         if position == "open" and self.state.new and entry["before_installation"]:

@@ -138,13 +138,16 @@ void Node::Parts::check_own_entries() {
 
 void Node::Parts::look_at_meaning(Instant now, Stamp mesh_time) {
     if (!installation_.is_dated() || !zones_.is_dated()) {
+        const Stamp uptime = (now - troubles_.booted) / stamp_tick;
+        zones_.note_uptime(uptime);
         if (const std::optional<Stamp> stamp = health_.boot_stamp(now, mesh_time)) {
             if (!installation_.is_dated()) {
                 installation_.date(*stamp);
             }
             if (!zones_.is_dated()) {
                 // That stamp is the latest that the boot can have, and a zone must miss nothing since.
-                zones_.date(std::clamp<Stamp>(mesh_time - (now - troubles_.booted) / stamp_tick, 0, *stamp));
+                zones_.date(std::clamp<Stamp>(mesh_time - uptime, 0, *stamp),
+                            health_.time().unbroken_since(now, mesh_time).value());
             }
         }
     }

@@ -72,6 +72,16 @@ protected:
         return found;
     }
 
+    // Those of them that it may act on.
+    std::vector<LogIndex> binding(NodeId unit) {
+        std::vector<LogIndex> found = naming(unit);
+        mesh.call(unit, [&](Node& reader, Instant) {
+            std::erase_if(found,
+                          [&](LogIndex index) { return reader.entry(index)->verdict != Verdict::applies; });
+        });
+        return found;
+    }
+
     ReceiptState gates_receipt(const Mesh::Submitted& command) {
         ReceiptState state{};
         mesh.call(console, [&](Node& sender, Instant) {
@@ -152,11 +162,23 @@ TEST_F(ZoneStory, AUnitMissesNothingOfItsNewZoneIfItRestartsBeforeItIsHeard) {
     EXPECT_THAT(naming(gate), Contains(2));
 }
 
-TEST_F(ZoneStory, OpenBugAUnitThatRestartsBeforeItIsHeardTakesNothingThatWasSentOnItsWay) {
+TEST_F(ZoneStory, AUnitThatRestartsBeforeItIsHeardTakesNothingThatWasSentOnItsWay) {
     move_gate_unheard();
+    send({.zone = "north"});
     heal_after_restart_of({gate});
-    const std::vector<LogIndex> own = naming(gate);
-    expect_open_bug([&] { EXPECT_THAT(own, testing::Not(Contains(1))); });
+    EXPECT_THAT(binding(gate), testing::AllOf(testing::Not(Contains(1)), Contains(3)));
+}
+
+TEST_F(ZoneStory, AUnitThatMovedAndIsWipedTakesOnlyLaterCommands) {
+    send({.zone = "north"});
+    relabel({gate, "spare", {"north"}});
+    reinstall(gate);
+    mesh.crash(gate);
+    mesh.act(ActionKind::wipe_disk, gate);
+    mesh.boot(gate);
+    send({.zone = "north"});
+    mesh.run_for(30s);
+    EXPECT_THAT(binding(gate), ElementsAre(2));
 }
 
 TEST_F(ZoneStory, ASenderHearsNothingOfAUnitThatIsNotShownTheCommandAsItsOwn) {

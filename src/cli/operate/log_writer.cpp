@@ -35,7 +35,7 @@ std::string in_words(const LogLine& line) {
     if (entry.verdict == Verdict::forged) {
         words += " (FORGED)";
     } else if (entry.verdict != Verdict::applies) {
-        words += entry.verdict == Verdict::overridden ? " (overridden)" : " (condition not judged)";
+        words += entry.verdict == Verdict::overridden ? " (overridden)" : " (cannot tell if it applies)";
     }
     if (has_expired(entry, line.freshness)) {
         words += line.freshness.age ? " (expired)" : " (may have expired)";

@@ -1,6 +1,5 @@
 #include "core/log/zone_history.h"
 
-#include <limits>
 #include <ranges>
 
 #include "core/log/command_body.h"
@@ -10,10 +9,24 @@ namespace emberline {
 namespace {
 
 constexpr const char* zones_key = "zones";
+constexpr auto never = static_cast<Stamp>(log_index_max);
+// A unit can be out of reach for days, so its uptime is saved ever more rarely.
+constexpr Stamp uptime_step_min = std::chrono::seconds{1} / stamp_tick;
+constexpr Stamp uptime_steps = 32;
 
 auto spells_of(auto& spells, NodeId unit) {
     const auto [first, past] = spells.equal_range(unit);
     return std::ranges::subrange{first, past} | std::views::values;
+}
+
+void write_optional(BitWriter& out, std::optional<std::uint64_t> value) {
+    out.number(value ? *value + 1 : 0);
+}
+
+template <typename Number>
+std::optional<Number> read_optional(BitReader& in, Number max) {
+    const std::uint64_t value = in.number_up_to(static_cast<std::uint64_t>(max) + 1);
+    return value > 0 ? std::optional{static_cast<Number>(value - 1)} : std::nullopt;
 }
 
 }  // namespace
@@ -32,15 +45,21 @@ ZoneHistory::ZoneHistory(const NodeConfig& config, const Recovered& recovered, c
     const auto record = recovered.records.find(zones_key);
     const bool is_saved = record != recovered.records.end() && load(record->second);
     const std::multimap<NodeId, Spell> before = spells_;
+    const LogIndex newest = std::max(log.tip.index, config.inheritance.entries);
     if (!is_saved) {
         seed(config.directory, log.tip.index <= config.inheritance.entries ? 0 : log.judged.index);
+        const bool is_of_earlier_release =
+            record == recovered.records.end() && !recovered.damaged && log.judged.index > 0;
+        if (is_revised_ && !is_of_earlier_release) {
+            doubt_own_past(newest);
+        }
     }
     // An earlier boot joined these, and nothing says how long ago. So its log's end is all that bounds them.
     for (auto& [unit, spell] : spells_) {
         spell.from = spell.from.value_or(0);
     }
-    follow(config.directory, log.judged.index, std::max(log.tip.index, config.inheritance.entries));
-    has_undated_ = std::ranges::any_of(spells_, [](const auto& one) { return !one.second.from; });
+    follow(config.directory, log.judged.index, newest);
+    has_undated_ = std::ranges::any_of(spells_, [](const auto& one) { return !one.second.sure_from; });
     if (!is_saved || spells_ != before) {
         save();
     }
@@ -55,6 +74,18 @@ void ZoneHistory::seed(const Directory& directory, LogIndex delivered) {
     }
 }
 
+// What the log has already needs no date.
+void ZoneHistory::doubt_own_past(LogIndex newest) {
+    std::vector<Spell> past;
+    for (Spell& spell : spells_of(spells_, self_)) {
+        past.push_back({.zone = spell.zone, .after = spell.after, .sure_from = never, .through = newest});
+        spell = {.zone = spell.zone, .after = newest, .sure_from = std::nullopt};
+    }
+    for (Spell& spell : past) {
+        spells_.emplace(self_, std::move(spell));
+    }
+}
+
 void ZoneHistory::follow(const Directory& directory, LogIndex delivered, LogIndex newest) {
     for (auto& [unit, spell] : spells_) {
         if (!spell.through && std::ranges::count(zone_spellings(directory.label_of(unit)), spell.zone) == 0) {
@@ -65,16 +96,24 @@ void ZoneHistory::follow(const Directory& directory, LogIndex delivered, LogInde
         for (const std::string& zone : zone_spellings(unit)) {
             const auto lasts = [&](const Spell& spell) { return spell.zone == zone && !spell.through; };
             if (std::ranges::none_of(spells_of(spells_, unit.id), lasts)) {
-                spells_.emplace(unit.id, Spell{.zone = zone, .after = newest, .from = std::nullopt});
+                spells_.emplace(unit.id, Spell{zone, newest, std::nullopt, std::nullopt});
             }
         }
     }
 }
 
-void ZoneHistory::date(Stamp stamp) {
+void ZoneHistory::note_uptime(Stamp uptime) {
+    if (has_undated_ && uptime - uptime_saved_ >= std::max(uptime_step_min, uptime / uptime_steps)) {
+        uptime_saved_ = uptime;
+        save();
+    }
+}
+
+void ZoneHistory::date(Stamp booted, Stamp unbroken) {
     for (auto& [unit, spell] : spells_) {
-        if (!spell.from) {
-            spell.from = stamp + 1;
+        if (!spell.sure_from) {
+            spell.from = spell.from.value_or(booted + 1);
+            spell.sure_from = std::max(booted - spell.lived, unbroken) + 1;
             if (unit == self_) {
                 just_dated_.push_back(spell);
             }
@@ -86,7 +125,7 @@ void ZoneHistory::date(Stamp stamp) {
 
 bool ZoneHistory::can_tell(const Entry& entry, NodeId unit) const {
     const auto spans = [&](const Spell& spell) { return spell.spans(entry); };
-    const auto awaits_date = [&](const Spell& spell) { return !spell.from && spans(spell); };
+    const auto awaits_date = [&](const Spell& spell) { return !spell.sure_from && spans(spell); };
     return std::ranges::none_of(spells_of(spells_, unit), awaits_date) &&
            (writes_.is_durable(dated_by_) || std::ranges::none_of(just_dated_, spans));
 }
@@ -103,8 +142,15 @@ bool ZoneHistory::is_target(const Entry& entry, NodeId unit) const {
 }
 
 void ZoneHistory::list_as_member(Entry& entry) const {
-    if (entry.zone && is_target(entry, self_)) {
-        entry.targets = {self_};
+    if (!entry.zone || !is_target(entry, self_)) {
+        return;
+    }
+    entry.targets = {self_};
+    const auto surely_covers = [&](const Spell& spell) {
+        return spell.spans(entry) && entry.stamp >= spell.sure_from.value_or(never);
+    };
+    if (entry.verdict == Verdict::applies && std::ranges::none_of(spells_of(spells_, self_), surely_covers)) {
+        entry.verdict = Verdict::unknown;
     }
 }
 
@@ -125,8 +171,12 @@ WriteId ZoneHistory::save() {
         out.bits(static_cast<std::uint64_t>(unit), node_bits);
         out.blob(Bytes(spell.zone.begin(), spell.zone.end()));
         out.number(spell.after);
-        out.number(spell.from ? static_cast<std::uint64_t>(*spell.from) + 1 : 0);
-        out.number(spell.through ? *spell.through + 1 : 0);
+        write_optional(out, spell.from);
+        write_optional(out, spell.sure_from);
+        write_optional(out, spell.through);
+        if (!spell.sure_from) {
+            out.number(static_cast<std::uint64_t>(spell.lived + uptime_saved_));
+        }
     }
     return writes_.put(zones_key, std::move(out).take());
 }
@@ -136,13 +186,12 @@ bool ZoneHistory::load(ByteView record) {
     for (std::uint64_t left = in.number_up_to(record.size()); left > 0; --left) {
         const auto unit = static_cast<NodeId>(in.bits(node_bits));
         const ByteView zone = in.blob();
-        Spell spell{{zone.begin(), zone.end()}, in.number_up_to(log_index_max), std::nullopt};
-        if (const std::uint64_t from = in.number_up_to(std::numeric_limits<Stamp>::max()); from > 0) {
-            spell.from = static_cast<Stamp>(from - 1);
-        }
-        if (const LogIndex through = in.number_up_to(log_index_max); through > 0) {
-            spell.through = through - 1;
-        }
+        Spell spell{{zone.begin(), zone.end()},
+                    in.number_up_to(log_index_max),
+                    read_optional(in, never),
+                    read_optional(in, never),
+                    read_optional(in, log_index_max)};
+        spell.lived = spell.sure_from ? 0 : static_cast<Stamp>(in.number_up_to(log_index_max));
         spells_.emplace(unit, std::move(spell));
     }
     if (!in.ok()) {

@@ -12,16 +12,21 @@ namespace emberline {
 //
 // A unit leaves a zone after the last entry that this node had delivered with the old bundle, and joins one
 // when the node starts with the new. So what was sent while it was off, and perhaps on its way to another
-// post, reaches it only through the zones that it stays in. A folder with no record, be it new, damaged or
-// of an earlier release, has always been in the bundle's zones.
+// post, reaches it only through the zones that it stays in.
+//
+// No clock runs while a node is off, so it may know only between which stamps it joined. A folder that is new
+// or has lost the record knows nothing of that, unless the roster is still the first. An entry that the unit
+// may have joined too late for names it, with the verdict `unknown`.
 class ZoneHistory {
 public:
     ZoneHistory(const NodeConfig& config, const Recovered& recovered, const LogState& log,
                 WriteQueue& writes);
 
     [[nodiscard]] bool is_dated() const { return !has_undated_; }
-    // The zones that are new in the bundle count for all later stamps.
-    void date(Stamp stamp);
+    // Until it is dated, tell it now and then how many ticks this boot has lasted.
+    void note_uptime(Stamp uptime);
+    // This boot began at that stamp. It may have been later, up to `unbroken`, if mesh time stood still.
+    void date(Stamp booted, Stamp unbroken = 0);
     // False while it depends on a date that is not yet saved whether that unit is a target.
     [[nodiscard]] bool can_tell(const Entry& entry, NodeId unit) const;
 
@@ -30,7 +35,8 @@ public:
     // A relay is told only its own zones.
     [[nodiscard]] bool knows(NodeId unit) const { return knows_all_ || unit == self_; }
     [[nodiscard]] bool is_target(const Entry& entry, NodeId unit) const;
-    // A zone's members are not on the air, so each lists itself as the target.
+    // A zone's members are not on the air, so each lists itself as the target. It also judges what only it
+    // can.
     void list_as_member(Entry& entry) const;
     // Those through which an entry after that index can reach the unit.
     [[nodiscard]] std::vector<std::string> zones_of(NodeId unit, LogIndex since = 0) const;
@@ -39,8 +45,10 @@ private:
     struct Spell {
         std::string zone;
         LogIndex after = 0;
-        std::optional<Stamp> from = 0;    // nothing until it is dated
-        std::optional<LogIndex> through;  // nothing while it lasts
+        std::optional<Stamp> from = 0;       // at the earliest; nothing until this boot has dated it
+        std::optional<Stamp> sure_from = 0;  // at the latest; nothing until any boot has
+        std::optional<LogIndex> through;     // nothing while it lasts
+        Stamp lived = 0;                     // through earlier boots that could not date it, at least
 
         [[nodiscard]] bool spans(const Entry& entry) const;
         bool operator==(const Spell&) const = default;
@@ -48,6 +56,7 @@ private:
 
     [[nodiscard]] bool load(ByteView record);
     void seed(const Directory& directory, LogIndex delivered);
+    void doubt_own_past(LogIndex newest);
     void follow(const Directory& directory, LogIndex delivered, LogIndex newest);
     WriteId save();
 
@@ -57,6 +66,7 @@ private:
     WriteQueue& writes_;
     std::multimap<NodeId, Spell> spells_;  // one for each zone of each unit, and one more for each return
     bool has_undated_ = false;
+    Stamp uptime_saved_ = 0;
     std::vector<Spell> just_dated_;  // this node's own, which count once `dated_by_` is durable
     WriteId dated_by_ = 0;
 };

@@ -6,7 +6,7 @@ import { addressOf, nameOf } from "./roster.js";
 const ENTRIES_SHOWN = 200;
 const WARNINGS = {
   overridden: "overridden: nobody acts on it",
-  unknown: "condition not judged",
+  unknown: "cannot tell if it applies",
   forged: "FORGED: that console did not send it",
 };
 

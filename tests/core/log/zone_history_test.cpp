@@ -6,7 +6,6 @@
 #include "core/console/addressing.h"
 #include "core/log/entry_search.h"
 #include "core/support/log_rig.h"
-#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -60,16 +59,67 @@ TEST(ZoneHistory, ADamagedFolderThatKeptItsRecordTakesNoOldCommand) {
     EXPECT_FALSE(zones.is_target(to_zone("north", 1, 50), gate));
 }
 
-TEST(ZoneHistory, OpenBugAUnitThatMovedAndThenLostItsRecordTakesNoOldCommand) {
+// Nothing if it does not name the gate.
+std::optional<Verdict> reading(const ZoneHistory& zones, Entry entry) {
+    zones.list_as_member(entry);
+    return std::ranges::count(entry.targets, gate) > 0 ? std::optional{entry.verdict} : std::nullopt;
+}
+
+TEST(ZoneHistory, AUnitThatMovedAndThenLostItsRecordTakesNoOldCommand) {
+    NodeConfig moved = gate_in("north");
+    moved.directory.revise_from(gate_in("south").directory);
     LogRig node;
     std::ignore = boot(gate_in("south"), node);
     node.sync();
-    boot(gate_in("north"), node).date(100);
-    node.sync();
+    boot(moved, node).date(100);
+    node.grow_to(5);
     ASSERT_EQ(node.disk.records.erase("zones"), 1U);
-    ZoneHistory zones = boot(gate_in("north"), node, true);
+    ZoneHistory zones = boot(moved, node, true);
+    EXPECT_TRUE(zones.can_tell(to_zone("north", 5), gate));
+    EXPECT_FALSE(zones.can_tell(to_zone("north", 6), gate));
     zones.date(200);
-    expect_open_bug([&] { EXPECT_FALSE(zones.is_target(to_zone("north", 1, 50), gate)); });
+    node.sync();
+    for (const ZoneHistory& history : {zones, boot(moved, node)}) {
+        EXPECT_EQ(reading(history, to_zone("north", 1, 50)), Verdict::unknown);
+        EXPECT_EQ(reading(history, to_zone("north", 6, 200)), Verdict::unknown);
+        EXPECT_EQ(reading(history, to_zone("north", 7, 201)), Verdict::applies);
+    }
+}
+
+TEST(ZoneHistory, NothingIsInDoubtUnderTheFirstRosterOrInAFolderOfAnEarlierRelease) {
+    LogRig wiped;
+    EXPECT_EQ(reading(boot(gate_in("north"), wiped), to_zone("north", 1, 50)), Verdict::applies);
+
+    NodeConfig revised = gate_in("north");
+    revised.directory.revision = 1;
+    LogRig upgraded;
+    upgraded.grow_to(5);
+    EXPECT_EQ(reading(boot(revised, upgraded), to_zone("north", 1, 50)), Verdict::applies);
+}
+
+TEST(ZoneHistory, AUnitThatRestartsUndatedIsSureForAsLongAsItsBootsLasted) {
+    LogRig node;
+    std::ignore = boot(gate_in("south"), node);
+    node.sync();
+    for (const Stamp uptime : {1000, 2000}) {
+        boot(gate_in("north"), node).note_uptime(uptime);
+        node.sync();
+    }
+    ZoneHistory zones = boot(gate_in("north"), node);
+    zones.date(5000);
+    EXPECT_EQ(reading(zones, to_zone("north", 1, 2000)), Verdict::unknown);
+    EXPECT_EQ(reading(zones, to_zone("north", 2, 2001)), Verdict::applies);
+}
+
+TEST(ZoneHistory, AUnitIsSureOnlyAsFarBackAsMeshTimeIsUnbroken) {
+    LogRig node;
+    std::ignore = boot(gate_in("south"), node);
+    node.sync();
+    ZoneHistory zones = boot(gate_in("north"), node);
+    zones.date(100, 300);
+    EXPECT_EQ(reading(zones, to_zone("north", 1, 100)), std::nullopt);
+    EXPECT_EQ(reading(zones, to_zone("north", 2, 300)), Verdict::unknown);
+    EXPECT_EQ(reading(zones, to_zone("north", 3, 301)), Verdict::applies);
 }
 
 // To that release, these were two zones.
