@@ -54,7 +54,7 @@ bool has_address(const Entry& entry) {
 }
 
 bool has_zones(const Entry& entry) {
-    return entry.zone || !entry.quiet_zones.empty();
+    return entry.zone || !entry.quiet_zones.empty() || !entry.passed_by.empty() || !entry.overtaken.empty();
 }
 
 bool has_times(const Entry& entry) {

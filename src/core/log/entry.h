@@ -64,6 +64,8 @@ struct Entry {
     std::string subject;  // what it is about, such as "sector-3"; empty for nothing
     std::optional<LogIndex> if_quiet_since;
     std::vector<NameCode> quiet_zones;  // its targets' zones, which a condition on them also covers
+    std::vector<NameCode> passed_by;    // the zones of later, urgent commands that went before it
+    std::vector<RetryTag> overtaken;    // of the commands that this urgent one took targets from
     // Seconds at its console before it was stamped, or waited_unknown. A broadcast leaves out an ordinary
     // wait.
     std::uint8_t waited_s = 0;
