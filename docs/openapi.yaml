@@ -327,6 +327,8 @@ components:
         subject: {type: string, nullable: true}
         if_quiet_since: {type: integer, format: int64, nullable: true}
         quiet_zones: {type: array, items: {type: integer, format: int64}}
+        passed_by: {type: array, items: {type: integer, format: int64}}
+        overtaken: {type: array, items: {type: integer, format: int64}}
         verdict: {$ref: "#/components/schemas/Verdict"}
         authenticated: {type: boolean, description: "This node has checked that its console gave it."}
         age_s: {type: number, nullable: true, description: "Its age when this line was written, rounded up; null if unknown."}

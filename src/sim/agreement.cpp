@@ -20,6 +20,12 @@ std::pair<Stamp, NodeId> place_of(const Agreement::Command& command) {
     return {command.stamp, command.console};
 }
 
+// A target also calls an entry overridden if an urgent command to its own zone passed it.
+Verdict verdict_on_condition(const Entry& entry) {
+    return entry.verdict == Verdict::overridden && !entry.passed_by.empty() ? Verdict::unknown
+                                                                            : entry.verdict;
+}
+
 }  // namespace
 
 void Agreement::submitted(NodeId console, Digest digest, TrueTime now, const std::string& retry_key) {
@@ -87,9 +93,10 @@ void Agreement::delivered(const Entry& entry, Digest digest) {
         invariant_broken(fmt::format("the logs fork at index {}: {} here, {} elsewhere", entry.index,
                                      describe(command), describe(agreed)));
     }
+    const Verdict judged = verdict_on_condition(entry);
     Verdict& verdict = verdicts_[entry.index - 1];
-    verdict = verdict == Verdict::unknown ? entry.verdict : verdict;
-    require(entry.verdict == verdict || entry.verdict == Verdict::unknown, "nodes judge a condition alike");
+    verdict = verdict == Verdict::unknown ? judged : verdict;
+    require(judged == verdict || judged == Verdict::unknown, "nodes judge a condition alike");
 }
 
 void Agreement::aged(const Entry& entry, const Freshness& freshness, TrueTime now) const {
@@ -120,7 +127,7 @@ void Agreement::extend(const Command& command, const Entry& entry) {
     copies_.forget_before(command.stamp);
     log_.push_back(command);
     hashes_.push_back(entry.hash);
-    verdicts_.push_back(entry.verdict);
+    verdicts_.push_back(verdict_on_condition(entry));
 }
 
 }  // namespace emberline

@@ -181,6 +181,20 @@ TEST_F(ZoneStory, AUnitThatMovedAndIsWipedTakesOnlyLaterCommands) {
     EXPECT_THAT(binding(gate), ElementsAre(2));
 }
 
+TEST_F(ZoneStory, NothingOlderFollowsAnUrgentOneAtAMemberOfARosterThatTheConsoleHasNotHeardOf) {
+    move_gate_unheard();
+    mesh.call(console, [](Node& sender, Instant now) { sender.sign_off(now); });
+    mesh.run_for(20s);
+    mesh.call(console, [](Node& sender, Instant now) { sender.sign_on(now); });
+    mesh.submit(console, {.payload = {'o'}, .targets = {gate, node(6)}});
+    mesh.submit(console, {.payload = {'c'}, .urgent = true, .zone = "north"});
+    mesh.run_for(30s);
+    heal_after_restart_of({});
+    EXPECT_THAT(naming(gate), ElementsAre(2, 3, 4));
+    EXPECT_THAT(binding(gate), ElementsAre(2, 3));
+    EXPECT_THAT(binding(node(6)), ElementsAre(4));
+}
+
 TEST_F(ZoneStory, ASenderHearsNothingOfAUnitThatIsNotShownTheCommandAsItsOwn) {
     relabel({gate, "spare", {"north"}});
     reinstall(console);

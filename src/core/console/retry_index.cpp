@@ -32,6 +32,10 @@ RetryIndex::Key key_from(std::uint64_t hash, std::uint64_t fate) {
     return key;
 }
 
+bool is_only_overtaken(const RetryIndex::Key& key) {
+    return !key.digest && key.state == CommandState::cancelled;
+}
+
 std::string record_of(std::uint64_t page) {
     return fmt::format("{}{}", retry_page_key_prefix, page);
 }
@@ -79,6 +83,11 @@ void RetryIndex::add_logged(LogIndex index, RetryTag tag, Stamp stamp) {
     add({.hash = stem_of(tag), .index = index});
 }
 
+void RetryIndex::add_overtaken(RetryTag tag, Stamp stamp) {
+    mesh_time_ = std::max(mesh_time_, stamp);
+    add({.hash = stem_of(tag), .state = CommandState::cancelled});
+}
+
 void RetryIndex::add(const Key& key) {
     if (pages_.empty() || pages_.back().keys.size() == retry_page_keys) {
         pages_.push_back({.number = pages_.empty() ? 0 : pages_.back().number + 1});
@@ -117,6 +126,16 @@ void RetryIndex::drop_oldest() {
 std::vector<RetryIndex::Key> RetryIndex::find(const Submission& submission) const {
     const std::array hashes{key_hash_of(submission), stem_of(retry_tag_of(submission)),
                             stem_of(former_tag_of(submission)), stem_of(former_tag_as_typed(submission))};
+    std::vector<Key> found = with_hashes(hashes);
+    std::erase_if(found, is_only_overtaken);
+    return found;
+}
+
+bool RetryIndex::is_overtaken(const Submission& submission) const {
+    return std::ranges::any_of(with_hashes(std::array{stem_of(retry_tag_of(submission))}), is_only_overtaken);
+}
+
+std::vector<RetryIndex::Key> RetryIndex::with_hashes(std::span<const std::uint64_t> hashes) const {
     std::vector<Key> found;
     for (const Page& page : std::views::reverse(pages_)) {
         for (const std::uint64_t hash : hashes) {

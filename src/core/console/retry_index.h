@@ -33,10 +33,13 @@ public:
     void add_forgotten(const CommandRecord& command);
     // An imported log is searched before the node knows the time, so the key dates from `stamp` at least.
     void add_logged(LogIndex index, RetryTag tag, Stamp stamp);
+    // An urgent command of another disk's took targets from the command with this tag.
+    void add_overtaken(RetryTag tag, Stamp stamp);
     // Mesh time runs no faster than real time, so no key goes too soon.
     void retire(Stamp mesh_time);
     // Those that are, or may be, this submission's. The newest is first.
     [[nodiscard]] std::vector<Key> find(const Submission& submission) const;
+    [[nodiscard]] bool is_overtaken(const Submission& submission) const;
 
 private:
     using PackedKey = std::pair<std::uint64_t, std::uint64_t>;
@@ -46,6 +49,7 @@ private:
         std::vector<PackedKey> keys;  // rising
     };
 
+    [[nodiscard]] std::vector<Key> with_hashes(std::span<const std::uint64_t> hashes) const;
     void add(const Key& key);
     void drop_oldest();
 

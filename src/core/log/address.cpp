@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include "core/base/short_text.h"
+#include "core/log/command_body.h"
 
 namespace emberline {
 
@@ -22,6 +23,57 @@ std::optional<std::string> zone_fault(const ZoneAddress& zone) {
         return fmt::format("a zone needs a name, and leaves out {} units at most", targets_max);
     }
     return std::nullopt;
+}
+
+bool has_marks(const Entry& entry) {
+    return !entry.passed_by.empty() || !entry.overtaken.empty();
+}
+
+template <typename Item>
+void write_items(BitWriter& out, const std::vector<Item>& items, unsigned bits) {
+    for (const Item item : items) {
+        out.bits(static_cast<std::uint64_t>(item), bits);
+    }
+}
+
+template <typename Item>
+std::vector<Item> read_items(BitReader& in, std::uint64_t count, unsigned bits) {
+    std::vector<Item> items(count);
+    std::ranges::generate(items, [&] { return static_cast<Item>(in.bits(bits)); });
+    return items;
+}
+
+// A count that no list can have announces the marks. The list's own count follows them.
+void write_marks(BitWriter& out, const Entry& entry, std::size_t escape) {
+    out.number(escape);
+    out.number(entry.passed_by.size());
+    write_items(out, entry.passed_by, code_bits);
+    out.number(entry.overtaken.size());
+    write_items(out, entry.overtaken, retry_tag_bits_max);
+}
+
+void read_marks(BitReader& in, Entry& entry) {
+    entry.passed_by = read_items<NameCode>(in, in.number_up_to(marks_max), code_bits);
+    entry.overtaken = read_items<RetryTag>(in, in.number_up_to(marks_max), retry_tag_bits_max);
+    if (!has_marks(entry)) {
+        in.fail();
+    }
+}
+
+// Of a list that has `least` items at least, unless there are marks.
+void write_count(BitWriter& out, const Entry& entry, std::size_t count, std::size_t least, std::size_t most) {
+    if (has_marks(entry)) {
+        write_marks(out, entry, most - least + 1);
+    }
+    out.number(has_marks(entry) ? count : count - least);
+}
+
+std::uint64_t read_count(BitReader& in, Entry& entry, std::size_t least, std::size_t most) {
+    if (const std::uint64_t count = in.number_up_to(most - least + 1) + least; count <= most) {
+        return count;
+    }
+    read_marks(in, entry);
+    return in.number_up_to(most);
 }
 
 }  // namespace
@@ -80,40 +132,35 @@ std::optional<std::string> address_fault(const Entry& entry) {
     if (entry.quiet_zones.size() > (entry.zone || entry.targets.empty() ? 0 : quiet_zones_max)) {
         return "the condition has more zones than its targets can be in";
     }
+    if (std::max(entry.passed_by.size(), entry.overtaken.size()) >
+            (entry.zone || !entry.targets.empty() ? marks_max : 0) ||
+        std::ranges::any_of(entry.overtaken, [](RetryTag tag) { return tag >> retry_tag_bits_max != 0; })) {
+        return "it names more commands than it can have passed, or been passed by";
+    }
     return entry.zone ? zone_fault(*entry.zone) : std::nullopt;
 }
 
 void write_zones(BitWriter& out, const Entry& entry) {
     if (!entry.zone) {
-        out.number(entry.quiet_zones.size() - 1);
-        for (const NameCode zone : entry.quiet_zones) {
-            out.bits(zone, code_bits);
-        }
+        write_count(out, entry, entry.quiet_zones.size(), 1, quiet_zones_max);
+        write_items(out, entry.quiet_zones, code_bits);
         return;
     }
     write_short_text(out, entry.zone->name);
     out.number(entry.zone->size, size_order);
-    out.number(entry.zone->except.size());
-    for (const NodeId unit : entry.zone->except) {
-        out.bits(static_cast<std::uint64_t>(unit), node_bits);
-    }
+    write_count(out, entry, entry.zone->except.size(), 0, targets_max);
+    write_items(out, entry.zone->except, node_bits);
 }
 
 void read_zones(BitReader& in, Entry& entry) {
     if (!entry.targets.empty()) {
-        entry.quiet_zones.resize(in.number_up_to(quiet_zones_max - 1) + 1);
-        for (NameCode& zone : entry.quiet_zones) {
-            zone = static_cast<NameCode>(in.bits(code_bits));
-        }
+        entry.quiet_zones = read_items<NameCode>(in, read_count(in, entry, 1, quiet_zones_max), code_bits);
         return;
     }
     ZoneAddress& zone = entry.zone.emplace();
     zone.name = read_short_text(in);
     zone.size = static_cast<std::uint16_t>(in.number_up_to(units_max, size_order));
-    zone.except.resize(in.number_up_to(targets_max));
-    for (NodeId& unit : zone.except) {
-        unit = static_cast<NodeId>(in.bits(node_bits));
-    }
+    zone.except = read_items<NodeId>(in, read_count(in, entry, 0, targets_max), node_bits);
 }
 
 }  // namespace emberline

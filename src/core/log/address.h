@@ -19,6 +19,7 @@ constexpr NameKey unit_key(NodeId unit) {
 [[nodiscard]] NameCode code_of(std::string_view name);
 
 inline constexpr std::size_t quiet_zones_max = targets_max * zones_per_unit_max;
+inline constexpr std::size_t marks_max = 64;  // in an entry's `passed_by`, and in its `overtaken`
 inline constexpr std::size_t entry_keys_max = targets_max + 1;
 
 [[nodiscard]] std::vector<NameKey> keys_named(const Entry& entry);
@@ -30,7 +31,7 @@ inline constexpr std::size_t entry_keys_max = targets_max + 1;
 // Why its zone, subject or condition cannot travel, in words; nothing if they can.
 [[nodiscard]] std::optional<std::string> address_fault(const Entry& entry);
 
-// The zone of an entry that has no targets, or the quiet zones of one that has.
+// The zone of an entry that has no targets, or the quiet zones of one that has, and the marks of either.
 void write_zones(BitWriter& out, const Entry& entry);
 void read_zones(BitReader& in, Entry& entry);
 

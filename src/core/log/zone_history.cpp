@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "core/log/address.h"
 #include "core/log/command_body.h"
 
 namespace emberline {
@@ -31,9 +32,16 @@ std::optional<Number> read_optional(BitReader& in, Number max) {
 
 }  // namespace
 
+bool ZoneHistory::Spell::lasts_at(LogIndex index) const {
+    return index > after && index <= through.value_or(index);
+}
+
 bool ZoneHistory::Spell::spans(const Entry& entry) const {
-    return entry.zone && entry.zone->name == zone && entry.index > after &&
-           entry.index <= through.value_or(entry.index);
+    return entry.zone && entry.zone->name == zone && lasts_at(entry.index);
+}
+
+bool ZoneHistory::Spell::bars(const Entry& entry) const {
+    return lasts_at(entry.index) && std::ranges::count(entry.passed_by, code_of(zone)) > 0;
 }
 
 ZoneHistory::ZoneHistory(const NodeConfig& config, const Recovered& recovered, const LogState& log,
@@ -124,10 +132,10 @@ void ZoneHistory::date(Stamp booted, Stamp unbroken) {
 }
 
 bool ZoneHistory::can_tell(const Entry& entry, NodeId unit) const {
-    const auto spans = [&](const Spell& spell) { return spell.spans(entry); };
-    const auto awaits_date = [&](const Spell& spell) { return !spell.sure_from && spans(spell); };
+    const auto counts = [&](const Spell& spell) { return spell.spans(entry) || spell.bars(entry); };
+    const auto awaits_date = [&](const Spell& spell) { return !spell.sure_from && counts(spell); };
     return std::ranges::none_of(spells_of(spells_, unit), awaits_date) &&
-           (writes_.is_durable(dated_by_) || std::ranges::none_of(just_dated_, spans));
+           (writes_.is_durable(dated_by_) || std::ranges::none_of(just_dated_, counts));
 }
 
 bool ZoneHistory::is_target(const Entry& entry, NodeId unit) const {
@@ -142,14 +150,23 @@ bool ZoneHistory::is_target(const Entry& entry, NodeId unit) const {
 }
 
 void ZoneHistory::list_as_member(Entry& entry) const {
-    if (!entry.zone || !is_target(entry, self_)) {
+    if (!is_target(entry, self_)) {
         return;
     }
-    entry.targets = {self_};
-    const auto surely_covers = [&](const Spell& spell) {
-        return spell.spans(entry) && entry.stamp >= spell.sure_from.value_or(never);
-    };
-    if (entry.verdict == Verdict::applies && std::ranges::none_of(spells_of(spells_, self_), surely_covers)) {
+    if (entry.zone) {
+        entry.targets = {self_};
+    }
+    bool is_sure = !entry.zone;
+    bool may_be_barred = false;
+    for (const Spell& spell : spells_of(spells_, self_)) {
+        const bool has_joined = entry.stamp >= spell.sure_from.value_or(never);
+        if (has_joined && spell.bars(entry)) {
+            entry.verdict = Verdict::overridden;
+        }
+        is_sure = is_sure || (has_joined && spell.spans(entry));
+        may_be_barred = may_be_barred || (entry.stamp >= spell.from.value_or(0) && spell.bars(entry));
+    }
+    if (entry.verdict == Verdict::applies && (!is_sure || may_be_barred)) {
         entry.verdict = Verdict::unknown;
     }
 }

@@ -50,7 +50,10 @@ private:
         std::optional<LogIndex> through;     // nothing while it lasts
         Stamp lived = 0;                     // through earlier boots that could not date it, at least
 
+        [[nodiscard]] bool lasts_at(LogIndex index) const;
         [[nodiscard]] bool spans(const Entry& entry) const;
+        // A later, urgent command to this zone went before the entry.
+        [[nodiscard]] bool bars(const Entry& entry) const;
         bool operator==(const Spell&) const = default;
     };
 

@@ -41,6 +41,8 @@ void read_address(const nlohmann::json& document, Entry& entry) {
     }
     entry.subject = subject.value_or("");
     entry.quiet_zones = document.value("quiet_zones", std::vector<NameCode>{});
+    entry.passed_by = document.value("passed_by", std::vector<NameCode>{});
+    entry.overtaken = document.value("overtaken", std::vector<RetryTag>{});
 }
 
 }  // namespace

@@ -489,13 +489,45 @@ TEST_F(Retry, OpenBugAKeyHoldsThoughAWipedConsoleStartedAtThePresent) {
     expect_open_bug([&] { EXPECT_FALSE(spare.queue().has_next()); });
 }
 
-TEST_F(Retry, OpenBugACancelledCommandStaysSoOnAnotherDisk) {
+TEST_F(Retry, ACancelledCommandStaysSoOnAnotherDisk) {
     admit(original);
     const Ticket open = original.submit(first_try(keyed("a", "open", {gate})));
+    original.submit(first_try(keyed("b", "open", {gate})));
     send(original, urgent("close", {gate}));
     ASSERT_EQ(original.state(open), cancelled);
     admit(spare);
+    const Ticket during_search = spare.submit(keyed("a", "open", {gate}));
     catch_up(spare);
+    spare.be_heard();
+    EXPECT_FALSE(spare.queue().has_next());
+    EXPECT_EQ(spare.state(during_search), unsent);
+
+    spare.boot();
+    admit(spare);
+    const Ticket after_restart = spare.submit(keyed("b", "open", {gate}));
+    spare.be_heard();
+    EXPECT_FALSE(spare.queue().has_next());
+    EXPECT_EQ(spare.state(after_restart), unsent);
+    spare.submit(keyed("new", "open", {gate}));
+    EXPECT_TRUE(spare.stamp());
+}
+
+TEST_F(Retry, AnUrgentCommandNamesOnlyAsManyOvertakenOnesAsItsMessageHolds) {
+    admit(original);
+    for (std::size_t count = 0; count < overtaken_named_max; ++count) {
+        original.submit(keyed(std::to_string(count), "open", {gate}));
+    }
+    original.submit(urgent(std::string(900, 'x'), {gate}));
+    const StoredEntry stored = original.stamp_entry();
+    EXPECT_LE(stored.body.size() + signature_bytes, message_bytes_max);
+    EXPECT_GE(open_entry(1, stored).overtaken.size(), 20U);
+}
+
+TEST_F(Retry, OpenBugAnExpiredCommandStaysSoOnAnotherDisk) {
+    const Ticket open = original.submit(first_try(keyed("a", "open", {gate})));
+    original.queue().expire(original.now + expiry_default);
+    ASSERT_EQ(original.state(open), expired);
+    admit(spare);
     spare.submit(keyed("a", "open", {gate}));
     expect_open_bug([&] { EXPECT_FALSE(spare.queue().has_next()); });
 }

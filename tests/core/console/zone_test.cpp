@@ -2,9 +2,9 @@
 
 #include "core/console/addressing.h"
 #include "core/console/retry_tag.h"
+#include "core/log/address.h"
 #include "core/log/command_body.h"
 #include "core/support/console_rig.h"
-#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -160,13 +160,31 @@ TEST(Zone, WhatWasPassedOnTheWordOfARosterThatProvesOutdatedIsCancelled) {
     EXPECT_EQ(rig.progress(close).receipts.front().target, no_node);
 }
 
-TEST(Zone, OpenBugNothingOlderFollowsAnUrgentOneAtAMemberOfARosterThatTheConsoleHasNotHeardOf) {
+TEST(Zone, ACommandNamesEveryZoneWhoseUrgentCommandPassedIt) {
     ConsoleRig rig;
-    rig.submit(lasting("open", {NodeId{5}}));  // which has joined the zone
+    rig.submit(lasting("open", {NodeId{5}}));
     rig.submit(to_north(urgent("close"), 2));
+    rig.submit({.payload = bytes_of("close"), .urgent = true, .targets = {NodeId{9}}, .zone = "south"});
+    rig.submit(lasting("later", {NodeId{5}}));
     rig.admit();
-    const bool has_passed = open_entry(1, rig.stamp_entry()).zone.has_value();
-    expect_open_bug([&] { EXPECT_FALSE(has_passed && rig.queue().has_next()); });
+    rig.stamp();
+    rig.stamp();
+    rig.queue().on_accepted(rig.now, rig.source.stamp);
+    EXPECT_THAT(open_entry(3, rig.stamp_entry()).passed_by,
+                testing::UnorderedElementsAre(code_of("north"), code_of("south")));
+    EXPECT_THAT(open_entry(4, rig.stamp_entry()).passed_by, ElementsAre());
+}
+
+TEST(Zone, ACommandThatCannotNameAllTheZonesThatPassedItIsCancelled) {
+    ConsoleRig rig;
+    rig.admit();
+    const Ticket open = rig.submit(lasting("open", {NodeId{5}}));
+    for (std::size_t zone = 0; zone <= marks_max; ++zone) {
+        rig.submit({.payload = {1}, .urgent = true, .targets = {NodeId{9}}, .zone = std::to_string(zone)});
+        rig.stamp();
+    }
+    EXPECT_EQ(rig.stamp(), std::nullopt);
+    EXPECT_EQ(rig.state(open), CommandState::cancelled);
 }
 
 TEST(Zone, ItsNameAndTheSubjectCountAsTheirBytesAlone) {

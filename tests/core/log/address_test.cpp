@@ -73,7 +73,16 @@ TEST(Address, EveryFieldComesBackAndAMembersOwnIdDoesNotChangeTheBody) {
     Entry longest = to_zone(std::string(short_text_bytes_max, 'z'), std::vector(targets_max, NodeId{9}));
     longest.subject = "sector-\u2603";
     longest.if_quiet_since = 1;
-    for (Entry entry : {to_zone("north"), about("sector-3", 0), guarded, longest}) {
+    std::vector<Entry> entries{to_zone("north"), guarded, longest, sent_to({gate})};
+    for (Entry marked : std::vector{entries}) {
+        marked.passed_by = {code_of("south")};
+        entries.push_back(marked);
+        marked.passed_by.clear();
+        marked.overtaken.assign(marks_max, RetryTag{1} << (retry_tag_bits_max - 1));
+        entries.push_back(marked);
+    }
+    entries.push_back(about("sector-3", 0));
+    for (Entry entry : entries) {
         ASSERT_EQ(command_body_fault(entry), std::nullopt);
         const Draft draft = seal(entry);
         EXPECT_EQ(open_entry(0, {.kind = draft.kind, .body = draft.body}), entry);
