@@ -35,6 +35,40 @@ std::optional<std::string> Node::filter_fault(const EntryFilter& filter) const {
     return filter.fault(parts_->log_, parts_->zones_);
 }
 
+std::optional<CommandReport> Node::command(Ticket ticket) const {
+    std::optional<CommandReport> report = parts_->console_ ? parts_->console_->report(ticket) : std::nullopt;
+    return report ? std::optional{parts_->as_told(std::move(*report))} : std::nullopt;
+}
+
+std::vector<CommandReport> Node::commands(std::size_t count_max) const {
+    std::vector<CommandReport> reports =
+        parts_->console_ ? parts_->console_->newest(count_max) : std::vector<CommandReport>{};
+    for (CommandReport& report : reports) {
+        report = parts_->as_told(std::move(report));
+    }
+    return reports;
+}
+
+// An order that voids this console may come before a command that is in the order already. Its sender hears
+// of that place only with the index, which comes with the verdict, unless this console has skipped the entry.
+CommandReport Node::Parts::as_told(CommandReport report) const {
+    CommandUpdate& progress = report.progress;
+    if (progress.state != CommandState::accepted || progress.index || !progress.stamp ||
+        !config_.credentials) {
+        return report;
+    }
+    if (log_.first_index() > 1 && !order_watch_.may_lack_some() && !revocation_.is_void()) {
+        const std::optional<StoredEntry> first = log_.entry_store().peek(log_.first_index());
+        if (first ? *progress.stamp < first->stamp
+                  : log_.tip().index < log_.first_index() &&
+                        *progress.stamp <= order_.watermarks().commit_point.through) {
+            return report;
+        }
+    }
+    progress.state = CommandState::pending;
+    return report;
+}
+
 std::optional<std::string> Node::Parts::address(Submission& submission) const {
     const std::string typed = submission.subject;
     if (std::optional<std::string> fault =
@@ -74,6 +108,9 @@ void Node::Parts::on_entry(LogIndex index, const StoredEntry& entry) {
     verifier_.on_entry(index, entry);
     if (is_in_prefix || index == log_.tip().index) {
         revocation_.on_entry(index, entry, is_in_prefix);
+        if (index == log_.tip().index && may_hold_order(entry.body)) {
+            order_count_.note_possible_order(index);
+        }
     }
     if (is_in_prefix) {
         verifier_.on_prefix(index, entry, log_);
@@ -85,7 +122,7 @@ void Node::Parts::on_entry(LogIndex index, const StoredEntry& entry) {
     if (!is_stamped_here && !is_in_prefix && config_.orders.own_since > 0) {
         return;  // it may be the replaced unit's, and must answer no retry until that is known
     }
-    if (verifier_.needs_check(index, is_stamped_here)) {
+    if (verifier_.needs_check(index, is_stamped_here) || (is_stamped_here && may_lack_order_before(index))) {
         own_unchecked_[index] = entry;
     } else {
         own_unchecked_.erase(index);
@@ -103,11 +140,21 @@ void Node::Parts::hear_authority(const Notice& notice) {
         return indexes;
     };
     const std::vector<LogIndex> before = places();
-    revocation_.hear_notice(notice);
+    notice.key == OrderCount::key ? order_count_.hear(notice) : revocation_.hear_notice(notice);
     const std::vector<LogIndex> after = places();
     if (const auto changed = std::ranges::mismatch(before, after).in2; changed != after.end()) {
         verifier_.look_again(*changed, log_);
     }
+    if (config_.credentials) {
+        order_count_.answer();
+    }
+    if (console_) {
+        check_own_entries();
+    }
+}
+
+bool Node::Parts::may_lack_order_before(LogIndex index) const {
+    return config_.credentials && !order_count_.knows_all_through(index);
 }
 
 // A console tells of its own entries what any reader of its log is told.
@@ -117,10 +164,17 @@ void Node::Parts::check_own_entries() {
     }
     trust_.set_signs_all(!verifier_.has_taken_over());
     std::erase_if(own_unchecked_, [this](const auto& own) {
-        auto [index, stored] = own;
-        // Past a gap, the order that names this console may be missing. One that voids it is proof enough.
-        const bool can_judge =
-            index >= log_.first_index() && (index <= log_.state().judged.index || revocation_.is_void());
+        const LogIndex index = own.first;
+        if (may_lack_order_before(index)) {
+            order_count_.ask();
+            return false;
+        }
+        StoredEntry stored = own.second;
+        const bool is_stamped_here = !console_->book().find_stamped(stored.stamp).empty();
+        // Past a gap, a replacement's first signature may be missing, so only the orders can tell.
+        const bool can_judge = index >= log_.first_index() && verifier_.needs_check(index, is_stamped_here) &&
+                               (index <= log_.state().judged.index || revocation_.is_void() ||
+                                verifier_.lacks_key_at(index, is_stamped_here));
         const std::optional<ProofCheck> check =
             can_judge ? proof_check(open_entry(index, stored)) : Finding::unproven;
         if (!check) {
@@ -129,7 +183,7 @@ void Node::Parts::check_own_entries() {
         if (run_check(*check) == Finding::forged) {
             stored.verdict = Verdict::forged;
         }
-        if (stored.verdict != Verdict::forged || !console_->book().find_stamped(stored.stamp).empty()) {
+        if (stored.verdict != Verdict::forged || is_stamped_here) {
             console_->on_own_entry(index, stored);
         }
         return true;
@@ -150,6 +204,12 @@ void Node::Parts::look_at_meaning(Instant now, Stamp mesh_time) {
     }
     if (config_.credentials && order_watch_.may_lack_some()) {
         order_watch_.look(now, health_.is_caught_up() && transport_->status(now).neighbours > 0);
+    }
+    if (config_.credentials) {
+        order_count_.answer();
+    }
+    if (!own_unchecked_.empty()) {
+        check_own_entries();
     }
 }
 

@@ -13,7 +13,7 @@
 #include "core/log/zone_history.h"
 #include "core/node.h"
 #include "core/order/order.h"
-#include "core/proof/order_watch.h"
+#include "core/proof/order_count.h"
 #include "core/proof/verifier.h"
 #include "core/revocation/revocation.h"
 #include "core/status_words.h"
@@ -53,13 +53,15 @@ private:
     // The earliest timer above the transport.
     [[nodiscard]] std::optional<Instant> own_deadline() const;
 
-    // These six are in node_meaning.cpp.
+    // These are in node_meaning.cpp.
     [[nodiscard]] std::optional<std::string> address(Submission& submission) const;
     [[nodiscard]] std::optional<ProofCheck> proof_check(const Entry& entry);
     [[nodiscard]] Console::OwnLog own_log();
     void on_entry(LogIndex index, const StoredEntry& entry);
     void hear_authority(const Notice& notice);
     void check_own_entries();
+    [[nodiscard]] bool may_lack_order_before(LogIndex index) const;
+    [[nodiscard]] CommandReport as_told(CommandReport report) const;
     void look_at_meaning(Instant now, Stamp mesh_time);
 
     void offer_receipts(Instant now, const Notice& notice);
@@ -103,6 +105,7 @@ private:
     Troubles troubles_;
     Installation installation_;
     OrderWatch order_watch_;
+    OrderCount order_count_{log_, revocation_.chain(), order_watch_, gossip_store_};
     std::map<LogIndex, StoredEntry> own_unchecked_;  // the console has not been told of these yet
     Duration retry_delay_{};
     SignOff sign_off_ = SignOff::no;

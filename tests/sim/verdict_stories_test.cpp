@@ -222,7 +222,8 @@ void FetchingConsole::play() {
     std::map<LogIndex, std::optional<Verdict>> first_told;
     for (const TrueTime end = mesh.now() + 10s; mesh.now() < end; mesh.run_for(10ms)) {
         for (const Mesh::Label label : labels) {
-            if (const CommandUpdate progress = progress_of(label); progress.index) {
+            if (const CommandUpdate progress = progress_of(label); progress.state == CommandState::accepted) {
+                ASSERT_TRUE(progress.index);
                 first_told.emplace(*progress.index, progress.verdict);
             }
         }
@@ -246,6 +247,45 @@ TEST(VerdictSeeds, AConsoleThatIsFetchingTheLogKnowsWhichOfItsCommandsAreForged)
     }
     EXPECT_LE(stalled, 2);
     expect_open_bug([&] { EXPECT_EQ(stalled, 0); });
+}
+
+// The order lies in the console's gap, and no notice brings it before the console has been admitted.
+TEST(VerdictSeeds, AConsoleThatHasLeaptOverItsRevocationCallsNoCommandAccepted) {
+    int forged = 0;
+    for (std::uint64_t seed = 1; seed <= 5; ++seed) {
+        VerdictYard yard{seed};
+        Mesh& mesh = yard.mesh;
+        mesh.crash(node(2));
+        for (int count = 0; count < 300; ++count) {
+            yard.send(node(1));
+        }
+        yard.outcome_of(yard.send(node(1)));
+        // Without the pages of a key, nobody keeps the old unit out of the view.
+        yard.office.sign(yard.new_console);
+        const std::vector<Bytes> order{yard.office.bundle_for(node(2)).orders.open.front()};
+        mesh.call(node(1), [&](Node& one, Instant now) { EXPECT_FALSE(one.carry_orders(now, order)); });
+        mesh.run_for(10s);
+        mesh.boot(node(2));
+        const Mesh::Label label = yard.send(node(2), {gate});
+        mesh.run_until([&] { return yard.progress_of(label).state == CommandState::accepted; }, 60s);
+        if (const CommandUpdate told = yard.progress_of(label); told.state == CommandState::accepted) {
+            EXPECT_EQ(told.verdict, Verdict::forged) << seed;
+            ++forged;
+        }
+    }
+    EXPECT_GT(forged, 0);
+}
+
+TEST_F(VerdictStory, AConsoleThatIsFetchingTheLogNeedsNoRefillToCallItsCommandAccepted) {
+    for (int count = 0; count < 1500; ++count) {
+        send(node(1));
+    }
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.delivered_count(gate) == 1500; }, 10min));
+    swap(node(2));
+    const Mesh::Label label = send(node(2), {gate});
+    ASSERT_TRUE(mesh.run_until([&] { return progress_of(label).state == CommandState::accepted; }, 60s));
+    EXPECT_EQ(progress_of(label).index, 1501);
+    EXPECT_GT(mesh.status(node(2)).entries_missing, 0);
 }
 
 TEST_F(VerdictStory, ANodeThatStartedLateWaitsForTheOrderThatNamesAConsole) {

@@ -177,9 +177,13 @@ bool Verifier::needs_check(LogIndex index, bool is_stamped_here) const {
     if (index <= config_.inheritance.entries) {
         return std::ranges::binary_search(config_.inherited_forged, index);
     }
+    return lacks_key_at(index, is_stamped_here) ||
+           awaits_takeover(trust_.replacement(config_.id, index), config_.id, index);
+}
+
+bool Verifier::lacks_key_at(LogIndex index, bool is_stamped_here) const {
     const std::optional<PublicKey> key = trust_.console_key(config_.id, index);
-    return config_.credentials && (!key || (is_stamped_here && key != own_key_) ||
-                                   awaits_takeover(trust_.replacement(config_.id, index), config_.id, index));
+    return config_.credentials && (!key || (is_stamped_here && key != own_key_));
 }
 
 // Under an order with no salt, which an earlier release signed, a replacement did not have to sign first. And

@@ -25,6 +25,8 @@ public:
     [[nodiscard]] std::optional<ProofCheck> check_of(const Entry& entry, Log& log) const;
     // False if orders alone show that a console's entry under this node's own id is sound.
     [[nodiscard]] bool needs_check(LogIndex index, bool is_stamped_here) const;
+    // The orders give this id no key there, or for an entry of this unit's, another than its own.
+    [[nodiscard]] bool lacks_key_at(LogIndex index, bool is_stamped_here) const;
     // False at a console that replaces another, until the log has a signature of its own.
     [[nodiscard]] bool has_taken_over() const;
     [[nodiscard]] bool has_seen_proofs() const { return !first_proven_.empty(); }
