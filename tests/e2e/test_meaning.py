@@ -1,6 +1,7 @@
 """What a name, a zone or a filter means, as the roster changes."""
 
 import contextlib
+import json
 import sqlite3
 import time
 from typing import Any
@@ -23,18 +24,45 @@ def test_a_console_refuses_a_name_that_may_have_moved(make_mesh: Any, cli: Any) 
     assert console.send(b"close", targets=3)["state"] == "accepted"
 
 
-def test_a_relay_does_not_filter_by_a_unit_whose_zones_it_lacks(named_mesh: Any) -> None:
-    console = named_mesh.consoles[0]
-    gate, *_, outsider = named_mesh.relays
-    console.send(b"open", targets=3)
-    outsider.log(1)
-    assert eventually(lambda: outsider.call("GET", "/v1/log", target=3).status == 200)
-    console.send(b"close", targets="zone:north")
+def test_any_node_filters_by_any_unit_until_it_hears_of_a_later_roster(make_mesh: Any, cli: Any) -> None:
+    mesh = make_mesh(consoles=1, relays=3, labels={2: "gate,north", 3: "siren,", 4: "spare,"})
+    mesh.start()
+    console = mesh.consoles[0]
+    gate, outsider, spare = mesh.relays
+    for text, targets in ((b"open", 2), (b"sound", 3), (b"close", "zone:north")):
+        console.send(text, targets=targets)
     for node in (console, gate, outsider):
-        node.log(2)
-    assert outsider.call("GET", "/v1/log", target=3).refusal == (400, "invalid")
-    for node in (console, gate):
-        assert [entry["text"] for entry in node.call("GET", "/v1/log", target=3).lines] == ["open", "close"]
+        node.log(3)
+        eventually(lambda: node.call("GET", "/v1/log", target=2).status == 200)
+        assert [entry["text"] for entry in node.call("GET", "/v1/log", target=2).lines] == ["open", "close"]
+
+    roster = mesh.folder / "moved.csv"
+    roster.write_text("id,role,zone\n1,console,\n2,relay,north\n3,relay,\n4,relay,north\n")
+    old_names = (console.bundle / "names.json").read_bytes()
+    cli("provision", roster, "--out", mesh.folder / "bundles", "--rename")
+    (console.bundle / "names.json").write_bytes(old_names)
+    spare.stop()
+    spare.start()
+    for node, unit in ((console, 4), (outsider, 4), (spare, 2)):
+        eventually(lambda: node.call("GET", "/v1/log", target=unit).status == 400)
+    assert len(gate.call("GET", "/v1/log", target=2).lines) == 2
+    outsider.stop()
+    cli("log", "--to", 4, "--bundle", outsider.bundle, "--data", outsider.data, code=2)
+
+
+def test_a_relay_with_a_bundle_of_an_earlier_release_does_not_filter_by_another_unit(make_mesh: Any) -> None:
+    mesh = make_mesh(consoles=1, relays=2, labels={2: "gate,north", 3: "siren,"})
+    console, outsider = mesh.consoles[0], mesh.relays[1]
+    names = json.loads((outsider.bundle / "names.json").read_text())
+    del names["first_zones"]
+    (outsider.bundle / "names.json").write_text(json.dumps(names))
+    mesh.start()
+    console.send(b"open", targets=2)
+    outsider.log(1)
+    assert eventually(lambda: outsider.call("GET", "/v1/log", target=2).status == 200)
+    console.send(b"close", targets="zone:north")
+    outsider.log(2)
+    assert outsider.call("GET", "/v1/log", target=2).refusal == (400, "invalid")
 
 
 def test_case_and_the_form_of_an_accent_do_not_split_a_zone(make_mesh: Any) -> None:

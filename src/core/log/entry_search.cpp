@@ -43,8 +43,8 @@ std::optional<std::string> EntryFilter::fault(const Log& log, const ZoneHistory&
         return std::nullopt;
     }
     return fmt::format(
-        "a relay does not know the zones of node {}, and would leave out the commands to them; "
-        "ask a console, or that node",
+        "this node does not know the present zones of node {}, and would leave out the commands to them; "
+        "ask that node, or a console with the newest roster",
         fmt::underlying(*unit));
 }
 

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "core/base/require.h"
+#include "core/health/roster_revision.h"
 #include "core/log/command_body.h"
 #include "core/log/log.h"
 #include "core/log/recovery.h"
@@ -35,6 +36,10 @@ SavedLog::SavedLog(const NodeConfig& config, const Recovered& recovered, const L
     }
     log_ = std::make_unique<Log>(std::move(*records), reader, *unsaved_);
     zones_ = std::make_unique<ZoneHistory>(config, recovered, log_->state(), *unsaved_);
+    if (GossipStore gossip;
+        RosterRevision{config.directory, recovered.records, *unsaved_, gossip}.is_outdated()) {
+        zones_->on_roster_outdated();
+    }
 }
 
 SavedLog::~SavedLog() = default;

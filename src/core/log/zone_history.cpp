@@ -47,7 +47,8 @@ bool ZoneHistory::Spell::bars(const Entry& entry) const {
 ZoneHistory::ZoneHistory(const NodeConfig& config, const Recovered& recovered, const LogState& log,
                          WriteQueue& writes)
     : self_(config.id),
-      knows_all_(config.role == Role::console),
+      is_console_(config.role == Role::console),
+      knows_all_(is_console_ || config.directory.first_zones),
       is_revised_(config.directory.revision > 0),
       writes_(writes) {
     const auto record = recovered.records.find(zones_key);
@@ -55,7 +56,7 @@ ZoneHistory::ZoneHistory(const NodeConfig& config, const Recovered& recovered, c
     const std::multimap<NodeId, Spell> before = spells_;
     const LogIndex newest = std::max(log.tip.index, config.inheritance.entries);
     if (!is_saved) {
-        seed(config.directory, log.tip.index <= config.inheritance.entries ? 0 : log.judged.index);
+        seed(config.directory.units, log.tip.index <= config.inheritance.entries ? 0 : log.judged.index);
         const bool is_of_earlier_release =
             record == recovered.records.end() && !recovered.damaged && log.judged.index > 0;
         if (is_revised_ && !is_of_earlier_release) {
@@ -71,11 +72,14 @@ ZoneHistory::ZoneHistory(const NodeConfig& config, const Recovered& recovered, c
     if (!is_saved || spells_ != before) {
         save();
     }
+    if (config.directory.first_zones) {
+        seed(*config.directory.first_zones, 0);
+    }
 }
 
 // An earlier release delivered its entries under the bundle's spellings alone.
-void ZoneHistory::seed(const Directory& directory, LogIndex delivered) {
-    for (const UnitLabel& unit : directory.units) {
+void ZoneHistory::seed(const std::vector<UnitLabel>& units, LogIndex delivered) {
+    for (const UnitLabel& unit : units) {
         for (const std::string& zone : zone_spellings(unit)) {
             spells_.emplace(unit.id, Spell{zone, std::ranges::count(unit.zones, zone) > 0 ? 0 : delivered});
         }
@@ -182,9 +186,11 @@ std::vector<std::string> ZoneHistory::zones_of(NodeId unit, LogIndex since) cons
 }
 
 WriteId ZoneHistory::save() {
+    const auto [first, past] =
+        is_console_ ? std::pair{spells_.begin(), spells_.end()} : spells_.equal_range(self_);
     BitWriter out;
-    out.number(spells_.size());
-    for (const auto& [unit, spell] : spells_) {
+    out.number(static_cast<std::uint64_t>(std::distance(first, past)));
+    for (const auto& [unit, spell] : std::ranges::subrange{first, past}) {
         out.bits(static_cast<std::uint64_t>(unit), node_bits);
         out.blob(Bytes(spell.zone.begin(), spell.zone.end()));
         out.number(spell.after);

@@ -32,7 +32,9 @@ public:
 
     // The bundle has a later roster than the mesh began with.
     [[nodiscard]] bool is_revised() const { return is_revised_; }
-    // A relay is told only its own zones.
+    // Other units may be in other zones than the bundle says.
+    void on_roster_outdated() { knows_all_ = false; }
+    // A relay is told only its own zones, once the roster has been revised.
     [[nodiscard]] bool knows(NodeId unit) const { return knows_all_ || unit == self_; }
     [[nodiscard]] bool is_target(const Entry& entry, NodeId unit) const;
     // A zone's members are not on the air, so each lists itself as the target. It also judges what only it
@@ -58,12 +60,13 @@ private:
     };
 
     [[nodiscard]] bool load(ByteView record);
-    void seed(const Directory& directory, LogIndex delivered);
+    void seed(const std::vector<UnitLabel>& units, LogIndex delivered);
     void doubt_own_past(LogIndex newest);
     void follow(const Directory& directory, LogIndex delivered, LogIndex newest);
     WriteId save();
 
     NodeId self_;
+    bool is_console_;
     bool knows_all_;
     bool is_revised_;
     WriteQueue& writes_;

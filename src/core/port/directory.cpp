@@ -85,6 +85,14 @@ Directory Directory::share_of(NodeId id, Role role) const {
     UnitLabel label = label_of(id);
     label.place.reset();
     own.add(std::move(label));
+    if (revision == 0) {
+        own.first_zones.emplace();
+        for (const UnitLabel& unit : units) {
+            if (unit.id != id && !unit.zones.empty()) {
+                own.first_zones->push_back({.id = unit.id, .zones = unit.zones});
+            }
+        }
+    }
     return own;
 }
 

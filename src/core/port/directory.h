@@ -38,6 +38,8 @@ struct Directory {
     std::uint32_t revision = 0;
     // The last revision at which a unit lost its name, or came to share one.
     std::uint32_t names_revision = 0;
+    // A relay's, while the roster is the first: the ids and zones of the other units that are in any.
+    std::optional<std::vector<UnitLabel>> first_zones;
 
     // Sets both, for a roster that replaces `before`.
     void revise_from(const Directory& before);
