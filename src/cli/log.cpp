@@ -128,6 +128,11 @@ ExitCode start_at_present(const LateStartOptions& options, Output& output) {
     }
     if (node.bundle()) {
         StoppedNode folder{*node.bundle(), node.data()};
+        if (folder.bundle.config.role == Role::console) {
+            throw CommandFailure(ExitCode::negative,
+                                 "A console must be running for this: only the mesh can tell it whether it "
+                                 "would give up retry keys.");
+        }
         folder.install();
         folder.store.write(late_start_order());
     } else {

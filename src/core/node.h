@@ -71,7 +71,8 @@ public:
     // newer one.
     void want_census(Instant now, bool eager);
     // A technician's order: give up the history that this node lacks, and deliver from the present on.
-    WriteId start_at_present(Instant now);  // it stands once that write is durable
+    // It stands once that write is durable. Nothing at a console that might give up retry keys with it.
+    std::optional<WriteId> start_at_present(Instant now);
     // This console puts the authority's orders in the log, unless it restarts first. Any node takes an order
     // to go on. Gives the reason for a refusal.
     [[nodiscard]] std::optional<std::string> carry_orders(Instant now, std::span<const Bytes> signed_orders);

@@ -315,6 +315,26 @@ TEST_F(CommandStory, OpenBugARetryAtAnotherConsoleMakesNoSecondCommand) {
     expect_open_bug([&] { EXPECT_EQ(mesh.status(gate).delivered, 1U); });
 }
 
+TEST_F(CommandStory, AKeyHoldsThoughAWipedConsoleIsToldToStartAtThePresent) {
+    const Submission submission{.payload = bytes_of("open"), .retry_key = "a"};
+    send(truck, submission);
+    for (int count = 0; count < 200; ++count) {
+        send(post, lasting(std::to_string(count)));
+    }
+    ASSERT_TRUE(all_deliver(201));
+    mesh.run_for(2min);
+    mesh.crash(truck);
+    mesh.act(ActionKind::wipe_disk, truck);
+    mesh.boot(truck);
+    for (int tries = 0; tries < 600; ++tries) {
+        tell(truck, [](Node& console, Instant now) { console.start_at_present(now); });
+        mesh.run_for(100ms);
+    }
+    const Ticket retry = send(truck, submission);
+    ASSERT_TRUE(reaches(truck, retry, CommandState::accepted));
+    EXPECT_EQ(progress(truck, retry).index, 1U);
+}
+
 TEST_F(CommandStory, ARetryGivenUpOutOfReachIsInDoubtUntilTheVotersHearItsConsoleAgain) {
     mesh.cut(FaultKind::partition, {truck});
     const Ticket ticket = send(truck, {.payload = bytes_of("open"), .retry_key = "a", .expiry = 1us});

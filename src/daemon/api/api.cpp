@@ -120,7 +120,15 @@ void Api::answer_status(const Call& call, void (Node::*order)(Instant)) {
 void Api::start_at_present(const Call& call) {
     const QueryOptions none{call.request, {}};
     host_.soon([this, request = call.request, exchange = call.exchange](Node& node, Instant now) {
-        host_.once_saved(node.start_at_present(now), [this, request, exchange](bool is_saved) {
+        const std::optional<WriteId> write = node.start_at_present(now);
+        if (!write) {
+            exchange->reply(error_response(
+                HttpStatus::conflict, "order_refused",
+                "this console may lack commands that were sent under its id, and would send their retries "
+                "again; if it still refuses once it has signed on, let it refill, or import a log"));
+            return;
+        }
+        host_.once_saved(*write, [this, request, exchange](bool is_saved) {
             if (is_saved) {
                 answer_status({request, exchange}, nullptr);
             } else {

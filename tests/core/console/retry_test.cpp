@@ -480,15 +480,6 @@ TEST_F(Retry, TheKeysOfAnImportedLogOutlastTheConsoleLearningTheTime) {
     EXPECT_TRUE(spare.offer(keyed("0")).repeated);
 }
 
-TEST_F(Retry, OpenBugAKeyHoldsThoughAWipedConsoleStartedAtThePresent) {
-    admit(original);
-    send(original, keyed("a"));
-    spare.log.base.index = spare.log.judged.index = 1;
-    admit(spare);
-    spare.submit(keyed("a"));
-    expect_open_bug([&] { EXPECT_FALSE(spare.queue().has_next()); });
-}
-
 TEST_F(Retry, ACancelledCommandStaysSoOnAnotherDisk) {
     admit(original);
     const Ticket open = original.submit(first_try(keyed("a", "open", {gate})));
