@@ -21,27 +21,6 @@ TEST(OpenBug, ACommandThatArrivesLongAfterTheDefaultExpiryIsMarkedExpired) {
     });
 }
 
-TEST(OpenBug, AReportThatIsMadeDuringACutReachesTheConsoleSoonAfterTheHeal) {
-    Mesh mesh{field(grid_of(25), 1)};
-    warm_up(mesh);
-    const NodeId gate = node(25);
-    const auto receipt_is = [&](ReceiptState state) {
-        bool is = false;
-        mesh.call(node(1), [&](Node& console, Instant) {
-            is = std::ranges::count(console.commands(1).at(0).progress.receipts, state, &Receipt::state) > 0;
-        });
-        return is;
-    };
-    mesh.submit(node(1), {.payload = {1}, .targets = {gate}});
-    ASSERT_TRUE(mesh.run_until([&] { return receipt_is(ReceiptState::delivered); }, 2min));
-    mesh.cut(FaultKind::partition, {gate});
-    mesh.call(gate, [](Node& at, Instant now) { EXPECT_TRUE(at.report_outcome(now, 1, Outcome::done)); });
-    mesh.run_for(90s);
-    mesh.heal();
-    const auto is_done = [&] { return receipt_is(ReceiptState::done); };
-    expect_open_bug([&] { EXPECT_TRUE(mesh.run_until(is_done, 30s)); });
-}
-
 // A hello names a boot by 16 bits, so a recording of one may give a later boot an old time, and small ages.
 TEST(OpenBug, ARecordedOfferOfTimeNeverCountsForAnotherBoot) {
     constexpr BootId earlier{1};

@@ -18,7 +18,7 @@ constexpr Duration delivery_patience = 20s;
 constexpr LogIndex quiet_entries_max = 20;
 constexpr Duration quiet_delivery_patience = 5s;
 // An application may take its time, and some never report.
-constexpr Duration outcome_patience = 5min;
+constexpr Duration outcome_patience = 1min;
 // A target that is gone for good costs its console one flood in this long.
 constexpr Duration gap_min = 1min;
 constexpr Duration gap_max = 16min;

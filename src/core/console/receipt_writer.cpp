@@ -32,6 +32,13 @@ void add(ReceiptSheet& sheet, EntryOutcome outcome) {
     sheet.outcomes.push_back(std::move(outcome));
 }
 
+void add_newest(std::set<LogIndex>& indexes, LogIndex index) {
+    indexes.insert(index);
+    if (indexes.size() > request_receipts_max) {
+        indexes.erase(indexes.begin());
+    }
+}
+
 // How many of them one notice holds.
 std::size_t fitting(auto&& outcomes) {
     std::size_t count = 0;
@@ -184,6 +191,8 @@ void ReceiptWriter::take_saved_reports(Instant now) {
         if (!outcome.reason.empty()) {
             reasons_owed_.insert(outcome.index);
         }
+        // Its console asks ever more rarely now, and only a flood outlasts a cut.
+        must_flood_ = asked_early_.erase(outcome.index) > 0 || must_flood_;
         add(known_, outcome);
         unposted_ = std::min(unposted_ + 1, known_.outcomes.size());
         has_news_ = true;
@@ -211,6 +220,9 @@ void ReceiptWriter::hear_request(Instant now, const ReceiptRequest& request, con
             continue;
         }
         const auto asked = std::ranges::find(outcomes, open.index, &EntryOutcome::index);
+        if (asked == outcomes.end() && open.delivered) {
+            add_newest(asked_early_, open.index);
+        }
         if (asked == outcomes.end() && told == ReceiptState::unknown && rosters_may_differ()) {
             const std::optional<Entry> entry =
                 open.index <= log_.delivered() ? log_.entry(open.index) : std::nullopt;
@@ -218,7 +230,7 @@ void ReceiptWriter::hear_request(Instant now, const ReceiptRequest& request, con
                 continue;
             }
             known_.through = std::max(known_.through, open.index);
-            owe_flood(open.index);
+            add_newest(floods_owed_, open.index);
         }
         if (receipt_for(known_, open.index) <= told) {
             continue;
@@ -241,13 +253,6 @@ bool ReceiptWriter::send_unicasts(const Unicaster& unicast) {
     return std::ranges::all_of(unsent_, [&](const auto& unsent) {
         return unicast && unicast(unsent.second.first, unsent.second.second);
     });
-}
-
-void ReceiptWriter::owe_flood(LogIndex index) {
-    floods_owed_.insert(index);
-    if (floods_owed_.size() > request_receipts_max) {
-        floods_owed_.erase(floods_owed_.begin());
-    }
 }
 
 // A console takes each entry of the range as delivered to the targets that its own roster gave it.
@@ -296,7 +301,7 @@ std::optional<Notice> ReceiptWriter::take_notice(Instant now, const Unicaster& u
     }
     const bool needs_flood = must_flood_ || !reasons_owed_.empty();
     if (needs_flood && !unsent_.empty() && rosters_may_differ()) {
-        owe_flood(unsent_.rbegin()->first);
+        add_newest(floods_owed_, unsent_.rbegin()->first);
     }
     unsent_.clear();
     due_.reset();

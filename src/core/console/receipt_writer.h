@@ -50,7 +50,6 @@ private:
     // False if any has no way.
     bool send_unicasts(const Unicaster& unicast);
     [[nodiscard]] Notice flood();
-    void owe_flood(LogIndex index);
     // Where a sheet that ends there begins.
     [[nodiscard]] LogIndex first_vouched(LogIndex through);
     [[nodiscard]] bool rosters_may_differ() const;
@@ -71,6 +70,7 @@ private:
     std::size_t unposted_ = 0;  // the newest outcomes, which no notice has carried yet
     std::deque<std::pair<WriteId, EntryOutcome>> unsaved_;  // newer than those
     std::set<LogIndex> reasons_owed_;
+    std::set<LogIndex> asked_early_;  // for an outcome that there was not yet
     std::set<LogIndex> floods_owed_;  // once the roster is revised, each may need a sheet of its own
     bool has_news_ = false;
     bool must_flood_ = false;

@@ -319,7 +319,7 @@ TEST(ReceiptRequests, AConsoleAsksLateThenEverMoreRarelyButNeverStops) {
     EXPECT_TRUE(asking_times({}, asked_for).empty());
     EXPECT_EQ(asking_times({{gate, 1}}, asked_for),
               (std::vector<std::int64_t>{22, 82, 202, 442, 922, 1882, 2842}));
-    EXPECT_EQ(asking_times({{gate, 1, true}}, asked_for).at(0), 302);
+    EXPECT_EQ(asking_times({{gate, 1, true}}, asked_for).at(0), 62);
 }
 
 TEST(ReceiptRequests, InAQuietMeshAConsoleAsksSoonerButNoMoreOften) {
