@@ -6,8 +6,6 @@ The tester of zones and keys zeroed a sector of a gate's database while it was o
 
 **Fix.** It is treated as a wiped one, which has always been in its bundle's zones.
 
-**Cost.** A unit that did move, and then loses the record, is shown its new zone's earlier commands. Nothing else remembers the date. That takes a move
-and damage, and gives the gate what its zone was last told; the other guess took damage alone, and left it open.
+**Cost.** A unit that did move, and then lost the record, [took its new zone's earlier commands](moved-gate-guesses-when-it-joined.md), which is now mended too.
 
-**Tests.** `ZoneHistory.AFolderThatLostItsRecordMissesNoCommandOfItsZone`, which replaces a test that demanded the bug. The cost is
-`ZoneHistory.OpenBugAUnitThatMovedAndThenLostItsRecordTakesNoOldCommand`.
+**Test.** `ZoneHistory.AFolderThatLostItsRecordMissesNoCommandOfItsZone`, which replaces a test that demanded the bug.

@@ -7,7 +7,6 @@ The tester of zones and keys changed the battery of a gate whose relay was off. 
 **Fix.** The date is the mesh's time less the node's uptime, which errs early. That also ends the 5 s after a start in which commands were missed.
 A zone that an earlier boot left undated counts for every entry past the end that the log had then.
 
-**Cost.** Such a unit also takes what its new zone was told while it was off for the move. Adding up its uptimes was weighed, but no node has a clock that
-runs while it is off, so a "close" could still be missed. Taking the zone's latest command is the smaller harm.
+**Cost.** Such a unit also [took what its new zone was told while it was off](moved-gate-guesses-when-it-joined.md). Now it says that it cannot tell.
 
-**Tests.** `ZoneStory.AUnitMissesNothingOfItsNewZone*`. The cost is `ZoneStory.OpenBugAUnitThatRestartsBeforeItIsHeardTakesNothingThatWasSentOnItsWay`.
+**Tests.** `ZoneStory.AUnitMissesNothingOfItsNewZone*`.

@@ -8,6 +8,9 @@
 So at an outdated console it lets older commands with targets go first. Cancelling them all would have kept it quick, but drops commands to other zones.
 What was passed before the console heard that it is outdated is cancelled.
 
-**Cost.** Two bytes for each unit left out. At an outdated console an urgent command to a zone waits for the queue, [within a bound](urgent-close-expires-behind-routine.md). A console that has not heard of a later roster can still pass a command to a zone's new member.
+**Cost.** Two bytes for each unit left out. At an outdated console an urgent command to a zone waits for the queue, [within a bound](urgent-close-expires-behind-routine.md).
 
-**Test.** `Zone.AnUrgentCommandsTargetIsLeftOutThoughTheRosterDoesNotHaveItInTheZone` and the two after it.
+**A console that has not heard of the roster** cannot know whom it passes: the new member may be cut off. Letting all older commands go first would end urgency for zones.
+So a command that was passed carries the codes of those zones, and a target that is in one reads it as `overridden`. That costs such a command 2 bytes a zone and about 4 more. Its sender sees `delivered`, and never `done`.
+
+**Test.** `Zone.AnUrgentCommandsTargetIsLeftOutThoughTheRosterDoesNotHaveItInTheZone` and the two after it, `Zone.ACommandNamesEveryZoneWhoseUrgentCommandPassedIt`, `ZoneStory.NothingOlderFollowsAnUrgentOneAtAMemberOfARosterThatTheConsoleHasNotHeardOf`.

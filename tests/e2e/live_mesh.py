@@ -165,6 +165,14 @@ class LiveMesh:
             node.start()
         eventually(lambda: all(console.status()["source"] for console in self.consoles))
 
+    def start_with_queued(self, queries):
+        """The first console takes a command with each of these queries before the mesh can begin."""
+        self.nodes[0].start()
+        for query in queries:
+            self.nodes[0].send(b"move", wait="queued", expiry_s="never", **query)
+        for node in self.nodes[1:]:
+            node.start()
+
     def send_until_live_at(self, node):
         """A node knows no entry's age in its first moments. Gives the first entry that it calls live."""
         def probe():

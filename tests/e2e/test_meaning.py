@@ -1,7 +1,6 @@
 """What a name, a zone or a filter means, as the roster changes."""
 
 import contextlib
-import json
 import sqlite3
 import time
 from typing import Any
@@ -50,19 +49,17 @@ def test_any_node_filters_by_any_unit_until_it_hears_of_a_later_roster(make_mesh
     cli("log", "--to", 4, "--bundle", outsider.bundle, "--data", outsider.data, code=2)
 
 
-def test_a_relay_with_a_bundle_of_an_earlier_release_does_not_filter_by_another_unit(make_mesh: Any) -> None:
+def test_a_log_in_which_an_urgent_command_passed_others_can_be_imported(make_mesh: Any, cli: Any) -> None:
     mesh = make_mesh(consoles=1, relays=2, labels={2: "gate,north", 3: "siren,"})
-    console, outsider = mesh.consoles[0], mesh.relays[1]
-    names = json.loads((outsider.bundle / "names.json").read_text())
-    del names["first_zones"]
-    (outsider.bundle / "names.json").write_text(json.dumps(names))
-    mesh.start()
-    console.send(b"open", targets=2)
-    outsider.log(1)
-    assert eventually(lambda: outsider.call("GET", "/v1/log", target=2).status == 200)
-    console.send(b"close", targets="zone:north")
-    outsider.log(2)
-    assert outsider.call("GET", "/v1/log", target=2).refusal == (400, "invalid")
+    console, siren = mesh.consoles[0], mesh.relays[1]
+    mesh.start_with_queued([{"targets": "2,3", "retry_key": "a"}, {"targets": "zone:north", "urgent": "true"}])
+    close, passed = siren.log(2)
+    assert len(close["overtaken"]) == len(passed["passed_by"]) == 1
+    assert (passed["targets"], passed["verdict"], passed["authenticated"]) == ([3], "applies", True)
+    console.log(2)
+    cli("log", "export", "log.jsonl", "--data", console.data)
+    siren.stop()
+    cli("log", "import", "log.jsonl", "--bundle", siren.bundle, "--data", mesh.folder / "fresh")
 
 
 def test_case_and_the_form_of_an_accent_do_not_split_a_zone(make_mesh: Any) -> None:

@@ -1,5 +1,6 @@
 """docs/openapi.yaml against a running node: the same routes and options, and no field that only one of them has."""
 
+import contextlib
 import json
 import re
 from pathlib import Path
@@ -7,7 +8,7 @@ from pathlib import Path
 import jsonschema
 import pytest
 import yaml
-from live_mesh import PATIENCE_S, eventually
+from live_mesh import PATIENCE_S, LiveMesh, eventually
 
 OPENAPI_SCHEMA = Path("/usr/share/openapi-specification/schemas/v3.0/schema.json")
 
@@ -99,8 +100,14 @@ def test_it_has_every_route_and_option_of_the_node_and_no_other(lone_console, op
             assert set(message.partition("takes ")[2].split(", ")) - {"none"} == options_of(operation), path
 
 
-def test_every_answer_fits_it_and_every_field_of_it_is_answered(named_mesh, operations, cli):
+def test_every_answer_fits_it_and_every_field_of_it_is_answered(named_mesh, operations, cli, tmp_path):
     call = Client(operations)
+    (tmp_path / "overtaking").mkdir()
+    small = LiveMesh(named_mesh.program, tmp_path / "overtaking", consoles=1, relays=1, labels={2: "gate,north"})
+    with contextlib.closing(small):
+        small.start_medium()
+        small.start_with_queued([{"targets": "1,2", "retry_key": "a"}, {"targets": "zone:north", "urgent": "true"}])
+        call(small.nodes[0], "GET", "/v1/log", follow="true", limit=2)
     console, (gate, siren) = named_mesh.consoles[0], named_mesh.relays[:2]
     command = call(console, "POST", "/v1/commands", b"close", targets="zone:north", wait="delivered",
                    retry_key="a").json

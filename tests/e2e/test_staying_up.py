@@ -50,13 +50,28 @@ def test_a_founder_starts_on_a_full_card_and_is_found_once_there_is_room(make_me
     assert "answers at" in greeting
     console.url = greeting.split()[-1]
     eventually(lambda: console.status()["disk_failing"])
-    assert console.call("POST", "/v1/start-at-present").refusal == (503, "disk_failing")
     assert (console.bundle / "founder-entry").exists()
 
     console.set_disk_full(False)
     eventually(lambda: answers(console) and console.status()["source"])
     assert not (console.bundle / "founder-entry").exists()
     cli("send", "close gate 7", "--data", console.data, "--expiry", "never", "--timeout", PATIENCE_S)
+
+
+def test_an_order_to_start_at_the_present_is_not_confirmed_on_a_full_card(make_mesh: Any) -> None:
+    [relay] = make_mesh(consoles=1, relays=1).relays
+    relay.url = launch(relay, stdout=subprocess.PIPE, text=True, preexec_fn=fill_disk).stdout.readline().split()[-1]
+    eventually(lambda: relay.status()["disk_failing"])
+    assert relay.call("POST", "/v1/start-at-present").refusal == (503, "disk_failing")
+
+
+def test_a_console_that_has_not_heard_the_mesh_does_not_start_at_the_present(make_mesh: Any, cli: Any) -> None:
+    [console] = make_mesh(consoles=1, relays=1).consoles
+    order = ("log", "start-at-present", "--data", console.data, "--give-up-history", console.id)
+    console.start()
+    assert console.call("POST", "/v1/start-at-present").refusal == (409, "order_refused")
+    console.stop()
+    assert "must be running" in cli(*order, "--bundle", console.bundle, code=1).stderr
 
 
 def test_a_node_runs_with_its_output_on_a_full_disk(make_mesh: Any) -> None:

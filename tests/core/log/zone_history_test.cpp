@@ -122,6 +122,17 @@ TEST(ZoneHistory, AUnitIsSureOnlyAsFarBackAsMeshTimeIsUnbroken) {
     EXPECT_EQ(reading(zones, to_zone("north", 3, 301)), Verdict::applies);
 }
 
+TEST(ZoneHistory, ARelayKnowsOthersZonesOnlyFromABundleThatListsThem) {
+    constexpr NodeId siren{8};
+    const Directory roster{{{gate, "", {"south"}}, {siren, "", {"north"}}}};
+    LogRig node;
+    EXPECT_FALSE(boot(gate_in("south"), node).knows(siren));
+    node.grow_to(5);
+    const ZoneHistory zones = boot({.id = gate, .directory = roster.share_of(gate, Role::relay)}, node);
+    EXPECT_TRUE(zones.knows(siren));
+    EXPECT_TRUE(zones.is_target(to_zone("north", 1), siren));
+}
+
 // To that release, these were two zones.
 TEST(ZoneHistory, AFolderOfAnEarlierReleaseKeepsItsTargetsAndJoinsTheFoldedZone) {
     const std::string former = former_name("FOR\u00caT");
