@@ -8,6 +8,9 @@ SQLite reports some failed reads as corruption, so its codes cannot tell the two
 
 Cost: a file that really goes bad, and will not open after a failed write, is replaced only at a restart. A rebuild of a log with gaps takes ten more syncs, and looks each missing entry up as often.
 
-Still open: reads that fail during a start, on a card whose syncs work just then, pass for a bad sector. The node reports damage and refills, and the old file is kept.
+A start made the same mistake: two failed reads, microseconds apart, set a sound file aside. It now looks ten more times in 3 s, each time after a sync and from an empty cache. So a start on a damaged folder takes 3 s longer.
 
-Tests: `StoreTest.AFileThatWillNotOpenAgainIsNotReplacedByAnEmptyOne`, `StoreTest.ARebuildOutlastsReadsThatFailBetweenGoodSyncs` and, expected to fail, `StoreTest.OpenBugReadsThatFailOnlyDuringTheStartLoseNothing`.
+Still open: reads that fail for all of that time, on a card whose syncs work, pass for a bad sector. The node reports damage and refills, and the old file is kept.
+No rule can tell the two apart, since they give the same answers until the outage ends. A node that waited for ever would never mend a real bad sector.
+
+Tests: `StoreTest.AFileThatWillNotOpenAgainIsNotReplacedByAnEmptyOne`, `StoreTest.ARebuildOutlastsReadsThatFailBetweenGoodSyncs`, `StoreTest.AStartOutlastsReadsThatFailBetweenGoodSyncs` and, expected to fail, `StoreTest.OpenBugReadsThatFailOnlyDuringTheStartLoseNothing`.

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "core/base/require.h"
 #include "core/port/folder_owner.h"
@@ -27,7 +28,7 @@ constexpr std::chrono::minutes check_interval{10};  // a check of a long log hol
 // sync.
 constexpr std::chrono::seconds commit_time_sealed_max{2};
 // A loose contact can fail a read and pass the next sync, but hardly so many times in a row. A rebuild gives
-// an entry up only then.
+// an entry up only then, and a start the files.
 constexpr int vain_passes_max = 10;
 
 fs::path usable_folder(const fs::path& folder) {
@@ -109,13 +110,43 @@ bool is_store_file(const fs::path& path) {
            name == journal_name;
 }
 
-Store::Store(const fs::path& folder, MeshId mesh, NodeId node)
+Store::Store(const fs::path& folder, MeshId mesh, NodeId node, std::chrono::milliseconds patience)
     : folder_(usable_folder(folder)),
       lock_(folder, O_RDONLY | O_DIRECTORY),
       seal_{.mesh = mesh, .node = node} {
     if (!lock_.try_lock()) {
         throw InputError(fmt::format("another emberline process is using {}", folder.string()));
     }
+    // Mending sets the old files aside, and a card that was slow to wake may have had nothing wrong with
+    // them.
+    look_at_files();
+    for (int vain_passes = 0; damage_pending_ && vain_passes < vain_passes_max; ++vain_passes) {
+        close();
+        std::this_thread::sleep_for(patience / vain_passes_max);
+        look_at_files();
+    }
+    try {
+        if (footing_ == Footing::unsettled) {
+            attempt([&] { settle(); });
+        }
+    } catch (const std::runtime_error& error) {
+        spdlog::warn("cannot write to {} yet: {}", database_name, error.what());  // each write tries again
+    }
+}
+
+Store::~Store() {
+    if (footing_ != Footing::settled) {
+        close();  // otherwise SQLite moves the journal into the database, and removes it
+    }
+}
+
+// It goes by what the card says now, and by nothing that an earlier look found.
+void Store::look_at_files() {
+    seal_ = {.mesh = seal_.mesh, .node = seal_.node};
+    records_.clear();
+    damage_.clear();
+    write_protected_ = false;
+    footing_ = Footing::damaged;
     const bool card_answers = fs::is_empty(folder_) || sync_leftovers(folder_);
     const std::optional<Seal> copy = seal_copy_.emplace(folder_ / seal_name).newest();
     if (copy) {
@@ -142,19 +173,6 @@ Store::Store(const fs::path& folder, MeshId mesh, NodeId node)
     // The files may be sound, and mending them would then destroy them.
     write_protected_ = write_protected_ || (damage_pending_ && !card_answers);
     footing_ = damage_pending_ ? Footing::damaged : footing_;
-    try {
-        if (footing_ == Footing::unsettled) {
-            attempt([&] { settle(); });
-        }
-    } catch (const std::runtime_error& error) {
-        spdlog::warn("cannot write to {} yet: {}", database_name, error.what());  // each write tries again
-    }
-}
-
-Store::~Store() {
-    if (footing_ != Footing::settled) {
-        close();  // otherwise SQLite moves the journal into the database, and removes it
-    }
 }
 
 // These two are for the constructor and destructor, or whoever holds the reader's mutex.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <chrono>
 #include <filesystem>
 #include <functional>
 #include <memory>
@@ -27,7 +28,9 @@ public:
     // Creates the folder if need be, and holds it against other processes. Throws InputError if it is in
     // use, or belongs to another node, mesh or format. A full disk or damaged files do not stop it.
     // A write-protected folder reads as damaged and empty, and takes no write until it is opened again.
-    Store(const std::filesystem::path& folder, MeshId mesh, NodeId node);
+    // Files that seem damaged are read again and again for as long as `patience`.
+    Store(const std::filesystem::path& folder, MeshId mesh, NodeId node,
+          std::chrono::milliseconds patience = std::chrono::seconds{3});
     ~Store() override;
     Store(const Store&) = delete;
     Store& operator=(const Store&) = delete;
@@ -58,6 +61,7 @@ private:
         settled,
     };
 
+    void look_at_files();
     void open();
     void close();
     void open_existing();

@@ -59,7 +59,7 @@ std::size_t entries_in(const Store& store, LogIndex last) {
 
 class StoreTest : public testing::Test {
 protected:
-    Store open() { return {folder, mesh, node}; }
+    Store open() { return {folder, mesh, node, std::chrono::milliseconds{}}; }
     // What a kill would leave behind at this moment.
     void keep_crash_image() {
         fs::remove_all(root / "image");
@@ -328,6 +328,24 @@ TEST_F(StoreTest, ARebuildOutlastsReadsThatFailBetweenGoodSyncs) {
     EXPECT_EQ(store.read_entry(500), std::nullopt);  // which brings on a check
     store.write({});
     EXPECT_EQ(entries_in(store, 1000), 1000);
+}
+
+TEST_F(StoreTest, AStartOutlastsReadsThatFailBetweenGoodSyncs) {
+    {
+        Store store = open();
+        store.write(batch_of_entries(1, 1000));
+        keep_crash_image();
+    }
+    for (const char* name : {"node.db", "node.db-wal", "seal"}) {
+        restore_crash_image();
+        disk.unreadable = id_of_file(folder / name);
+        disk.syncs_until_readable = 20;
+        Store store = open();
+        EXPECT_EQ(store.damage(), "") << name;
+        store.write({});
+        EXPECT_EQ(store.recover().records, (Records{{"tip", entry_at(1000)}}));
+        EXPECT_EQ(entries_in(store, 1000), 1000);
+    }
 }
 
 TEST_F(StoreTest, OpenBugReadsThatFailOnlyDuringTheStartLoseNothing) {
