@@ -69,7 +69,7 @@ class Controller:
         self.state = State(**json.loads(options.state.read_text())) if options.state.exists() else State()
         self.opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         self.settled_since: float | None = None
-        self.held_close: tuple[int, float] | None = None  # its index, and since when
+        self.close_held_since: float | None = None
         # A move that was cut short left nothing in the state. Only its command, still ahead in the log, shows it.
         self.has_read_to_end = False
 
@@ -82,21 +82,20 @@ class Controller:
 
     def has_settled(self, status: Document) -> bool:
         """Whether the node has heard the mesh for a while, and knows of nothing that it lacks."""
-        behind = status["pause"] or status["entries_missing"] or status["backlog"]
-        if behind or status["cut_off"] or not status["radio"]["neighbours"]:
+        behind = status["entries_missing"] or status["newest_index"] > status["delivered"] or status["backlog"]
+        if behind or status["pause"] or status["cut_off"] or not status["radio"]["neighbours"]:
             self.settled_since = None
             return False
         self.settled_since = self.settled_since or time.monotonic()
         return time.monotonic() - self.settled_since >= SETTLE_S * int(status["radio"]["slowdown"])
 
-    def has_held_close(self, newest: Document | None, status: Document) -> bool:
-        """Whether that is a "close" which has waited long enough, with no entry known to be missing."""
-        if not newest or position_in(newest) != "close" or status["entries_missing"]:
-            self.held_close = None
+    def has_held_close(self, moves: list[Document], status: Document) -> bool:
+        """Whether they have ended in a "close" for long enough, with no entry known to be missing."""
+        if not moves or position_in(moves[-1]) != "close" or status["entries_missing"]:
+            self.close_held_since = None
             return False
-        if not self.held_close or self.held_close[0] != newest["index"]:
-            self.held_close = newest["index"], time.monotonic()
-        return time.monotonic() - self.held_close[1] >= CLOSE_HELD_S * int(status["radio"]["slowdown"])
+        self.close_held_since = self.close_held_since or time.monotonic()
+        return time.monotonic() - self.close_held_since >= CLOSE_HELD_S * int(status["radio"]["slowdown"])
 
     def obey(self, entry: Document) -> str:
         """Gives the reason for a failure, or nothing."""
@@ -142,17 +141,18 @@ class Controller:
             self.state.owed = "\n".join(left) or None
             self.state.save(self.options.state)
 
-    def read_to_end(self, status: Document) -> tuple[list[Document], Document | None]:
-        """The entries past the cursor that name the node, and the last of all."""
+    def read_to_end(self, status: Document) -> tuple[list[Document], int, int]:
+        """The entries past the cursor that name the node, the index of the last live entry, and that of the last."""
         named: list[Document] = []
-        last, start = None, self.state.index + 1
+        live, start = 0, self.state.index + 1
         while True:
             page = self.call("GET", f"/v1/log?mesh={self.state.mesh}&from={start}&limit={PAGE}")
             named += [entry for entry in page
                       if status["node"] in entry["targets"] and not (self.state.new and is_history(entry, status))]
-            last, start = page[-1] if page else last, start + len(page)
+            live = max((entry["index"] for entry in page if not entry["catch_up"]), default=live)
+            start += len(page)
             if len(page) < PAGE:
-                return named, last
+                return named, live, start - 1
 
     def step(self) -> None:
         """Reads to the end of the log, then acts on the newest command alone: it supersedes the others."""
@@ -167,18 +167,18 @@ class Controller:
             self.state.index, self.state.new = status["first_index"] - 1, not self.options.replay
         if self.state.new and status.get("installed", 0) is None:
             return  # until the node has dated its folder, every entry passes for older
-        named, last = self.read_to_end(status)
-        newest = choose(named)
-        end = last["index"] if last else self.state.index
+        named, live, end = self.read_to_end(status)
         if end < status["delivered"]:
             return
         if not self.has_read_to_end and any(map(position_in, named)):
             self.state.position = "unknown"
         self.has_read_to_end = True
-        # While the log ends in a catch-up entry, one that supersedes this command may still be on its way.
-        has_waited = (self.has_held_close(newest, status) or settled) and end == status["delivered"]
-        if has_waited or not (last and last["catch_up"] and any(map(position_in, heeded(named)))):
-            self.deal_with(named, newest, end)
+        # Until a live entry shows that the log is recent, one that supersedes a move may still be on its way.
+        moves = list(filter(position_in, heeded(named)))
+        has_waited = (self.has_held_close(moves, status) or settled) and end == status["delivered"]
+        if has_waited or not moves or live >= moves[-1]["index"]:
+            self.deal_with(named, choose(named), end)
+            self.close_held_since = None
         self.pay_reports()
 
     def deal_with(self, named: list[Document], newest: Document | None, end: int) -> None:
@@ -210,7 +210,7 @@ class Controller:
 
     def note_outage(self, error: Exception) -> None:
         logging.warning("trying again: %s", error)
-        self.settled_since = self.held_close = None
+        self.settled_since = self.close_held_since = None
         time.sleep(1)
 
 

@@ -84,8 +84,12 @@ class Siren:
         """The node's status, and the newest command to it. Any later one calls a sequence off."""
         [status] = self.call("GET", "/v1/status")
         self.state.setdefault("mesh", status["mesh"])
-        # What the node has yet to fetch may call this one off.
-        if status["entries_missing"] or not status["caught_up"]:
+        # What the node has yet to fetch or to save may call this one off. A busy one always has something newer.
+        known, deadline = status["newest_index"], time.monotonic() + self.options.within
+        while status["delivered"] < known and time.monotonic() < deadline:
+            time.sleep(POLL_S)
+            [status] = self.call("GET", "/v1/status")
+        if status["delivered"] < known or status["entries_missing"] or not status["caught_up"]:
             return status, None
         entries = self.call("GET", "/v1/log", mesh=self.state["mesh"], target=status["node"],
                             **{"from": max(after + 1, status["first_index"])})

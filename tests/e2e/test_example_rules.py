@@ -13,8 +13,8 @@ import urllib.parse
 import pytest
 
 STATUS = {"node": 4, "name": "Ridge 4", "mesh": "m", "mesh_time": 10, "stamp_s": 1, "first_index": 1, "delivered": 1,
-          "entries_missing": 0, "caught_up": True, "checks_proofs": True, "pause": None, "backlog": 0,
-          "installed": 5, "inherited": 0, "cut_off": False, "radio": {"neighbours": 3, "slowdown": 1}}
+          "newest_index": 1, "entries_missing": 0, "caught_up": True, "checks_proofs": True, "pause": None,
+          "backlog": 0, "installed": 5, "inherited": 0, "cut_off": False, "radio": {"neighbours": 3, "slowdown": 1}}
 
 
 @pytest.fixture
@@ -98,6 +98,22 @@ def test_a_siren_is_silent_while_its_node_lacks_what_may_call_it_off(siren, node
     assert not siren.state.get("owed")
 
 
+def test_a_siren_is_silent_while_its_node_cannot_save_what_may_call_it_off(siren, node):
+    node.log, node.status["newest_index"] = [entry(1, "sound Ridge 4=10")], 2
+    siren.step()
+    assert not siren.state.get("owed")
+
+
+def test_a_siren_sounds_in_a_mesh_so_busy_that_an_entry_is_always_unsaved(siren, node):
+    def call(method, path, **query):
+        node.status.update(delivered=node.status["newest_index"], newest_index=node.status["newest_index"] + 1)
+        return node.call(method, path, **query)
+
+    node.log, siren.call = [entry(1, "sound Ridge 4=10")], call
+    siren.step()
+    assert siren.state["owed"] == "done"
+
+
 def test_a_sequence_may_outlast_its_expiry(siren, node):
     node.log = [entry(1, "sound Ridge 4=25")]
     siren.step()
@@ -171,17 +187,60 @@ def test_an_expired_command_supersedes_all_but_a_close_before_a_close(start_gate
     assert set(reports_of(node)) == {report, "2/failed?reason=too%20old&"}
 
 
+@pytest.fixture
+def step_after(monkeypatch):
+    began = time.monotonic()
+
+    def step(gate, seconds):
+        with monkeypatch.context() as patch:
+            patch.setattr(time, "monotonic", lambda: began + seconds)
+            gate.step()
+
+    return step
+
+
+@pytest.mark.parametrize("is_live", [(True, False), (False, True)])
+def test_broadcasts_that_waited_at_their_console_do_not_hold_up_a_command(start_gate, node, is_live):
+    node.log = [entry(1, "close", catch_up=not is_live[0]), entry(2, "map", targets=[], catch_up=not is_live[1]),
+                entry(3, "map", targets=[], catch_up=True)]
+    start_gate().step()
+    assert reports_of(node) == ["1/done?"]
+
+
+def test_a_live_entry_before_a_command_shows_nothing_of_what_follows_it(start_gate, node):
+    node.log = [entry(1, "map", targets=[]), entry(2, "open", catch_up=True)]
+    start_gate().step()
+    assert not reports_of(node)
+
+
+@pytest.mark.parametrize("expired, report", [(False, "2/done?"), (True, "2/failed?reason=too%20old&")])
+def test_a_close_that_is_repeated_or_expires_waits_no_longer(start_gate, node, step_after, expired, report):
+    node.status["backlog"], gate = 9, start_gate()
+    for index, seconds in (1, 0), (2, 12):
+        node.log.append(entry(index, "close", catch_up=True, expired=expired))
+        node.status["delivered"] = index
+        step_after(gate, seconds)
+    assert not reports_of(node)
+    step_after(gate, 21)
+    assert report in reports_of(node)
+
+
+def test_a_late_open_waits_for_what_the_node_cannot_save(start_gate, node, step_after):
+    node.log, node.status["newest_index"] = [entry(1, "open", catch_up=True)], 2
+    gate = start_gate()
+    for seconds in 0, 30:
+        step_after(gate, seconds)
+    assert not reports_of(node)
+
+
 @pytest.mark.parametrize("text, missing, reports", [("close", 0, ["1/done?"]), ("close", 1, []), ("open", 0, [])])
-def test_a_pause_holds_a_close_only_for_a_while(start_gate, node, monkeypatch, text, missing, reports):
+def test_a_pause_holds_a_close_only_for_a_while(start_gate, node, step_after, text, missing, reports):
     node.log = [entry(1, text, catch_up=True)]
     node.status.update(pause={"reason": "no_majority"}, entries_missing=missing)
     gate = start_gate()
-    gate.step()
+    step_after(gate, 0)
     assert not reports_of(node)
-    later = time.monotonic() + 21
-    with monkeypatch.context() as patch:
-        patch.setattr(time, "monotonic", lambda: later)
-        gate.step()
+    step_after(gate, 21)
     assert reports_of(node) == reports
 
 
