@@ -103,7 +103,7 @@ class Controller:
         position = position_in(entry)
         stale = entry["age_s"] is None or entry["age_s"] > self.options.open_within
         if entry["verdict"] != "applies":
-            return "cannot tell if it applies"
+            return "condition not judged"
         if entry["expired"] or (position == "open" and stale):
             return "too old"
         if position == "open" and self.state.new and entry["before_installation"]:
