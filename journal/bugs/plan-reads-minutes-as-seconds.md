@@ -6,6 +6,6 @@ Found by the tester of other projects' failures. `30'.617` was read as seconds, 
 
 **Fix.** Navigators' minutes are read rightly, and `zones` goes before a receiver's `Zone`. The rest is refused with its line and cause, as are minutes in their own column and two columns of ids that differ. The code page of a name is not guessed. An unfit name changes nothing.
 
-**Cost.** Some rosters must be saved again. A small grid in feet under `x` and `y` still passes for metres: nothing in the file tells them apart.
+**Cost.** Some rosters must be saved again. Nothing in a file tells a grid in feet from one in metres, so `plan` refuses columns that name no unit. `provision` only spreads the founders by them, which any scale allows.
 
-**Test.** `roster_test.cpp`, `test_a_name_that_cannot_be_read_erases_none`.
+**Test.** `roster_test.cpp`, `test_a_name_that_cannot_be_read_erases_none`, `test_a_small_grid_in_feet_is_not_taken_for_metres`.

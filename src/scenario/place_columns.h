@@ -14,6 +14,7 @@ public:
     [[nodiscard]] std::optional<Point> read(const CsvReader& table) const;
     // Why the places, as read, may not be in the unit that the columns suggest; empty if nothing says so.
     [[nodiscard]] std::string doubt_of(const Roster& roster) const;
+    [[nodiscard]] bool names_unit() const { return !east_ || in_degrees_ || names_metres_; }
     // Projects degrees onto a flat map around the middle of the field.
     void convert_to_metres(Roster& roster) const;
 

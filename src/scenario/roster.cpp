@@ -103,6 +103,7 @@ Roster read_roster(const std::filesystem::path& path) {
         throw InputError(fmt::format("{} has a header but no nodes", path.string()));
     }
     std::ranges::sort(roster.units, {}, &Unit::id);
+    roster.names_unit = places.names_unit();
     roster.doubt_of_places = places.doubt_of(roster);
     if (!roster.doubt_of_places.empty()) {
         std::ranges::for_each(roster.units, [](Unit& unit) { unit.place.reset(); });

@@ -31,6 +31,7 @@ struct Roster {
     std::string doubt_of_labels;
     // The words of a column of types, such as "Gate", that were read as relays.
     std::set<std::string> relay_types;
+    bool names_unit = true;  // of its places. Only a scenario's are metres by definition
     bool has_names = false;  // a column of them
     bool has_zones = false;
     std::vector<std::size_t> lines_of_unfit_names;

@@ -130,6 +130,13 @@ ExitCode run_plan(const PlanOptions& options, Output& output) {
     }
     const Roster site = read_roster(options.site);
     site.require_trusted_places();
+    if (!site.names_unit) {
+        throw InputError(
+            fmt::format("{}: the places' columns name no unit, and a grid in feet looks like one in "
+                        "metres. Give latitude and longitude; or, if these are metres, call the "
+                        "columns x_m and y_m",
+                        site.path.string()));
+    }
     if (!site.relay_types.empty()) {
         output.note(site.note_on_types());
     }
