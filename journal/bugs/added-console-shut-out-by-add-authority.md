@@ -6,6 +6,6 @@ Found by the tester of zones, names, proofs and the register. It refused an urge
 
 **Fix.** A console that has caught up on a whole log with no proof saves that, and stays. Any other cannot tell, and refuses; its alarm now names both remedies.
 
-**Cost.** A console from an old copy is missed if it starts between `--add-authority` and the first proved command (`AConsoleFromAnOldRegisterIsDisownedEvenIfItCameBeforeTheFirstProof`, expected to fail).
+**Cost.** A console from an old copy that starts before the first proof is missed, until [an introduction](silent-console-can-be-impersonated.md) shows that the authority lacks it.
 
 **Test.** `AKeylessConsoleThatCameBeforeTheFirstProofIsNotDisowned`.

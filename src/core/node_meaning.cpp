@@ -159,9 +159,7 @@ bool Node::Parts::may_lack_order_before(LogIndex index) const {
 
 // A console tells of its own entries what any reader of its log is told.
 void Node::Parts::check_own_entries() {
-    if (verifier_.has_seen_proofs()) {
-        revocation_.note_proofs();
-    }
+    revocation_.note_proofs(verifier_.proofs_seen());
     trust_.set_signs_all(!verifier_.has_taken_over());
     std::erase_if(own_unchecked_, [this](const auto& own) {
         const LogIndex index = own.first;

@@ -76,6 +76,16 @@ public:
         mesh.run_for(30s);
     }
 
+    // As `provision --add-authority` writes it.
+    void boot_upgraded(NodeId unit) {
+        NodeConfig upgraded = mesh.host(unit).config();
+        upgraded.credentials.value().policy.added_later = true;
+        mesh.crash(unit);
+        mesh.host(unit).install(upgraded);
+        mesh.boot(unit);
+        mesh.run_for(30s);
+    }
+
     // With their findings applied, up to the first that it cannot judge yet.
     std::vector<Entry> log_at(NodeId reader) {
         std::vector<Entry> log;
@@ -391,8 +401,39 @@ TEST_F(VerdictStory, AKeylessConsoleThatCameBeforeTheFirstProofIsNotDisowned) {
 
 TEST_F(VerdictStory, AConsoleFromAnOldRegisterIsDisownedEvenIfItCameBeforeTheFirstProof) {
     boot_keyless_console(node(8));
-    outcome_of(send(node(1), {gate}));
-    expect_open_bug([&] { EXPECT_TRUE(mesh.status(node(8)).revocation.is_disowned); });
+    boot_keyless_console(node(2));
+    boot_upgraded(node(1));
+    EXPECT_TRUE(mesh.status(node(8)).revocation.is_disowned);
+    EXPECT_FALSE(mesh.status(node(2)).revocation.is_disowned);
+    mesh.crash(node(8));
+    mesh.boot(node(8));
+    EXPECT_EQ(mesh.submitted().at(send(node(8))).refusal, Refusal::revoked);
+}
+
+TEST_F(VerdictStory, ARevokedConsoleWithNoKeysKnowsWhichOfItsCommandsAreForged) {
+    boot_keyless_console(node(2));
+    boot_upgraded(gate);
+    const std::vector<Mesh::Label> labels = send_while_replaced({.revoked = {node(2)}}, {gate});
+    ASSERT_THAT(verdicts_after_order(gate, node(2)), testing::AllOf(Not(IsEmpty()), Each(Verdict::forged)));
+    const std::vector<Entry> log = log_at(gate);
+    for (const Mesh::Label label : labels) {
+        if (const CommandUpdate told = progress_of(label); told.index) {
+            EXPECT_EQ(told.verdict.value_or(Verdict::applies), log.at(*told.index - 1).verdict);
+        }
+    }
+}
+
+TEST_F(VerdictStory, NobodyCanPassForAConsoleThatHasItsKeysAndHasSentNothing) {
+    boot_upgraded(gate);
+    boot_upgraded(node(2));
+    boot_upgraded(node(2));
+    ASSERT_THAT(log_at(gate), ElementsAre(testing::Field(&Entry::verdict, Verdict::order)));
+    mesh.call(gate, [](Node& reader, Instant) {
+        Entry made_up{.index = 2, .console = node(2), .payload = Bytes(4), .targets = {gate}};
+        EXPECT_EQ(run_check(reader.proof_check(made_up).value()), Finding::forged);
+        made_up.console = node(1);  // which has yet to get its keys
+        EXPECT_EQ(run_check(reader.proof_check(made_up).value()), Finding::unproven);
+    });
 }
 
 TEST_F(VerdictStory, AConsoleThatIsMadeARelayBringsItsOwnOrder) {

@@ -16,6 +16,7 @@ namespace {
 
 constexpr std::string_view first_proven_prefix = "proof/first/";
 constexpr std::string_view takeover_prefix = "proof/takeover/";
+constexpr const char* shut_out_key = "proof/shut-out";
 constexpr const char* unchecked_key = "proof/unchecked";  // empty until the node has keys
 
 // A proof covers the fields as a reader sees them, so a body must not hold anything else.
@@ -79,6 +80,9 @@ Verifier::Verifier(const NodeConfig& config, const Trust& trust, const Records& 
     if (config.credentials && config.credentials->signing) {
         own_key_ = public_key_of(*config.credentials->signing);
     }
+    if (const auto record = records.find(shut_out_key); record != records.end() && !config.credentials) {
+        shut_out_at_ = BitReader{record->second}.number_up_to(log_index_max);
+    }
 }
 
 void Verifier::start(const Records& records, Log& log, OrderChain& orders) {
@@ -117,6 +121,9 @@ void Verifier::on_entry(LogIndex index, const StoredEntry& entry) {
         proof_kind_of(entry) == ProofKind::none) {
         return;
     }
+    if (!config_.credentials && config_.role == Role::console && may_hold_order(entry.body)) {
+        look_for_own_end(index, entry);
+    }
     if (const auto known = first_proven_.find(entry.console);
         known == first_proven_.end() || index < known->second) {
         first_proven_[entry.console] = index;
@@ -125,6 +132,21 @@ void Verifier::on_entry(LogIndex index, const StoredEntry& entry) {
         out.number(index);
         writes_.put(fmt::format("{}{}", first_proven_prefix, fmt::underlying(entry.console)),
                     std::move(out).take());
+    }
+}
+
+// With no keys it can check neither, and believes them as it does any entry.
+void Verifier::look_for_own_end(LogIndex index, const StoredEntry& entry) {
+    const Bytes payload = open_entry(index, entry).payload;
+    const std::optional<std::vector<NodeId>> consoles = read_introduction(payload);
+    const std::optional<UnitOrder> order = read_order_as<UnitOrder>(payload);
+    if (index < shut_out_at_.value_or(log_index_max) &&
+        ((consoles && std::ranges::count(*consoles, config_.id) == 0) ||
+         (order && std::ranges::count(order->voided, config_.id) > 0))) {
+        shut_out_at_ = index;
+        BitWriter out;
+        out.number(index);
+        writes_.put(shut_out_key, std::move(out).take());
     }
 }
 
@@ -182,8 +204,11 @@ bool Verifier::needs_check(LogIndex index, bool is_stamped_here) const {
 }
 
 bool Verifier::lacks_key_at(LogIndex index, bool is_stamped_here) const {
+    if (!config_.credentials) {
+        return is_stamped_here && shut_out_at_ && index > *shut_out_at_;
+    }
     const std::optional<PublicKey> key = trust_.console_key(config_.id, index);
-    return config_.credentials && (!key || (is_stamped_here && key != own_key_));
+    return !key || (is_stamped_here && key != own_key_);
 }
 
 // Under an order with no salt, which an earlier release signed, a replacement did not have to sign first. And
@@ -222,7 +247,8 @@ std::optional<ProofCheck> Verifier::check_of(const Entry& entry, Log& log) const
                                                                                  : Finding::unproven;
     }
     if (!config_.credentials) {
-        return Finding::unproven;
+        const bool is_own = entry.console == config_.id && entry.proof.kind == ProofKind::none;
+        return lacks_key_at(entry.index, is_own) ? Finding::forged : Finding::unproven;
     }
     const std::optional<PublicKey> console = trust_.console_key(entry.console, entry.index);
     if (trust_.lacks_orders() || (!console && trust_.may_lack_orders())) {

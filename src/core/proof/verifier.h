@@ -2,6 +2,7 @@
 
 #include "core/log/log.h"
 #include "core/proof/proof_check.h"
+#include "core/proof/proofs_seen.h"
 #include "core/proof/trust.h"
 
 namespace emberline {
@@ -30,10 +31,14 @@ public:
     // False at a console that replaces another, until the log has a signature of its own.
     [[nodiscard]] bool has_taken_over() const;
     [[nodiscard]] bool has_seen_proofs() const { return !first_proven_.empty(); }
+    [[nodiscard]] ProofsSeen proofs_seen() const {
+        return {has_seen_proofs(), first_proven_.contains(config_.id), shut_out_at_.has_value()};
+    }
 
 private:
     using Takeover = std::pair<OrderNumber, NodeId>;
 
+    void look_for_own_end(LogIndex index, const StoredEntry& entry);
     [[nodiscard]] bool predates_proofs(const Entry& entry, bool is_console) const;
     [[nodiscard]] bool is_strong_enough(const Entry& entry) const;
     [[nodiscard]] bool awaits_takeover(const OrderChain::Link* order, NodeId console, LogIndex index) const;
@@ -51,6 +56,8 @@ private:
     // Each replacement's first signed entry. Until then, the unit before it may have had commands on their
     // way.
     std::map<Takeover, LogIndex> takeovers_;
+    // At a console with no keys, the first entry which shows that it is none of the authority's.
+    std::optional<LogIndex> shut_out_at_;
     // So many were handed over before this node had keys. Applications have passed them over for good.
     LogIndex unchecked_ = 0;
 };

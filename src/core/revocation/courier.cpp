@@ -1,5 +1,7 @@
 #include "core/revocation/courier.h"
 
+#include <ranges>
+
 namespace emberline {
 
 namespace {
@@ -45,9 +47,21 @@ bool Courier::came_too_early(const Parcel& parcel) const {
 }
 
 void Courier::send(Instant now, Parcel& parcel, bool urgent) {
-    const SubmitResult result = console_.submit(
-        now, {.payload = parcel.bytes, .expiry = order_expiry, .urgent = urgent}, std::nullopt);
+    const SubmitResult result = console_.submit(now,
+                                                {.payload = parcel.bytes,
+                                                 .expiry = order_expiry,
+                                                 .urgent = urgent,
+                                                 .demands_proof = &parcel == &introduction_},
+                                                std::nullopt);
     parcel.ticket = result.refusal ? std::nullopt : std::optional{result.command.ticket};
+}
+
+void Courier::introduce(Instant now, const Credentials& credentials) {
+    if (state_of(introduction_).value_or(CommandState::expired) > CommandState::accepted) {
+        const auto consoles = std::views::keys(credentials.consoles);
+        introduction_.bytes = write_introduction({consoles.begin(), consoles.end()});
+        send(now, introduction_, true);
+    }
 }
 
 void Courier::step(Instant now, bool locked_out) {

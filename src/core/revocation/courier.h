@@ -18,6 +18,8 @@ public:
     // A console that is `locked_out` of the view, as by a rival with its id, leaves the unit orders to the
     // others.
     void step(Instant now, bool locked_out);
+    // Call it until the log has a proof of this console's.
+    void introduce(Instant now, const Credentials& credentials);
     void give_up() { parcels_.clear(); }
 
 private:
@@ -36,6 +38,7 @@ private:
     OrderChain& chain_;
     const KeyStore& keys_;
     std::vector<Parcel> parcels_;
+    Parcel introduction_;
 };
 
 }  // namespace emberline

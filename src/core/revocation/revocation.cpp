@@ -54,6 +54,11 @@ void Revocation::on_entry(LogIndex index, const StoredEntry& entry, bool is_in_p
     }
 }
 
+void Revocation::note_proofs(const ProofsSeen& seen) {
+    lacks_keys_ = (seen.any && may_postdate_authority_) || seen.shuts_out;
+    owes_proof_ = !seen.own && config_.credentials && config_.credentials->policy.added_later;
+}
+
 // So it was in the register that got the authority, and counts like any console whose keys are yet to come.
 void Revocation::note_no_proofs() {
     if (std::exchange(may_postdate_authority_, false)) {
@@ -102,6 +107,9 @@ void Revocation::step(Instant now, Order& order) {
     const bool changes_key = next_key_since_ && keys_.next() <= chain_.count();
     if (changes_key) {
         step_key_change(now, order);
+    }
+    if (owes_proof_ && courier_ && !is_revoked_ && order.roles().source) {
+        courier_->introduce(now, config_.credentials.value());
     }
     const bool carries = courier_ && courier_->is_busy();
     if (carries) {

@@ -3,6 +3,7 @@
 
 #include "core/log/stored_entry.h"
 #include "core/order/order.h"
+#include "core/proof/proofs_seen.h"
 #include "core/revocation/courier.h"
 #include "core/revocation/revocation_status.h"
 
@@ -17,8 +18,8 @@ public:
     // Takes each entry as it is appended, and again as it joins the log's gapless prefix.
     void on_entry(LogIndex index, const StoredEntry& entry, bool is_in_prefix);
     void hear_notice(const Notice& notice);
-    // The log has a proof, so the mesh has an authority, whatever this node's bundle says.
-    void note_proofs() { lacks_keys_ = may_postdate_authority_; }
+    // What the log has shown so far. With any proof the mesh has an authority, whatever the bundle says.
+    void note_proofs(const ProofsSeen& seen);
     // This node has caught up on a whole log that has none.
     void note_no_proofs();
     // Why this node does not take them, in words; nothing if it does.
@@ -62,6 +63,7 @@ private:
     bool is_disowned_ = false;
     bool may_postdate_authority_;       // a register with no authority added this console, who knows when
     bool lacks_keys_ = false;           // and the mesh had one when it came
+    bool owes_proof_ = false;           // until it has given one, any unit can pass for this console
     bool is_barred_by_others_ = false;  // it replaces a unit whose id they keep out
 };
 

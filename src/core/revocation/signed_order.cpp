@@ -13,6 +13,8 @@ constexpr std::array<std::uint8_t, 8> order_mark{0xff, 0x00, 'o', 'r', 'd', 'e',
 
 // The other kinds are numbered by their place in SignedOrder.
 constexpr std::uint64_t salted_kind = std::variant_size_v<SignedOrder>;
+constexpr std::uint64_t introduction_kind = salted_kind + 1;
+constexpr std::size_t introduced_max = (command_bytes_max - 2 * order_mark.size()) / sizeof(NodeId);
 constexpr unsigned salt_bits = std::numeric_limits<OrderSalt>::digits;
 
 template <std::size_t size>
@@ -162,6 +164,25 @@ std::optional<SignedOrder> read_order(ByteView signed_order) {
     }
     in.raw(signature_bytes);
     return in.ok() && in.bits_left() == 0 ? std::optional{std::move(order)} : std::nullopt;
+}
+
+// A list that does not fit is left empty.
+Bytes write_introduction(const std::vector<NodeId>& consoles) {
+    BitWriter out;
+    out.raw(order_mark);
+    out.number(introduction_kind);
+    write_nodes(out, consoles.size() <= introduced_max ? consoles : std::vector<NodeId>{});
+    return std::move(out).take();
+}
+
+std::optional<std::vector<NodeId>> read_introduction(ByteView payload) {
+    if (!has_order_mark(payload)) {
+        return std::nullopt;
+    }
+    BitReader in{payload.subspan(order_mark.size())};
+    const bool is_one = in.number() == introduction_kind;
+    std::vector<NodeId> consoles = read_nodes(in, introduced_max);
+    return is_one && in.ok() && !consoles.empty() ? std::optional{std::move(consoles)} : std::nullopt;
 }
 
 bool is_order_of(const PublicKey& authority, ByteView signed_order) {

@@ -62,6 +62,11 @@ using SignedOrder = std::variant<UnitOrder, KeyPage, GoOnOrder>;
 [[nodiscard]] std::optional<SignedOrder> read_order(ByteView signed_order);
 [[nodiscard]] bool is_order_of(const PublicKey& authority, ByteView signed_order);
 
+// What a console sends first in a mesh that got its authority later: the consoles that the authority began
+// with. It has an order's mark, so it is for no application, but only that console's own proof.
+[[nodiscard]] Bytes write_introduction(const std::vector<NodeId>& consoles);
+[[nodiscard]] std::optional<std::vector<NodeId>> read_introduction(ByteView payload);
+
 template <typename Kind>
 [[nodiscard]] std::optional<Kind> read_order_as(ByteView signed_order) {
     std::optional<SignedOrder> order = read_order(signed_order);
