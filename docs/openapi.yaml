@@ -382,6 +382,8 @@ components:
         battery: {type: integer, nullable: true, description: "Per cent, to within 5 points."}
         state: {type: string, nullable: true}
         state_age_s: {type: number, nullable: true, description: "The age of the last answer that vouched for `battery` and `state`."}
+        checks_proofs: {type: boolean, nullable: true, description: "In that answer, its bundle had keys from the authority."}
+        zones_code: {type: string, nullable: true, description: "A hash of the zones in that bundle; empty if it had none."}
         last_command_known: {type: boolean, description: "False if this console lacks that part of the log."}
         last_command:
           type: object
@@ -426,6 +428,7 @@ components:
         checks_proofs: {type: boolean, description: "Its bundle has the keys for that."}
         demands_proof: {type: boolean, description: "Its mesh signs every broadcast."}
         provisioned_slowdown: {type: integer, description: "Its bundle's slow-down, which a simulated medium does not heed."}
+        roster_revision: {type: integer, format: int64, description: "The highest in any bundle that this node has heard of."}
         newest_forged: {type: integer, format: int64, nullable: true, description: "The index of the newest forged entry seen since it started."}
         cut_off: {type: boolean}
         disk_failing: {type: boolean}

@@ -43,6 +43,9 @@ std::vector<NodeId> Node::units() const {
 UnitStatus Node::unit(Instant now, NodeId id) {
     Parts& parts = *parts_;
     UnitStatus status = parts.census_.status_of(id, parts.transport_->mesh_time(now));
+    if (status.state_age) {
+        status.bundle = parts.census_.table().rows().at(id).report.bundle;
+    }
     EntrySearch search{{.unit = id}, 1, parts.log_.delivered(), 1};
     const bool is_finished = advance(search) == EntrySearch::Progress::finished;
     if (search.found().empty()) {
@@ -57,8 +60,11 @@ UnitStatus Node::unit(Instant now, NodeId id) {
 
 UnitReport Node::Parts::own_report() const {
     const ReceiptSheet& known = receipt_writer_.known();
-    return {state_, known.through, std::max(receipt_for(known, known.through), ReceiptState::delivered),
-            reason_for(known, known.through)};
+    return {state_,
+            known.through,
+            std::max(receipt_for(known, known.through), ReceiptState::delivered),
+            reason_for(known, known.through),
+            {config_.credentials.has_value(), code_of_zones(config_.directory.label_of(config_.id))}};
 }
 
 // As at the command's sender, a receipt only moves forward and the first outcome stands.

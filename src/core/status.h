@@ -64,6 +64,8 @@ struct NodeStatus {
     std::vector<NodeId> twins;           // ids that two running units have
     std::vector<NodeId> sources;         // the consoles that may stamp
 
+    std::uint64_t roster_revision = 0;  // the highest in any bundle that this node has heard of
+
     LogPosition tip;                     // the newest entry known, and its hash
     std::uint64_t entries_missing = 0;   // still to refill
     std::uint64_t entries_refilled = 0;  // in this boot

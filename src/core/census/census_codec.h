@@ -22,6 +22,7 @@ struct UnitReport {
     LogIndex index = 0;  // of the last entry that named it; 0 if none has
     ReceiptState receipt = ReceiptState::delivered;
     std::string reason;
+    BundleFacts bundle;
     bool operator==(const UnitReport&) const = default;
 };
 

@@ -1,5 +1,8 @@
 #include "core/census/unit_status.h"
 
+#include <fmt/format.h>
+#include <xxhash.h>
+
 #include "core/base/short_text.h"
 
 namespace emberline {
@@ -12,6 +15,12 @@ std::optional<std::string> state_fault(const UnitState& state) {
         return "a battery's level is a percentage, from 0 to 100";
     }
     return std::nullopt;
+}
+
+std::string code_of_zones(const UnitLabel& unit) {
+    const std::string zones = fmt::to_string(fmt::join(unit.zones, ";"));
+    const auto code = static_cast<std::uint32_t>(XXH3_64bits(zones.data(), zones.size()));
+    return zones.empty() ? "" : fmt::format("{:08x}", code);
 }
 
 std::vector<NodeId> units_on_roster(const NodeConfig& config) {

@@ -18,6 +18,7 @@ public:
     [[nodiscard]] bool is_outdated() const;
     // A name may mean another unit than it says.
     [[nodiscard]] bool has_outdated_names() const;
+    [[nodiscard]] std::uint64_t newest() const { return highest({.topic = Topic::roster}); }
 
 private:
     [[nodiscard]] std::uint64_t highest(const NoticeKey& key) const;
