@@ -6,6 +6,6 @@ Found by the tester of proofs and revocation. A new console changed the key befo
 
 **Fix.** In a mesh that got its authority later, bundles carry no pages until `revoke` has seen one change of key through.
 
-**Cost.** Until then a replaced console is void but can read along. `revoke` itself, run that early, still stops the order.
+**Cost.** Until then a replaced console is void but can read along. [`revoke` asks first](key-changes-before-units-can-follow.md).
 
 **Test.** `Orders.NoBundleBringsTheFirstChangeOfKeyToAMeshThatGotItsAuthorityLater`.

@@ -9,3 +9,13 @@ Found by the tester of zones, names, proofs and the register. `provision` with n
 **Cost.** With a current register and such a roster, consoles confirm no zone until `provision` has run with `--rename` or a roster that agrees.
 
 **Test.** `test_a_roster_that_contradicts_the_register_makes_no_console_current`.
+
+## With part of the roster
+
+A known issue of the developers' own. A roster of only the new rows contradicts nothing, so the stale zones got the newest revision all the same.
+
+**Fix.** A register takes the later names of the `names.json` beside it. With none there it is a copy, and only a whole roster that agrees, or `--rename`, makes a console current.
+
+**Left open.** An old copy of the whole folder has no file that differs from a current one, and `provision` has nobody to ask. The time of a file's last change could tell, but it also changes with the file's owner or disk. That was not built.
+
+**Tests.** `test_an_old_register_makes_no_console_current_with_a_stale_zone`; expected to fail, `test_an_old_folder_makes_no_console_current_with_a_stale_zone`.

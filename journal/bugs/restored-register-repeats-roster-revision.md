@@ -6,6 +6,6 @@ Found by the second tester of the operator's tools. One change behind, it gave a
 
 **Fix.** It is the greater of that count and the seconds since 2025. A register that is restored beside later bundles takes their names first.
 
-**Cost.** A revision takes four bytes on the air. A laptop whose clock is behind the last change falls back on the count.
+**Cost.** A revision takes four bytes on the air. A laptop whose clock is behind the last change falls back on the count, so `--update-register` notes the mesh's highest revision, and the next `--rename` passes it.
 
-**Test.** `test_a_restored_register_gives_out_no_revision_twice`, `test_a_register_restored_beside_later_bundles_takes_no_zone_back`.
+**Test.** `test_a_restored_register_gives_out_no_revision_twice`, `test_a_register_restored_beside_later_bundles_takes_no_zone_back`, `test_a_restored_register_overtakes_the_mesh_though_the_clock_is_behind`.

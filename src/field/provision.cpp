@@ -73,6 +73,11 @@ Provisioned enrol(Register& known, std::span<const Unit> units) {
     if (known.authority) {
         result.voided = change.replaced;
     }
+    if (std::ranges::count(units, Role::console, &Unit::role) > 0 || !result.voided.empty()) {
+        std::ranges::copy_if(voided_after(known.history, known.history.confirmed),
+                             std::back_inserter(result.voided_earlier),
+                             [&](NodeId id) { return !contains(result.voided, id); });
+    }
     for (const Unit& unit : units) {
         const bool is_new = !known.roles.contains(unit.id);
         (is_new ? result.added : result.replaced).push_back(unit.id);
@@ -86,6 +91,7 @@ Provisioned enrol(Register& known, std::span<const Unit> units) {
     for (const Unit& unit : units) {
         known.roles[unit.id] = unit.role;
         known.may_be_replaced.erase(unit.id);
+        known.may_have_moved.erase(unit.id);
     }
     result.registered = known.roles.size();
     return result;
@@ -100,27 +106,48 @@ void note_growth(Register& known) {
     }
 }
 
-// A register that was restored beside later bundles must not take their names and zones back.
+// A register that was restored beside later files must not take their names and zones back.
 void take_later_names(Register& known, const fs::path& folder) {
-    for (const auto& [id, role] : known.roles) {
-        const auto bundle = role == Role::console ? find_bundle(bundle_folder(folder, id)) : std::nullopt;
-        if (bundle && bundle->config.mesh == known.mesh.config.mesh && bundle->config.role == role &&
-            bundle->config.directory.revision > known.names.revision) {
-            known.names = bundle->config.directory;
+    const auto take = [&known](const Directory& names) {
+        if (names.revision > known.names.revision) {
+            known.names = names;
             known.undisputed_revision.reset();
         }
+    };
+    for (const auto& [id, role] : known.roles) {
+        const auto bundle = role == Role::console ? find_bundle(bundle_folder(folder, id)) : std::nullopt;
+        if (bundle && bundle->config.mesh == known.mesh.config.mesh && bundle->config.role == role) {
+            take(bundle->config.directory);
+        }
+    }
+    try {
+        take(read_names(folder, known.mesh.config.mesh));
+    } catch (const InputError&) {  // NOLINT(bugprone-empty-catch): this run writes that file anew
     }
 }
 
-// If the roster contradicts the register, the register may be an old copy. A console that got its names under
-// the newest revision would then confirm a zone without some members.
+// Every run leaves the names beside the register, so one that lies alone was brought here. Only a whole
+// roster can vouch for its zones.
+bool may_be_old_copy(const Register& known, const Roster& roster, const fs::path& folder) {
+    const auto is_listed = [&](const auto& unit) { return roster.find(unit.first) != nullptr; };
+    return !exists(folder / names_file) &&
+           (!std::ranges::all_of(known.roles, is_listed) || contradicts(roster, known.names));
+}
+
+// If the register may be an old copy, a console that got its names under the newest revision would confirm a
+// zone without some members.
 void rename_units(Register& known, const Roster& roster, std::span<const NodeId> fixed, bool rename,
                   Provisioned& result) {
     Naming naming = name_units(known.names, roster, rename ? std::span<const NodeId>{} : fixed);
     const std::uint32_t undisputed = known.undisputed_revision.value_or(known.names.revision);
+    if (rename) {
+        known.names.revision = std::max(known.names.revision, std::exchange(known.revision_in_field, 0));
+        known.may_have_moved.clear();
+    }
     revise(naming.directory, known.names, rename && std::exchange(known.may_lack_revisions, false));
     known.names = std::move(naming.directory);
-    result.outdates_consoles = known.names.revision != undisputed && contradicts(roster, known.names);
+    result.outdates_consoles =
+        known.names.revision != undisputed && (known.may_lack_revisions || contradicts(roster, known.names));
     known.undisputed_revision = result.outdates_consoles ? std::optional{undisputed} : std::nullopt;
     result.not_renamed = std::move(naming.kept);
     result.shared_names = std::move(naming.shared);
@@ -161,7 +188,8 @@ std::vector<Bundle> changed_bundles(const Register& before, const Register& know
             maker.bring_up_to_date(now);
             return !tells_the_same(config, now);
         };
-        if (!is_behind(was) && !untold.contains(id) && !half_written.contains(id) &&
+        const bool may_have_moved = before.may_have_moved.contains(id) && !known.may_have_moved.contains(id);
+        if (!is_behind(was) && !may_have_moved && !untold.contains(id) && !half_written.contains(id) &&
             !(bundle && is_behind(bundle->config))) {
             continue;
         }
@@ -264,6 +292,9 @@ Provisioned extend_mesh(const Roster& roster, std::span<const NodeId> replace, c
         take_later_names(before, folder);
     }
     require_founders_left(before, replace, folder);
+    // The note keeps it, since this run writes the names before the register.
+    const bool is_copy = note.value("is_copy", false) || may_be_old_copy(before, roster, folder);
+    before.may_lack_revisions = before.may_lack_revisions || is_copy;
     Register known = before;
     std::vector<Unit> wanted;
     std::vector<NodeId> skipped;
@@ -293,7 +324,8 @@ Provisioned extend_mesh(const Roster& roster, std::span<const NodeId> replace, c
     unfinished.write({{"to_install", result.to_install},
                       {"new_tokens", result.new_tokens},
                       {"added", result.added},
-                      {"replaced", replaced}});
+                      {"replaced", replaced},
+                      {"is_copy", is_copy}});
 
     const BundleMaker maker{known};
     std::size_t written = 0;

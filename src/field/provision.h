@@ -21,6 +21,8 @@ struct Provisioned {
     std::vector<NodeId> replaced;
     std::vector<NodeId> voided;       // of the replaced: an order shuts their old bundles out
     std::vector<NodeId> still_valid;  // and those whose old bundles still work
+    std::vector<NodeId>
+        voided_earlier;               // by orders that may still be open, and that the new bundles bring too
     std::vector<NodeId> skipped;      // on the roster, with ids that the mesh had already
     std::size_t registered = 0;       // all the nodes that the mesh now has
     bool changes_key = false;         // a new console does, as soon as it is on the air

@@ -48,6 +48,9 @@ Register read_register(const std::filesystem::path& folder) {
         }
         result.may_lack_revisions = document.value("may_lack_revisions", false);
         result.may_be_replaced = document.value("may_be_replaced", std::set<NodeId>{});
+        result.revision_in_field = document.value("revision_in_field", 0U);
+        result.may_have_moved = document.value("may_have_moved", std::set<NodeId>{});
+        result.history.strangers = document.value("strangers", std::set<NodeId>{});
         if (document.contains("names")) {
             names = directory_from_json(document.at("names"));
         }
@@ -76,6 +79,9 @@ void RegisterLock::write(const Register& known, std::string_view file) const {
     }
     document["may_lack_revisions"] = known.may_lack_revisions;
     document["may_be_replaced"] = known.may_be_replaced;
+    document["revision_in_field"] = known.revision_in_field;
+    document["may_have_moved"] = known.may_have_moved;
+    document["strangers"] = known.history.strangers;
     for (const Role role : {Role::relay, Role::console}) {
         document["nodes"][std::string{role_name(role)}] = nlohmann::json::array();
     }

@@ -17,10 +17,12 @@ struct Register {
     Directory names;
     // The roster has contradicted `names` since this revision, so consoles' bundles claim no later one.
     std::optional<std::uint32_t> undisputed_revision;
-    // What no order tells an old copy: whether the mesh has had later names, and which revoked relays have
-    // had new bundles.
+    // What no order tells an old copy: whether the mesh has had later names, which revoked relays have had
+    // new bundles, and which relays may be in other zones than `names` says.
     bool may_lack_revisions = false;
+    std::uint32_t revision_in_field = 0;  // the mesh's highest, when this copy was brought up to date
     std::set<NodeId> may_be_replaced;
+    std::set<NodeId> may_have_moved;
 };
 
 // To look at it. Throws InputError if it is missing or damaged.

@@ -55,6 +55,12 @@ std::string describe_extension(const Provisioned& done, const std::string& folde
             "They can read along until that command has changed the key. Every unit needs a bundle with the "
             "authority key by then.\n";
     }
+    if (!done.voided_earlier.empty()) {
+        words += fmt::format(
+            "The new bundles also bring the earlier orders against {}. If their replacements are not in use "
+            "yet, start those first.\n",
+            listed(done.voided_earlier));
+    }
     if (!done.still_valid.empty()) {
         words += fmt::format(
             "The old bundles of {} still work, so those units must stay off.\n"
@@ -96,7 +102,11 @@ std::string describe_naming(const Provisioned& done, const Roster& roster) {
             fmt::format("The roster has other names, zones or places for: {}. To take them, add --rename.\n",
                         listed(done.not_renamed));
     }
-    if (done.outdates_consoles) {
+    if (done.outdates_consoles && done.not_renamed.empty()) {
+        words +=
+            "This register may be an old copy. Until you run this with the whole roster and --rename, the "
+            "consoles' rosters count as outdated, and they confirm no zone.\n";
+    } else if (done.outdates_consoles) {
         words +=
             "Until you do, or put those rows right and run this again, the consoles' rosters count as "
             "outdated, and they confirm no zone.\n";

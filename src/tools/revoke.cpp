@@ -5,17 +5,19 @@
 #include "field/unfinished_note.h"
 #include "table/text.h"
 #include "tools/commands.h"
-#include "tools/order_desk.h"
+#include "tools/field_check.h"
 
 namespace emberline {
 namespace {
+
+constexpr double timeout_default_s = 300;  // for each step; a census of a thousand units takes half of it
 
 struct RevokeOptions {
     std::vector<std::string> units;
     bool new_key = false;
     bool update_register = false;
     bool despite_gap = false;
-    OrderDeskOptions desk;
+    OrderDeskOptions desk{.timeout_s = timeout_default_s};
 };
 
 // A second register that signs on from an earlier order would leave its change out of force for good.
@@ -129,14 +131,13 @@ std::string describe_done(const RevokeOptions& options, const OrderHistory& hist
         printable((options.desk.folder / register_file).string()));
 }
 
-std::string describe_unfinished(const OrderHistory& history, const nlohmann::json& status) {
+std::string describe_unfinished(const OrderHistory& history, const nlohmann::json& status,
+                                const std::string& obstacle) {
     const bool is_in_force = status.at("orders").at("count") == history.orders.size();
-    return fmt::format(
-        "{} {}\nThis console goes on with it. Run this again to see it through, here or at any other "
-        "console.",
-        is_in_force ? "The revoked can no longer command, but the key has not changed yet."
-                    : "The order is signed, but not yet in force.",
-        printable(status.value("summary", "")));
+    return fmt::format("{} {}\nRun this again to see it through, here or at any other console.",
+                       is_in_force ? "The revoked can no longer command, but the key has not changed yet."
+                                   : "The order is signed, but not yet in force.",
+                       obstacle.empty() ? printable(status.value("summary", "")) : obstacle);
 }
 
 std::string describe_reissued(const std::vector<NodeId>& nodes) {
@@ -149,11 +150,8 @@ std::string describe_reissued(const std::vector<NodeId>& nodes) {
 
 std::string describe_update(const OrderHistory& history) {
     std::string words = fmt::format(
-        "The register has the mesh's {}. They do not show relays that got their bundles since this copy was "
-        "made.\n"
-        "Run `provision --rename` with the whole roster, or the next key leaves those out. Their bundles "
-        "need "
-        "not be installed again.",
+        "The register has the mesh's {}.\n"
+        "Run `provision --rename` with the whole roster, and install the bundles that it adds or changes.",
         counted(history.confirmed, "order"));
     if (const std::set<NodeId> again = voided_after(history, history.confirmed); !again.empty()) {
         words += fmt::format(
@@ -169,8 +167,13 @@ std::string describe_update(const OrderHistory& history) {
 
 ExitCode update_register(const RevokeOptions& options, Output& output) {
     const OrderDesk desk{options.desk};
+    std::optional<FieldCensus> census;
+    if (desk.status().at("role") == "console" && desk.status().at("caught_up") == true) {
+        census = take_census(options.desk, desk, output);
+    }
     const RegisterLock lock{options.desk.folder};
     Register known = lock.read();
+    note_strangers(census.value_or(FieldCensus{}), known);
     const nlohmann::json listing = options.desk.node.ask("GET", "/v1/orders");
     std::vector<Bytes> orders;
     for (const nlohmann::json& order : listing.at("orders")) {
@@ -192,7 +195,12 @@ ExitCode update_register(const RevokeOptions& options, Output& output) {
                               "`provision --replace`."
                             : "";
     }
+    if (!census) {
+        words += "\nWith no census, that is every relay's. To spare most, run this at a console first.";
+    }
     known.may_lack_revisions = true;
+    known.revision_in_field = desk.status().value("roster_revision", 0U);
+    known.may_have_moved = relays_in_doubt(census.value_or(FieldCensus{}), known);
     const std::set<NodeId> still_in = voided_after(known.history, count);
     known.may_be_replaced = known.history.revoked;
     std::erase_if(known.may_be_replaced, [&](NodeId node) {
@@ -206,9 +214,10 @@ ExitCode update_register(const RevokeOptions& options, Output& output) {
     return ExitCode::ok;
 }
 
-// Hands the open orders over until the mesh has them all. Others may sign more meanwhile, and `history`
-// follows those.
-bool see_through(const RevokeOptions& options, OrderDesk& desk, OrderHistory& history, Output& output) {
+// Hands the open orders over until the mesh has them all, and if `with_key`, their pages until it has the
+// key. Others may sign more meanwhile, and `history` follows those.
+bool see_through(const RevokeOptions& options, OrderDesk& desk, OrderHistory& history, bool with_key,
+                 Output& output) {
     std::vector<Bytes> handed_over;
     const auto has_taken_effect = [&] {
         OrderHistory present = read_register(options.desk.folder).history;
@@ -218,19 +227,57 @@ bool see_through(const RevokeOptions& options, OrderDesk& desk, OrderHistory& hi
         history = std::move(present);
         const nlohmann::json& orders = desk.status().at("orders");
         require_current_register(history, orders);
-        if (orders.at("count") == history.orders.size() && orders.at("key") >= newest_key(history)) {
+        if (orders.at("count") == history.orders.size() &&
+            (!with_key || orders.at("key") >= newest_key(history))) {
             return true;
         }
         history.confirmed = std::min(history.confirmed, orders.at("count").get<OrderNumber>());
+        std::vector<Bytes> open = open_orders(history);
+        open.resize(open.size() - (with_key ? 0 : history.pages.size()));
         // A console forgets them when it restarts.
-        if (const std::vector<Bytes> open = open_orders(history);
-            std::exchange(handed_over, open) != open ||
+        if (std::exchange(handed_over, open) != open ||
             (orders.at("carrying") == false && orders.at("next_key").is_null())) {
             std::ranges::for_each(open, [&](const Bytes& order) { desk.hand_over(order); });
         }
         return false;
     };
     return desk.wait_until(has_taken_effect, output);
+}
+
+// The change of key silences whoever has no wrap, and takes their copies of the log with them. Gives what is
+// in its way, in words, or nothing.
+std::string prepare_key(const RevokeOptions& options, OrderDesk& desk, Output& output) {
+    const std::optional<FieldCensus> census = take_census(options.desk, desk, output);
+    if (!census) {
+        return "The census of the units has not ended.";
+    }
+    Register known;
+    {
+        const RegisterLock lock{options.desk.folder};
+        known = lock.read();
+        if (const std::vector<NodeId> strangers = note_strangers(*census, known); !strangers.empty()) {
+            order_change({.new_key = true, .salt = fresh_number()}, known.authority.value(), known.roles,
+                         known.history);
+            lock.write(known);
+            output.note(
+                fmt::format("This register is an old copy, which lacks {}. They get the new key too. "
+                            "Afterwards, run `revoke --update-register`.",
+                            listed(strangers)));
+        }
+    }
+    if (const std::vector<NodeId> keyless = units_without_keys(*census, known, desk.status());
+        !keyless.empty()) {
+        return fmt::format(
+            "It would shut out {}, which have not shown their bundles from `--add-authority`. "
+            "Install those and wait a minute, or revoke those units too.",
+            listed(keyless));
+    }
+    if (!options.despite_gap && !voided_after(known.history, desk.status().at("orders").at("key")).empty() &&
+        !read_whole_log(options.desk, desk, output)) {
+        return "This console lacks some of the log's entries, and those that only the revoked hold would be "
+               "lost. Use another console, or add --despite-gap.";
+    }
+    return {};
 }
 
 // While the console has the whole log, shutting others out cannot take the last copy of an entry.
@@ -258,7 +305,18 @@ ExitCode revoke(const RevokeOptions& options, Output& output) {
     }
     const Register at_signing = sign(options, desk, nodes);
     OrderHistory history = at_signing.history;
-    const bool is_through = see_through(options, desk, history, output);
+    std::set<NodeId> others = voided_after(history, desk.status().at("orders").at("count"));
+    std::erase_if(others, [&](NodeId node) { return std::ranges::count(nodes, node) > 0; });
+    if (!nodes.empty() && !others.empty()) {
+        output.note(fmt::format("Orders count in sequence, so this also ends the old bundles of {}.",
+                                listed(std::vector<NodeId>{others.begin(), others.end()})));
+    }
+    bool is_through = see_through(options, desk, history, false, output);
+    std::string obstacle;
+    if (is_through && desk.status().at("orders").at("key") < newest_key(history)) {
+        obstacle = prepare_key(options, desk, output);
+        is_through = obstacle.empty() && see_through(options, desk, history, true, output);
+    }
     // Nobody can tell whether these are named for the old unit's sake, or the new one's.
     std::vector<NodeId> reissued = nodes;
     std::erase_if(reissued, [&](NodeId node) { return at_signing.history.revoked.contains(node); });
@@ -276,7 +334,7 @@ ExitCode revoke(const RevokeOptions& options, Output& output) {
                    {"orders", history.orders.size()},
                    {"orders_in_force", desk.status().at("orders").at("count")},
                    {"key", desk.status().at("orders").at("key")}},
-                  is_through ? words : describe_unfinished(history, desk.status()));
+                  is_through ? words : describe_unfinished(history, desk.status(), obstacle));
     if (!is_through) {
         return ExitCode::undecided;
     }
@@ -303,7 +361,7 @@ void add_revoke_command(Command program) {
               "Only bring an old copy of the register up to the mesh's orders")
         .excludes(ids)
         .excludes(new_key);
-    command.flag("--despite-gap", options.despite_gap, "Do not wait for the console to have the whole log");
+    command.flag("--despite-gap", options.despite_gap, "Do not make sure that the console has the whole log");
     options.desk.add_options(command);
     command.on_run([&options](Output& output) {
         return options.update_register ? update_register(options, output) : revoke(options, output);

@@ -13,7 +13,6 @@ from live_bridge import ANSWERS, COMMANDS, await_answer, end, start_bridge
 from live_mesh import LiveMesh, LiveNode, eventually
 from test_interruptions import zones_in
 from test_open_bugs import open_bug, setting_the_scene
-from test_proofs import edit_document
 from test_register import Cli, read, voided
 
 STATUS = "emberline/1/status"
@@ -31,41 +30,18 @@ def provision(cli: Cli, folder: Path, *rows: str, rename: bool = False) -> None:
     cli("provision", "roster.csv", *["--rename"] * rename)
 
 
-def restore_alone(register: Path, backup: str) -> None:
-    """Newer bundles beside it would show that it is old."""
-    shutil.rmtree(register.parent)
-    register.parent.mkdir()
-    register.write_text(backup)
-
-
-@open_bug("offline, provision cannot tell an old register")
-def test_an_old_register_gives_a_new_console_no_stale_zone(cli: Cli, tmp_path: Path) -> None:
-    register = tmp_path / "bundles/mesh.json"
+@open_bug("offline, provision cannot tell an old copy of a whole folder")
+def test_an_old_folder_makes_no_console_current_with_a_stale_zone(cli: Cli, tmp_path: Path) -> None:
+    folder = tmp_path / "bundles"
     with setting_the_scene():
         provision(cli, tmp_path, "1,console,", "2,relay,south")
-        backup = register.read_text()
+        shutil.copytree(folder, tmp_path / "backup")
         provision(cli, tmp_path, "1,console,", "2,relay,north", rename=True)
-        assert zones_in(tmp_path / "bundles/1") == {2: ["north"]}
-        restore_alone(register, backup)
-        provision(cli, tmp_path, "3,console,")
-    assert zones_in(tmp_path / "bundles/3") == {2: ["north"]}
-
-
-@open_bug("revisions of the roster follow the provisioning machine's clock")
-def test_two_rosters_never_share_a_revision_though_the_clock_is_behind(cli: Cli, tmp_path: Path) -> None:
-    register = tmp_path / "bundles/mesh.json"
-    revisions = []
-    with setting_the_scene():
-        provision(cli, tmp_path, "1,console,", "2,relay,south")
-        ahead = 4 * 10**9  # as if the clock had since gone back
-        edit_document(register, lambda document: document["names"].update(revision=ahead))
-        backup = register.read_text()
-        for zone in ("north", "east"):
-            restore_alone(register, backup)
-            provision(cli, tmp_path, "1,console,", f"2,relay,{zone}", rename=True)
-            revisions.append(read(register)["names"]["revision"])
-        assert min(revisions) > ahead
-    assert revisions[0] != revisions[1]
+        shutil.rmtree(folder)
+        shutil.copytree(tmp_path / "backup", folder)
+        provision(cli, tmp_path, "3,relay,north")
+        is_current = read(folder / "1/names.json")["revision"] == read(folder / "3/names.json")["revision"]
+    assert zones_in(folder / "1")[2] == ["north"] or not is_current
 
 
 @open_bug("orders count in sequence")

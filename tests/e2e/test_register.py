@@ -212,7 +212,6 @@ def test_a_register_restored_beside_later_bundles_takes_no_zone_back(bundles: Pa
     assert read(bundles / "2/names.json")["units"][0]["zones"] == ["north"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a small grid in feet looks like one in metres")
 def test_a_small_grid_in_feet_is_not_taken_for_metres(cli: Cli, tmp_path: Path) -> None:
     (tmp_path / "site.csv").write_text("id,role,x,y\n1,console,0,0\n2,relay,1000,0\n")
     assert "feet" in cli("plan", "site.csv", code=2).stderr
@@ -279,12 +278,67 @@ def test_a_successor_gives_up_no_entry_unasked_that_its_node_knows_of(mesh: Live
     assert cli(*words, "--lose-through", 2, "--json")["entries"] == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows which units have their new bundles")
-def test_the_key_does_not_change_while_most_voters_lack_their_authority(make_mesh: Callable[..., LiveMesh], cli: Cli,
-                                                                        tmp_path: Path) -> None:
-    mesh = make_mesh(consoles=1, relays=4)
+def test_the_key_does_not_change_while_a_unit_lacks_its_authority(make_mesh: Callable[..., LiveMesh], cli: Cli,
+                                                                  tmp_path: Path) -> None:
+    mesh = make_mesh(consoles=1, relays=5)
+    [console], (*late, stolen) = mesh.consoles, mesh.relays
+    edit_document(tmp_path / "bundles/mesh.json", lambda document: document.pop("authority"))
+    for node in mesh.nodes:
+        edit_document(node.bundle / "node.json", lambda document: document.pop("credentials"))
     for relay in mesh.relays:
-        edit_document(relay.bundle / "node.json", lambda document: document.pop("credentials"))
+        cli("install", relay.bundle, "--to", f"unit-{relay.id}")
+        relay.bundle = tmp_path / f"unit-{relay.id}"
+    cli("provision", "nodes.csv", "--add-authority")
     mesh.start()
-    cli("revoke", "--new-key", "--data", mesh.consoles[0].data, "--timeout", PATIENCE_S)
-    assert {node.status()["orders"]["key"] for node in mesh.nodes} == {mesh.consoles[0].status()["orders"]["key"]}
+    words = ("revoke", stolen.id, "--data", console.data, "--timeout", PATIENCE_S)
+    assert "would shut out 2, 3, 4, 5," in cli(*words, code=4).stdout
+    console.send(b"the order goes on", targets=late[0].id, wait="delivered")
+
+    for relay in late:
+        relay.stop()
+        cli("install", f"bundles/{relay.id}", "--to", relay.bundle)
+        relay.start()
+    eventually(lambda: [row["checks_proofs"] for row in console.call("GET", "/v1/nodes").lines[:5]] == [True] * 5)
+    assert cli(*words, "--json")["orders"] == 1
+    eventually(lambda: all(relay.status()["orders"]["key"] == 1 for relay in late))
+
+
+def test_a_new_key_reaches_the_relays_that_an_old_register_lacks(make_mesh: Callable[..., LiveMesh], cli: Cli,
+                                                                 tmp_path: Path) -> None:
+    mesh = make_mesh(consoles=1, relays=4)
+    [console], (lost, *later) = mesh.consoles, mesh.relays
+    register = tmp_path / "bundles/mesh.json"
+    shutil.rmtree(register.parent)
+    (tmp_path / "first.csv").write_text("id,role\n1,console\n2,relay\n")
+    cli("provision", "first.csv")
+    backup = register.read_text()
+    cli("install", console.bundle, "--to", "unit")
+    console.bundle = tmp_path / "unit"
+    cli("provision", "nodes.csv")
+    register.write_text(backup)
+    mesh.start()
+    eventually(lambda: all(relay.status()["caught_up"] for relay in later))
+    key = cli("revoke", lost.id, "--data", console.data, "--timeout", PATIENCE_S, "--json")["key"]
+    eventually(lambda: all(relay.status()["orders"]["key"] == key for relay in later))
+    assert cli("provision", "nodes.csv", "--json")["added"] == [3, 4, 5]
+
+
+def test_a_revocation_first_takes_the_last_sound_copy_of_an_entry(make_mesh: Callable[..., LiveMesh], cli: Cli) -> None:
+    mesh = make_mesh(consoles=1, relays=2)
+    [console], (relay, stolen) = mesh.consoles, mesh.relays
+    mesh.start()
+    # After a start the scrubber takes 256 entries in two seconds, so it is far from this one.
+    for _ in range(2000):
+        console.send(b"x", wait="queued")
+    index = console.send(b"the only copy", wait="delivered")["index"]
+    last = console.send(b"last", wait="delivered")["index"]
+    for node in (console, relay):
+        node.log(1, last)
+        node.stop()
+        with sqlite3.connect(node.data / "node.db") as database:
+            assert database.execute("DELETE FROM entries WHERE instr(value, ?)", [b"the only copy"]).rowcount == 1
+        database.close()
+        node.start()
+    cli("revoke", stolen.id, "--data", console.data, "--timeout", PATIENCE_S)
+    stolen.kill()
+    assert b"the only copy" in console.call("GET", "/v1/log", limit=1, **{"from": index}).body

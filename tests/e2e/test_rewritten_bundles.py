@@ -7,7 +7,8 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from live_mesh import PATIENCE_S, LiveNode
+from live_mesh import PATIENCE_S, LiveMesh, LiveNode, eventually
+from test_proofs import edit_document
 
 Cli = Callable[..., Any]
 ROSTER = "id,role,name,zone\n1,console,base,\n2,console,truck,\n3,relay,gate,south\n"
@@ -55,13 +56,30 @@ def test_a_restored_register_overtakes_the_revisions_that_it_never_knew(lone_con
     provision(ROSTER, "--rename")
     before = read(folder / "1/names.json")
     cli("revoke", "--update-register", "--data", lone_console.data)
-    assert provision(ROSTER, "--rename")["to_install_again"] == [1, 2]
+    assert provision(ROSTER, "--rename")["to_install_again"] == [1, 2, 3]
     after = read(folder / "1/names.json")
     assert after["names_revision"] == after["revision"] > before["revision"]
     assert provision(ROSTER, "--rename")["to_install_again"] == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells an old copy which relays have moved since")
+def test_a_restored_register_overtakes_the_mesh_though_the_clock_is_behind(make_mesh: Callable[..., LiveMesh], cli: Cli,
+                                                                           provision: Cli, tmp_path: Path) -> None:
+    mesh = make_mesh(consoles=1, relays=0)
+    register = tmp_path / "bundles/mesh.json"
+    edit_document(register, lambda document: document["names"].update(revision=4 * 10**9))
+    backup = register.read_text()
+    provision(ROSTER, "--rename")
+    provision(MOVED, "--rename")
+    lost = read(register)["names"]["revision"]
+    mesh.start()
+    register.write_text(backup)
+    cli("revoke", "--update-register", "--data", mesh.consoles[0].data)
+    for path in register.parent.glob("[1n]*"):
+        shutil.move(path, tmp_path)
+    provision(ROSTER, "--rename")
+    assert read(register)["names"]["revision"] > lost
+
+
 def test_a_relay_that_moved_after_the_backup_is_moved_back(lone_console: LiveNode, provision: Cli, cli: Cli,
                                                            tmp_path: Path) -> None:
     folder = tmp_path / "bundles"
@@ -73,6 +91,40 @@ def test_a_relay_that_moved_after_the_backup_is_moved_back(lone_console: LiveNod
     (folder / "mesh.json").write_text(backup)
     cli("revoke", "--update-register", "--data", lone_console.data)
     assert 3 in provision(ROSTER, "--rename")["to_install_again"]
+
+
+def test_a_restored_register_writes_only_the_relays_that_show_other_zones(make_mesh: Callable[..., LiveMesh], cli: Cli,
+                                                                          provision: Cli, tmp_path: Path) -> None:
+    mesh = make_mesh(consoles=1, relays=3, labels={2: ",south", 3: ",south"})
+    register, roster = tmp_path / "bundles/mesh.json", (tmp_path / "nodes.csv").read_text()
+    backup = register.read_text()
+    provision(roster.replace("south", "north", 1), "--rename")
+    mesh.start()
+    eventually(lambda: all(node.status()["caught_up"] for node in mesh.nodes))
+    shutil.move(register.parent, tmp_path / "lost")
+    register.parent.mkdir()
+    register.write_text(backup)
+    cli("revoke", "--update-register", "--url", mesh.consoles[0].url, "--token-file", "lost/1/api-token")
+    assert provision(roster, "--rename")["to_install_again"] == [1, 2]
+
+
+@pytest.mark.parametrize("has_names", [True, False])
+def test_an_old_register_makes_no_console_current_with_a_stale_zone(bundles: Path, provision: Cli,
+                                                                    has_names: bool) -> None:
+    backup = (bundles / "mesh.json").read_text()
+    provision(MOVED, "--rename")
+    for node in "123":
+        shutil.rmtree(bundles / node)
+    if not has_names:
+        (bundles / "names.json").unlink()
+    (bundles / "mesh.json").write_text(backup)
+    for rows, newest in (("4,relay,north\n5,console,", 4), ("6,relay,north", 6)):
+        provision("id,role,zone\n" + rows)
+        names = read(bundles / "5/names.json")
+        assert (names["units"][2]["zones"] == ["north"]) == has_names
+        assert (names["revision"] == read(bundles / f"{newest}/names.json")["revision"]) == has_names
+    provision(MOVED, "--rename")
+    assert read(bundles / "5/names.json")["revision"] == read(bundles / "names.json")["revision"]
 
 
 @pytest.mark.parametrize("in_folder", ["replacement", "revoked", "none"])
@@ -104,6 +156,11 @@ def test_a_console_that_is_written_anew_brings_no_order_against_another(bundles:
     orders = read(bundles / "1/node.json")["orders"]
     assert (orders["count"], orders["open"]) == (0, [])
     assert read(bundles / "2/node.json") == read(tmp_path / "spare/node.json")
+
+
+def test_a_replacement_names_the_earlier_orders_that_it_brings(bundles: Path, provision: Cli, cli: Cli) -> None:
+    provision(ROSTER, "--replace", 2)
+    assert "also bring the earlier orders against 2." in cli("provision", "roster.csv", "--replace", 1).stdout
 
 
 def test_a_console_that_is_written_anew_keeps_the_pair_keys_of_all_but_the_voided(bundles: Path, provision: Cli,

@@ -1,6 +1,7 @@
 #include "core/revocation/order_issuer.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "core/base/require.h"
 #include "core/proof/crypto.h"
@@ -71,7 +72,9 @@ void sign_key_pages(const Authority& authority, const std::map<NodeId, Role>& ro
     // An id that was revoked earlier gets a wrap for its next bundle, which this copy may not know of.
     const std::set<NodeId> leaving = voided_after(history, confirmed_key(history));
     std::vector<KeyPage> pages(1);
-    for (const auto& [node, role] : roles) {
+    std::set<NodeId> nodes = history.strangers;
+    std::ranges::copy(std::views::keys(roles), std::inserter(nodes, nodes.end()));
+    for (const NodeId node : nodes) {
         if (history.revoked.contains(node) && leaving.contains(node)) {
             continue;
         }
@@ -101,6 +104,7 @@ void order_change(const UnitChange& change, Authority& authority, std::map<NodeI
     for (const auto& [node, role] : change.added) {
         roles[node] = role;
         history.revoked.erase(node);
+        history.strangers.erase(node);
         if (role == Role::console) {
             consoles.push_back(node);
             authority.console_salts[node] = change.salt;
@@ -147,7 +151,8 @@ void restore_orders(std::vector<Bytes> orders, KeyNumber key_in_use, Authority& 
         static_cast<OrderNumber>(std::ranges::mismatch(orders, history.orders).in1 - orders.begin());
     const std::set<NodeId> untaken = voided_after(history, shared);
     OrderHistory restored{.first_consoles = history.first_consoles,
-                          .confirmed = static_cast<OrderNumber>(orders.size())};
+                          .confirmed = static_cast<OrderNumber>(orders.size()),
+                          .strangers = history.strangers};
     Authority current{.secret = authority.secret, .policy = authority.policy};
     std::map<NodeId, PublicKey> named = history.first_consoles;
     bool owes_a_key = newest_key(history) > std::min(shared, key_in_use);
@@ -185,6 +190,7 @@ void restore_orders(std::vector<Bytes> orders, KeyNumber key_in_use, Authority& 
         return unit.second == Role::console && !untaken.contains(unit.first) &&
                !voided_since.contains(unit.first) && !named.contains(unit.first);
     });
+    std::erase_if(restored.strangers, [&](NodeId node) { return roles.contains(node); });
     authority = std::move(current);
     history = std::move(restored);
     order_change({.revoked = {untaken.begin(), untaken.end()}, .new_key = owes_a_key, .salt = salt},

@@ -17,6 +17,7 @@ struct OrderHistory {
     MeshKeys keys;                               // made by orders: the last confirmed one, and any later
     std::vector<Bytes> pages;                    // of the newest key, until it is confirmed
     std::set<NodeId> revoked;                    // and not given a new bundle since
+    std::set<NodeId> strangers;  // the mesh has them and the register had not, and they get every key too
     bool operator==(const OrderHistory&) const = default;
 };
 
