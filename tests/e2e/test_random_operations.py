@@ -35,6 +35,8 @@ class Incident:
         # The texts that were accepted, by index, and those that each unit must be able to prove.
         self.accepted: dict[int, str] = {}
         self.meant_for: dict[LiveNode, list[int]] = {node: [] for node in mesh.nodes}
+        # A unit that starts on an empty disk cannot tell whether it was in a zone at the entries up to this one.
+        self.blank_at: dict[LiveNode, int] = {}
         self.serial = 0
         shutil.rmtree(self.register.parent)
         for node in mesh.nodes:
@@ -63,6 +65,7 @@ class Incident:
                 node.stop()
             else:
                 self.running.append(node)
+                self.blank_at[node] = max(self.accepted, default=0)
             self.cli("install", f"bundles/{node.id}", "--to", node.bundle)
             node.start()
             if was_running:
@@ -142,6 +145,7 @@ class Incident:
         node = self.chance.choice(self.running)
         node.kill()
         shutil.rmtree(node.data)
+        self.blank_at[node] = max(self.accepted, default=0)
         node.start()
 
     def settle(self) -> None:
@@ -203,6 +207,9 @@ class Incident:
         self.accepted[last] = "last"
         logs = {node: node.log(last) for node in self.running}
         for node, log in logs.items():
+            for entry in log[:self.blank_at[node]]:
+                if entry["zone"] and entry["verdict"] == "unknown":
+                    entry["verdict"] = "applies"
             assert [(log[index - 1]["text"], log[index - 1]["verdict"]) for index in self.accepted] == [
                 (text, "applies") for text in self.accepted.values()]
             assert all(log[index - 1]["authenticated"] for index in self.meant_for[node])
