@@ -11,10 +11,9 @@ a command of over 14 s read as 2 s old, and not expired.
 4. A read took the clock before its proofs were checked, and asked only afterwards whether the radio worked. If the clock jumped in between, the old reading passed for good.
    This one needs only a thaw. It showed because the new test still failed one run in six after the first three were mended.
 
-**Fix.** A medium's time has an *era*. It goes on only if a runner, or most nodes, were awake to its end. A node that meets another era moves its clock on by the most that can have passed
+**Fix.** A medium's time has an *era*. It goes on only if all runners, or all nodes, were awake to its end. Most nodes were enough at first, but they cannot tell a medium that died from one that ran on without them. A node that meets another era moves its clock on by the most that can have passed
 since its last turn that cannot have waited. A freshness is never judged on a reading older than the port's.
 
-**Cost.** After such a restart, ages are too large by the medium's absence. Most of the nodes, cut off from a medium that runs on and is then replaced, still vouch for a stale time:
-they cannot tell that from its death. No real radio has a medium.
+**Cost.** After such a restart, ages are too large by the medium's absence. No real radio has a medium.
 
-**Tests.** `test_a_node_that_outlives_the_field_in_a_freeze_counts_its_sleep` and three of `Switchboards`.
+**Tests.** `test_a_node_that_outlives_the_field_in_a_freeze_counts_its_sleep` and four of `Switchboards`.

@@ -1,6 +1,7 @@
 #include "medium/switchboard.h"
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 #include "bundle/secrets.h"
@@ -170,17 +171,18 @@ void Switchboard::try_to_start() {
     }
 }
 
-// The last medium may have run on without a peer that was frozen, or without a few that were cut off.
+// The last medium may have run on without any peers that were frozen or cut off, so the one that is absent
+// may have seen a later time. But time waits for a runner, and without any node nobody saw it pass.
 std::optional<Era> Switchboard::era_vouched_for() const {
+    const auto shared_by = [](std::span<const Line> peers) {
+        const bool agree = !peers.empty() && std::ranges::all_of(peers, [&](const Line& line) {
+            return line.awake_in == peers.front().awake_in;
+        });
+        return agree ? peers.front().awake_in : std::nullopt;
+    };
     const std::size_t nodes = scenario_.nodes.size();
-    for (Party party = 0; party < lines_.size(); ++party) {
-        const std::optional<Era>& era = lines_[party].awake_in;
-        if (era && (party >= nodes ||
-                    std::cmp_greater(2 * std::ranges::count(lines_, era, &Line::awake_in), nodes))) {
-            return era;
-        }
-    }
-    return std::nullopt;
+    const std::optional<Era> of_runners = shared_by(std::span{lines_}.subspan(nodes));
+    return of_runners ? of_runners : shared_by(std::span{lines_}.first(nodes));
 }
 
 void Switchboard::give_turn(Party party, Turn turn) {

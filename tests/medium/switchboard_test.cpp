@@ -5,7 +5,6 @@
 #include <map>
 
 #include "medium/small_field.h"
-#include "support/open_bug.h"
 
 namespace emberline::airlink {
 namespace {
@@ -155,9 +154,10 @@ TEST_F(Switchboards, ARestartedMediumCarriesOnFromTheLatestTurnThatAnyoneHad) {
     EXPECT_EQ(turns_of(11).front().true_time, 42s);
 }
 
-TEST_F(Switchboards, AnEraGoesOnIfMostNodesWereAwakeAtItsEnd) {
+TEST_F(Switchboards, AnEraGoesOnIfAllNodesWereAwakeAtItsEnd) {
     join(1, 11, 42s, 7);
     join(2, 22, 42s, 7);
+    join(3, 33, 42s, 7);
     pass(1s, {});
     EXPECT_EQ(turns_of(11).front().era, 7U);
 }
@@ -170,13 +170,13 @@ TEST_F(Switchboards, NeitherASleeperNorALoneNodeVouchesForTheLastMediumsTime) {
 }
 
 // To them, a medium that ran on without them looks like one that died.
-TEST_F(Switchboards, OpenBugMostNodesThatWereCutOffDoNotVouchForTheLastMediumsTime) {
+TEST_F(Switchboards, MostNodesThatWereCutOffDoNotVouchForTheLastMediumsTime) {
     join(1, 11, 42s, 7);
     join(2, 22, 42s, 7);
     pass(1s, {});
     join(3, 33, 60s, 7);
     pass(100ms, {});
-    expect_open_bug([&] { EXPECT_NE(turns_of(11).front().era, 7U); });
+    EXPECT_NE(turns_of(11).front().era, 7U);
 }
 
 TEST_F(Switchboards, AMediumThatWasStarvedAsItBeganStillGathersItsPeers) {
