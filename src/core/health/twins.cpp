@@ -23,7 +23,11 @@ void Twins::hear_hello(Stamp mesh_time, NodeId sender, BootId boot) {
         }
         seen = sightings_.insert(sightings_.end(), {sender, boot});
     }
-    if (seen->before == boot || (sender == self_ && boot != boot_)) {
+    // The twins renew a proof themselves. A neighbour may see one of them long after the other has gone.
+    const auto said = said_.find(sender);
+    const bool is_proven = said != said_.end() && said->second.kind == Kind::proof &&
+                           mesh_time < said->second.at + repeat_gap * 3 / 2;
+    if ((seen->before == boot && !is_proven) || (sender == self_ && boot != boot_)) {
         report(mesh_time, sender);
     }
     if (seen->boot != boot) {
