@@ -1,5 +1,6 @@
 """Nothing old passes for fresh, whatever was frozen or restarted meanwhile."""
 
+import json
 import re
 import signal
 import time
@@ -43,6 +44,26 @@ def test_an_old_units_command_stays_marked_while_the_radio_does_not_answer(mesh:
     mesh.medium.kill()
     eventually(lambda: gate.status()["cut_off"])
     assert gate.log(1, start=index)[0]["before_installation"]
+
+
+def test_a_follower_is_not_told_that_a_command_has_expired_while_its_node_lacks_the_time(mesh: LiveMesh) -> None:
+    gate = mesh.relays[-1]
+    mesh.send_until_live_at(gate)
+    index = mesh.consoles[0].send(b"close", targets=gate.id, expiry_s=86400)["index"]
+    gate.log(1, start=index)
+    gate.kill()
+    others = [node.process for node in mesh.nodes if node is not gate]
+    for process in others:
+        process.send_signal(signal.SIGSTOP)
+    try:
+        gate.start()
+        follower = gate.open("GET", "/v1/log", follow="true", **{"from": index})
+        assert gate.call("GET", "/v1/log", stale="true", limit=1, **{"from": index}).json["expired"]
+    finally:
+        for process in others:
+            process.send_signal(signal.SIGCONT)
+    with follower:
+        assert not json.loads(follower.readline())["expired"]
 
 
 def test_the_time_of_day_is_true_on_a_slowed_radio(emberline: Path, tmp_path: Path) -> None:

@@ -55,6 +55,7 @@ void LogRoutes::read(const HttpRequest& request, const ExchangePointer& exchange
         .last = follows ? no_limit : host_.delivered(),
         .entries_left = options.whole_number("limit", 1).value_or(no_limit),
         .follows = follows,
+        .awaits_time = !options.flag("stale") && (follows || !host_.node().is_caught_up()),
         .with_record = options.flag("record"),
         .filter = parse_filter(options.text("target"), options.text("subject"), host_.config().directory)};
     if (refuse_other_mesh(options.text("mesh"), *exchange)) {
@@ -278,7 +279,11 @@ std::vector<UncheckedEntry> LogRoutes::take_entries(Reader& reader) {
             break;
         }
         if (!entry || host_.node().matches(reader.filter, *entry)) {
-            std::optional<UncheckedEntry> next = entry ? host_.with_check(std::move(*entry)) : std::nullopt;
+            // Without the time, any expiry may have passed, and a follower is told only once.
+            const bool can_judge =
+                entry && (!entry->expires_after_s || !reader.awaits_time || host_.knows_time());
+            std::optional<UncheckedEntry> next =
+                can_judge ? host_.with_check(std::move(*entry)) : std::nullopt;
             if (!next) {
                 reader.stuck = true;
                 break;

@@ -27,6 +27,7 @@ private:
         LogIndex last = 0;
         std::uint64_t entries_left = 0;
         bool follows = false;
+        bool awaits_time = false;  // at an entry with an expiry
         bool with_record = false;
         bool begun = false;
         bool has_waited = false;
