@@ -339,7 +339,7 @@ components:
         stamp: {type: integer, format: int64}
         waited_s: {type: integer}
         long_wait_s: {type: integer, nullable: true, description: "If `waited_s` is 255, which means unknown: the wait in mesh time, at most."}
-        lead: {type: integer, nullable: true, description: "On a slowed radio: how many ticks its stamp lay ahead of mesh time, at most."}
+        lead: {type: integer, nullable: true, description: "How many ticks its stamp lay ahead of mesh time, at most, if that was unusual or the radio is slowed."}
         retry_tag: {type: integer, format: int64, nullable: true}
         proof: {type: string, enum: [none, signature, macs, in_pack]}
         proof_base64: {type: string, format: byte}

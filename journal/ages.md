@@ -59,7 +59,7 @@ said that it had caught up, and gave old commands small ages. The fault search f
 
 ## The wait at the console
 
-A command with targets carries its wait, in one byte. A plain 200-byte command must fit one frame, so it carries nothing.
+A command with targets carries its wait, in one byte. A broadcast does so only if [its age would otherwise be too small](bugs/broadcast-age-omits-waited.md).
 
 ## A frozen node and a restarted medium
 

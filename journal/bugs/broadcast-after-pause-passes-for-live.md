@@ -4,8 +4,8 @@ Found by the tester of the console's fixes: after a cut of two nodes from two, b
 
 **Cause.** A broadcast counted its wait only if the console had lost its admission. With no majority anywhere, nobody drops it.
 
-**Fix.** It also counts it if the queue stamped nothing for 5 s while it waited, whatever the reason. A shorter stop counts as an ordinary wait.
+**Fix.** It [counts every wait](broadcast-age-omits-waited.md), whatever the reason.
 
 **Cost.** Such a broadcast carries its wait, as one with targets does.
 
-**Test.** `CommandQueue.ABroadcastCountsItsWaitIfTheQueueStoodButNotIfItMoved`.
+**Test.** `CommandQueue.NoWaitAndNoLeadMakesABroadcastYounger`.

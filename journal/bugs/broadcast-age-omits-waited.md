@@ -4,8 +4,8 @@
 
 **Cause.** Only commands with targets carried their wait, to save four bytes.
 
-**Fix.** A broadcast carries it too if its client states one, the console was frozen, or it waited through an admission.
+**Fix.** The first two listed the waits that a broadcast must carry, and still left out any wait in a queue that kept moving. Now it carries every wait but one that the age's allowance for the stamp's lead covers.
 
-**Cost.** Four bytes on such a broadcast. One that outlives a restart has no age.
+**Cost.** Up to five bytes on a broadcast that has waited about 0.8 s, so one of 149 to 153 bytes then has no room for a signature. One that outlives a restart has no age.
 
-**Test.** `CommandQueue.ABroadcastTellsOfAWaitThatWasNotOrdinary`.
+**Tests.** `CommandQueue.ABroadcastTellsOfAWaitThatWasNotOrdinary` and `CommandQueue.NoWaitAndNoLeadMakesABroadcastYounger`.

@@ -4,9 +4,14 @@
 
 **Cause.** A boot takes a commit point past its first trusted time for proof that the order ran after it. With a lagging time, a saved one will do.
 
-**Fix, in part.** A commit point that passes over 30 s late is no proof, and the node waits for one that passes the present. A node that boots during a long pause therefore needs one more pulse, about 10 s. The patience doubles, so an order that lags still proves it in the end.
+**First fix.** A commit point that passes over 30 s late is no proof, and the node waits for one that passes the present. A node that boots during a long pause therefore needs one more pulse, about 10 s. The patience doubles, so an order that lags still proves it in the end.
+That missed a disk that came within the 30 s, and a command from that disk was given an age that was too small by the lag.
 
-**Still open.** The newer disk may come within the 30 s. The story also showed that a command from that disk is given an age that is too small by the lag.
-A whole fix needs the voters to echo something that this boot chose, or trust to be withdrawn when a disk knows a later commit point than the node that vouches. The first needs a message that hundreds of boots can share. The second needs every frame to say whether its commit point was heard live. Neither was built.
+**Second fix.** A disk keeps the last break, and a boot tells it in its hellos. A trusted node that had not heard of it must have missed the leap, so it gives up its trust and passes the news on.
+With one such hello, 1 seed in 30 lost it and still gave a false age. The node now repeats it for 20 s, and both stories held on 40 seeds.
 
-**Tests.** `RestartStory.ACommitPointFromADiskProvesNothingToANodeWhoseTimeLags`. The two stories after it are expected to fail.
+**Cost.** A bit in the hellos of a node without trust, or 4 bytes after a break. Such a part has no ages until it rejoins. If only one disk knows a break, the whole mesh gives up its time until the order has moved, and earlier expiries then count as passed.
+
+**Still open.** The disk may not know the break, or every hello that tells it may be lost before a command arrives. Closing that needs every frame to say whether its commit point was heard live.
+
+**Tests.** `RestartStory.ACommitPointFromADiskProvesNothingToANodeWhoseTimeLags` and the two after it. `RestartStory.OpenBugNorDoesItIfThatDiskKnowsNothingOfTheLeap` is expected to fail.

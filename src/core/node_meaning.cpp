@@ -192,7 +192,7 @@ void Node::Parts::look_at_meaning(Instant now, Stamp mesh_time) {
     if (!installation_.is_dated() || !zones_.is_dated()) {
         const Stamp uptime = (now - troubles_.booted) / stamp_tick;
         zones_.note_uptime(uptime);
-        if (const std::optional<Stamp> stamp = health_.boot_stamp(now, mesh_time)) {
+        if (const std::optional<Stamp> stamp = health_.boot_stamp(now, mesh_time, config_.radio.slowdown)) {
             if (!installation_.is_dated()) {
                 installation_.date(*stamp);
             }

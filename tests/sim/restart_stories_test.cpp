@@ -131,6 +131,24 @@ TEST(RestartStory, EveryNodeOfAnIdleFieldCatchesUpAfterAPowerCut) {
     }
 }
 
+// The simulator fails on a frame that is too long.
+TEST(RestartStory, AHelloHasRoomForOffersOfTimeBesideACensusAndTheWaysToThirtyTwoConsoles) {
+    Mesh mesh{field(yard_of(64), consoles_max)};
+    warm_up(mesh);
+    mesh.run_for(60s);
+    std::vector<NodeId> spare = non_voters(mesh);
+    std::erase_if(spare, [](NodeId id) { return id <= node(consoles_max); });
+    for (const NodeId id : mesh.nodes()) {
+        mesh.call(id, [](Node& at, Instant) { at.report_state({50, std::string(32, 'x')}); });
+    }
+    mesh.call(node(1), [](Node& console, Instant now) { console.want_census(now, true); });
+    std::ranges::for_each(spare, [&](NodeId id) { mesh.crash(id); });
+    std::ranges::for_each(spare, [&](NodeId id) { mesh.boot(id); });
+    for (const NodeId id : spare) {
+        EXPECT_TRUE(catches_up_with(mesh, id, 0));
+    }
+}
+
 // The voters' last saved time is well before the command's stamp, and an hour is missing after it.
 TEST(AgeStory, ACommandFromBeforeAPowerCutIsNeverYoung) {
     int delivered = 0;
@@ -192,14 +210,37 @@ TEST(AgeStory, ARestartedNodeKnowsTheAgesOfLaterCommandsOnly) {
                 testing::Optional(testing::AllOf(testing::Ge(20s), testing::Le(22s))));
 }
 
-// The mesh's time leaps while one node is cut off. An old disk boots beside that node, and `delay` later a
-// newer one, just as their time has passed its own. Both lack the last command.
-bool catches_up_on_a_lagging_time(Duration delay, bool brings_a_command = false) {
-    Mesh mesh{field(yard_of(16), 2)};
+// Its saved stamps lead mesh time, and a leap to them would look as if the field had been off.
+TEST(AgeStory, AConsoleThatRestartsJustAfterItSignsOnExpiresNoEarlierCommand) {
+    Mesh mesh{field(yard_of(12), 2)};
     warm_up(mesh);
-    const std::vector<NodeId> spare = non_voters(mesh);
-    const auto [on_battery, lagging, older, newer] =
-        std::array{spare.at(0), spare.at(1), spare.at(2), spare.at(3)};
+    mesh.submit(node(1), {.payload = {1}, .expiry = 1h, .expiry_travels = true});
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.delivered_count(node(12)) == 1; }, 30s));
+    const auto reads_expired = [&] {
+        bool is_expired = false;
+        mesh.call(node(12), [&](Node& relay, Instant now) {
+            const Entry entry = relay.entry(1).value();
+            is_expired = has_expired(entry, relay.freshness(now, entry));
+        });
+        return is_expired;
+    };
+    ASSERT_FALSE(reads_expired());
+    for (int round = 0; round < 10 && !reads_expired(); ++round) {
+        mesh.call(node(2), [](Node& console, Instant now) { console.sign_off(now); });
+        mesh.run_for(40s);
+        mesh.call(node(2), [](Node& console, Instant now) { console.sign_on(now); });
+        mesh.submit(node(2), "again " + std::to_string(round));
+        ASSERT_TRUE(mesh.run_until([&] { return mesh.status(node(2)).pending > 0; }, 60s));
+        mesh.run_for(100ms);
+        mesh.crash(node(2));
+        mesh.boot(node(2));
+        mesh.run_for(20s);
+    }
+    EXPECT_FALSE(reads_expired());
+}
+
+// All but one relay are off for five minutes. That one has the later time, and is still cut off.
+void outlast_the_field(Mesh& mesh, NodeId on_battery) {
     std::vector<NodeId> others = mesh.nodes();
     std::erase(others, on_battery);
     mesh.cut(FaultKind::partition, {on_battery});
@@ -207,6 +248,37 @@ bool catches_up_on_a_lagging_time(Duration delay, bool brings_a_command = false)
     mesh.run_for(5min);
     std::ranges::for_each(others, [&](NodeId id) { mesh.boot(id); });
     mesh.run_for(60s);
+}
+
+TEST(AgeStory, AConsoleThatMissedALeapVoidsNoLaterAgeWhenItReturns) {
+    Mesh mesh{field(yard_of(16), 2)};
+    warm_up(mesh);
+    const std::vector<NodeId> spare = non_voters(mesh);
+    outlast_the_field(mesh, spare.at(0));
+    mesh.heal();
+    mesh.cut(FaultKind::partition, {node(2)});
+    mesh.run_for(5min);
+    mesh.submit(node(1), "open gate 7");
+    mesh.run_for(5s);
+    ASSERT_NE(freshness_at(mesh, spare.at(1), 1).age, std::nullopt);
+    mesh.run_for(6min);
+    mesh.heal();
+    mesh.run_for(60s);
+    EXPECT_NE(freshness_at(mesh, spare.at(1), 1).age, std::nullopt);
+}
+
+enum class Memory : std::uint8_t { of_the_leap, none };  // on the newer disk
+
+// The mesh's time leaps while one node is cut off. An old disk boots beside that node, and `delay` later a
+// newer one, just as their time has passed its own. Both lack the last command.
+bool catches_up_on_a_lagging_time(Duration delay, bool brings_a_command = false,
+                                  Memory memory = Memory::of_the_leap) {
+    Mesh mesh{field(yard_of(16), 2)};
+    warm_up(mesh);
+    const std::vector<NodeId> spare = non_voters(mesh);
+    const auto [on_battery, lagging, older, newer] =
+        std::array{spare.at(0), spare.at(1), spare.at(2), spare.at(3)};
+    outlast_the_field(mesh, on_battery);
     mesh.crash(older);
     mesh.heal();
     mesh.cut(FaultKind::partition, {lagging, older});
@@ -219,6 +291,9 @@ bool catches_up_on_a_lagging_time(Duration delay, bool brings_a_command = false)
     mesh.run_for(3s);
     const Stamp saved = mesh.status(newer).mesh_time.value();
     mesh.crash(newer);
+    if (memory == Memory::none) {
+        mesh.host(newer).disk().folder.records.erase("time");
+    }
     mesh.submit(node(1), "close gate 7");
     mesh.run_for(10s);
     mesh.heal();
@@ -235,15 +310,20 @@ bool catches_up_on_a_lagging_time(Duration delay, bool brings_a_command = false)
 }
 
 TEST(RestartStory, ACommitPointFromADiskProvesNothingToANodeWhoseTimeLags) {
-    EXPECT_FALSE(catches_up_on_a_lagging_time(2min));
+    EXPECT_FALSE(catches_up_on_a_lagging_time(2min, false, Memory::none));
 }
 
 TEST(RestartStory, NorDoesItIfTheDiskComesAtTheWorstMoment) {
-    expect_open_bug([] { EXPECT_NO_THROW(EXPECT_FALSE(catches_up_on_a_lagging_time(20s))); });
+    EXPECT_FALSE(catches_up_on_a_lagging_time(20s));
 }
 
 TEST(RestartStory, ANodeWhoseTimeLagsGivesNoAgeToACommandFromADisk) {
-    expect_open_bug([] { EXPECT_NO_THROW(catches_up_on_a_lagging_time(2min, true)); });
+    EXPECT_NO_THROW(catches_up_on_a_lagging_time(2min, true));
+}
+
+// It is the same to a node that loses every hello which tells of the leap.
+TEST(RestartStory, OpenBugNorDoesItIfThatDiskKnowsNothingOfTheLeap) {
+    expect_open_bug([] { EXPECT_NO_THROW(catches_up_on_a_lagging_time(2min, true, Memory::none)); });
 }
 
 }  // namespace

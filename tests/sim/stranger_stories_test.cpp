@@ -1,6 +1,7 @@
 // Frames from another time or another mesh.
 #include "core/wire/frame_cipher.h"
 #include "sim/stories.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -63,6 +64,46 @@ TEST(StrangerStory, NoAgeIsTooSmallAtANodeThatHearsEverythingLate) {
     }
     EXPECT_GT(mesh.status(gate).transport.frames_received, 0);
     EXPECT_FALSE(mesh.status(gate).caught_up);
+}
+
+// A restarted console and a relay lag together. The relay then carries the console's request to the mesh, and
+// the view that admits it is relayed to it late.
+TEST(StrangerStory, OpenBugAConsoleThatHearsOfItsAdmissionLateGivesNoAgeThatIsTooSmall) {
+    constexpr Point far_off{10 * layout_range_m, 0};
+    constexpr NodeId truck = node(2);
+    constexpr NodeId carrier = node(14);
+    Scenario scenario = field(yard_of(14), 2);
+    scenario.radio.loss_min = scenario.radio.loss_max = 0;
+    const Point beside{far_off.x_m + 20, 0};
+    scenario.nodes[1].moves = {{TrueTime{1s}, far_off}};
+    const Point home = scenario.nodes.back().place;
+    scenario.nodes.back().moves = {
+        {TrueTime{10s}, home}, {TrueTime{11s}, beside}, {TrueTime{90s}, beside}, {TrueTime{91s}, home}};
+    add_fault(scenario, FaultKind::crash, {truck, carrier}, -scenario.warmup,
+              -30s);  // too late to get a vote
+    add_fault(scenario, FaultKind::crash, {truck}, -15s, 60s);
+    add_fault(scenario, FaultKind::crash, {carrier}, 10s, 60s);
+    add_load(scenario, {node(1)}, 0.2, -20s, 200s);
+    Mesh mesh{scenario, {.spares = {{truck, far_off}}}};
+    warm_up(mesh);
+    mesh.run_for(91s);
+
+    std::multimap<TrueTime, Bytes> held;
+    mesh.on_air = [&](const AirRecord& air) {
+        if (air.purpose != Purpose::hello && air.sender != mesh.station_of(truck) &&
+            air.sender <= mesh.station_of(carrier)) {
+            held.emplace(air.started + 20s, Bytes{air.frame.begin(), air.frame.end()});
+        }
+    };
+    const auto relay_late = [&] {
+        while (mesh.now() < 250s) {  // the simulator checks every age
+            mesh.run_for(held.empty() ? 5ms : std::min<Duration>(5ms, held.begin()->first - mesh.now()));
+            for (; !held.empty() && held.begin()->first <= mesh.now(); held.erase(held.begin())) {
+                mesh.transmit(spare_node(0), held.begin()->second);
+            }
+        }
+    };
+    expect_open_bug([&] { EXPECT_NO_THROW(relay_late()); });
 }
 
 // One node is cut off and one is frozen, while the rest count on: hours of ticks and batches, thousands of

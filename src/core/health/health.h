@@ -2,6 +2,7 @@
 
 #include "core/health/contact.h"
 #include "core/health/pulse_request.h"
+#include "core/health/saved_time.h"
 #include "core/health/time_offers.h"
 #include "core/health/trusted_time.h"
 #include "core/health/twins.h"
@@ -31,7 +32,12 @@ class Health final : public HelloFeed {
 public:
     // The references outlive it. What `passenger` has to say follows its own rider.
     Health(NodeId self, BootId boot, Order& order, const Log& log, GossipStore& gossip, HelloFeed& passenger,
-           Instant now);
+           const std::optional<SavedTime>& saved, Instant now);
+
+    // Mesh time has reached this, at the least, and the boot begins there.
+    [[nodiscard]] Stamp time_at_boot() const { return time_at_boot_; }
+    // For every batch of writes.
+    [[nodiscard]] SavedTime time_to_save(Stamp mesh_time) const { return {mesh_time, time_.known_break()}; }
 
     [[nodiscard]] bool has_news() const {
         return order_.watermarks().commit_point.through != commit_point_ ||
@@ -52,8 +58,8 @@ public:
     [[nodiscard]] bool is_caught_up() const { return owed_ && log_.delivered() >= *owed_; }
     [[nodiscard]] const TrustedTime& time() const { return time_; }
     [[nodiscard]] Freshness freshness(Instant now, Stamp mesh_time, const Entry& entry, int slowdown) const;
-    // Once it has caught up: no entry that was delivered before this boot has a later stamp.
-    [[nodiscard]] std::optional<Stamp> boot_stamp(Instant now, Stamp mesh_time) const;
+    // Once it has caught up: no command that was submitted before this boot has a later submitted_stamp().
+    [[nodiscard]] std::optional<Stamp> boot_stamp(Instant now, Stamp mesh_time, int slowdown) const;
     [[nodiscard]] std::vector<NodeId> twins() const { return twins_.ids(); }
     [[nodiscard]] HealthReport report(Instant now, const OrderStatus& order) const;
 
@@ -62,12 +68,15 @@ private:
     [[nodiscard]] std::optional<Stamp> last_stamp_before_boot() const;
     [[nodiscard]] bool has_no_source() const { return order_.membership().source_indexes.empty(); }
     [[nodiscard]] VoteNews::Count votes_for_pulse() const;
+    void observe_time(Instant now, Stamp mesh_time);
+    void vouch_as_member(Instant now, Stamp unbroken);
     void doubt_late_proof(Stamp mesh_time, Stamp commit_point);
+    void seek_present(Instant now, Stamp mesh_time, Stamp commit_point);
     void seek_own_twin(Instant now, Stamp mesh_time);
     void follow_order(Instant now, Stamp mesh_time);
     void seek_evidence(Instant now, Stamp mesh_time);
     void want_time_hello(Instant now, bool is_wanted);
-    [[nodiscard]] bool has_break_to_tell() const { return time_.break_to_tell() > break_told_; }
+    [[nodiscard]] bool has_break_to_tell() const { return time_.known_break() > break_told_; }
 
     NodeId self_;
     Order& order_;
@@ -75,6 +84,7 @@ private:
     HelloFeed& passenger_;
     Random random_;
     Instant booted_;
+    Stamp time_at_boot_;
     TrustedTime time_;
     TimeOffers offers_;
     PulseRequest pulses_;
@@ -91,7 +101,7 @@ private:
     std::optional<Instant> evidence_;
     ViewNumber view_ = 0;
     Stamp commit_point_ = 0;
-    Stamp break_told_ = 0;
+    Stamp break_told_;
     std::uint64_t messages_ = 0;
     Instant busy_at_;  // when messages last waited, or were put in order
     bool is_source_ = false;

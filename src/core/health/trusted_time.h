@@ -13,13 +13,22 @@ namespace emberline {
 // after the boot, so the order was running then.
 class TrustedTime {
 public:
-    // Call it about once a second, and just before the others. A source or voter `is_member`.
-    void observe(Instant now, Stamp mesh_time, bool is_member = false);
+    // The disk has stamps from after that break.
+    explicit TrustedTime(Stamp saved_break = 0) : saved_break_(saved_break) {}
+
+    // Call it about once a second, and just before the others. A source or voter gives the latest stamp that
+    // its order can have made so far.
+    void observe(Instant now, Stamp mesh_time, Stamp ordered_max = 0);
     // This node's time has caught up with one that is trusted, and has not stood still since `unbroken`.
     void vouch(Stamp unbroken);
 
     // Another node's time leapt to this stamp, and the order may have run on the time that it left.
     void hear_break(Stamp stamp) { told_break_ = std::max(told_break_, stamp); }
+    // A node without trust knows of a break at this stamp. If that is news, this node was cut off when the
+    // mesh's time leapt. Its own lags, so it gives up its trust.
+    void hear_saved_break(Stamp stamp);
+    // When it last did so, until it has trust again.
+    [[nodiscard]] std::optional<Stamp> given_up_at() const { return given_up_at_; }
 
     // The first trusted time since the clock last leapt. All that was delivered before this boot is older.
     [[nodiscard]] std::optional<Stamp> first() const { return first_; }
@@ -30,6 +39,8 @@ public:
     [[nodiscard]] Stamp last_break() const { return std::max(own_break_, told_break_); }
     // The same, for others to hear. A mere relay's leap may only show that its own clock had stood.
     [[nodiscard]] Stamp break_to_tell() const { return told_break_; }
+    // The same, with what earlier boots knew. No time that has missed it can be trusted.
+    [[nodiscard]] Stamp known_break() const { return std::max(saved_break_, told_break_); }
 
 private:
     [[nodiscard]] Stamp leap_to(Instant now, Stamp mesh_time) const;
@@ -38,6 +49,9 @@ private:
     Stamp observed_time_ = 0;
     std::optional<Stamp> first_;
     std::optional<Stamp> unbroken_;
+    std::optional<Stamp> vouched_from_;  // as unbroken_, but no leap moves it
+    std::optional<Stamp> given_up_at_;
+    Stamp saved_break_;
     Stamp own_break_ = 0;
     Stamp told_break_ = 0;
 };

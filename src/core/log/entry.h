@@ -66,8 +66,8 @@ struct Entry {
     std::vector<NameCode> quiet_zones;  // its targets' zones, which a condition on them also covers
     std::vector<NameCode> passed_by;    // the zones of later, urgent commands that went before it
     std::vector<RetryTag> overtaken;    // of the commands that this urgent one took targets from
-    // Seconds at its console before it was stamped, or waited_unknown. A broadcast leaves out an ordinary
-    // wait.
+    // Seconds at its console before it was stamped, or waited_unknown. A broadcast leaves out a wait that
+    // its stamp's usual lead covers.
     std::uint8_t waited_s = 0;
     // With waited_unknown: seconds that cover all the mesh time of that wait. A power cut may have been
     // longer.
@@ -75,7 +75,8 @@ struct Entry {
     std::optional<RetryTag> retry_tag;
     // What was left, when it was stamped, of an expiry that its sender chose. Rounded down.
     std::optional<std::uint32_t> expires_after_s;
-    std::optional<std::uint32_t> lead;  // of its stamp over mesh time, at most. Only on a slowed radio
+    // Of its stamp over mesh time, at most. Only if it is unusual, or the radio is slowed.
+    std::optional<std::uint32_t> lead;
     Proof proof;
     // The hash covers every field but these two.
     Verdict verdict = Verdict::applies;
@@ -91,12 +92,14 @@ struct Freshness {
     bool before_installation = true;      // it is older than this node's data folder, or may be
 };
 
-// The stamp that it would have had without its wait, as far as it tells of that. Waits travel rounded up, and
-// a command that was sent just after a unit's installation must not pass for older.
+// The mesh time of its submission, at the latest: a command that was sent after a unit's installation must
+// not pass for older. It is too late by no more than a stamp's usual lead, and the second that waits are
+// rounded by.
 [[nodiscard]] inline Stamp submitted_stamp(const Entry& entry, int slowdown) {
     const std::int64_t told =
         entry.long_wait_s.value_or(entry.waited_s == waited_unknown ? 0 : entry.waited_s);
-    return entry.stamp - std::chrono::seconds{std::max<std::int64_t>(told - 1, 0)} / stamp_tick / slowdown;
+    return entry.stamp - entry.lead.value_or(0) -
+           std::chrono::seconds{std::max<std::int64_t>(told - 1, 0)} / stamp_tick / slowdown;
 }
 
 // Whether an expiry that its sender chose has passed, or may have.

@@ -61,7 +61,7 @@ struct TransportContext {
     ByteView kept{};  // valid only while the transport is being made
     std::function<void(Bytes)> keep = [](const Bytes&) {};
     HelloFeed& hellos = HelloFeed::none();
-    Stamp newest_stamp = 0;   // of all that this node has saved; mesh time must start past it
+    Stamp time_at_boot = 0;   // mesh time starts just past it
     KeyFeed* keys = nullptr;  // null: only the bundle's
 };
 

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "core/health/age_gauge.h"
 #include "core/log/command_body.h"
 #include "core/support/console_rig.h"
 
@@ -34,22 +35,24 @@ TEST(CommandQueue, TellsEachStateOnlyOnceItIsTrue) {
     EXPECT_THAT(told, testing::ElementsAre(queued, pending, accepted));
 }
 
-TEST(CommandQueue, ABroadcastCountsItsWaitIfTheQueueStoodButNotIfItMoved) {
-    ConsoleRig console;
-    console.admit();
-    for (int left = 12; left > 0; --left) {
-        console.submit(lasting("news"));
+TEST(CommandQueue, NoWaitAndNoLeadMakesABroadcastYounger) {
+    constexpr Stamp submitted = 1'000'000;
+    for (const Duration wait : std::array<Duration, 6>{0ms, 500ms, 900ms, 1100ms, 4s, 50s}) {
+        for (const Stamp lead : {0, 60, 104, 105, 360}) {
+            ConsoleRig console;
+            console.admit();
+            console.console->set_mesh_time(console.now, submitted, 0);
+            console.submit(lasting("news"));
+            console.now += wait;
+            const Stamp present = submitted + wait / stamp_tick;
+            console.source.stamp = present + lead - 1;
+            const Entry entry = open_entry(1, console.stamp_entry());
+            EXPECT_GE(gauge_age(present + 400, present, entry).age.value(), wait + 400 * stamp_tick);
+            EXPECT_GE(submitted_stamp(entry, 1), submitted);
+            EXPECT_LE(submitted_stamp(entry, 1), submitted + 104 + 1s / stamp_tick + 1);
+            EXPECT_EQ(entry.waited_s == 0, wait == 0s || wait / stamp_tick + lead <= 88);
+        }
     }
-    for (int left = 10; left > 0; --left) {
-        console.now += 1s;
-        EXPECT_EQ(open_entry(1, console.stamp_entry()).waited_s, 0);
-    }
-    console.now += 40s;
-    EXPECT_EQ(open_entry(1, console.stamp_entry()).waited_s, 50);
-    console.submit(lasting("fresh"));
-    console.now += 1s;
-    EXPECT_EQ(open_entry(1, console.stamp_entry()).waited_s, 51);
-    EXPECT_EQ(open_entry(1, console.stamp_entry()).waited_s, 0);
 }
 
 TEST(CommandQueue, ACommandThatWouldExpireBeforeItsStampIsPassedOverAndExpiresOnTime) {
@@ -315,6 +318,7 @@ TEST(CommandQueue, NoWaitMakesACommandSeemToHaveBeenSentSoonerThanItWas) {
     constexpr Stamp submitted = 1'000'000;
     console.submit(lasting("inherited broadcast"));
     console.boot();
+    console.console->set_mesh_time(console.now, submitted, 0);
     console.submit(lasting("open", {gate}));
     console.now += 1100ms;
     console.source.stamp = submitted + 1100ms / stamp_tick;

@@ -28,7 +28,7 @@ TEST(TimeOffers, OfACrowdItNamesTheLatestInSeveralHellos) {
     std::vector<int> named;
     while (offers.is_awaited(start)) {
         const Bytes offer = offer_of(offers, start);
-        EXPECT_LE(offer.size(), 13U);
+        EXPECT_LE(offer.size(), 25U);
         for (int boot = 1; boot <= 100; ++boot) {
             if (names(offer, boot)) {
                 named.push_back(boot);
@@ -37,6 +37,28 @@ TEST(TimeOffers, OfACrowdItNamesTheLatestInSeveralHellos) {
     }
     EXPECT_EQ(named.size(), 32U);
     EXPECT_EQ(std::ranges::min(named), 69);
+}
+
+TEST(TimeOffers, ARecordedOfferCountsForNoneOfAMillionOtherBoots) {
+    TimeOffers offers{BootId{1000}, Seed{1}};
+    offers.hear_untrusted(start, BootId{1});
+    const Bytes recording = offer_of(offers, start);
+    EXPECT_TRUE(names(recording, 1));
+    for (int boot = 2; boot <= 1'000'000; ++boot) {
+        ASSERT_FALSE(names(recording, boot)) << boot;
+    }
+}
+
+TEST(TimeOffers, ANeighbourThatWasHeardBeforeALeapIsNotNamed) {
+    TimeOffers offers{BootId{1000}, Seed{1}};
+    offers.follow_clock(start, 5000);
+    offers.hear_untrusted(start, BootId{7});
+    offers.follow_clock(start + 1s, 5000 + 2s / stamp_tick);
+    offers.hear_untrusted(start + 1s, BootId{8});
+    offers.follow_clock(start + 9s, 5000 + 10s / stamp_tick);
+    const Bytes offer = offer_of(offers, start + 9s);
+    EXPECT_FALSE(names(offer, 7));
+    EXPECT_TRUE(names(offer, 8));
 }
 
 TEST(TimeOffers, ANeighbourThatHasGoneIsForgotten) {
