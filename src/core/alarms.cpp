@@ -55,10 +55,9 @@ std::vector<std::string> find_alarms(const NodeFacts& facts, const NodeStatus& s
             "This console's roster is outdated: a name may mean another unit, and no zone can be confirmed. "
             "Install its new bundle.");
     }
-    if (facts.order.pause != Pause::none &&
-        facts.now - troubles.gap_since.value_or(facts.now) >= gap_alarm_min) {
+    if (!status.cut_off && facts.now - troubles.gap_stood_since.value_or(facts.now) >= gap_alarm_min) {
         alarms.emplace_back(
-            "The order is paused, and this node's log has long had a gap. If all nodes say so, those "
+            "This node's log has long had a gap, which no neighbour fills. If all nodes say so, those "
             "commands are on no running unit's disk: switch every console on.");
     }
     for (const Alarm alarm : facts.order.alarms) {

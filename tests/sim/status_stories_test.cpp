@@ -196,6 +196,31 @@ TEST(StatusStory, ANodeThatKnowsOfMissingEntriesIsPaused) {
     EXPECT_TRUE(had_gap);
 }
 
+TEST(StatusStory, AGapThatNoNeighbourFillsRaisesAnAlarmThoughTheOrderIsNotPaused) {
+    Mesh mesh{field(yard_of(14), 1)};
+    warm_up(mesh);
+    std::vector<NodeId> spare = nodes(2, 14);
+    std::erase_if(spare, [&](NodeId id) { return mesh.status(id).voter; });
+    spare.resize(2);
+    for (int sent = 0; sent < 300; ++sent, mesh.run_for(150ms)) {
+        mesh.submit(node(1), {.payload = Bytes(200, static_cast<std::uint8_t>(sent))});
+    }
+    mesh.run_for(10s);
+    for (const NodeId id : spare) {
+        mesh.crash(id);
+        mesh.act(ActionKind::wipe_disk, id);
+        mesh.boot(id);
+    }
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(spare[0]).entries_missing > 0; }, 60s));
+    mesh.cut(FaultKind::partition, spare);
+    mesh.run_for(100s);
+    EXPECT_THAT(mesh.status(spare[0]).alarms, IsEmpty());
+    mesh.run_for(50s);
+    EXPECT_THAT(mesh.status(spare[0]).alarms, ElementsAre(HasSubstr("long had a gap")));
+    mesh.heal();
+    EXPECT_TRUE(mesh.run_until([&] { return mesh.status(spare[0]).alarms.empty(); }, 60s));
+}
+
 TEST(StatusStory, TheLastOfTwelveConsolesNoticesInAboutAMinuteThatItsPartIsCutOff) {
     Mesh mesh{field(yard_of(28), 12)};
     warm_up(mesh);
