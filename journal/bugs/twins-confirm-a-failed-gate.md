@@ -4,6 +4,11 @@
 
 **Fix, in part.** The usual twin is a replacement that is switched on while the old unit still runs. A node that boots over a minute after the mesh now asks after its own id, so such twins are known in under 40 s, with no command. Under load the question waits up to a minute more: asked at once, it shifted the stalls of a story in which a quarter of the field refills. That costs one flood for each such boot, and about four when many boot together. Questions no longer push a proof out of the eight places.
 
-**Still open.** Twins that start with the whole field, or while four such notices stand, or that are cut off from each other then. Asking at every boot would cost 600 floods after a power cut. Holding each "done" back does not close it either: no wait tells a missing twin from a slow one.
+**Second fix.** Asking at every boot would cost 600 floods after a power cut, so twins that start with the field are still found by their receipts. The console now holds a "done" until 3 s after the first receipt that it has from that boot,
+and for 15 s once it has heard two boots, which is when it asks.
 
-**Tests.** `TwinStory.ADistantTwinThatJoinsARunningMeshIsFoundBeforeAnyCommandNamesIt`. `TwinStory.DistantTwinsThatStartWithTheFieldNeverConfirmACommand` is expected to fail.
+**Cost.** The first command to a unit since it or the console started is confirmed up to 3 s later, if its application is quicker than that. One that restarts within 30 s of a receipt takes 15 s.
+
+**Still open.** A twin that is cut off, far behind, or whose receipt is lost. No fix is possible: no wait tells it from there being none.
+
+**Tests.** `TwinStory.ADistantTwinThatJoinsARunningMeshIsFoundBeforeAnyCommandNamesIt`, `TwinStory.DistantTwinsThatStartWithTheFieldNeverConfirmACommand`. `TwinStory.OpenBugATwinThatIsCutOffKeepsItsOtherFromConfirmingACommand` is expected to fail.

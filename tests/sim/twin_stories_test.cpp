@@ -160,11 +160,23 @@ TEST(TwinStory, DistantTwinsThatStartWithTheFieldNeverConfirmACommand) {
     const Mesh::Label close = mesh.submit(node(1), Submission{.payload = {'c'}, .targets = {gate}});
     ASSERT_TRUE(mesh.run_until([&] { return mesh.status(twin).delivered == 1; }, 10s));
     report(mesh, twin, 1, Outcome::done);
-    expect_open_bug([&] {
-        EXPECT_FALSE(mesh.run_until([&] { return receipt_of(mesh, close) == ReceiptState::done; }, 20s));
-    });
+    EXPECT_FALSE(mesh.run_until([&] { return receipt_of(mesh, close) == ReceiptState::done; }, 20s));
     mesh.run_for(20s);
     EXPECT_EQ(receipt_of(mesh, close), ReceiptState::disputed);
+}
+
+TEST(TwinStory, OpenBugATwinThatIsCutOffKeepsItsOtherFromConfirmingACommand) {
+    const NodeId gate = furthest_relay(false);
+    Mesh mesh{twin_field(), {.spares = {{gate, place_of(node(2))}}}};
+    mesh.run_for(20s);
+    mesh.boot_twin(twin, false);
+    mesh.run_for(3min);
+    mesh.cut(FaultKind::partition, {gate});
+    const Mesh::Label close = mesh.submit(node(1), Submission{.payload = {'c'}, .targets = {gate}});
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(twin).delivered == 1; }, 10s));
+    report(mesh, twin, 1, Outcome::done);
+    mesh.run_for(30s);
+    expect_open_bug([&] { EXPECT_NE(receipt_of(mesh, close), ReceiptState::done); });
 }
 
 }  // namespace

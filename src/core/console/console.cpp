@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "core/base/deadline.h"
 #include "core/console/overtaking.h"
 #include "core/console/retry_tag.h"
 #include "core/log/command_body.h"
@@ -310,8 +311,12 @@ ReceiptRequest Console::open_receipts() {
 }
 
 // A receipt only moves forward, so that a target that was wiped cannot take back its "done".
-bool Console::raise(CommandUpdate& progress, Receipt& receipt, const ReceiptSheet& sheet) const {
-    const ReceiptState heard = receipt_for(sheet, progress.index.value());
+bool Console::raise(CommandUpdate& progress, Receipt& receipt, const ReceiptSheet& sheet) {
+    ReceiptState heard = receipt_for(sheet, progress.index.value());
+    if (heard == ReceiptState::done && receipt.state < heard &&
+        std::ranges::count(twins_, receipt.target) == 0 && done_hold_.hold(receipt.target, *progress.index)) {
+        heard = ReceiptState::delivered;
+    }
     const bool moves = receipt.state < ReceiptState::done && heard > receipt.state;
     if (moves) {
         const bool is_disputed =
@@ -329,6 +334,7 @@ void Console::set_twins(std::vector<NodeId> twins, Stamp since) {
         return;
     }
     twins_ = std::move(twins);
+    release_done({});
     for (auto& [sequence, command] : book_.by_sequence()) {
         for (Receipt& receipt : command.progress.receipts) {
             if (receipt.state == ReceiptState::done && command.progress.stamp > since &&
@@ -338,6 +344,21 @@ void Console::set_twins(std::vector<NodeId> twins, Stamp since) {
             }
         }
     }
+}
+
+void Console::release_done(Instant now) {
+    for (const auto& [target, sheet] : done_hold_.release(now, twins_)) {
+        on_receipts(target, sheet);
+    }
+}
+
+void Console::on_timer(Instant now) {
+    queue_.on_timer(now);
+    release_done(now);
+}
+
+std::optional<Instant> Console::next_deadline() const {
+    return earliest({queue_.next_deadline(), done_hold_.next_deadline()});
 }
 
 void Console::on_receipts(NodeId target, const ReceiptSheet& sheet) {

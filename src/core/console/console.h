@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "core/console/command_queue.h"
+#include "core/console/done_hold.h"
 #include "core/console/receipt_board.h"
 #include "core/log/stored_entry.h"
 
@@ -35,7 +36,11 @@ public:
 
     // An entry under this console's id.
     void on_own_entry(LogIndex index, const StoredEntry& stored);
+    // Call it before on_receipts(), with the sheet's boot.
+    void hear_boot(Instant now, NodeId target, BootTag boot) { done_hold_.hear(now, target, boot); }
     void on_receipts(NodeId target, const ReceiptSheet& sheet);
+    void on_timer(Instant now);
+    [[nodiscard]] std::optional<Instant> next_deadline() const;
     // Call it about once a second. Mesh time has kept pace with real time after `unbroken`.
     void set_mesh_time(Instant now, Stamp present, std::optional<Stamp> unbroken);
     // A zone may have members that this console does not know, so no command to one is confirmed from now on.
@@ -55,7 +60,8 @@ private:
     void note_unbooked(const Entry& entry);
     void note_entry(BookedCommand& command, const Entry& entry, std::optional<Verdict> verdict);
     // False if the sheet is no news.
-    bool raise(CommandUpdate& progress, Receipt& receipt, const ReceiptSheet& sheet) const;
+    bool raise(CommandUpdate& progress, Receipt& receipt, const ReceiptSheet& sheet);
+    void release_done(Instant now);
     [[nodiscard]] CommandReport report_of(const BookedCommand& command) const;
 
     OwnLog log_;
@@ -64,6 +70,7 @@ private:
     bool is_outdated_ = false;
 
     std::vector<NodeId> twins_;
+    DoneHold done_hold_;
     CommandBook book_;
     CommandQueue queue_;
 };
