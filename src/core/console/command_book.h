@@ -21,7 +21,8 @@ struct BookedCommand : CommandRecord {
     bool has_lookalike = false;
     // The targets of urgent commands that passed this one to a zone, which by the roster are no members.
     std::set<NodeId> strangers;
-    Ticket passed_by = 0;  // the last of those commands
+    Ticket passed_by = 0;              // the last of those commands
+    std::vector<Ticket> countermands;  // urgent commands that overtake it if its stamp proves void
 };
 
 // A console's commands, open and lately settled: it finds them, saves them and tells their senders.

@@ -123,6 +123,27 @@ TEST(Zone, AnUrgentOneWhoseStampIsVoidHasPassedNothing) {
     EXPECT_TRUE(rig.stamp());
 }
 
+TEST(Zone, AnUrgentOneThatExpiresInACutStillOvertakesWhatWasStampedInVain) {
+    for (const std::size_t later : {std::size_t{0}, 2 * history_commands_max}) {
+        ConsoleRig rig;
+        rig.admit();
+        const Ticket open = rig.submit(lasting("open", {NodeId{1}}));
+        const Ticket other = rig.submit(lasting("open", {NodeId{5}}));
+        rig.stamp();
+        rig.stamp();
+        const Ticket close = rig.submit(to_north({.payload = bytes_of("close"), .urgent = true}, 2));
+        rig.queue().on_dropped(rig.now);
+        rig.now += expiry_default;
+        for (std::size_t count = 0; count < later; ++count) {
+            rig.submit({.payload = bytes_of("stale"), .waited = expiry_default});
+        }
+        rig.admit();
+        EXPECT_EQ(rig.state(open), CommandState::cancelled);
+        EXPECT_EQ(rig.progress(open).cancelled_by, close);
+        EXPECT_EQ(rig.state(other), CommandState::queued);
+    }
+}
+
 TEST(Zone, AVoidStampDoesNotHideThatAnEarlierUrgentOneHasPassed) {
     ConsoleRig rig;
     rig.admit();
