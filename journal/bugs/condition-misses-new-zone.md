@@ -7,6 +7,8 @@ The tester of the clients sent "open, if quiet" from a console with an old roste
 **Fix.** Any change of a zone raises it, and an outdated console refuses conditions on targets. The same mistake hid in the other direction: a condition
 now also covers a zone that the target has left since its index.
 
+A console may not have heard of the move at all. So a unit that finds a zone which it has joined missing from a condition reads that command as `unknown`.
+
 **Cost.** Until it has its bundle, that console can put conditions only on subjects.
 
-**Tests.** `ZoneStory.AnOutdatedConsoleStaysSoAcrossARestartAndGuessesAtNothing`, `ZoneStory.AConditionCoversAZoneThatItsTargetHasLeftSince`.
+**Tests.** `ZoneStory.AnOutdatedConsoleStaysSoAcrossARestartAndGuessesAtNothing`, `ZoneStory.AConditionCoversAZoneThatItsTargetHasLeftSince`, `ZoneStory.AUnitDoesNotTakeAConditionThatMissedItsNewZone`.

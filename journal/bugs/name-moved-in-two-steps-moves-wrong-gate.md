@@ -8,6 +8,8 @@ had no alarm, and closed the wrong gate.
 **Fix.** `Directory::revise_from` counts every change of a zone, and every name that is given up or shared. Names have a revision of their own, and a console
 that has heard of a later one refuses names. With one revision for both, each change of a zone would have taken names from every console in the field.
 
-**Cost.** Such a console needs ids until it has its bundle. One that has not heard the mesh since the change cannot know.
+**Cost.** Such a console needs ids until it has its bundle.
 
-**Test.** `test_a_console_refuses_a_name_that_may_have_moved`.
+**Still open.** A console that has heard no unit with a later bundle takes the name. No fix is possible: neither it nor the name's old holder has been told anything.
+
+**Test.** `test_a_console_refuses_a_name_that_may_have_moved`. `ZoneStory.OpenBugAConsoleRefusesANameThatHasMovedToAUnitThatItHasNotHeard` is expected to fail.

@@ -10,7 +10,8 @@ was told while it was on the truck. A reader waits at an entry of the new zone u
 its filters, its table of units and its conditions.
 
 **Cost.** A command to the new zone does not reach a unit that has yet to start with its bundle. Its sender's receipt stays `unknown`.
-A console dates others' spells by its own bundle, so between the two installations its filter can differ from the unit's reading. A folder with no record
-counts its zones from the start: a new one marks those entries `before_installation`, and one of an earlier release cannot know better.
+A folder of an earlier release counts its zones from the start, since its entries must read as before.
 
-**Tests.** `ZoneStory.AUnitThatMovesKeepsItsPastAndTakesNothingThatWasSentOnItsWay`, `ZoneHistory.*`.
+**Still open.** A console dates others' spells by its own bundle, so between the two installations its filter and its conditions can differ from the unit's reading. Only the unit knows its date, and that is not on the air. No fix was tried.
+
+**Tests.** `ZoneStory.AUnitThatMovesKeepsItsPastAndTakesNothingThatWasSentOnItsWay`, `ZoneHistory.*`. `ZoneStory.OpenBugAConsoleFiltersAsAUnitReadsThatStillHasItsOldBundle` is expected to fail.

@@ -11,7 +11,8 @@ the last command to a zone that was not its own. A request for an entry below th
 and a mesh with its first roster sends what it did.
 
 **Cost.** In a revised mesh one flood no longer makes up for all lost receipts, so some take a request and a flood more. A flood reads up to 256 entries.
-A gate with its first bundle learns of a revision by a notice, so it could still vouch wrongly in the seconds until that comes.
+
+A gate with its first bundle learns of a revision by a notice, and could vouch wrongly until that came. So a sheet now says whether its range minds zones, in about two bytes, and a console with a later roster takes no other for a zone.
 
 **Tests.** `ZoneStory.ASenderHearsNothingOfAUnitThatIsNotShownTheCommandAsItsOwn`, `ZoneStory.AnOutdatedConsoleHearsNothingOfAUnitThatHasLeftTheZone`,
-`Receipts.NoSheetCoversACommandToAZoneThatAConsoleMayWronglyThinkItsWriterIsIn`.
+`Receipts.NoSheetCoversACommandToAZoneThatAConsoleMayWronglyThinkItsWriterIsIn`, `Receipts.AUnitThatHasNotHeardOfALaterRosterVouchesForNoZoneOfThatRoster`.

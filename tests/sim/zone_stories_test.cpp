@@ -195,6 +195,36 @@ TEST_F(ZoneStory, NothingOlderFollowsAnUrgentOneAtAMemberOfARosterThatTheConsole
     EXPECT_THAT(binding(node(6)), ElementsAre(4));
 }
 
+TEST_F(ZoneStory, AUnitDoesNotTakeAConditionThatMissedItsNewZone) {
+    move_gate_unheard();
+    send({.targets = {gate}, .if_quiet_since = 1});
+    heal_after_restart_of({});
+    reinstall(console);
+    send({.targets = {gate}, .if_quiet_since = 3});
+    EXPECT_THAT(binding(gate), ElementsAre(2, 4));
+}
+
+TEST_F(ZoneStory, OpenBugAConsoleRefusesANameThatHasMovedToAUnitThatItHasNotHeard) {
+    mesh.cut(FaultKind::partition, {gate});
+    relabel({node(3), "", {"north"}});
+    relabel({gate, "east-gate", {"south"}});
+    reinstall(gate);
+    const Mesh::Submitted by_name = send({.targets = {node(3)}, .by_name = true});
+    expect_open_bug([&] { EXPECT_EQ(by_name.refusal, Refusal::invalid); });
+}
+
+TEST_F(ZoneStory, OpenBugAConsoleFiltersAsAUnitReadsThatStillHasItsOldBundle) {
+    relabel({gate, "spare", {"north"}});
+    reinstall(console);
+    send({.zone = "south"});
+    ASSERT_THAT(naming(gate), ElementsAre(1));
+    mesh.call(console, [](Node& reader, Instant) {
+        const EntryFilter filter{.unit = gate};
+        expect_open_bug(
+            [&] { EXPECT_TRUE(reader.filter_fault(filter) || reader.matches(filter, *reader.entry(1))); });
+    });
+}
+
 TEST_F(ZoneStory, ASenderHearsNothingOfAUnitThatIsNotShownTheCommandAsItsOwn) {
     relabel({gate, "spare", {"north"}});
     reinstall(console);

@@ -279,7 +279,7 @@ void Console::note_entry(BookedCommand& command, const Entry& entry, std::option
     progress.proof = entry.proof.kind == ProofKind::in_pack ? ProofKind::signature : entry.proof.kind;
     for (Receipt& receipt : progress.receipts) {
         if (const std::optional<ReceiptSheet> sheet = receipts_.sheet_of(receipt.target)) {
-            raise(progress, receipt, *sheet);
+            raise(command, receipt, *sheet);
         }
     }
     // Ordering tells the queue of its own stamps.
@@ -311,8 +311,13 @@ ReceiptRequest Console::open_receipts() {
 }
 
 // A receipt only moves forward, so that a target that was wiped cannot take back its "done".
-bool Console::raise(CommandUpdate& progress, Receipt& receipt, const ReceiptSheet& sheet) {
+bool Console::raise(BookedCommand& command, Receipt& receipt, const ReceiptSheet& sheet) {
+    CommandUpdate& progress = command.progress;
     ReceiptState heard = receipt_for(sheet, progress.index.value());
+    if (heard == ReceiptState::delivered && is_revised_ && !sheet.minds_zones &&
+        !command.submission.zone.empty()) {
+        return false;
+    }
     if (heard == ReceiptState::done && receipt.state < heard &&
         std::ranges::count(twins_, receipt.target) == 0 && done_hold_.hold(receipt.target, *progress.index)) {
         heard = ReceiptState::delivered;
@@ -366,7 +371,7 @@ void Console::on_receipts(NodeId target, const ReceiptSheet& sheet) {
         CommandUpdate& progress = command.progress;
         const auto receipt = std::ranges::lower_bound(progress.receipts, target, {}, &Receipt::target);
         if (progress.index && receipt != progress.receipts.end() && receipt->target == target &&
-            raise(progress, *receipt, sheet)) {
+            raise(command, *receipt, sheet)) {
             book_.save(command);
         }
     }

@@ -45,6 +45,8 @@ public:
     void set_mesh_time(Instant now, Stamp present, std::optional<Stamp> unbroken);
     // A zone may have members that this console does not know, so no command to one is confirmed from now on.
     void on_roster_outdated();
+    // Its own roster is not the first, so a unit that has yet to hear of that may vouch for too much.
+    void on_roster_revised() { is_revised_ = true; }
     // Two units run under each of these ids. Their "done" proves nothing, now or on commands stamped after
     // `since`.
     void set_twins(std::vector<NodeId> twins, Stamp since);
@@ -60,7 +62,7 @@ private:
     void note_unbooked(const Entry& entry);
     void note_entry(BookedCommand& command, const Entry& entry, std::optional<Verdict> verdict);
     // False if the sheet is no news.
-    bool raise(CommandUpdate& progress, Receipt& receipt, const ReceiptSheet& sheet);
+    bool raise(BookedCommand& command, Receipt& receipt, const ReceiptSheet& sheet);
     void release_done(Instant now);
     [[nodiscard]] CommandReport report_of(const BookedCommand& command) const;
 
@@ -68,6 +70,7 @@ private:
     const ReceiptBoard& receipts_;
     bool can_sign_;
     bool is_outdated_ = false;
+    bool is_revised_ = false;
 
     std::vector<NodeId> twins_;
     DoneHold done_hold_;

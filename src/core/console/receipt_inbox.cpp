@@ -15,7 +15,7 @@ std::vector<std::pair<NodeId, ReceiptSheet>> ReceiptInbox::take(Log& log) {
     for (const auto& [index, place, word, boot] : waiting_) {
         const std::optional<Entry> entry = index <= log.delivered() ? log.entry(index) : std::nullopt;
         if (entry && (entry->zone || place < entry->targets.size())) {
-            ReceiptSheet sheet{.first = index, .through = index, .boot = boot};
+            ReceiptSheet sheet{.first = index, .through = index, .boot = boot, .minds_zones = true};
             if (word != delivered) {
                 sheet.outcomes = {{index, word == done ? Outcome::done : Outcome::failed}};
             }

@@ -7,7 +7,9 @@ namespace emberline {
 
 namespace {
 constexpr unsigned distance_order = 3;  // a target acts within a few entries of the tip
-}
+// Added to the count of outcomes, so that saved sheets read as before.
+constexpr std::size_t minding_count_min = outcomes_kept_max + 1;
+}  // namespace
 
 ReceiptState receipt_for(const ReceiptSheet& sheet, LogIndex index) {
     const auto reported = std::ranges::find(sheet.outcomes, index, &EntryOutcome::index);
@@ -25,7 +27,7 @@ std::string reason_for(const ReceiptSheet& sheet, LogIndex index) {
 void write_sheet(BitWriter& out, const ReceiptSheet& sheet, LogIndex ceiling) {
     out.number(sheet.first - 1);
     out.number(ceiling - sheet.through, distance_order);
-    out.number(sheet.outcomes.size());
+    out.number(sheet.outcomes.size() + (sheet.minds_zones ? minding_count_min : 0));
     for (const EntryOutcome& reported : sheet.outcomes) {
         out.number(sheet.through - reported.index, distance_order);
         out.flag(reported.outcome == Outcome::failed);
@@ -35,7 +37,11 @@ void write_sheet(BitWriter& out, const ReceiptSheet& sheet, LogIndex ceiling) {
 ReceiptSheet read_sheet(BitReader& in, LogIndex ceiling, std::size_t outcomes_max) {
     ReceiptSheet sheet{.first = in.number_up_to(log_index_max) + 1,
                        .through = ceiling - in.number_up_to(ceiling, distance_order)};
-    sheet.outcomes.resize(in.number_up_to(outcomes_max));
+    const std::size_t count = in.number_up_to(minding_count_min + sheet_outcomes_max);
+    sheet.minds_zones = count >= minding_count_min;
+    sheet.outcomes.resize(sheet.minds_zones       ? count - minding_count_min
+                          : count <= outcomes_max ? count
+                                                  : in.fail());
     for (EntryOutcome& reported : sheet.outcomes) {
         reported.index = sheet.through - in.number_up_to(sheet.through, distance_order);
         reported.outcome = in.flag() ? Outcome::failed : Outcome::done;

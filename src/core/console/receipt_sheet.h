@@ -7,6 +7,8 @@ namespace emberline {
 
 inline constexpr std::size_t sheet_outcomes_max = 64;  // some 100 bytes
 inline constexpr std::size_t sheet_reasons_max = 16;
+// Past this many a target never posts its oldest, and that command stays "delivered".
+inline constexpr std::size_t outcomes_kept_max = 256;
 
 struct EntryOutcome {
     LogIndex index = 0;
@@ -22,6 +24,7 @@ struct ReceiptSheet {
     LogIndex through = 0;  // it has delivered every entry from `first` to here
     std::vector<EntryOutcome> outcomes;
     BootTag boot{};  // of its writer, which only a notice carries, and none that release 1.0.0 saved
+    bool minds_zones = false;  // its range has no command to a zone that its writer was not in
     bool operator==(const ReceiptSheet&) const = default;
 };
 

@@ -18,8 +18,6 @@ constexpr std::chrono::seconds flood_interval{2};
 constexpr std::chrono::milliseconds unicast_interval{500};
 // The entries that are searched for consoles to answer. Others ask, if this node was away for longer.
 constexpr LogIndex scan_entries_max = 256;
-// Past this many the oldest is never posted, and its command stays "delivered".
-constexpr std::size_t outcomes_kept_max = 256;
 // A reason is a flood. When a whole zone fails, so many say why.
 constexpr std::size_t reasons_flooded_max = 16;
 constexpr std::uint64_t version_max = log_index_max * receipt_versions_per_index;
@@ -213,9 +211,11 @@ void ReceiptWriter::hear_own(Instant now, const Notice& notice) {
 void ReceiptWriter::hear_request(Instant now, const ReceiptRequest& request, const ReceiptSheet& flooded) {
     known_.first = log_.first_index();
     const std::vector<EntryOutcome>& outcomes = known_.outcomes;
+    const bool is_trusted = flooded.minds_zones || !rosters_may_differ();
     for (const OpenReceipt& open : request) {
-        const ReceiptState told = std::max(receipt_for(flooded, open.index),
-                                           open.delivered ? ReceiptState::delivered : ReceiptState::unknown);
+        const ReceiptState told =
+            std::max(is_trusted ? receipt_for(flooded, open.index) : ReceiptState::unknown,
+                     open.delivered ? ReceiptState::delivered : ReceiptState::unknown);
         if (open.target != self_.id) {
             continue;
         }
@@ -278,7 +278,8 @@ Notice ReceiptWriter::flood() {
     const auto waiting = all.last(std::max(unposted_, fitting(all | std::views::reverse)));
     const auto carried = waiting.first(fitting(waiting));
     unposted_ = waiting.size() - carried.size();
-    ReceiptSheet sheet{first_vouched(through), through, {carried.begin(), carried.end()}, boot_};
+    ReceiptSheet sheet{
+        first_vouched(through), through, {carried.begin(), carried.end()}, boot_, rosters_may_differ()};
     std::erase_if(sheet.outcomes, [&](const EntryOutcome& outcome) { return outcome.index > through; });
     floods_owed_.erase(floods_owed_.lower_bound(std::min(sheet.first, through)), floods_owed_.end());
     version_ = std::max(version_ + 1, std::max(log_.tip().index, sheet.through) * receipt_versions_per_index);

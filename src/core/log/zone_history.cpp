@@ -44,6 +44,11 @@ bool ZoneHistory::Spell::bars(const Entry& entry) const {
     return lasts_at(entry.index) && std::ranges::count(entry.passed_by, code_of(zone)) > 0;
 }
 
+bool ZoneHistory::Spell::escapes(const Entry& entry) const {
+    return entry.if_quiet_since && entry.subject.empty() && sure_from != 0 && lasts_at(entry.index) &&
+           std::ranges::count(entry.quiet_zones, code_of(zone)) == 0;
+}
+
 ZoneHistory::ZoneHistory(const NodeConfig& config, const Recovered& recovered, const LogState& log,
                          WriteQueue& writes)
     : self_(config.id),
@@ -136,7 +141,9 @@ void ZoneHistory::date(Stamp booted, Stamp unbroken) {
 }
 
 bool ZoneHistory::can_tell(const Entry& entry, NodeId unit) const {
-    const auto counts = [&](const Spell& spell) { return spell.spans(entry) || spell.bars(entry); };
+    const auto counts = [&](const Spell& spell) {
+        return spell.spans(entry) || spell.bars(entry) || spell.escapes(entry);
+    };
     const auto awaits_date = [&](const Spell& spell) { return !spell.sure_from && counts(spell); };
     return std::ranges::none_of(spells_of(spells_, unit), awaits_date) &&
            (writes_.is_durable(dated_by_) || std::ranges::none_of(just_dated_, counts));
@@ -161,16 +168,17 @@ void ZoneHistory::list_as_member(Entry& entry) const {
         entry.targets = {self_};
     }
     bool is_sure = !entry.zone;
-    bool may_be_barred = false;
+    bool may_be_overridden = false;
     for (const Spell& spell : spells_of(spells_, self_)) {
         const bool has_joined = entry.stamp >= spell.sure_from.value_or(never);
         if (has_joined && spell.bars(entry)) {
             entry.verdict = Verdict::overridden;
         }
         is_sure = is_sure || (has_joined && spell.spans(entry));
-        may_be_barred = may_be_barred || (entry.stamp >= spell.from.value_or(0) && spell.bars(entry));
+        may_be_overridden = may_be_overridden || (has_joined && spell.escapes(entry)) ||
+                            (entry.stamp >= spell.from.value_or(0) && spell.bars(entry));
     }
-    if (entry.verdict == Verdict::applies && (!is_sure || may_be_barred)) {
+    if (entry.verdict == Verdict::applies && (!is_sure || may_be_overridden)) {
         entry.verdict = Verdict::unknown;
     }
 }

@@ -56,6 +56,8 @@ private:
         [[nodiscard]] bool spans(const Entry& entry) const;
         // A later, urgent command to this zone went before the entry.
         [[nodiscard]] bool bars(const Entry& entry) const;
+        // The entry's condition is on its targets, and its console did not know of this move.
+        [[nodiscard]] bool escapes(const Entry& entry) const;
         bool operator==(const Spell&) const = default;
     };
 

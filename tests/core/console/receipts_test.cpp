@@ -65,6 +65,40 @@ ReceiptState receipt_in(const Notice& notice, LogIndex index) {
     return receipt_for(ReceiptBoard{gossip_store}.offer(notice).value(), index);
 }
 
+TEST(Receipts, AUnitThatHasNotHeardOfALaterRosterVouchesForNoZoneOfThatRoster) {
+    Target target;
+    const Entry by_id{.payload = bytes_of("open"), .targets = {gate}};
+    target.log.append({.payload = bytes_of("close"), .zone = ZoneAddress{"north", 1}});
+    target.deliver(by_id);
+    const ReceiptSheet unaware = read_receipt_notice(target.notices().at(0)).value();
+
+    ConsoleRig rig;
+    rig.console->on_roster_revised();
+    rig.admit();
+    const Ticket to_zone = rig.submit({.payload = bytes_of("close"), .targets = {gate}, .zone = "north"});
+    const Ticket to_unit = rig.submit(lasting("open", {gate}));
+    rig.deliver(rig.stamp_entry());
+    rig.deliver(rig.stamp_entry());
+    rig.console->on_receipts(gate, unaware);
+    rig.sync();
+    EXPECT_EQ(rig.progress(to_zone).receipts.at(0).state, ReceiptState::unknown);
+    EXPECT_EQ(rig.progress(to_unit).receipts.at(0).state, ReceiptState::delivered);
+}
+
+TEST(Receipts, AMemberAnswersAgainOnceItHasHeardOfALaterRoster) {
+    Target target;
+    target.config.directory.add({gate, "", {"north"}});
+    target.log.disk.records.erase("zones");
+    target.boot();
+    target.deliver({.payload = bytes_of("close"), .zone = ZoneAddress{"north", 1}});
+    const ReceiptSheet unaware = read_receipt_notice(target.notices().at(0)).value();
+    target.roster->hear({{.topic = Topic::roster}, 1});
+    target.writer->hear_request(target.now, {{gate, 1}}, unaware);
+    const ReceiptSheet aware = read_receipt_notice(target.notices().at(0)).value();
+    EXPECT_TRUE(aware.minds_zones);
+    EXPECT_EQ(receipt_for(aware, 1), ReceiptState::delivered);
+}
+
 TEST(Receipts, NoSheetCoversACommandToAZoneThatAConsoleMayWronglyThinkItsWriterIsIn) {
     Target target;
     target.config.directory.revision = 1;
