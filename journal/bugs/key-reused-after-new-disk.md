@@ -7,6 +7,9 @@
 **Fix.** 40 of the tag's 46 bits come from the key alone, and the fields are compared with the entry. The old tag is still searched for.
 The long tag for everybody put a command of 220 bytes into two frames. So a long first try keeps the short tag, and no first try is taken for an entry with a short one.
 
-**Cost.** 3 to 5 bytes on a long command with a key and no `first_try`. After a lost disk, the misuse of a long first try's key goes unseen.
+**Cost.** 3 to 5 bytes on a long command with a key and no `first_try`.
+
+**Still open.** After a lost disk, the misuse of the key of a first try of 180 to 221 bytes goes unseen. Longer ones take two frames anyway, and now have the long tag. A short tag of the key alone would show the misuse,
+but after 100,000 lost entries it would refuse one sound key in 10,000: that harms a correct client to catch a faulty one. `Retry.OpenBugTheKeyOfALongFirstTryTakesNoOtherCommandOnAnotherDisk` is expected to fail.
 
 **Test.** `Retry.AnythingElseUnderALostKeyIsRefused`, `AnotherCommandUnderALostKeyIsNotSentThoughItCameDuringTheSearch` and `KeysWhoseShortTagsClashAreTwoCommands`.

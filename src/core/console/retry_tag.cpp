@@ -13,6 +13,7 @@ namespace {
 static_assert(retry_tag_bits_max - tag_suffix_bits == hash_bits - key_hash_suffix_bits);
 
 constexpr std::size_t short_tag_payload_bytes_min = 180;
+constexpr std::size_t short_tag_payload_bytes_max = 221;  // a longer one takes two frames anyway
 
 std::uint64_t hash_of(const BitWriter& fields) {
     return XXH3_64bits(fields.bytes().data(), fields.bytes().size());
@@ -91,8 +92,9 @@ RetryTag former_tag_as_typed(const Submission& submission, Ticket ticket) {
 
 RetryTag tag_to_send(const Submission& submission, Ticket ticket) {
     const bool is_drawn = submission.first_try || submission.retry_key.empty();
-    return is_drawn && is_long(submission) ? former_tag_of(submission, ticket)
-                                           : retry_tag_of(submission, ticket);
+    const bool fills_a_frame =
+        is_long(submission) && submission.payload.size() <= short_tag_payload_bytes_max;
+    return is_drawn && fills_a_frame ? former_tag_of(submission, ticket) : retry_tag_of(submission, ticket);
 }
 
 std::uint64_t hash_of_names(std::string_view list) {

@@ -523,6 +523,14 @@ TEST_F(Retry, OpenBugAnExpiredCommandStaysSoOnAnotherDisk) {
     expect_open_bug([&] { EXPECT_FALSE(spare.queue().has_next()); });
 }
 
+TEST_F(Retry, TheKeyOfAFirstTryOfSeveralFramesTakesNoOtherCommandOnAnotherDisk) {
+    admit(original);
+    send(original, first_try(keyed("a", std::string(222, 'x'))));
+    admit(spare);
+    catch_up(spare);
+    EXPECT_EQ(spare.offer(keyed("a", "other")).refusal, Refusal::key_reused);
+}
+
 TEST_F(Retry, OpenBugTheKeyOfALongFirstTryTakesNoOtherCommandOnAnotherDisk) {
     admit(original);
     send(original, first_try(keyed("a", std::string(200, 'x'))));
