@@ -1,6 +1,7 @@
 """What a name, a zone or a filter means, as the roster changes."""
 
 import contextlib
+import shutil
 import sqlite3
 import time
 from typing import Any
@@ -60,6 +61,22 @@ def test_a_log_in_which_an_urgent_command_passed_others_can_be_imported(make_mes
     cli("log", "export", "log.jsonl", "--data", console.data)
     siren.stop()
     cli("log", "import", "log.jsonl", "--bundle", siren.bundle, "--data", mesh.folder / "fresh")
+
+
+def test_a_unit_that_moved_and_lost_its_disk_cannot_tell_of_its_zones_earlier_commands(make_mesh: Any, cli: Any) -> None:
+    mesh = make_mesh(consoles=1, relays=2, labels={2: "gate,north", 3: "spare,"})
+    mesh.start()
+    console, spare = mesh.consoles[0], mesh.relays[1]
+    console.send(b"close", targets="zone:north")
+    spare.stop()
+    roster = mesh.folder / "moved.csv"
+    roster.write_text("id,role,zone\n1,console,\n2,relay,north\n3,relay,north\n")
+    cli("provision", roster, "--out", mesh.folder / "bundles", "--rename")
+    shutil.rmtree(spare.data)
+    spare.start()
+    eventually(lambda: spare.status()["caught_up"])
+    console.send(b"open", targets="zone:north")
+    assert [(entry["targets"], entry["verdict"]) for entry in spare.log(2)] == [([3], "unknown"), ([3], "applies")]
 
 
 def test_case_and_the_form_of_an_accent_do_not_split_a_zone(make_mesh: Any) -> None:
