@@ -63,7 +63,7 @@ def test_a_log_in_which_an_urgent_command_passed_others_can_be_imported(make_mes
     cli("log", "import", "log.jsonl", "--bundle", siren.bundle, "--data", mesh.folder / "fresh")
 
 
-def test_a_unit_that_moved_and_lost_its_disk_cannot_tell_of_its_zones_earlier_commands(make_mesh: Any, cli: Any) -> None:
+def test_a_unit_that_moved_and_lost_its_disk_cannot_tell_of_earlier_commands(make_mesh: Any, cli: Any) -> None:
     mesh = make_mesh(consoles=1, relays=2, labels={2: "gate,north", 3: "spare,"})
     mesh.start()
     console, spare = mesh.consoles[0], mesh.relays[1]

@@ -37,11 +37,10 @@ void write_sheet(BitWriter& out, const ReceiptSheet& sheet, LogIndex ceiling) {
 ReceiptSheet read_sheet(BitReader& in, LogIndex ceiling, std::size_t outcomes_max) {
     ReceiptSheet sheet{.first = in.number_up_to(log_index_max) + 1,
                        .through = ceiling - in.number_up_to(ceiling, distance_order)};
-    const std::size_t count = in.number_up_to(minding_count_min + sheet_outcomes_max);
+    std::size_t count = in.number_up_to(minding_count_min + outcomes_max);
     sheet.minds_zones = count >= minding_count_min;
-    sheet.outcomes.resize(sheet.minds_zones       ? count - minding_count_min
-                          : count <= outcomes_max ? count
-                                                  : in.fail());
+    count -= sheet.minds_zones ? minding_count_min : 0;
+    sheet.outcomes.resize(count <= outcomes_max ? count : in.fail());
     for (EntryOutcome& reported : sheet.outcomes) {
         reported.index = sheet.through - in.number_up_to(sheet.through, distance_order);
         reported.outcome = in.flag() ? Outcome::failed : Outcome::done;
