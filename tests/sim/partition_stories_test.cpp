@@ -1,5 +1,6 @@
 // Cuts, fires and what follows a heal.
 #include "sim/stories.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -144,13 +145,26 @@ TEST(CatchUpStory, AQuarterOfTheFieldRefillsEmptyDisksWithLittleAirToSpare) {
     Scenario scenario = incident_field();
     add_load(scenario, nodes(1, 12), 14, 0s, 90s);
     add_fault(scenario, FaultKind::wipe, every_fourth_relay(), 50s, 55s);
-    const auto stalls = on_three_seeds(scenario, 2, [](const Scenario& seeded) {
-        const RunReport report = play(seeded, 145s);
+    for (scenario.seed = 1; scenario.seed <= 3; ++scenario.seed) {
+        const RunReport report = play(scenario, 145s);
         EXPECT_LE(report.accepted.p90, 2);
         EXPECT_THAT(report.cost, testing::Optional(testing::Le(0.9)));
-        return report.stall;
-    });
-    EXPECT_LE(stalls[1], 2);
+        EXPECT_LE(report.stall, 2);
+    }
+}
+
+TEST(CatchUpStory, OpenBugAQuarterOfTheFieldRefillsAtThePeakWithoutHoldingUpTheOrder) {
+    Scenario scenario = incident_field();
+    add_load(scenario, nodes(1, 12), 30, 0s, 90s);
+    add_fault(scenario, FaultKind::wipe, every_fourth_relay(), 50s, 55s);
+    scenario.duration = 100s;
+    double stall = 0;
+    for (scenario.seed = 1; scenario.seed <= 16 && stall <= 2; ++scenario.seed) {
+        const RecordedRun run = simulate(scenario, {});
+        ASSERT_EQ(run.failure, std::nullopt);
+        stall = run.report.stall;
+    }
+    expect_open_bug([&] { EXPECT_LE(stall, 2); });
 }
 
 }  // namespace
