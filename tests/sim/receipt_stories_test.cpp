@@ -45,6 +45,25 @@ TEST(ReceiptStory, AfterABurstOfCommandsToAllRelaysTheAirFallsQuiet) {
     EXPECT_LT(frames, size);  // the idle bound of 0.1 a second
 }
 
+TEST(ReceiptStory, AConsoleThatWasOffHearsFromMoreMembersThanTheMeshKeepsReceiptsOf) {
+    Scenario scenario = field(grid_of(300), 4);
+    for (std::size_t place = 4; place < scenario.nodes.size(); ++place) {
+        scenario.nodes[place].label = {node(place + 1), "", {"gates"}};
+    }
+    Mesh mesh{scenario};
+    warm_up(mesh);
+    const Mesh::Label close = mesh.submit(node(1), {.payload = {1}, .zone = "gates"});
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.submitted().at(close).accepted_at.has_value(); }, 20s));
+    mesh.crash(node(1));
+    mesh.run_for(2min);
+    mesh.boot(node(1));
+    mesh.run_for(90s);
+    mesh.call(node(1), [](Node& console, Instant) {
+        const std::vector<Receipt> receipts = console.commands(1).at(0).progress.receipts;
+        EXPECT_EQ(std::ranges::count(receipts, ReceiptState::delivered, &Receipt::state), 296);
+    });
+}
+
 TEST(ReceiptStory, TheReceiptsOfAZoneLeaveTheAirToTwentyCommandsASecond) {
     constexpr std::size_t count = 1000;
     Mesh mesh{field_with_zone(40), {.simulation = {.targets_report_done = true}}};

@@ -65,7 +65,7 @@ std::optional<ReceiptRequest> ReceiptBoard::offer_request(const Notice& notice) 
 }
 
 void ReceiptBoard::post_request(NodeId console, const ReceiptRequest& request) {
-    Notice notice{request_key_of(console), tip_ * receipt_versions_per_index};
+    Notice notice{request_key_of(console), std::max(tip_ * receipt_versions_per_index, version_min())};
     if (const auto old = gossip_store_.notices().find(notice.key); old != gossip_store_.notices().end()) {
         notice.version = std::max(notice.version, old->second.version + 1);
     }
@@ -94,6 +94,10 @@ bool ReceiptBoard::keep(const Notice& notice) {
     by_version_.emplace(notice.version, notice.key);
     trim();
     return true;
+}
+
+std::uint64_t ReceiptBoard::version_min() const {
+    return by_version_.size() < receipt_notices_max ? 0 : by_version_.begin()->first + 1;
 }
 
 void ReceiptBoard::retire_outdated(LogIndex tip) {

@@ -42,6 +42,8 @@ public:
     // Likewise for a console's request.
     std::optional<ReceiptRequest> offer_request(const Notice& notice);
     void post_request(NodeId console, const ReceiptRequest& request);
+    // A new notice below this version would be retired as soon as it is posted.
+    [[nodiscard]] std::uint64_t version_min() const;
     void retire_outdated(LogIndex tip);
     [[nodiscard]] std::optional<ReceiptSheet> sheet_of(NodeId target) const;
     // The targets whose notices say why that entry failed.

@@ -86,28 +86,33 @@ Duration ReceiptRequests::gap_for(const ReceiptRequest& overdue, Duration excess
     return gap + excess;
 }
 
-// First each target's newest that is new, then the other new ones. The rest take turns.
+// First each target's newest that is new, then the other new ones. The rest take turns, with half the
+// room for those that are unknown: any number of outcomes may never be reported.
 ReceiptRequest ReceiptRequests::choose(const ReceiptRequest& overdue) {
     if (overdue.size() <= request_receipts_max) {
         return overdue;
     }
     ReceiptRequest chosen;
     ReceiptRequest others;
-    ReceiptRequest old;
+    ReceiptRequest unknown;
+    ReceiptRequest delivered;
     std::set<NodeId> targets;
     for (const OpenReceipt& receipt : overdue | std::views::reverse) {
         if (is_new(receipt)) {
             (targets.insert(receipt.target).second ? chosen : others).push_back(receipt);
         } else {
-            old.push_back(receipt);
+            (receipt.delivered ? delivered : unknown).push_back(receipt);
         }
     }
     std::ranges::stable_sort(chosen, {}, &OpenReceipt::delivered);
     chosen.insert(chosen.end(), others.begin(), others.end());
     chosen.resize(std::min(chosen.size(), request_receipts_max));
-    while (chosen.size() < request_receipts_max) {
-        chosen.push_back(old[turn_++ % old.size()]);
-    }
+    const std::size_t room = request_receipts_max - chosen.size();
+    const std::size_t outcomes = std::min(delivered.size(), room - std::min(unknown.size(), room / 2));
+    std::generate_n(std::back_inserter(chosen), room - outcomes,
+                    [&] { return unknown[unknown_turn_++ % unknown.size()]; });
+    std::generate_n(std::back_inserter(chosen), outcomes,
+                    [&] { return delivered[delivered_turn_++ % delivered.size()]; });
     return chosen;
 }
 

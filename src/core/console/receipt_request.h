@@ -41,7 +41,9 @@ private:
     std::map<Question, LogIndex> asked_through_;  // one answer covers the earlier entries too
     bool has_looked_ = false;                     // in this boot
     Duration gap_{};
-    std::size_t turn_ = 0;  // where the next request starts, if they do not all fit one
+    // Where the next request starts, if they do not all fit one.
+    std::size_t unknown_turn_ = 0;
+    std::size_t delivered_turn_ = 0;
 };
 
 }  // namespace emberline

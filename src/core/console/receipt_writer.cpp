@@ -270,7 +270,7 @@ LogIndex ReceiptWriter::first_vouched(LogIndex through) {
     return first;
 }
 
-Notice ReceiptWriter::flood() {
+Notice ReceiptWriter::flood(std::uint64_t version_min) {
     const LogIndex through =
         unposted_ == 0 && !floods_owed_.empty() ? *floods_owed_.rbegin() : known_.through;
     const std::span all{known_.outcomes};
@@ -282,7 +282,8 @@ Notice ReceiptWriter::flood() {
         first_vouched(through), through, {carried.begin(), carried.end()}, boot_, rosters_may_differ()};
     std::erase_if(sheet.outcomes, [&](const EntryOutcome& outcome) { return outcome.index > through; });
     floods_owed_.erase(floods_owed_.lower_bound(std::min(sheet.first, through)), floods_owed_.end());
-    version_ = std::max(version_ + 1, std::max(log_.tip().index, sheet.through) * receipt_versions_per_index);
+    version_ = std::max(
+        {version_ + 1, version_min, std::max(log_.tip().index, sheet.through) * receipt_versions_per_index});
     return receipt_notice(self_.id, version_, sheet);
 }
 
@@ -314,7 +315,7 @@ std::optional<Notice> ReceiptWriter::take_notice(Instant now, const Unicaster& u
         return std::nullopt;
     }
     if (floods) {
-        last_ = flood();
+        last_ = flood(board != nullptr ? board->version_min() : 0);
         reasons_owed_.clear();
     } else {
         unposted_ = 0;

@@ -413,6 +413,24 @@ TEST(ReceiptRequests, MoreThanOneRequestHoldsTakeTurns) {
     EXPECT_EQ(asked_for.size(), open.size());
 }
 
+TEST(ReceiptRequests, OutcomesThatNobodyReportsDoNotCrowdOutAnUnknownReceipt) {
+    ReceiptRequest open{{NodeId{1}, 1}};
+    for (std::uint16_t id = 2; id <= 300; ++id) {
+        open.push_back({NodeId{id}, 1, true});
+    }
+    ReceiptRequests requests;
+    int late_requests = 0;
+    for (Instant now; now < Instant{1h}; now += 2500ms) {
+        if (const ReceiptRequest request = requests.look(now, open, 1);
+            !request.empty() && now > Instant{10min}) {
+            ++late_requests;
+            EXPECT_EQ(request.size(), request_receipts_max);
+            EXPECT_EQ(std::ranges::count(request, open[0]), 1);
+        }
+    }
+    EXPECT_GE(late_requests, 3);
+}
+
 TEST(ReceiptRequests, ANewOneReplacesTheLastAtEveryNodeThoughTheLogHasNotGrown) {
     GossipStore at_console;
     GossipStore at_relay;
