@@ -270,7 +270,8 @@ LogIndex ReceiptWriter::first_vouched(LogIndex through) {
     return first;
 }
 
-Notice ReceiptWriter::flood(std::uint64_t version_min) {
+Notice ReceiptWriter::flood(const ReceiptBoard* board) {
+    const std::uint64_t version_min = board != nullptr ? board->version_min() : 0;
     const LogIndex through =
         unposted_ == 0 && !floods_owed_.empty() ? *floods_owed_.rbegin() : known_.through;
     const std::span all{known_.outcomes};
@@ -315,7 +316,7 @@ std::optional<Notice> ReceiptWriter::take_notice(Instant now, const Unicaster& u
         return std::nullopt;
     }
     if (floods) {
-        last_ = flood(board != nullptr ? board->version_min() : 0);
+        last_ = flood(board);
         reasons_owed_.clear();
     } else {
         unposted_ = 0;

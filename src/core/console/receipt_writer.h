@@ -49,7 +49,7 @@ private:
     void take_saved_reports(Instant now);
     // False if any has no way.
     bool send_unicasts(const Unicaster& unicast);
-    [[nodiscard]] Notice flood(std::uint64_t version_min);
+    [[nodiscard]] Notice flood(const ReceiptBoard* board);
     // Where a sheet that ends there begins.
     [[nodiscard]] LogIndex first_vouched(LogIndex through);
     [[nodiscard]] bool rosters_may_differ() const;
