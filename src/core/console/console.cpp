@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "core/base/deadline.h"
 #include "core/console/overtaking.h"
 #include "core/console/retry_tag.h"
 #include "core/log/command_body.h"
@@ -278,7 +279,7 @@ void Console::note_entry(BookedCommand& command, const Entry& entry, std::option
     progress.proof = entry.proof.kind == ProofKind::in_pack ? ProofKind::signature : entry.proof.kind;
     for (Receipt& receipt : progress.receipts) {
         if (const std::optional<ReceiptSheet> sheet = receipts_.sheet_of(receipt.target)) {
-            raise(progress, receipt, *sheet);
+            raise(command, receipt, *sheet);
         }
     }
     // Ordering tells the queue of its own stamps.
@@ -310,8 +311,17 @@ ReceiptRequest Console::open_receipts() {
 }
 
 // A receipt only moves forward, so that a target that was wiped cannot take back its "done".
-bool Console::raise(CommandUpdate& progress, Receipt& receipt, const ReceiptSheet& sheet) const {
-    const ReceiptState heard = receipt_for(sheet, progress.index.value());
+bool Console::raise(BookedCommand& command, Receipt& receipt, const ReceiptSheet& sheet) {
+    CommandUpdate& progress = command.progress;
+    ReceiptState heard = receipt_for(sheet, progress.index.value());
+    if (heard == ReceiptState::delivered && is_revised_ && !sheet.minds_zones &&
+        !command.submission.zone.empty()) {
+        return false;
+    }
+    if (heard == ReceiptState::done && receipt.state < heard &&
+        std::ranges::count(twins_, receipt.target) == 0 && done_hold_.hold(receipt.target, *progress.index)) {
+        heard = ReceiptState::delivered;
+    }
     const bool moves = receipt.state < ReceiptState::done && heard > receipt.state;
     if (moves) {
         const bool is_disputed =
@@ -329,6 +339,7 @@ void Console::set_twins(std::vector<NodeId> twins, Stamp since) {
         return;
     }
     twins_ = std::move(twins);
+    release_done({});
     for (auto& [sequence, command] : book_.by_sequence()) {
         for (Receipt& receipt : command.progress.receipts) {
             if (receipt.state == ReceiptState::done && command.progress.stamp > since &&
@@ -340,12 +351,27 @@ void Console::set_twins(std::vector<NodeId> twins, Stamp since) {
     }
 }
 
+void Console::release_done(Instant now) {
+    for (const auto& [target, sheet] : done_hold_.release(now, twins_)) {
+        on_receipts(target, sheet);
+    }
+}
+
+void Console::on_timer(Instant now) {
+    queue_.on_timer(now);
+    release_done(now);
+}
+
+std::optional<Instant> Console::next_deadline() const {
+    return earliest({queue_.next_deadline(), done_hold_.next_deadline()});
+}
+
 void Console::on_receipts(NodeId target, const ReceiptSheet& sheet) {
     for (auto& [sequence, command] : book_.by_sequence()) {
         CommandUpdate& progress = command.progress;
         const auto receipt = std::ranges::lower_bound(progress.receipts, target, {}, &Receipt::target);
         if (progress.index && receipt != progress.receipts.end() && receipt->target == target &&
-            raise(progress, *receipt, sheet)) {
+            raise(command, *receipt, sheet)) {
             book_.save(command);
         }
     }

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "core/console/command_queue.h"
+#include "core/console/done_hold.h"
 #include "core/console/receipt_board.h"
 #include "core/log/stored_entry.h"
 
@@ -35,11 +36,17 @@ public:
 
     // An entry under this console's id.
     void on_own_entry(LogIndex index, const StoredEntry& stored);
+    // Call it before on_receipts(), with the sheet's boot.
+    void hear_boot(Instant now, NodeId target, BootTag boot) { done_hold_.hear(now, target, boot); }
     void on_receipts(NodeId target, const ReceiptSheet& sheet);
+    void on_timer(Instant now);
+    [[nodiscard]] std::optional<Instant> next_deadline() const;
     // Call it about once a second. Mesh time has kept pace with real time after `unbroken`.
     void set_mesh_time(Instant now, Stamp present, std::optional<Stamp> unbroken);
     // A zone may have members that this console does not know, so no command to one is confirmed from now on.
     void on_roster_outdated();
+    // Its own roster is not the first, so a unit that has yet to hear of that may vouch for too much.
+    void on_roster_revised() { is_revised_ = true; }
     // Two units run under each of these ids. Their "done" proves nothing, now or on commands stamped after
     // `since`.
     void set_twins(std::vector<NodeId> twins, Stamp since);
@@ -55,15 +62,18 @@ private:
     void note_unbooked(const Entry& entry);
     void note_entry(BookedCommand& command, const Entry& entry, std::optional<Verdict> verdict);
     // False if the sheet is no news.
-    bool raise(CommandUpdate& progress, Receipt& receipt, const ReceiptSheet& sheet) const;
+    bool raise(BookedCommand& command, Receipt& receipt, const ReceiptSheet& sheet);
+    void release_done(Instant now);
     [[nodiscard]] CommandReport report_of(const BookedCommand& command) const;
 
     OwnLog log_;
     const ReceiptBoard& receipts_;
     bool can_sign_;
     bool is_outdated_ = false;
+    bool is_revised_ = false;
 
     std::vector<NodeId> twins_;
+    DoneHold done_hold_;
     CommandBook book_;
     CommandQueue queue_;
 };
