@@ -9,8 +9,9 @@ namespace emberline {
 std::optional<FieldCensus> take_census(const OrderDeskOptions& options, const OrderDesk& desk,
                                        Output& output) {
     using std::chrono::seconds;
+    constexpr double timeouts = 5;  // a thousand units take two minutes to answer, and may be called twice
     const seconds patience = std::chrono::floor<seconds>(std::min<std::chrono::duration<double>>(
-        std::chrono::duration<double>{options.timeout_s}, patience_max));
+        std::chrono::duration<double>{timeouts * options.timeout_s}, patience_max));
     output.progress(0, "asking which units are in the field");
     const auto began = std::chrono::steady_clock::now();
     const std::vector<nlohmann::json> rows =

@@ -10,14 +10,12 @@
 namespace emberline {
 namespace {
 
-constexpr double timeout_default_s = 300;  // for each step; a census of a thousand units takes half of it
-
 struct RevokeOptions {
     std::vector<std::string> units;
     bool new_key = false;
     bool update_register = false;
     bool despite_gap = false;
-    OrderDeskOptions desk{.timeout_s = timeout_default_s};
+    OrderDeskOptions desk;
 };
 
 // A second register that signs on from an earlier order would leave its change out of force for good.
@@ -249,7 +247,7 @@ bool see_through(const RevokeOptions& options, OrderDesk& desk, OrderHistory& hi
 std::string prepare_key(const RevokeOptions& options, OrderDesk& desk, Output& output) {
     const std::optional<FieldCensus> census = take_census(options.desk, desk, output);
     if (!census) {
-        return "The census of the units has not ended.";
+        return "The census of the units has not ended, and needs a longer --timeout.";
     }
     Register known;
     {

@@ -291,7 +291,7 @@ def test_the_key_does_not_change_while_a_unit_lacks_its_authority(make_mesh: Cal
     cli("provision", "nodes.csv", "--add-authority")
     mesh.start()
     words = ("revoke", stolen.id, "--data", console.data, "--timeout", PATIENCE_S)
-    assert "would shut out 2, 3, 4, 5," in cli(*words, code=4).stdout
+    assert "have not shown their bundles" in cli(*words, code=4).stdout
     console.send(b"the order goes on", targets=late[0].id, wait="delivered")
 
     for relay in late:
