@@ -11,6 +11,6 @@ Now a console with no keys stops at an introduction that lacks it, and at an ord
 
 **Cost.** One entry for each console of such a mesh, and one more whenever a console starts on an empty disk.
 
-**Left open.** A console that has never run with its keys. No node can tell it from one that still runs without them, whose commands must count.
+**Left open.** A console that has never run with its keys. No node can tell it from one that still runs without them, whose commands must count (`Proofs.OpenBugNobodyCanPassForAConsoleThatHasNeverRunWithItsKeys`, expected to fail).
 
 **Tests.** `VerdictStory.NobodyCanPassForAConsoleThatHasItsKeysAndHasSentNothing`, `AConsoleFromAnOldRegisterIsDisownedEvenIfItCameBeforeTheFirstProof`, `ARevokedConsoleWithNoKeysKnowsWhichOfItsCommandsAreForged`.

@@ -42,6 +42,11 @@ Bundle BundleMaker::new_bundle(NodeId id) const {
         bundle.config.credentials = issuer_->credentials_for(id);
     }
     apply_history(known_.history, bundle.config);
+    // An old copy's key would leave out the units that it lacks. `revoke` asks the mesh for those first.
+    if (known_.may_lack_revisions) {
+        std::erase_if(bundle.config.orders.open,
+                      [](const Bytes& order) { return read_order_as<KeyPage>(order).has_value(); });
+    }
     bring_up_to_date(bundle.config);
     return bundle;
 }

@@ -52,8 +52,7 @@ std::string describe_extension(const Provisioned& done, const std::string& folde
     }
     if (!done.voided.empty() && !done.changes_key) {
         words +=
-            "They can read along until that command has changed the key. Every unit needs a bundle with the "
-            "authority key by then.\n";
+            "They can read along until that command has changed the key. It first finds out who needs it.\n";
     }
     if (!done.voided_earlier.empty()) {
         words += fmt::format(

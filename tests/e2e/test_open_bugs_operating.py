@@ -44,6 +44,21 @@ def test_an_old_folder_makes_no_console_current_with_a_stale_zone(cli: Cli, tmp_
     assert zones_in(folder / "1")[2] == ["north"] or not is_current
 
 
+@open_bug("offline, provision cannot tell an old copy of a whole folder")
+def test_a_console_from_an_old_folder_brings_no_key_that_leaves_a_relay_out(cli: Cli, tmp_path: Path) -> None:
+    def page_sizes(folder: str) -> list[int]:
+        cli("provision", "console.csv", "--out", folder, "--replace", 1)
+        return [len(page) for page in read(tmp_path / folder / "1/node.json")["orders"]["open"][1:]]
+
+    with setting_the_scene():
+        provision(cli, tmp_path, "1,console,", "2,relay,", "3,relay,")
+        shutil.copytree(tmp_path / "bundles", tmp_path / "backup")
+        provision(cli, tmp_path, "4,relay,")
+        (tmp_path / "console.csv").write_text("id,role\n1,console\n")
+        old, current = page_sizes("backup"), page_sizes("bundles")
+    assert old in ([], current)
+
+
 @open_bug("orders count in sequence")
 def test_an_unused_spare_shuts_no_console_out_when_another_is_replaced(make_mesh: Callable[..., LiveMesh],
                                                                        cli: Cli) -> None:

@@ -158,6 +158,12 @@ def test_a_console_that_is_written_anew_brings_no_order_against_another(bundles:
     assert read(bundles / "2/node.json") == read(tmp_path / "spare/node.json")
 
 
+def test_a_console_from_a_restored_register_leaves_the_new_key_to_revoke(bundles: Path, provision: Cli) -> None:
+    (bundles / "names.json").unlink()
+    provision("id,role\n2,console\n", "--replace", 2)
+    assert len(read(bundles / "2/node.json")["orders"]["open"]) == 1
+
+
 def test_a_replacement_names_the_earlier_orders_that_it_brings(bundles: Path, provision: Cli, cli: Cli) -> None:
     provision(ROSTER, "--replace", 2)
     assert "also bring the earlier orders against 2." in cli("provision", "roster.csv", "--replace", 1).stdout

@@ -285,6 +285,13 @@ TEST_F(Proofs, OpenBugALongBroadcastThatARelayMakesUpIsForged) {
     expect_open_bug([&] { EXPECT_THAT(findings_at(gate), ElementsAre(forged)); });
 }
 
+TEST_F(Proofs, OpenBugNobodyCanPassForAConsoleThatHasNeverRunWithItsKeys) {
+    inject({.payload = bytes_of("open"), .targets = {gate}});
+    NodeConfig upgraded = config_of(gate);
+    upgraded.credentials.value().policy.added_later = true;
+    expect_open_bug([&] { EXPECT_THAT(findings_at(upgraded), ElementsAre(forged)); });
+}
+
 // All that the node has is its bundle, and the revoked unit has the key in that too.
 TEST_F(Proofs, OpenBugAnOldCommandIsNotAuthenticInALogThatARevokedUnitMakesUp) {
     const Message open = stamp({of_length(10, {gate})});
