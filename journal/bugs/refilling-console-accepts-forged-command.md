@@ -10,6 +10,6 @@ Waiting for the refill would have needed nothing on the air, but a replacement w
 
 **Cost.** One flood for each leap of a console that then sends, and one round trip to a neighbour for its first command. A command whose own entry lies in a gap is `pending` until that is refilled.
 
-**Left open.** A console with no keys at all asks nothing. If it came from a register that is older than the mesh's authority, it can say `accepted` until it has fetched one entry with a proof.
+The first fix left out consoles with no keys, and a story showed one from an old register saying `accepted` before it had fetched any proof. So the answer also says whether the log has proofs. If it has, such a console waits for its refill, and leaves a command `pending` for good if it still cannot tell.
 
-**Tests.** `VerdictSeeds.AConsoleThatHasLeaptOverItsRevocationCallsNoCommandAccepted`, `VerdictStory.AConsoleThatIsFetchingTheLogNeedsNoRefillToCallItsCommandAccepted`.
+**Tests.** `VerdictSeeds.AConsoleThatHasLeaptOverItsRevocationCallsNoCommandAccepted`, `VerdictStory.AConsoleThatIsFetchingTheLogNeedsNoRefillToCallItsCommandAccepted`, `AConsoleFromAnOldRegisterCallsNoForgedCommandAcceptedWhileItFetchesTheLog`.

@@ -54,7 +54,7 @@ std::vector<CommandReport> Node::commands(std::size_t count_max) const {
 CommandReport Node::Parts::as_told(CommandReport report) const {
     CommandUpdate& progress = report.progress;
     if (progress.state != CommandState::accepted || progress.index || !progress.stamp ||
-        !config_.credentials) {
+        (!config_.credentials && log_.first_index() > 1 && !verifier_.has_seen_proofs())) {
         return report;
     }
     if (log_.first_index() > 1 && !order_watch_.may_lack_some() && !revocation_.is_void()) {
@@ -122,7 +122,9 @@ void Node::Parts::on_entry(LogIndex index, const StoredEntry& entry) {
     if (!is_stamped_here && !is_in_prefix && config_.orders.own_since > 0) {
         return;  // it may be the replaced unit's, and must answer no retry until that is known
     }
-    if (verifier_.needs_check(index, is_stamped_here) || (is_stamped_here && may_lack_order_before(index))) {
+    const bool may_be_void =
+        !order_count_.knows_all_through(index) || (!config_.credentials && verifier_.has_seen_proofs());
+    if (verifier_.needs_check(index, is_stamped_here) || (is_stamped_here && may_be_void)) {
         own_unchecked_[index] = entry;
     } else {
         own_unchecked_.erase(index);
@@ -145,16 +147,10 @@ void Node::Parts::hear_authority(const Notice& notice) {
     if (const auto changed = std::ranges::mismatch(before, after).in2; changed != after.end()) {
         verifier_.look_again(*changed, log_);
     }
-    if (config_.credentials) {
-        order_count_.answer();
-    }
+    order_count_.answer(verifier_.has_seen_proofs());
     if (console_) {
         check_own_entries();
     }
-}
-
-bool Node::Parts::may_lack_order_before(LogIndex index) const {
-    return config_.credentials && !order_count_.knows_all_through(index);
 }
 
 // A console tells of its own entries what any reader of its log is told.
@@ -163,9 +159,12 @@ void Node::Parts::check_own_entries() {
     trust_.set_signs_all(!verifier_.has_taken_over());
     std::erase_if(own_unchecked_, [this](const auto& own) {
         const LogIndex index = own.first;
-        if (may_lack_order_before(index)) {
+        if (!order_count_.knows_all_through(index)) {
             order_count_.ask();
             return false;
+        }
+        if (!config_.credentials && revocation_.is_void() && !verifier_.proofs_seen().shuts_out) {
+            return false;  // it may be from an old register, and nothing says whether it is
         }
         StoredEntry stored = own.second;
         const bool is_stamped_here = !console_->book().find_stamped(stored.stamp).empty();
@@ -206,9 +205,7 @@ void Node::Parts::look_at_meaning(Instant now, Stamp mesh_time) {
     if (config_.credentials && order_watch_.may_lack_some()) {
         order_watch_.look(now, health_.is_caught_up() && transport_->status(now).neighbours > 0);
     }
-    if (config_.credentials) {
-        order_count_.answer();
-    }
+    order_count_.answer(verifier_.has_seen_proofs());
     if (!own_unchecked_.empty()) {
         check_own_entries();
     }

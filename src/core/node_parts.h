@@ -60,7 +60,6 @@ private:
     void on_entry(LogIndex index, const StoredEntry& entry);
     void hear_authority(const Notice& notice);
     void check_own_entries();
-    [[nodiscard]] bool may_lack_order_before(LogIndex index) const;
     [[nodiscard]] CommandReport as_told(CommandReport report) const;
     void look_at_meaning(Instant now, Stamp mesh_time);
 
@@ -105,7 +104,7 @@ private:
     Troubles troubles_;
     Installation installation_;
     OrderWatch order_watch_;
-    OrderCount order_count_{log_, revocation_.chain(), order_watch_, gossip_store_};
+    OrderCount order_count_{config_, log_, revocation_.chain(), order_watch_, gossip_store_};
     std::map<LogIndex, StoredEntry> own_unchecked_;  // the console has not been told of these yet
     Duration retry_delay_{};
     SignOff sign_off_ = SignOff::no;

@@ -64,7 +64,7 @@ public:
         mesh.boot(unit);
     }
 
-    void boot_keyless_console(NodeId unit) {
+    void boot_keyless_console(NodeId unit, Duration then = 30s) {
         NodeConfig keyless = mesh.host(unit).config();
         keyless.role = Role::console;
         keyless.credentials.reset();
@@ -73,7 +73,7 @@ public:
         mesh.host(unit).install(keyless);
         mesh.act(ActionKind::wipe_disk, unit);
         mesh.boot(unit);
-        mesh.run_for(30s);
+        mesh.run_for(then);
     }
 
     // As `provision --add-authority` writes it.
@@ -408,6 +408,36 @@ TEST_F(VerdictStory, AConsoleFromAnOldRegisterIsDisownedEvenIfItCameBeforeTheFir
     mesh.crash(node(8));
     mesh.boot(node(8));
     EXPECT_EQ(mesh.submitted().at(send(node(8))).refusal, Refusal::revoked);
+}
+
+TEST_F(VerdictStory, AConsoleFromAnOldRegisterCallsNoForgedCommandAcceptedWhileItFetchesTheLog) {
+    for (int count = 0; count < 400; ++count) {
+        send(node(1));
+    }
+    outcome_of(send(node(1), {gate}));
+    boot_keyless_console(node(8), 0s);
+    const Mesh::Label label = send(node(8), {}, 20);
+    EXPECT_FALSE(mesh.run_until([&] { return progress_of(label).state == CommandState::accepted; }, 60s));
+    EXPECT_EQ(log_at(gate).back().verdict, Verdict::forged);
+}
+
+TEST_F(VerdictStory, AConsoleInAMeshWithNoAuthorityNeedsNoRefillToCallItsCommandAccepted) {
+    for (int id = 1; id <= 8; ++id) {
+        NodeConfig keyless = mesh.host(node(id)).config();
+        keyless.credentials.reset();
+        mesh.crash(node(id));
+        mesh.host(node(id)).install(keyless);
+        mesh.boot(node(id));
+        mesh.run_for(20s);
+    }
+    for (int count = 0; count < 1500; ++count) {
+        send(node(1));
+    }
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.delivered_count(gate) == 1500; }, 10min));
+    boot_keyless_console(node(2), 0s);
+    const Mesh::Label label = send(node(2), {gate});
+    ASSERT_TRUE(mesh.run_until([&] { return progress_of(label).state == CommandState::accepted; }, 60s));
+    EXPECT_GT(mesh.status(node(2)).entries_missing, 0);
 }
 
 TEST_F(VerdictStory, ARevokedConsoleWithNoKeysKnowsWhichOfItsCommandsAreForged) {

@@ -30,24 +30,27 @@ void OrderCount::ask() {
 void OrderCount::hear(const Notice& notice) {
     BitReader in{notice.body};
     const auto count = static_cast<OrderNumber>(notice.body.empty() ? 0 : in.number_up_to(~OrderNumber{0}));
-    if (in.ok() && notice.version <= log_index_max && gossip_store_.post(notice) && !notice.body.empty()) {
+    const bool is_of_use = !notice.body.empty() && (!in.flag() || config_.credentials);
+    if (in.ok() && notice.version <= log_index_max && gossip_store_.post(notice) && is_of_use) {
         counted_through_ = notice.version;
         count_ = count;
     }
 }
 
-void OrderCount::answer() {
+void OrderCount::answer(bool has_seen_proofs) {
     const auto held = gossip_store_.notices().find(key);
     if (held == gossip_store_.notices().end() || !held->second.body.empty()) {
         return;
     }
     const LogIndex through = held->second.version;
-    if (log_.first_index() > 1 || log_.is_halted() || log_.state().judged.index < through) {
+    if (log_.first_index() > 1 || log_.is_halted() || log_.state().judged.index < through ||
+        (has_seen_proofs && !config_.credentials)) {
         return;
     }
     BitWriter out;
     out.number(static_cast<std::uint64_t>(std::ranges::count_if(
         orders_.links(), [&](const OrderChain::Link& link) { return link.index <= through; })));
+    out.flag(has_seen_proofs || (config_.credentials && !config_.credentials->policy.added_later));
     hear({key, through, std::move(out).take()});
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/port/config.h"
 #include "core/proof/order_watch.h"
 
 namespace emberline {
@@ -7,25 +8,28 @@ namespace emberline {
 // Tells a console whether it knows every order before an entry of its own. One that has leapt over part of
 // the log gets that part's orders as notices, and nothing says when the last has come. So it asks how many
 // there are, and any node with the whole log answers. The mesh has one such notice, for the furthest index.
+// A console with no keys cannot count orders, and is content only to hear that the log has no proof at all.
 class OrderCount {
 public:
     static constexpr NoticeKey key{.topic = Topic::unit_order};
 
-    OrderCount(const Log& log, const OrderChain& orders, const OrderWatch& watch, GossipStore& gossip_store)
-        : log_(log), orders_(orders), watch_(watch), gossip_store_(gossip_store) {}
+    OrderCount(const NodeConfig& config, const Log& log, const OrderChain& orders, const OrderWatch& watch,
+               GossipStore& gossip_store)
+        : config_(config), log_(log), orders_(orders), watch_(watch), gossip_store_(gossip_store) {}
 
     // The log's new tip may be an order, which the chain passes over unless it has all those before.
     void note_possible_order(LogIndex index);
     [[nodiscard]] bool knows_all_through(LogIndex index) const;
     void ask();
     void hear(const Notice& notice);
-    // Call it now and then at a node that reads orders.
-    void answer();
+    // Call it now and then.
+    void answer(bool has_seen_proofs);
 
 private:
     // No order after this index has passed unread.
     [[nodiscard]] LogIndex last_unread() const;
 
+    const NodeConfig& config_;
     const Log& log_;
     const OrderChain& orders_;
     const OrderWatch& watch_;
