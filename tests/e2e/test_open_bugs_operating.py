@@ -13,6 +13,7 @@ from live_bridge import ANSWERS, COMMANDS, await_answer, end, start_bridge
 from live_mesh import LiveMesh, LiveNode, eventually
 from test_interruptions import zones_in
 from test_open_bugs import open_bug, setting_the_scene
+from test_proofs import edit_document
 from test_register import Cli, read, voided
 
 STATUS = "emberline/1/status"
@@ -57,6 +58,30 @@ def test_a_console_from_an_old_folder_brings_no_key_that_leaves_a_relay_out(cli:
         (tmp_path / "console.csv").write_text("id,role\n1,console\n")
         old, current = page_sizes("backup"), page_sizes("bundles")
     assert old in ([], current)
+
+
+def restore_alone(register: Path, backup: str) -> None:
+    """Newer bundles beside it would show that it is old."""
+    shutil.rmtree(register.parent)
+    register.parent.mkdir()
+    register.write_text(backup)
+
+
+@open_bug("revisions of the roster follow the provisioning machine's clock")
+def test_two_rosters_never_share_a_revision_though_the_clock_is_behind(cli: Cli, tmp_path: Path) -> None:
+    register = tmp_path / "bundles/mesh.json"
+    revisions = []
+    with setting_the_scene():
+        provision(cli, tmp_path, "1,console,", "2,relay,south")
+        ahead = 4 * 10**9  # as if the clock had since gone back
+        edit_document(register, lambda document: document["names"].update(revision=ahead))
+        backup = register.read_text()
+        for zone in ("north", "east"):
+            restore_alone(register, backup)
+            provision(cli, tmp_path, "1,console,", f"2,relay,{zone}", rename=True)
+            revisions.append(read(register)["names"]["revision"])
+        assert min(revisions) > ahead
+    assert revisions[0] != revisions[1]
 
 
 @open_bug("orders count in sequence")
