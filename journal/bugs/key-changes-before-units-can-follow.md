@@ -13,7 +13,7 @@ Then it reads the console's whole log, which finds and refills what is damaged t
 
 Letting a unit object to a key would have been quicker, and would have let a thief object too.
 
-**Cost.** The key changes later by a census, which takes 40 to 75 s on 600 nodes, and by the reading of the log. A stolen relay keeps its powers meanwhile. If `revoke` is interrupted in that time, the key changes only when it is run again.
+**Cost.** The key changes later by a census, and by the reading of the log. One run on 600 idle processes with zones and a short log took 97 s in all. A stolen relay keeps its powers meanwhile. If `revoke` is interrupted in that time, the key changes only when it is run again.
 
 **Left open.** A unit that is off, or that the census misses, is not seen. A console that started at the present cannot vouch for the entries that it skipped. A key that a console's bundle brings is checked by nobody, so a register that is known to be a copy puts none there. An old copy of the whole folder still does: `test_a_console_from_an_old_folder_brings_no_key_that_leaves_a_relay_out`, expected to fail.
 
