@@ -124,7 +124,7 @@ TEST_F(RegimeStory, UnderHeavyLoadOnlyANodeThatLagsMoreThanAllDoAsksForSlots) {
     EXPECT_GT(hunger_at(60), 2);
 }
 
-TEST_F(RegimeStory, ABacklogInTheMeshKeepsANodeHeavyButDoesNotMakeItSo) {
+TEST_F(RegimeStory, ABacklogInTheMeshKeepsOnlyABusyNodeHeavyAndDoesNotMakeItSo) {
     RegimeJudge relay = judge_of(Role::relay);
     const auto is_heavy_after = [&](int rate) {
         for (int fragment = 0; fragment < 10 * rate; ++fragment) {
@@ -133,9 +133,14 @@ TEST_F(RegimeStory, ABacklogInTheMeshKeepsANodeHeavyButDoesNotMakeItSo) {
         }
         return relay.regime().uses_every_slot;
     };
+    node.waiting = 100;
     EXPECT_FALSE(is_heavy_after(3));
     EXPECT_TRUE(is_heavy_after(30));
     EXPECT_TRUE(is_heavy_after(3));
+    node.waiting = 5;
+    EXPECT_TRUE(is_heavy_after(30));
+    EXPECT_TRUE(is_heavy_after(11));
+    EXPECT_FALSE(is_heavy_after(3));
 }
 
 TEST_F(RegimeStory, ANodeBehindAQueueIsHeavyWhileRowsKeepComing) {

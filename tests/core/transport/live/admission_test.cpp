@@ -113,6 +113,18 @@ TEST(Admission, LongMessagesOfWhichNoRowHasComeYetCountByTheirFragments) {
     EXPECT_NEAR(relay.worst_backlog(0), 300, 10);
 }
 
+TEST(Admission, AFieldThatCarriesLittleSlowsTheConsolesBeforeItsRowsAreDropped) {
+    const auto total_after = [](Duration waited, std::uint64_t backlog) {
+        return Consoles{{greedy},
+                        {.backlog = backlog, .commit_point_age = waited, .waited = waited, .intake = 10}}
+            .total();
+    };
+    EXPECT_GT(total_after(4s, 100), 30);
+    EXPECT_LT(total_after(8s, 100), 10);
+    EXPECT_LT(total_after(10s, 100), 2);
+    EXPECT_GT(total_after(10s, 15), 30);  // they only wait for a collection
+}
+
 TEST(Admission, NobodyWaitsForANodeThatIsCrawlingOrFarBehind) {
     const Consoles crawling{{greedy}, {.backlog = 180, .commit_point_age = 4s, .intake = 2}};
     const Consoles returned{{greedy}, {.backlog = 5000, .commit_point_age = 60s, .intake = 30}};

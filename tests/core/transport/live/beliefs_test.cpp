@@ -121,6 +121,37 @@ TEST_F(BeliefsTest, UnderHeavyLoadAFreshLackOfAnOldGenerationGoesFirstButSoonGoe
     EXPECT_GT(offers_in_a_hundred(newer), 85);
 }
 
+struct PausedOrderTest : BeliefsTest {
+    // Of a hundred, to a neighbour that lacks rows of these two generations only.
+    int offers_of_the_first(Generation first, Generation second) {
+        const Tally holding{first_stamp_of(newer) - 1, 0};
+        fill_up(buffer, now, first, 0, width);
+        fill_up(buffer, now, second, 0, width);
+        beliefs.hear_report(now, add_neighbour(),
+                            {holding, holding, {{newer, width}, {first, width - 1}, {second, width - 5}}}, {},
+                            buffer, true);
+        int count = 0;
+        for (int turn = 0; turn < 100; ++turn) {
+            const Offer offer =
+                beliefs.best_offer(now, neighbours, buffer,
+                                   {.volunteers = true, .heavy = true, .first_open = first_open}, random);
+            count += offer.generations && offer.generations->first == first ? 1 : 0;
+        }
+        return count;
+    }
+
+    Generation first_open = newer;
+};
+
+TEST_F(PausedOrderTest, UnderHeavyLoadALackIsServedHoweverFarPastTheHoldingItLies) {
+    EXPECT_GT(offers_of_the_first(newer + 8 * epoch_generations, newer + 9 * epoch_generations), 85);
+}
+
+TEST_F(PausedOrderTest, AfterAPowerCutTheOldestLackStillGoesFirst) {
+    first_open = newer + epoch_generations;
+    EXPECT_GT(offers_of_the_first(newer + 40 * epoch_generations, newer + 41 * epoch_generations), 85);
+}
+
 TEST_F(BeliefsTest, UnderHeavyLoadALackThatIsReportedAgainAndAgainStaysFresh) {
     heavy = true;
     const NeighbourIndex behind = add_neighbour();
