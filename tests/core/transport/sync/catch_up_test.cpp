@@ -356,6 +356,18 @@ TEST(CatchUp, ANodeThatRowsKeepReachingLagsTwiceAsFarBeforeItLeaps) {
     EXPECT_TRUE(fed.asks_within(1s, 500, 500));
 }
 
+TEST(CatchUp, RowsFromConsolesThatWereCutOffTooDoNotHideTheCut) {
+    const auto asks_after_learning_of = [](std::uint64_t messages) {
+        LaggingNode fed;
+        fed.node.waiting = 30;
+        EXPECT_FALSE(fed.asks_within(8s, 0, 30));
+        fed.node.waiting += messages;
+        return fed.asks_within(1s, fed.node.waiting, 30);
+    };
+    EXPECT_TRUE(asks_after_learning_of(150));
+    EXPECT_FALSE(asks_after_learning_of(30));
+}
+
 TEST(CatchUp, AServerComparesLogsBeforeItServes) {
     RepairMesh mesh(2, 1);
     const std::vector<Bytes> entries = log_of(20);

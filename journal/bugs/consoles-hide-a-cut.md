@@ -1,0 +1,28 @@
+# A region that was cut off with consoles waited 9 s before it began to catch up
+
+Found by the tester of the bounds (K59). In `cut-at-peak`, catch-up took 15 to 27 s.
+
+**Cause.** A node that rows keep reaching is taken to be slow, not cut off, and does not leap. The region's own consoles had kept it fed. After the heal it gathered live rows until its neighbours dropped them,
+and only then leapt and fetched the same commands again.
+
+**Fix.** A long wait that ends in news of over 48 messages at once is a cut, rows or not.
+
+With [the fixes of heavy load](stood-order-serves-no-lack.md), catch-up went from 23 to 6.6 s on seed 7 and from 10 to 6.5 s on seed 8, but from 15 to 20 s on the fresh seed 9, which was not traced.
+
+**Test.** `CatchUp.RowsFromConsolesThatWereCutOffTooDoNotHideTheCut`. `OpenBug.AfterAShortCutAtThePeakARegionCatchesUpAndDelaysNobodyElse` shows what is left.
+
+## What the channel allows
+
+A listener has 113 slots a second, and at 30% loss gets 79 frames if one neighbour at a time sends and all else is quiet. A region must also pass them on, and [the best schedules](../admission.md#how-far-from-the-floor) carry about 50.
+Live commands take their share of either. Each limit is the backlog divided by what is left, so it is a floor that no protocol would quite reach. Measured times are of seed 9, and backlogs are rough.
+
+| case | backlog | left, a second | limit | measured |
+| --- | --- | --- | --- | --- |
+| `churn` | 90, at one node | 69 | 1.3 s | 3.8 s |
+| `quarter-restarts` | 50, at a quarter of the field | 40 | 1.3 s | 4.9 s |
+| `blackout` | 190, at wiped nodes | 79 | 2.4 s | 9.9 s |
+| `power-cuts` | 330, at wiped nodes | 79 | 4.2 s | 19 s |
+| `cut-at-peak` | 180, in a region | 20 while the peak lasts, then 47 | 5 s | 20 s |
+| `cut-long` | 870, in a region | 47 | 19 s | 44 s |
+
+So `cut-long` is out of the channel's reach, and `cut-at-peak` at its edge. After a power cut the refill shares the air with every node's hellos and the votes; no single wait was found there, and no cure was tried.
