@@ -177,6 +177,13 @@ TEST(OpenBug, TheCostHoldsOnANarrowField) {
     expect_high_cost(scenario, 45s);
 }
 
+// It is too small for collections.
+TEST(OpenBug, TheCostHoldsOnAHundredNodesAtFourCommandsASecond) {
+    Scenario scenario = incident_field();
+    add_load(scenario, nodes(1, 12), 4, 0s, 30s);
+    expect_high_cost(scenario, 40s);
+}
+
 // Each takes a second frame.
 TEST(OpenBug, TheCostHoldsForCommandsOfTwoHundredBytesWithThreeTargets) {
     Scenario scenario = wide_field(256);

@@ -73,5 +73,16 @@ TEST(CollectionWait, SavingsShortenItAndAStandingDebtOrASmallMeshLengthenIt) {
     EXPECT_GT(Follower{.wait = CollectionWait{150}}.follow(1s, 60), usual * 1.5);
 }
 
+TEST(CollectionWait, ADeepDebtThatStandsTriplesEvenAShortWait) {
+    Follower follower;
+    follower.follow(330ms, 180);
+    const Duration at_first = follower.afford(0, -30);
+    Duration later{};
+    for (Stamp now = 0; now < 2min / stamp_tick; now += 2s / stamp_tick) {
+        later = follower.afford(now, -30);
+    }
+    EXPECT_GT(later, 3 * at_first);
+}
+
 }  // namespace
 }  // namespace emberline

@@ -45,6 +45,11 @@ public:
         return pricing_->is_worth_sending(now_ + later, bid);
     }
 
+    // As a relay that does not forward, with a symbol that is nearly worth a frame.
+    [[nodiscard]] bool hurries() {
+        return pricing_->is_worth_sending(now_, {.symbol_value = 3.5F, .newest_message = 1000});
+    }
+
     testing::FakeNode node{NodeId{1}};
 
 private:
@@ -77,6 +82,13 @@ TEST(Pricing, AStuckOrderAndASmallMeshPayLessThanTheCeiling) {
     EXPECT_FALSE(Spot(10, -70).with_news().sends({.symbol_value = 2.5F}));
     EXPECT_TRUE(Spot(10, -70).with_news().sends({.symbol_value = 2.5F, .stuck = true}));
     EXPECT_TRUE(Spot(10, -70, 100).with_news().sends({.symbol_value = 2.5F}));
+}
+
+TEST(Pricing, InADeepDebtOnlyForwardersHurryWatermarksInAMeshOfAnySize) {
+    for (const std::size_t nodes : {100, 600}) {
+        EXPECT_TRUE(Spot(10, -10, nodes).with_news().hurries());
+        EXPECT_FALSE(Spot(10, -20, nodes).with_news().hurries());
+    }
 }
 
 TEST(Pricing, ALoadsLastCommitPointGoesAtOnceInAnyDebt) {
