@@ -7,9 +7,10 @@
 3. A view that names a boot can be relayed late too.
 
 **Fix.** A name has 32 bits, and a leap of the clock makes a node forget whom it had heard. Frames from the past are never believed, so a boot that is named already has the right time.
-Three names in a hello would have kept its size, but a field of 100 then took 22 to 27 s to catch up after a power cut in five of seven seeds, against 17 s.
+Three names in a hello would have kept its size, but a field of 100 then took 22 to 27 s to catch up after a power cut in five of seven seeds, against 17 s with six.
+Six slowed a settled field of 400: at three commands a second its p99 averaged 5.8 s over ten seeds, against 5.1 s before and 5.0 s with four.
 
-**Cost.** Two more bytes for each of up to six names.
+**Cost.** A hello names four boots in 16 bytes, where it named six in 12.
 
 **Still open.** The third, at a console or voter, if another restarted unit takes its request from their isolation to the mesh. The plan was to distrust a view while trusted hellos are heard, but the story fails just as well with no hello relayed.
 A view must go on giving trust, since after a power cut nothing else can.

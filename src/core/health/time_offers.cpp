@@ -10,7 +10,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr unsigned name_bits = 32;
-constexpr std::size_t named_max = 6;  // in one hello
+constexpr std::size_t named_max = 4;  // in one hello; more would crowd out its links while a field settles
 constexpr std::size_t waiters_max = 32;
 constexpr Duration waiter_memory = 60s;
 constexpr int offers_enough = 2;

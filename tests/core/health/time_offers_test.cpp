@@ -28,7 +28,7 @@ TEST(TimeOffers, OfACrowdItNamesTheLatestInSeveralHellos) {
     std::vector<int> named;
     while (offers.is_awaited(start)) {
         const Bytes offer = offer_of(offers, start);
-        EXPECT_LE(offer.size(), 25U);
+        EXPECT_LE(offer.size(), 17U);
         for (int boot = 1; boot <= 100; ++boot) {
             if (names(offer, boot)) {
                 named.push_back(boot);
