@@ -140,7 +140,7 @@ TEST_F(GoOnStory, TheStatusGivesTheSerialThatACorrectedOrderMustPass) {
     EXPECT_EQ(mesh.status(node(2)).go_on_serial, 2U);
 }
 
-// When that console returns, its neighbours see two logs and halt.
+// To the survivors, that console might as well have sent nothing.
 TEST_F(GoOnStory, OpenBugACommandThatOnlyTheGoneAndAnAbsentConsoleKnewLosesItsPlace) {
     std::vector<NodeId> apart(voters.begin(), voters.begin() + 5);
     apart.push_back(node(2));

@@ -12,6 +12,17 @@ constexpr unsigned stamp_order = 10;
 // Ends are rare. They stand before a list by source index, and are announced by a length that no such list
 // has, so a record without them keeps the bytes, and a view the name, that it has in every disk format.
 constexpr std::uint64_t ends_follow = consoles_max + 1;
+// Likewise.
+constexpr std::uint64_t goes_on_mark = ends_follow + 1;
+
+bool take_mark(BitReader& in, std::uint64_t mark) {
+    BitReader ahead = in;
+    const bool is_there = ahead.number() == mark;
+    if (is_there) {
+        in = ahead;
+    }
+    return is_there;
+}
 
 void write_ends(BitWriter& out, const std::vector<Stamp>& ends) {
     if (!ends.empty()) {
@@ -21,8 +32,7 @@ void write_ends(BitWriter& out, const std::vector<Stamp>& ends) {
 }
 
 void read_ends(BitReader& in, std::vector<Stamp>& ends) {
-    if (BitReader ahead = in; ahead.number() == ends_follow) {
-        in = ahead;
+    if (take_mark(in, ends_follow)) {
         read(in, ends);
     }
 }
@@ -126,6 +136,10 @@ void read(BitReader& in, Source& source) {
 void write(BitWriter& out, const View& view) {
     out.bits(view.name, name_bits);
     write_all(out, view.number, view.start);
+    if (view.resumption) {
+        out.number(goes_on_mark);
+        write_all(out, view.resumption->view, view.resumption->entries);
+    }
     write_ends(out, view.ends);
     write_all(out, view.sources, view.source_indexes_changed, view.voters);
 }
@@ -133,6 +147,11 @@ void write(BitWriter& out, const View& view) {
 void read(BitReader& in, View& view) {
     view.name = static_cast<std::uint32_t>(in.bits(name_bits));
     read_all(in, view.number, view.start);
+    view.resumption.reset();
+    if (take_mark(in, goes_on_mark)) {
+        Resumption& resumption = view.resumption.emplace();
+        read_all(in, resumption.view, resumption.entries);
+    }
     read_ends(in, view.ends);
     read_all(in, view.sources, view.source_indexes_changed);
     read(in, view.voters, view.number == 0 ? founders_max : voters_max);
@@ -163,6 +182,9 @@ void read(BitReader& in, Change& change) {
 void write(BitWriter& out, const Decision& decision) {
     out.bits(decision.parent, name_bits);
     write(out, decision.length);
+    if (decision.goes_on) {
+        out.number(goes_on_mark);
+    }
     write_ends(out, decision.ends);
     write_all(out, decision.counts, decision.change);
 }
@@ -170,6 +192,7 @@ void write(BitWriter& out, const Decision& decision) {
 void read(BitReader& in, Decision& decision) {
     decision.parent = static_cast<std::uint32_t>(in.bits(name_bits));
     read(in, decision.length);
+    decision.goes_on = take_mark(in, goes_on_mark);
     read_ends(in, decision.ends);
     read_all(in, decision.counts, decision.change);
 }

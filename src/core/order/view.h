@@ -50,6 +50,12 @@ struct Source {
     }
 };
 
+// Where an order to go on last took effect. An earlier view has a longer log only in a history that was given up.
+struct Resumption {
+    ViewNumber view = 0;
+    LogIndex entries = 0;  // at that view's start
+};
+
 struct View {
     ViewNumber number = 0;
     std::uint32_t name = 0;       // a hash of every decision so far
@@ -58,6 +64,7 @@ struct View {
     std::vector<Member> voters;   // by voter index
     SourceSet source_indexes_changed = 0;
     std::vector<Stamp> ends;  // as in the decision that made it, but not relative
+    std::optional<Resumption> resumption;  // set when that view is reached
 
     [[nodiscard]] bool has_source(std::size_t source_index) const {
         return source_index < sources.size() && sources[source_index].member.node != no_node;
@@ -98,9 +105,11 @@ struct Decision {
     // By source index, and only where testimony was kept: each source ends at a stamp of its own, and the
     // last of these is the cut. So a message may be void although it lies before the cut.
     std::vector<Stamp> ends;
+    bool goes_on = false;  // it was proposed under an order to go on
 };
 
 [[nodiscard]] View founding_view(const NodeConfig& config);
+[[nodiscard]] ViewNumber number_after(const View& view, const Decision& decision);
 // Nothing if the decision does not fit the view.
 [[nodiscard]] std::optional<View> next_view(const View& view, const Decision& decision);
 [[nodiscard]] bool fits(const View& view, const Change& change);

@@ -1,17 +1,21 @@
 #include "core/order/mesh.h"
 
+#include "core/proof/crypto.h"
+#include "core/revocation/signed_order.h"
+
 namespace emberline::order_test {
 
 namespace {
 constexpr int heard_per_tick = 4;
-}
+constexpr SigningKey authority{1};
+}  // namespace
 
 Mesh::Mesh(Shape shape, Seed seed) : random_(seed) {
     NodeConfig config{.mesh = MeshId{random_.next()}};
     for (std::size_t node = shape.nodes - shape.founders; node < shape.nodes; ++node) {
         config.founders.push_back({id(node), BootId{random_.next()}});
     }
-    config.credentials.emplace();
+    config.credentials.emplace().authority = public_key_of(authority);
     for (std::size_t console = 0; console < shape.consoles; ++console) {
         config.credentials->consoles[id(console)] = {};
     }
@@ -33,6 +37,12 @@ std::size_t Mesh::add_twin(std::size_t node, Disk disk) {
     units_.push_back({.config = units_[node].config, .disk = std::move(disk)});
     boot(units_.size() - 1);
     return units_.size() - 1;
+}
+
+void Mesh::order_to_go_on(std::size_t node, std::vector<NodeId> gone) {
+    const OrderStatus stuck = status(node);
+    const Bytes words = sign_order(authority, GoOnOrder{stuck.view, stuck.view_name, 1, std::move(gone), id(node)});
+    order(node).hear_notice(now_, {{Topic::go_on, no_node, stuck.view}, 1, words});
 }
 
 void Mesh::work(std::size_t node) {

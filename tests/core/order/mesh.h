@@ -51,6 +51,7 @@ public:
     std::size_t add_twin(std::size_t node, Disk disk);
     void remove_twin() { units_.pop_back(); }
     Serial submit(std::size_t console) { return units_[console].host->submit(); }
+    void order_to_go_on(std::size_t node, std::vector<NodeId> gone);
     void set_latency(Duration latency) { latency_ticks_ = static_cast<std::size_t>(latency / tick_time); }
 
     void pass(Duration time) { now_ += time; }

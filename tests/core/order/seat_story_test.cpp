@@ -166,6 +166,26 @@ protected:
         return mesh.status(1).view != view;
     }
 
+    void go_on() {
+        switch_off(mesh, 2, 4);
+        mesh.order_to_go_on(1, ids(2, 4));
+        ASSERT_TRUE(mesh.run_until(60s, [&] { return mesh.status(1).voters.size() < 3; }));
+        ASSERT_TRUE(mesh.run_until_admitted());
+    }
+
+    void send_commands() {
+        for (int command = 0; command < 20; ++command) {
+            ASSERT_TRUE(mesh.run_until_accepted(mesh.submit(0), 20s));
+        }
+        mesh.run_for(2s);
+    }
+
+    bool takes_the_new_view() {
+        burnt.witness() = mesh.witness();
+        burnt.order(1).adopt(burnt.now(), mesh.order(1).checkpoint(false));
+        return burnt.status(1).view == mesh.status(1).view;
+    }
+
     static constexpr Shape shape{.nodes = 4, .consoles = 1, .founders = 3};
     Mesh burnt{shape, Seed{1}};
     Mesh mesh{shape, Seed{1}};
@@ -191,8 +211,34 @@ TEST_F(OrderHistories, NorOnceTheMeshIsOnlyOneViewBehindIt) {
     EXPECT_THAT(mesh.status(1).alarms, Contains(Alarm::views_conflict));
 }
 
-TEST_F(OrderHistories, OpenBugALaterViewWithTheSameLogIsAdopted) {
-    expect_open_bug([&] { EXPECT_FALSE(takes_the_dead_view()); });
+TEST_F(OrderHistories, AfterAnOrderToGoOnALaterViewWithTheSameLogIsNotAdopted) {
+    go_on();
+    EXPECT_FALSE(takes_the_dead_view());
+    EXPECT_THAT(mesh.status(1).alarms, IsEmpty());
+}
+
+TEST_F(OrderHistories, NorOneWithALongerLog) {
+    ASSERT_TRUE(burnt.run_until_accepted(burnt.submit(0), 10s));
+    burnt.run_for(2s);
+    go_on();
+    EXPECT_FALSE(takes_the_dead_view());
+    EXPECT_THAT(mesh.status(1).alarms, IsEmpty());
+}
+
+TEST_F(OrderHistories, AUnitOfTheDeadViewFollowsTheMeshIfItsLogWentNoFurther) {
+    go_on();
+    send_commands();
+    EXPECT_TRUE(takes_the_new_view());
+    EXPECT_THAT(burnt.status(1).alarms, IsEmpty());
+}
+
+TEST_F(OrderHistories, AndOtherwiseKeepsItsLogAndRaisesAnAlarm) {
+    ASSERT_TRUE(burnt.run_until_accepted(burnt.submit(0), 10s));
+    burnt.run_for(2s);
+    go_on();
+    send_commands();
+    EXPECT_FALSE(takes_the_new_view());
+    EXPECT_THAT(burnt.status(1).alarms, Contains(Alarm::views_conflict));
 }
 
 // Two consoles, and nine voters.
