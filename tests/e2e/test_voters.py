@@ -34,6 +34,34 @@ def test_go_on_refuses_to_discard_voters_that_answer_and_takes_a_corrected_order
     console.send(b"after")
 
 
+def test_a_unit_whose_log_went_further_than_the_order_to_go_on_halts_nobody_else(mesh, cli):
+    stray, console = mesh.consoles
+    gone, survivors = mesh.relays[:3], [console, *mesh.relays[3:]]
+    console.send(b"before")
+    for node in mesh.nodes:
+        assert node.texts(1) == ["before"]
+    for node in survivors:
+        node.kill()
+    stray.send(b"given up")
+    assert stray.texts(2) == ["before", "given up"]
+    for node in [stray, *gone]:
+        node.kill()
+    for node in survivors:
+        node.start()
+    ids = sorted(node.id for node in [stray, *gone])
+    eventually(lambda: sorted(console.status()["voters_missing"]) == ids)
+    cli("go-on", "--data", console.data, "--view", console.status()["view"], "--gone", ",".join(map(str, ids)),
+        "--timeout", PATIENCE_S)
+    console.send(b"after")
+
+    stray.start()
+    eventually(lambda: any("wrong side" in alarm for alarm in stray.status()["alarms"]))
+    console.send(b"beside the stray")
+    for node in survivors:
+        assert node.texts(3) == ["before", "after", "beside the stray"]
+        assert not node.status()["halted"]
+
+
 def test_sign_off_says_to_leave_a_console_on_whose_vote_is_needed(make_mesh, cli):
     mesh = make_mesh(consoles=3, relays=0)
     mesh.start()
