@@ -3,6 +3,7 @@
 
 #include "core/order/ending_model.h"
 #include "core/order/quorum.h"
+#include "core/order/testimony_model.h"
 
 namespace emberline::order_test {
 namespace {
@@ -117,6 +118,32 @@ TEST(OrderEndings, EachRuleIsNeeded) {
 
 TEST(OrderEndings, OneOldDiskMoreThanTheLimitCanForkTheLog) {
     EXPECT_TRUE(explore_endings({.rounds = 1, .old_disks = 2}).violation);
+}
+
+TEST(OrderTestimonyModel, HoweverPowerComesAndGoesNoProposalLacksWhatAConsoleInTimeKnows) {
+    for (const bool is_remembered : {true, false}) {
+        const PowerVerdict verdict = explore_power_cuts({.is_console_remembered = is_remembered});
+        std::cout << verdict.states << " states\n";
+        EXPECT_FALSE(verdict.lost_the_command);
+        EXPECT_TRUE(verdict.kept_the_command);
+    }
+}
+
+TEST(OrderTestimonyModel, EachRuleIsNeeded) {
+    EXPECT_TRUE(explore_power_cuts({.is_console_remembered = false, .rules = {.whole_wait = false}}).lost_the_command);
+    EXPECT_TRUE(explore_power_cuts({.rules = {.second_round = false}}).lost_the_command);
+    EXPECT_TRUE(explore_power_cuts({.rules = {.same_boots = false}}).lost_the_command);
+}
+
+TEST(OrderTestimonyModel, APlainWaitFailsOnlyAfterAFlickerOrAChangeOfConsole) {
+    constexpr WaitRules plain{.whole_wait = false, .second_round = false, .same_boots = false};
+    EXPECT_FALSE(explore_power_cuts({.power_cuts = 0, .rules = plain}).lost_the_command);
+    EXPECT_TRUE(explore_power_cuts({.power_cuts = 1, .rules = plain}).lost_the_command);
+    EXPECT_TRUE(explore_power_cuts({.is_console_remembered = false, .power_cuts = 0, .rules = plain}).lost_the_command);
+}
+
+TEST(OrderTestimonyModel, AConsolePastTheLimitCanLoseItsCommand) {
+    EXPECT_TRUE(explore_power_cuts({.is_console_in_time = false, .power_cuts = 0}).lost_the_command);
 }
 
 }  // namespace
