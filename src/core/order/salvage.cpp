@@ -18,54 +18,14 @@ constexpr Duration offer_patience = 30s;
 // A mesh that delivers has whole logs, and must not carry what a console posted while it was cut off.
 constexpr Duration hearing_patience = offer_patience / 2;
 constexpr Duration try_interval = 1s;
+// Nodes add up the pages, so what one misses it gets the next time round. Each round is slower than the last.
+constexpr Duration first_page_time = 4s;
+constexpr Duration page_time_max = 64s;
 
 constexpr std::string_view kept_prefix = "order/skipped/";
 
-// The longest message needs two notices. Each starts with a byte: the kind, and whether another follows.
-constexpr std::size_t part_bytes_max = notice_bytes_max - 1;
-constexpr std::uint64_t parts_max = 2;
-static_assert(message_bytes_max <= parts_max * part_bytes_max);
-constexpr unsigned kind_bits = 2;
-
 std::string key_of(const SkippedMessage& skipped) {
     return fmt::format("{}{}/{}", kept_prefix, static_cast<unsigned>(skipped.console), skipped.message.stamp);
-}
-
-// They depend on nothing but the message, so two consoles that kept it post the same ones.
-std::vector<Notice> notices_of(const SkippedMessage& skipped) {
-    std::vector<Notice> notices;
-    for (ByteView rest = skipped.message.body; !rest.empty();) {
-        const ByteView part = rest.first(std::min(rest.size(), part_bytes_max));
-        rest = rest.subspan(part.size());
-        BitWriter out;
-        out.bits(static_cast<std::uint64_t>(skipped.message.kind), kind_bits);
-        out.flag(!rest.empty());
-        out.raw(part);
-        const auto detail = static_cast<std::uint64_t>(skipped.message.stamp) * parts_max + notices.size();
-        notices.push_back({{Topic::salvage, skipped.console, detail}, 0, std::move(out).take()});
-    }
-    return notices;
-}
-
-std::optional<SkippedMessage> message_from(const GossipStore& gossip_store, NoticeKey key) {
-    SkippedMessage skipped{key.author, {.stamp = static_cast<Stamp>(key.detail / parts_max)}};
-    Message& message = skipped.message;
-    for (bool has_more = true; has_more; ++key.detail) {
-        const auto part = gossip_store.notices().find(key);
-        if (part == gossip_store.notices().end()) {
-            return std::nullopt;
-        }
-        BitReader in{part->second.body};
-        message.kind = static_cast<MessageKind>(in.bits(kind_bits));
-        has_more = in.flag();
-        const ByteView bytes = in.rest();
-        message.body.insert(message.body.end(), bytes.begin(), bytes.end());
-        if (bytes.empty() || message.body.size() > message_bytes_max ||
-            message.kind == MessageKind::control) {
-            return std::nullopt;
-        }
-    }
-    return skipped;
 }
 
 }  // namespace
@@ -104,21 +64,22 @@ void Salvage::keep(std::vector<SkippedMessage> messages, LogIndex through) {
         kept_[rank] = {std::move(skipped), through};
     }
     // Other consoles keep their own, and cards lose only what is new.
-    for (const bool spares_own : {true, false}) {
-        for (auto oldest = kept_.begin(); oldest != kept_.end() && kept_.size() > skipped_messages_max;) {
-            if (spares_own && oldest->second.skipped.console == self_) {
-                ++oldest;
-            } else {
-                writes_.erase(key_of(oldest->second.skipped));
-                oldest = kept_.erase(oldest);
-            }
+    auto others = static_cast<std::size_t>(
+        std::ranges::count_if(kept_, [&](const auto& kept) { return kept.first.second != self_; }));
+    for (auto oldest = kept_.begin(); others > others_skipped_messages_max;) {
+        if (oldest->first.second == self_) {
+            ++oldest;
+        } else {
+            writes_.erase(key_of(oldest->second.skipped));
+            oldest = kept_.erase(oldest);
+            --others;
         }
     }
 }
 
 void Salvage::release(std::optional<LogIndex> gap) {
     // This is not worth a write of its own, which could delay a stamp.
-    if (writes_.is_durable(writes_.newest()) || writes_.under_way() == writes_.newest()) {
+    if (!is_full() && (writes_.is_durable(writes_.newest()) || writes_.under_way() == writes_.newest())) {
         return;
     }
     while (!kept_.empty() && (!gap || kept_.begin()->second.through < *gap)) {
@@ -128,8 +89,16 @@ void Salvage::release(std::optional<LogIndex> gap) {
 }
 
 bool Salvage::hear(Instant now, const Notice& notice) {
-    return now - tip_moved_ >= hearing_patience && log_.first_missing() &&
-           std::cmp_less_equal(notice.key.detail / parts_max, stamp_max) && post(notice);
+    const std::optional<LogIndex> gap = log_.first_missing();
+    if (now - tip_moved_ < hearing_patience || !gap || notice.key.detail >= salvage_page_notices ||
+        notice.version >= stamp_max || !post(notice)) {
+        return false;
+    }
+    follow_gap(now, *gap);
+    is_worth_a_try_ = heard_.add(notice.body) || is_worth_a_try_;
+    // Each console may have a message at the stamp before the gap.
+    heard_.trim(gap_from_, log_.tip().index - *gap + 1 + consoles_max);
+    return true;
 }
 
 bool Salvage::post(const Notice& notice) {
@@ -140,37 +109,63 @@ bool Salvage::post(const Notice& notice) {
     if (is_new) {
         posted_.push_back(notice.key);
     }
-    is_worth_a_try_ = true;
     return true;
 }
 
-void Salvage::offer(Stamp from) {
-    has_offered_ = true;
-    for (auto kept = kept_.lower_bound({from, no_node}); kept != kept_.end(); ++kept) {
-        for (const Notice& notice : notices_of(kept->second.skipped)) {
-            post(notice);
+void Salvage::turn_page(Instant now) {
+    if (page_time_ == Duration{}) {
+        page_time_ = first_page_time;
+        is_worth_a_try_ = true;
+    }
+    next_turn_ = now + page_time_;
+    NoticeKey key{Topic::salvage, self_, 0};
+    for (auto kept = kept_.lower_bound(std::max(next_page_, Rank{gap_from_, no_node})); kept != kept_.end();
+         ++kept) {
+        std::vector<Bytes> parts = parts_of(kept->second.skipped);
+        if (key.detail + parts.size() > salvage_page_notices) {
+            next_page_ = kept->first;
+            return;
+        }
+        for (Bytes& part : parts) {
+            const auto old = gossip_store_.notices().find(key);
+            if (old == gossip_store_.notices().end()) {
+                post({key, 0, std::move(part)});
+            } else if (old->second.body != part) {
+                post({key, old->second.version + 1, std::move(part)});
+            }
+            ++key.detail;
         }
     }
+    next_page_ = {};
+    page_time_ = std::min(2 * page_time_, page_time_max);
 }
 
 void Salvage::retire() {
     for (const NoticeKey& key : std::exchange(posted_, {})) {
         gossip_store_.retire(key);
     }
-    has_offered_ = false;
+    heard_ = {};
+    next_page_ = {};
+    page_time_ = {};
 }
 
-std::vector<SkippedMessage> Salvage::posted_messages() const {
-    std::vector<SkippedMessage> messages;
-    for (const NoticeKey& key : posted_) {
-        if (auto skipped = key.detail % parts_max == 0 ? message_from(gossip_store_, key) : std::nullopt) {
-            messages.push_back(std::move(*skipped));
-        }
+std::vector<SkippedMessage> Salvage::known_messages() const {
+    std::vector<SkippedMessage> messages = heard_.whole_messages();
+    for (const auto& [rank, kept] : kept_) {
+        messages.push_back(kept.skipped);
     }
-    std::ranges::sort(messages, {}, [](const SkippedMessage& one) {
-        return Rank{one.message.stamp, one.console};
-    });
+    const auto rank_of = [](const SkippedMessage& one) { return Rank{one.message.stamp, one.console}; };
+    std::ranges::stable_sort(messages, {}, rank_of);
+    messages.erase(std::ranges::unique(messages, {}, rank_of).begin(), messages.end());
     return messages;
+}
+
+void Salvage::follow_gap(Instant now, LogIndex gap) {
+    if (std::exchange(gap_first_, gap) != gap) {
+        gap_moved_ = now;
+        gap_from_ = log_.stamp_before(gap);
+        is_worth_a_try_ = true;
+    }
 }
 
 void Salvage::follow_tip(Instant now) {
@@ -192,20 +187,21 @@ void Salvage::step(Timers& timers) {
         retire();
         return;
     }
-    if (std::exchange(gap_first_, *gap) != *gap) {
-        gap_moved_ = now;
-        is_worth_a_try_ = true;
+    follow_gap(now, *gap);
+    if (is_full()) {
+        timers.wake_at(now + try_interval);  // commands wait for the refill
     }
-    if (!has_offered_ && !kept_.empty() &&
-        timers.reached(std::max(tip_moved_, gap_moved_) + offer_patience)) {
-        offer(log_.stamp_before(*gap));
+    if (!kept_.empty() &&
+        timers.reached(std::max(next_turn_, std::max(tip_moved_, gap_moved_) + offer_patience))) {
+        turn_page(now);
+        timers.wake_at(next_turn_);
     }
     // A refill does not wake ordering, so this also finds that the gap has moved or closed.
     if (!posted_.empty() && timers.reached(next_try_)) {
         next_try_ = now + try_interval;
         timers.wake_at(next_try_);
         if (std::exchange(is_worth_a_try_, false)) {
-            log_.rebuild(posted_messages());
+            log_.rebuild(known_messages());
         }
     }
 }

@@ -8,7 +8,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-std::optional<LogIndex> gap_left_after_salvage_of(std::size_t count) {
+std::optional<LogIndex> gap_left_after_salvage_of(std::size_t count, std::size_t on_absent_console = 0) {
     constexpr NodeId self{1};
     LogRig lost;
     LogRig console;
@@ -20,6 +20,7 @@ std::optional<LogIndex> gap_left_after_salvage_of(std::size_t count) {
     console.log->jump_to(lost.log->tip());
     GossipStore gossip;
     Salvage salvage{self, *console.writes, console.disk.records, gossip, *console.log, Instant{}};
+    messages.resize(count - on_absent_console);
     salvage.keep(messages, count);
     for (Instant now; now < Instant{2min}; now += 1s) {
         Timers timers{now};
@@ -30,8 +31,14 @@ std::optional<LogIndex> gap_left_after_salvage_of(std::size_t count) {
 }
 
 TEST(GapInEveryLog, ClosesHoweverManyCommandsTheCardsLost) {
-    ASSERT_EQ(gap_left_after_salvage_of(skipped_messages_max), std::nullopt);
-    const std::optional<LogIndex> gap = gap_left_after_salvage_of(skipped_messages_max + 1);
+    for (const std::size_t count : {std::size_t{1025}, 2 * skipped_messages_max}) {
+        EXPECT_EQ(gap_left_after_salvage_of(count), std::nullopt) << count;
+    }
+}
+
+// No unit that runs has the command, and a gate may have obeyed it.
+TEST(GapInEveryLog, OpenBugClosesThoughTheOnlyCopyOfACommandNeverReturns) {
+    const std::optional<LogIndex> gap = gap_left_after_salvage_of(10, 1);
     expect_open_bug([&] { EXPECT_EQ(gap, std::nullopt); });
 }
 

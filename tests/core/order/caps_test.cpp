@@ -5,6 +5,7 @@
 #include "core/order/codec.h"
 #include "core/order/mesh.h"
 #include "core/order/pool.h"
+#include "core/order/salvage.h"
 #include "core/order/source_history.h"
 #include "core/transport/sync/coded_blob.h"
 
@@ -53,6 +54,29 @@ TEST(OrderCaps, ACountThatASourcesHistoryHasLostIsUnknownAndNeverWrong) {
             ASSERT_EQ(history.count_after(message * gap).value_or(count - message), count - message);
         }
     }
+}
+
+TEST(OrderCaps, AConsoleThatKeepsTooManySkippedMessagesStampsNoCommandUntilItsLogIsWhole) {
+    Mesh mesh{{.nodes = 4, .consoles = 1, .founders = 3}, Seed{1}};
+    ASSERT_TRUE(mesh.run_until_accepted(mesh.submit(0), 30s));
+    mesh.run_for(2s);
+    mesh.crash(0);
+    Disk& disk = mesh[0].disk;
+    disk.state.log.front().reset();
+    for (Stamp stamp = 1; std::cmp_less_equal(stamp, skipped_messages_max); ++stamp) {
+        BitWriter kept;
+        kept.number(1);
+        write(kept, Mesh::id(0));
+        kept.raw(encode(Message{.stamp = stamp, .body = {0xFF, 0xFF}}));
+        disk.records["order/skipped/1/" + std::to_string(stamp)] = std::move(kept).take();
+    }
+    mesh[0].uptake.entries = 0;
+    mesh.boot(0);
+    const Serial command = mesh.submit(0);
+    EXPECT_FALSE(mesh.run_until_accepted(command, 25s));
+    EXPECT_EQ(mesh.status(0).admission, SourceState::admitted);
+    mesh[0].uptake.entries = 1;
+    EXPECT_TRUE(mesh.run_until_accepted(command, 3s));
 }
 
 TEST(OrderCaps, VotersRememberTheirSeatsThroughMoreBootsThanTheyList) {

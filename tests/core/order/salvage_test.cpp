@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "core/base/random.h"
 #include "core/support/log_rig.h"
 
 namespace emberline::ordering {
@@ -19,7 +20,7 @@ SkippedMessage message(NodeId console, Stamp stamp, std::size_t bytes = 1) {
 // A node that has leapt over all of `messages`.
 class Leaper {
 public:
-    explicit Leaper(const std::vector<SkippedMessage>& messages) {
+    explicit Leaper(const std::vector<SkippedMessage>& messages, NodeId node = self) : id(node) {
         for (const SkippedMessage& one : messages) {
             whole.log->append(one.console, one.message);
         }
@@ -31,7 +32,7 @@ public:
         rig.sync();
         rig.boot();
         gossip = {};
-        salvage = std::make_unique<Salvage>(self, *rig.writes, rig.disk.records, gossip, *rig.log, now);
+        salvage = std::make_unique<Salvage>(id, *rig.writes, rig.disk.records, gossip, *rig.log, now);
         step_after(0s);
     }
 
@@ -54,6 +55,7 @@ public:
         }));
     }
 
+    NodeId id;
     LogRig whole;
     LogRig rig;
     GossipStore gossip;
@@ -64,7 +66,7 @@ public:
 TEST(Salvage, TwoConsolesPoolWhatTheyKeptThroughARestartAndThenForgetIt) {
     const std::vector messages{message(self, 10, message_bytes_max), message(other, 20)};
     Leaper first{messages};
-    Leaper second{messages};
+    Leaper second{messages, other};
     first.salvage->keep({messages[0]}, 2);
     second.salvage->keep({messages[1]}, 2);
     first.restart();
@@ -109,20 +111,51 @@ TEST(Salvage, OnlyALogThatHasAGapAndStandsStillCarriesTheNotices) {
     EXPECT_TRUE(relay.gossip.notices().empty());
 }
 
-TEST(Salvage, PastItsCapsItKeepsItsOwnNewestMessagesAndRefusesNotices) {
+// Neither has all the messages, and a third of the pages never arrive.
+TEST(Salvage, ARelayAddsUpThePagesOfTwoConsoles) {
+    std::vector<SkippedMessage> messages;
+    for (Stamp stamp = 1; stamp <= 3000; ++stamp) {
+        messages.push_back(message(stamp % 2 == 0 ? self : other, stamp, stamp % 50 < 2 ? message_bytes_max : 1));
+    }
+    Leaper first{messages};
+    Leaper second{messages, other};
+    Leaper relay{messages, NodeId{3}};
+    for (const SkippedMessage& one : messages) {
+        (one.console == self ? first : second).salvage->keep({one}, messages.size());
+    }
+    Random random{Seed{1}};
+    while (!relay.rig.log->is_whole() && relay.now < Instant{2h}) {
+        for (Leaper* node : {&first, &second, &relay}) {
+            node->step_after(4s);
+        }
+        if (!random.chance(1.0 / 3)) {
+            relay.hear(first);
+            relay.hear(second);
+        }
+        ASSERT_LE(relay.gossip.notices().size(), 2 * salvage_page_notices);
+    }
+    EXPECT_TRUE(relay.rig.log->is_whole());
+}
+
+TEST(Salvage, PastItsCapsItKeepsAllItsOwnMessagesAndRefusesNotices) {
     constexpr auto cap = static_cast<Stamp>(skipped_messages_max);
     Leaper console{{message(self, 1), message(other, 9 * cap)}};
-    for (Stamp stamp = 1; stamp <= 2 * cap; ++stamp) {
-        console.salvage->keep({message(self, stamp), message(other, stamp)}, 2);
+    std::vector<SkippedMessage> skipped;
+    for (Stamp stamp = 1; stamp <= cap + 1; ++stamp) {
+        skipped.insert(skipped.end(), {message(self, stamp), message(other, stamp)});
     }
+    EXPECT_FALSE(console.salvage->is_full());
+    console.salvage->keep(skipped, 2);
     console.restart();
-    EXPECT_EQ(console.kept(), skipped_messages_max);
-    EXPECT_EQ(console.kept("1/"), skipped_messages_max);
-    EXPECT_FALSE(console.rig.disk.records.contains("order/skipped/1/1"));
+    EXPECT_TRUE(console.salvage->is_full());
+    EXPECT_EQ(console.kept("1/"), skipped_messages_max + 1);
+    EXPECT_EQ(console.kept("2/"), others_skipped_messages_max);
+    EXPECT_FALSE(console.rig.disk.records.contains("order/skipped/2/1"));
 
     console.step_after(30s);
-    for (std::uint64_t detail = 0; detail < salvage_notices_max; ++detail) {
-        console.salvage->hear(console.now, {{Topic::salvage, other, detail}, 0, Bytes(detail % 3, 0xFF)});
+    for (std::uint64_t count = 0; count < 2 * salvage_notices_max; ++count) {
+        const NoticeKey key{Topic::salvage, static_cast<NodeId>(2 + count / 100), count % 100};
+        console.salvage->hear(console.now, {key, 0, Bytes(count % 9, 0xFF)});
     }
     console.step_after(1s);
     EXPECT_EQ(console.gossip.notices().size(), salvage_notices_max);
