@@ -106,7 +106,7 @@ void check_choice(const GoOnOptions& options, const nlohmann::json& status) {
         const std::vector<NodeId> missing = missing_voters(status);
         throw InputError(fmt::format(
             "most voters still answer, and going on without them could split the log; {}. Voters that "
-            "were lost just now take two to six minutes to show as missing",
+            "were lost just now take a minute to show as missing",
             missing.empty() ? "none is missing" : "name only the missing: --gone " + joined(missing, ",")));
     }
 }

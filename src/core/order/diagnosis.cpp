@@ -11,10 +11,8 @@ constexpr Duration pause_min = std::chrono::seconds{3};
 constexpr Duration freeze_time_max = std::chrono::seconds{40};
 // And by then it has followed a new round.
 constexpr Duration follow_time_max = std::chrono::seconds{10};
-// Voters end a round that a majority is in: after the wait for the consoles, and each a little later than the
-// last. These bound the time that one is given.
-constexpr Duration round_patience_min = std::chrono::minutes{2};
-constexpr Duration round_patience_max = std::chrono::minutes{6};
+// One sign of life may be lost, and the next one late.
+constexpr Duration silence_max = 2 * life_sign_gap + follow_time_max;
 
 std::vector<NodeId> voters_in(const View& view, VoterSet voter_indexes) {
     std::vector<NodeId> nodes;
@@ -50,15 +48,14 @@ void Diagnosis::update(Instant now) {
     if (round != round_) {
         // A round that ended sooner may not have reached every voter.
         round_before_ = round < round_ ? 0 : round_owed(now);
-        const Duration lasted = now - std::exchange(majority_since_, std::nullopt).value_or(now);
-        longest_round_ = round < round_ ? Duration{} : std::max(longest_round_, lasted);
         round_ = round;
         round_since_ = now;
     }
-    if (!is_round_bound_to_end()) {
-        majority_since_.reset();
-    } else if (!majority_since_) {
-        majority_since_ = now;
+    for (const auto& [voter_index, promise] : common_.view_change.promises()) {
+        const std::pair times{common_.view().number, common_.view_change.times_heard(voter_index)};
+        if (Heard& heard = heard_.at(voter_index); heard.times != times) {
+            heard = {times, now};
+        }
     }
     if (round == 0) {
         promised_since_.reset();
@@ -67,18 +64,8 @@ void Diagnosis::update(Instant now) {
     }
 }
 
-bool Diagnosis::is_round_bound_to_end() const {
-    const ViewChangeState& view_change = common_.view_change;
-    return round_ > 0 && !view_change.chosen() && !view_change.decision() &&
-           view_change.latest_round().answers() >= common_.view().majority();
-}
-
-// The newest round that every running voter has had time to follow, or to open.
+// The newest round that every running voter has had time to follow.
 std::uint64_t Diagnosis::round_owed(Instant now) const {
-    const Duration patience = std::clamp(2 * longest_round_, round_patience_min, round_patience_max);
-    if (majority_since_ && now >= *majority_since_ + delay_ + patience) {
-        return round_ + 1;
-    }
     return now >= round_since_ + follow_time_max ? round_ : round_before_;
 }
 
@@ -88,7 +75,8 @@ VoterSet Diagnosis::unanswered(Instant now) const {
     const std::uint64_t owed = round_owed(now);
     return voters_where(common_.view(), [&](VoterIndex voter_index) {
         const auto promise = promises.find(voter_index);
-        return promise == promises.end() || promise->second.ballot.round < owed;
+        return promise == promises.end() || promise->second.ballot.round < owed ||
+               now >= heard_.at(voter_index).last + silence_max;
     });
 }
 

@@ -16,8 +16,12 @@ public:
     [[nodiscard]] OrderStatus status(Instant now, SourceState admission) const;
 
 private:
+    struct Heard {
+        std::pair<ViewNumber, std::uint64_t> times;
+        Instant last;
+    };
+
     [[nodiscard]] bool is_waiting() const;
-    [[nodiscard]] bool is_round_bound_to_end() const;
     [[nodiscard]] std::uint64_t round_owed(Instant now) const;
     [[nodiscard]] VoterSet unanswered(Instant now) const;
     // Returns the voters that it waits for.
@@ -27,8 +31,7 @@ private:
     const Common& common_;
     Instant waiting_since_;
     std::optional<Instant> promised_since_;  // some voter has, and nothing has been ordered
-    std::optional<Instant> majority_since_;  // one is in the newest round
-    Duration longest_round_{};               // in this view, counted from then
+    std::array<Heard, founders_max> heard_{};
     Instant round_since_;
     std::uint64_t round_ = 0;
     std::uint64_t round_before_ = 0;  // the one that was owed when that began

@@ -33,6 +33,7 @@ private:
     [[nodiscard]] bool is_blocked(Timers& timers);
     [[nodiscard]] bool should_freeze(Timers& timers, SourceSet overdue);
     void keep_watch(Timers& timers, Stamp mesh_time);
+    void show_life(Timers& timers);
     void answer_call();
     void confirm();
     void promise(Timers& timers);
@@ -52,6 +53,7 @@ private:
     std::optional<Unsaid> unsaid_;  // one at a time, so `vote_` is just what the write holds
     Ballot promise_said_;
     Ballot acceptance_said_;
+    std::optional<Instant> last_said_;  // of a ballot, or that it lives
     ConditionTimer restarted_;
     Instant next_beat_ = Instant::min();
     ConditionTimer change_due_;

@@ -54,7 +54,7 @@ TEST(OrderSeats, VolunteersThatWereSwitchedOffLongAgoGetNoSeat) {
     for (std::size_t voter = 11; voter < 16; ++voter) {
         mesh[voter].side = 1 + static_cast<int>(voter);
     }
-    mesh.run_for(150s);
+    mesh.run_for(55s);
     switch_off(mesh, 0, 7);
     mesh.run_for(60s);
     mesh[11].side = 0;
@@ -308,6 +308,20 @@ TEST_F(OrderMissing, AMajorityThatAnsweredAndThenDiedAtOnceIsNamed) {
     switch_on(mesh, 2, 9);
     mesh.run_for(60s);
     expect_missing(ids(9, 11));
+}
+
+TEST_F(OrderMissing, AMinorityThatAnsweredAndThenDiedIsNamed) {
+    switch_off(mesh, 1, 7);
+    mesh.submit(0);
+    mesh.run_for(200s);
+    expect_missing(ids(2, 7));
+    switch_off(mesh, 7, 9);
+    mesh.run_for(55s);
+    expect_missing(ids(2, 9));
+
+    switch_on(mesh, 7, 9);
+    mesh.run_for(30s);
+    expect_missing(ids(2, 7));
 }
 
 TEST_F(OrderMissing, AMajorityThatRunsIsNotNamedHoweverLongItsRoundsGrow) {
