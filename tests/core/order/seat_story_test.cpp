@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "core/order/mesh.h"
-#include "support/open_bug.h"
 
 namespace emberline::order_test {
 namespace {
@@ -54,7 +53,7 @@ TEST(OrderSeats, VolunteersThatWereSwitchedOffLongAgoGetNoSeat) {
     for (std::size_t voter = 11; voter < 16; ++voter) {
         mesh[voter].side = 1 + static_cast<int>(voter);
     }
-    mesh.run_for(55s);
+    mesh.run_for(150s);
     switch_off(mesh, 0, 7);
     mesh.run_for(60s);
     mesh[11].side = 0;
@@ -116,16 +115,19 @@ ViewNumber views_while_a_consoles_boots_keep_dying(bool is_wiped) {
         mesh.crash(1);
         mesh.run_for(3s);
     }
-    return mesh.status(0).view - view;
+    const ViewNumber views = mesh.status(0).view - view;
+    mesh[1].disk = is_wiped ? Disk{} : mesh[1].disk;
+    mesh.boot(1);
+    EXPECT_TRUE(mesh.run_until_accepted(mesh.submit(1), 40s));
+    return views;
 }
 
 TEST(OrderSeats, AConsoleWhoseBootsDieBeforeTheyAreAdmittedIsMadeToWait) {
     EXPECT_LE(views_while_a_consoles_boots_keep_dying(false), 4U);
 }
 
-TEST(OrderSeats, OpenBugAConsoleThatIsWipedAtEveryBootNeverWaits) {
-    const ViewNumber views = views_while_a_consoles_boots_keep_dying(true);
-    expect_open_bug([&] { EXPECT_LE(views, 4U); });
+TEST(OrderSeats, SoIsOneThatIsWipedAtEveryBoot) {
+    EXPECT_LE(views_while_a_consoles_boots_keep_dying(true), 4U);
 }
 
 TEST(OrderSeats, AConsoleThatSignsOffKnowsWhetherItsVoteIsNeeded) {
@@ -302,7 +304,7 @@ TEST_F(OrderMissing, AMajorityThatAnsweredAndThenDiedAtOnceIsNamed) {
     mesh.run_for(60s);
     expect_missing(ids(9, 11));
     switch_off(mesh, 2, 9);
-    mesh.run_for(150s);
+    mesh.run_for(55s);
     expect_missing(ids(2, 11));
 
     switch_on(mesh, 2, 9);
