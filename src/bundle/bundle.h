@@ -20,7 +20,7 @@ struct Bundle {
     NodeConfig config;
     std::string api_token;
     std::string read_token;             // only reads; a bundle of release 1.0.0 has none
-    bool founder_entry = false;         // only in a founder's first bundle, until spend_founder_entry()
+    bool founder_entry = false;         // only in a founder's first bundle, until its first start
     std::optional<MeshId> predecessor;  // the mesh whose log is config.inheritance
 };
 
@@ -37,8 +37,7 @@ void update_bundle(const std::filesystem::path& folder, const Bundle& bundle);
 // Nothing in that case.
 [[nodiscard]] std::optional<Bundle> find_bundle(const std::filesystem::path& folder);
 
-// Removes the entry for good, and syncs. A node with one first saves founding_records() if its data folder
-// is empty, then calls this, and only then starts: so no founder ever speaks twice from an empty disk.
+// Removes the entry, and syncs.
 void spend_founder_entry(const std::filesystem::path& folder);
 
 // Copies a bundle to the folder that the node will read, for the owner of that folder's parent. A founder's

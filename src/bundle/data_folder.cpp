@@ -1,5 +1,8 @@
 #include "bundle/data_folder.h"
 
+#include <utility>
+
+#include "bundle/founder_entry.h"
 #include "core/node.h"
 
 namespace emberline {
@@ -11,13 +14,16 @@ DataFolder::DataFolder(std::filesystem::path bundle_folder, const std::filesyste
 
 void DataFolder::install() {
     if (!bundle.founder_entry) {
+        if (!std::exchange(has_noted_founding, true) && !store.is_blank()) {
+            note_past_founding(bundle_path, bundle.config);
+        }
         return;
     }
     if (store.is_blank()) {
         const Records records = founding_records(bundle.config);
         store.write({.records = {records.begin(), records.end()}});
     }
-    spend_founder_entry(bundle_path);
+    use_founder_entry(bundle_path, bundle.config);
     bundle.founder_entry = false;
 }
 

@@ -16,6 +16,7 @@ struct DataFolder {
     std::filesystem::path bundle_path;
     Bundle bundle;
     Store store;
+    bool has_noted_founding = false;
 };
 
 }  // namespace emberline

@@ -19,15 +19,50 @@ std::string entry_text(const NodeConfig& config) {
                        static_cast<unsigned>(config.id), hex_name(config.mesh));
 }
 
+// Its name says all, so it may have any owner.
+fs::path used_mark(const fs::path& folder, const NodeConfig& config) {
+    return folder / fmt::format("founded-{}-{}", hex_name(config.mesh), static_cast<unsigned>(config.id));
+}
+
+bool holds_entry(const fs::path& folder, const NodeConfig& config) {
+    const fs::path entry = folder / bundle_founder_file;
+    return exists(entry) && read_one_line(entry) == entry_text(config);
+}
+
 }  // namespace
 
 void write_founder_entry(const fs::path& folder, const NodeConfig& config) {
+    fs::remove(used_mark(folder, config));
     write_private_file(folder / bundle_founder_file, entry_text(config) + '\n');
 }
 
 bool has_founder_entry(const fs::path& folder, const NodeConfig& config) {
-    const fs::path entry = folder / bundle_founder_file;
-    return exists(entry) && read_one_line(entry) == entry_text(config);
+    return !exists(used_mark(folder, config)) && holds_entry(folder, config);
+}
+
+bool has_foreign_founder_entry(const fs::path& folder, const NodeConfig& config) {
+    return exists(folder / bundle_founder_file) && !holds_entry(folder, config);
+}
+
+void use_founder_entry(const fs::path& folder, const NodeConfig& config) {
+    if (exists(folder / bundle_founder_file)) {
+        fs::rename(folder / bundle_founder_file, used_mark(folder, config));
+    }
+    sync_folder(folder);
+}
+
+void note_past_founding(const fs::path& folder, const NodeConfig& config) {
+    if (std::ranges::count(config.founders, config.id, &Founder::node) == 0) {
+        return;
+    }
+    try {
+        if (const fs::path mark = used_mark(folder, config); !exists(mark)) {
+            write_private_file(mark, entry_text(config) + '\n');
+        }
+    } catch (const std::system_error&) {
+        // A bundle without an entry may be read-only.
+        return;
+    }
 }
 
 // No rename reaches from a stick to the unit. So the unit writes a claim under a name of its own, the source

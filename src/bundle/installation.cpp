@@ -146,7 +146,7 @@ void require_whole_bundle(const fs::path& source) {
     if (always_has_names && !exists(source / names_file)) {
         throw InputError(fmt::format("{} lacks its {}: copy the whole folder", source.string(), names_file));
     }
-    if (exists(source / bundle_founder_file) && !bundle.founder_entry) {
+    if (has_foreign_founder_entry(source, bundle.config)) {
         throw InputError(fmt::format("{} is damaged, or another node's: copy the bundle again",
                                      (source / bundle_founder_file).string()));
     }
