@@ -9,6 +9,8 @@ namespace {
 
 // A node forgets the order if it restarts.
 constexpr std::chrono::seconds resend_gap{2};
+// Longer than a working order goes without a pulse.
+constexpr std::chrono::seconds doubt_time{60};
 
 struct GoOnOptions {
     std::optional<ViewNumber> view;
@@ -90,7 +92,24 @@ Bytes sign_for_view(const GoOnOptions& options, const Authority& authority, cons
                                                          .stand_in = status.at("node")});
 }
 
+// Whether the node knows of no working order. One that has just started, or is fetching, shows a pause too.
+bool knows_order_is_stopped(const nlohmann::json& status) {
+    if (waits_for_voters(status)) {
+        return true;
+    }
+    const double doubt_s = status.at("stamp_s").get<double>() * static_cast<double>(doubt_time / stamp_tick);
+    const nlohmann::json& evidence_age = status.at("evidence_age_s");
+    return (evidence_age.is_null() ? status.at("pause").at("for_s") : evidence_age) >= doubt_s;
+}
+
+void require_pause(const nlohmann::json& status) {
+    if (status.at("pause").is_null()) {
+        throw InputError("this node's mesh is not paused, and needs no order to go on");
+    }
+}
+
 void check_choice(const GoOnOptions& options, const nlohmann::json& status) {
+    require_pause(status);
     if (status.at("view") != options.view.value()) {
         throw InputError(fmt::format("this node is in view {} by now: look again, without --view",
                                      status.at("view").dump()));
@@ -101,6 +120,12 @@ void check_choice(const GoOnOptions& options, const nlohmann::json& status) {
             throw InputError(fmt::format("node {} is not a missing voter; the voters are {}",
                                          fmt::underlying(node), listed(voters)));
         }
+    }
+    if (gone_voters(options, status).size() == voters.size() &&
+        (status.at("first_index") > 1 || status.at("halted") == true)) {
+        throw InputError(
+            "this node would become the only voter, and cannot, since it started at the present or has "
+            "halted: ask a node that has the whole log");
     }
     if (waits_for_voters(status) && can_fork(options.gone, status) && !can_fork({}, status)) {
         const std::vector<NodeId> missing = missing_voters(status);
@@ -113,13 +138,18 @@ void check_choice(const GoOnOptions& options, const nlohmann::json& status) {
 
 ExitCode go_on(const GoOnOptions& options, Output& output) {
     OrderDesk desk{options.desk};
-    if (desk.status().at("pause").is_null()) {
-        throw InputError("this node's mesh is not paused, and needs no order to go on");
-    }
+    require_pause(desk.status());
     if (!options.view) {
         return advise(options, desk.status(), output);
     }
-    check_choice(options, desk.status());
+    const auto may_sign = [&] {
+        check_choice(options, desk.status());
+        return !can_fork(options.gone, desk.status()) || knows_order_is_stopped(desk.status());
+    };
+    if (!desk.wait_until(may_sign, output)) {
+        throw InputError("this node cannot tell that the voters are missing, so nothing was sent. " +
+                         printable(desk.status().value("summary", "")));
+    }
     std::map<ViewNumber, Bytes> orders;
     std::chrono::steady_clock::time_point resend_at;
     const auto has_gone_on = [&] {

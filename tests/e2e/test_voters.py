@@ -62,6 +62,18 @@ def test_a_unit_whose_log_went_further_than_the_order_to_go_on_halts_nobody_else
         assert not node.status()["halted"]
 
 
+def test_go_on_discards_no_running_voters_at_a_node_that_has_just_started(make_mesh, cli):
+    mesh = make_mesh(consoles=1, relays=10)
+    mesh.start()
+    before = mesh.consoles[0].status()
+    relay = next(relay for relay in mesh.relays if relay.id not in before["voters"])
+    relay.kill()
+    relay.start()
+    cli("go-on", "--data", relay.data, "--view", before["view"], "--gone", ",".join(map(str, before["voters"])),
+        "--timeout", PATIENCE_S, code=2)
+    assert relay.status()["go_on_serial"] == 0
+
+
 def test_sign_off_says_to_leave_a_console_on_whose_vote_is_needed(make_mesh, cli):
     mesh = make_mesh(consoles=3, relays=0)
     mesh.start()

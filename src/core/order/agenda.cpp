@@ -68,7 +68,7 @@ std::vector<Seating> stand_in_seating(const ViewChangeState& view_change, Member
 // stale disks.
 std::vector<Seating> next_seating(const ViewChangeState& view_change) {
     const View& view = view_change.view();
-    if (const NodeId stand_in = view_change.go_on().value_or(GoOn{}).stand_in;
+    if (const NodeId stand_in = view_change.stand_in();
         stand_in != no_node && view_change.promises().contains(0)) {
         return stand_in_seating(view_change, {stand_in, view_change.promises().at(0).boot});
     }
@@ -157,7 +157,7 @@ Change next_change(const ViewChangeState& view_change, SourceSet dropped, Source
     for (const auto& [console, request] : view_change.requests()) {
         const std::optional<SourceIndex> source_index = view.source_index_of(console);
         const SourceSet swappable = request.can_wait ? swapped & ~stalled_others : swapped;
-        if ((!source_index || (swappable & bit(*source_index)) != 0) && !request.is_put_off &&
+        if ((!source_index || (swappable & bit(*source_index)) != 0) && !request.is_put_off && !request.is_withdrawn &&
             change.joined.size() < source_indexes_free && !view_change.barred().nodes.contains(console)) {
             change.joined.push_back({console, request.boot});
         }

@@ -11,8 +11,6 @@ constexpr Duration pause_min = std::chrono::seconds{3};
 constexpr Duration freeze_time_max = std::chrono::seconds{40};
 // And by then it has followed a new round.
 constexpr Duration follow_time_max = std::chrono::seconds{10};
-// One sign of life may be lost, and the next one late.
-constexpr Duration silence_max = 2 * life_sign_gap + follow_time_max;
 
 std::vector<NodeId> voters_in(const View& view, VoterSet voter_indexes) {
     std::vector<NodeId> nodes;
@@ -75,8 +73,8 @@ VoterSet Diagnosis::unanswered(Instant now) const {
     const std::uint64_t owed = round_owed(now);
     return voters_where(common_.view(), [&](VoterIndex voter_index) {
         const auto promise = promises.find(voter_index);
-        return promise == promises.end() || promise->second.ballot.round < owed ||
-               now >= heard_.at(voter_index).last + silence_max;
+        return common_.view_change.stand_in() != no_node || promise == promises.end() || promise->second.ballot.round < owed ||
+               now >= heard_.at(voter_index).last + life_sign_awaited;
     });
 }
 
@@ -169,7 +167,7 @@ OrderStatus Diagnosis::status(Instant now, SourceState admission) const {
         status.paused_since = promised_since_;
     }
     count_voters(now, status.paused_since ? explain_pause(now, status) : 0, status);
-    status.go_on_serial = common_.view_change.go_on().value_or(GoOn{}).serial;
+    status.go_on_serial = common_.view_change.go_on_serial();
     if (admission == SourceState::asking && view.source_count() == consoles_max &&
         !view.source_index_of(common_.self.node)) {
         status.alarms.push_back(Alarm::no_free_source_index);

@@ -33,6 +33,7 @@ private:
     [[nodiscard]] bool is_blocked(Timers& timers);
     [[nodiscard]] bool should_freeze(Timers& timers, SourceSet overdue);
     void keep_watch(Timers& timers, Stamp mesh_time);
+    [[nodiscard]] bool is_replaced(Timers& timers);
     void show_life(Timers& timers);
     void answer_call();
     void confirm();
@@ -55,6 +56,8 @@ private:
     Ballot acceptance_said_;
     std::optional<Instant> last_said_;  // of a ballot, or that it lives
     ConditionTimer restarted_;
+    ConditionTimer stand_in_silent_;
+    std::pair<std::uint64_t, std::uint64_t> stand_in_heard_;  // under which serial, and how often
     Instant next_beat_ = Instant::min();
     ConditionTimer change_due_;
     ConditionTimer source_index_contested_;

@@ -130,6 +130,52 @@ TEST(OrderSeats, SoIsOneThatIsWipedAtEveryBoot) {
     EXPECT_LE(views_while_a_consoles_boots_keep_dying(true), 4U);
 }
 
+TEST(OrderSeats, AConsoleThatSignsOffWhileItAsksIsNoSourceOnceItMayBeSwitchedOff) {
+    for (Duration asked = 200ms; asked < 4s; asked += 200ms) {
+        Mesh mesh{{.nodes = 11, .consoles = 2, .founders = 9}, Seed{1}};
+        found(mesh);
+        const auto leave = [&] {
+            mesh.order(1).sign_off();
+            ASSERT_TRUE(mesh.run_until(20s, [&] { return !mesh.order(1).roles().source; }));
+        };
+        leave();
+        mesh.run_for(5s);
+        mesh.order(1).sign_on();
+        mesh.run_for(asked);
+        leave();
+        mesh.crash(1);
+        mesh.run_for(1s);
+        EXPECT_FALSE(mesh.run_until(10s, [&] { return mesh.status(0).sources.size() > 1; })) << asked.count();
+    }
+}
+
+TEST(OrderSeats, VotersThatReturnVoidAnOrderWhoseStandInIsSilent) {
+    for (const bool have_restarted : {true, false}) {
+        Mesh mesh{{.nodes = 12, .consoles = 1, .founders = 9}, Seed{1}};
+        found(mesh);
+        for (std::size_t voter = 3; voter < 12; ++voter) {
+            mesh[voter].side = 1;
+        }
+        const Serial command = mesh.submit(0);
+        mesh.order_to_go_on(1, ids(3, 12));
+        mesh.run_for(3s);
+        mesh.crash(1);
+        for (std::size_t voter = 3; voter < 12; ++voter) {
+            mesh[voter].side = 0;
+            if (have_restarted) {
+                mesh.crash(voter);
+                mesh.boot(voter);
+            }
+        }
+        mesh.run_for(20s);
+        EXPECT_THAT(mesh.status(0).voters_wiped, IsEmpty());
+        mesh.run_for(32s);
+        mesh.boot(1);
+        EXPECT_TRUE(mesh.run_until_accepted(command, 60s)) << have_restarted;
+        EXPECT_EQ(mesh.status(0).voters, ids(3, 12));
+    }
+}
+
 TEST(OrderSeats, AConsoleThatSignsOffKnowsWhetherItsVoteIsNeeded) {
     Mesh mesh{{.nodes = 6, .consoles = 4, .founders = 6}, Seed{1}};
     found(mesh);
