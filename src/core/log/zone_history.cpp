@@ -1,8 +1,8 @@
 #include "core/log/zone_history.h"
 
-#include <limits>
 #include <ranges>
 
+#include "core/log/address.h"
 #include "core/log/command_body.h"
 
 namespace emberline {
@@ -10,48 +10,91 @@ namespace emberline {
 namespace {
 
 constexpr const char* zones_key = "zones";
+constexpr auto never = static_cast<Stamp>(log_index_max);
+// A unit can be out of reach for days, so its uptime is saved ever more rarely.
+constexpr Stamp uptime_step_min = std::chrono::seconds{1} / stamp_tick;
+constexpr Stamp uptime_steps = 32;
 
 auto spells_of(auto& spells, NodeId unit) {
     const auto [first, past] = spells.equal_range(unit);
     return std::ranges::subrange{first, past} | std::views::values;
 }
 
+void write_optional(BitWriter& out, std::optional<std::uint64_t> value) {
+    out.number(value ? *value + 1 : 0);
+}
+
+template <typename Number>
+std::optional<Number> read_optional(BitReader& in, Number max) {
+    const std::uint64_t value = in.number_up_to(static_cast<std::uint64_t>(max) + 1);
+    return value > 0 ? std::optional{static_cast<Number>(value - 1)} : std::nullopt;
+}
+
 }  // namespace
 
+bool ZoneHistory::Spell::lasts_at(LogIndex index) const {
+    return index > after && index <= through.value_or(index);
+}
+
 bool ZoneHistory::Spell::spans(const Entry& entry) const {
-    return entry.zone && entry.zone->name == zone && entry.index > after &&
-           entry.index <= through.value_or(entry.index);
+    return entry.zone && entry.zone->name == zone && lasts_at(entry.index);
+}
+
+bool ZoneHistory::Spell::bars(const Entry& entry) const {
+    return lasts_at(entry.index) && std::ranges::count(entry.passed_by, code_of(zone)) > 0;
 }
 
 ZoneHistory::ZoneHistory(const NodeConfig& config, const Recovered& recovered, const LogState& log,
                          WriteQueue& writes)
     : self_(config.id),
-      knows_all_(config.role == Role::console),
+      is_console_(config.role == Role::console),
+      knows_all_(is_console_ || config.directory.first_zones),
       is_revised_(config.directory.revision > 0),
       writes_(writes) {
     const auto record = recovered.records.find(zones_key);
     const bool is_saved = record != recovered.records.end() && load(record->second);
     const std::multimap<NodeId, Spell> before = spells_;
+    const LogIndex newest = std::max(log.tip.index, config.inheritance.entries);
     if (!is_saved) {
-        seed(config.directory, log.tip.index <= config.inheritance.entries ? 0 : log.judged.index);
+        seed(config.directory.units, log.tip.index <= config.inheritance.entries ? 0 : log.judged.index);
+        const bool is_of_earlier_release =
+            record == recovered.records.end() && !recovered.damaged && log.judged.index > 0;
+        if (is_revised_ && !is_of_earlier_release) {
+            doubt_own_past(newest);
+        }
     }
     // An earlier boot joined these, and nothing says how long ago. So its log's end is all that bounds them.
     for (auto& [unit, spell] : spells_) {
         spell.from = spell.from.value_or(0);
     }
-    follow(config.directory, log.judged.index, std::max(log.tip.index, config.inheritance.entries));
-    has_undated_ = std::ranges::any_of(spells_, [](const auto& one) { return !one.second.from; });
+    follow(config.directory, log.judged.index, newest);
+    has_undated_ = std::ranges::any_of(spells_, [](const auto& one) { return !one.second.sure_from; });
     if (!is_saved || spells_ != before) {
         save();
+    }
+    if (config.directory.first_zones) {
+        seed(*config.directory.first_zones, 0);
     }
 }
 
 // An earlier release delivered its entries under the bundle's spellings alone.
-void ZoneHistory::seed(const Directory& directory, LogIndex delivered) {
-    for (const UnitLabel& unit : directory.units) {
+void ZoneHistory::seed(const std::vector<UnitLabel>& units, LogIndex delivered) {
+    for (const UnitLabel& unit : units) {
         for (const std::string& zone : zone_spellings(unit)) {
             spells_.emplace(unit.id, Spell{zone, std::ranges::count(unit.zones, zone) > 0 ? 0 : delivered});
         }
+    }
+}
+
+// What the log has already needs no date.
+void ZoneHistory::doubt_own_past(LogIndex newest) {
+    std::vector<Spell> past;
+    for (Spell& spell : spells_of(spells_, self_)) {
+        past.push_back({.zone = spell.zone, .after = spell.after, .sure_from = never, .through = newest});
+        spell = {.zone = spell.zone, .after = newest, .sure_from = std::nullopt};
+    }
+    for (Spell& spell : past) {
+        spells_.emplace(self_, std::move(spell));
     }
 }
 
@@ -65,16 +108,24 @@ void ZoneHistory::follow(const Directory& directory, LogIndex delivered, LogInde
         for (const std::string& zone : zone_spellings(unit)) {
             const auto lasts = [&](const Spell& spell) { return spell.zone == zone && !spell.through; };
             if (std::ranges::none_of(spells_of(spells_, unit.id), lasts)) {
-                spells_.emplace(unit.id, Spell{.zone = zone, .after = newest, .from = std::nullopt});
+                spells_.emplace(unit.id, Spell{zone, newest, std::nullopt, std::nullopt});
             }
         }
     }
 }
 
-void ZoneHistory::date(Stamp stamp) {
+void ZoneHistory::note_uptime(Stamp uptime) {
+    if (has_undated_ && uptime - uptime_saved_ >= std::max(uptime_step_min, uptime / uptime_steps)) {
+        uptime_saved_ = uptime;
+        save();
+    }
+}
+
+void ZoneHistory::date(Stamp booted, Stamp unbroken) {
     for (auto& [unit, spell] : spells_) {
-        if (!spell.from) {
-            spell.from = stamp + 1;
+        if (!spell.sure_from) {
+            spell.from = spell.from.value_or(booted + 1);
+            spell.sure_from = std::max(booted - spell.lived, unbroken) + 1;
             if (unit == self_) {
                 just_dated_.push_back(spell);
             }
@@ -85,10 +136,10 @@ void ZoneHistory::date(Stamp stamp) {
 }
 
 bool ZoneHistory::can_tell(const Entry& entry, NodeId unit) const {
-    const auto spans = [&](const Spell& spell) { return spell.spans(entry); };
-    const auto awaits_date = [&](const Spell& spell) { return !spell.from && spans(spell); };
+    const auto counts = [&](const Spell& spell) { return spell.spans(entry) || spell.bars(entry); };
+    const auto awaits_date = [&](const Spell& spell) { return !spell.sure_from && counts(spell); };
     return std::ranges::none_of(spells_of(spells_, unit), awaits_date) &&
-           (writes_.is_durable(dated_by_) || std::ranges::none_of(just_dated_, spans));
+           (writes_.is_durable(dated_by_) || std::ranges::none_of(just_dated_, counts));
 }
 
 bool ZoneHistory::is_target(const Entry& entry, NodeId unit) const {
@@ -103,8 +154,24 @@ bool ZoneHistory::is_target(const Entry& entry, NodeId unit) const {
 }
 
 void ZoneHistory::list_as_member(Entry& entry) const {
-    if (entry.zone && is_target(entry, self_)) {
+    if (!is_target(entry, self_)) {
+        return;
+    }
+    if (entry.zone) {
         entry.targets = {self_};
+    }
+    bool is_sure = !entry.zone;
+    bool may_be_barred = false;
+    for (const Spell& spell : spells_of(spells_, self_)) {
+        const bool has_joined = entry.stamp >= spell.sure_from.value_or(never);
+        if (has_joined && spell.bars(entry)) {
+            entry.verdict = Verdict::overridden;
+        }
+        is_sure = is_sure || (has_joined && spell.spans(entry));
+        may_be_barred = may_be_barred || (entry.stamp >= spell.from.value_or(0) && spell.bars(entry));
+    }
+    if (entry.verdict == Verdict::applies && (!is_sure || may_be_barred)) {
+        entry.verdict = Verdict::unknown;
     }
 }
 
@@ -119,14 +186,20 @@ std::vector<std::string> ZoneHistory::zones_of(NodeId unit, LogIndex since) cons
 }
 
 WriteId ZoneHistory::save() {
+    const auto [first, past] =
+        is_console_ ? std::pair{spells_.begin(), spells_.end()} : spells_.equal_range(self_);
     BitWriter out;
-    out.number(spells_.size());
-    for (const auto& [unit, spell] : spells_) {
+    out.number(static_cast<std::uint64_t>(std::distance(first, past)));
+    for (const auto& [unit, spell] : std::ranges::subrange{first, past}) {
         out.bits(static_cast<std::uint64_t>(unit), node_bits);
         out.blob(Bytes(spell.zone.begin(), spell.zone.end()));
         out.number(spell.after);
-        out.number(spell.from ? static_cast<std::uint64_t>(*spell.from) + 1 : 0);
-        out.number(spell.through ? *spell.through + 1 : 0);
+        write_optional(out, spell.from);
+        write_optional(out, spell.sure_from);
+        write_optional(out, spell.through);
+        if (!spell.sure_from) {
+            out.number(static_cast<std::uint64_t>(spell.lived + uptime_saved_));
+        }
     }
     return writes_.put(zones_key, std::move(out).take());
 }
@@ -136,13 +209,12 @@ bool ZoneHistory::load(ByteView record) {
     for (std::uint64_t left = in.number_up_to(record.size()); left > 0; --left) {
         const auto unit = static_cast<NodeId>(in.bits(node_bits));
         const ByteView zone = in.blob();
-        Spell spell{{zone.begin(), zone.end()}, in.number_up_to(log_index_max), std::nullopt};
-        if (const std::uint64_t from = in.number_up_to(std::numeric_limits<Stamp>::max()); from > 0) {
-            spell.from = static_cast<Stamp>(from - 1);
-        }
-        if (const LogIndex through = in.number_up_to(log_index_max); through > 0) {
-            spell.through = through - 1;
-        }
+        Spell spell{{zone.begin(), zone.end()},
+                    in.number_up_to(log_index_max),
+                    read_optional(in, never),
+                    read_optional(in, never),
+                    read_optional(in, log_index_max)};
+        spell.lived = spell.sure_from ? 0 : static_cast<Stamp>(in.number_up_to(log_index_max));
         spells_.emplace(unit, std::move(spell));
     }
     if (!in.ok()) {
