@@ -32,8 +32,8 @@ A founder that starts twice from an empty disk under the same boot id can vote t
 | that file, and `emberline install` moves it | chosen: the obvious way to reinstall is now the safe one |
 
 `install` removes the source's entry before it writes the unit's. A power cut in between loses a founder, which the mesh
-survives twice; the other order would double one. A copy of unused bundles made by hand still duplicates entries, as a copy of a
-disk duplicates a node.
+survives twice; the other order would double one. A copy of unused bundles made by hand still duplicates entries, which
+[count for nothing on a unit that has used its own](bugs/restored-founder-entry.md).
 
 Founding again is only provisioning into a new folder. Keeping the key and changing just the founders would save nothing, since
 every bundle lists them, and units that missed the change could found a second order under the same key.

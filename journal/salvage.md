@@ -34,4 +34,4 @@ The storm of lost seconds never showed it, since it held its power cut back unti
 
 ## What is left
 
-A console that is cut off for 30 s with a gap posts its kept messages in vain; nodes that deliver refuse them. A command whose only copy is on a console that never returns still leaves a gap for good, and status does not name that cause.
+A console that is cut off for 30 s with a gap posts its kept messages in vain; nodes that deliver refuse them. A command whose only copy is on a console that never returns still [leaves a gap for good](bugs/gap-in-every-log.md).

@@ -1,18 +1,15 @@
-# A gap in every log can last for good (open)
+# A gap in every log could last for good
 
-A known issue of the developers' own. It takes cards that lose writes which they had confirmed, at every relay, while the consoles have leapt over those entries. [Salvage](../salvage.md) then rebuilds the gap from the messages that the consoles kept.
+**Found by** the developers, as a known issue. It takes cards that lose writes which they had confirmed, at every relay, while the consoles have leapt over those entries. [Salvage](../salvage.md) then rebuilds the gap from the messages that the consoles kept.
 
-Two cases are left.
+**Cause.** A console kept 1,024 messages, and nodes carried 2,048 notices. The hash at the gap's end proves only the whole, so one message more left all of the gap.
 
-- **The console that has the only copy never returns.** No running unit has the command, so nothing can deliver it, and going on would skip a command that some gate may have obeyed. After two minutes the status says to switch every console on. A successor mesh ends the pause.
-- **The cards lost more than the 1,024 messages that a console keeps,** which is over half a minute at the peak rate. The hash at the gap's end proves only the whole, so one missing message leaves all of the gap.
+**Fix.** A console drops none of its own. With 16,384 kept it stamps no more commands until its log is refilled, so memory stays bounded. It posts them 64 notices at a time, round and round, and stuck nodes add the pages up, to no more than their gap can need. No size of gap is past that.
 
-For the second, three cures were thought through, and none was built:
+**Cost.** A console that has skipped nine minutes of peak traffic waits for its refill. Pages take 4 s each, so a large gap that needs two consoles takes minutes. Two consoles that kept one message now both post it.
 
-| cure | why not |
-| --- | --- |
-| Keep every skipped message | A console that refills a long log keeps them for hours, in records that each start reads. The notices that carry them are bounded too. |
-| Stamp nothing while 1,024 are kept | A replaced console could then send nothing until its refill ends, to guard against a far rarer fault. |
-| A higher cap | It only moves the limit. |
+**Rejected.** A higher cap only moves the limit. Stopping at 1,024 would hold up a replaced console in plain use.
 
-Test, expected to fail: `GapInEveryLog.ClosesHoweverManyCommandsTheCardsLost`.
+**Tests.** `GapInEveryLog.ClosesHoweverManyCommandsTheCardsLost`, `Salvage.ARelayAddsUpThePagesOfTwoConsoles` and `OrderCaps.AConsoleThatKeepsTooMany…`.
+
+**What has no fix.** If the console with the only copy never returns, no running unit has the command's bytes, and a hash does not give them back. Going on without it would give later commands other indexes than they have where they were delivered. So the mesh waits and says so, and a successor ends that. Expected to fail: `GapInEveryLog.OpenBugClosesThough…`.

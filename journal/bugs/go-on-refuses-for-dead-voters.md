@@ -4,8 +4,10 @@
 
 **Cause.** A promise to the newest round counted as a sign of life, and only a living voter opens a newer round. The refusal, new with [the wrong voters](go-on-names-nobody-and-says-safe.md), rested on that.
 
-**Fix.** Any running voter ends a round that a majority is in. So once such a round has stood for twice the longest before it (two minutes at least, six at most), nobody in it counts as answering. Nothing new is sent.
+**First fix.** A round that a majority was in, and that stood for two to six minutes, counted as dead. That was slow, and never named a minority, whose round does not end.
 
-**Cost and limits.** The verdict takes that long. A minority that promised and then died still counts as answering, since its round never ends; `go-on` refuses nothing then. A node that has just started, in a slow mesh that has been paused for long, may name running voters until their next round.
+**Fix.** A voter that waits in a ballot posts a sign of life every 20 s, and counts as missing after 50 s without one.
 
-**Tests:** `OrderMissing.AMajorityThatAnsweredAndThenDiedAtOnceIsNamed`, and `AMajorityThatRunsIsNotNamedHoweverLongItsRoundsGrow` for the other side.
+**Cost.** While the order is paused, each waiting voter floods a notice of a few bytes every 20 s.
+
+**Tests:** `OrderMissing.AMajorityThatAnswered…`, `AMinorityThatAnswered…`, and `AMajorityThatRuns…` for the other side.

@@ -6,6 +6,6 @@
 
 **Fix.** One with a shorter log is refused, with an alarm.
 
-**What is left.** If the mesh has ordered nothing since, it still takes the dead view, and needs `go-on` again.
+That left a dead view with an equal or longer log, which [a later fix](console-back-after-go-on-halts-mesh.md) covers.
 
 **Test.** `OrderHistories.ALaterViewWithAShorterLogIsNotAdopted`.

@@ -22,6 +22,12 @@ std::vector<NodeId> voters_in(const View& view, VoterSet voter_indexes) {
     return nodes;
 }
 
+// Running voters would end the view for some console's request.
+bool is_answer_owed(const ViewChangeState& view_change) {
+    return !view_change.requests().empty() &&
+           (contested_source_indexes(view_change) != 0 || !next_change(view_change, 0).joined.empty());
+}
+
 VoterSet voters_where(const View& view, const auto& holds) {
     VoterSet voter_indexes = 0;
     for (VoterIndex voter_index = 0; voter_index < view.voter_index_count(); ++voter_index) {
@@ -55,10 +61,11 @@ void Diagnosis::update(Instant now) {
             heard = {times, now};
         }
     }
-    if (round == 0) {
-        promised_since_.reset();
-    } else if (moved || !promised_since_) {
-        promised_since_ = now;
+    const bool is_new_view = std::exchange(view_, common_.view().number) != common_.view().number;
+    if (round == 0 && !is_answer_owed(common_.view_change)) {
+        end_due_since_.reset();
+    } else if (moved || is_new_view || !end_due_since_) {
+        end_due_since_ = now;
     }
 }
 
@@ -109,7 +116,7 @@ VoterSet Diagnosis::explain_pause(Instant now, OrderStatus& status) const {
         }
     }
     status.pause = status.waiting_for.empty() ? Pause::catching_up : Pause::sources;
-    if ((status.pause == Pause::sources || promised_since_) && timeline.has_reached_view() &&
+    if ((status.pause == Pause::sources || end_due_since_) && timeline.has_reached_view() &&
         now >= status.paused_since.value() + delay_ + freeze_time_max) {
         status.pause = Pause::voters;
         return unanswered(now);
@@ -163,8 +170,8 @@ OrderStatus Diagnosis::status(Instant now, SourceState admission) const {
                              no_node);
     if (is_waiting() && (view.number == 0 || now >= waiting_since_ + delay_ + pause_min)) {
         status.paused_since = waiting_since_;
-    } else if (promised_since_ && now >= *promised_since_ + delay_ + freeze_time_max) {
-        status.paused_since = promised_since_;
+    } else if (end_due_since_ && now >= *end_due_since_ + delay_ + freeze_time_max) {
+        status.paused_since = end_due_since_;
     }
     count_voters(now, status.paused_since ? explain_pause(now, status) : 0, status);
     status.go_on_serial = common_.view_change.go_on_serial();

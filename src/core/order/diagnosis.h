@@ -30,7 +30,9 @@ private:
 
     const Common& common_;
     Instant waiting_since_;
-    std::optional<Instant> promised_since_;  // some voter has, and nothing has been ordered
+    // A voter has promised or a console has asked, and nothing has been ordered.
+    std::optional<Instant> end_due_since_;
+    ViewNumber view_ = 0;
     std::array<Heard, founders_max> heard_{};
     Instant round_since_;
     std::uint64_t round_ = 0;

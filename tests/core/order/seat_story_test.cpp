@@ -323,6 +323,13 @@ TEST_F(OrderMissing, SurvivorsThatRestartAreNotNamed) {
     expect_missing(ids(2, 7));
 }
 
+TEST_F(OrderMissing, AllAreNamedIfNoneReturnsAfterAPowerCut) {
+    switch_off(mesh, 0, 11);
+    mesh.boot(0);
+    mesh.run_for(60s);
+    expect_missing(ids(2, 11));
+}
+
 TEST_F(OrderMissing, WipedVotersAreNamed) {
     switch_off(mesh, 2, 7);
     for (std::size_t voter = 2; voter < 7; ++voter) {

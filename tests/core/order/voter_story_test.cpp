@@ -57,9 +57,14 @@ TEST(OrderVoters, ACutOffVoterDoesNotRunAheadInRounds) {
     Mesh mesh{{}, Seed{1}};
     mesh[3].side = 1;
     mesh.run_for(5s);
-    const std::uint64_t digest = mesh[3].host->gossip_store().digest();
+    const auto all_but_its_sign_of_life = [&] {
+        GossipStore notices = mesh[3].host->gossip_store();
+        notices.retire({Topic::go_on, Mesh::id(3), 0});
+        return notices.digest();
+    };
+    const std::uint64_t digest = all_but_its_sign_of_life();
     mesh.run_for(120s);
-    EXPECT_EQ(mesh[3].host->gossip_store().digest(), digest);
+    EXPECT_EQ(all_but_its_sign_of_life(), digest);
 }
 
 TEST(OrderVoters, ASmallMeshUsesEveryNode) {
