@@ -172,11 +172,11 @@ ExitCode go_on(const GoOnOptions& options, Output& output) {
     const nlohmann::json& status = desk.status();
     output.result(
         {{"done", done}, {"view", status.at("view")}, {"voters", status.at("voters")}},
-        done ? fmt::format(
-                   "The mesh goes on, in view {}, with the voters {}. Other nodes fill the empty "
-                   "seats.\nA unit that was lost with the missing voters raises an alarm when it returns, if its "
-                   "log went further. Then export that log, and empty its data folder.",
-                   status.at("view").dump(), listed(nodes_in(status, "voters")))
+        done ? fmt::format("The mesh goes on, in view {}, with the voters {}. Other nodes fill the empty "
+                           "seats.\nA unit that was lost with the missing voters raises an alarm when it "
+                           "returns, if its "
+                           "log went further. Then export that log, and empty its data folder.",
+                           status.at("view").dump(), listed(nodes_in(status, "voters")))
              : "The order stands, but needs every other voter to answer. " +
                    printable(status.value("summary", "")));
     return done ? ExitCode::ok : ExitCode::undecided;

@@ -157,8 +157,9 @@ Change next_change(const ViewChangeState& view_change, SourceSet dropped, Source
     for (const auto& [console, request] : view_change.requests()) {
         const std::optional<SourceIndex> source_index = view.source_index_of(console);
         const SourceSet swappable = request.can_wait ? swapped & ~stalled_others : swapped;
-        if ((!source_index || (swappable & bit(*source_index)) != 0) && !request.is_put_off && !request.is_withdrawn &&
-            change.joined.size() < source_indexes_free && !view_change.barred().nodes.contains(console)) {
+        if ((!source_index || (swappable & bit(*source_index)) != 0) && !request.is_put_off &&
+            !request.is_withdrawn && change.joined.size() < source_indexes_free &&
+            !view_change.barred().nodes.contains(console)) {
             change.joined.push_back({console, request.boot});
         }
     }

@@ -80,8 +80,8 @@ VoterSet Diagnosis::unanswered(Instant now) const {
     const std::uint64_t owed = round_owed(now);
     return voters_where(common_.view(), [&](VoterIndex voter_index) {
         const auto promise = promises.find(voter_index);
-        return common_.view_change.stand_in() != no_node || promise == promises.end() || promise->second.ballot.round < owed ||
-               now >= heard_.at(voter_index).last + life_sign_awaited;
+        return common_.view_change.stand_in() != no_node || promise == promises.end() ||
+               promise->second.ballot.round < owed || now >= heard_.at(voter_index).last + life_sign_awaited;
     });
 }
 

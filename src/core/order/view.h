@@ -50,7 +50,8 @@ struct Source {
     }
 };
 
-// Where an order to go on last took effect. An earlier view has a longer log only in a history that was given up.
+// Where an order to go on last took effect. An earlier view has a longer log only in a history that was given
+// up.
 struct Resumption {
     ViewNumber view = 0;
     LogIndex entries = 0;  // at that view's start
@@ -63,7 +64,7 @@ struct View {
     std::vector<Source> sources;  // by source index
     std::vector<Member> voters;   // by voter index
     SourceSet source_indexes_changed = 0;
-    std::vector<Stamp> ends;  // as in the decision that made it, but not relative
+    std::vector<Stamp> ends;               // as in the decision that made it, but not relative
     std::optional<Resumption> resumption;  // set when that view is reached
 
     [[nodiscard]] bool has_source(std::size_t source_index) const {

@@ -130,7 +130,8 @@ TEST(OrderTestimonyModel, HoweverPowerComesAndGoesNoProposalLacksWhatAConsoleInT
 }
 
 TEST(OrderTestimonyModel, EachRuleIsNeeded) {
-    EXPECT_TRUE(explore_power_cuts({.is_console_remembered = false, .rules = {.whole_wait = false}}).lost_the_command);
+    EXPECT_TRUE(explore_power_cuts({.is_console_remembered = false, .rules = {.whole_wait = false}})
+                    .lost_the_command);
     EXPECT_TRUE(explore_power_cuts({.rules = {.second_round = false}}).lost_the_command);
     EXPECT_TRUE(explore_power_cuts({.rules = {.same_boots = false}}).lost_the_command);
 }
@@ -139,7 +140,8 @@ TEST(OrderTestimonyModel, APlainWaitFailsOnlyAfterAFlickerOrAChangeOfConsole) {
     constexpr WaitRules plain{.whole_wait = false, .second_round = false, .same_boots = false};
     EXPECT_FALSE(explore_power_cuts({.power_cuts = 0, .rules = plain}).lost_the_command);
     EXPECT_TRUE(explore_power_cuts({.power_cuts = 1, .rules = plain}).lost_the_command);
-    EXPECT_TRUE(explore_power_cuts({.is_console_remembered = false, .power_cuts = 0, .rules = plain}).lost_the_command);
+    EXPECT_TRUE(explore_power_cuts({.is_console_remembered = false, .power_cuts = 0, .rules = plain})
+                    .lost_the_command);
 }
 
 TEST(OrderTestimonyModel, AConsolePastTheLimitCanLoseItsCommand) {

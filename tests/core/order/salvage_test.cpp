@@ -115,7 +115,8 @@ TEST(Salvage, OnlyALogThatHasAGapAndStandsStillCarriesTheNotices) {
 TEST(Salvage, ARelayAddsUpThePagesOfTwoConsoles) {
     std::vector<SkippedMessage> messages;
     for (Stamp stamp = 1; stamp <= 3000; ++stamp) {
-        messages.push_back(message(stamp % 2 == 0 ? self : other, stamp, stamp % 50 < 2 ? message_bytes_max : 1));
+        messages.push_back(
+            message(stamp % 2 == 0 ? self : other, stamp, stamp % 50 < 2 ? message_bytes_max : 1));
     }
     Leaper first{messages};
     Leaper second{messages, other};

@@ -96,7 +96,8 @@ private:
 
     void tick(State state, bool is_console_heard) {
         const bool runs = state.has_quorum([&](Small voter) { return state.all[voter].is_on; });
-        state.ticks_unheard = runs && !is_console_heard && bounds_.is_console_in_time ? state.ticks_unheard + 1 : 0;
+        state.ticks_unheard =
+            runs && !is_console_heard && bounds_.is_console_in_time ? state.ticks_unheard + 1 : 0;
         if (state.ticks_unheard == wait_ticks) {
             return;
         }
