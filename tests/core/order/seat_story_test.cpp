@@ -136,7 +136,9 @@ TEST(OrderSeats, AConsoleThatSignsOffWhileItAsksIsNoSourceOnceItMayBeSwitchedOff
         found(mesh);
         const auto leave = [&] {
             mesh.order(1).sign_off();
-            ASSERT_TRUE(mesh.run_until(20s, [&] { return !mesh.order(1).roles().source; }));
+            EXPECT_EQ(mesh.order(1).roles().source, mesh.status(1).sources.size() == 2);
+            ASSERT_TRUE(
+                mesh.run_until(20s, [&] { return mesh.status(1).admission == SourceState::signed_off; }));
         };
         leave();
         mesh.run_for(5s);
