@@ -30,5 +30,38 @@ TEST(Live, WhatWasReleasedTakesNoSlotsOnceItsGenerationIsRetired) {
     EXPECT_EQ(next_generation(), short_generation_of(later));
 }
 
+struct NoRider final : Rider {
+    void write(Slot /*slot*/, BitWriter& /*out*/) const override {}
+    void on_ridden(Slot /*slot*/) override {}
+    void hear(Incoming& /*frame*/) override {}
+};
+
+TEST(Live, APoolThatIsReleasedAgainTakesNoMoreSlots) {
+    const auto frames_after = [](int releases) {
+        FakeNode node{NodeId{1}};
+        node.view.source_indexes = {NodeId{2}};
+        node.known.sources.resize(1);
+        Neighbours neighbours{NodeId{1}, false};
+        const Instant now{};
+        Live live{node.context(now), neighbours, Seed{1}};
+        NoRider rider;
+        live.set_rider(rider);
+        for (int release = 0; release < releases; ++release) {
+            node.released = {{.stamp = 5, .body = Bytes{1}}};
+            live.follow_order(now, 5);
+        }
+        int frames = 0;
+        for (auto intent = live.intent(now, 5, false); intent && intent->generations && frames < 100;
+             intent = live.intent(now, 5, false)) {
+            BitWriter out;
+            live.write_data(now, {.node = NodeId{1}, .slot = 5}, {}, intent->generations.value(), out);
+            ++frames;
+        }
+        return frames;
+    };
+    EXPECT_GT(frames_after(1), 0);
+    EXPECT_EQ(frames_after(10), frames_after(1));
+}
+
 }  // namespace
 }  // namespace emberline::testing
