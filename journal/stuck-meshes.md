@@ -21,7 +21,7 @@ the same causes some twenty times as often, and their count was the measure of e
 | 3112768 at 0b57e46 | The order waited for a voter's refill. That counted as strain, which cut the refill to a trickle. | Strain counts only while the air is busy. |
 | 3107988 at 0b57e46 | Nobody had the rest of a batch. Each symbol of it looked as if its sender lacked a row, and drew several more: 50 to 100 frames a second, for good. | Guesses stop 3 s after the batch last gained a row. |
 | 3318921 at 0a13129 | A block that had been finished in a later layer went on air as lacking 16 symbols, by an underflow. Once servers chose the best offer instead of drawing one, it always beat the block before it. | It goes as lacking none. |
-| 13082888 at 7629cb6 | Each failed ballot queued a voter's whole pool to be sent again, ahead of all else. The queue outlived the rows, so for over 70 s the only node between two cliques spent its slots on empty frames for retired generations, and the next 50 messages never crossed. | Queued fragments retire with their generation. The seed recovers in 99 s. A pool that is released twice is still queued twice. |
+| 13082888 at 7629cb6 | Each failed ballot queued a voter's whole pool to be sent again, ahead of all else. The queue outlived the rows, so for over 70 s the only node between two cliques spent its slots on empty frames for retired generations, and the next 50 messages never crossed. | Queued fragments retire with their generation. The seed recovers in 99 s. [A later fix](bugs/failed-ballots-clog-the-neck.md) queues no pool twice. |
 
 ## Telling equal ranks apart
 

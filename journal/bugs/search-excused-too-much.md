@@ -8,4 +8,4 @@
 
 **Test.** With the flicker, the earlier ordering fails seeds 168 and 280 of `swarm --trait lost_seconds`.
 
-**What is left.** It still allows 180 s to recover. Seeds 5095979, 9007192 and 13082888 now pass, in 135, 64 and 78 s, but only because their runs have changed: their causes, all on weak links, are not mended.
+**What is left.** It still allows 180 s to recover. The three slow seeds have [a cause in common](failed-ballots-clog-the-neck.md).

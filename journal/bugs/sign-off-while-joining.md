@@ -6,6 +6,8 @@
 
 **Fix.** It withdraws the request, and counts as a source for 5 s more, in case a plan is under way. If that admits it, it leaves by a plan of its own.
 
+A first form also let that console count as a source for its own health, and so pass for caught up. The fault search showed it in 8 seeds of 1,000.
+
 **Cost.** Such a sign-off takes 5 s. A plan that takes longer to arrive can still cause one stall.
 
 **Test.** `OrderSeats.AConsoleThatSignsOffWhileItAsks…`.
