@@ -10,7 +10,8 @@ namespace emberline {
 // they propose.
 struct Barred {
     std::set<NodeId> nodes;
-    bool removes_seats = false;  // volunteers have had their time, so a seat goes even without one
+    bool removes_seats = false;       // volunteers have had their time, so a seat goes even without one
+    std::set<NodeId> added_consoles;  // the same orders name these, and no bundle lists them
     bool operator==(const Barred&) const = default;
 };
 

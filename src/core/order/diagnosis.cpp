@@ -147,11 +147,12 @@ void Diagnosis::count_voters(Instant now, VoterSet awaited, OrderStatus& status)
         status.waiting_for = voters_in(view, awaited);
     }
     // A console that is no source has signed off or gone, and may be switched off at any moment.
-    const VoterSet staying = ~lost & voters_where(view, [&](VoterIndex voter_index) {
-        const NodeId node = view.voters[voter_index].node;
-        const bool is_console = common_.credentials && common_.credentials->consoles.contains(node);
-        return node != common_.self.node && (!is_console || view.source_index_of(node));
-    });
+    const std::set<NodeId> consoles = common_.consoles();
+    const VoterSet staying =
+        ~lost & ~silent_voter_indexes(view_change) & voters_where(view, [&](VoterIndex voter_index) {
+            const NodeId node = view.voters[voter_index].node;
+            return node != common_.self.node && (!consoles.contains(node) || view.source_index_of(node));
+        });
     status.is_vote_needed = view.voter_index_of(common_.self.node) && view.voters.size() > 1 &&
                             std::cmp_less(std::popcount(staying), view.majority());
     if (view.number > 0) {

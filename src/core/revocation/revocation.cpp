@@ -138,6 +138,11 @@ void Revocation::follow_news(Instant now, Order& order) {
     barred_ = {chain_.former_consoles()};
     barred_.nodes.insert(leaving_.begin(), leaving_.end());
     is_barred_by_others_ = !is_revoked_ && barred_.nodes.erase(config_.id) > 0;
+    for (const OrderChain::Link& link : chain_.links()) {
+        for (const auto& [console, key] : link.order.consoles) {
+            barred_.added_consoles.insert(console);
+        }
+    }
     order.set_barred(barred_);
 }
 

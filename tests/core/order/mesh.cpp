@@ -30,6 +30,15 @@ Mesh::Mesh(Shape shape, Seed seed) : random_(seed) {
 void Mesh::boot(std::size_t node) {
     Unit& unit = units_[node];
     unit.host = std::make_unique<Host>(unit.config, unit.disk, witness_, random_, now_);
+    unit.host->order().set_barred(barred_);
+}
+
+void Mesh::add_console_by_order(std::size_t console) {
+    barred_.added_consoles.insert(id(console));
+    for (std::size_t node = 0; node < size(); ++node) {
+        units_[node].config.credentials.value().consoles.erase(id(console));
+        boot(node);
+    }
 }
 
 std::size_t Mesh::add_twin(std::size_t node, Disk disk) {

@@ -51,6 +51,8 @@ public:
     std::size_t add_twin(std::size_t node, Disk disk);
     void remove_twin() { units_.pop_back(); }
     Serial submit(std::size_t console) { return units_[console].host->submit(); }
+    // It leaves every bundle's list, and all nodes restart.
+    void add_console_by_order(std::size_t console);
     void order_to_go_on(std::size_t node, std::vector<NodeId> gone);
     void set_latency(Duration latency) { latency_ticks_ = static_cast<std::size_t>(latency / tick_time); }
 
@@ -70,6 +72,7 @@ public:
 private:
     Random random_;
     Witness witness_;
+    Barred barred_;
     std::deque<Unit> units_;
     Instant now_;
     std::size_t latency_ticks_ = 0;

@@ -175,6 +175,42 @@ TEST_F(OrderPowerCuts, TheVotersWaitForAConsoleThatIsNoSourceOfTheViewThatTheyRe
     expect_no_loss();
 }
 
+TEST_F(OrderPowerCuts, AndAsLongIfItWasAddedLater) {
+    mesh.add_console_by_order(truck);
+    ASSERT_TRUE(mesh.run_until_admitted());
+    mesh.order(truck).sign_off();
+    mesh.run_for(5s);
+    mesh.crash(post);
+    lose_a_command_of(truck);
+    mesh.boot(post);
+    switch_on(first_voter, end);
+    mesh.submit(post);
+    mesh.run_for(22s);
+    mesh.boot(truck);
+    expect_no_loss();
+}
+
+// The other console stands for the first hop of many.
+TEST_F(OrderPowerCuts, AForgottenViewIsAwaitedWhileItsCheckpointTravels) {
+    mesh.order(truck).sign_off();
+    mesh.run_for(5s);
+    mesh.crash(post);
+    lose_a_command_of(truck);
+    mesh.boot(post);
+    switch_on(first_voter, end);
+    mesh.submit(post);
+    for (std::size_t voter = first_voter; voter < end; ++voter) {
+        mesh[voter].uptake.checkpoint = 0;
+    }
+    mesh.run_for(9s);
+    mesh.boot(truck);
+    mesh.run_for(70s);
+    for (std::size_t voter = first_voter; voter < end; ++voter) {
+        mesh[voter].uptake = {};
+    }
+    expect_no_loss();
+}
+
 TEST_F(OrderPowerCuts, AConsoleThatIsBackInTimeMayTakeLongToBeHeard) {
     lose_a_command_of(post);
     switch_on(truck, end);

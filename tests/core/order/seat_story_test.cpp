@@ -183,8 +183,30 @@ TEST(OrderSeats, AConsoleThatSignsOffKnowsWhetherItsVoteIsNeeded) {
     found(mesh);
     for (std::size_t console = 1; console <= 3; ++console) {
         mesh.order(console).sign_off();
-        ASSERT_TRUE(mesh.run_until(20s, [&] { return !mesh.order(console).roles().source; }));
+        ASSERT_TRUE(
+            mesh.run_until(20s, [&] { return mesh.status(console).admission == SourceState::signed_off; }));
         EXPECT_EQ(mesh.status(console).is_vote_needed, console == 3);
+    }
+}
+
+TEST(OrderSeats, EvenIfAnotherVoterHasOnlyJustDied) {
+    Mesh mesh{{.nodes = 3, .consoles = 2, .founders = 3}, Seed{1}};
+    found(mesh);
+    mesh.crash(2);
+    mesh.order(1).sign_off();
+    ASSERT_TRUE(mesh.run_until(20s, [&] { return mesh.status(1).admission == SourceState::signed_off; }));
+    EXPECT_TRUE(mesh.status(1).is_vote_needed);
+}
+
+TEST(OrderSeats, OrIsAConsoleThatWasAddedLater) {
+    Mesh mesh{{.nodes = 4, .consoles = 3, .founders = 4}, Seed{1}};
+    mesh.add_console_by_order(2);
+    found(mesh);
+    for (const std::size_t console : {2, 1}) {
+        mesh.order(console).sign_off();
+        ASSERT_TRUE(
+            mesh.run_until(20s, [&] { return mesh.status(console).admission == SourceState::signed_off; }));
+        EXPECT_EQ(mesh.status(console).is_vote_needed, console == 1);
     }
 }
 
