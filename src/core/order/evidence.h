@@ -39,6 +39,7 @@ private:
         ConditionTimer other_boots;
         ConditionTimer no_quorum;
         ConditionTimer messages_missing;
+        ConditionTimer checkpoint_missing;
     };
 
     void follow_quorum(Timers& timers, Duration crossing);
