@@ -8,6 +8,6 @@
 
 **Cost.** With such a console off, the wait is 25 s, as for any other.
 
-**What is left.** If the cards lose the order that added the console too, no voter knows of it, and the wait is 10 s.
+**What is left.** If the cards lose the order that added the console too, no voter knows of it, and the wait is 10 s. Waiting 25 s after every power cut would cover that, and was not tried. Expected to fail: `OpenBugAConsoleThatNoVoterKnowsOf…`.
 
 **Tests.** `OrderPowerCuts.AndAsLongIfItWasAddedLater` and `OrderSeats.OrIsAConsoleThatWasAddedLater`.

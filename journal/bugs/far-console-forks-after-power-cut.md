@@ -10,6 +10,6 @@
 
 **Cost.** One short flood in such a power cut, and 90 s if that node dies before its checkpoint has spread.
 
-**What is left.** Founders wait only 10 s, so this does not cover cards that lose the founding itself.
+**What is left.** Founders wait only 10 s, so this does not cover cards that lose the founding itself. A longer wait there was not tried. Expected to fail: `OpenBugFoundersWhoseCards…`.
 
 **Test.** `OrderPowerCuts.AForgottenViewIsAwaitedWhileItsCheckpointTravels`.

@@ -282,6 +282,32 @@ TEST_F(OrderPowerCuts, OpenBugACommandIsLostIfEveryCardForgetsItAndItsConsoleIsL
     expect_open_bug([&] { EXPECT_NO_THROW(mesh.run_for(60s)); });
 }
 
+// The cards have lost the order that added it. Its return is in time, but it takes long to be heard.
+TEST_F(OrderPowerCuts, OpenBugAConsoleThatNoVoterKnowsOfGetsOnlyTheShortWait) {
+    mesh.order(truck).sign_off();
+    mesh.run_for(5s);
+    mesh.crash(post);
+    lose_a_command_of(truck);
+    for (std::size_t node = 0; node < end; ++node) {
+        mesh[node].config.credentials.value().consoles.erase(Mesh::id(truck));
+    }
+    mesh.boot(post);
+    switch_on(first_voter, end);
+    mesh.submit(post);
+    expect_open_bug([&] { EXPECT_NO_THROW(mesh.run_for(22s)); });
+}
+
+TEST_F(OrderPowerCuts, OpenBugFoundersWhoseCardsLoseTheFoundingWaitNoLonger) {
+    lose_a_command_of(truck);
+    for (std::size_t node = 0; node < end; ++node) {
+        if (node != truck) {
+            mesh[node].disk = {.records = order_founding_records(mesh[node].config)};
+            mesh.boot(node);
+        }
+    }
+    expect_open_bug([&] { EXPECT_NO_THROW(mesh.run_for(22s)); });
+}
+
 // Each founder's entry was copied before its first use. The copies cannot tell this from the first founding.
 TEST(OrderFounding, OpenBugFoundersEntriesThatAreUsedTwiceFoundASecondOrder) {
     Mesh mesh{{.nodes = 3, .consoles = 1, .founders = 3}, Seed{1}};
