@@ -11,10 +11,6 @@ constexpr Duration pause_min = std::chrono::seconds{3};
 constexpr Duration freeze_time_max = std::chrono::seconds{40};
 // And by then it has followed a new round.
 constexpr Duration follow_time_max = std::chrono::seconds{10};
-// Voters end a round that a majority is in: after the wait for the consoles, and each a little later than the
-// last. These bound the time that one is given.
-constexpr Duration round_patience_min = std::chrono::minutes{2};
-constexpr Duration round_patience_max = std::chrono::minutes{6};
 
 std::vector<NodeId> voters_in(const View& view, VoterSet voter_indexes) {
     std::vector<NodeId> nodes;
@@ -24,6 +20,12 @@ std::vector<NodeId> voters_in(const View& view, VoterSet voter_indexes) {
         }
     }
     return nodes;
+}
+
+// Running voters would end the view for some console's request.
+bool is_answer_owed(const ViewChangeState& view_change) {
+    return !view_change.requests().empty() &&
+           (contested_source_indexes(view_change) != 0 || !next_change(view_change, 0).joined.empty());
 }
 
 VoterSet voters_where(const View& view, const auto& holds) {
@@ -50,35 +52,25 @@ void Diagnosis::update(Instant now) {
     if (round != round_) {
         // A round that ended sooner may not have reached every voter.
         round_before_ = round < round_ ? 0 : round_owed(now);
-        const Duration lasted = now - std::exchange(majority_since_, std::nullopt).value_or(now);
-        longest_round_ = round < round_ ? Duration{} : std::max(longest_round_, lasted);
         round_ = round;
         round_since_ = now;
     }
-    if (!is_round_bound_to_end()) {
-        majority_since_.reset();
-    } else if (!majority_since_) {
-        majority_since_ = now;
+    for (const auto& [voter_index, promise] : common_.view_change.promises()) {
+        const std::pair times{common_.view().number, common_.view_change.times_heard(voter_index)};
+        if (Heard& heard = heard_.at(voter_index); heard.times != times) {
+            heard = {times, now};
+        }
     }
-    if (round == 0) {
-        promised_since_.reset();
-    } else if (moved || !promised_since_) {
-        promised_since_ = now;
+    const bool is_new_view = std::exchange(view_, common_.view().number) != common_.view().number;
+    if (round == 0 && !is_answer_owed(common_.view_change)) {
+        end_due_since_.reset();
+    } else if (moved || is_new_view || !end_due_since_) {
+        end_due_since_ = now;
     }
 }
 
-bool Diagnosis::is_round_bound_to_end() const {
-    const ViewChangeState& view_change = common_.view_change;
-    return round_ > 0 && !view_change.chosen() && !view_change.decision() &&
-           view_change.latest_round().answers() >= common_.view().majority();
-}
-
-// The newest round that every running voter has had time to follow, or to open.
+// The newest round that every running voter has had time to follow.
 std::uint64_t Diagnosis::round_owed(Instant now) const {
-    const Duration patience = std::clamp(2 * longest_round_, round_patience_min, round_patience_max);
-    if (majority_since_ && now >= *majority_since_ + delay_ + patience) {
-        return round_ + 1;
-    }
     return now >= round_since_ + follow_time_max ? round_ : round_before_;
 }
 
@@ -88,7 +80,8 @@ VoterSet Diagnosis::unanswered(Instant now) const {
     const std::uint64_t owed = round_owed(now);
     return voters_where(common_.view(), [&](VoterIndex voter_index) {
         const auto promise = promises.find(voter_index);
-        return promise == promises.end() || promise->second.ballot.round < owed;
+        return common_.view_change.stand_in() != no_node || promise == promises.end() ||
+               promise->second.ballot.round < owed || now >= heard_.at(voter_index).last + life_sign_awaited;
     });
 }
 
@@ -123,7 +116,7 @@ VoterSet Diagnosis::explain_pause(Instant now, OrderStatus& status) const {
         }
     }
     status.pause = status.waiting_for.empty() ? Pause::catching_up : Pause::sources;
-    if ((status.pause == Pause::sources || promised_since_) && timeline.has_reached_view() &&
+    if ((status.pause == Pause::sources || end_due_since_) && timeline.has_reached_view() &&
         now >= status.paused_since.value() + delay_ + freeze_time_max) {
         status.pause = Pause::voters;
         return unanswered(now);
@@ -154,11 +147,12 @@ void Diagnosis::count_voters(Instant now, VoterSet awaited, OrderStatus& status)
         status.waiting_for = voters_in(view, awaited);
     }
     // A console that is no source has signed off or gone, and may be switched off at any moment.
-    const VoterSet staying = ~lost & voters_where(view, [&](VoterIndex voter_index) {
-        const NodeId node = view.voters[voter_index].node;
-        const bool is_console = common_.credentials && common_.credentials->consoles.contains(node);
-        return node != common_.self.node && (!is_console || view.source_index_of(node));
-    });
+    const std::set<NodeId> consoles = common_.consoles();
+    const VoterSet staying =
+        ~lost & ~silent_voter_indexes(view_change) & voters_where(view, [&](VoterIndex voter_index) {
+            const NodeId node = view.voters[voter_index].node;
+            return node != common_.self.node && (!consoles.contains(node) || view.source_index_of(node));
+        });
     status.is_vote_needed = view.voter_index_of(common_.self.node) && view.voters.size() > 1 &&
                             std::cmp_less(std::popcount(staying), view.majority());
     if (view.number > 0) {
@@ -177,11 +171,11 @@ OrderStatus Diagnosis::status(Instant now, SourceState admission) const {
                              no_node);
     if (is_waiting() && (view.number == 0 || now >= waiting_since_ + delay_ + pause_min)) {
         status.paused_since = waiting_since_;
-    } else if (promised_since_ && now >= *promised_since_ + delay_ + freeze_time_max) {
-        status.paused_since = promised_since_;
+    } else if (end_due_since_ && now >= *end_due_since_ + delay_ + freeze_time_max) {
+        status.paused_since = end_due_since_;
     }
     count_voters(now, status.paused_since ? explain_pause(now, status) : 0, status);
-    status.go_on_serial = common_.view_change.go_on().value_or(GoOn{}).serial;
+    status.go_on_serial = common_.view_change.go_on_serial();
     if (admission == SourceState::asking && view.source_count() == consoles_max &&
         !view.source_index_of(common_.self.node)) {
         status.alarms.push_back(Alarm::no_free_source_index);

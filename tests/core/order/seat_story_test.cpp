@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "core/order/mesh.h"
-#include "support/open_bug.h"
 
 namespace emberline::order_test {
 namespace {
@@ -116,16 +115,67 @@ ViewNumber views_while_a_consoles_boots_keep_dying(bool is_wiped) {
         mesh.crash(1);
         mesh.run_for(3s);
     }
-    return mesh.status(0).view - view;
+    const ViewNumber views = mesh.status(0).view - view;
+    mesh[1].disk = is_wiped ? Disk{} : mesh[1].disk;
+    mesh.boot(1);
+    EXPECT_TRUE(mesh.run_until_accepted(mesh.submit(1), 40s));
+    return views;
 }
 
 TEST(OrderSeats, AConsoleWhoseBootsDieBeforeTheyAreAdmittedIsMadeToWait) {
     EXPECT_LE(views_while_a_consoles_boots_keep_dying(false), 4U);
 }
 
-TEST(OrderSeats, OpenBugAConsoleThatIsWipedAtEveryBootNeverWaits) {
-    const ViewNumber views = views_while_a_consoles_boots_keep_dying(true);
-    expect_open_bug([&] { EXPECT_LE(views, 4U); });
+TEST(OrderSeats, SoIsOneThatIsWipedAtEveryBoot) {
+    EXPECT_LE(views_while_a_consoles_boots_keep_dying(true), 4U);
+}
+
+TEST(OrderSeats, AConsoleThatSignsOffWhileItAsksIsNoSourceOnceItMayBeSwitchedOff) {
+    for (Duration asked = 200ms; asked < 4s; asked += 200ms) {
+        Mesh mesh{{.nodes = 11, .consoles = 2, .founders = 9}, Seed{1}};
+        found(mesh);
+        const auto leave = [&] {
+            mesh.order(1).sign_off();
+            EXPECT_EQ(mesh.order(1).roles().source, mesh.status(1).sources.size() == 2);
+            ASSERT_TRUE(
+                mesh.run_until(20s, [&] { return mesh.status(1).admission == SourceState::signed_off; }));
+        };
+        leave();
+        mesh.run_for(5s);
+        mesh.order(1).sign_on();
+        mesh.run_for(asked);
+        leave();
+        mesh.crash(1);
+        mesh.run_for(1s);
+        EXPECT_FALSE(mesh.run_until(10s, [&] { return mesh.status(0).sources.size() > 1; })) << asked.count();
+    }
+}
+
+TEST(OrderSeats, VotersThatReturnVoidAnOrderWhoseStandInIsSilent) {
+    for (const bool have_restarted : {true, false}) {
+        Mesh mesh{{.nodes = 12, .consoles = 1, .founders = 9}, Seed{1}};
+        found(mesh);
+        for (std::size_t voter = 3; voter < 12; ++voter) {
+            mesh[voter].side = 1;
+        }
+        const Serial command = mesh.submit(0);
+        mesh.order_to_go_on(1, ids(3, 12));
+        mesh.run_for(3s);
+        mesh.crash(1);
+        for (std::size_t voter = 3; voter < 12; ++voter) {
+            mesh[voter].side = 0;
+            if (have_restarted) {
+                mesh.crash(voter);
+                mesh.boot(voter);
+            }
+        }
+        mesh.run_for(20s);
+        EXPECT_THAT(mesh.status(0).voters_wiped, IsEmpty());
+        mesh.run_for(32s);
+        mesh.boot(1);
+        EXPECT_TRUE(mesh.run_until_accepted(command, 60s)) << have_restarted;
+        EXPECT_EQ(mesh.status(0).voters, ids(3, 12));
+    }
 }
 
 TEST(OrderSeats, AConsoleThatSignsOffKnowsWhetherItsVoteIsNeeded) {
@@ -133,8 +183,30 @@ TEST(OrderSeats, AConsoleThatSignsOffKnowsWhetherItsVoteIsNeeded) {
     found(mesh);
     for (std::size_t console = 1; console <= 3; ++console) {
         mesh.order(console).sign_off();
-        ASSERT_TRUE(mesh.run_until(20s, [&] { return !mesh.order(console).roles().source; }));
+        ASSERT_TRUE(
+            mesh.run_until(20s, [&] { return mesh.status(console).admission == SourceState::signed_off; }));
         EXPECT_EQ(mesh.status(console).is_vote_needed, console == 3);
+    }
+}
+
+TEST(OrderSeats, EvenIfAnotherVoterHasOnlyJustDied) {
+    Mesh mesh{{.nodes = 3, .consoles = 2, .founders = 3}, Seed{1}};
+    found(mesh);
+    mesh.crash(2);
+    mesh.order(1).sign_off();
+    ASSERT_TRUE(mesh.run_until(20s, [&] { return mesh.status(1).admission == SourceState::signed_off; }));
+    EXPECT_TRUE(mesh.status(1).is_vote_needed);
+}
+
+TEST(OrderSeats, OrIsAConsoleThatWasAddedLater) {
+    Mesh mesh{{.nodes = 4, .consoles = 3, .founders = 4}, Seed{1}};
+    mesh.add_console_by_order(2);
+    found(mesh);
+    for (const std::size_t console : {2, 1}) {
+        mesh.order(console).sign_off();
+        ASSERT_TRUE(
+            mesh.run_until(20s, [&] { return mesh.status(console).admission == SourceState::signed_off; }));
+        EXPECT_EQ(mesh.status(console).is_vote_needed, console == 1);
     }
 }
 
@@ -166,6 +238,26 @@ protected:
         return mesh.status(1).view != view;
     }
 
+    void go_on() {
+        switch_off(mesh, 2, 4);
+        mesh.order_to_go_on(1, ids(2, 4));
+        ASSERT_TRUE(mesh.run_until(60s, [&] { return mesh.status(1).voters.size() < 3; }));
+        ASSERT_TRUE(mesh.run_until_admitted());
+    }
+
+    void send_commands() {
+        for (int command = 0; command < 20; ++command) {
+            ASSERT_TRUE(mesh.run_until_accepted(mesh.submit(0), 20s));
+        }
+        mesh.run_for(2s);
+    }
+
+    bool takes_the_new_view() {
+        burnt.witness() = mesh.witness();
+        burnt.order(1).adopt(burnt.now(), mesh.order(1).checkpoint(false));
+        return burnt.status(1).view == mesh.status(1).view;
+    }
+
     static constexpr Shape shape{.nodes = 4, .consoles = 1, .founders = 3};
     Mesh burnt{shape, Seed{1}};
     Mesh mesh{shape, Seed{1}};
@@ -191,8 +283,34 @@ TEST_F(OrderHistories, NorOnceTheMeshIsOnlyOneViewBehindIt) {
     EXPECT_THAT(mesh.status(1).alarms, Contains(Alarm::views_conflict));
 }
 
-TEST_F(OrderHistories, OpenBugALaterViewWithTheSameLogIsAdopted) {
-    expect_open_bug([&] { EXPECT_FALSE(takes_the_dead_view()); });
+TEST_F(OrderHistories, AfterAnOrderToGoOnALaterViewWithTheSameLogIsNotAdopted) {
+    go_on();
+    EXPECT_FALSE(takes_the_dead_view());
+    EXPECT_THAT(mesh.status(1).alarms, IsEmpty());
+}
+
+TEST_F(OrderHistories, NorOneWithALongerLog) {
+    ASSERT_TRUE(burnt.run_until_accepted(burnt.submit(0), 10s));
+    burnt.run_for(2s);
+    go_on();
+    EXPECT_FALSE(takes_the_dead_view());
+    EXPECT_THAT(mesh.status(1).alarms, IsEmpty());
+}
+
+TEST_F(OrderHistories, AUnitOfTheDeadViewFollowsTheMeshIfItsLogWentNoFurther) {
+    go_on();
+    send_commands();
+    EXPECT_TRUE(takes_the_new_view());
+    EXPECT_THAT(burnt.status(1).alarms, IsEmpty());
+}
+
+TEST_F(OrderHistories, AndOtherwiseKeepsItsLogAndRaisesAnAlarm) {
+    ASSERT_TRUE(burnt.run_until_accepted(burnt.submit(0), 10s));
+    burnt.run_for(2s);
+    go_on();
+    send_commands();
+    EXPECT_FALSE(takes_the_new_view());
+    EXPECT_THAT(burnt.status(1).alarms, Contains(Alarm::views_conflict));
 }
 
 // Two consoles, and nine voters.
@@ -229,6 +347,13 @@ TEST_F(OrderMissing, SurvivorsThatRestartAreNotNamed) {
     expect_missing(ids(2, 7));
 }
 
+TEST_F(OrderMissing, AllAreNamedIfNoneReturnsAfterAPowerCut) {
+    switch_off(mesh, 0, 11);
+    mesh.boot(0);
+    mesh.run_for(60s);
+    expect_missing(ids(2, 11));
+}
+
 TEST_F(OrderMissing, WipedVotersAreNamed) {
     switch_off(mesh, 2, 7);
     for (std::size_t voter = 2; voter < 7; ++voter) {
@@ -256,12 +381,26 @@ TEST_F(OrderMissing, AMajorityThatAnsweredAndThenDiedAtOnceIsNamed) {
     mesh.run_for(60s);
     expect_missing(ids(9, 11));
     switch_off(mesh, 2, 9);
-    mesh.run_for(150s);
+    mesh.run_for(55s);
     expect_missing(ids(2, 11));
 
     switch_on(mesh, 2, 9);
     mesh.run_for(60s);
     expect_missing(ids(9, 11));
+}
+
+TEST_F(OrderMissing, AMinorityThatAnsweredAndThenDiedIsNamed) {
+    switch_off(mesh, 1, 7);
+    mesh.submit(0);
+    mesh.run_for(200s);
+    expect_missing(ids(2, 7));
+    switch_off(mesh, 7, 9);
+    mesh.run_for(55s);
+    expect_missing(ids(2, 9));
+
+    switch_on(mesh, 7, 9);
+    mesh.run_for(30s);
+    expect_missing(ids(2, 7));
 }
 
 TEST_F(OrderMissing, AMajorityThatRunsIsNotNamedHoweverLongItsRoundsGrow) {
