@@ -6,14 +6,17 @@
 2. A node named neighbours that it had heard while its own time still lagged. That offer could be relayed late.
 3. A view that names a boot can be relayed late too.
 
-**Fix.** A name has 32 bits, and a leap of the clock makes a node forget whom it had heard. Frames from the past are never believed, so a boot that is named already has the right time.
-Three names in a hello would have kept its size, but a field of 100 then took 22 to 27 s to catch up after a power cut in five of seven seeds, against 17 s with six.
-Six slowed a settled field of 400: at three commands a second its p99 averaged 5.8 s over ten seeds, against 5.1 s before and 5.0 s with four.
+**Fix,** of the second. A leap of the clock makes a node forget whom it had heard. Frames from the past are never believed, so a boot that is named already has the right time.
 
-**Cost.** A hello names four boots in 16 bytes, where it named six in 12.
+**The first is open.** Names of 32 bits were built, and fit every hello, but were taken out again:
 
-**Still open.** The third, at a console or voter, if another restarted unit takes its request from their isolation to the mesh. The plan was to distrust a view while trusted hellos are heard, but the story fails just as well with no hello relayed.
+| names in a hello | result |
+| --- | --- |
+| three | a field of 100 took 22 to 27 s to catch up after a power cut in five of seven seeds, against mostly 17 s |
+| six | a field of 400 at three commands a second had a p99 of 5.8 s, averaged over ten seeds, against 5.1 s. Probably its hellos lacked room for links as it settled |
+| four | 5.0 s, and the one to try again. Three stories failed. Two of them also fail on some seeds without it; that of a console's receipts was not understood |
+
+**The third is open,** at a console or voter, if another restarted unit takes its request from their isolation to the mesh. The plan was to distrust a view while trusted hellos are heard, but the story fails just as well with no hello relayed.
 A view must go on giving trust, since after a power cut nothing else can.
 
-**Tests.** `TimeOffers.ARecordedOfferCountsForNoneOfAMillionOtherBoots`, `TimeOffers.ANeighbourThatWasHeardBeforeALeapIsNotNamed` and `RestartStory.AHelloHasRoomForOffersOfTimeBesideACensusAndTheWaysToThirtyTwoConsoles`.
-`StrangerStory.OpenBugAConsoleThatHearsOfItsAdmissionLateGivesNoAgeThatIsTooSmall` is expected to fail.
+**Tests.** `TimeOffers.ANeighbourThatWasHeardBeforeALeapIsNotNamed`. `TimeOffers.OpenBugARecordedOfferCountsForNoneOfAMillionOtherBoots` and `StrangerStory.OpenBugAConsoleThatHearsOfItsAdmissionLateGivesNoAgeThatIsTooSmall` are expected to fail.

@@ -9,8 +9,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr unsigned name_bits = 32;
-constexpr std::size_t named_max = 4;  // in one hello; more would crowd out its links while a field settles
+constexpr unsigned tag_bits = 16;
+constexpr std::size_t named_max = 6;  // in one hello
 constexpr std::size_t waiters_max = 32;
 constexpr Duration waiter_memory = 60s;
 constexpr int offers_enough = 2;
@@ -30,24 +30,24 @@ void TimeOffers::follow_clock(Instant now, Stamp mesh_time) {
 }
 
 void TimeOffers::hear_untrusted(Instant now, BootId sender) {
-    std::erase_if(waiters_, [&](const Waiter& waiter) { return waiter.boot == name_of(sender); });
+    std::erase_if(waiters_, [&](const Waiter& waiter) { return waiter.boot == tag_of(sender); });
     if (waiters_.size() == waiters_max) {
         waiters_.erase(waiters_.begin());
     }
-    waiters_.push_back({name_of(sender), now, clock_offset_});
+    waiters_.push_back({tag_of(sender), now, clock_offset_});
 }
 
 bool TimeOffers::hear_trusted(BootId sender, BitReader& in) {
     bool is_named = false;
     for (auto left = in.number_up_to(named_max); left > 0; --left) {
-        const auto named = static_cast<BootName>(in.bits(name_bits));
+        const auto named = static_cast<BootTag>(in.bits(tag_bits));
         is_named |= named == own_;
         for (Waiter& waiter : waiters_) {
             waiter.offers += waiter.boot == named ? 1 : 0;
         }
     }
     std::erase_if(waiters_, [&](const Waiter& waiter) {
-        return waiter.boot == name_of(sender) || waiter.offers >= offers_enough;
+        return waiter.boot == tag_of(sender) || waiter.offers >= offers_enough;
     });
     return is_named && in.ok();
 }
@@ -57,7 +57,7 @@ void TimeOffers::write(Instant now, BitWriter& out) {
     const std::size_t count = std::min(waiters_.size(), named_max);
     out.number(count);
     for (std::size_t left = count; left > 0; --left) {
-        out.bits(waiters_.back().boot, name_bits);
+        out.bits(static_cast<std::uint64_t>(waiters_.back().boot), tag_bits);
         waiters_.pop_back();
     }
 }

@@ -15,7 +15,7 @@ namespace emberline {
 // heard without trust as in Trickle (RFC 6206): soon, unless enough others do.
 class TimeOffers {
 public:
-    TimeOffers(BootId boot, Seed seed) : own_(name_of(boot)), random_(seed) {}
+    TimeOffers(BootId boot, Seed seed) : own_(tag_of(boot)), random_(seed) {}
 
     // A neighbour that was heard before this node's clock leapt may still lag. If its offer were then relayed
     // late, it would trust a lagging time, so it must ask again.
@@ -33,18 +33,14 @@ public:
     [[nodiscard]] std::optional<Instant> hello_due() const { return due_; }
 
 private:
-    // A recorded name fits one later boot in four thousand million.
-    using BootName = std::uint32_t;
-    static BootName name_of(BootId boot) { return static_cast<BootName>(boot); }
-
     struct Waiter {
-        BootName boot = 0;
+        BootTag boot{};
         Instant heard;
         Stamp clock_offset = 0;
         int offers = 0;  // by others
     };
 
-    BootName own_;
+    BootTag own_;
     Random random_;
     std::vector<Waiter> waiters_;  // the latest last
     Stamp clock_offset_ = 0;       // of mesh time over this node's own
