@@ -32,12 +32,19 @@ The last two rows also waited for a node by the age of its oldest row, and not o
 
 On fresh seeds the strip went from 94 to 39 s, and stayed at 87 s on another, where a receipt was still missing at the end. On its own seed it went from 95 to 30 s, and the order resumes in 25 s.
 
+Those runs took a node for busy with 30 messages waiting. Slowed consoles keep that many on their way, so in 1002:6 all stayed heavy at four commands a second, and drowned the clump that they waited for. It now takes 60:
+
+| p99 | before all fixes | 30 | **60** |
+| --- | --- | --- | --- |
+| 1002:6, own seed and seeds 1 to 3 | unfinished in three of three | unfinished, unfinished, 80 | unfinished, 116, 25, 41 |
+| the strip, seeds 6 and 7 | 87, 94 | 87, 39 | 38, 65 |
+
 **Cost.** While the order stands for over 5 s under load, commands wait at their consoles, where they can expire, and not in the mesh.
 
 ## What is left
 
-- **1002:6 is not mended.** Along the way it took 30, 94 and 100 s on its own seed, and was unfinished in three other runs. A clump of 11 to 17 nodes under a hill owns one slot each, hears 20 frames a second and leaps again and again.
-  It does drain once the load ends, but at about six entries a second: all refill different parts of the log, and each hears 25 symbols a second. Before these fixes, 452 commands were still on their way 240 s after the load.
+- **1002:6 is still unfinished on its own seed,** 60 s after the load. A clump of 11 to 17 nodes under a hill owns one slot each, hears 20 frames a second and leaps again and again.
+  Once the load ends it refills, but only at about six entries a second, and no such run was played to its end: all refill different parts of the log, and each hears 25 symbols a second. Before these fixes, 452 commands were still on their way 240 s after the load.
 - **1002:32 is one relay,** whose best link delivers a quarter of its hellos in quiet air, and 13 frames of 4,269 under load. Nobody hears it then, so nobody can make room. It had all 711 commands 45 s after the load.
 - **Incident 2027:7 was no regression.** Its p99 had gone from 6.4 to 24.6 s since the last release. On three other seeds the release takes 85, 24 and 23 s, and this round's code before these fixes 126, 17 and 22 s.
 
