@@ -448,7 +448,7 @@ components:
         vote_needed: {type: boolean, description: "Switching this node off would stop the order, once the consoles that have signed off are off too."}
         go_on_serial: {type: integer, description: "The serial of the order to go on that stands in this view, or 0. Only a higher one replaces it."}
         voters_age_s: {type: number, nullable: true, description: "How old the evidence for that count is."}
-        source: {type: boolean, description: "This console may stamp."}
+        source: {type: boolean, description: "This console may stamp, or is signing off and may yet be waited for."}
         sources: {$ref: "#/components/schemas/Ids"}
         queued: {type: integer}
         pending: {type: integer}

@@ -34,7 +34,10 @@ PATIENCE_S = 30
 # A node that hears the mesh learns within this long that it has missed something.
 SETTLE_S = 5
 CLOSE_HELD_S = 20  # at most, since a node that is paused or cut off may never learn more
+AGE_DOUBT_S = 5  # an age may be too large by this much
 POSITIONS = ("open", "close")
+UNJUDGED = "cannot tell if it applies"
+MARK = "EMBERLINE_GATE"  # in the environment of all that an actuator starts
 PAGE = 256  # entries. Only a short read shows the log as it is now
 # One flood holds this many reports and reasons. More would hold up the report on the newest command.
 OWED_MAX = 64
@@ -68,6 +71,7 @@ class Controller:
         self.options = options
         self.state = State(**json.loads(options.state.read_text())) if options.state.exists() else State()
         self.opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        self.mark = str(options.state.resolve())
         self.settled_since: float | None = None
         self.close_held_since: float | None = None
         # A move that was cut short left nothing in the state. Only its command, still ahead in the log, shows it.
@@ -97,20 +101,36 @@ class Controller:
         self.close_held_since = self.close_held_since or time.monotonic()
         return time.monotonic() - self.close_held_since >= CLOSE_HELD_S * int(status["radio"]["slowdown"])
 
+    def is_stale(self, entry: Document) -> bool:
+        """Whether it is too old to obey."""
+        is_old = entry["age_s"] is None or entry["age_s"] > self.options.open_within
+        return bool(entry["expired"] or (position_in(entry) == "open" and is_old))
+
+    def without_outdated(self, commands: list[Document], status: Document) -> list[Document]:
+        """A stale "open" that waited at its console since before a "close" was given does not supersede that."""
+        kept, youngest_close = [], math.inf
+        doubt_s = AGE_DOUBT_S * int(status["radio"]["slowdown"])
+        for entry in commands:
+            position, age = position_in(entry), entry["age_s"]
+            if position == "close" and age is not None:
+                youngest_close = min(youngest_close, age)
+            if not (position == "open" and self.is_stale(entry) and (age or 0) > youngest_close + doubt_s):
+                kept.append(entry)
+        return kept
+
     def obey(self, entry: Document) -> str:
         """Gives the reason for a failure, or nothing."""
         [entry] = self.call("GET", f"/v1/log?mesh={self.state.mesh}&from={entry['index']}&limit=1")  # its age now
         position = position_in(entry)
-        stale = entry["age_s"] is None or entry["age_s"] > self.options.open_within
         if entry["verdict"] != "applies":
-            return "condition not judged"
-        if entry["expired"] or (position == "open" and stale):
+            return UNJUDGED
+        if self.is_stale(entry):
             return "too old"
         if position == "open" and self.state.new and entry["before_installation"]:
             return "may predate this unit"
         self.tell_position("unknown")
         logging.info("entry %d: %s", entry["index"], position)
-        reason = actuate([*self.options.actuator, position], self.options.move_within)
+        reason = actuate([*self.options.actuator, position], self.options.move_within, self.mark)
         self.state.position = "unknown" if reason else position
         return reason
 
@@ -177,7 +197,7 @@ class Controller:
         moves = list(filter(position_in, heeded(named)))
         has_waited = (self.has_held_close(moves, status) or settled) and end == status["delivered"]
         if has_waited or not moves or live >= moves[-1]["index"]:
-            self.deal_with(named, choose(named), end)
+            self.deal_with(named, choose(self.without_outdated(heeded(named), status)), end)
             self.close_held_since = None
         self.pay_reports()
 
@@ -197,6 +217,7 @@ class Controller:
             self.state.save(self.options.state)
 
     def run(self) -> None:
+        end_move(None, self.mark)  # one whose keeper was killed too
         while True:
             try:
                 self.step()
@@ -221,19 +242,26 @@ def position_in(entry: Document) -> str:
     return word if word in POSITIONS else ""
 
 
-def groups_in(session: int) -> set[int]:
-    """The process groups in which something of that session still runs."""
+def groups_of_move(session: int | None, mark: str) -> set[int]:
+    """The process groups in which something still runs that is of that session, or has left it and bears the mark."""
     groups = set()
     for path in Path("/proc").glob("[0-9]*"):
         with contextlib.suppress(OSError, ValueError):
             state, _, group, its_session = (path / "stat").read_bytes().rpartition(b")")[2].split()[:4]
-            if int(its_session) == session and state != b"Z":
+            if state != b"Z" and (int(its_session) == session or
+                                  os.fsencode(f"{MARK}={mark}") in (path / "environ").read_bytes().split(b"\0")):
                 groups.add(int(group))
     return groups
 
 
-def start_keeper() -> tuple[int, int]:
-    """A process and a pipe to it. It is sent a session's id, and ends that session once the pipe closes."""
+def end_move(session: int | None, mark: str) -> None:
+    for group in groups_of_move(session, mark):
+        with contextlib.suppress(OSError):
+            os.killpg(group, signal.SIGKILL)
+
+
+def start_keeper(mark: str) -> tuple[int, int]:
+    """A process and a pipe to it. It is sent a session's id, and ends that move once the pipe closes."""
     theirs, ours = os.pipe()
     if keeper := os.fork():
         os.close(theirs)
@@ -241,21 +269,22 @@ def start_keeper() -> tuple[int, int]:
     try:
         os.setsid()
         os.close(ours)
-        for group in groups_in(int(open(theirs).read())):
-            with contextlib.suppress(OSError):
-                os.killpg(group, signal.SIGKILL)
+        for ending in signal.SIGTERM, signal.SIGINT, signal.SIGHUP:  # it bears this program's name
+            signal.signal(ending, signal.SIG_IGN)
+        end_move(int(open(theirs).read()), mark)
     finally:
         os._exit(0)
 
 
-def actuate(words: list[str], limit_s: float) -> str:
+def actuate(words: list[str], limit_s: float, mark: str) -> str:
     """Gives the reason for a failure, or nothing. The move lasts until all that the actuator starts has ended."""
-    keeper, pipe = start_keeper()  # even a SIGKILL of this program closes the pipe
+    keeper, pipe = start_keeper(mark)  # even a SIGKILL of this program closes the pipe
     try:
         deadline = time.monotonic() + limit_s
-        move = subprocess.Popen(words, start_new_session=True, preexec_fn=lambda: os.write(pipe, b"%d" % os.getpid()))
+        move = subprocess.Popen(words, env={**os.environ, MARK: mark}, start_new_session=True,
+                                preexec_fn=lambda: os.write(pipe, b"%d" % os.getpid()))
         code = move.wait(limit_s)
-        while not code and groups_in(move.pid):
+        while not code and groups_of_move(move.pid, mark):
             if time.monotonic() > deadline:
                 return "stuck"
             time.sleep(POLL_S)
@@ -280,11 +309,11 @@ def heeded(named: list[Document]) -> list[Document]:
     return [entry for entry in named if entry["authenticated"] and entry["verdict"] != "overridden"]
 
 
-def choose(named: list[Document]) -> Document | None:
-    """The newest "open", or "close" that has not expired. Any later command may mean stop, so it bars an "open"."""
-    commands = heeded(named)
+def choose(commands: list[Document]) -> Document | None:
+    """The newest "open", or "close" that holds. Any later command may mean stop, so it bars an "open"."""
     newest = next((entry for entry in reversed(commands)
-                   if position_in(entry) == "open" or (position_in(entry) and not entry["expired"])), None)
+                   if position_in(entry) == "open" or
+                   (position_in(entry) and entry["verdict"] == "applies" and not entry["expired"])), None)
     return None if newest and position_in(newest) == "open" and newest is not commands[-1] else newest
 
 
@@ -293,6 +322,8 @@ def excuse(entry: Document) -> str:
         return "not authenticated"
     if not position_in(entry):
         return "not understood"
+    if entry["verdict"] != "applies":
+        return UNJUDGED
     return "too old" if entry["expired"] else "superseded"
 
 

@@ -112,6 +112,19 @@ def test_a_repeat_after_a_reload_makes_no_second_command_and_says_so(lone_consol
     assert "the console has it" in before and "only once" in text_of(browser, "#send-problem")
 
 
+def test_a_close_is_no_repeat_once_the_log_has_gone_on_past_the_one_whose_answer_was_lost(lone_console, browser):
+    open_page(browser, lone_console)
+    lose_next_answer(browser)
+    send(browser, "close")
+    await_text(browser, "#commands .payload", "close")
+    lone_console.send(b"open")
+    await_empty_form(browser)
+    send(browser, "close")
+    await_empty_form(browser)
+    lone_console.send(b"last")
+    assert lone_console.texts(3) == ["close", "open", "close"]
+
+
 def test_green_is_only_for_what_is_confirmed_and_the_banner_stays_in_sight(lone_console, browser):
     use_phone(browser)
     open_page(browser, lone_console)

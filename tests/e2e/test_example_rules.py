@@ -187,6 +187,21 @@ def test_an_expired_command_supersedes_all_but_a_close_before_a_close(start_gate
     assert set(reports_of(node)) == {report, "2/failed?reason=too%20old&"}
 
 
+@pytest.mark.parametrize("ages, obeyed", [((25, 91), ["1/done?"]), ((91, 92), []), ((25, None), []),
+                                          ((25, 50), ["2/done?"])])
+def test_a_stale_open_does_not_supersede_a_close_that_was_given_after_it(start_gate, node, ages, obeyed):
+    node.log = [entry(1, "close", age_s=ages[0]), entry(2, "open", age_s=ages[1])]
+    start_gate().step()
+    assert [report for report in reports_of(node) if "done" in report] == obeyed
+
+
+@pytest.mark.parametrize("first, report", [("close", "1/done?"), ("open", "1/failed?reason=superseded&")])
+def test_a_close_that_cannot_be_judged_bars_an_open_but_no_close(start_gate, node, first, report):
+    node.log = [entry(1, first), entry(2, "close", verdict="unknown")]
+    start_gate().step()
+    assert set(reports_of(node)) == {report, "2/failed?reason=cannot%20tell%20if%20it%20applies&"}
+
+
 @pytest.fixture
 def step_after(monkeypatch):
     began = time.monotonic()
@@ -244,8 +259,10 @@ def test_a_pause_holds_a_close_only_for_a_while(start_gate, node, step_after, te
     assert reports_of(node) == reports
 
 
-def test_a_move_in_the_background_is_awaited(load, tmp_path):
-    assert load("gate/gate.py").actuate(["sh", "-c", f"(sleep 0.5; touch {tmp_path}/moved) &"], 600) == ""
+@pytest.mark.parametrize("wrapper", ["", "setsid", "env -i"])
+def test_a_move_in_the_background_is_awaited(load, tmp_path, wrapper):
+    words = ["sh", "-c", f"{wrapper} sh -c 'sleep 0.5; touch {tmp_path}/moved' &"]
+    assert load("gate/gate.py").actuate(words, 600, str(tmp_path)) == ""
     assert (tmp_path / "moved").exists()
 
 

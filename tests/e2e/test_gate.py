@@ -1,6 +1,7 @@
 """The example gate controller, across kills."""
 
 import json
+import os
 import shutil
 import signal
 import subprocess
@@ -112,6 +113,21 @@ def test_a_kill_in_mid_move_ends_the_actuator_and_leaves_the_position_unknown(ga
     gate.start("--open-within", -1)
     assert receipt_of(gate, opening) == "too old"
     assert json.loads(gate.state.read_text())["position"] == "unknown"
+
+
+@pytest.mark.parametrize("ending", [signal.SIGTERM, signal.SIGKILL])
+def test_no_old_move_goes_on_after_the_controller_was_stopped_by_name(gate, ending):
+    gate.start("--open-within", 3600, actuator='[ "$0" = close ] || { sleep 600 & echo $! > pid; wait; }')
+    gate.order(b"open")
+    pid_file = gate.mesh.folder / "pid"
+    motor = Path("/proc", eventually(lambda: pid_file.exists() and pid_file.read_text().strip()), "cmdline")
+    keeper = Path(f"/proc/{gate.process.pid}/task/{gate.process.pid}/children").read_text().split()[0]
+    for process in int(keeper), gate.process.pid:
+        os.kill(process, ending)
+    gate.process.wait()
+    if ending == signal.SIGKILL:
+        gate.start("--open-within", -1)
+    eventually(lambda: subprocess.run(["grep", "-qs", "sleep", motor]).returncode)
 
 
 def test_without_its_state_it_outlives_a_report_that_contradicts_its_earlier_one(gate):

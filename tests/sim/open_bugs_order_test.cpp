@@ -1,5 +1,5 @@
-// The README's known issues in which the order stops or stalls. Each story states the promise, and is expected to miss
-// it.
+// The README's known issues in which the order stops or stalls. Each story states the promise, and is
+// expected to miss it.
 #include "core/base/require.h"
 #include "sim/stories.h"
 #include "support/open_bug.h"

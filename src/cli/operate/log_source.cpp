@@ -241,7 +241,8 @@ LogExtent read_log(const NodeTarget& node, LogRange range, Output& output, const
                 throw;
             }
             if (std::exchange(range.tail, std::nullopt)) {
-                range.from = extent.delivered + 1;  // what comes meanwhile must not be cut to a tail
+                // What comes meanwhile must not be cut to a tail.
+                range.from = std::max(range.from.value_or(0), extent.delivered + 1);
             }
             if (!std::exchange(told, true)) {
                 output.note(printable(failure.what()) + "; waiting for the node to come back");

@@ -58,7 +58,7 @@ async function refresh() {
     await loadRoster();
     showSignIn(false);
     showStatus(status);
-    showUnanswered(await showSent(status));
+    showUnanswered(await showSent(status), status.delivered);
     showCondition(await extendLog(status));
     await refreshUnits();
   } catch (error) {

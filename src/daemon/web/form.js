@@ -10,14 +10,26 @@ let isSending = false;
 const unanswered = () => JSON.parse(sessionStorage.getItem("unanswered"));
 const setUnanswered = (command) => sessionStorage.setItem("unanswered", JSON.stringify(command));
 
-// `listed` are commands that the console has.
-export function showUnanswered(listed = []) {
+function takeAnswer(name) {
+  setUnanswered(null);
+  if (commandInForm().name === name) {
+    byId("send").reset();
+  }
+}
+
+// `listed` are commands that the console has. Once the log has gone on past this one, as with an "open" from
+// elsewhere, its place in that list is its answer.
+export function showUnanswered(listed = [], delivered = 0) {
   const doubt = unanswered();
-  if (!doubt || isSending) {
+  const found = doubt && listed.find((command) => command.retry_key === doubt.key);
+  if (!isSending && found && found.index && found.index < delivered) {
+    takeAnswer(doubt.name);
+  }
+  if (!unanswered() || isSending) {
     show("send-doubt");
     return;
   }
-  const news = listed.some((command) => command.retry_key === doubt.key)
+  const news = found
     ? "but the console has it: see below." : "so it may or may not be queued. It is safe to send it again, unchanged and before any other.";
   show("send-doubt", "No answer to “", element("bdi", "", doubt.text), "”, ", news);
 }
@@ -76,10 +88,7 @@ export async function send(event) {
   showUnanswered();
   try {
     await call(`v1/commands?${query}`, { method: "POST", body: text });
-    setUnanswered(null);
-    if (commandInForm().name === name) {
-      byId("send").reset();
-    }
+    takeAnswer(name);
     if (!firstTry) {
       show("send-answer", "Taken as a repeat of the try that got no answer, so it goes out only once. To send another, type it again.");
     }

@@ -1,0 +1,8 @@
+# An old move ended after a confirmed "close"
+
+Found by the tester of the clients. Stopping `gate.py` by name also stopped the process that ends its actuator, since that is a fork. And an actuator under `setsid` was neither awaited nor ended.
+
+The keeper now ignores the signals that stop a program. All that an actuator starts bears a mark in its environment, which finds it in any session, and each start of the gate ends what still bears it.
+What runs as another user cannot be ended, so the gate's page says to use no `sudo`.
+
+Tests: `test_no_old_move_goes_on_after_the_controller_was_stopped_by_name` and `test_a_move_in_the_background_is_awaited`.

@@ -1,0 +1,7 @@
+# The page took a new "close" for a repeat after another console's "open"
+
+Found by the tester of the clients. The page kept the key of a command whose answer was lost until its own tab sent something else, even while it listed that command as confirmed.
+
+Once the console lists the command and the log has gone on past it, the page now takes that as its answer, and empties the form as it does for any answer. What is typed afterwards is a new command.
+
+Test: `test_a_close_is_no_repeat_once_the_log_has_gone_on_past_the_one_whose_answer_was_lost`.
