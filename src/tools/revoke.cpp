@@ -205,8 +205,8 @@ ExitCode update_register(const RevokeOptions& options, Output& output) {
         return still_in.contains(node) || known.roles.at(node) != Role::relay;
     });
     lock.write(known);
-    // The mesh may have lost some.
-    known.history.confirmed = std::min(known.history.confirmed, count);
+    // The mesh may have lost some, or have been brought some by a new console.
+    known.history.confirmed = count;
     output.result({{"orders", known.history.confirmed}, {"revoked", known.history.revoked}},
                   describe_update(known.history) + words);
     return ExitCode::ok;

@@ -96,6 +96,15 @@ def test_replacing_a_console_is_enough_to_shut_the_old_one_out(mesh, cli):
     assert old.status()["delivered"] == 0
 
 
+def test_an_update_of_the_register_counts_the_order_that_a_replacement_brought(mesh, order, cli):
+    base, replaced = mesh.consoles
+    replaced.stop()
+    cli("provision", "nodes.csv", "--replace", replaced.id)
+    start_afresh(replaced)
+    follow_key(mesh.consoles, 1)
+    assert "STILL IN" not in order("revoke", base, "--update-register").stdout
+
+
 def test_a_console_that_is_added_after_a_revocation_commands_at_once(make_mesh, order, cli):
     mesh = make_mesh(consoles=2, relays=4)
     base, late = mesh.consoles

@@ -8,6 +8,8 @@ import signal
 import socket
 import subprocess
 import threading
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 from typing import Any
@@ -62,24 +64,43 @@ def test_a_node_that_dies_resets_an_answer_that_has_no_chunks(lone_console: Live
             proxy.recv(1 << 16)
 
 
-def test_log_sees_through_a_proxy_that_ends_each_answer_after_one_line(lone_console: LiveNode, cli: Any) -> None:
+@contextmanager
+def proxy_of_first_lines(node: LiveNode, ends_at_once: Callable[[str], bool] = lambda path: False) -> Iterator[Any]:
+    """Gives the options that lead to it."""
     class Proxy(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
             path, _, query = self.path.partition("?")
-            with lone_console.open("GET", path, **dict(pair.split("=") for pair in query.split("&") if pair)) as answer:
-                self.wfile.write(b"HTTP/1.0 200 OK\r\nContent-Type: application/json\r\n\r\n" + answer.readline())
+            with node.open("GET", path, **dict(pair.split("=") for pair in query.split("&") if pair)) as answer:
+                line = b"" if ends_at_once(self.path) else answer.readline()
+                self.wfile.write(b"HTTP/1.0 200 OK\r\nContent-Type: application/json\r\n\r\n" + line)
 
-    for text in (b"one", b"two", b"three"):
-        lone_console.send(text, wait="delivered")
     with HTTPServer(("127.0.0.1", 0), Proxy) as proxy:
         threading.Thread(target=proxy.serve_forever, daemon=True).start()
-        way = ("--url", f"http://127.0.0.1:{proxy.server_port}", "--token-file", lone_console.bundle / "api-token")
         try:
-            assert "ended too soon" in cli("log", *way, code=3).stderr
-            followed = cli("log", "--follow", "--limit", 3, "--format", "jsonl", *way).stdout
+            yield "--url", f"http://127.0.0.1:{proxy.server_port}", "--token-file", node.bundle / "api-token"
         finally:
             proxy.shutdown()
+
+
+def test_log_sees_through_a_proxy_that_ends_each_answer_after_one_line(lone_console: LiveNode, cli: Any) -> None:
+    for text in (b"one", b"two", b"three"):
+        lone_console.send(text, wait="delivered")
+    with proxy_of_first_lines(lone_console) as way:
+        assert "ended too soon" in cli("log", *way, code=3).stderr
+        followed = cli("log", "--follow", "--limit", 3, "--format", "jsonl", *way).stdout
     assert [json.loads(line)["text"] for line in followed.splitlines()] == ["one", "two", "three"]
+
+
+def test_a_follower_with_a_tail_keeps_to_its_start_when_it_connects_again(lone_console: LiveNode, cli: Any) -> None:
+    def send_during_first_read(path: str) -> bool:
+        for text in (b"two", b"three") if "tail" in path else ():
+            lone_console.send(text, wait="delivered")
+        return "tail" in path
+
+    lone_console.send(b"one", wait="delivered")
+    with proxy_of_first_lines(lone_console, send_during_first_read) as way:
+        followed = cli("log", "--follow", "--from", 3, "--tail", 5, "--limit", 1, "--format", "jsonl", *way).stdout
+    assert json.loads(followed)["text"] == "three"
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root writes into another user's folder")
