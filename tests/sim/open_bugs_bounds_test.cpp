@@ -194,18 +194,27 @@ TEST(OpenBug, TheCostHoldsForCommandsOfTwoHundredBytesWithThreeTargets) {
     expect_high_cost(scenario, 30s);
 }
 
-TEST(OpenBug, AnIdleMeshStaysQuietWhileATableOfUnitsIsOpen) {
-    constexpr std::size_t size = 256;
+void expect_idle_bound_missed(const Scenario& scenario, double size, bool is_table_open) {
     constexpr int seconds = 120;
-    Mesh mesh{wide_field(size)};
+    Mesh mesh{scenario};
     warm_up(mesh);
     double frames = 0;
     mesh.on_air = [&](const AirRecord&) { ++frames; };
     for (int second = 0; second < seconds; ++second) {
-        mesh.call(node(1), [](Node& console, Instant now) { console.want_census(now, true); });
+        if (is_table_open) {
+            mesh.call(node(1), [](Node& console, Instant now) { console.want_census(now, true); });
+        }
         mesh.run_for(1s);
     }
     expect_open_bug([&] { EXPECT_LE(frames / size / seconds, 0.1); });
+}
+
+TEST(OpenBug, AnIdleMeshStaysQuietWhileATableOfUnitsIsOpen) {
+    expect_idle_bound_missed(wide_field(256), 256, true);
+}
+
+TEST(OpenBug, ASmallIdleMeshStaysQuiet) {
+    expect_idle_bound_missed(field(grid_of(25), 3), 25, false);
 }
 
 double longest_wait_beside_a_mesh_at_its_peak(std::uint64_t seed) {
