@@ -198,6 +198,7 @@ void expect_idle_bound_missed(const Scenario& scenario, double size, bool is_tab
     constexpr int seconds = 120;
     Mesh mesh{scenario};
     warm_up(mesh);
+    mesh.run_for(is_table_open ? 0min : 10min);  // a small mesh is slow to settle
     double frames = 0;
     mesh.on_air = [&](const AirRecord&) { ++frames; };
     for (int second = 0; second < seconds; ++second) {
