@@ -310,11 +310,17 @@ bool catches_up_on_a_lagging_time(Duration delay, bool brings_a_command = false,
 }
 
 TEST(RestartStory, ACommitPointFromADiskProvesNothingToANodeWhoseTimeLags) {
+    EXPECT_FALSE(catches_up_on_a_lagging_time(2min));
     EXPECT_FALSE(catches_up_on_a_lagging_time(2min, false, Memory::none));
 }
 
 TEST(RestartStory, NorDoesItIfTheDiskComesAtTheWorstMoment) {
     EXPECT_FALSE(catches_up_on_a_lagging_time(20s));
+}
+
+TEST(RestartStory, OpenBugNorAtTheWorstMomentIfThatDiskKnowsNothingOfTheLeap) {
+    expect_open_bug(
+        [] { EXPECT_NO_THROW(EXPECT_FALSE(catches_up_on_a_lagging_time(20s, false, Memory::none))); });
 }
 
 TEST(RestartStory, ANodeWhoseTimeLagsGivesNoAgeToACommandFromADisk) {

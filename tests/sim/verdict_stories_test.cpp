@@ -232,7 +232,8 @@ void FetchingConsole::play() {
     std::map<LogIndex, std::optional<Verdict>> first_told;
     for (const TrueTime end = mesh.now() + 10s; mesh.now() < end; mesh.run_for(10ms)) {
         for (const Mesh::Label label : labels) {
-            if (const CommandUpdate progress = progress_of(label); progress.state == CommandState::accepted) {
+            if (const CommandUpdate progress = progress_of(label);
+                progress.index || progress.state == CommandState::accepted) {
                 ASSERT_TRUE(progress.index);
                 first_told.emplace(*progress.index, progress.verdict);
             }

@@ -169,6 +169,12 @@ TEST_F(ZoneStory, AUnitThatRestartsBeforeItIsHeardTakesNothingThatWasSentOnItsWa
     EXPECT_THAT(binding(gate), testing::AllOf(testing::Not(Contains(1)), Contains(3)));
 }
 
+TEST_F(ZoneStory, NorIfNothingMoreIsSentBeforeItRestarts) {
+    move_gate_unheard();
+    heal_after_restart_of({gate});
+    EXPECT_THAT(binding(gate), ElementsAre(2));
+}
+
 TEST_F(ZoneStory, AUnitThatMovedAndIsWipedTakesOnlyLaterCommands) {
     send({.zone = "north"});
     relabel({gate, "spare", {"north"}});

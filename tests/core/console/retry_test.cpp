@@ -503,6 +503,17 @@ TEST_F(Retry, ACancelledCommandStaysSoOnAnotherDisk) {
     EXPECT_TRUE(spare.stamp());
 }
 
+TEST_F(Retry, ACancelledCommandStaysSoOnAnotherDiskThatHasJustCaughtUp) {
+    admit(original);
+    const Ticket open = original.submit(first_try(keyed("a", "open", {gate})));
+    send(original, urgent("close", {gate}));
+    ASSERT_EQ(original.state(open), cancelled);
+    admit(spare);
+    catch_up(spare);
+    spare.submit(keyed("a", "open", {gate}));
+    EXPECT_FALSE(spare.queue().has_next());
+}
+
 TEST_F(Retry, AnUrgentCommandNamesOnlyAsManyOvertakenOnesAsItsMessageHolds) {
     admit(original);
     for (std::size_t count = 0; count < overtaken_named_max; ++count) {

@@ -34,13 +34,13 @@ TEST_F(BudgetTest, TheBalanceRisesWellWithinThePromiseAndFallsAtIt) {
 }
 
 TEST_F(BudgetTest, WhatAFaultCostAtOneCommandASecondIsPaidBackInFull) {
-    run(60, 1s, 5);
+    run(60, 1s, 6);
     const float before = budget_.balance();
     budget_.pay(300, neighbours);
     EXPECT_NEAR(budget_.balance(), before - 30, 0.01);
-    run(100, 1s, 3);
+    run(160, 1s, 3);
     EXPECT_LT(budget_.balance(), 0);
-    run(55, 1s, 3);
+    run(25, 1s, 3);
     EXPECT_GT(budget_.balance(), 0);
 }
 
