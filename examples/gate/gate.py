@@ -114,7 +114,8 @@ class Controller:
             position, age = position_in(entry), entry["age_s"]
             if position == "close" and age is not None:
                 youngest_close = min(youngest_close, age)
-            if not (position == "open" and self.is_stale(entry) and (age or 0) > youngest_close + doubt_s):
+            known_age = age or entry.get("long_wait_s") or 0
+            if not (position == "open" and self.is_stale(entry) and known_age > youngest_close + doubt_s):
                 kept.append(entry)
         return kept
 

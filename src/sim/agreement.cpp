@@ -21,9 +21,9 @@ std::pair<Stamp, NodeId> place_of(const Agreement::Command& command) {
 }
 
 // A target also calls an entry overridden if an urgent command to its own zone passed it.
-Verdict verdict_on_condition(const Entry& entry) {
-    return entry.verdict == Verdict::overridden && !entry.passed_by.empty() ? Verdict::unknown
-                                                                            : entry.verdict;
+Verdict verdict_on_condition(const Entry& entry, NodeId reader) {
+    const bool may_be_passed = !entry.passed_by.empty() && std::ranges::count(entry.targets, reader) > 0;
+    return entry.verdict == Verdict::overridden && may_be_passed ? Verdict::unknown : entry.verdict;
 }
 
 }  // namespace
@@ -81,11 +81,13 @@ void Agreement::accepted(const Command& command) {
     }
 }
 
-void Agreement::delivered(const Entry& entry, Digest digest) {
+void Agreement::delivered(const Entry& entry, Digest digest, NodeId reader) {
     const Command command{entry.stamp, entry.console, digest};
     require(entry.index >= 1 && entry.index <= log_.size() + 1, "no node delivers past a gap");
+    const Verdict judged = verdict_on_condition(entry, reader);
     if (entry.index > log_.size()) {
         extend(command, entry);
+        verdicts_.push_back(judged);
         return;
     }
     const Command& agreed = log_[entry.index - 1];
@@ -93,7 +95,6 @@ void Agreement::delivered(const Entry& entry, Digest digest) {
         invariant_broken(fmt::format("the logs fork at index {}: {} here, {} elsewhere", entry.index,
                                      describe(command), describe(agreed)));
     }
-    const Verdict judged = verdict_on_condition(entry);
     Verdict& verdict = verdicts_[entry.index - 1];
     verdict = verdict == Verdict::unknown ? judged : verdict;
     require(judged == verdict || judged == Verdict::unknown, "nodes judge a condition alike");
@@ -127,7 +128,6 @@ void Agreement::extend(const Command& command, const Entry& entry) {
     copies_.forget_before(command.stamp);
     log_.push_back(command);
     hashes_.push_back(entry.hash);
-    verdicts_.push_back(verdict_on_condition(entry));
 }
 
 }  // namespace emberline

@@ -39,7 +39,7 @@ Problem gap_in_log_of(Mesh& mesh, NodeId node) {
     mesh.call(node, [&](Node& reader, Instant now) {
         for (LogIndex index = reader.status(now).first_index; index <= agreement.log().size(); ++index) {
             if (const std::optional<Entry> entry = reader.entry(index)) {
-                agreement.delivered(*entry, digest_of(entry->payload));
+                agreement.delivered(*entry, digest_of(entry->payload), node);
                 agreement.aged(*entry, reader.freshness(now, *entry), mesh.now());
             } else {
                 ++missing;

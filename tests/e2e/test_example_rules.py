@@ -195,6 +195,12 @@ def test_a_stale_open_does_not_supersede_a_close_that_was_given_after_it(start_g
     assert [report for report in reports_of(node) if "done" in report] == obeyed
 
 
+def test_nor_does_an_open_that_waited_too_long_to_have_an_age(start_gate, node):
+    node.log = [entry(1, "close", age_s=25), entry(2, "open", age_s=None, long_wait_s=300)]
+    start_gate().step()
+    assert "1/done?" in reports_of(node)
+
+
 @pytest.mark.parametrize("first, report", [("close", "1/done?"), ("open", "1/failed?reason=superseded&")])
 def test_a_close_that_cannot_be_judged_bars_an_open_but_no_close(start_gate, node, first, report):
     node.log = [entry(1, first), entry(2, "close", verdict="unknown")]

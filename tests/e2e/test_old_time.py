@@ -1,5 +1,6 @@
 """Nothing old passes for fresh, whatever was frozen or restarted meanwhile."""
 
+import http.client
 import json
 import re
 import signal
@@ -59,6 +60,9 @@ def test_a_follower_is_not_told_that_a_command_has_expired_while_its_node_lacks_
         gate.start()
         follower = gate.open("GET", "/v1/log", follow="true", **{"from": index})
         assert gate.call("GET", "/v1/log", stale="true", limit=1, **{"from": index}).json["expired"]
+        bounded = gate.open("GET", "/v1/log", limit=index, **{"from": 1})
+        with bounded, pytest.raises((http.client.IncompleteRead, ConnectionResetError)):
+            bounded.read()
     finally:
         for process in others:
             process.send_signal(signal.SIGCONT)

@@ -12,7 +12,12 @@ std::size_t Prover::pack_proof_bytes() const {
 }
 
 ProofKind Prover::proof_alone(const Entry& command, bool is_demanded) const {
-    const ProofKind weakest = weakest_proof(command);
+    // What the console adds about other commands must not cost this one its signature.
+    Entry unmarked = command;
+    unmarked.passed_by.clear();
+    unmarked.overtaken.clear();
+    const ProofKind weakest =
+        weakest_proof(unmarked) == ProofKind::signature ? ProofKind::signature : weakest_proof(command);
     const auto is_paired = [this](NodeId target) { return trust_.pair_key(target).has_value(); };
     const bool suffices = !is_demanded && !trust_.signs_all() &&
                           (weakest == ProofKind::none ? !config_.credentials.value().policy.demands_proof

@@ -213,6 +213,10 @@ void LogRoutes::send_part(const ReaderPointer& reader, Instant now) {
         wait_before_beginning(reader);
         return;
     }
+    if (stuck && !reader->follows && reader->awaits_time && !host_.knows_time()) {
+        reader->exchange->abort();  // the mesh may stay out of reach for good
+        return;
+    }
     reader->begun = true;
     reader->busy = true;
     host_.checker().check(std::move(entries), [this, reader, stuck, now](std::vector<Entry> checked) {

@@ -5,6 +5,7 @@
 #include "core/log/address.h"
 #include "core/log/command_body.h"
 #include "core/support/console_rig.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -206,6 +207,18 @@ TEST(Zone, ACommandThatCannotNameAllTheZonesThatPassedItIsCancelled) {
     }
     EXPECT_EQ(rig.stamp(), std::nullopt);
     EXPECT_EQ(rig.state(open), CommandState::cancelled);
+}
+
+TEST(Zone, OpenBugUrgentCommandsToOtherZonesDoNotCancelALongOne) {
+    ConsoleRig rig;
+    rig.admit();
+    const Ticket close = rig.submit(lasting(std::string(command_bytes_max, 'x'), {NodeId{5}}));
+    for (std::size_t zone = 0; zone < marks_max; ++zone) {
+        rig.submit({.payload = {1}, .urgent = true, .targets = {NodeId{9}}, .zone = std::to_string(zone)});
+        rig.stamp();
+    }
+    rig.stamp();
+    expect_open_bug([&] { EXPECT_NE(rig.state(close), CommandState::cancelled); });
 }
 
 TEST(Zone, ItsNameAndTheSubjectCountAsTheirBytesAlone) {

@@ -104,6 +104,16 @@ TEST_F(Proofs, EachCommandGetsTheStrongestThatNeedsNoFurtherFrame) {
     EXPECT_EQ(proof_and_frames(of_length(command_bytes_max)), Pair(ProofKind::signature, 5));
 }
 
+TEST_F(Proofs, AShortUrgentCommandIsSignedHoweverManyItOvertakes) {
+    Submission urgent = of_length(5, {gate});
+    urgent.urgent = true;
+    std::vector<Submission> submissions;
+    std::generate_n(std::back_inserter(submissions), 27, [] { return of_length(5, {gate}); });
+    submissions.push_back(urgent);
+    order(stamp(submissions));
+    EXPECT_EQ(console.progress(ticket).proof, ProofKind::signature);
+}
+
 TEST_F(Proofs, ASignatureHoldsEverywhereAndAMacAtItsTarget) {
     order(stamp({of_length(20)}));
     order(stamp({of_length(200, {gate})}));
