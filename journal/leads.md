@@ -11,6 +11,7 @@ The open bugs are the README's [known issues](../README.md#known-issues). These 
 - A change of key over UDP, and the closing of connections at the limit of 960.
 - After a power cut, a wiped voter counts as absent until its whole refill ends.
 - A node that refills before it has heard the mesh can take the given-up history from a returning unit. Two orders to go on, one on each side of a cut, can make equal view numbers.
+- A second `go-on` overwrites the record of the first, which may admit units that were lost before that.
 - While the order is paused, each waiting voter floods a notice every 20 s, which was not measured against the idle bound.
 - Three stories fail on some other seeds than theirs, so any change on the air can trip them: `AMinuteOfThreeCommands…` on 4 of 10, `ALoadThatComesAndGoes…` on 1 of 5, and `ABusyMeshOnTheSameChannel…` on 2 of 96.
 - The cost of `rolling` rose from 0.65 to 0.76 on one draw, and the catch-up of `cut-at-peak` from 15 to 20 s on one seed. Neither is traced.
