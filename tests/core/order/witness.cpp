@@ -66,8 +66,8 @@ void Witness::entered(const Membership& membership) {
     if (is_new && membership.number > 0) {
         const Membership& before = std::prev(known)->second;
         count("views");
-        if (!std::equal(before.voter_indexes.begin(), before.voter_indexes.end(),
-                        membership.voter_indexes.begin())) {
+        if (std::ranges::mismatch(before.voter_indexes, membership.voter_indexes).in1 !=
+            before.voter_indexes.end()) {
             count("voters replaced");
         }
     }
