@@ -138,7 +138,8 @@ void write(BitWriter& out, const View& view) {
     write_all(out, view.number, view.start);
     if (view.resumption) {
         out.number(goes_on_mark);
-        write_all(out, view.resumption->view, view.resumption->entries);
+        write_all(out, view.resumption->view, view.resumption->tip.index);
+        out.bits(view.resumption->tip.hash, hash_bits);
     }
     write_ends(out, view.ends);
     write_all(out, view.sources, view.source_indexes_changed, view.voters);
@@ -150,7 +151,8 @@ void read(BitReader& in, View& view) {
     view.resumption.reset();
     if (take_mark(in, goes_on_mark)) {
         Resumption& resumption = view.resumption.emplace();
-        read_all(in, resumption.view, resumption.entries);
+        read_all(in, resumption.view, resumption.tip.index);
+        resumption.tip.hash = in.bits(hash_bits);
     }
     read_ends(in, view.ends);
     read_all(in, view.sources, view.source_indexes_changed);

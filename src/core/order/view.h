@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "core/base/bits.h"
+#include "core/order/order_host.h"
 #include "core/order/watermarks.h"
 #include "core/port/config.h"
 
@@ -50,11 +51,11 @@ struct Source {
     }
 };
 
-// Where an order to go on last took effect. An earlier view has a longer log only in a history that was given
-// up.
+// Where an order to go on last took effect. The log there includes what that order kept of the
+// pending commands, so a history that was given up may be shorter, and yet differ.
 struct Resumption {
     ViewNumber view = 0;
-    LogIndex entries = 0;  // at that view's start
+    LogPosition tip;  // at that view's start
 };
 
 struct View {

@@ -67,6 +67,9 @@ public:
     [[nodiscard]] const HostState& state() const { return state_; }
     [[nodiscard]] bool is_whole() const override { return gaps_ == 0; }
 
+    // The witness compares the logs of one mesh. This tells those of two meshes apart.
+    LogHash tip_hash = 0;
+
 private:
     struct Write {
         WriteBatch batch;
@@ -76,7 +79,7 @@ private:
 
     void append(NodeId console, const Message& message) override;
     void jump_to(LogPosition position) override;
-    [[nodiscard]] LogPosition tip() const override { return {state_.log.size(), 0}; }
+    [[nodiscard]] LogPosition tip() const override { return {state_.log.size(), tip_hash}; }
     [[nodiscard]] std::optional<LogIndex> first_missing() const override;
     [[nodiscard]] Stamp stamp_before(LogIndex /*index*/) override { return 0; }
     void rebuild(std::span<const SkippedMessage> messages) override;

@@ -238,8 +238,12 @@ protected:
         return mesh.status(1).view != view;
     }
 
-    void go_on() {
+    void go_on(int pending = 0) {
         switch_off(mesh, 2, 4);
+        for (int command = 0; command < pending; ++command) {
+            mesh.submit(0);
+            mesh.run_for(1s);
+        }
         mesh.order_to_go_on(1, ids(2, 4));
         ASSERT_TRUE(mesh.run_until(60s, [&] { return mesh.status(1).voters.size() < 3; }));
         ASSERT_TRUE(mesh.run_until_admitted());
@@ -308,6 +312,25 @@ TEST_F(OrderHistories, AndOtherwiseKeepsItsLogAndRaisesAnAlarm) {
     ASSERT_TRUE(burnt.run_until_accepted(burnt.submit(0), 10s));
     burnt.run_for(2s);
     go_on();
+    send_commands();
+    EXPECT_FALSE(takes_the_new_view());
+    EXPECT_THAT(burnt.status(1).alarms, Contains(Alarm::views_conflict));
+}
+
+TEST_F(OrderHistories, SoDoesOneWhoseLogIsShorterOnlyByWhatTheOrderToGoOnPutInOrder) {
+    ASSERT_TRUE(burnt.run_until_accepted(burnt.submit(0), 10s));
+    burnt.run_for(2s);
+    go_on(3);
+    send_commands();
+    EXPECT_FALSE(takes_the_new_view());
+    EXPECT_THAT(burnt.status(1).alarms, Contains(Alarm::views_conflict));
+}
+
+TEST_F(OrderHistories, AndOneWithAnotherLogOfTheSameLength) {
+    ASSERT_TRUE(burnt.run_until_accepted(burnt.submit(0), 10s));
+    burnt.run_for(2s);
+    burnt[1].host->tip_hash = 1;
+    go_on(1);
     send_commands();
     EXPECT_FALSE(takes_the_new_view());
     EXPECT_THAT(burnt.status(1).alarms, Contains(Alarm::views_conflict));
