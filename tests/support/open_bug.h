@@ -12,9 +12,9 @@ namespace emberline {
 // so that a fix shows. Set the scene outside, where a failure is a true one.
 template <typename Expectations>
 void expect_open_bug(const Expectations& expectations) {
-    testing::TestPartResultArray results;
+    ::testing::TestPartResultArray results;
     {
-        const testing::ScopedFakeTestPartResultReporter catcher{&results};
+        const ::testing::ScopedFakeTestPartResultReporter catcher{&results};
         expectations();
     }
     for (int place = 0; place < results.size(); ++place) {

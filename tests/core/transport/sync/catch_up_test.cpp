@@ -4,6 +4,7 @@
 #include "core/transport/sync/coded_blob.h"
 #include "core/transport/sync/repair_mesh.h"
 #include "core/transport/sync/wants.h"
+#include "support/open_bug.h"
 
 namespace emberline::testing {
 namespace {
@@ -59,6 +60,52 @@ TEST(CatchUp, ACheckpointIsTakenHoweverFarAheadItIs) {
             EXPECT_GT(mesh.node(1).adoptions, 0) << lead << (in_views ? " views" : " messages");
         }
     }
+}
+
+// In a row of five, the first has gone on and the middle one is emptied. A node hears two places far.
+int starts_in_the_history_given_up(std::size_t stray) {
+    int starts = 0;
+    for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+        RepairMesh mesh(5, 1, Seed{seed});
+        mesh.set_hello_interval(2s);
+        mesh.node(0).view.number = go_on_view_step + 1;
+        mesh.node(stray).view.number = 3;
+        mesh.node(stray).refuses_checkpoints = true;
+        for (std::size_t place = 1; place < mesh.size(); ++place) {
+            mesh.set_deaf(place, place != stray);
+        }
+        mesh.run_for(30s);
+        mesh.set_deaf(2, false);
+        const FakeNode& emptied = mesh.node(2);
+        EXPECT_TRUE(mesh.run_until_all(60s, [&](const FakeNode&) { return emptied.adoptions > 0; }));
+        starts += emptied.view.number == 3 ? 1 : 0;
+    }
+    return starts;
+}
+
+TEST(CatchUp, ANodeThatHearsItWasLeftBehindGivesNobodyItsCheckpoint) {
+    EXPECT_EQ(starts_in_the_history_given_up(1), 0);
+}
+
+TEST(CatchUp, OpenBugANodeThatCannotHearItWasLeftBehindMisleadsAnEmptiedOne) {
+    const int starts = starts_in_the_history_given_up(4);
+    expect_open_bug([&] { EXPECT_EQ(starts, 0); });
+}
+
+TEST(CatchUp, ANodeServesAgainOnceTheViewThatLeftItBehindIsGone) {
+    RepairMesh mesh(3, 1);
+    mesh.set_hello_interval(2s);
+    mesh.node(0).view.number = go_on_view_step + 1;
+    mesh.node(1).view.number = 3;
+    mesh.node(1).refuses_checkpoints = true;
+    mesh.set_deaf(2, true);
+    mesh.run_for(30s);
+    mesh.node(0).view.number = 0;
+    mesh.set_deaf(0, true);
+    mesh.run_for(10s);
+    mesh.set_deaf(2, false);
+    mesh.run_for(90s);
+    EXPECT_EQ(mesh.node(2).view.number, 3);
 }
 
 TEST(CatchUp, WorksAcrossASingleLink) {

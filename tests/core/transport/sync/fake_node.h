@@ -41,6 +41,7 @@ public:
     GossipStore notices;
     std::set<LogIndex> damaged;  // which shows only when they are read
     bool refuses_notices = false;
+    bool refuses_checkpoints = false;
     std::vector<TargetReceipt> receipts;
     std::vector<Message> released;
     std::vector<Message> heard;
@@ -83,6 +84,9 @@ public:
         return std::move(out).take();
     }
     void adopt(Instant /*now*/, ByteView checkpoint) override {
+        if (refuses_checkpoints) {
+            return;
+        }
         BitReader in(checkpoint);
         view.number = static_cast<ViewNumber>(in.number());
         advance_to(std::max(known.commit_point.messages,
