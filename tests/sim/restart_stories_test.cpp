@@ -239,6 +239,34 @@ TEST(AgeStory, AConsoleThatRestartsJustAfterItSignsOnExpiresNoEarlierCommand) {
     EXPECT_FALSE(reads_expired());
 }
 
+// The view that admits it can come before any offer of the time, and vouches only for later stamps.
+TEST(AgeStory, OpenBugARestartedConsoleThatHasCaughtUpCallsNoLiveCommandExpired) {
+    Scenario scenario = field(grid_of(9), 3);
+    scenario.radio.loss_min = scenario.radio.loss_max = 0.3;
+    add_load(scenario, nodes(2, 2), 4, 0s, 1h);
+    Mesh mesh{scenario};
+    warm_up(mesh);
+    mesh.run_for(10s);
+    const LogIndex earlier = mesh.status(node(3)).delivered;
+    ASSERT_GT(earlier, 0);
+    const auto reads_expired = [&] {
+        Entry entry;
+        entry.expires_after_s = 86'400;
+        return has_expired(entry, freshness_at(mesh, node(3), earlier));
+    };
+    bool was_wrong = false;
+    for (int round = 0; round < 200 && !was_wrong; ++round) {
+        mesh.crash(node(3));
+        mesh.run_for(1s);
+        mesh.boot(node(3));
+        ASSERT_TRUE(catches_up_with(mesh, node(3), earlier));
+        was_wrong = reads_expired();
+        ASSERT_TRUE(mesh.run_until([&] { return !reads_expired(); }, 30s));
+        mesh.run_for(5s);
+    }
+    expect_open_bug([&] { EXPECT_FALSE(was_wrong); });
+}
+
 // All but one relay are off for five minutes. That one has the later time, and is still cut off.
 void outlast_the_field(Mesh& mesh, NodeId on_battery) {
     std::vector<NodeId> others = mesh.nodes();
@@ -265,6 +293,39 @@ TEST(AgeStory, AConsoleThatMissedALeapVoidsNoLaterAgeWhenItReturns) {
     mesh.heal();
     mesh.run_for(60s);
     EXPECT_NE(freshness_at(mesh, spare.at(1), 1).age, std::nullopt);
+}
+
+// The field gives up its time for that disk's break. The absent relay then brings back the older run.
+TEST(RestartStory, ARelayCatchesUpAfterALeapThatOnlyOneDiskKnewOf) {
+    Mesh mesh{field(yard_of(16), 3)};
+    warm_up(mesh);
+    outlast_the_field(mesh, node(2));
+    mesh.heal();
+    mesh.cut(FaultKind::partition, {node(1), node(2)});
+    mesh.run_for(40s);
+    mesh.submit(node(1), "sent out of range");
+    mesh.run_for(3s);
+    mesh.crash(node(1));
+    mesh.crash(node(2));
+    mesh.submit(node(3), "close gate 7");
+    mesh.run_for(7min);
+
+    std::vector<NodeId> spare = mesh.running();
+    std::erase_if(spare, [&](NodeId id) { return mesh.status(id).voter || id == node(3); });
+    const auto [absent, restarted] = std::array{spare.at(0), spare.at(1)};
+    mesh.heal();
+    mesh.cut(FaultKind::partition, {absent});
+    mesh.boot(node(1));
+    ASSERT_TRUE(mesh.run_until([&] { return !mesh.status(restarted).mesh_time; }, 60s));
+    mesh.run_for(2min);
+    mesh.heal();
+    mesh.run_for(2min);
+    ASSERT_TRUE(mesh.status(restarted).mesh_time);
+
+    mesh.crash(restarted);
+    mesh.boot(restarted);
+    EXPECT_TRUE(catches_up_with(mesh, restarted, 1));
+    EXPECT_TRUE(mesh.status(restarted).mesh_time);
 }
 
 enum class Memory : std::uint8_t { of_the_leap, none };  // on the newer disk
