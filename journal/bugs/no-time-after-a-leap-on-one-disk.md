@@ -13,4 +13,4 @@ So every offer looked as if it had missed the break, and a boot refused it. The 
 
 **Still open.** When the whole field gives up its time for such a break, earlier commands with an expiry read `expired`, unless a node that was absent vouches for them.
 
-**Test.** `RestartStory.ARelayCatchesUpAfterALeapThatOnlyOneDiskKnewOf`.
+**Test.** `RestartStory.ARelayCatchesUpAfterALeapThatOnlyOneDiskKnewOf`. `AgeStory.OpenBugALeapThatOnlyOneDiskKnewOfExpiresNoLaterCommand` is expected to fail.

@@ -18,6 +18,12 @@ Freshness freshness_at(Mesh& mesh, NodeId reader, LogIndex index) {
     return freshness;
 }
 
+bool a_day_may_have_passed(Mesh& mesh, NodeId reader, LogIndex index) {
+    Entry entry;
+    entry.expires_after_s = 86'400;
+    return has_expired(entry, freshness_at(mesh, reader, index));
+}
+
 // Whenever it first says so, it has that many entries.
 testing::AssertionResult catches_up_with(Mesh& mesh, NodeId id, LogIndex entries, Duration limit = 60s) {
     if (!mesh.run_until([&] { return mesh.status(id).caught_up; }, limit)) {
@@ -249,11 +255,7 @@ TEST(AgeStory, OpenBugARestartedConsoleThatHasCaughtUpCallsNoLiveCommandExpired)
     mesh.run_for(10s);
     const LogIndex earlier = mesh.status(node(3)).delivered;
     ASSERT_GT(earlier, 0);
-    const auto reads_expired = [&] {
-        Entry entry;
-        entry.expires_after_s = 86'400;
-        return has_expired(entry, freshness_at(mesh, node(3), earlier));
-    };
+    const auto reads_expired = [&] { return a_day_may_have_passed(mesh, node(3), earlier); };
     bool was_wrong = false;
     for (int round = 0; round < 200 && !was_wrong; ++round) {
         mesh.crash(node(3));
@@ -295,9 +297,8 @@ TEST(AgeStory, AConsoleThatMissedALeapVoidsNoLaterAgeWhenItReturns) {
     EXPECT_NE(freshness_at(mesh, spare.at(1), 1).age, std::nullopt);
 }
 
-// The field gives up its time for that disk's break. The absent relay then brings back the older run.
-TEST(RestartStory, ARelayCatchesUpAfterALeapThatOnlyOneDiskKnewOf) {
-    Mesh mesh{field(yard_of(16), 3)};
+// Console 1 leaps out of range, and is switched off there. The field's time then passes that break.
+void leave_a_break_on_one_disk(Mesh& mesh) {
     warm_up(mesh);
     outlast_the_field(mesh, node(2));
     mesh.heal();
@@ -309,7 +310,25 @@ TEST(RestartStory, ARelayCatchesUpAfterALeapThatOnlyOneDiskKnewOf) {
     mesh.crash(node(2));
     mesh.submit(node(3), "close gate 7");
     mesh.run_for(7min);
+}
 
+TEST(AgeStory, OpenBugALeapThatOnlyOneDiskKnewOfExpiresNoLaterCommand) {
+    Mesh mesh{field(yard_of(16), 3)};
+    leave_a_break_on_one_disk(mesh);
+    mesh.submit(node(3), "open gate 7");
+    mesh.run_for(10s);
+    const LogIndex live = mesh.status(node(16)).delivered;
+    ASSERT_FALSE(a_day_may_have_passed(mesh, node(16), live));
+    mesh.heal();
+    mesh.boot(node(1));
+    mesh.run_for(3min);
+    expect_open_bug([&] { EXPECT_FALSE(a_day_may_have_passed(mesh, node(16), live)); });
+}
+
+// The field gives up its time for that disk's break. The absent relay then brings back the older run.
+TEST(RestartStory, ARelayCatchesUpAfterALeapThatOnlyOneDiskKnewOf) {
+    Mesh mesh{field(yard_of(16), 3)};
+    leave_a_break_on_one_disk(mesh);
     std::vector<NodeId> spare = mesh.running();
     std::erase_if(spare, [&](NodeId id) { return mesh.status(id).voter || id == node(3); });
     const auto [absent, restarted] = std::array{spare.at(0), spare.at(1)};
