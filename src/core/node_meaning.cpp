@@ -1,4 +1,8 @@
 // What a command means: whom it reaches, and whether it counts.
+#include <limits>
+#include <ranges>
+#include <set>
+
 #include "core/console/addressing.h"
 #include "core/log/command_body.h"
 #include "core/node_parts.h"
@@ -53,11 +57,12 @@ std::vector<CommandReport> Node::commands(std::size_t count_max) const {
 // of that place only with the index, which comes with the verdict, unless this console has skipped the entry.
 CommandReport Node::Parts::as_told(CommandReport report) const {
     CommandUpdate& progress = report.progress;
-    if (progress.state != CommandState::accepted || progress.index || !progress.stamp ||
-        (!config_.credentials && log_.first_index() > 1 && !verifier_.has_seen_proofs())) {
+    if (progress.state != CommandState::accepted || progress.index || !progress.stamp) {
         return report;
     }
-    if (log_.first_index() > 1 && !order_watch_.may_lack_some() && !revocation_.is_void()) {
+    const bool knows_of_no_authority = !config_.credentials && !verifier_.has_seen_proofs();
+    if (log_.first_index() > 1 && (knows_of_no_authority || !order_watch_.may_lack_some()) &&
+        !revocation_.is_void()) {
         const std::optional<StoredEntry> first = log_.entry_store().peek(log_.first_index());
         if (first ? *progress.stamp < first->stamp
                   : log_.tip().index < log_.first_index() &&
@@ -153,6 +158,34 @@ void Node::Parts::hear_authority(const Notice& notice) {
     }
 }
 
+// The log announces its judged prefix only once, and an earlier boot may have been holding entries of it.
+void Node::Parts::recall_own_unchecked() {
+    const LogIndex end = log_.state().judged.index + 1;
+    const LogIndex begin = std::min(std::max(log_.first_index(), config_.inheritance.entries + 1), end);
+    const auto stamp_from = [&](LogIndex index) {
+        for (; index < end; ++index) {
+            if (const std::optional<StoredEntry> stored = log_.entry_store().peek(index)) {
+                return stored->stamp;
+            }
+        }
+        return std::numeric_limits<Stamp>::max();
+    };
+    std::set<Stamp> unplaced;
+    for (const auto& [sequence, command] : console_->book().by_sequence()) {
+        if (command.id && !command.progress.index) {
+            unplaced.insert(command.id->stamp);
+        }
+    }
+    const auto prefix = std::views::iota(begin, end);
+    for (const Stamp stamp : unplaced) {
+        for (const LogIndex index : std::ranges::equal_range(prefix, stamp, {}, stamp_from)) {
+            if (auto stored = log_.entry_store().read(index); stored && stored->console == config_.id) {
+                own_unchecked_[index] = std::move(*stored);
+            }
+        }
+    }
+}
+
 // A console tells of its own entries what any reader of its log is told.
 void Node::Parts::check_own_entries() {
     revocation_.note_proofs(verifier_.proofs_seen());
@@ -182,6 +215,7 @@ void Node::Parts::check_own_entries() {
         }
         if (stored.verdict != Verdict::forged || is_stamped_here) {
             console_->on_own_entry(index, stored);
+            receipt_requests_.watch(latest_);
         }
         return true;
     });

@@ -59,6 +59,7 @@ private:
     [[nodiscard]] Console::OwnLog own_log();
     void on_entry(LogIndex index, const StoredEntry& entry);
     void hear_authority(const Notice& notice);
+    void recall_own_unchecked();
     void check_own_entries();
     [[nodiscard]] CommandReport as_told(CommandReport report) const;
     void look_at_meaning(Instant now, Stamp mesh_time);

@@ -440,6 +440,92 @@ TEST_F(VerdictStory, AConsoleInAMeshWithNoAuthorityNeedsNoRefillToCallItsCommand
     EXPECT_GT(mesh.status(node(2)).entries_missing, 0);
 }
 
+class VerdictAtPresent : public VerdictStory {
+protected:
+    void SetUp() override {
+        mesh.crash(node(2));
+        lengthen_log();
+    }
+
+    // By more than a node fetches while it signs on.
+    void lengthen_log() {
+        for (int count = 0; count < 800; ++count) {
+            send(node(1));
+        }
+        const Mesh::Label last = send(node(1));
+        ASSERT_TRUE(mesh.run_until([&] { return progress_of(last).index.has_value(); }, 10min));
+    }
+
+    // Console 2 skips all that the log has so far.
+    void start_at_present(bool is_addition = false) {
+        NodeConfig keyless = keyed;
+        keyless.credentials.reset();
+        keyless.orders.is_keyless_addition = is_addition;
+        mesh.host(node(2)).install(keyless);
+        lengthen_log();
+        mesh.act(ActionKind::wipe_disk, node(2));
+        mesh.boot(node(2));
+        bool has_started = false;  // it refuses until it has signed on
+        for (const TrueTime end = mesh.now() + 60s; !has_started && mesh.now() < end; mesh.run_for(10ms)) {
+            mesh.call(node(2),
+                      [&](Node& late, Instant now) { has_started = late.start_at_present(now).has_value(); });
+        }
+        mesh.run_for(20s);
+        mesh.call(node(2), [](Node& late, Instant) { EXPECT_GT(late.first_index(), 1); });
+    }
+
+    bool is_accepted_soon(Mesh::Label label) {
+        return mesh.run_until([&] { return progress_of(label).state == CommandState::accepted; }, 90s);
+    }
+
+    NodeConfig keyed = mesh.host(node(2)).config();
+};
+
+TEST_F(VerdictAtPresent, AConsoleThatSkippedNoOrderCallsItsCommandAccepted) {
+    boot_upgraded(gate);
+    boot_upgraded(node(1));
+    start_at_present();
+    outcome_of(send(node(1), {gate}));
+    const Mesh::Label label = send(node(2), {gate});
+    ASSERT_TRUE(is_accepted_soon(label));
+    EXPECT_EQ(progress_of(label).index, log_at(gate).back().index);
+    EXPECT_EQ(log_at(gate).back().verdict, Verdict::applies);
+}
+
+TEST_F(VerdictAtPresent, AConsoleThatSkippedItsRevocationCallsNoCommandAccepted) {
+    office.sign(new_console);
+    // Without the pages of a key, nobody keeps the old unit out of the view.
+    const std::vector<Bytes> order{office.bundle_for(node(2)).orders.open.front()};
+    mesh.call(node(1), [&](Node& one, Instant now) { EXPECT_FALSE(one.carry_orders(now, order)); });
+    mesh.run_for(10s);
+    start_at_present();
+    const Mesh::Label label = send(node(2), {gate});
+    EXPECT_FALSE(is_accepted_soon(label));
+    EXPECT_EQ(progress_of(label).state, CommandState::pending);
+    EXPECT_EQ(log_at(gate).back().verdict, Verdict::forged);
+}
+
+TEST_F(VerdictAtPresent, ACommandThatWasHeldBeforeARestartIsAcceptedAfterIt) {
+    boot_upgraded(gate);
+    boot_upgraded(node(1));
+    start_at_present(true);
+    const Mesh::Label label = send(node(2), {gate});
+    ASSERT_FALSE(is_accepted_soon(label));
+    const Entry sent_entry = log_at(gate).back();
+    ASSERT_EQ(sent_entry.console, node(2));
+    outcome_of(send(node(1)));
+
+    keyed.credentials.value().policy.added_later = true;
+    mesh.crash(node(2));
+    mesh.host(node(2)).install(keyed);
+    mesh.boot(node(2));
+    ASSERT_TRUE(is_accepted_soon(label));
+    mesh.run_for(60s);
+    EXPECT_EQ(progress_of(label).index, sent_entry.index);
+    EXPECT_THAT(progress_of(label).receipts,
+                ElementsAre(testing::Field(&Receipt::state, testing::Ge(ReceiptState::delivered))));
+}
+
 TEST_F(VerdictStory, ARevokedConsoleWithNoKeysKnowsWhichOfItsCommandsAreForged) {
     boot_keyless_console(node(2));
     boot_upgraded(gate);

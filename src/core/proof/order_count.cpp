@@ -16,9 +16,15 @@ LogIndex OrderCount::last_unread() const {
     return has_read_all ? 0 : std::max({log_.first_live() - 1, log_.state().base.index, passed_over_});
 }
 
+// No refill will bring what it skipped, so it goes by the count. That says nothing of an old register.
+bool OrderCount::may_have_skipped_some() const {
+    return watch_.may_lack_some() && (config_.credentials || config_.orders.is_keyless_addition ||
+                                      log_.state().base.index > none_through_);
+}
+
 bool OrderCount::knows_all_through(LogIndex index) const {
     const LogIndex unread = std::min(last_unread(), index);
-    return (unread <= log_.state().judged.index && !watch_.may_lack_some()) ||
+    return (unread <= log_.state().judged.index && !may_have_skipped_some()) ||
            (unread <= counted_through_ && count_ <= orders_.count());
 }
 
@@ -31,7 +37,13 @@ void OrderCount::hear(const Notice& notice) {
     BitReader in{notice.body};
     const auto count = static_cast<OrderNumber>(notice.body.empty() ? 0 : in.number_up_to(~OrderNumber{0}));
     const bool is_of_use = !notice.body.empty() && (!in.flag() || config_.credentials);
-    if (in.ok() && notice.version <= log_index_max && gossip_store_.post(notice) && is_of_use) {
+    if (!in.ok() || notice.version > log_index_max || !gossip_store_.post(notice)) {
+        return;
+    }
+    if (!notice.body.empty() && count == 0) {
+        none_through_ = notice.version;
+    }
+    if (is_of_use) {
         counted_through_ = notice.version;
         count_ = count;
     }

@@ -8,7 +8,8 @@ namespace emberline {
 // Tells a console whether it knows every order before an entry of its own. One that has leapt over part of
 // the log gets that part's orders as notices, and nothing says when the last has come. So it asks how many
 // there are, and any node with the whole log answers. The mesh has one such notice, for the furthest index.
-// A console with no keys cannot count orders, and is content only to hear that the log has no proof at all.
+// A console with no keys cannot count orders, and is content only to hear that the log has no proof at all,
+// or, if it started at the present, that it has skipped no order.
 class OrderCount {
 public:
     static constexpr NoticeKey key{.topic = Topic::unit_order};
@@ -28,6 +29,7 @@ public:
 private:
     // No order after this index has passed unread.
     [[nodiscard]] LogIndex last_unread() const;
+    [[nodiscard]] bool may_have_skipped_some() const;
 
     const NodeConfig& config_;
     const Log& log_;
@@ -38,6 +40,7 @@ private:
     // The last answer, which a later question displaces among the notices.
     LogIndex counted_through_ = 0;
     OrderNumber count_ = 0;
+    LogIndex none_through_ = 0;  // of the last answer that counted no order
 };
 
 }  // namespace emberline
