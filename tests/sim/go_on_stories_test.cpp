@@ -179,6 +179,27 @@ TEST_F(GoOnStory, OpenBugWithoutAMajorityThatRunsElsewhereSplitsTheLog) {
     });
 }
 
+TEST_F(GoOnStory, OpenBugRelaysThatWentOnNeedlesslyRejoinOrSayThatTheyCannot) {
+    std::vector<NodeId> apart = nodes(3, 24);
+    std::erase_if(apart, [&](NodeId one) { return std::ranges::count(voters, one) > 0; });
+    apart.resize(2);
+    mesh.run_for(5s);
+    mesh.cut(FaultKind::partition, apart);
+    for (int change = 0; change < 3; ++change) {
+        mesh.crash(node(2));
+        mesh.run_for(30s);
+        mesh.boot(node(2));
+        mesh.run_for(30s);
+    }
+    go_on(apart.front(), voters);
+    mesh.submit(node(1), "close");
+    mesh.run_for(20s);
+    mesh.heal();
+    mesh.run_for(2min);
+    const NodeStatus relay = mesh.status(apart.front());
+    expect_open_bug([&] { EXPECT_TRUE(relay.delivered == mesh.status(node(1)).delivered || relay.pause); });
+}
+
 TEST_F(GoOnStory, NotByAnotherKeysOrderOrOneForAnotherView) {
     const std::vector<NodeId> gone = destroy(7);
     const std::uint32_t name = mesh.status(node(1)).view_name;
