@@ -11,7 +11,7 @@ The open bugs are the README's [known issues](../README.md#known-issues). These 
 - A change of key over UDP, and the closing of connections at the limit of 960.
 - After a power cut, a wiped voter counts as absent until its whole refill ends.
 - A node that refills before it has heard the mesh can take the given-up history from a returning unit. Two orders to go on, one on each side of a cut, can make equal view numbers.
-- A second `go-on` overwrites the record of the first, which may admit units that were lost before that.
+- A second `go-on` overwrites the record of the first, which may admit units that were lost before that. A shorter log of the ended view itself is still trusted.
 - While the order is paused, each waiting voter floods a notice every 20 s, which was not measured against the idle bound.
 - Three stories fail on some other seeds than theirs, so any change on the air can trip them: `AMinuteOfThreeCommands…` on 4 of 10, `ALoadThatComesAndGoes…` on 1 of 5, and `ABusyMeshOnTheSameChannel…` on 2 of 96.
 - The cost of `rolling` rose from 0.65 to 0.76 on one draw, and the catch-up of `cut-at-peak` from 15 to 20 s on one seed. Neither is traced.
@@ -23,7 +23,8 @@ The open bugs are the README's [known issues](../README.md#known-issues). These 
 - `GET /v1/commands` may break off if a listed command is forgotten meanwhile. `sign-off` and the bridge use it.
 - Urgent retries with keys, mixed with held conditions, across restarts. Retries after 4,096 commands on a damaged log.
 - A rezoned node on a one-way link may never get its zone's date, and its followers would wait. Damage at the boot of a rezoning may erase the old zone's past.
-- A thawed node, or one whose medium is being replaced, once read a false `expired` for about a second.
+- By reasoning only: after `--add-authority`, a keyless console that started at the present may call commands `pending` until it has its bundle, and one that 1.0.0 added from an old register may call a forged command `accepted`.
+- An outdated console may send an "open" again after its zone's urgent "close" has expired in a cut. An empty folder of the second release with a revised bundle once read `unknown` for a "close" that was sent while it was off.
 - Receipts while a mesh grows past 130 units and its bundles disagree on the size. Receipts of a zone on 600 real processes.
 
 ## The operator's tools

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "support/open_bug.h"
 #include "support/scratch_folder.h"
 
 namespace emberline {
@@ -45,6 +46,14 @@ TEST_F(KeptLogbook, WhatChangesDuringAWriteIsSavedByTheNext) {
     EXPECT_EQ(record(3).time, "1970-01-01T00:00:00Z");
     EXPECT_FALSE(record(3).estimated);
     EXPECT_EQ(record(1).time, "") << "it was inherited from another mesh";
+}
+
+TEST_F(KeptLogbook, OpenBugAStampsLeadDoesNotMakeItsTimeOfDayLater) {
+    logbook->note(DayClock::Reading{.delivered = 3, .unbroken_since = -1, .stamp_s = 0.25});
+    Entry ahead{.index = 3, .console = NodeId{1}, .stamp = 400};
+    ahead.lead = 400;
+    ASSERT_EQ(record(2).time, "1970-01-01T00:00:00Z");
+    expect_open_bug([&] { EXPECT_EQ(logbook->record_of(ahead).time, record(2).time); });
 }
 
 TEST_F(KeptLogbook, WhatCannotBeSavedIsBounded) {

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 from live_mesh import SPEED, LiveMesh, LiveNode, eventually, private_address
+from test_open_bugs import open_bug, setting_the_scene
 
 SLEEP_MESH_S = 15
 
@@ -45,6 +46,18 @@ def test_an_old_units_command_stays_marked_while_the_radio_does_not_answer(mesh:
     mesh.medium.kill()
     eventually(lambda: gate.status()["cut_off"])
     assert gate.log(1, start=index)[0]["before_installation"]
+
+
+@open_bug("without its medium a node has no time, and any expiry may have passed")
+def test_a_live_command_does_not_read_expired_while_the_medium_is_away(mesh: LiveMesh) -> None:
+    gate = mesh.relays[-1]
+    with setting_the_scene():
+        mesh.send_until_live_at(gate)
+        index = mesh.consoles[0].send(b"close", targets=gate.id, expiry_s=86400)["index"]
+        gate.log(1, start=index)
+        mesh.medium.kill()
+        eventually(lambda: gate.status()["cut_off"])
+    assert not gate.call("GET", "/v1/log", limit=1, **{"from": index}).json["expired"]
 
 
 def test_a_follower_is_not_told_that_a_command_has_expired_while_its_node_lacks_the_time(mesh: LiveMesh) -> None:
