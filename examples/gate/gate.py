@@ -285,10 +285,12 @@ def actuate(words: list[str], limit_s: float, mark: str) -> str:
         move = subprocess.Popen(words, env={**os.environ, MARK: mark}, start_new_session=True,
                                 preexec_fn=lambda: os.write(pipe, b"%d" % os.getpid()))
         code = move.wait(limit_s)
-        while not code and groups_of_move(move.pid, mark):
-            if time.monotonic() > deadline:
+        empty_looks = 0  # one look can miss a process that forks and ends meanwhile
+        while not code and empty_looks < 3:
+            empty_looks = 0 if groups_of_move(move.pid, mark) else empty_looks + 1
+            if not empty_looks and time.monotonic() > deadline:
                 return "stuck"
-            time.sleep(POLL_S)
+            time.sleep(POLL_S / 2)
     except subprocess.TimeoutExpired:
         return "stuck"
     except OSError:

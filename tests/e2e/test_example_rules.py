@@ -11,6 +11,7 @@ import time
 import urllib.parse
 
 import pytest
+from test_open_bugs import open_bug
 
 STATUS = {"node": 4, "name": "Ridge 4", "mesh": "m", "mesh_time": 10, "stamp_s": 1, "first_index": 1, "delivered": 1,
           "newest_index": 1, "entries_missing": 0, "caught_up": True, "checks_proofs": True, "pause": None,
@@ -195,6 +196,13 @@ def test_a_stale_open_does_not_supersede_a_close_that_was_given_after_it(start_g
     assert [report for report in reports_of(node) if "done" in report] == obeyed
 
 
+@open_bug("with no ages, the gate cannot tell which was given first")
+def test_a_stale_open_does_not_supersede_a_later_close_at_a_gate_that_knows_no_ages(start_gate, node):
+    node.log = [entry(1, "close", age_s=None, waited_s=0), entry(2, "open", age_s=None, waited_s=80, stamp=12)]
+    start_gate().step()
+    assert "1/done?" in reports_of(node)
+
+
 def test_nor_does_an_open_that_waited_too_long_to_have_an_age(start_gate, node):
     node.log = [entry(1, "close", age_s=25), entry(2, "open", age_s=None, long_wait_s=300)]
     start_gate().step()
@@ -269,6 +277,15 @@ def test_a_pause_holds_a_close_only_for_a_while(start_gate, node, step_after, te
 def test_a_move_in_the_background_is_awaited(load, tmp_path, wrapper):
     words = ["sh", "-c", f"{wrapper} sh -c 'sleep 0.5; touch {tmp_path}/moved' &"]
     assert load("gate/gate.py").actuate(words, 600, str(tmp_path)) == ""
+    assert (tmp_path / "moved").exists()
+
+
+def test_a_move_is_not_over_because_one_look_missed_a_process_that_was_detaching(load, tmp_path):
+    gate = load("gate/gate.py")
+    look, misses = gate.groups_of_move, [set()]
+    gate.groups_of_move = lambda *move: misses.pop() if misses else look(*move)
+    words = ["sh", "-c", f"setsid sh -c 'sleep 1; touch {tmp_path}/moved' &"]
+    assert gate.actuate(words, 600, str(tmp_path)) == ""
     assert (tmp_path / "moved").exists()
 
 
