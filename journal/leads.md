@@ -11,7 +11,7 @@ The open bugs are the README's [known issues](../README.md#known-issues). These 
 - A change of key over UDP, and the closing of connections at the limit of 960.
 - After a power cut, a wiped voter counts as absent until its whole refill ends.
 - A node that refills before it has heard the mesh can take the given-up history from a returning unit. Two orders to go on, one on each side of a cut, can make equal view numbers.
-- A second `go-on` overwrites the record of the first, which may admit units that were lost before that. A shorter log of the ended view itself is still trusted.
+- After `go-on`, a shorter log of the ended view itself is still trusted.
 - While the order is paused, each waiting voter floods a notice every 20 s, which was not measured against the idle bound.
 - Three stories fail on some other seeds than theirs, so any change on the air can trip them: `AMinuteOfThreeCommands…` on 4 of 10, `ALoadThatComesAndGoes…` on 1 of 5, and `ABusyMeshOnTheSameChannel…` on 2 of 96.
 - The cost of `rolling` rose from 0.65 to 0.76 on one draw, and the catch-up of `cut-at-peak` from 15 to 20 s on one seed. Neither is traced.
@@ -38,6 +38,7 @@ The open bugs are the README's [known issues](../README.md#known-issues). These 
 ## Connectors
 
 - The bridge does not count a pause between dating a command and sending it. Small queue limits at the broker, other brokers, and two meshes' bridges that start in the same instant are untried.
+- Behind nginx, an HTTP/1.0 client once got a read that was cut off for lack of time as a clean answer.
 - The page cannot send through a proxy that changes the host or adds TLS.
 - A counter that has the same value after a quick restart raises no alert.
 - After a successor, a sector whose former holder is lost can never be taken. A siren is silent for the whole of a refill.

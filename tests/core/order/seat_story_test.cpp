@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "core/order/mesh.h"
+#include "support/open_bug.h"
 
 namespace emberline::order_test {
 namespace {
@@ -315,6 +316,20 @@ TEST_F(OrderHistories, AndOtherwiseKeepsItsLogAndRaisesAnAlarm) {
     send_commands();
     EXPECT_FALSE(takes_the_new_view());
     EXPECT_THAT(burnt.status(1).alarms, Contains(Alarm::views_conflict));
+}
+
+TEST_F(OrderHistories, OpenBugASecondOrderToGoOnKeepsOutWhatTheFirstDid) {
+    ASSERT_TRUE(burnt.run_until_accepted(burnt.submit(0), 10s));
+    burnt.run_for(2s);
+    go_on();
+    send_commands();
+    const ViewNumber view = mesh.status(1).view;
+    switch_off(mesh, 1, 2);
+    mesh.order_to_go_on(0, ids(1, 2));
+    ASSERT_TRUE(mesh.run_until(60s, [&] { return mesh.status(0).view > view + 1000; }));
+    burnt.witness() = mesh.witness();
+    burnt.order(1).adopt(burnt.now(), mesh.order(0).checkpoint(false));
+    expect_open_bug([&] { EXPECT_NE(burnt.status(1).view, mesh.status(0).view); });
 }
 
 TEST_F(OrderHistories, SoDoesOneWhoseLogIsShorterOnlyByWhatTheOrderToGoOnPutInOrder) {
