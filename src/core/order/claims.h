@@ -48,6 +48,7 @@ public:
     }
 
     [[nodiscard]] std::uint64_t count_max() const { return claims_.empty() ? 0 : claims_.back().count; }
+    [[nodiscard]] bool is_empty() const { return claims_.empty(); }
     void clear() { claims_.clear(); }
 
 private:

@@ -194,6 +194,17 @@ void Timeline::save_pool_through(Stamp stamp) {
     }
 }
 
+// Before a cut is reached, only a tally counts rightly.
+bool Timeline::lacks_a_message() const {
+    for (std::size_t source_index = 0; !next_ && source_index < watermarks_.sources.size(); ++source_index) {
+        const Watermark& newest = watermarks_.sources[source_index];
+        if (newest.clock > proven(source_index) && newest.count > count_through(source_index, newest.clock)) {
+            return true;
+        }
+    }
+    return !tallies_.is_empty();
+}
+
 void Timeline::count_backlog() {
     const View& newest = view();
     std::uint64_t known = newest.start.messages;

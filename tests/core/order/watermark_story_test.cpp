@@ -29,6 +29,22 @@ TEST(OrderWatermarks, ANeighboursCommitPointStandsInForTheVotes) {
     EXPECT_EQ(known_to(mesh, bystander).commit_point.messages, committed);
 }
 
+TEST(OrderWatermarks, AMessageThatNothingCountsYetHidesNoLack) {
+    Mesh mesh{with_a_bystander, Seed{1}};
+    ASSERT_TRUE(mesh.run_until_admitted());
+    Order& order = mesh.order(bystander);
+    const auto [clock, count] = order.watermarks().sources[0];
+    order.hear_watermark(0, {clock + 10, count + 1});
+    order.hear_message({.stamp = clock + 11, .body = Bytes{2}});
+    order.settle(mesh.now(), mesh.mesh_time());
+    EXPECT_EQ(order.backlog(), 1U);
+    EXPECT_TRUE(order.lacks_a_message());
+
+    order.hear_message({.stamp = clock + 9, .body = Bytes{1}});
+    order.settle(mesh.now(), mesh.mesh_time());
+    EXPECT_FALSE(order.lacks_a_message());
+}
+
 TEST(OrderWatermarks, ACommitPointPutsNothingInOrderPastAMissingMessage) {
     Mesh mesh{with_a_bystander, Seed{1}};
     ASSERT_TRUE(mesh.run_until_admitted());

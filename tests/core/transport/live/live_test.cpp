@@ -30,6 +30,32 @@ TEST(Live, WhatWasReleasedTakesNoSlotsOnceItsGenerationIsRetired) {
     EXPECT_EQ(next_generation(), short_generation_of(later));
 }
 
+// A silence would bring a NACK too, but the neighbours of a stuck node keep talking. Here a collection that is
+// not yet due excuses the silence.
+TEST(Live, AStuckNodeAsksForALackThatItsBacklogHides) {
+    const auto asks = [](bool lacks) {
+        FakeNode node{NodeId{1}};
+        node.view.source_indexes = {NodeId{2}};
+        node.known.sources.resize(1);
+        node.released = {{.stamp = 5, .body = Bytes{1}}};
+        node.waiting = 1;
+        node.lacks = lacks;
+        Neighbours neighbours{NodeId{1}, false};
+        Instant now{};
+        Live live{node.context(now), neighbours, Seed{1}};
+        live.expect({.patience = std::chrono::minutes{1}});
+        for (int second = 0; second < 10; ++second) {
+            now += std::chrono::seconds{1};
+            live.follow_order(now, 5);
+            live.tend(now, 5);
+            std::ignore = live.intent(now, 5, true);
+        }
+        return live.report(now, 5).is_nacking_full_report();
+    };
+    EXPECT_TRUE(asks(true));
+    EXPECT_FALSE(asks(false));
+}
+
 struct NoRider final : Rider {
     void write(Slot /*slot*/, BitWriter& /*out*/) const override {}
     void on_ridden(Slot /*slot*/) override {}

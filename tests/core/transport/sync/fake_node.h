@@ -46,6 +46,7 @@ public:
     std::vector<Message> released;
     std::vector<Message> heard;
     std::uint64_t waiting = 0;
+    bool lacks = false;
 
     [[nodiscard]] const Membership& membership() const override { return view; }
     [[nodiscard]] const Watermarks& watermarks() const override { return known; }
@@ -54,6 +55,7 @@ public:
         return counts.contains(stamp) ? std::optional{counts.at(stamp)} : std::nullopt;
     }
     [[nodiscard]] std::uint64_t backlog() const override { return waiting; }
+    [[nodiscard]] bool lacks_a_message() const override { return lacks; }
     [[nodiscard]] std::size_t ready_commands() const override { return 0; }
     void hear_message(Message message) override { heard.push_back(std::move(message)); }
     void hear_watermark(SourceIndex source_index, Watermark watermark) override {
