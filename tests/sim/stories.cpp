@@ -1,5 +1,7 @@
 #include "sim/stories.h"
 
+#include <future>
+
 #include "scenario/geometry.h"
 #include "scenario/provisioning.h"
 #include "sim/swarm/draw.h"
@@ -95,18 +97,24 @@ RunReport play(Scenario scenario, TrueTime end) {
 
 std::array<double, 3> on_three_seeds(Scenario scenario, double limit,
                                      const std::function<double(const Scenario&)>& figure) {
-    std::array<double, 3> figures{};
-    for (scenario.seed = 1; scenario.seed <= figures.size(); ++scenario.seed) {
-        figures.at(scenario.seed - 1) = figure(scenario);
-    }
-    std::ranges::sort(figures);
-    double worst = figures.back();
-    for (const std::uint64_t end = scenario.seed + 100; worst <= limit && scenario.seed < end;
-         ++scenario.seed) {
-        worst = figure(scenario);
+    scenario.seed = 1;
+    const auto of_next_seeds = [&](std::size_t count) {
+        std::vector<std::future<double>> runs;
+        for (; runs.size() < count; ++scenario.seed) {
+            runs.push_back(std::async(std::launch::async, figure, scenario));
+        }
+        std::vector<double> figures(count);
+        std::ranges::transform(runs, figures.begin(), &std::future<double>::get);
+        std::ranges::sort(figures);
+        return figures;
+    };
+    const std::vector<double> first = of_next_seeds(3);
+    double worst = first.back();
+    for (int batch = 0; worst <= limit && batch < 10; ++batch) {
+        worst = of_next_seeds(10).back();
     }
     expect_open_bug([&] { EXPECT_LE(worst, limit); });
-    return figures;
+    return {first[0], first[1], first[2]};
 }
 
 void warm_up(Mesh& mesh) {

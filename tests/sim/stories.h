@@ -40,7 +40,7 @@ std::vector<NodeId> relays_near(const Scenario& scenario, Point place, std::size
 RunReport play(Scenario scenario, TrueTime end);
 
 // For a limit that some seeds miss. Gives the figures of seeds 1 to 3, the least first, and expects as an
-// open bug that one of them, or of the next hundred, is over the limit.
+// open bug that one of them, or of the next hundred, is over the limit. Seeds are played side by side.
 std::array<double, 3> on_three_seeds(Scenario scenario, double limit,
                                      const std::function<double(const Scenario&)>& figure);
 
