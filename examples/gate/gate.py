@@ -34,7 +34,8 @@ PATIENCE_S = 30
 # A node that hears the mesh learns within this long that it has missed something.
 SETTLE_S = 5
 CLOSE_HELD_S = 20  # at most, since a node that is paused or cut off may never learn more
-AGE_DOUBT_S = 5  # an age may be too large by this much
+GIVEN_DOUBT_S = 5  # the time at which a command was given may be off by this much
+WAIT_UNKNOWN = 255
 POSITIONS = ("open", "close")
 UNJUDGED = "cannot tell if it applies"
 MARK = "EMBERLINE_GATE"  # in the environment of all that an actuator starts
@@ -108,15 +109,16 @@ class Controller:
 
     def without_outdated(self, commands: list[Document], status: Document) -> list[Document]:
         """A stale "open" that waited at its console since before a "close" was given does not supersede that."""
-        kept, youngest_close = [], math.inf
-        doubt_s = AGE_DOUBT_S * int(status["radio"]["slowdown"])
+        kept, last_close_s = [], -math.inf
+        doubt_s = GIVEN_DOUBT_S * int(status["radio"]["slowdown"])
         for entry in commands:
-            position, age = position_in(entry), entry["age_s"]
-            if position == "close" and age is not None:
-                youngest_close = min(youngest_close, age)
-            known_age = age or entry.get("long_wait_s") or 0
-            if not (position == "open" and self.is_stale(entry) and known_age > youngest_close + doubt_s):
-                kept.append(entry)
+            position, given_s = position_in(entry), time_given(entry, status)
+            if given_s is not None:
+                if position == "close":
+                    last_close_s = max(last_close_s, given_s)
+                elif position == "open" and self.is_stale(entry) and given_s + doubt_s < last_close_s:
+                    continue
+            kept.append(entry)
         return kept
 
     def obey(self, entry: Document) -> str:
@@ -241,6 +243,13 @@ def position_in(entry: Document) -> str:
     words = base64.b64decode(entry["payload_base64"]).decode("utf-8-sig", "replace").lower().split()
     word = words[0].rstrip(".,:;!\0") if words else ""
     return word if word in POSITIONS else ""
+
+
+def time_given(entry: Document, status: Document) -> float | None:
+    """In seconds of mesh time. Unlike an age, it outlasts a restart. Earlier releases did not tell a long wait."""
+    waited_s = entry.get("long_wait_s") if entry["waited_s"] == WAIT_UNKNOWN else entry["waited_s"]
+    stamped_s: float = (entry["stamp"] - (entry.get("lead") or 0)) * status["stamp_s"]
+    return None if waited_s is None else stamped_s - waited_s
 
 
 def groups_of_move(session: int | None, mark: str) -> set[int]:

@@ -5,8 +5,10 @@ Found by the tester of the clients. A console that was cut off with the gate gav
 The gate took the log's order for the order in which they were given. Their ages show otherwise, so an "open" that is too old to obey is now passed over if it is over 5 s older than a "close" before it. A gate that reads the same log live ends the same way.
 The tester of that fix showed that it missed an "open" that had waited too long to have an age. Such a one now counts by its `long_wait_s`.
 
-Still open: if the node knows no ages, the "open" supersedes. Comparing the stamps less the waits has not been tried. `test_a_stale_open_does_not_supersede_a_later_close_at_a_gate_that_knows_no_ages` is expected to fail.
+The last tester showed that ages are unknown once the gate's node has restarted, so the "open" superseded again. The gate now compares when each was given: its stamp, less its lead and its wait. That needs no age, and replaces both earlier cases. It costs nothing.
+
+Still open: if mesh time leapt between the two stamps, the "open" looks later by the leap. The entries are then the same as if it had been later, so the gate cannot tell. Letting no "open" that arrived stale supersede would close the gate for a command that truly was superseded, and was rejected. `test_nor_does_an_open_whose_console_made_mesh_time_leap` is expected to fail.
 
 The tester of the clients also showed that a "close" with the verdict `unknown` hid a valid one. It now counts like one that has expired.
 
-Tests: `test_a_stale_open_does_not_supersede_a_close_that_was_given_after_it` and `test_a_close_that_cannot_be_judged_bars_an_open_but_no_close`.
+Tests: `test_a_stale_open_does_not_supersede_a_close_that_was_given_after_it`, `test_nor_at_a_gate_that_knows_no_ages` and `test_a_close_that_cannot_be_judged_bars_an_open_but_no_close`.

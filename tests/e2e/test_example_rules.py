@@ -32,7 +32,8 @@ def load(repository):
 def entry(index, text, **fields):
     return {"index": index, "text": text, "payload_base64": base64.b64encode(text.encode()).decode(), "console": 1,
             "verdict": "applies", "authenticated": True, "age_s": 1, "expired": False, "stamp": 0, "targets": [4],
-            "if_quiet_since": 0, "catch_up": False, "before_installation": False, **fields}
+            "if_quiet_since": 0, "catch_up": False, "before_installation": False, "waited_s": 0, "long_wait_s": None,
+            "lead": None, **fields}
 
 
 class Node:
@@ -191,20 +192,39 @@ def test_an_expired_command_supersedes_all_but_a_close_before_a_close(start_gate
 @pytest.mark.parametrize("ages, obeyed", [((25, 91), ["1/done?"]), ((91, 92), []), ((25, None), []),
                                           ((25, 50), ["2/done?"])])
 def test_a_stale_open_does_not_supersede_a_close_that_was_given_after_it(start_gate, node, ages, obeyed):
-    node.log = [entry(1, "close", age_s=ages[0]), entry(2, "open", age_s=ages[1])]
+    waited_s = ages[1] - ages[0] if ages[1] else 255
+    node.log = [entry(1, "close", age_s=ages[0]), entry(2, "open", age_s=ages[1], waited_s=waited_s)]
     start_gate().step()
     assert [report for report in reports_of(node) if "done" in report] == obeyed
 
 
-@open_bug("with no ages, the gate cannot tell which was given first")
-def test_a_stale_open_does_not_supersede_a_later_close_at_a_gate_that_knows_no_ages(start_gate, node):
-    node.log = [entry(1, "close", age_s=None, waited_s=0), entry(2, "open", age_s=None, waited_s=80, stamp=12)]
+@pytest.mark.parametrize("close, later, slowdown, is_obeyed", [
+    ({}, {"stamp": 12, "waited_s": 80}, 1, True),
+    ({}, {"stamp": 90, "waited_s": 80}, 1, False),
+    ({}, {"stamp": 1}, 1, False),
+    ({}, {"stamp": 12, "waited_s": 80}, 4, True),
+    ({}, {"stamp": 17, "waited_s": 80}, 4, False),
+    ({"waited_s": 70}, {"stamp": 12, "waited_s": 80}, 1, False),
+    ({"lead": 30}, {"stamp": 1, "waited_s": 20}, 1, False),
+    ({"waited_s": 255}, {"stamp": 1, "waited_s": 255, "long_wait_s": 300}, 1, False),
+])
+def test_nor_at_a_gate_that_knows_no_ages(start_gate, node, close, later, slowdown, is_obeyed):
+    node.status.update(stamp_s=slowdown, radio={"neighbours": 3, "slowdown": slowdown})
+    node.log = [entry(1, "close", age_s=None, **close), entry(2, "open", age_s=None, **later)]
+    start_gate().step()
+    assert ("1/done?" in reports_of(node)) == is_obeyed
+
+
+def test_nor_does_an_open_that_waited_too_long_to_have_an_age(start_gate, node):
+    node.log = [entry(1, "close", age_s=25), entry(2, "open", age_s=None, waited_s=255, long_wait_s=300)]
     start_gate().step()
     assert "1/done?" in reports_of(node)
 
 
-def test_nor_does_an_open_that_waited_too_long_to_have_an_age(start_gate, node):
-    node.log = [entry(1, "close", age_s=25), entry(2, "open", age_s=None, long_wait_s=300)]
+@open_bug("the log does not show a leap of mesh time")
+def test_nor_does_an_open_whose_console_made_mesh_time_leap(start_gate, node):
+    leap, after_close = 1000, 12
+    node.log = [entry(1, "close", age_s=None), entry(2, "open", age_s=None, waited_s=80, stamp=leap + after_close)]
     start_gate().step()
     assert "1/done?" in reports_of(node)
 
