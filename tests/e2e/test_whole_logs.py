@@ -1,5 +1,6 @@
 """A part of a log never passes for the whole, and an import leaves a folder that its node can use."""
 
+import http.client
 import json
 import os
 import resource
@@ -16,6 +17,7 @@ from typing import Any
 
 import pytest
 from live_mesh import PATIENCE_S, LiveMesh, LiveNode, eventually
+from test_http import behind_nginx
 
 
 def test_an_export_at_a_node_that_cannot_save_says_that_its_end_is_missing(mesh: LiveMesh, cli: Any) -> None:
@@ -62,6 +64,37 @@ def test_a_node_that_dies_resets_an_answer_that_has_no_chunks(lone_console: Live
         lone_console.kill()
         with pytest.raises(ConnectionResetError):
             proxy.recv(1 << 16)
+
+
+def ask_in_http_1_0(node: LiveNode, url: str, target: str) -> http.client.HTTPResponse:
+    host, port = url.removeprefix("http://").split(":")
+    with socket.create_connection((host, int(port)), timeout=PATIENCE_S) as link:
+        link.sendall(f"GET {target} HTTP/1.0\r\nAuthorization: Bearer {node.token}\r\n\r\n".encode())
+        answer = http.client.HTTPResponse(link)
+        answer.begin()
+        return answer
+
+
+@pytest.mark.parametrize("before, settings", [(1, ""), (1, "proxy_http_version 1.1;"), (60, "")])
+def test_a_read_that_is_cut_off_behind_nginx_does_not_pass_for_whole(
+        mesh: LiveMesh, before: int, settings: str) -> None:
+    console, relay = mesh.consoles[0], mesh.relays[-1]
+    for _ in range(before):
+        console.send(b"x" * 500, wait="queued", expiry_s="never")
+    last = console.send(b"close", expiry_s=86400)["index"]
+    relay.log(1, start=last)
+    target = f"/v1/log?from=1&limit={last}"
+    with ask_in_http_1_0(relay, behind_nginx(relay, settings)[1], target) as whole:
+        assert [json.loads(line)["index"] for line in whole.read().splitlines()] == list(range(1, last + 1))
+    for node in mesh.nodes:
+        node.kill()
+    relay.start()  # alone, it cannot tell whether the last has expired
+    with ask_in_http_1_0(relay, behind_nginx(relay, settings)[1], target) as part:
+        if before == 1 and not settings:
+            assert (part.status, json.load(part)["error"]) == (503, "catching_up")
+        else:
+            with pytest.raises(json.JSONDecodeError):
+                json.loads(part.read().splitlines()[-1])
 
 
 @contextmanager

@@ -33,14 +33,17 @@ void read_once(const NodeTarget& node, LogRange& range, const std::function<void
     target += range.tail ? fmt::format("&tail={}", *range.tail) : "";
     target += range.target ? "&target=" + url_encoded(*range.target) : "";
     target += range.subject ? "&subject=" + url_encoded(*range.subject) : "";
-    const ApiReply reply = call_node(node.address(), {.target = target, .patience = answer_patience},
-                                     [&](std::string_view text) {
-                                         const LogLine line = parse_log_line(text);
-                                         on_entry(line);
-                                         range.from = line.entry.index + 1;
-                                         range.tail.reset();
-                                         return !range.limit || --*range.limit > 0;
-                                     });
+    // Such an answer begins with its first entry, which may take a scan of the whole log.
+    const bool may_scan = !range.follow && (range.target || range.subject);
+    const auto patience = may_scan ? std::nullopt : std::optional{answer_patience};
+    const ApiReply reply =
+        call_node(node.address(), {.target = target, .patience = patience}, [&](std::string_view text) {
+            const LogLine line = parse_log_line(text);
+            on_entry(line);
+            range.from = line.entry.index + 1;
+            range.tail.reset();
+            return !range.limit || --*range.limit > 0;
+        });
     if (reply.body.find(R"("catching_up")") != std::string::npos) {
         throw CommandFailure(ExitCode::negative, reply.problem() + ", or add --stale to read what it has");
     }

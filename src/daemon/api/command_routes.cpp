@@ -286,6 +286,9 @@ void CommandRoutes::list(const HttpRequest& request, const ExchangePointer& exch
     if (!follower) {
         return;
     }
+    if (!follower->follows) {
+        exchange->set_bounded();
+    }
     if (options.flag("open")) {
         for (const Ticket ticket : stats_.newest_open(count)) {
             if (host_.node().command(ticket)) {

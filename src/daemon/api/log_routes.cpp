@@ -33,6 +33,12 @@ HttpResponse report_not_saved() {
                           "this node cannot save the report; repeat it later");
 }
 
+HttpResponse cannot_judge(LogIndex index) {
+    return error_response(
+        HttpStatus::unavailable, "catching_up",
+        fmt::format("this node is still fetching what it needs to judge entry {}; ask again shortly", index));
+}
+
 }  // namespace
 
 std::optional<HttpResponse> refusal_until_caught_up(const Node& node, const QueryOptions& options) {
@@ -73,6 +79,9 @@ void LogRoutes::read(const HttpRequest& request, const ExchangePointer& exchange
         refusal && (!follows || tail) && !is_all_here && !is_given_up) {
         exchange->reply(std::move(*refusal));
     } else if (const ReaderPointer reader = readers_.add(std::move(wanted))) {
+        if (!follows) {
+            exchange->set_bounded();
+        }
         choose_start(*reader, tail);
         advance_soon(reader);
     }
@@ -206,7 +215,7 @@ void LogRoutes::send_part(const ReaderPointer& reader, Instant now) {
     std::vector<UncheckedEntry> entries = take_entries(*reader);
     const bool stuck = entries.empty() && reader->stuck;
     if (const std::optional<HttpResponse> refusal = stuck ? obstacle(*reader) : std::nullopt) {
-        reader->begun ? reader->exchange->abort() : reader->exchange->reply(*refusal);
+        reader->exchange->reply(*refusal);
         return;
     }
     if (stuck && !reader->follows && !reader->begun) {
@@ -214,7 +223,7 @@ void LogRoutes::send_part(const ReaderPointer& reader, Instant now) {
         return;
     }
     if (stuck && !reader->follows && reader->awaits_time && !host_.knows_time()) {
-        reader->exchange->abort();  // the mesh may stay out of reach for good
+        reader->exchange->reply(cannot_judge(reader->next.value_or(1)));  // it may never hear the mesh
         return;
     }
     reader->begun = true;
@@ -235,10 +244,7 @@ void LogRoutes::wait_before_beginning(const ReaderPointer& reader) {
     reader->exchange->after(meaning_patience, [reader] {
         if (!reader->begun) {
             reader->busy = true;
-            reader->exchange->reply(error_response(
-                HttpStatus::unavailable, "catching_up",
-                fmt::format("this node is still fetching what it needs to judge entry {}; ask again shortly",
-                            reader->next.value_or(1))));
+            reader->exchange->reply(cannot_judge(reader->next.value_or(1)));
         }
     });
 }

@@ -94,6 +94,7 @@ void UnitRoutes::begin_after_census(const ReaderPointer& reader) {
     }
     reader->units = reader->labels_only ? units_on_roster(host_.config()) : units_in(reader->filter);
     std::ranges::reverse(reader->units);
+    reader->exchange->set_bounded();
     host_.soon([this, reader](Node&, Instant now) { send_part(reader, now); });
 }
 
