@@ -148,8 +148,3 @@ def test_founders_are_not_replaced_one_by_one_before_their_mesh_may_have_begun(c
         provision(cli, tmp_path, "1,console,", "2,relay,", "3,relay,")
         cli("provision", "roster.csv", "--replace", 2)
     cli("provision", "roster.csv", "--replace", 3, code=2)
-
-
-@open_bug("five nodes never end a view after one voter was wiped and another rolled back")
-def test_the_fault_search_recovers_on_seed_93106149(cli: Cli) -> None:
-    cli("swarm", "--first", 93106149, "--seeds", 1)

@@ -30,8 +30,8 @@ TEST(Live, WhatWasReleasedTakesNoSlotsOnceItsGenerationIsRetired) {
     EXPECT_EQ(next_generation(), short_generation_of(later));
 }
 
-// A silence would bring a NACK too, but the neighbours of a stuck node keep talking. Here a collection that is
-// not yet due excuses the silence.
+// A silence would bring a NACK too, but the neighbours of a stuck node keep talking. Here a collection that
+// is not yet due excuses the silence.
 TEST(Live, AStuckNodeAsksForALackThatItsBacklogHides) {
     const auto asks = [](bool lacks) {
         FakeNode node{NodeId{1}};
