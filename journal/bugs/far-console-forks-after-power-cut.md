@@ -10,6 +10,6 @@
 
 **Cost.** One short flood in such a power cut, and 90 s if that node dies before its checkpoint has spread.
 
-**What is left.** Founders wait only 10 s, so this does not cover cards that lose the founding itself. A longer wait there was not tried. Expected to fail: `OpenBugFoundersWhoseCards…`.
+**Founders** waited only 10 s, so cards that lost the founding itself could found again before that console was heard. They now wait 25 s for a silent console too, which is what a new mesh with a console off pays. Having forgotten their boots, they then take its log and need `go-on`.
 
-**Test.** `OrderPowerCuts.AForgottenViewIsAwaitedWhileItsCheckpointTravels`.
+**Tests.** `OrderPowerCuts.AForgottenViewIsAwaitedWhileItsCheckpointTravels` and `FoundersWhoseCardsLoseTheFoundingWaitAsLong`.

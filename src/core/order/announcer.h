@@ -18,12 +18,14 @@ public:
 
 private:
     void save_proposal();
+    [[nodiscard]] bool are_orders_settled(Timers& timers, const Decision& decision) const;
 
     const Common& common_;
     Role role_;
     Ballot saved_;
     std::optional<WriteId> write_;
     ConditionTimer unannounced_;
+    std::map<NodeId, Instant> added_at_;  // when this boot learnt of each console that an order added
 };
 
 }  // namespace emberline::ordering

@@ -190,6 +190,50 @@ TEST_F(OrderPowerCuts, AndAsLongIfItWasAddedLater) {
     expect_no_loss();
 }
 
+// They are blank in the view that they then learn of, so it takes an order to go on.
+TEST_F(OrderPowerCuts, FoundersWhoseCardsLoseTheFoundingWaitAsLong) {
+    lose_a_command_of(truck);
+    for (std::size_t node = 0; node < end; ++node) {
+        if (node != truck) {
+            mesh[node].disk = {.records = order_founding_records(mesh[node].config)};
+            mesh.boot(node);
+        }
+    }
+    mesh.run_for(22s);
+    mesh.boot(truck);
+    mesh.run_for(60s);
+    EXPECT_TRUE(mesh.is_caught_up());
+    EXPECT_TRUE(mesh.witness().has_logged_all_accepted());
+    EXPECT_EQ(mesh.status(first_voter).view, mesh.status(truck).view);
+}
+
+// With no source to stamp a plan, no console that the voters know of would remember it.
+TEST_F(OrderPowerCuts, AConsoleThatWasJustAddedIsAdmittedOnceTheCardsHaveHadItsOrderForTenSeconds) {
+    const Barred order{.added_consoles = {Mesh::id(truck)}};
+    for (std::size_t node = 0; node < end; ++node) {
+        mesh[node].config.credentials.value().consoles.erase(Mesh::id(truck));
+        mesh.boot(node);
+    }
+    ASSERT_TRUE(mesh.run_until_admitted());
+    mesh.order(truck).set_barred(order);
+    mesh.order(post).sign_off();
+    mesh.order(truck).sign_off();
+    mesh.run_for(15s);
+    mesh.crash(post);
+    for (std::size_t voter = first_voter; voter < end; ++voter) {
+        mesh.order(voter).set_barred(order);
+    }
+    mesh.order(truck).sign_on();
+    const Serial first = mesh.submit(truck);
+    EXPECT_FALSE(mesh.run_until_accepted(first, 10s));
+    EXPECT_TRUE(mesh.run_until_accepted(first, 5s));
+
+    mesh.order(truck).sign_off();
+    mesh.run_for(15s);
+    mesh.order(truck).sign_on();
+    EXPECT_TRUE(mesh.run_until_accepted(mesh.submit(truck), 8s));
+}
+
 // The other console stands for the first hop of many.
 TEST_F(OrderPowerCuts, AForgottenViewIsAwaitedWhileItsCheckpointTravels) {
     mesh.order(truck).sign_off();
@@ -282,7 +326,8 @@ TEST_F(OrderPowerCuts, OpenBugACommandIsLostIfEveryCardForgetsItAndItsConsoleIsL
     expect_open_bug([&] { EXPECT_NO_THROW(mesh.run_for(60s)); });
 }
 
-// The cards have lost the order that added it. Its return is in time, but it takes long to be heard.
+// The cards have lost over 10 s, with the order that added it. Its return is in time, but it takes long to be
+// heard.
 TEST_F(OrderPowerCuts, OpenBugAConsoleThatNoVoterKnowsOfGetsOnlyTheShortWait) {
     mesh.order(truck).sign_off();
     mesh.run_for(5s);
@@ -297,14 +342,13 @@ TEST_F(OrderPowerCuts, OpenBugAConsoleThatNoVoterKnowsOfGetsOnlyTheShortWait) {
     expect_open_bug([&] { EXPECT_NO_THROW(mesh.run_for(22s)); });
 }
 
-TEST_F(OrderPowerCuts, OpenBugFoundersWhoseCardsLoseTheFoundingWaitNoLonger) {
+// The voters take the copy for the console itself, back with a new card.
+TEST_F(OrderPowerCuts, OpenBugASecondCopyOfAConsoleShortensTheWaitForIt) {
     lose_a_command_of(truck);
-    for (std::size_t node = 0; node < end; ++node) {
-        if (node != truck) {
-            mesh[node].disk = {.records = order_founding_records(mesh[node].config)};
-            mesh.boot(node);
-        }
-    }
+    mesh.boot(post);
+    switch_on(first_voter, end);
+    mesh.add_twin(truck, {});
+    mesh.submit(post);
     expect_open_bug([&] { EXPECT_NO_THROW(mesh.run_for(22s)); });
 }
 
