@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "support/open_bug.h"
 #include "support/scratch_folder.h"
 
 namespace emberline {
@@ -48,12 +47,12 @@ TEST_F(KeptLogbook, WhatChangesDuringAWriteIsSavedByTheNext) {
     EXPECT_EQ(record(1).time, "") << "it was inherited from another mesh";
 }
 
-TEST_F(KeptLogbook, OpenBugAStampsLeadDoesNotMakeItsTimeOfDayLater) {
+TEST_F(KeptLogbook, AStampsLeadDoesNotMakeItsTimeOfDayLater) {
     logbook->note(DayClock::Reading{.delivered = 3, .unbroken_since = -1, .stamp_s = 0.25});
     Entry ahead{.index = 3, .console = NodeId{1}, .stamp = 400};
     ahead.lead = 400;
     ASSERT_EQ(record(2).time, "1970-01-01T00:00:00Z");
-    expect_open_bug([&] { EXPECT_EQ(logbook->record_of(ahead).time, record(2).time); });
+    EXPECT_EQ(logbook->record_of(ahead).time, record(2).time);
 }
 
 TEST_F(KeptLogbook, WhatCannotBeSavedIsBounded) {

@@ -144,7 +144,10 @@ Document CommandRoutes::document_of(const CommandReport& report) const {
     const CommandUpdate& progress = report.progress;
     std::optional<DayTime> time = stats_.submitted(progress.ticket);
     if (!time && progress.index && progress.stamp) {
-        const std::optional<DayClock::Date> date = logbook_.date_of(*progress.index, *progress.stamp);
+        // Only the entry tells how far its stamp lay ahead, and a late start may have skipped it.
+        const Entry entry =
+            host_.entry(*progress.index).value_or(Entry{.index = *progress.index, .stamp = *progress.stamp});
+        const std::optional<DayClock::Date> date = logbook_.date_of(entry);
         time = date && !date->estimated ? std::optional{date->time} : std::nullopt;
     }
     const std::optional<Duration> expiry = report.submission.expiry;

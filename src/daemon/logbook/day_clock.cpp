@@ -46,17 +46,17 @@ std::optional<DayClock::Span> DayClock::note(const Reading& reading) {
     return span;
 }
 
-std::optional<DayClock::Date> DayClock::date_of(LogIndex index, Stamp stamp) const {
+std::optional<DayClock::Date> DayClock::date_of(LogIndex index, Stamp stamp, Stamp lead) const {
     if (spans_.empty()) {
         return std::nullopt;
     }
     const auto found = spans_.lower_bound(index);
     if (found == spans_.end()) {
-        return Date{time_by(spans_.rbegin()->second.reading, stamp), true};
+        return Date{time_by(spans_.rbegin()->second.reading, stamp - lead), true};
     }
     const Span& span = found->second;
     return Date{
-        time_by(span.reading, stamp),
+        time_by(span.reading, stamp - lead),
         stamp <= span.reading.unbroken_since || (index > span.doubted_after && stamp < span.doubted_through)};
 }
 

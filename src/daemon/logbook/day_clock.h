@@ -39,7 +39,8 @@ public:
     // Gives the span that it began or lengthened, if the log has grown, or one that it now doubts.
     // `reading.delivered` names a span.
     std::optional<Span> note(const Reading& reading);
-    [[nodiscard]] std::optional<Date> date_of(LogIndex index, Stamp stamp) const;
+    // The stamp lay `lead` ahead of mesh time when it was made.
+    [[nodiscard]] std::optional<Date> date_of(LogIndex index, Stamp stamp, Stamp lead = 0) const;
 
 private:
     std::map<LogIndex, Span> spans_;

@@ -71,14 +71,16 @@ void Logbook::recall(const CommandUpdate& progress) {
     }
 }
 
-std::optional<DayClock::Date> Logbook::date_of(LogIndex index, Stamp stamp) const {
+std::optional<DayClock::Date> Logbook::date_of(const Entry& entry) const {
     // An inherited entry's stamp is in another mesh's time.
-    return index > console_.inheritance.entries ? clock_.date_of(index, stamp) : std::nullopt;
+    return entry.index > console_.inheritance.entries
+               ? clock_.date_of(entry.index, entry.stamp, entry.lead.value_or(0))
+               : std::nullopt;
 }
 
 EntryRecord Logbook::record_of(const Entry& entry) const {
     EntryRecord record;
-    if (const std::optional<DayClock::Date> date = date_of(entry.index, entry.stamp)) {
+    if (const std::optional<DayClock::Date> date = date_of(entry)) {
         record = {.time = utc_text(date->time), .clock = console_.id, .estimated = date->estimated};
     }
     std::optional<Bytes> receipts;

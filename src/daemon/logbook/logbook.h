@@ -20,7 +20,7 @@ public:
     void note(const CommandUpdate& progress);
     // Likewise, for a command that the node has kept from an earlier boot.
     void recall(const CommandUpdate& progress);
-    [[nodiscard]] std::optional<DayClock::Date> date_of(LogIndex index, Stamp stamp) const;
+    [[nodiscard]] std::optional<DayClock::Date> date_of(const Entry& entry) const;
     [[nodiscard]] EntryRecord record_of(const Entry& entry) const;
 
     [[nodiscard]] WriteBatch unsaved() const;
