@@ -5,7 +5,9 @@
 **Cause.** A relay went only by the age of its evidence, which must allow for two idle pulses.
 
 **Fix, in part.** A relay that hears no frame at all is cut off after 600 s divided by its neighbours, and 45 s at the least.
+The summary no longer claims the present: it says "Delivering as of 42 s ago".
 
 **Still open.** Relays that are cut off together take 100 s, and a console in a larger part takes [a minute](cut-off-console-notices-late.md). Such a part looks whole until a pulse fails. A pulse costs two frames a node, so one every 15 s would by itself take an idle mesh past its bound of 0.1 a second.
+No rule can do it without traffic: a relay beside one neighbour often hears nothing for 30 s in a sound mesh, just as it does when both are cut off.
 
-**Tests.** `StatusStory.ARelayThatLosesManyNeighboursSaysSoWithinAMinute`. `StatusStory.RelaysThatAreCutOffTogetherSaySoWithinAMinute` is expected to fail.
+**Tests.** `StatusStory.ARelayThatLosesManyNeighboursSaysSoWithinAMinute`. `IdleMesh.ARelayThatIsCutOffClaimsNothingOfTheTimeSince`. `StatusStory.RelaysThatAreCutOffTogetherSaySoWithinAMinute` and `OpenBug.ARelayThatIsCutOffSaysSoWithinTenSeconds` are expected to fail.

@@ -191,7 +191,9 @@ std::string summarise(const NodeStatus& status) {
         return words + fmt::format("Paused for {} s. {} {}.", whole_seconds(status.pause->lasted),
                                    status.pause->reason, evidence);
     }
-    words += fmt::format("Delivering, through index {}. {}", status.delivered, evidence);
+    // An idle mesh sounds the same as a cut, so nothing is known of the time since.
+    words += fmt::format("Delivering as of {} s ago, through index {}. The order was last seen working then",
+                         whole_seconds(status.evidence_age.value_or(Duration{})), status.delivered);
     if (status.voters_to_spare < 0) {
         return words + ", but too few voters remain for a quorum.";
     }

@@ -46,6 +46,13 @@ protected:
 
 INSTANTIATE_TEST_SUITE_P(StatusStory, IdleMesh, testing::Range(1, 5));
 
+TEST_P(IdleMesh, ARelayThatIsCutOffClaimsNothingOfTheTimeSince) {
+    const std::vector<NodeId> apart = spare_relays(2);
+    mesh.cut(FaultKind::partition, apart);
+    mesh.run_for(10s);
+    EXPECT_THAT(mesh.status(apart[0]).summary, testing::ContainsRegex("^Delivering as of [1-9][0-9] s ago"));
+}
+
 TEST_P(IdleMesh, NoNodeRaisesAFalseAlarm) {
     for (int second = 0; second < 300; ++second) {
         mesh.run_for(1s);
@@ -122,7 +129,7 @@ TEST_P(IdleMesh, TheEvidenceIsNeverYoungerThanTheLossOfTheVoters) {
     mesh.run_for(20s);
     EXPECT_GE(mesh.status(inner_console).evidence_age, 19s);
     EXPECT_THAT(mesh.status(inner_console).summary,
-                testing::ContainsRegex("last seen working [2-9][0-9] s ago|19 s ago"));
+                testing::ContainsRegex("(last seen working|Delivering as of) (19|[2-9][0-9]) s ago"));
     EXPECT_TRUE(mesh.run_until([&] { return cause(inner_console).has_value(); }, 50s));
 }
 
