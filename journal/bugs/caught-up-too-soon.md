@@ -10,7 +10,7 @@ That missed a disk that came within the 30 s, and a command from that disk was g
 **Second fix.** A disk keeps the last break, and a boot tells it in its hellos. A trusted node that had not heard of it must have missed the leap, so it gives up its trust and passes the news on.
 With one such hello, 1 seed in 30 lost it and still gave a false age. The node now repeats it for 20 s, and both stories held on 40 seeds.
 
-**Cost.** A bit in the hellos of a node without trust, or 4 bytes after a break. Such a part has no ages until it rejoins. If only one disk knows a break, the whole mesh gives up its time until the order has moved, and earlier expiries then count as passed.
+**Cost.** A bit in the hellos of a node without trust, or 4 bytes after a break. Such a part has no ages until it rejoins. A break that only one disk knew of [expired commands everywhere](leap-on-one-disk-expires-commands.md).
 
 **Still open.** The disk may not know the break, or every hello that tells it may be lost before a command arrives. Closing that needs every frame to say whether its commit point was heard live.
 

@@ -1,7 +1,11 @@
-# A live command reads `expired` while the simulated medium is away
+# A live command read `expired` while the simulated medium was away
 
-Found by the tester of the record, in 12 of 36 runs under faults. A node takes its clock from the medium, so without one it knows no age, and any expiry may have passed. A follower waits for the time, and a plain read does not.
+**Found by** the tester of the record, in 12 of 36 runs under faults.
 
-Open, and no cure has been tried. A plain read could wait or be refused likewise.
+**Cause.** A node takes its clock from the medium, so without one any expiry may have passed. Only followers waited for the time, and they were not asked again after their proofs had been checked.
 
-Test, expected to fail: `test_a_live_command_does_not_read_expired_while_the_medium_is_away`.
+**Fix.** Every read without `stale=true` waits at an entry whose expiry is in doubt, and that is judged last, as the line is written. An expiry that has passed by the stopped clock is told at once.
+
+**Cost.** While the medium is away, a read that meets such an entry gets 503 `catching_up` after 5 s, or is cut off if it has begun.
+
+**Test.** `test_a_live_command_does_not_read_expired_while_the_medium_is_away`.

@@ -11,6 +11,6 @@ So every offer looked as if it had missed the break, and a boot refused it. The 
 
 **Cost.** 4 bytes in those hellos, and commands stamped up to the break have no age. A mesh with no break sends what it sent before.
 
-**Still open.** When the whole field gives up its time for such a break, earlier commands with an expiry read `expired`, unless a node that was absent vouches for them.
+The same leap also [expired commands](leap-on-one-disk-expires-commands.md).
 
-**Test.** `RestartStory.ARelayCatchesUpAfterALeapThatOnlyOneDiskKnewOf`. `AgeStory.OpenBugALeapThatOnlyOneDiskKnewOfExpiresNoLaterCommand` is expected to fail.
+**Test.** `RestartStory.ARelayCatchesUpAfterALeapThatOnlyOneDiskKnewOf`.

@@ -108,6 +108,9 @@ public:
     [[nodiscard]] bool matches(const EntryFilter& filter, const Entry& entry) const;
     [[nodiscard]] std::optional<std::string> filter_fault(const EntryFilter& filter) const;
     [[nodiscard]] Freshness freshness(Instant now, const Entry& entry) const;
+    // It would read as expired only for want of a time that this node may yet be given, so a reader should
+    // wait.
+    [[nodiscard]] bool doubts_expiry(Instant now, const Entry& entry) const;
     // A command of this console's, unless it has left the history.
     [[nodiscard]] std::optional<CommandReport> command(Ticket ticket) const;
     [[nodiscard]] std::vector<CommandReport> commands(std::size_t count_max) const;  // newest first

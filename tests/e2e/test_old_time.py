@@ -9,7 +9,6 @@ from pathlib import Path
 
 import pytest
 from live_mesh import SPEED, LiveMesh, LiveNode, eventually, private_address
-from test_open_bugs import open_bug, setting_the_scene
 
 SLEEP_MESH_S = 15
 
@@ -48,16 +47,22 @@ def test_an_old_units_command_stays_marked_while_the_radio_does_not_answer(mesh:
     assert gate.log(1, start=index)[0]["before_installation"]
 
 
-@open_bug("without its medium a node has no time, and any expiry may have passed")
 def test_a_live_command_does_not_read_expired_while_the_medium_is_away(mesh: LiveMesh) -> None:
     gate = mesh.relays[-1]
-    with setting_the_scene():
-        mesh.send_until_live_at(gate)
-        index = mesh.consoles[0].send(b"close", targets=gate.id, expiry_s=86400)["index"]
-        gate.log(1, start=index)
-        mesh.medium.kill()
-        eventually(lambda: gate.status()["cut_off"])
-    assert not gate.call("GET", "/v1/log", limit=1, **{"from": index}).json["expired"]
+    mesh.send_until_live_at(gate)
+    over = mesh.consoles[0].send(b"open", targets=gate.id, expiry_s=20)["index"]
+    live = mesh.consoles[0].send(b"close", targets=gate.id, expiry_s=86400)["index"]
+    gate.log(1, start=live)
+    eventually(lambda: gate.log(1, start=over)[0]["expired"])
+    mesh.medium.kill()
+    mesh.medium.wait()
+    eventually(lambda: gate.status()["cut_off"])
+    assert gate.call("GET", "/v1/log", limit=1, **{"from": over}).json["expired"]
+    refusal = gate.call("GET", "/v1/log", limit=1, **{"from": live})
+    assert (refusal.status, refusal.json["error"]) == (503, "catching_up")
+    with gate.open("GET", "/v1/log", follow="true", **{"from": live}) as follower:
+        mesh.start_medium()
+        assert not json.loads(follower.readline())["expired"]
 
 
 def test_a_follower_is_not_told_that_a_command_has_expired_while_its_node_lacks_the_time(mesh: LiveMesh) -> None:

@@ -24,6 +24,17 @@ bool a_day_may_have_passed(Mesh& mesh, NodeId reader, LogIndex index) {
     return has_expired(entry, freshness_at(mesh, reader, index));
 }
 
+// Whether it would, if the entry had an expiry of a day.
+bool reader_waits(Mesh& mesh, NodeId reader, LogIndex index) {
+    bool waits = false;
+    mesh.call(reader, [&](Node& at, Instant now) {
+        Entry entry = at.entry(index).value();
+        entry.expires_after_s = 86'400;
+        waits = at.doubts_expiry(now, entry);
+    });
+    return waits;
+}
+
 // Whenever it first says so, it has that many entries.
 testing::AssertionResult catches_up_with(Mesh& mesh, NodeId id, LogIndex entries, Duration limit = 60s) {
     if (!mesh.run_until([&] { return mesh.status(id).caught_up; }, limit)) {
@@ -246,7 +257,7 @@ TEST(AgeStory, AConsoleThatRestartsJustAfterItSignsOnExpiresNoEarlierCommand) {
 }
 
 // The view that admits it can come before any offer of the time, and vouches only for later stamps.
-TEST(AgeStory, OpenBugARestartedConsoleThatHasCaughtUpCallsNoLiveCommandExpired) {
+TEST(AgeStory, ARestartedConsoleThatHasCaughtUpCallsNoLiveCommandExpired) {
     Scenario scenario = field(grid_of(9), 3);
     scenario.radio.loss_min = scenario.radio.loss_max = 0.3;
     add_load(scenario, nodes(2, 2), 4, 0s, 1h);
@@ -255,27 +266,43 @@ TEST(AgeStory, OpenBugARestartedConsoleThatHasCaughtUpCallsNoLiveCommandExpired)
     mesh.run_for(10s);
     const LogIndex earlier = mesh.status(node(3)).delivered;
     ASSERT_GT(earlier, 0);
-    const auto reads_expired = [&] { return a_day_may_have_passed(mesh, node(3), earlier); };
-    bool was_wrong = false;
-    for (int round = 0; round < 200 && !was_wrong; ++round) {
+    int waits = 0;
+    for (int round = 0; round < 200 && waits < 3; ++round) {
         mesh.crash(node(3));
         mesh.run_for(1s);
         mesh.boot(node(3));
         ASSERT_TRUE(catches_up_with(mesh, node(3), earlier));
-        was_wrong = reads_expired();
-        ASSERT_TRUE(mesh.run_until([&] { return !reads_expired(); }, 30s));
+        waits += reader_waits(mesh, node(3), earlier) ? 1 : 0;
+        ASSERT_TRUE(mesh.run_until([&] { return !reader_waits(mesh, node(3), earlier); }, 10s));
+        ASSERT_FALSE(a_day_may_have_passed(mesh, node(3), earlier)) << round;
         mesh.run_for(5s);
     }
-    expect_open_bug([&] { EXPECT_FALSE(was_wrong); });
+    EXPECT_GT(waits, 0);
 }
 
-// All but one relay are off for five minutes. That one has the later time, and is still cut off.
-void outlast_the_field(Mesh& mesh, NodeId on_battery) {
+TEST(AgeStory, AfterAPowerCutToTheWholeFieldNoReaderWaitsLongToHearOfAnExpiry) {
+    Mesh mesh{field(grid_of(16), 2)};
+    warm_up(mesh);
+    mesh.submit(node(1), "open gate 7");
+    mesh.run_for(10s);
+    std::ranges::for_each(mesh.nodes(), [&](NodeId id) { mesh.crash(id); });
+    mesh.run_for(1h);
+    std::ranges::for_each(mesh.nodes(), [&](NodeId id) { mesh.boot(id); });
+    ASSERT_TRUE(catches_up_with(mesh, node(1), 1));
+    mesh.run_for(30s);
+    for (const NodeId id : mesh.nodes()) {
+        EXPECT_FALSE(reader_waits(mesh, id, 1));
+        EXPECT_TRUE(a_day_may_have_passed(mesh, id, 1));
+    }
+}
+
+// All but one relay are off for a while. That one has the later time, and is still cut off.
+void outlast_the_field(Mesh& mesh, NodeId on_battery, Duration outage = 5min) {
     std::vector<NodeId> others = mesh.nodes();
     std::erase(others, on_battery);
     mesh.cut(FaultKind::partition, {on_battery});
     std::ranges::for_each(others, [&](NodeId id) { mesh.crash(id); });
-    mesh.run_for(5min);
+    mesh.run_for(outage);
     std::ranges::for_each(others, [&](NodeId id) { mesh.boot(id); });
     mesh.run_for(60s);
 }
@@ -297,22 +324,30 @@ TEST(AgeStory, AConsoleThatMissedALeapVoidsNoLaterAgeWhenItReturns) {
     EXPECT_NE(freshness_at(mesh, spare.at(1), 1).age, std::nullopt);
 }
 
-// Console 1 leaps out of range, and is switched off there. The field's time then passes that break.
-void leave_a_break_on_one_disk(Mesh& mesh) {
+struct BreakPlot {
+    Duration outage = 5min;
+    Duration out_of_range = 40s;
+    Duration afterwards = 7min;  // in which the field's time passes the break
+};
+
+// Console 1 leaps out of range, and is switched off there. Gives its last time.
+Stamp leave_a_break_on_one_disk(Mesh& mesh, const BreakPlot& plot = {}) {
     warm_up(mesh);
-    outlast_the_field(mesh, node(2));
+    outlast_the_field(mesh, node(2), plot.outage);
     mesh.heal();
     mesh.cut(FaultKind::partition, {node(1), node(2)});
-    mesh.run_for(40s);
+    mesh.run_for(plot.out_of_range);
     mesh.submit(node(1), "sent out of range");
     mesh.run_for(3s);
+    const Stamp last = mesh.status(node(1)).mesh_time.value();
     mesh.crash(node(1));
     mesh.crash(node(2));
     mesh.submit(node(3), "close gate 7");
-    mesh.run_for(7min);
+    mesh.run_for(plot.afterwards);
+    return last;
 }
 
-TEST(AgeStory, OpenBugALeapThatOnlyOneDiskKnewOfExpiresNoLaterCommand) {
+TEST(AgeStory, ALeapThatOnlyOneDiskKnewOfExpiresNoLaterCommand) {
     Mesh mesh{field(yard_of(16), 3)};
     leave_a_break_on_one_disk(mesh);
     mesh.submit(node(3), "open gate 7");
@@ -322,13 +357,67 @@ TEST(AgeStory, OpenBugALeapThatOnlyOneDiskKnewOfExpiresNoLaterCommand) {
     mesh.heal();
     mesh.boot(node(1));
     mesh.run_for(3min);
-    expect_open_bug([&] { EXPECT_FALSE(a_day_may_have_passed(mesh, node(16), live)); });
+    EXPECT_FALSE(a_day_may_have_passed(mesh, node(16), live));
+    const NodeId restarted = node(15);
+    mesh.crash(restarted);
+    mesh.boot(restarted);
+    mesh.run_for(60s);
+    EXPECT_FALSE(a_day_may_have_passed(mesh, restarted, live));
+}
+
+// The disk's time is still ahead, so the field leaps to it, and no node can vouch for the time before.
+void leap_to_a_disks_time(Mesh& mesh) {
+    leave_a_break_on_one_disk(mesh, {.afterwards = 1min});
+    ASSERT_FALSE(a_day_may_have_passed(mesh, node(16), 1));
+    const Stamp before = mesh.status(node(16)).mesh_time.value();
+    mesh.heal();
+    mesh.boot(node(1));
+    mesh.run_for(2min);
+    ASSERT_GT(mesh.status(node(16)).mesh_time, before + 3min / stamp_tick);
+}
+
+TEST(AgeStory, NorDoesALeapToThatDisksTimeExpireWhatWasInOrderAlready) {
+    Mesh mesh{field(yard_of(16), 3)};
+    leap_to_a_disks_time(mesh);
+    EXPECT_FALSE(a_day_may_have_passed(mesh, node(16), 1));
+}
+
+TEST(AgeStory, OpenBugNorAtANodeThatRestartsAfterThatLeap) {
+    Mesh mesh{field(yard_of(16), 3)};
+    leap_to_a_disks_time(mesh);
+    mesh.crash(node(16));
+    mesh.boot(node(16));
+    ASSERT_TRUE(catches_up_with(mesh, node(16), 1));
+    mesh.run_for(1min);
+    expect_open_bug([&] { EXPECT_FALSE(a_day_may_have_passed(mesh, node(16), 1)); });
+}
+
+// The field's time has passed that disk's, and only a source knows yet that the order runs on by it.
+void just_pass_a_break_on_one_disk(Mesh& mesh) {
+    const Stamp last =
+        leave_a_break_on_one_disk(mesh, {.outage = 30s, .out_of_range = 10s, .afterwards = 10s});
+    ASSERT_LT(mesh.status(node(3)).mesh_time, last);
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(node(3)).mesh_time > last; }, 10min));
+    mesh.submit(node(3), "open gate 7");
+    mesh.run_for(3s);
+}
+
+TEST(AgeStory, NorDoesABreakThatTheFieldHasOnlyJustPassed) {
+    Mesh mesh{field(yard_of(16), 3)};
+    just_pass_a_break_on_one_disk(mesh);
+    const LogIndex live = mesh.status(node(16)).delivered;
+    ASSERT_FALSE(a_day_may_have_passed(mesh, node(16), live));
+    mesh.heal();
+    mesh.boot(node(1));
+    ASSERT_TRUE(mesh.run_until([&] { return !mesh.status(node(16)).mesh_time; }, 60s));
+    ASSERT_TRUE(mesh.run_until([&] { return !reader_waits(mesh, node(16), live); }, 15s));
+    EXPECT_FALSE(a_day_may_have_passed(mesh, node(16), live));
 }
 
 // The field gives up its time for that disk's break. The absent relay then brings back the older run.
 TEST(RestartStory, ARelayCatchesUpAfterALeapThatOnlyOneDiskKnewOf) {
     Mesh mesh{field(yard_of(16), 3)};
-    leave_a_break_on_one_disk(mesh);
+    just_pass_a_break_on_one_disk(mesh);
     std::vector<NodeId> spare = mesh.running();
     std::erase_if(spare, [&](NodeId id) { return mesh.status(id).voter || id == node(3); });
     const auto [absent, restarted] = std::array{spare.at(0), spare.at(1)};

@@ -58,6 +58,8 @@ public:
     [[nodiscard]] bool is_caught_up() const { return owed_ && log_.delivered() >= *owed_; }
     [[nodiscard]] const TrustedTime& time() const { return time_; }
     [[nodiscard]] Freshness freshness(Instant now, Stamp mesh_time, const Entry& entry, int slowdown) const;
+    // The entry would read as expired only for want of a time that this node may yet be given.
+    [[nodiscard]] bool doubts_expiry(Instant now, Stamp mesh_time, const Entry& entry, int slowdown) const;
     // Once it has caught up: no command that was submitted before this boot has a later submitted_stamp().
     [[nodiscard]] std::optional<Stamp> boot_stamp(Instant now, Stamp mesh_time, int slowdown) const;
     [[nodiscard]] std::vector<NodeId> twins() const { return twins_.ids(); }
@@ -75,6 +77,8 @@ private:
     void seek_own_twin(Instant now, Stamp mesh_time);
     void follow_order(Instant now, Stamp mesh_time);
     void seek_evidence(Instant now, Stamp mesh_time);
+    [[nodiscard]] bool is_alone() const;
+    [[nodiscard]] bool asks_for_earlier_run() const;
     void want_time_hello(Instant now, bool is_wanted);
     [[nodiscard]] bool has_break_to_tell() const { return time_.known_break() > break_told_; }
 

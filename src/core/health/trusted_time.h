@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "core/base/types.h"
 
@@ -21,11 +22,17 @@ public:
     void observe(Instant now, Stamp mesh_time, Stamp ordered_max = 0);
     // This node's time has caught up with one that is trusted, and has not stood still since `unbroken`.
     void vouch(Stamp unbroken);
+    // The same by its own place in the order, which says nothing of earlier stamps. A neighbour may know
+    // more.
+    void vouch_as_member(Stamp unbroken);
+    // Call it after observe(), with the commit point and the most that a stamp can lead mesh time.
+    void follow_order(Stamp commit_point, Stamp lead_max, bool is_source);
 
     // Another node's time leapt to this stamp, and the order may have run on the time that it left.
     void hear_break(Stamp stamp) { told_break_ = std::max(told_break_, stamp); }
     // A node without trust knows of a break at this stamp. If that is news, this node was cut off when the
-    // mesh's time leapt. Its own lags, so it gives up its trust.
+    // mesh's time leapt. Its own lags, so it gives up its trust, unless it has seen the order run on past
+    // that stamp: then the leap never reached the order.
     void hear_saved_break(Stamp stamp);
     // When it last did so, until it has trust again.
     [[nodiscard]] std::optional<Stamp> given_up_at() const { return given_up_at_; }
@@ -34,6 +41,12 @@ public:
     [[nodiscard]] std::optional<Stamp> first() const { return first_; }
     // Mesh time has moved at least as far as real time since every later stamp.
     [[nodiscard]] std::optional<Stamp> unbroken_since(Instant now, Stamp mesh_time) const;
+    // Whether the same is known of this stamp, which may also lie in an earlier run of this boot's time.
+    [[nodiscard]] bool bounds_time_since(Instant now, Stamp mesh_time, Stamp stamp) const;
+    // It has no trust, or its run is so new that a neighbour may yet vouch for earlier stamps.
+    [[nodiscard]] bool may_learn_more(Instant now, Stamp mesh_time) const;
+    // It began that run by itself, so it should ask them.
+    [[nodiscard]] bool is_asking() const;
     // A stamp up to this one may come from a time that lagged. What has passed since is then less than it
     // seems.
     [[nodiscard]] Stamp last_break() const { return std::max(own_break_, told_break_); }
@@ -43,7 +56,22 @@ public:
     [[nodiscard]] Stamp known_break() const { return std::max(saved_break_, told_break_); }
 
 private:
+    struct Run {
+        Stamp after = 0;
+        Stamp through = 0;
+    };
+    struct Question {
+        Stamp since = 0;
+        bool has_reply = false;  // a neighbour with trust has spoken, and knew no better
+    };
+    struct Sighting {
+        Stamp commit_point = 0;
+        Stamp stamps_max = 0;  // that any disk can have held by then
+    };
+
     [[nodiscard]] Stamp leap_to(Instant now, Stamp mesh_time) const;
+    void trust(Stamp unbroken);
+    void end_run();
 
     Instant observed_;
     Stamp observed_time_ = 0;
@@ -51,6 +79,12 @@ private:
     std::optional<Stamp> unbroken_;
     std::optional<Stamp> vouched_from_;  // as unbroken_, but no leap moves it
     std::optional<Stamp> given_up_at_;
+    std::vector<Run> earlier_runs_;  // of what was in order when each ended
+    std::optional<Question> question_;
+    Stamp settled_at_ = 0;  // of a run that a neighbour vouched for
+    Stamp commit_point_ = 0;
+    std::optional<Sighting> sighting_;
+    Stamp seen_live_ = 0;  // the order has run this far by this node's time, and not on some disk's word
     Stamp saved_break_;
     Stamp own_break_ = 0;
     Stamp told_break_ = 0;

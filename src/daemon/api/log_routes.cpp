@@ -61,7 +61,7 @@ void LogRoutes::read(const HttpRequest& request, const ExchangePointer& exchange
         .last = follows ? no_limit : host_.delivered(),
         .entries_left = options.whole_number("limit", 1).value_or(no_limit),
         .follows = follows,
-        .awaits_time = !options.flag("stale") && (follows || !host_.node().is_caught_up()),
+        .awaits_time = !options.flag("stale"),
         .with_record = options.flag("record"),
         .filter = parse_filter(options.text("target"), options.text("subject"), host_.config().directory)};
     if (refuse_other_mesh(options.text("mesh"), *exchange)) {
@@ -212,7 +212,7 @@ void LogRoutes::advance(const ReaderPointer& reader, Instant now) {
 }
 
 void LogRoutes::send_part(const ReaderPointer& reader, Instant now) {
-    std::vector<UncheckedEntry> entries = take_entries(*reader);
+    std::vector<UncheckedEntry> entries = take_entries(*reader, now);
     const bool stuck = entries.empty() && reader->stuck;
     if (const std::optional<HttpResponse> refusal = stuck ? obstacle(*reader) : std::nullopt) {
         reader->exchange->reply(*refusal);
@@ -273,7 +273,7 @@ void LogRoutes::stream_part(const ReaderPointer& reader, std::string lines, bool
     });
 }
 
-std::vector<UncheckedEntry> LogRoutes::take_entries(Reader& reader) {
+std::vector<UncheckedEntry> LogRoutes::take_entries(Reader& reader, Instant now) {
     if (!reader.next && is_behind(reader)) {
         reader.next = host_.node().first_index();
     }
@@ -289,9 +289,7 @@ std::vector<UncheckedEntry> LogRoutes::take_entries(Reader& reader) {
             break;
         }
         if (!entry || host_.node().matches(reader.filter, *entry)) {
-            // Without the time, any expiry may have passed, and a follower is told only once.
-            const bool can_judge =
-                entry && (!entry->expires_after_s || !reader.awaits_time || host_.knows_time());
+            const bool can_judge = entry && !must_await_time(reader, *entry, now);
             std::optional<UncheckedEntry> next =
                 can_judge ? host_.with_check(std::move(*entry)) : std::nullopt;
             if (!next) {
@@ -307,10 +305,23 @@ std::vector<UncheckedEntry> LogRoutes::take_entries(Reader& reader) {
     return entries;
 }
 
-std::string LogRoutes::lines_of(const Reader& reader, const std::vector<Entry>& entries, Instant now) const {
+// Without the time, any expiry may have passed, and a reader acts on what it is told first.
+bool LogRoutes::must_await_time(const Reader& reader, const Entry& entry, Instant now) const {
+    return reader.awaits_time && host_.doubts_expiry(now, entry);
+}
+
+std::string LogRoutes::lines_of(Reader& reader, const std::vector<Entry>& entries, Instant now) const {
     std::string lines;
+    std::size_t left = entries.size();
     for (const Entry& entry : entries) {
         Document document = entry_document(host_.config().mesh, entry, host_.freshness(now, entry));
+        if (must_await_time(reader, entry, now)) {  // it was lost while the proofs were checked
+            reader.next = entry.index;
+            reader.entries_left += left;
+            reader.search.reset();
+            break;
+        }
+        --left;
         if (reader.with_record) {
             add_record(document, logbook_.record_of(entry));
         }

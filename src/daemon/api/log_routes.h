@@ -61,9 +61,10 @@ private:
     void stream_part(const ReaderPointer& reader, std::string lines, bool stuck, Instant now);
     // Runs `task` with the reader's last reading of the clock, or with a new one if that is stale.
     void with_clock(const ReaderPointer& reader, Instant last_read, std::function<void(Instant)> task);
-    [[nodiscard]] std::vector<UncheckedEntry> take_entries(Reader& reader);
-    [[nodiscard]] std::string lines_of(const Reader& reader, const std::vector<Entry>& entries,
-                                       Instant now) const;
+    [[nodiscard]] std::vector<UncheckedEntry> take_entries(Reader& reader, Instant now);
+    [[nodiscard]] bool must_await_time(const Reader& reader, const Entry& entry, Instant now) const;
+    // It gives back to the reader those that must wait.
+    [[nodiscard]] std::string lines_of(Reader& reader, const std::vector<Entry>& entries, Instant now) const;
     [[nodiscard]] std::optional<HttpResponse> obstacle(const Reader& reader) const;
     [[nodiscard]] bool is_behind(const Reader& reader) const;
     [[nodiscard]] bool refuse_other_mesh(const std::optional<std::string>& mesh, Exchange& exchange) const;

@@ -57,9 +57,11 @@ public:
     [[nodiscard]] std::optional<UncheckedEntry> with_check(Entry entry);  // likewise
     [[nodiscard]] UnitStatus unit(Instant now, NodeId id);                // only from a task
     [[nodiscard]] ProofChecker& checker() { return checker_; }
-    // These three are the node's own, and what only its host knows.
-    // Not before it has heard the mesh, nor while its clock stands. The observer hears when it does.
+    // Not before it has heard the mesh, nor while its clock stands.
     [[nodiscard]] bool knows_time() const;
+    // These three are the node's own, and what only its host knows. After a doubt, the observer soon hears
+    // that the log has changed.
+    [[nodiscard]] bool doubts_expiry(Instant now, const Entry& entry);
     [[nodiscard]] Freshness freshness(Instant now, const Entry& entry) const;
     [[nodiscard]] NodeStatus status(Instant now) const;
     [[nodiscard]] std::optional<UnbrokenTime> unbroken_time(Instant now) const;
@@ -93,8 +95,7 @@ private:
     SubmitTimes submit_times_;
     mutable PauseClock pause_clock_;  // StatusLog reads the status every few seconds
     bool disk_failing_ = false;
-    bool had_trusted_time_ = false;
-    bool knew_time_ = false;
+    std::optional<Instant> doubted_at_;
     std::vector<std::pair<WriteId, std::function<void(bool)>>> awaiting_writes_;
     HostCounters counters_;
     ProofChecker checker_{loop_};
