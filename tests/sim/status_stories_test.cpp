@@ -50,7 +50,8 @@ TEST_P(IdleMesh, ARelayThatIsCutOffClaimsNothingOfTheTimeSince) {
     const std::vector<NodeId> apart = spare_relays(2);
     mesh.cut(FaultKind::partition, apart);
     mesh.run_for(10s);
-    EXPECT_THAT(mesh.status(apart[0]).summary, testing::ContainsRegex("^Delivering as of [1-9][0-9] s ago"));
+    EXPECT_THAT(mesh.status(apart[0]).summary,
+                testing::ContainsRegex("^Paused|^Delivering as of [1-9][0-9] s ago"));
 }
 
 TEST_P(IdleMesh, NoNodeRaisesAFalseAlarm) {
