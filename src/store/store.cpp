@@ -10,6 +10,7 @@
 
 #include "core/base/require.h"
 #include "core/port/folder_owner.h"
+#include "store/card_check.h"
 #include "store/database.h"
 
 namespace emberline {
@@ -23,6 +24,7 @@ constexpr const char* draft_name = "rebuilt.db";
 constexpr const char* replacement_name = "replacement.db";  // a draft that is whole and synced
 constexpr const char* damaged_prefix = "damaged-";
 constexpr const char* seal_name = "seal";
+constexpr const char* probe_name = "probe";
 constexpr std::chrono::minutes check_interval{10};  // a check of a long log holds writes up for seconds
 // A console whose writes take over 4 s holds up the others, so past this the seal is left to the kernel to
 // sync.
@@ -30,6 +32,8 @@ constexpr std::chrono::seconds commit_time_sealed_max{2};
 // A loose contact can fail a read and pass the next sync, but hardly so many times in a row. A rebuild gives
 // an entry up only then, and a start the files.
 constexpr int vain_passes_max = 10;
+// Wrong bytes stay wrong, but reads that fail may work again. So they get this many times the patience.
+constexpr int failed_reads_patience = 20;
 
 fs::path usable_folder(const fs::path& folder) {
     std::error_code error;
@@ -107,7 +111,7 @@ std::unique_ptr<Database> connect(const fs::path& file) {
 bool is_store_file(const fs::path& path) {
     const std::string name = path.filename();
     return name == seal_name || name == draft_name || name == replacement_name || name == database_name ||
-           name == journal_name;
+           name == journal_name || name == probe_name;
 }
 
 Store::Store(const fs::path& folder, MeshId mesh, NodeId node, std::chrono::milliseconds patience)
@@ -117,14 +121,8 @@ Store::Store(const fs::path& folder, MeshId mesh, NodeId node, std::chrono::mill
     if (!lock_.try_lock()) {
         throw InputError(fmt::format("another emberline process is using {}", folder.string()));
     }
-    // Mending sets the old files aside, and a card that was slow to wake may have had nothing wrong with
-    // them.
     look_at_files();
-    for (int vain_passes = 0; damage_pending_ && vain_passes < vain_passes_max; ++vain_passes) {
-        close();
-        std::this_thread::sleep_for(patience / vain_passes_max);
-        look_at_files();
-    }
+    outwait_damage(patience / vain_passes_max);
     try {
         if (footing_ == Footing::unsettled) {
             attempt([&] { settle(); });
@@ -137,6 +135,31 @@ Store::Store(const fs::path& folder, MeshId mesh, NodeId node, std::chrono::mill
 Store::~Store() {
     if (footing_ != Footing::settled) {
         close();  // otherwise SQLite moves the journal into the database, and removes it
+    }
+}
+
+// Mending sets the old files aside, and a card that was slow to wake may have had nothing wrong with them. So
+// a failed read shows a bad sector only on a card that reads other sectors all the while.
+void Store::outwait_damage(std::chrono::milliseconds gap) {
+    bool do_reads_fail = false;
+    int passes_max = vain_passes_max;
+    int passes_on_working_card = 0;
+    for (int pass = 1; damage_pending_ && pass <= passes_max; ++pass) {
+        close();
+        std::this_thread::sleep_for(gap);
+        if (pass == vain_passes_max &&
+            !std::ranges::all_of(std::array{seal_name, journal_name, database_name},
+                                 [&](const char* name) { return reads_to_end(folder_ / name); })) {
+            spdlog::warn("reads fail in {}; waiting for the card", folder_.string());
+            do_reads_fail = true;
+            passes_max *= failed_reads_patience;
+        }
+        passes_on_working_card =
+            do_reads_fail && reads_back(folder_ / probe_name) ? passes_on_working_card + 1 : 0;
+        look_at_files();
+    }
+    if (damage_pending_ && do_reads_fail && passes_on_working_card < vain_passes_max) {
+        write_protected_ = true;
     }
 }
 
@@ -351,6 +374,7 @@ void Store::regain_footing() {
         footing_ = Footing::damaged;
     }
     if (footing_ == Footing::damaged) {
+        open_for_salvage();
         make_replacement();
     }
     if (footing_ == Footing::replaced) {
@@ -364,6 +388,20 @@ void Store::regain_footing() {
     }
     if (footing_ == Footing::unsettled) {
         settle();
+    }
+}
+
+// A file that would not open at the start may do so by now, and give its entries to the rebuild.
+void Store::open_for_salvage() {
+    if (reader_ || !damage_pending_ || !fs::exists(folder_ / database_name)) {
+        return;
+    }
+    try {
+        const std::scoped_lock lock{reader_mutex_};
+        open();
+        footing_ = Footing::damaged;
+    } catch (const SqliteError& error) {
+        spdlog::debug("{} still does not open: {}", database_name, error.what());
     }
 }
 
@@ -509,6 +547,10 @@ void Store::copy_sound_rows(Database& to) {
             return;
         }
         require_working_card();  // it may have been out meanwhile
+        if (!reads_back(folder_ / probe_name)) {
+            throw std::runtime_error(
+                fmt::format("the card with {} is full, or answers no reads", folder_.string()));
+        }
     }
 }
 

@@ -28,7 +28,8 @@ public:
     // Creates the folder if need be, and holds it against other processes. Throws InputError if it is in
     // use, or belongs to another node, mesh or format. A full disk or damaged files do not stop it.
     // A write-protected folder reads as damaged and empty, and takes no write until it is opened again.
-    // Files that seem damaged are read again and again for as long as `patience`.
+    // Files that seem damaged are read again and again for as long as `patience`, and twenty times as long
+    // if reads fail. A card that still answers none then counts as write-protected.
     Store(const std::filesystem::path& folder, MeshId mesh, NodeId node,
           std::chrono::milliseconds patience = std::chrono::seconds{3});
     ~Store() override;
@@ -62,6 +63,7 @@ private:
     };
 
     void look_at_files();
+    void outwait_damage(std::chrono::milliseconds gap);
     void open();
     void close();
     void open_existing();
@@ -72,6 +74,7 @@ private:
     [[nodiscard]] bool fails_check();
     void attempt(const std::function<void()>& writing);
     void regain_footing();
+    void open_for_salvage();
     void require_working_card();
     void reopen();
     void settle();

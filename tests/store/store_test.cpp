@@ -11,7 +11,6 @@
 #include "core/base/random.h"
 #include "store/database.h"
 #include "store/faulty_disk.h"
-#include "support/open_bug.h"
 #include "support/refusal.h"
 #include "support/scratch_folder.h"
 
@@ -348,13 +347,48 @@ TEST_F(StoreTest, AStartOutlastsReadsThatFailBetweenGoodSyncs) {
     }
 }
 
-TEST_F(StoreTest, OpenBugReadsThatFailOnlyDuringTheStartLoseNothing) {
+TEST_F(StoreTest, ReadsThatFailOnlyDuringTheStartLoseNoEntry) {
     open().write(batch_of_entries(1, 1000));
     disk.unreadable = id_of_file(folder / "node.db");
     Store store = open();
     disk.unreadable.reset();
     store.write({});
-    expect_open_bug([&] { EXPECT_EQ(entries_in(store, 1000), 1000); });
+    EXPECT_EQ(entries_in(store, 1000), 1000);
+}
+
+TEST_F(StoreTest, AStartWaitsLongerForFailedReadsThanForWrongBytes) {
+    open().write(batch_of_entries(1, 1000));
+    disk.unreadable = id_of_file(folder / "node.db");
+    disk.syncs_until_readable = 300;
+    EXPECT_EQ(open().damage(), "");
+
+    overwrite(folder / "node.db", 0, "damage");
+    disk.synced.clear();
+    EXPECT_NE(open().damage(), "");
+    EXPECT_LT(disk.synced.size(), 50);
+}
+
+TEST_F(StoreTest, ACardThatAnswersNoReadsIsNeverTakenForDamaged) {
+    const FaultyDisk::Fault no_reads{.call = FaultyDisk::Call::read, .lasts = true};
+    open().write(batch_of_entries(1, 1000));
+    {
+        disk.fault = no_reads;
+        Store store = open();
+        EXPECT_THAT([&] { store.write({}); }, ThrowsMessage<std::runtime_error>(HasSubstr("restart")));
+        disk.fault.reset();
+    }
+    {
+        Store store = open();
+        disk.fault = no_reads;
+        EXPECT_EQ(store.read_entry(500), std::nullopt);  // which brings on a check
+        EXPECT_THROW(store.write({}), std::runtime_error);
+        disk.fault.reset();
+        store.write({});
+    }
+    const Store store = open();
+    EXPECT_EQ(store.damage(), "");
+    EXPECT_EQ(store.recover().records, (Records{{"tip", entry_at(1000)}}));
+    EXPECT_EQ(entries_in(store, 1000), 1000);
 }
 
 TEST_F(StoreTest, AVerySlowCardGetsOneSyncAWrite) {
