@@ -24,15 +24,22 @@ std::optional<Seal> read_place(const std::filesystem::path& path, std::size_t pl
 }  // namespace
 
 SealFile::SealFile(std::filesystem::path path) : path_(std::move(path)) {
+    bool are_both_whole = true;
     for (std::size_t place = 0; place < places; ++place) {
         const std::optional<Seal> seal = read_place(path_, place);
+        are_both_whole = are_both_whole && seal;
         if (seal && (!newest_ || seal->commits > newest_->commits)) {
             newest_ = seal;
             next_place_ = (place + 1) % places;
         }
     }
     std::error_code absent;
-    is_ruined_ = !newest_ && std::filesystem::file_size(path_, absent) > sector_bytes && !absent;
+    has_lost_a_place_ = !are_both_whole && std::filesystem::file_size(path_, absent) > sector_bytes && !absent;
+}
+
+// A seal follows its commit. So a power cut tears one only while the database is ahead of the other place.
+bool SealFile::may_hide_more_than(std::uint64_t commits) const {
+    return has_lost_a_place_ && (!newest_ || newest_->commits >= commits);
 }
 
 void SealFile::write(const Seal& seal) {

@@ -12,8 +12,8 @@ public:
     explicit SealFile(std::filesystem::path path);  // reads it, if it exists
 
     [[nodiscard]] const std::optional<Seal>& newest() const { return newest_; }
-    // Both places were in use, and neither can be read, so nothing shows what the database must contain.
-    [[nodiscard]] bool is_ruined() const { return is_ruined_; }
+    // A place that was in use could not be read, and may have held the seal of a later commit than these.
+    [[nodiscard]] bool may_hide_more_than(std::uint64_t commits) const;
     // Returns once it is synced. Throws std::system_error.
     void save(const Seal& seal);
     // Without the sync. The last seal that was saved stays in the other place.
@@ -24,7 +24,7 @@ private:
     std::optional<File> file_;
     std::optional<Seal> newest_;
     std::size_t next_place_ = 0;
-    bool is_ruined_ = false;
+    bool has_lost_a_place_ = false;
     bool is_listed_ = false;  // its name in the folder is synced
 };
 

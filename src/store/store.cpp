@@ -290,7 +290,7 @@ void Store::inspect(Database& database) {
     } else if (copy && copy->commits > saved->commits) {
         damage_ =
             fmt::format("{} has lost its last {} writes", database_name, copy->commits - saved->commits);
-    } else if (seal_copy_->is_ruined()) {
+    } else if (seal_copy_->may_hide_more_than(saved->commits)) {
         damage_ = fmt::format("its {} is unreadable, so {} may have lost writes", seal_name, database_name);
     }
 }

@@ -219,12 +219,30 @@ TEST_F(StoreTest, NoticesThatAPowerCutDamagedTheNewestWrite) {
     EXPECT_THAT(open().damage(), HasSubstr("lost its last 1 writes"));
 }
 
-TEST_F(StoreTest, ATornSealIsNoDamageButARuinedOneIs) {
-    open().write(batch_of_entries(1, 1));
-    open().write(batch_of_entries(2, 2));
-    keep_crash_image();
-    for (const std::size_t place : {std::size_t{0}, sector}) {
+TEST_F(StoreTest, NoticesDamageToBothTheNewestWriteAndItsSeal) {
+    for (const LogIndex last : {3U, 4U}) {  // so that it is in either place
+        fs::remove_all(folder);
+        std::size_t newest = 0;
+        {
+            Store store = open();
+            for (LogIndex index = 1; index <= last; ++index) {
+                newest = index > 1 ? fs::file_size(folder / "node.db-wal") : 0;
+                store.write(batch_of_entries(index, index));
+            }
+            keep_crash_image();
+        }
         restore_crash_image();
+        overwrite(folder / "node.db-wal", newest + 100, "damage");
+        overwrite(folder / "seal", (last - 1) % 2 * sector, "damage");
+        EXPECT_THAT(open().damage(), HasSubstr("may have lost writes")) << last;
+        open().write({});
+        EXPECT_EQ(open().damage(), "");
+    }
+}
+
+TEST_F(StoreTest, ATornSealIsNoDamageButARuinedOneIs) {
+    for (const std::size_t place : {std::size_t{0}, sector, std::size_t{0}, sector}) {
+        open().write(batch_of_entries(1, 1));
         overwrite(folder / "seal", place, std::string(sector, '\xff'));
         EXPECT_EQ(open().damage(), "");
     }
