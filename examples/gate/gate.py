@@ -10,6 +10,7 @@ already, because a kill between moving the gate and saving the cursor repeats th
 import argparse
 import base64
 import contextlib
+import ctypes
 import dataclasses
 import http.client
 import itertools
@@ -17,7 +18,9 @@ import json
 import logging
 import math
 import os
+import select
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -38,7 +41,10 @@ GIVEN_DOUBT_S = 5  # the time at which a command was given may be off by this mu
 WAIT_UNKNOWN = 255
 POSITIONS = ("open", "close")
 UNJUDGED = "cannot tell if it applies"
-MARK = "EMBERLINE_GATE"  # in the environment of all that an actuator starts
+MARK = "EMBERLINE_GATE"  # in an actuator's environment, to find it if its keeper is killed
+PR_SET_CHILD_SUBREAPER = 36
+REAP_S = 0.02
+KILL_S = 5  # what runs as another user never ends
 PAGE = 256  # entries. Only a short read shows the log as it is now
 # One flood holds this many reports and reasons. More would hold up the report on the newest command.
 OWED_MAX = 64
@@ -252,62 +258,66 @@ def time_given(entry: Document, status: Document) -> float | None:
     return None if waited_s is None else stamped_s - waited_s
 
 
-def groups_of_move(session: int | None, mark: str) -> set[int]:
-    """The process groups in which something still runs that is of that session, or has left it and bears the mark."""
-    groups = set()
+def end_move(keeper: int | None, mark: str) -> None:
+    """Kills the process groups of the keeper's children, of its session, and of whatever bears the mark."""
     for path in Path("/proc").glob("[0-9]*"):
         with contextlib.suppress(OSError, ValueError):
-            state, _, group, its_session = (path / "stat").read_bytes().rpartition(b")")[2].split()[:4]
-            if state != b"Z" and (int(its_session) == session or
-                                  os.fsencode(f"{MARK}={mark}") in (path / "environ").read_bytes().split(b"\0")):
-                groups.add(int(group))
-    return groups
+            parent, group, session = map(int, (path / "stat").read_bytes().rpartition(b")")[2].split()[1:4])
+            if group != keeper and (keeper in (parent, session) or
+                                    os.fsencode(f"{MARK}={mark}") in (path / "environ").read_bytes().split(b"\0")):
+                os.killpg(group, signal.SIGKILL)
 
 
-def end_move(session: int | None, mark: str) -> None:
-    for group in groups_of_move(session, mark):
-        with contextlib.suppress(OSError):
-            os.killpg(group, signal.SIGKILL)
-
-
-def start_keeper(mark: str) -> tuple[int, int]:
-    """A process and a pipe to it. It is sent a session's id, and ends that move once the pipe closes."""
-    theirs, ours = os.pipe()
-    if keeper := os.fork():
-        os.close(theirs)
-        return keeper, ours
+def reap(codes: dict[int, int]) -> bool:
+    """Notes how children have ended. Gives whether any is left."""
     try:
-        os.setsid()
-        os.close(ours)
-        for ending in signal.SIGTERM, signal.SIGINT, signal.SIGHUP:  # it bears this program's name
-            signal.signal(ending, signal.SIG_IGN)
-        end_move(int(open(theirs).read()), mark)
-    finally:
-        os._exit(0)
+        while (ended := os.waitpid(-1, os.WNOHANG))[0]:
+            codes.setdefault(ended[0], os.waitstatus_to_exitcode(ended[1]))
+    except ChildProcessError:
+        return False
+    return True
+
+
+def keep(words: list[str], limit_s: float, mark: str, controller: socket.socket) -> str:
+    """Makes one move, in a process that adopts all that the actuator leaves behind, however that detaches."""
+    os.setsid()
+    for ending in signal.SIGTERM, signal.SIGINT, signal.SIGHUP:  # it bears this program's name
+        signal.signal(ending, lambda *_: None)
+    if ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1), *[ctypes.c_ulong(0)] * 3):
+        return "cannot watch the actuator"
+    try:
+        move = subprocess.Popen(words, env={**os.environ, MARK: mark}, preexec_fn=os.setpgrp)
+    except OSError:
+        return "actuator does not start"
+    codes: dict[int, int] = {}
+    deadline = time.monotonic() + limit_s
+    while (is_running := reap(codes)) and not codes.get(move.pid) and time.monotonic() < deadline:
+        if select.select([controller], [], [], REAP_S)[0]:
+            break  # it has ended, if only by SIGKILL
+    code = codes.get(move.pid)
+    deadline = time.monotonic() + KILL_S
+    while reap(codes) and time.monotonic() < deadline:
+        end_move(os.getpid(), mark)
+        time.sleep(REAP_S)
+    return f"actuator ended with {code}" if code else "stuck" if is_running else ""
 
 
 def actuate(words: list[str], limit_s: float, mark: str) -> str:
     """Gives the reason for a failure, or nothing. The move lasts until all that the actuator starts has ended."""
-    keeper, pipe = start_keeper(mark)  # even a SIGKILL of this program closes the pipe
-    try:
-        deadline = time.monotonic() + limit_s
-        move = subprocess.Popen(words, env={**os.environ, MARK: mark}, start_new_session=True,
-                                preexec_fn=lambda: os.write(pipe, b"%d" % os.getpid()))
-        code = move.wait(limit_s)
-        empty_looks = 0  # one look can miss a process that forks and ends meanwhile
-        while not code and empty_looks < 3:
-            empty_looks = 0 if groups_of_move(move.pid, mark) else empty_looks + 1
-            if not empty_looks and time.monotonic() > deadline:
-                return "stuck"
-            time.sleep(POLL_S / 2)
-    except subprocess.TimeoutExpired:
-        return "stuck"
-    except OSError:
-        return "actuator does not start"
-    finally:
-        os.close(pipe)
-        os.waitpid(keeper, 0)
-    return f"actuator ended with {code}" if code else ""
+    ours, theirs = socket.socketpair()
+    with ours:
+        with theirs:
+            if not (keeper := os.fork()):
+                try:
+                    ours.close()
+                    theirs.sendall(f"{keep(words, limit_s, mark, theirs)}\n".encode())
+                finally:
+                    os._exit(0)
+        answer = ours.recv(1024).decode()
+    if not answer:
+        end_move(keeper, mark)
+    os.waitpid(keeper, 0)
+    return answer.strip() if answer else "move was cut short"
 
 
 def is_history(entry: Document, status: Document) -> bool:

@@ -20,13 +20,17 @@ Document = dict[str, Any]
 
 UNDECIDED = 4
 TRIES = 5
+EXPIRY_S = 30  # the node's default, which takes no heed of a slow radio
+WAIT_S, WAIT_MAX_S = 60, 3600
+PATIENCE_S = 30  # beyond the wait that is asked for
 
 
-def call(data: Path, path: str, body: bytes | None = None, /, **query: object) -> list[Document]:
+def call(data: Path, path: str, body: bytes | None = None, /, **query: Any) -> list[Document]:
     address = json.loads((data / "api.json").read_text())
     request = urllib.request.Request(f"{address['url']}{path}?{urllib.parse.urlencode(query)}", body,
                                      {"Authorization": f"Bearer {address['token']}"})
-    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=90) as answer:
+    patience_s = query.get("timeout_s", WAIT_S) + PATIENCE_S
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=patience_s) as answer:
         return [json.loads(line) for line in answer.read().splitlines()]  # only read() notices a cut
 
 
@@ -58,11 +62,13 @@ def finish(thing: str, holders: set[int | None], code: int) -> NoReturn:
     sys.exit(code)
 
 
-def send(options: argparse.Namespace, last: int) -> bool:
+def send(options: argparse.Namespace, last: int, slowdown: int) -> bool:
     """Whether it applies. If so, it has overridden any earlier try of this console that is still on its way."""
+    wait_s = WAIT_S * slowdown if options.timeout is None else options.timeout
+    expiry = {"expiry_s": EXPIRY_S * slowdown} if slowdown > 1 else {}
     try:
         call(options.data, "/v1/commands", options.verb.encode(), subject=options.thing, if_quiet_since=last,
-             wait="delivered", timeout_s=options.timeout)
+             wait="delivered", timeout_s=min(wait_s, WAIT_MAX_S), **expiry)
     except urllib.error.HTTPError as refusal:
         answer = json.load(refusal)
         if answer["error"] != "overridden":
@@ -85,14 +91,15 @@ def hand_over(options: argparse.Namespace) -> NoReturn:
             finish(options.thing, holders, int(takes))
         if has_applied and (status["node"] in holders) == takes:
             finish(options.thing, holders, 0)
-        has_applied = send(options, last)
+        has_applied = send(options, last, status["radio"]["slowdown"])
     raise OSError("others keep naming it")
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--data", type=Path, required=True, help="the console's data folder")
-    parser.add_argument("--timeout", type=float, default=60, metavar="SECONDS", help="the longest wait, up to 60")
+    parser.add_argument("--timeout", type=float, metavar="SECONDS",
+                        help="the longest wait, up to an hour (default: 60, times the radio's slow-down)")
     parser.add_argument("verb", choices=["take", "release", "who"])
     parser.add_argument("thing")
     try:

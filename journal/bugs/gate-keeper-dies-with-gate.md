@@ -5,6 +5,6 @@ Found by the tester of the clients. Stopping `gate.py` by name also stopped the 
 The keeper now ignores the signals that stop a program. All that an actuator starts bears a mark in its environment, which finds it in any session, and each start of the gate ends what still bears it.
 What runs as another user cannot be ended, so the gate's page says to use no `sudo`.
 
-The tester of that fix showed a false "done" in up to 9 of 30 moves: one look at the processes missed an actuator that was detaching by two forks, and the keeper then killed it. A move now ends only after three empty looks, which adds 0.3 s.
+The tester of that fix showed a false "done" in up to 9 of 30 moves: one look at the processes missed an actuator that was detaching by two forks, and the keeper then killed it. Three empty looks mended that, until [the keeper adopted the orphans](gate-move-outlives-done.md).
 
-Tests: `test_a_move_is_not_over_because_one_look_missed_a_process_that_was_detaching`, `test_no_old_move_goes_on_after_the_controller_was_stopped_by_name` and `test_a_move_in_the_background_is_awaited`.
+Tests: `test_no_old_move_goes_on_after_the_controller_was_stopped_by_name` and `test_a_move_in_the_background_is_awaited`.

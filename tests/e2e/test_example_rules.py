@@ -9,6 +9,7 @@ import socket
 import threading
 import time
 import urllib.parse
+from pathlib import Path
 
 import pytest
 from test_open_bugs import open_bug
@@ -293,20 +294,24 @@ def test_a_pause_holds_a_close_only_for_a_while(start_gate, node, step_after, te
     assert reports_of(node) == reports
 
 
-@pytest.mark.parametrize("wrapper", ["", "setsid", "env -i"])
+@pytest.mark.parametrize("wrapper", ["", "setsid", "env -i", "env -i setsid -f"])
 def test_a_move_in_the_background_is_awaited(load, tmp_path, wrapper):
-    words = ["sh", "-c", f"{wrapper} sh -c 'sleep 0.5; touch {tmp_path}/moved' &"]
+    words = ["sh", "-c", f"{wrapper} sh -c '(sleep 1; touch {tmp_path}/moved) &' &"]
     assert load("gate/gate.py").actuate(words, 600, str(tmp_path)) == ""
     assert (tmp_path / "moved").exists()
 
 
-def test_a_move_is_not_over_because_one_look_missed_a_process_that_was_detaching(load, tmp_path):
-    gate = load("gate/gate.py")
-    look, misses = gate.groups_of_move, [set()]
-    gate.groups_of_move = lambda *move: misses.pop() if misses else look(*move)
-    words = ["sh", "-c", f"setsid sh -c 'sleep 1; touch {tmp_path}/moved' &"]
-    assert gate.actuate(words, 600, str(tmp_path)) == ""
-    assert (tmp_path / "moved").exists()
+@pytest.mark.parametrize("then, limit_s, reason", [("exit 3", 600, "actuator ended with 3"), ("exit 0", 5, "stuck")])
+def test_a_failed_move_leaves_nothing_running_however_it_detached(load, tmp_path, then, limit_s, reason):
+    pid = tmp_path / "pid"
+    words = ["sh", "-c", f"env -i setsid -f sh -c 'echo $$ > {pid}; exec sleep 60'; "
+                         f"until [ -s {pid} ]; do sleep 0.1; done; {then}"]
+    assert load("gate/gate.py").actuate(words, limit_s, str(tmp_path)) == reason
+    assert not Path("/proc", pid.read_text().strip()).exists()
+
+
+def test_a_move_whose_keeper_is_killed_has_failed(load, tmp_path):
+    assert load("gate/gate.py").actuate(["sh", "-c", "kill -KILL $PPID"], 600, str(tmp_path)) == "move was cut short"
 
 
 def test_after_a_long_absence_the_newest_report_goes_first_and_all_fit_one_flood(start_gate, node):
@@ -347,6 +352,23 @@ def test_a_take_or_release_overrides_whatever_its_console_still_has_on_the_way(l
     handoff = load("handoff/handoff.py")
     assert hand_over(handoff, "take", [entry(1, "take", console=4)]) == (0, ["take"])
     assert hand_over(handoff, "release", []) == (0, ["release"])
+
+
+@pytest.mark.parametrize("slowdown, waits", [(1, {"timeout_s": 60}), (20, {"timeout_s": 1200, "expiry_s": 600}),
+                                             (1000, {"timeout_s": 3600, "expiry_s": 30_000})])
+def test_a_hand_off_waits_as_much_longer_as_its_radio_is_slower(load, slowdown, waits):
+    handoff, asked = load("handoff/handoff.py"), {}
+
+    def call(data, path, body=None, **query):
+        if body:
+            asked.update(query)
+            raise TimeoutError
+        return [{**STATUS, "radio": {"slowdown": slowdown}}] if path == "/v1/status" else []
+
+    handoff.call = call
+    with pytest.raises(TimeoutError):
+        handoff.hand_over(argparse.Namespace(data=None, thing="sector-3", verb="take", timeout=None))
+    assert {name: asked[name] for name in ("timeout_s", "expiry_s") if name in asked} == waits
 
 
 def test_a_take_that_is_not_proved_may_be_true_until_its_console_releases(load):

@@ -59,7 +59,7 @@ def test_each_command_moves_the_gate_once_across_kills_of_controller_and_node(ga
 
 
 def test_a_kill_in_mid_move_confirms_nothing_and_the_move_is_finished_later(gate):
-    gate.start(actuator="kill -KILL $PPID")
+    gate.start(actuator="kill -KILL $(cut -d' ' -f4 /proc/$PPID/stat)")  # its keeper's parent
     closing = gate.order(b"close", wait="delivered")
     gate.process.wait()
     assert not gate.mesh.consoles[0].command(closing.json)["confirmed"]
