@@ -7,6 +7,7 @@ import os
 import shutil
 import signal
 import socket
+import subprocess
 import tempfile
 import threading
 import time
@@ -385,6 +386,26 @@ def test_a_cursor_that_has_not_moved_follows_a_node_that_starts_at_the_present(m
     eventually(lambda: relay.status()["first_index"] == 2)
     console.send(b"two", wait="queued")
     assert eventually(lambda: client.documents(f"emberline/{relay.id}/log"))[0]["index"] == 2
+
+
+@pytest.mark.parametrize("place", ["POST", "open the gate"])
+def test_a_pause_as_the_bridge_sends_a_command_counts_as_its_wait(lone_console, broker, monkeypatch, tmp_path, place):
+    shim, pause_s = tmp_path / "shim.so", 4
+    subprocess.run(["c++", "-shared", "-fPIC", "-o", shim, Path(__file__).with_name("pause_shim.cpp")], check=True)
+    client = broker.client()
+    with monkeypatch.context() as environment:
+        environment.setenv("LD_PRELOAD", str(shim))
+        environment.setenv("PAUSE_BEFORE", place)
+        environment.setenv("ASAN_OPTIONS", "verify_asan_link_order=0")
+        bridge = start_bridge(lone_console, broker, "--commands")
+    eventually(lambda: "online" in client.texts(STATUS))
+    client.publish(COMMANDS, order("key", text="open the gate", expiry_s=pause_s - 1))
+    eventually(lambda: "stopped" in Path(f"/proc/{bridge.pid}/status").read_text())
+    time.sleep(pause_s)
+    bridge.send_signal(signal.SIGCONT)
+    fates = {"accepted", "unsent", "expired"}
+    assert "accepted" not in eventually(lambda: fates & {answer.get("state") for answer in client.documents(ANSWERS)})
+    assert whole_log(lone_console) == []
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="MQTT does not date an entry")

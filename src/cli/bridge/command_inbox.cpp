@@ -55,8 +55,9 @@ void CommandInbox::on_connected(bool resumed) {
 void CommandInbox::take_command(const MqttClient::Message& message) {
     ++taken_;
     Provenance provenance{.is_suspect = is_suspect_, .is_retained = message.retained};
+    const WallTime before = WallClock::now();
     if (const std::optional<milliseconds> age = file_.age(); age && mark_.drained_ms) {
-        provenance.waited = std::max(*age, milliseconds{boot_time_ms() + 1 - *mark_.drained_ms});
+        provenance.published = std::min(before - *age, WallTime{milliseconds{*mark_.drained_ms}});
     }
     const Answer answer = submit_message(plan_.node, message.payload, provenance);
     if (answer.is_nodes_refusal) {

@@ -72,6 +72,17 @@ std::string payload_of(const json& message) {
     return {bytes.begin(), bytes.end()};
 }
 
+// A suspect goes in as run out. The console never sends that, and tells the true state of a key that it
+// knows.
+std::string wait_query(const Provenance& provenance) {
+    using Wait = std::chrono::milliseconds;
+    Wait waited = expiry_max;
+    if (provenance.published && !provenance.is_suspect) {
+        waited = std::min(waited, std::chrono::ceil<Wait>(WallClock::now() - *provenance.published));
+    }
+    return fmt::format("&waited_s={:.3f}", std::chrono::duration<double>{waited}.count());
+}
+
 // The node judges the options, so a mistyped one never passes as none.
 ApiRequest request_of(const json& message, const Provenance& provenance) {
     if (!message.is_object()) {
@@ -80,14 +91,7 @@ ApiRequest request_of(const json& message, const Provenance& provenance) {
     if (!message.value("retry_key", json{}).is_string()) {
         throw InputError("a command needs a retry_key, as a string: MQTT may deliver a message twice");
     }
-    using Wait = std::chrono::milliseconds;
-    // A suspect goes in as run out. The console never sends that, and tells the true state of a key that it
-    // knows.
-    const Wait waited = provenance.is_suspect
-                            ? expiry_max
-                            : std::min<Wait>(provenance.waited.value_or(expiry_max), expiry_max);
-    std::string target = fmt::format("/v1/commands?wait=queued&timeout_s={}&waited_s={:.3f}",
-                                     save_patience.count(), std::chrono::duration<double>{waited}.count());
+    std::string target = fmt::format("/v1/commands?wait=queued&timeout_s={}", save_patience.count());
     for (const auto& [name, value] : message.items()) {
         if (std::ranges::count(bridges_own, name) > 0) {
             throw InputError(fmt::format("a message cannot set {}", name));
@@ -101,7 +105,11 @@ ApiRequest request_of(const json& message, const Provenance& provenance) {
     if (target.size() > target_bytes_max) {
         throw InputError("the command's options are too long");
     }
-    return {.method = "POST", .target = target, .body = payload_of(message), .patience = answer_patience};
+    return {.method = "POST",
+            .target = target,
+            .body = payload_of(message),
+            .patience = answer_patience,
+            .dated_query = std::bind_front(wait_query, provenance)};
 }
 
 }  // namespace

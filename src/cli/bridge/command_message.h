@@ -2,13 +2,14 @@
 
 #include "core/console/command.h"
 #include "daemon/client/api_client.h"
+#include "modem/wall_clock.h"
 
 namespace emberline {
 
 // What is known of a message's way here.
 struct Provenance {
-    std::optional<std::chrono::milliseconds> waited;  // at most; nothing if there is no bound
-    bool is_suspect = false;  // it may have been refused before, or meant for another mesh
+    std::optional<WallTime> published;  // at the earliest; nothing if there is no bound
+    bool is_suspect = false;            // it may have been refused before, or meant for another mesh
     bool is_retained = false;
 };
 

@@ -11,6 +11,7 @@
 #include <boost/beast/http.hpp>
 #include <nlohmann/json.hpp>
 
+#include "daemon/host/submit_times.h"
 #include "daemon/http/exchange.h"
 #include "daemon/http/keepalive.h"
 #include "daemon/http/url.h"
@@ -63,6 +64,7 @@ public:
         request_.keep_alive(false);
         request_.body() = std::move(request.body);
         request_.prepare_payload();
+        dated_query_ = std::move(request.dated_query);
         if (request.patience) {
             timer_.expires_after(*request.patience);
             timer_.async_wait([self = shared_from_this()](error_code error) {
@@ -94,7 +96,22 @@ private:
     void write(const Tcp::endpoint& /*peer*/) {
         reply_.connected = true;
         probe_silent_peer(socket_.native_handle());
-        http::async_write(socket_, request_, then(&Call::read));
+        if (!dated_query_) {
+            return http::async_write(socket_, request_, then(&Call::read));
+        }
+        error_code ignored;
+        socket_.set_option(Tcp::no_delay{true}, ignored);
+        dated_ = WallClock::now();
+        request_.target(std::string{request_.target()} + dated_query_());
+        http::async_write_header(socket_, serializer_.emplace(request_), then(&Call::write_body));
+    }
+
+    void write_body(const std::size_t& /*bytes*/) {
+        if (WallClock::now() - dated_ < stall_min) {
+            return http::async_write(socket_, serializer_.value(), then(&Call::read));
+        }
+        reply_.failure = "this process was held up as it sent a command, so it gave that try up";
+        finish();
     }
 
     void read(const std::size_t& /*bytes*/) {
@@ -162,6 +179,9 @@ private:
     ReplyHandler on_reply_;
     LineHandler on_line_;
     http::request<http::string_body> request_;
+    std::optional<http::request_serializer<http::string_body>> serializer_;
+    std::function<std::string()> dated_query_;
+    WallTime dated_;
     boost::beast::flat_buffer input_;
     http::response_parser<http::buffer_body> parser_;
     std::array<char, read_bytes> piece_{};

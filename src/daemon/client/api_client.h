@@ -23,6 +23,9 @@ struct ApiRequest {
     std::string target;  // the path and query, such as /v1/log?from=1
     std::string body;
     std::optional<std::chrono::milliseconds> patience;  // for the answer to begin; nothing: no limit
+    // The end of the query, if that tells how old the command is. It is asked for once the connection stands.
+    // The node counts on from the head, and gets no body if this process was held up before that had gone.
+    std::function<std::string()> dated_query;
 };
 
 struct ApiReply {
