@@ -8,6 +8,9 @@ Found by the tester of the keys' fixes. It came with the fix of [a console with 
 
 Releasing its entries without a count was turned down: a console that had skipped its own replacement would call a forged command `accepted`. The test for that case failed at first for another reason. A keyless console that had skipped every proof said `accepted`, with no index, of an entry that it was holding. Now it says so only of an entry that it skipped.
 
-**Left open.** Its commands stay `pending` until it gets its bundle if the count is not zero, if no node with keys has the whole log, or if it was added with no keys and may be from an old register. A console that release 1.0.0 added from an old register bears no such mark. If it skips the introduction that lacks it, it cannot know, and says `accepted`.
+**Second fix.** A count said too little. Such a console stayed `pending` after another's order, and one that release 1.0.0 had added from an old register called its forged commands `accepted`. Stories showed both.
+The answer now lists the consoles that the authority began with and has not voided, and a console with no keys goes on only if it is listed. That costs two bytes a console in a rare notice, in an upgraded mesh.
 
-**Tests.** `VerdictAtPresent.AConsoleThatSkippedNoOrderCallsItsCommandAccepted`, `AConsoleThatSkippedItsRevocationCallsNoCommandAccepted`.
+**Left.** Its commands stay `pending` until it gets its bundle if it is not listed, if no node with keys has the whole log, or if it was added with no keys by this release.
+
+**Tests.** `VerdictAtPresent.AConsoleThatSkippedNoOrderCallsItsCommandAccepted`, `AConsoleThatSkippedItsRevocationCallsNoCommandAccepted`, `AConsoleThatSkippedAnothersOrderCallsItsCommandAccepted`, `AConsoleThatTheAuthorityLacksCallsNoCommandAccepted`.

@@ -457,22 +457,23 @@ protected:
         ASSERT_TRUE(mesh.run_until([&] { return progress_of(last).index.has_value(); }, 10min));
     }
 
-    // Console 2 skips all that the log has so far.
-    void start_at_present(bool is_addition = false) {
-        NodeConfig keyless = keyed;
+    // That console skips all that the log has so far.
+    void start_at_present(bool is_addition = false, NodeId console = node(2)) {
+        NodeConfig keyless = mesh.host(console).config();
+        keyless.role = Role::console;
         keyless.credentials.reset();
         keyless.orders.is_keyless_addition = is_addition;
-        mesh.host(node(2)).install(keyless);
+        mesh.host(console).install(keyless);
         lengthen_log();
-        mesh.act(ActionKind::wipe_disk, node(2));
-        mesh.boot(node(2));
+        mesh.act(ActionKind::wipe_disk, console);
+        mesh.boot(console);
         bool has_started = false;  // it refuses until it has signed on
         for (const TrueTime end = mesh.now() + 60s; !has_started && mesh.now() < end; mesh.run_for(10ms)) {
-            mesh.call(node(2),
+            mesh.call(console,
                       [&](Node& late, Instant now) { has_started = late.start_at_present(now).has_value(); });
         }
         mesh.run_for(20s);
-        mesh.call(node(2), [](Node& late, Instant) { EXPECT_GT(late.first_index(), 1); });
+        mesh.call(console, [](Node& late, Instant) { EXPECT_GT(late.first_index(), 1); });
     }
 
     bool is_accepted_soon(Mesh::Label label) {
@@ -503,6 +504,31 @@ TEST_F(VerdictAtPresent, AConsoleThatSkippedItsRevocationCallsNoCommandAccepted)
     const Mesh::Label label = send(node(2), {gate});
     EXPECT_FALSE(is_accepted_soon(label));
     EXPECT_EQ(progress_of(label).state, CommandState::pending);
+    EXPECT_EQ(log_at(gate).back().verdict, Verdict::forged);
+}
+
+TEST_F(VerdictAtPresent, AConsoleThatSkippedAnothersOrderCallsItsCommandAccepted) {
+    office.sign({.added = {{node(8), Role::console}}});
+    carry_orders();
+    for (const int id : {3, 4, 5, 6, 7, 8, 1}) {
+        boot_upgraded(node(id));
+    }
+    start_at_present();
+    const Mesh::Label label = send(node(2), {gate});
+    ASSERT_TRUE(is_accepted_soon(label));
+    EXPECT_EQ(log_at(gate).back().verdict, Verdict::applies);
+}
+
+// Release 1.0.0 leaves no mark on a console that it adds from an old register.
+TEST_F(VerdictAtPresent, AConsoleThatTheAuthorityLacksCallsNoCommandAccepted) {
+    mesh.crash(node(8));
+    for (const int id : {3, 4, 5, 6, 7, 1}) {
+        boot_upgraded(node(id));
+    }
+    start_at_present(false, node(8));
+    const Mesh::Label label = send(node(8), {}, 20);
+    EXPECT_FALSE(is_accepted_soon(label));
+    mesh.run_for(10s);
     EXPECT_EQ(log_at(gate).back().verdict, Verdict::forged);
 }
 

@@ -5,6 +5,10 @@
 
 namespace emberline {
 
+namespace {
+constexpr std::size_t listed_max = notice_bytes_max / sizeof(NodeId) - 8;
+}  // namespace
+
 void OrderCount::note_possible_order(LogIndex index) {
     if (!knows_all_through(index)) {
         passed_over_ = index;
@@ -16,15 +20,9 @@ LogIndex OrderCount::last_unread() const {
     return has_read_all ? 0 : std::max({log_.first_live() - 1, log_.state().base.index, passed_over_});
 }
 
-// No refill will bring what it skipped, so it goes by the count. That says nothing of an old register.
-bool OrderCount::may_have_skipped_some() const {
-    return watch_.may_lack_some() && (config_.credentials || config_.orders.is_keyless_addition ||
-                                      log_.state().base.index > none_through_);
-}
-
 bool OrderCount::knows_all_through(LogIndex index) const {
     const LogIndex unread = std::min(last_unread(), index);
-    return (unread <= log_.state().judged.index && !may_have_skipped_some()) ||
+    return (unread <= log_.state().judged.index && !watch_.may_lack_some()) ||
            (unread <= counted_through_ && count_ <= orders_.count());
 }
 
@@ -36,17 +34,30 @@ void OrderCount::ask() {
 void OrderCount::hear(const Notice& notice) {
     BitReader in{notice.body};
     const auto count = static_cast<OrderNumber>(notice.body.empty() ? 0 : in.number_up_to(~OrderNumber{0}));
-    const bool is_of_use = !notice.body.empty() && (!in.flag() || config_.credentials);
-    if (!in.ok() || notice.version > log_index_max || !gossip_store_.post(notice)) {
+    const bool has_proofs = !notice.body.empty() && in.flag();
+    bool is_listed = false;
+    for (std::uint64_t left = has_proofs ? in.number_up_to(listed_max) : 0; left > 0; --left) {
+        is_listed = static_cast<NodeId>(in.bits(node_bits)) == config_.id || is_listed;
+    }
+    if (!in.ok() || notice.version > log_index_max || !gossip_store_.post(notice) || notice.body.empty()) {
         return;
     }
-    if (!notice.body.empty() && count == 0) {
-        none_through_ = notice.version;
-    }
-    if (is_of_use) {
+    if (config_.credentials || !has_proofs || (is_listed && !config_.orders.is_keyless_addition)) {
         counted_through_ = notice.version;
-        count_ = count;
+        count_ = config_.credentials ? count : 0;
     }
+}
+
+std::vector<NodeId> OrderCount::consoles_that_need_no_keys(LogIndex through) const {
+    std::vector<NodeId> consoles;
+    const Credentials& credentials = config_.credentials.value();
+    for (const auto& [console, key] : credentials.consoles) {
+        if (credentials.policy.added_later && consoles.size() < listed_max &&
+            orders_.console_key(console, through) == key) {
+            consoles.push_back(console);
+        }
+    }
+    return consoles;
 }
 
 void OrderCount::answer(bool has_seen_proofs) {
@@ -62,7 +73,16 @@ void OrderCount::answer(bool has_seen_proofs) {
     BitWriter out;
     out.number(static_cast<std::uint64_t>(std::ranges::count_if(
         orders_.links(), [&](const OrderChain::Link& link) { return link.index <= through; })));
-    out.flag(has_seen_proofs || (config_.credentials && !config_.credentials->policy.added_later));
+    const bool has_proofs =
+        has_seen_proofs || (config_.credentials && !config_.credentials->policy.added_later);
+    out.flag(has_proofs);
+    if (has_proofs) {
+        const std::vector<NodeId> consoles = consoles_that_need_no_keys(through);
+        out.number(consoles.size());
+        for (const NodeId console : consoles) {
+            out.bits(static_cast<std::uint64_t>(console), node_bits);
+        }
+    }
     hear({key, through, std::move(out).take()});
 }
 

@@ -9,7 +9,7 @@ namespace emberline {
 // the log gets that part's orders as notices, and nothing says when the last has come. So it asks how many
 // there are, and any node with the whole log answers. The mesh has one such notice, for the furthest index.
 // A console with no keys cannot count orders, and is content only to hear that the log has no proof at all,
-// or, if it started at the present, that it has skipped no order.
+// or that the authority began with this console, and no order has voided it.
 class OrderCount {
 public:
     static constexpr NoticeKey key{.topic = Topic::unit_order};
@@ -29,7 +29,7 @@ public:
 private:
     // No order after this index has passed unread.
     [[nodiscard]] LogIndex last_unread() const;
-    [[nodiscard]] bool may_have_skipped_some() const;
+    [[nodiscard]] std::vector<NodeId> consoles_that_need_no_keys(LogIndex through) const;
 
     const NodeConfig& config_;
     const Log& log_;
@@ -40,7 +40,6 @@ private:
     // The last answer, which a later question displaces among the notices.
     LogIndex counted_through_ = 0;
     OrderNumber count_ = 0;
-    LogIndex none_through_ = 0;  // of the last answer that counted no order
 };
 
 }  // namespace emberline
