@@ -15,6 +15,6 @@ Letting a unit object to a key would have been quicker, and would have let a thi
 
 **Cost.** The key changes later by a census, and by the reading of the log. One run on 600 idle processes with zones and a short log took 97 s in all. A stolen relay keeps its powers meanwhile. If `revoke` is interrupted in that time, the key changes only when it is run again.
 
-**Left open.** A unit that is off, or that the census misses, is not seen. A console that started at the present cannot vouch for the entries that it skipped. A key that a console's bundle brings is checked by nobody, so a register that is known to be a copy puts none there. An old copy of the whole folder still does: `test_a_console_from_an_old_folder_brings_no_key_that_leaves_a_relay_out`, expected to fail.
+**Left open.** A unit that is off, or that the census misses, is not seen. A console that started at the present cannot vouch for the entries that it skipped. A key that a console's bundle brings is checked by nobody, so a register that is known to be a copy puts none there. That now covers [a copy of the whole folder](old-folder-writes-stale-zones.md).
 
 **Tests.** `test_the_key_does_not_change_while_a_unit_lacks_its_authority`, `test_a_new_key_reaches_the_relays_that_an_old_register_lacks`, `test_a_revocation_first_takes_the_last_sound_copy_of_an_entry`.

@@ -16,6 +16,6 @@ A known issue of the developers' own. A roster of only the new rows contradicts 
 
 **Fix.** A register takes the later names of the `names.json` beside it. With none there it is a copy, and only a whole roster that agrees, or `--rename`, makes a console current.
 
-**Left open.** An old copy of the whole folder has no file that differs from a current one, and `provision` has nobody to ask. The time of a file's last change could tell, but it also changes with the file's owner or disk. That was not built.
+**Left.** That missed [an old copy of the whole folder](old-folder-writes-stale-zones.md).
 
-**Tests.** `test_an_old_register_makes_no_console_current_with_a_stale_zone`; expected to fail, `test_an_old_folder_makes_no_console_current_with_a_stale_zone`.
+**Test.** `test_an_old_register_makes_no_console_current_with_a_stale_zone`.

@@ -77,10 +77,14 @@ Role role_from_json(const json& value) {
     return value.get<std::string>() == role_name(Role::console) ? Role::console : Role::relay;
 }
 
-void write_document(const std::filesystem::path& path, json document) {
+std::string document_text(json document) {
     document["format"] = document_format;
     document["checksum"] = checksum(document);
-    write_private_file(path, document.dump(2) + '\n');
+    return document.dump(2) + '\n';
+}
+
+void write_document(const std::filesystem::path& path, json document) {
+    write_private_file(path, document_text(std::move(document)));
 }
 
 void read_document(const std::filesystem::path& path, const std::function<void(const json&)>& read) {

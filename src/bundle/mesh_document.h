@@ -18,5 +18,7 @@ namespace emberline {
 // Both add a checksum and a format version. Any failure of `read` becomes an InputError that names the file.
 void write_document(const std::filesystem::path& path, nlohmann::json document);
 void read_document(const std::filesystem::path& path, const std::function<void(const nlohmann::json&)>& read);
+// What write_document() writes.
+[[nodiscard]] std::string document_text(nlohmann::json document);
 
 }  // namespace emberline

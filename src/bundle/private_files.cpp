@@ -30,10 +30,14 @@ void create_private_folder(const fs::path& folder) {
 }
 
 void write_private_file(const fs::path& path, std::string_view text) {
+    write_private_file(path, [text](const fs::path&) { return std::string{text}; });
+}
+
+void write_private_file(const fs::path& path, const std::function<std::string(const fs::path&)>& text_for) {
     const fs::path draft = path.string() + ".new";
     fs::remove(draft);
     const File file{draft, O_WRONLY | O_CREAT | O_EXCL};
-    file.write_at_start(text);
+    file.write_at_start(text_for(draft));
     file.sync();
     fs::rename(draft, path);
     sync_folder_of(path);

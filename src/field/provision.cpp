@@ -126,12 +126,25 @@ void take_later_names(Register& known, const fs::path& folder) {
     }
 }
 
-// Every run leaves the names beside the register, so one that lies alone was brought here. Only a whole
-// roster can vouch for its zones.
+// The units for whose names and zones the roster does not speak.
+std::vector<NodeId> left_unsaid(const Register& known, const Roster& roster) {
+    std::vector<NodeId> ids;
+    for (const auto& [id, role] : known.roles) {
+        const UnitLabel label = known.names.label_of(id);
+        const bool is_said = roster.find(id) != nullptr && (roster.has_names || label.name.empty()) &&
+                             (roster.has_zones || label.zones.empty());
+        if (!is_said && !known.history.revoked.contains(id)) {
+            ids.push_back(id);
+        }
+    }
+    return ids;
+}
+
+// Every run leaves the names beside the register, so one that lies alone was brought here too. Only a whole
+// roster can vouch for a copy.
 bool may_be_old_copy(const Register& known, const Roster& roster, const fs::path& folder) {
-    const auto is_listed = [&](const auto& unit) { return roster.find(unit.first) != nullptr; };
-    return !exists(folder / names_file) &&
-           (!std::ranges::all_of(known.roles, is_listed) || contradicts(roster, known.names));
+    return (known.is_copy || !exists(folder / names_file)) &&
+           (!left_unsaid(known, roster).empty() || contradicts(roster, known.names));
 }
 
 // If the register may be an old copy, a console that got its names under the newest revision would confirm a
@@ -140,11 +153,15 @@ void rename_units(Register& known, const Roster& roster, std::span<const NodeId>
                   Provisioned& result) {
     Naming naming = name_units(known.names, roster, rename ? std::span<const NodeId>{} : fixed);
     const std::uint32_t undisputed = known.undisputed_revision.value_or(known.names.revision);
+    if (known.may_lack_revisions) {
+        result.not_vouched_for = left_unsaid(known, roster);
+    }
+    const bool ends_doubt = rename && result.not_vouched_for.empty();
     if (rename) {
         known.names.revision = std::max(known.names.revision, std::exchange(known.revision_in_field, 0));
         known.may_have_moved.clear();
     }
-    revise(naming.directory, known.names, rename && std::exchange(known.may_lack_revisions, false));
+    revise(naming.directory, known.names, ends_doubt && std::exchange(known.may_lack_revisions, false));
     known.names = std::move(naming.directory);
     result.outdates_consoles =
         known.names.revision != undisputed && (known.may_lack_revisions || contradicts(roster, known.names));
@@ -292,9 +309,9 @@ Provisioned extend_mesh(const Roster& roster, std::span<const NodeId> replace, c
         take_later_names(before, folder);
     }
     require_founders_left(before, replace, folder);
-    // The note keeps it, since this run writes the names before the register.
-    const bool is_copy = note.value("is_copy", false) || may_be_old_copy(before, roster, folder);
+    const bool is_copy = may_be_old_copy(before, roster, folder);
     before.may_lack_revisions = before.may_lack_revisions || is_copy;
+    before.is_copy = false;
     Register known = before;
     std::vector<Unit> wanted;
     std::vector<NodeId> skipped;
@@ -321,11 +338,13 @@ Provisioned extend_mesh(const Roster& roster, std::span<const NodeId> replace, c
     result.skipped = std::move(skipped);
     std::set<NodeId> replaced = note.value("replaced", std::set<NodeId>{});
     replaced.insert(result.replaced.begin(), result.replaced.end());
+    if (is_copy) {
+        lock.write(before);  // for a repeat, which may find the names that this run writes
+    }
     unfinished.write({{"to_install", result.to_install},
                       {"new_tokens", result.new_tokens},
                       {"added", result.added},
-                      {"replaced", replaced},
-                      {"is_copy", is_copy}});
+                      {"replaced", replaced}});
 
     const BundleMaker maker{known};
     std::size_t written = 0;

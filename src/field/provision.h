@@ -31,6 +31,7 @@ struct Provisioned {
     std::vector<NodeId> not_renamed;  // units that the roster would rename, had that been asked for
     std::vector<std::string> shared_names;
     std::vector<NodeId> replacements_only;  // of `to_install`: an earlier unit with that id must not get it
+    std::vector<NodeId> not_vouched_for;    // by the roster, in a register that may be an old copy
     bool outdates_consoles = false;         // even those with new bundles, since the roster is disputed
 };
 

@@ -9,6 +9,7 @@
 #include "bundle/mesh_document.h"
 #include "bundle/names_file.h"
 #include "bundle/orders_document.h"
+#include "bundle/private_files.h"
 #include "bundle/secrets.h"
 #include "core/base/names.h"
 #include "core/base/require.h"
@@ -20,6 +21,10 @@ constexpr std::chrono::seconds lock_patience{60};
 constexpr std::chrono::milliseconds lock_poll_gap{20};
 
 using Salts = std::map<NodeId, OrderSalt>;
+
+std::string birth_in_hex(const std::filesystem::path& path) {
+    return fmt::format("{:x}", birth_of_file(path));
+}
 
 }  // namespace
 
@@ -46,6 +51,10 @@ Register read_register(const std::filesystem::path& folder) {
         if (document.contains("undisputed_revision")) {
             result.undisputed_revision = document.at("undisputed_revision").get<std::uint32_t>();
         }
+        // Earlier releases noted no birth.
+        result.is_copy =
+            document.value("is_copy", false) ||
+            (document.contains("birth") && document.at("birth") != birth_in_hex(folder / register_file));
         result.may_lack_revisions = document.value("may_lack_revisions", false);
         result.may_be_replaced = document.value("may_be_replaced", std::set<NodeId>{});
         result.revision_in_field = document.value("revision_in_field", 0U);
@@ -77,6 +86,7 @@ void RegisterLock::write(const Register& known, std::string_view file) const {
     if (known.undisputed_revision) {
         document["undisputed_revision"] = *known.undisputed_revision;
     }
+    document["is_copy"] = known.is_copy;
     document["may_lack_revisions"] = known.may_lack_revisions;
     document["may_be_replaced"] = known.may_be_replaced;
     document["revision_in_field"] = known.revision_in_field;
@@ -98,7 +108,10 @@ void RegisterLock::write(const Register& known, std::string_view file) const {
     if (!known.history.orders.empty()) {
         document["orders"] = history_to_json(known.history);
     }
-    write_document(folder_ / file, std::move(document));
+    write_private_file(folder_ / file, [&document](const std::filesystem::path& draft) {
+        document["birth"] = birth_in_hex(draft);
+        return document_text(document);
+    });
 }
 
 }  // namespace emberline

@@ -17,6 +17,7 @@ struct Register {
     Directory names;
     // The roster has contradicted `names` since this revision, so consoles' bundles claim no later one.
     std::optional<std::uint32_t> undisputed_revision;
+    bool is_copy = false;  // it is not the file that was written, and no roster has been held against it yet
     // What no order tells an old copy: whether the mesh has had later names, which revoked relays have had
     // new bundles, and which relays may be in other zones than `names` says.
     bool may_lack_revisions = false;

@@ -95,6 +95,17 @@ std::optional<FileId> id_of_file(const std::filesystem::path& path) {
                                              : std::nullopt;
 }
 
+std::uint64_t birth_of_file(const std::filesystem::path& path) {
+    struct statx facts {};
+    if (::statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME | STATX_INO, &facts) != 0) {
+        throw std::system_error(errno, std::generic_category(), "cannot look at " + path.string());
+    }
+    constexpr std::uint64_t second_ns = 1'000'000'000;
+    const bool has_time = (facts.stx_mask & STATX_BTIME) != 0 && facts.stx_btime.tv_sec > 0;
+    return has_time ? static_cast<std::uint64_t>(facts.stx_btime.tv_sec) * second_ns + facts.stx_btime.tv_nsec
+                    : facts.stx_ino;
+}
+
 void sync_folder(const std::filesystem::path& folder) {
     File{folder, O_RDONLY | O_DIRECTORY}.sync();
 }

@@ -49,6 +49,9 @@ struct FileId {
 // Nothing if there is no such file.
 [[nodiscard]] std::optional<FileId> id_of_file(const std::filesystem::path& path);
 
+// When the file was made, or its inode where no such time is kept. A rename keeps it, and no copy does.
+[[nodiscard]] std::uint64_t birth_of_file(const std::filesystem::path& path);
+
 // Makes the folder's creations, renames and removals durable.
 void sync_folder(const std::filesystem::path& folder);
 

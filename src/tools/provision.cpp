@@ -110,6 +110,10 @@ std::string describe_naming(const Provisioned& done, const Roster& roster) {
             "Until you do, or put those rows right and run this again, the consoles' rosters count as "
             "outdated, and they confirm no zone.\n";
     }
+    if (done.outdates_consoles && !done.not_vouched_for.empty()) {
+        words += fmt::format("The whole roster has the rows, names and zones of {} too.\n",
+                             listed(done.not_vouched_for));
+    }
     if (!done.to_install.empty()) {
         words += fmt::format(
             "Names, zones or the list of units have changed in these bundles: {}. Install each again, and "

@@ -11,7 +11,6 @@ import pytest
 from broker import Broker
 from live_bridge import ANSWERS, COMMANDS, await_answer, end, start_bridge
 from live_mesh import LiveMesh, LiveNode, eventually
-from test_interruptions import zones_in
 from test_open_bugs import open_bug, setting_the_scene
 from test_proofs import edit_document
 from test_register import Cli, read, voided
@@ -29,35 +28,6 @@ def broker(tmp_path: Path) -> Iterator[Broker]:
 def provision(cli: Cli, folder: Path, *rows: str, rename: bool = False) -> None:
     (folder / "roster.csv").write_text("\n".join(["id,role,zone", *rows]))
     cli("provision", "roster.csv", *["--rename"] * rename)
-
-
-@open_bug("offline, provision cannot tell an old copy of a whole folder")
-def test_an_old_folder_makes_no_console_current_with_a_stale_zone(cli: Cli, tmp_path: Path) -> None:
-    folder = tmp_path / "bundles"
-    with setting_the_scene():
-        provision(cli, tmp_path, "1,console,", "2,relay,south")
-        shutil.copytree(folder, tmp_path / "backup")
-        provision(cli, tmp_path, "1,console,", "2,relay,north", rename=True)
-        shutil.rmtree(folder)
-        shutil.copytree(tmp_path / "backup", folder)
-        provision(cli, tmp_path, "3,relay,north")
-        is_current = read(folder / "1/names.json")["revision"] == read(folder / "3/names.json")["revision"]
-    assert zones_in(folder / "1")[2] == ["north"] or not is_current
-
-
-@open_bug("offline, provision cannot tell an old copy of a whole folder")
-def test_a_console_from_an_old_folder_brings_no_key_that_leaves_a_relay_out(cli: Cli, tmp_path: Path) -> None:
-    def page_sizes(folder: str) -> list[int]:
-        cli("provision", "console.csv", "--out", folder, "--replace", 1)
-        return [len(page) for page in read(tmp_path / folder / "1/node.json")["orders"]["open"][1:]]
-
-    with setting_the_scene():
-        provision(cli, tmp_path, "1,console,", "2,relay,", "3,relay,")
-        shutil.copytree(tmp_path / "bundles", tmp_path / "backup")
-        provision(cli, tmp_path, "4,relay,")
-        (tmp_path / "console.csv").write_text("id,role\n1,console\n")
-        old, current = page_sizes("backup"), page_sizes("bundles")
-    assert old in ([], current)
 
 
 def restore_alone(register: Path, backup: str) -> None:

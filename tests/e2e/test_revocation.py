@@ -146,7 +146,7 @@ def test_an_old_copy_of_the_register_is_refused_until_it_is_brought_up_to_date(m
     assert "old copy" in order("revoke", console, second.id, code=2).stderr
     assert order("revoke", console, "--update-register", "--json") == {"orders": 1, "revoked": [first.id]}
     doubts = {"may_be_replaced": [first.id], "may_have_moved": ANY, "may_lack_revisions": True,
-              "checksum": ANY}
+              "is_copy": True, "birth": ANY, "checksum": ANY}
     assert json.loads(register.read_text()) == current | doubts
     assert order("revoke", console, second.id, "--json")["key"] == 2
     assert order("revoke", console, "--new-key", "--json")["key"] == 3

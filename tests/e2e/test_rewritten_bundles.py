@@ -8,6 +8,7 @@ from typing import Any
 
 import pytest
 from live_mesh import PATIENCE_S, LiveMesh, LiveNode, eventually
+from test_open_bugs import open_bug, setting_the_scene
 from test_proofs import edit_document
 
 Cli = Callable[..., Any]
@@ -122,9 +123,65 @@ def test_an_old_register_makes_no_console_current_with_a_stale_zone(bundles: Pat
         provision("id,role,zone\n" + rows)
         names = read(bundles / "5/names.json")
         assert (names["units"][2]["zones"] == ["north"]) == has_names
-        assert (names["revision"] == read(bundles / f"{newest}/names.json")["revision"]) == has_names
-    provision(MOVED, "--rename")
+        assert names["revision"] < read(bundles / f"{newest}/names.json")["revision"]
+    provision(MOVED + "4,relay,,north\n5,console,,\n6,relay,,north\n", "--rename")
     assert read(bundles / "5/names.json")["revision"] == read(bundles / "names.json")["revision"]
+
+
+def is_current(console: Path) -> bool:
+    return bool(read(console / "names.json")["revision"] == read(console.parent / "names.json")["revision"])
+
+
+@pytest.mark.parametrize("in_place", [False, True])
+@pytest.mark.parametrize("roster, words", [
+    ("id,role,zone\n4,relay,north", []),
+    ("id,role,zone\n4,relay,north", ["--rename"]),
+    ("id,role,zone\n1,console,\n2,console,\n3,relay,north\n4,relay,north", []),
+])
+def test_an_old_folder_makes_no_console_current_with_a_stale_zone(
+        provision: Cli, tmp_path: Path, in_place: bool, roster: str, words: list[str]) -> None:
+    folder = tmp_path / "bundles"
+    provision(ROSTER)
+    shutil.copytree(folder, tmp_path / "backup")
+    provision(MOVED, "--rename")
+    if not in_place:
+        shutil.rmtree(folder)
+    shutil.copytree(tmp_path / "backup", folder, dirs_exist_ok=True)
+    provision(roster, *words)
+    assert not is_current(folder / "1")
+    provision(MOVED + "4,relay,,north\n", "--rename")
+    assert is_current(folder / "1") and read(folder / "1/names.json")["units"][2]["zones"] == ["north"]
+
+
+def test_a_console_from_an_old_folder_brings_no_key_that_leaves_a_relay_out(provision: Cli, tmp_path: Path) -> None:
+    provision(ROSTER)
+    shutil.copytree(tmp_path / "bundles", tmp_path / "backup")
+    provision("id,role\n4,relay")
+    for folder, has_pages in ("backup", False), ("bundles", True):
+        provision("id,role\n1,console", "--out", folder, "--replace", 1)
+        assert bool(read(tmp_path / folder / "1/node.json")["orders"]["open"][1:]) == has_pages
+
+
+def test_a_folder_that_was_renamed_or_whose_copy_a_whole_roster_vouches_for_is_current(
+        provision: Cli, tmp_path: Path) -> None:
+    provision(ROSTER)
+    shutil.copytree(tmp_path / "bundles", tmp_path / "copy")
+    (tmp_path / "bundles").rename(tmp_path / "renamed")
+    (tmp_path / "renamed/mesh.json").chmod(0o400)
+    provision(ROSTER, "--out", "copy")
+    for folder in "renamed", "copy":
+        provision("id,role,zone\n4,relay,north", "--out", folder)
+        assert is_current(tmp_path / folder / "1")
+
+
+@open_bug("offline, nothing shows that a whole roster is as old as the copy")
+def test_an_old_folder_with_its_old_roster_makes_no_console_current(provision: Cli, tmp_path: Path) -> None:
+    with setting_the_scene():
+        provision(ROSTER)
+        shutil.copytree(tmp_path / "bundles", tmp_path / "backup")
+        provision(MOVED, "--rename")
+        provision(ROSTER + "4,relay,,north\n", "--out", "backup", "--rename")
+    assert not is_current(tmp_path / "backup/1")
 
 
 @pytest.mark.parametrize("in_folder", ["replacement", "revoked", "none"])
