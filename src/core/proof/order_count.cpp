@@ -51,9 +51,9 @@ void OrderCount::hear(const Notice& notice) {
 std::vector<NodeId> OrderCount::consoles_that_need_no_keys(LogIndex through) const {
     std::vector<NodeId> consoles;
     const Credentials& credentials = config_.credentials.value();
-    for (const auto& [console, key] : credentials.consoles) {
+    for (const auto& [console, first_key] : credentials.consoles) {
         if (credentials.policy.added_later && consoles.size() < listed_max &&
-            orders_.console_key(console, through) == key) {
+            orders_.console_key(console, through) == first_key) {
             consoles.push_back(console);
         }
     }
