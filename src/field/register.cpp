@@ -13,6 +13,7 @@
 #include "bundle/secrets.h"
 #include "core/base/names.h"
 #include "core/base/require.h"
+#include "field/unfinished_note.h"
 
 namespace emberline {
 namespace {
@@ -24,6 +25,11 @@ using Salts = std::map<NodeId, OrderSalt>;
 
 std::string birth_in_hex(const std::filesystem::path& path) {
     return fmt::format("{:x}", birth_of_file(path));
+}
+
+// Earlier releases noted no birth.
+bool was_copied(const nlohmann::json& document, const std::filesystem::path& path) {
+    return document.contains("birth") && document.at("birth") != birth_in_hex(path);
 }
 
 }  // namespace
@@ -51,10 +57,7 @@ Register read_register(const std::filesystem::path& folder) {
         if (document.contains("undisputed_revision")) {
             result.undisputed_revision = document.at("undisputed_revision").get<std::uint32_t>();
         }
-        // Earlier releases noted no birth.
-        result.is_copy =
-            document.value("is_copy", false) ||
-            (document.contains("birth") && document.at("birth") != birth_in_hex(folder / register_file));
+        result.is_copy = document.value("is_copy", false) || was_copied(document, folder / register_file);
         result.may_lack_revisions = document.value("may_lack_revisions", false);
         result.may_be_replaced = document.value("may_be_replaced", std::set<NodeId>{});
         result.revision_in_field = document.value("revision_in_field", 0U);
@@ -77,6 +80,15 @@ RegisterLock::RegisterLock(const std::filesystem::path& folder)
             throw InputError(fmt::format("another emberline process is using {}", folder.string()));
         }
         std::this_thread::sleep_for(lock_poll_gap);
+    }
+    // A register that was put back beside that note has not seen what became of the note's units.
+    const std::filesystem::path path = folder / register_file;
+    if (exists(path)) {
+        read_document(path, [&](const nlohmann::json& document) {
+            if (!document.contains("birth") || was_copied(document, path)) {
+                UnfinishedNote{folder, "revoke"}.break_seal();
+            }
+        });
     }
 }
 

@@ -33,6 +33,10 @@ bool UnfinishedNote::is_copy() const {
     return read().value("sealed", nlohmann::json{}) != changed_at(seal_);
 }
 
+void UnfinishedNote::break_seal() const {
+    remove_for_good(seal_);
+}
+
 void UnfinishedNote::write(nlohmann::json note) const {
     write_private_file(seal_, "");
     note["sealed"] = changed_at(seal_);

@@ -16,6 +16,8 @@ public:
     [[nodiscard]] nlohmann::json read() const;
     // Whether it was copied here, with a whole folder that may have been overtaken since.
     [[nodiscard]] bool is_copy() const;
+    // From now on it counts as a copy.
+    void break_seal() const;
     void write(nlohmann::json note) const;
     void remove() const;
 

@@ -30,10 +30,18 @@ void require_current_register(const OrderHistory& history, const nlohmann::json&
     }
 }
 
-std::vector<NodeId> ids_of(const RevokeOptions& options, const Register& known) {
+std::vector<NodeId> ids_of(const RevokeOptions& options, const Register& known,
+                           const nlohmann::json& status) {
+    const bool may_have_old_names =
+        known.may_lack_revisions || status.value("roster_revision", 0U) > known.names.revision;
     std::vector<NodeId> ids;
     for (const std::string& unit : options.units) {
         const std::optional<std::uint16_t> id = parse_number<std::uint16_t>(unit);
+        if (!id && may_have_old_names) {
+            throw InputError(
+                fmt::format("this register may be an old copy, in which {} is another unit: give an id",
+                            in_quotes(unit)));
+        }
         const std::vector<NodeId> meant = id ? std::vector{NodeId{*id}} : known.names.called(unit);
         if (meant.size() > 1) {
             throw InputError(
@@ -296,7 +304,7 @@ void await_whole_log(OrderDesk& desk, Output& output) {
 
 ExitCode revoke(const RevokeOptions& options, Output& output) {
     OrderDesk desk{options.desk};
-    const std::vector<NodeId> nodes = ids_of(options, desk.known());
+    const std::vector<NodeId> nodes = ids_of(options, desk.known(), desk.status());
     require_carrier(nodes, desk.known(), desk.status());
     if (!nodes.empty() && !options.despite_gap) {
         await_whole_log(desk, output);

@@ -96,6 +96,46 @@ def test_a_copy_of_the_whole_folder_takes_no_later_theft_for_a_repeat(revoke: Cl
     assert voided(lone_console) == [[3], [3]]
 
 
+@pytest.mark.parametrize("has_order", [False, True])
+def test_a_register_that_is_put_back_beside_a_note_takes_no_later_theft_for_a_repeat(
+        revoke: Cli, lone_console: LiveNode, cli: Cli, tmp_path: Path, has_order: bool) -> None:
+    register = tmp_path / "bundles/mesh.json"
+    before = register.read_text()
+    revoke(3, code=4, timeout=0)
+    backup = register.read_text() if has_order else before
+    shutil.copytree(register.parent, tmp_path / "elsewhere")
+    revoke("--register", "elsewhere")  # so that the note stays
+    cli("provision", "roster.csv", "--replace", 3)
+    register.write_text(backup)
+    if not has_order:
+        revoke("--update-register")
+        cli("provision", "roster.csv", "--rename")
+    revoke(3)
+    assert voided(lone_console) == [[3], [3]]
+
+
+def test_an_old_register_revokes_nobody_by_name(revoke: Cli, lone_console: LiveNode, cli: Cli, tmp_path: Path) -> None:
+    def name(second: str, third: str) -> None:
+        (tmp_path / "roster.csv").write_text(f"id,role,name\n1,console,\n2,console,{second}\n3,relay,{third}\n")
+        cli("provision", "roster.csv", "--rename")
+
+    register = tmp_path / "bundles/mesh.json"
+    name("gate", "spare")
+    backup = register.read_text()
+    name("ridge", "gate")
+    lone_console.stop()
+    lone_console.start()
+    register.write_text(backup)
+    assert "give an id" in revoke("gate", code=2).stderr
+    (tmp_path / "more.csv").write_text("id,role,zone\n4,relay,north\n")
+    cli("provision", "more.csv")
+    assert "give an id" in revoke("gate", code=2).stderr
+    (tmp_path / "roster.csv").write_text("id,role,name,zone\n1,console,,\n2,console,ridge,\n3,relay,gate,\n4,relay,,\n")
+    cli("provision", "roster.csv", "--rename")
+    revoke("gate")
+    assert voided(lone_console) == [[3]]
+
+
 def test_a_revocation_that_the_mesh_has_lost_is_sent_again(revoke: Cli, lone_console: LiveNode, tmp_path: Path) -> None:
     console = lone_console
     console.stop()
