@@ -9,9 +9,11 @@
 #include "bundle/mesh_document.h"
 #include "bundle/names_file.h"
 #include "bundle/orders_document.h"
+#include "bundle/private_files.h"
 #include "bundle/secrets.h"
 #include "core/base/names.h"
 #include "core/base/require.h"
+#include "field/unfinished_note.h"
 
 namespace emberline {
 namespace {
@@ -20,6 +22,15 @@ constexpr std::chrono::seconds lock_patience{60};
 constexpr std::chrono::milliseconds lock_poll_gap{20};
 
 using Salts = std::map<NodeId, OrderSalt>;
+
+std::string birth_in_hex(const std::filesystem::path& path) {
+    return fmt::format("{:x}", birth_of_file(path));
+}
+
+// Earlier releases noted no birth.
+bool was_copied(const nlohmann::json& document, const std::filesystem::path& path) {
+    return document.contains("birth") && document.at("birth") != birth_in_hex(path);
+}
 
 }  // namespace
 
@@ -46,6 +57,7 @@ Register read_register(const std::filesystem::path& folder) {
         if (document.contains("undisputed_revision")) {
             result.undisputed_revision = document.at("undisputed_revision").get<std::uint32_t>();
         }
+        result.is_copy = document.value("is_copy", false) || was_copied(document, folder / register_file);
         result.may_lack_revisions = document.value("may_lack_revisions", false);
         result.may_be_replaced = document.value("may_be_replaced", std::set<NodeId>{});
         result.revision_in_field = document.value("revision_in_field", 0U);
@@ -69,6 +81,15 @@ RegisterLock::RegisterLock(const std::filesystem::path& folder)
         }
         std::this_thread::sleep_for(lock_poll_gap);
     }
+    // A register that was put back beside that note has not seen what became of the note's units.
+    const std::filesystem::path path = folder / register_file;
+    if (exists(path)) {
+        read_document(path, [&](const nlohmann::json& document) {
+            if (!document.contains("birth") || was_copied(document, path)) {
+                UnfinishedNote{folder, "revoke"}.break_seal();
+            }
+        });
+    }
 }
 
 void RegisterLock::write(const Register& known, std::string_view file) const {
@@ -77,6 +98,7 @@ void RegisterLock::write(const Register& known, std::string_view file) const {
     if (known.undisputed_revision) {
         document["undisputed_revision"] = *known.undisputed_revision;
     }
+    document["is_copy"] = known.is_copy;
     document["may_lack_revisions"] = known.may_lack_revisions;
     document["may_be_replaced"] = known.may_be_replaced;
     document["revision_in_field"] = known.revision_in_field;
@@ -98,7 +120,10 @@ void RegisterLock::write(const Register& known, std::string_view file) const {
     if (!known.history.orders.empty()) {
         document["orders"] = history_to_json(known.history);
     }
-    write_document(folder_ / file, std::move(document));
+    write_private_file(folder_ / file, [&document](const std::filesystem::path& draft) {
+        document["birth"] = birth_in_hex(draft);
+        return document_text(document);
+    });
 }
 
 }  // namespace emberline
