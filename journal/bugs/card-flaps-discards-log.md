@@ -10,7 +10,10 @@ Cost: a file that really goes bad, and will not open after a failed write, is re
 
 A start made the same mistake: two failed reads, microseconds apart, set a sound file aside. It now looks ten more times in 3 s, each time after a sync and from an empty cache. So a start on a damaged folder takes 3 s longer.
 
-Still open: reads that fail for all of that time, on a card whose syncs work, pass for a bad sector. The node reports damage and refills, and the old file is kept.
-No rule can tell the two apart, since they give the same answers until the outage ends. A node that waited for ever would never mend a real bad sector.
+Reads that failed for all of that time still passed for a bad sector. The sync that vouched for the card had nothing to write, so any card passed it, and a running rebuild never tested a read either.
+The store now writes a small file, drops it from the cache and reads it back. A card that fails this is never taken for damaged: a rebuild waits, and after a minute a start goes on as with a write-protected card.
+If reads fail in the store's own files while that test passes, it is a bad sector, but only after a minute. A file that opens again before the first write gives its entries to the rebuild.
 
-Tests: `StoreTest.AFileThatWillNotOpenAgainIsNotReplacedByAnEmptyOne`, `StoreTest.ARebuildOutlastsReadsThatFailBetweenGoodSyncs`, `StoreTest.AStartOutlastsReadsThatFailBetweenGoodSyncs` and, expected to fail, `StoreTest.OpenBugReadsThatFailOnlyDuringTheStartLoseNothing`.
+Cost: a start on a truly bad sector takes a minute, and heeds no signal to stop meanwhile. Reads that fail for longer than that, in those files alone, are a bad sector by any test; the old file is kept.
+
+Tests: `StoreTest.AFileThatWillNotOpenAgainIsNotReplacedByAnEmptyOne`, `ARebuildOutlastsReads…`, `AStartOutlastsReads…`, `AStartWaitsLongerForFailedReads…`, `ACardThatAnswersNoReads…` and `ReadsThatFailOnlyDuringTheStartLoseNoEntry`.

@@ -7,6 +7,10 @@ The copy is now synced before a write is confirmed. It has two places, a sector 
 **It costs a second sync in every write,** so a write takes about twice as long on a card whose syncs are slow.
 Two cheaper forms were set aside. A seal that is synced alongside its commit can vouch only for the commit before. One that is synced after the confirmation leaves a window, and saves nothing under load.
 
-One case is left, and no seal can close it: damage that takes the newest commit and its place in the seal, and nothing else, leaves the very bytes that a power cut just before that commit leaves.
+Damage that took the newest commit and its place in the seal still passed, and was thought to leave the same bytes as a power cut. It does not: a seal follows its commit, so a torn place goes with a database that is *ahead* of the other place.
+An unreadable place beside a database that is not ahead is now damage. The store used to test the card by saving the same seal again, which could tear in just that way, so it now writes a file of its own for that.
+The cost: a node whose older place has rotted rejoins as a wiped one, though it lost nothing.
 
-Tests: `StoreTest.NoticesThatAPowerCutDamagedTheNewestWrite` and `StoreTest.ATornSealIsNoDamageButARuinedOneIs`.
+What is left leaves no trace: a card that cleanly forgets both, and a write of over 2 s, whose seal is not synced.
+
+Tests: `StoreTest.NoticesThatAPowerCutDamagedTheNewestWrite`, `StoreTest.NoticesDamageToBothTheNewestWriteAndItsSeal` and `StoreTest.ATornSealIsNoDamageButARuinedOneIs`.

@@ -1,7 +1,11 @@
-# A mesh whose founders were replaced one by one never begins
+# A mesh whose founders were replaced one by one never began
 
-Found by the tester of the core. `provision --replace` refuses to replace half of the founders before any was installed, but counts one run only: afterwards a missing `founder-entry` passes for an installed founder.
+**Found by** the tester of the core. `provision --replace` refused to replace half of the founders before any was installed, but counted one run only.
 
-Open, and no cure has been tried. The register could record which founders it has replaced. Status gives the remedy, which is to provision anew.
+**Cause.** Afterwards a missing `founder-entry` passed for an installed founder.
 
-Test, expected to fail: `test_founders_are_not_replaced_one_by_one_before_their_mesh_may_have_begun`.
+**Fix.** Replacing a bundle renames an unused entry to a mark, and `provision` counts the marks with the entries that this run would take. It now does so even if other founders were installed.
+
+**Cost.** An operator who installed from a copy may meet the refusal at a later replacement, and must then delete the entries. Founders that were installed, and lost before their first start, still pass for ones that ran: status then gives the remedy.
+
+**Test.** `test_nor_are_they_replaced_one_by_one`.

@@ -35,7 +35,7 @@ void write_bundle(const std::filesystem::path& folder, const Bundle& bundle) {
     if (bundle.founder_entry) {
         write_founder_entry(folder, bundle.config);
     } else {
-        spend_founder_entry(folder);
+        discard_founder_entry(folder);
     }
     update_bundle(folder, bundle);
 }

@@ -13,6 +13,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view claim_prefix = "founder-claim-";
+constexpr std::string_view discarded_mark = "replaced-before-founding";
 
 std::string entry_text(const NodeConfig& config) {
     return fmt::format("Node {} founds mesh {}. Its first start uses this file up. Never restore it.",
@@ -33,6 +34,7 @@ bool holds_entry(const fs::path& folder, const NodeConfig& config) {
 
 void write_founder_entry(const fs::path& folder, const NodeConfig& config) {
     fs::remove(used_mark(folder, config));
+    fs::remove(folder / discarded_mark);
     write_private_file(folder / bundle_founder_file, entry_text(config) + '\n');
 }
 
@@ -63,6 +65,17 @@ void note_past_founding(const fs::path& folder, const NodeConfig& config) {
         // A bundle without an entry may be read-only.
         return;
     }
+}
+
+void discard_founder_entry(const fs::path& folder) {
+    if (exists(folder / bundle_founder_file)) {
+        fs::rename(folder / bundle_founder_file, folder / discarded_mark);
+        sync_folder(folder);
+    }
+}
+
+bool was_founder_entry_discarded(const fs::path& folder) {
+    return exists(folder / discarded_mark);
 }
 
 // No rename reaches from a stick to the unit. So the unit writes a claim under a name of its own, the source

@@ -14,6 +14,9 @@ void write_founder_entry(const std::filesystem::path& folder, const NodeConfig& 
 void use_founder_entry(const std::filesystem::path& folder, const NodeConfig& config);
 // Leaves that mark, if it can, for a founder that has run before: earlier releases left none.
 void note_past_founding(const std::filesystem::path& folder, const NodeConfig& config);
+// For a bundle that is about to be replaced: an entry that is still there becomes a mark of that.
+void discard_founder_entry(const std::filesystem::path& folder);
+[[nodiscard]] bool was_founder_entry_discarded(const std::filesystem::path& folder);
 // Moves the entry, if there is one, or finishes a move between these two that was interrupted.
 void move_founder_entry(const std::filesystem::path& source, const std::filesystem::path& folder,
                         const NodeConfig& config);

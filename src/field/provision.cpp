@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "bundle/founder_entry.h"
 #include "bundle/names_file.h"
 #include "bundle/secrets.h"
 #include "core/base/names.h"
@@ -52,17 +53,20 @@ UnitChange change_for(const Register& known, std::span<const Unit> units) {
 // Only the first bundles can found a mesh, and no copy of the folder can tell whether they have been used.
 void require_founders_left(const Register& known, std::span<const NodeId> replace, const fs::path& folder) {
     const std::vector<NodeId> founders = founders_of(known.mesh.config);
-    const auto left = static_cast<std::size_t>(
-        std::ranges::count_if(founders, [&](NodeId id) { return !contains(replace, id); }));
-    const auto is_unused = [&](NodeId id) { return exists(bundle_folder(folder, id) / bundle_founder_file); };
-    if (2 * left <= founders.size() && known.history.confirmed == 0 &&
-        std::ranges::all_of(founders, is_unused)) {
-        throw InputError(
-            fmt::format("no founder was installed from {0}, and without those that you replace the mesh "
-                        "could never begin. If it "
-                        "has not begun, provision it anew, into another folder. If it has, delete {0}/*/{1}, "
-                        "and run this again",
-                        folder.string(), bundle_founder_file));
+    const auto loses_entry = [&](NodeId id) {
+        return contains(replace, id) && exists(bundle_folder(folder, id) / bundle_founder_file);
+    };
+    const auto lost = static_cast<std::size_t>(std::ranges::count_if(founders, [&](NodeId id) {
+        return loses_entry(id) || was_founder_entry_discarded(bundle_folder(folder, id));
+    }));
+    if (2 * lost >= founders.size() && known.history.confirmed == 0 &&
+        std::ranges::any_of(founders, loses_entry)) {
+        throw InputError(fmt::format(
+            "half of the founders would be replaced without having been installed from {0}, so the mesh "
+            "could never begin. If it has not begun, provision it anew, into another folder. If it has, "
+            "delete {0}/*/{1}, "
+            "and run this again",
+            folder.string(), bundle_founder_file));
     }
 }
 

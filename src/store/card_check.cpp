@@ -2,8 +2,6 @@
 
 #include <fcntl.h>
 
-#include <system_error>
-
 #include "store/files.h"
 
 namespace emberline {
@@ -23,22 +21,24 @@ bool reads_to_end(const std::filesystem::path& file) {
     }
 }
 
-bool reads_back(const std::filesystem::path& probe) {
+std::error_code probe_card(const std::filesystem::path& probe) {
     const std::string content(4096, 'x');
     std::error_code ignored;
     std::filesystem::remove(probe, ignored);  // a kill may have left one
-    bool is_same = false;
+    std::error_code failure;
     try {
         const File file{probe, O_RDWR | O_CREAT | O_EXCL};
         file.write_at_start(content);
         file.sync_content();
         file.drop_from_cache();
-        is_same = file.read_at(0, content.size()) == Bytes{content.begin(), content.end()};
-    } catch (const std::system_error&) {
-        is_same = false;
+        if (file.read_at(0, content.size()) != Bytes{content.begin(), content.end()}) {
+            failure = std::make_error_code(std::errc::io_error);
+        }
+    } catch (const std::system_error& error) {
+        failure = error.code();
     }
     std::filesystem::remove(probe, ignored);
-    return is_same;
+    return failure;
 }
 
 }  // namespace emberline

@@ -3,12 +3,13 @@
 #pragma once
 
 #include <filesystem>
+#include <system_error>
 
 namespace emberline {
 
 // False if the file exists, and some part of it cannot be read. SQLite must not have it open.
 [[nodiscard]] bool reads_to_end(const std::filesystem::path& file);
-// Whether the card takes this new file and gives it back. The file is removed again.
-[[nodiscard]] bool reads_back(const std::filesystem::path& probe);
+// No error if the card takes this new file and gives it back. The file is removed again.
+[[nodiscard]] std::error_code probe_card(const std::filesystem::path& probe);
 
 }  // namespace emberline

@@ -34,7 +34,8 @@ SealFile::SealFile(std::filesystem::path path) : path_(std::move(path)) {
         }
     }
     std::error_code absent;
-    has_lost_a_place_ = !are_both_whole && std::filesystem::file_size(path_, absent) > sector_bytes && !absent;
+    has_lost_a_place_ =
+        !are_both_whole && std::filesystem::file_size(path_, absent) > sector_bytes && !absent;
 }
 
 // A seal follows its commit. So a power cut tears one only while the database is ahead of the other place.
@@ -47,7 +48,11 @@ void SealFile::write(const Seal& seal) {
         file_.emplace(path_, O_WRONLY | O_CREAT).give_to_folders_owner();
     }
     const Bytes stored = encode_seal(seal);
-    file_->write_at(next_place_ * sector_bytes, std::string{stored.begin(), stored.end()});
+    for (std::size_t place = 0; place < places; ++place) {
+        if (place == next_place_ || (has_lost_a_place_ && !newest_)) {
+            file_->write_at(place * sector_bytes, std::string{stored.begin(), stored.end()});
+        }
+    }
 }
 
 void SealFile::save(const Seal& seal) {

@@ -155,7 +155,7 @@ void Store::outwait_damage(std::chrono::milliseconds gap) {
             passes_max *= failed_reads_patience;
         }
         passes_on_working_card =
-            do_reads_fail && reads_back(folder_ / probe_name) ? passes_on_working_card + 1 : 0;
+            do_reads_fail && !probe_card(folder_ / probe_name) ? passes_on_working_card + 1 : 0;
         look_at_files();
     }
     if (damage_pending_ && do_reads_fail && passes_on_working_card < vain_passes_max) {
@@ -405,10 +405,12 @@ void Store::open_for_salvage() {
     }
 }
 
-// A read that fails shows damage only on a card that takes a write.
-void Store::require_working_card() {
-    if (seal_.commits > 0 && !damage_pending_) {
-        seal_copy_->save(seal_);
+// A read that fails shows damage only on a card that takes a write, and gives it back. A full one cannot be
+// asked, and may have room once the journal is emptied.
+void Store::require_working_card(bool may_be_full) const {
+    if (const std::error_code error = probe_card(folder_ / probe_name);
+        error && !(may_be_full && error == std::errc::no_space_on_device)) {
+        throw std::system_error(error, fmt::format("cannot write and read in {}", folder_.string()));
     }
 }
 
@@ -419,7 +421,7 @@ void Store::reopen() {
     for (const char* name : {database_name, journal_name}) {
         File{folder_ / name, O_RDWR | O_CREAT}.give_to_folders_owner();
     }
-    require_working_card();  // and on one that is out, they read what the cache has
+    require_working_card(true);  // and on one that is out, they read what the cache has
     sync_leftovers(folder_);
     read_ahead(folder_);
     {
@@ -546,11 +548,7 @@ void Store::copy_sound_rows(Database& to) {
         if (std::ranges::find(is_copied, false) == is_copied.end()) {
             return;
         }
-        require_working_card();  // it may have been out meanwhile
-        if (!reads_back(folder_ / probe_name)) {
-            throw std::runtime_error(
-                fmt::format("the card with {} is full, or answers no reads", folder_.string()));
-        }
+        require_working_card(false);  // it may have been out meanwhile
     }
 }
 

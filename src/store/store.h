@@ -75,7 +75,7 @@ private:
     void attempt(const std::function<void()>& writing);
     void regain_footing();
     void open_for_salvage();
-    void require_working_card();
+    void require_working_card(bool may_be_full) const;
     void reopen();
     void settle();
     void commit(const WriteBatch& batch);

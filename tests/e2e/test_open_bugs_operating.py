@@ -110,11 +110,3 @@ def test_the_bridge_is_not_online_beside_a_frozen_node(lone_console: LiveNode, b
         lone_console.process.send_signal(signal.SIGSTOP)
     time.sleep(15)
     assert client.texts(STATUS)[-1] == "offline"
-
-
-@open_bug("a founder that an earlier run replaced looks like one that was installed")
-def test_founders_are_not_replaced_one_by_one_before_their_mesh_may_have_begun(cli: Cli, tmp_path: Path) -> None:
-    with setting_the_scene():
-        provision(cli, tmp_path, "1,console,", "2,relay,", "3,relay,")
-        cli("provision", "roster.csv", "--replace", 2)
-    cli("provision", "roster.csv", "--replace", 3, code=2)

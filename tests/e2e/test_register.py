@@ -270,6 +270,18 @@ def test_founders_are_not_replaced_before_their_mesh_may_have_begun(cli: Cli, tm
     assert (tmp_path / "bundles/2/founder-entry").exists()
 
 
+def test_nor_are_they_replaced_one_by_one(cli: Cli, tmp_path: Path) -> None:
+    (tmp_path / "roster.csv").write_text(ROSTER)
+    cli("provision", "roster.csv")
+    cli("provision", "roster.csv", "--replace", 2)
+    cli("provision", "roster.csv", "--replace", 2)
+    assert "could never begin" in cli("provision", "roster.csv", "--replace", 3, code=2).stderr
+
+    for entry in tmp_path.glob("bundles/*/founder-entry"):  # as it advises, where copies were installed
+        entry.unlink()
+    cli("provision", "roster.csv", "--replace", 3)
+
+
 def test_a_name_that_begins_like_an_address_is_a_name(lone_console: LiveNode) -> None:
     port = lone_console.address[1]
     for name in ("127.0.0.1.other.example", "192.0.2.1-other.example"):
