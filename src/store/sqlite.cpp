@@ -84,12 +84,20 @@ Connection::Connection(const std::filesystem::path& file, Access access) : handl
     const std::string uri = uri_without_powersafe_overwrite(file) + (is_frozen ? "&immutable=1" : "");
     sqlite3* handle = nullptr;
     // unix-excl keeps the write-ahead log's index in this process's memory, so a read takes no file lock.
+    // That needs a lock for writing. Without one, only a lone connection can do the same.
+    const bool is_lone = access == Access::write_protected;
     const int code = sqlite3_open_v2(
-        uri.c_str(), &handle, SQLITE_OPEN_READWRITE | SQLITE_OPEN_URI | SQLITE_OPEN_NOMUTEX, "unix-excl");
+        uri.c_str(), &handle,
+        (is_lone ? SQLITE_OPEN_READONLY : SQLITE_OPEN_READWRITE) | SQLITE_OPEN_URI | SQLITE_OPEN_NOMUTEX,
+        is_lone ? "unix-none" : "unix-excl");
     handle_.reset(handle);
     check(handle, code);
+    if (is_lone) {
+        abandon();
+        execute("PRAGMA locking_mode = EXCLUSIVE");
+    }
     // SQLite settles for reading if it may not write.
-    if (!is_frozen && sqlite3_db_readonly(handle, "main") == 1) {
+    if (access == Access::shared && sqlite3_db_readonly(handle, "main") == 1) {
         throw SqliteError("it is write-protected", SqliteError::Kind::write_protected);
     }
     check(handle, sqlite3_busy_timeout(handle, busy_wait_ms));

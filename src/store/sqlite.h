@@ -50,8 +50,9 @@ private:
 class Connection {
 public:
     enum class Access : std::uint8_t {
-        shared,  // with this process's other connections
-        frozen,  // it only reads, ignores the write-ahead log, and needs the file to stay as it is
+        shared,           // with this process's other connections
+        frozen,           // it only reads, ignores the write-ahead log, and needs the file to stay as it is
+        write_protected,  // the same, but it reads the write-ahead log too, which must exist
     };
 
     // The file must exist, and may be empty.

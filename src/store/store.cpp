@@ -226,17 +226,16 @@ void Store::open_existing() {
         inspect(writer_ ? *writer_ : *reader_);
     } catch (const SqliteError& error) {
         close();
-        if (error.kind() == SqliteError::Kind::passing) {
+        if (error.kind() == SqliteError::Kind::passing && !write_protected_) {
             throw InputError(fmt::format("cannot read the data in {}: {}", folder_.string(), error.what()));
         }
-        write_protected_ = error.kind() == SqliteError::Kind::write_protected;
-        damage_ = fmt::format("{} is {}: {}", database_name, write_protected_ ? "unusable" : "unreadable",
-                              error.what());
+        damage_ = fmt::format("{} is unreadable: {}", database_name, error.what());
     }
 }
 
 // A card that takes no writes leaves two cases in which a whole database has no journal, and can get none: a
-// rebuilt one that is not yet in place, and one that was stopped cleanly.
+// rebuilt one that is not yet in place, and one that was stopped cleanly. A worn card turns write-protected,
+// and its log must still be read.
 void Store::open_for_reading() {
     if (fs::exists(folder_ / replacement_name)) {
         reader_ = std::make_unique<Database>(folder_ / replacement_name, Connection::Access::frozen);
@@ -246,10 +245,14 @@ void Store::open_for_reading() {
     try {
         open();
     } catch (const SqliteError& error) {
-        if (error.kind() != SqliteError::Kind::passing || fs::exists(folder_ / journal_name)) {
+        write_protected_ = error.kind() == SqliteError::Kind::write_protected;
+        const bool has_journal = fs::exists(folder_ / journal_name);
+        if (!write_protected_ && (error.is_damage() || has_journal)) {
             throw;
         }
-        reader_ = std::make_unique<Database>(folder_ / database_name, Connection::Access::frozen);
+        reader_ = std::make_unique<Database>(
+            folder_ / database_name,
+            has_journal ? Connection::Access::write_protected : Connection::Access::frozen);
         open_files_[folder_ / database_name] = id_of_file(folder_ / database_name);
         footing_ = Footing::stale;
     }

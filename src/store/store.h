@@ -27,7 +27,7 @@ class Store final : public LogReader {
 public:
     // Creates the folder if need be, and holds it against other processes. Throws InputError if it is in
     // use, or belongs to another node, mesh or format. A full disk or damaged files do not stop it.
-    // A write-protected folder reads as damaged and empty, and takes no write until it is opened again.
+    // A write-protected folder is read as it is, and takes no write until it is opened again.
     // Files that seem damaged are read again and again for as long as `patience`, and twenty times as long
     // if reads fail. A card that still answers none then counts as write-protected.
     Store(const std::filesystem::path& folder, MeshId mesh, NodeId node,

@@ -579,19 +579,33 @@ TEST_F(StoreTest, ConfirmsNoWriteOnceItsFilesAreRemovedOrReplaced) {
     }
 }
 
-TEST_F(StoreTest, StartsOnAWriteProtectedCardAndLeavesItAsItWas) {
-    open().write(batch_of_entries(1, 3));
-    disk.write_protected = true;
+TEST_F(StoreTest, ReadsAWriteProtectedCardAndLeavesItAsItWas) {
+    open().write(batch_of_entries(1, 2));
     {
         Store store = open();
-        EXPECT_THAT(store.damage(), HasSubstr("write-protected"));
-        EXPECT_TRUE(store.recover().damaged);
-        disk.write_protected = false;
-        EXPECT_THAT([&] { store.write({}); }, ThrowsMessage<std::runtime_error>(HasSubstr("restart")));
+        store.write(batch_of_entries(3, 3));
+        keep_crash_image();
     }
-    EXPECT_EQ(open().damage(), "");
-    EXPECT_EQ(entries_in(open(), 3), 3);
-    EXPECT_FALSE(fs::exists(folder / "damaged-node.db"));
+    for (const bool was_killed : {false, true}) {
+        SCOPED_TRACE(was_killed);
+        if (was_killed) {
+            restore_crash_image();
+        }
+        const std::string before = content_of(folder / "node.db") + content_of(folder / "node.db-wal");
+        disk.write_protected = true;
+        {
+            Store store = open();
+            EXPECT_EQ(store.damage(), "");
+            EXPECT_EQ(store.recover().records, (Records{{"tip", entry_at(3)}}));
+            EXPECT_EQ(entries_in(store, 3), 3);
+            disk.write_protected = false;
+            EXPECT_THAT([&] { store.write({}); }, ThrowsMessage<std::runtime_error>(HasSubstr("restart")));
+        }
+        EXPECT_TRUE(content_of(folder / "node.db") + content_of(folder / "node.db-wal") == before);
+        EXPECT_EQ(open().damage(), "");
+        EXPECT_EQ(entries_in(open(), 3), 3);
+        EXPECT_FALSE(fs::exists(folder / "damaged-node.db"));
+    }
 }
 
 TEST_F(StoreTest, TakesABadSectorForDamageAndMovesOffIt) {

@@ -13,7 +13,7 @@ StoppedNode::StoppedNode(const fs::path& bundle_folder, const fs::path& data_fol
     : StoppedNode(Handover{data_folder, bundle_folder, is_store_file}, bundle_folder, data_folder) {
     if (!store.damage().empty()) {
         throw InputError("the data folder is damaged (" + store.damage() +
-                         "); start its node, which mends it");
+                         "); start its node, which mends it on a card that takes writes");
     }
 }
 
