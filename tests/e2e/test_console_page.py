@@ -277,6 +277,18 @@ def test_a_zone_a_failure_and_a_silent_unit_show_in_the_list_and_the_table(named
     assert re.search(r"shut\nas of \d+ (s|min) ago", text_of(browser, "#unit-rows tr"))
 
 
+def test_a_name_of_digits_and_spaces_is_not_taken_for_ids(make_mesh, browser):
+    mesh = make_mesh(consoles=1, relays=3, labels={4: "2 3,"})
+    mesh.start()
+    [console] = mesh.consoles
+    open_page(browser, console)
+    eventually(lambda: browser.find_elements(By.CSS_SELECTOR, "#known-targets option"))
+    for targets in "2 3", "3 2", "2  3, 1 2":
+        send(browser, "close", targets=targets)
+        await_empty_form(browser)
+    assert [entry["targets"] for entry in console.log(3)] == [[4], [2, 3], [1, 2, 4]]
+
+
 def test_a_hand_off_that_another_console_took_first_is_overridden(mesh, browser):
     open_page(browser, mesh.consoles[0])
     browser.find_element(By.ID, "subject").send_keys("sector-3")

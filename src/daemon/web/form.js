@@ -1,6 +1,7 @@
 // The form that sends a command.
 
 import { Refusal, byId, call, element, show } from "./page.js";
+import { mayBeName } from "./roster.js";
 
 let quietSince = 0;
 let isSending = false;
@@ -43,10 +44,11 @@ export function showCondition(newestShown) {
   show("quiet-about", byId("subject").value.trim() ? "its subject has" : "its targets have");
 }
 
-// A name may have spaces in it, but plain ids need no commas.
+// A name may have spaces in it, even between digits, but plain ids need no commas.
 function targetsInForm() {
   const typed = byId("targets").value;
-  const targets = typed.split(/^[\d\s,]*$/.test(typed) ? /[\s,]/ : ",").map((target) => target.trim());
+  const areIds = (part) => /^[\d\s,]*$/.test(typed) && !mayBeName(part);
+  const targets = typed.split(",").flatMap((part) => (areIds(part) ? part.split(/\s/) : part.trim()));
   return [...new Set(targets.filter(Boolean))].sort().join(",");
 }
 

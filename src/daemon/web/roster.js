@@ -4,12 +4,17 @@ import { call, show } from "./page.js";
 
 let names = new Map();
 let loading = null;
+let hasLoaded = false;
 
 export const nameOf = (node) => names.get(node) || `node ${node}`;
+
+const folded = (name) => name.normalize("NFKC").split(/[\s_-]/).filter(Boolean).join("-");
+export const mayBeName = (text) => !hasLoaded || [...names.values()].some((name) => folded(name) === folded(text));
 
 async function fetchRoster() {
   const units = await call("v1/roster");
   names = new Map(units.filter((unit) => unit.name).map((unit) => [unit.node, unit.name]));
+  hasLoaded = true;
   const zones = [...new Set(units.flatMap((unit) => unit.zones))].sort().map((zone) => `zone:${zone}`);
   show("known-targets", ...[...zones, ...new Set(names.values())].map((target) => new Option("", target)));
 }
