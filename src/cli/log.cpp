@@ -82,7 +82,9 @@ void add_export(Command command) {
         if (!log.is_console) {
             output.note("A relay keeps no times of day and no receipts. For those, export at a console.");
         }
-        const bool lacks_end = log.known >= log.first + count;
+        // A folder that has lost all looks like that of a mesh with no command yet.
+        const bool is_unsure = count == 0 && !log.is_caught_up;
+        const bool lacks_end = is_unsure || log.known >= log.first + count;
         const bool complete = log.first == 1 && !lacks_end;
         output.result({{"entries", count},
                        {"file", options.file},
@@ -90,7 +92,9 @@ void add_export(Command command) {
                        {"first_index", log.first},
                        {"newest_index", std::max(log.known, log.first + count - 1)}},
                       fmt::format("Wrote {} entries to {}{}", count, printable(options.file.string()),
-                                  complete ? "" : ". They are only a part of the log."));
+                                  complete    ? ""
+                                  : is_unsure ? ". The mesh may have more: export at another node."
+                                              : ". They are only a part of the log."));
         return lacks_end ? ExitCode::undecided : ExitCode::ok;
     });
 }

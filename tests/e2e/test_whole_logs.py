@@ -147,3 +147,25 @@ def test_an_import_under_sudo_hands_over_what_an_interrupted_one_left(
     os.chown(bundle, service_user, service_user)
     cli("log", "import", "log.jsonl", "--bundle", bundle, "--data", "left")
     assert {path.stat().st_uid for path in [tmp_path / "left", *tmp_path.glob("left/*")]} == {service_user}
+
+
+@pytest.mark.parametrize("ruined, known", [("seal", 3), ("node.db", 0)])
+def test_a_folder_that_was_mended_out_of_reach_exports_nothing_as_whole(
+        mesh: LiveMesh, cli: Any, ruined: str, known: int) -> None:
+    console = mesh.consoles[0]
+    for text in (b"one", b"two", b"three"):
+        console.send(text, wait="delivered")
+    for node in mesh.nodes:
+        node.stop()
+    (console.data / ruined).write_bytes(b"ruined" * 1000)
+    console.start()
+    eventually(lambda: not console.status()["disk_failing"] and console.status()["alarms"])
+    running = cli("log", "export", "live.jsonl", "--data", console.data, "--stale", "--json", code=4)
+    console.stop()
+    stopped = cli("log", "export", "part.jsonl", "--data", console.data, "--bundle", console.bundle, "--json", code=4)
+    for part in (running, stopped):
+        assert (part["complete"], part["entries"], part["newest_index"]) == (False, 0, known)
+
+
+def test_an_empty_log_is_whole_at_a_node_that_has_caught_up(lone_console: LiveNode, cli: Any) -> None:
+    assert cli("log", "export", "log.jsonl", "--data", lone_console.data, "--json")["complete"]

@@ -95,7 +95,8 @@ LogExtent extent_in(const nlohmann::json& status) {
             .delivered = status.at("delivered"),
             .known = status.at("newest_index"),
             .is_refilling = status.at("entries_missing") > 0,
-            .is_console = status.at("role") == "console"};
+            .is_console = status.at("role") == "console",
+            .is_caught_up = status.value("caught_up", true)};
 }
 
 LogExtent extent_of(const SavedLog& log, const NodeConfig& config) {

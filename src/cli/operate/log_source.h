@@ -25,6 +25,7 @@ struct LogExtent {
     LogIndex known = 0;  // past `delivered` while it refills, or cannot save
     bool is_refilling = false;
     bool is_console = false;
+    bool is_caught_up = false;
 };
 
 [[nodiscard]] LogExtent log_extent(const NodeTarget& node);

@@ -14,6 +14,10 @@ std::optional<IndexRange> GapFiller::wanted() const {
     return gap_past_copy().value_or(state.gaps.ranges().front());
 }
 
+LogIndex GapFiller::newest_known() const {
+    return std::max(entry_store_.state().tip.index, copy_ ? copy_->index : 0);
+}
+
 // A copy that ends inside a gap is proved by the entry after it, so that comes first.
 std::optional<IndexRange> GapFiller::gap_past_copy() const {
     const std::optional<IndexRange> gap =

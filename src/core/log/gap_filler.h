@@ -21,6 +21,8 @@ public:
     // Uses whatever a change in the gaps has made usable.
     void advance();
 
+    // The last entry that this node knows to exist. A copy may reach past the tip.
+    [[nodiscard]] LogIndex newest_known() const;
     [[nodiscard]] std::uint64_t entries_refilled() const { return entries_refilled_; }
     [[nodiscard]] bool has_rejected_copy() const { return copy_rejected_; }
 

@@ -53,7 +53,7 @@ LogIndex SavedLog::delivered() const {
 }
 
 LogIndex SavedLog::newest() const {
-    return log_->tip().index;
+    return log_->filler().newest_known();
 }
 
 Entry SavedLog::entry(LogIndex index) {

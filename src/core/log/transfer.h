@@ -22,7 +22,7 @@ public:
 
     [[nodiscard]] LogIndex first_index() const;
     [[nodiscard]] LogIndex delivered() const;
-    [[nodiscard]] LogIndex newest() const;  // past delivered() while the log has a gap
+    [[nodiscard]] LogIndex newest() const;  // past delivered() with a gap, or an unverified copy
     // Throws if the entry is damaged.
     [[nodiscard]] Entry entry(LogIndex index);
     void finish(EntrySearch& search);  // likewise

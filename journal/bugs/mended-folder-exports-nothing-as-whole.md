@@ -1,0 +1,11 @@
+# A folder that was mended out of reach exported no entry as the whole log
+
+**Found by** the tester of the operator's tools. A stopped console had one bad sector, and was started alone, as `log export` advised. Its export then had 0 of 30 entries, `complete` and code 0.
+
+**Cause.** Damage turns the surviving entries into an unverified copy, and the log's tip goes back to 0. The export took the tip for all that the node knew of.
+
+**Fix.** The newest index counts such a copy, in the status and in a stopped folder, so the export ends with 4. So does any export of no entry from a node that has not caught up, since a ruined database leaves no copy.
+
+**Cost.** The export of a stopped node whose mesh never had a command ends with 4 too. The copy itself is not exported: nothing but the mesh can vouch for it.
+
+**Test.** `test_a_folder_that_was_mended_out_of_reach_exports_nothing_as_whole`.
