@@ -10,7 +10,14 @@
 
 **Cost.** While a mistaken `go-on` stands, the nodes that hear its side serve no checkpoints, even to their own.
 
-**Open.** A lost unit that has not heard the mesh cannot know, and still misleads an empty one. A cure must let a node give up a checkpoint that it has adopted, and none was tried. The manual says to switch such units off first.
-Expected to fail: `CatchUp.OpenBugANodeThatCannotHear…`.
+That left a lost unit that has not heard the mesh, and cannot know.
 
-**Tests.** `CatchUp.ANodeThatHearsItWasLeftBehind…` and `ANodeServesAgain…`.
+**Second fix.** A data folder that has never seen the order work delivers nothing that it fetches. It refills, forwards and answers as a voter all the same. If it then hears a history that an order to go on began, it drops its log and takes that one. Nodes of two histories no longer refill from each other, or halt for each other's tips, in either direction.
+
+**Rejected.** Taking history only from a neighbour with evidence of the order: a paused mesh may need the emptied unit's answer, or its forwarding, to resume. Keeping back at every empty log: `RestartStory.ANeighbourThatIsItselfCutOffProvesNothing` showed that this also stops a unit that was in the mesh before its first command.
+
+**Cost.** An emptied unit delivers its first entry only once it is current, and none while the order is paused or it is cut off.
+
+**Left.** A unit that kept its disk and missed the order to go on can still take given-up commands from a lost unit, if it hears that one first. To it they are accepted commands of a paused mesh. It then raises the alarm like any lost unit.
+
+**Tests.** `GivenUpHistory.*`, `ProvisionalLog.*`, `test_an_emptied_unit_that_first_hears_a_lost_one…`, `CatchUp.ANodeThatHearsItWasLeftBehind…` and `ANodeServesAgain…`. The fault search now brings destroyed voters back.

@@ -10,6 +10,6 @@
 
 **Cost.** Eight bytes in a whole checkpoint after an order to go on. A unit from a later view of the lost side must be emptied if its log is shorter, even where it does not differ.
 
-**Left, by reading.** A shorter log is still taken on trust in the very view that the order ended. So is one that an earlier order gave up, since only the last is recorded.
+That still trusted a shorter log of the ended view, or one that an earlier order gave up, until [a later fix](second-go-on-halts-running-mesh.md).
 
 **Tests.** `OrderHistories.SoDoesOneWhoseLogIsShorter…` and `AndOneWithAnotherLogOfTheSameLength`.

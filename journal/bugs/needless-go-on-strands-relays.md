@@ -5,6 +5,12 @@ Found by the tester of the order's fixes. Two relays were cut off, and `go-on` a
 It was caused by the leap of view numbers that keeps a returning unit from halting the mesh: before that, they rejoined. Their view now outranks the mesh's, and they ignore the longer log of a node that they take for left behind.
 The leap stays, since the old bug stopped a whole mesh after a rightful `go-on`, and this one takes a mistaken one.
 
-Open, and no cure has been tried. The tester suggests an alarm, and no `caught_up`, while a neighbour that was left behind has a longer log that still grows.
+**Fix.** Only the sound side can know: it refuses the other's checkpoints while its own order works. It floods a notice, and every node of both parts raises an alarm that says what to do. A part with no console also reports `cut_off`, and is not `caught_up`. All of this ends three minutes after the remedy.
 
-Test, expected to fail: `GoOnStory.OpenBugRelaysThatWentOnNeedlesslyRejoinOrSayThatTheyCannot`.
+**Rejected.** Watching for a neighbour's log that grows: an idle mesh shows none, and relays further in hear no such neighbour.
+
+**Found on the way.** A lone relay stays in the view that the order made, and so goes on offering that decision. A running mesh in the ended view kept it as its own, though it could not apply it, and could then never end that view. It now refuses such a decision.
+
+**Left.** The relays do not rejoin by themselves, and that was not tried. They would have to go back to a lower view number, which frames, notices and votes all rely on never happening. They must be emptied together.
+
+**Tests.** `NeedlessGoOn.*`.

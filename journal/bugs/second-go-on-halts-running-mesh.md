@@ -4,8 +4,13 @@ Found by the last tester of the record. A console and three relays were cut off 
 
 The second order's record replaces the first's, so the running mesh's shorter log passes for a part of the ended view's.
 
-Open, and no cure has been tried. The tester suggests demanding equal tips whenever the reader's view lies before an earlier order's leap.
+**Fix.** Views record the last eight orders, each with the history that it ended. A node is judged by the order that ended its own history. In the ended view itself, each of its sources' last commands must be one that the order kept, so no shorter log is taken on trust.
+The leap now depends on the decision's hash, so orders at two sides of a cut give different numbers. Two orders seconds apart in one connected field, which a lead suspected, made one history at every gap tried.
 
-Test, expected to fail: `OrderHistories.OpenBugASecondOrderToGoOnKeepsOutWhatTheFirstDid`.
+**Rejected.** Demanding equal tips before an earlier leap: a sound unit that was off through two orders would have to be emptied.
+
+**Cost.** About 30 bytes for each order, and 4 for each console, in a whole checkpoint. Full labels are up to two bytes longer still after an order. A unit that missed over eight must be emptied. About one in a hundred pairs of rival orders lead to numbers within 50,000 of each other; the nodes where those sides meet then halt, as at any fork.
+
+**Tests.** `OrderHistories.ASecondOrderToGoOnKeepsOutWhatTheFirstDid`, `Histories.*`, `GoOnStory.OrdersAtBothSidesOfACut…` and `TwoStandIns`.
 
 The same tester saw `in_doubt` last for good at a console that started at the present. That is the true answer, since it cannot search what it skipped, and the manual now says so.

@@ -27,6 +27,8 @@ PauseCause cause_of(Pause pause) {
             return PauseCause::voters;
         case Pause::changing_view:
             return PauseCause::view_change;
+        case Pause::stranded:
+            return PauseCause::cut_off;
         default:
             return PauseCause::refilling;
     }

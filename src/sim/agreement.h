@@ -32,6 +32,14 @@ public:
     // An age counts from the stamping, or for a command with targets from its submission. It may be too
     // large.
     void aged(const Entry& entry, const Freshness& freshness, TrueTime now) const;
+    // An order to go on gave up the entries past that index, so nobody may deliver them any more.
+    void give_up_after(LogIndex last) {
+        log_.resize(last);
+        hashes_.resize(last);
+        verdicts_.resize(last);
+        births_.resize(last);
+        awaited_.clear();
+    }
     // Hosts tell it of every view and every write.
     [[nodiscard]] SavedCopies& copies() { return copies_; }
     // A second copy of this console runs, so one may send what the other calls unsent.

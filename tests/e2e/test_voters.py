@@ -1,5 +1,7 @@
 """What the operator's tools say about voters that are missing or needed."""
 
+import shutil
+
 from live_mesh import PATIENCE_S, eventually
 
 
@@ -34,7 +36,8 @@ def test_go_on_refuses_to_discard_voters_that_answer_and_takes_a_corrected_order
     console.send(b"after")
 
 
-def test_a_unit_whose_log_went_further_than_the_order_to_go_on_halts_nobody_else(mesh, cli):
+def give_up_a_command(mesh, cli):
+    """Console 1 and three relays accept it and are switched off. The others go on without them."""
     stray, console = mesh.consoles
     gone, survivors = mesh.relays[:3], [console, *mesh.relays[3:]]
     console.send(b"before")
@@ -53,13 +56,37 @@ def test_a_unit_whose_log_went_further_than_the_order_to_go_on_halts_nobody_else
     cli("go-on", "--data", console.data, "--view", console.status()["view"], "--gone", ",".join(map(str, ids)),
         "--timeout", PATIENCE_S)
     console.send(b"after")
+    return stray, gone, survivors
 
+
+def test_a_unit_whose_log_went_further_than_the_order_to_go_on_halts_nobody_else(mesh, cli):
+    stray, _, survivors = give_up_a_command(mesh, cli)
+    console = survivors[0]
     stray.start()
     eventually(lambda: any("wrong side" in alarm for alarm in stray.status()["alarms"]))
     console.send(b"beside the stray")
     for node in survivors:
         assert node.texts(3) == ["before", "after", "beside the stray"]
         assert not node.status()["halted"]
+
+
+def test_an_emptied_unit_that_first_hears_a_lost_one_delivers_only_the_log_that_went_on(mesh, cli):
+    stray, (emptied, *_), survivors = give_up_a_command(mesh, cli)
+    for node in survivors:
+        node.kill()
+    shutil.rmtree(emptied.data)
+    stray.start()
+    emptied.start()
+
+    def has_fetched_all():
+        status = emptied.status()
+        return status["newest_index"] == 2 and status["entries_missing"] == 0
+
+    eventually(has_fetched_all)
+    for node in survivors:
+        node.start()
+    survivors[0].send(b"together again")
+    assert emptied.texts(2) == ["before", "after"]
 
 
 def test_go_on_discards_no_running_voters_at_a_node_that_has_just_started(make_mesh, cli):

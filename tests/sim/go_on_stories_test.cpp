@@ -1,6 +1,7 @@
 // A mesh has lost its quorum, and the authority orders it to go on.
 #include <fmt/core.h>
 
+#include "core/order/order_status.h"
 #include "scenario/provisioning.h"
 #include "sim/simulated_register.h"
 #include "sim/stories.h"
@@ -30,6 +31,11 @@ protected:
         std::vector<NodeId> gone(voters.begin(), voters.begin() + static_cast<std::ptrdiff_t>(count));
         std::ranges::for_each(gone, [&](NodeId voter) { mesh.crash(voter); });
         return gone;
+    }
+
+    void empty(NodeId one) {
+        mesh.crash(one);
+        mesh.act(ActionKind::wipe_disk, one);
     }
 
     void cut_power() {
@@ -179,25 +185,211 @@ TEST_F(GoOnStory, OpenBugWithoutAMajorityThatRunsElsewhereSplitsTheLog) {
     });
 }
 
-TEST_F(GoOnStory, OpenBugRelaysThatWentOnNeedlesslyRejoinOrSayThatTheyCannot) {
-    std::vector<NodeId> apart = nodes(3, 24);
-    std::erase_if(apart, [&](NodeId one) { return std::ranges::count(voters, one) > 0; });
-    apart.resize(2);
-    mesh.run_for(5s);
-    mesh.cut(FaultKind::partition, apart);
-    for (int change = 0; change < 3; ++change) {
+// Two relays are cut off, and the voters run on without them.
+class NeedlessGoOn : public GoOnStory {
+protected:
+    void SetUp() override {
+        GoOnStory::SetUp();
+        apart = nodes(3, 24);
+        std::erase_if(apart, [&](NodeId one) { return std::ranges::count(voters, one) > 0; });
+        apart.resize(2);
+        mesh.run_for(5s);
+        mesh.cut(FaultKind::partition, apart);
+    }
+
+    void restart_a_console() {
         mesh.crash(node(2));
         mesh.run_for(30s);
         mesh.boot(node(2));
         mesh.run_for(30s);
+    }
+
+    bool says_split(NodeId one) {
+        return std::ranges::count(mesh.status(one).alarms, describe(Alarm::split)) > 0;
+    }
+
+    void expect_emptying_to_mend_it() {
+        std::ranges::for_each(apart, [&](NodeId one) { empty(one); });
+        std::ranges::for_each(apart, [&](NodeId one) { mesh.boot(one); });
+        EXPECT_TRUE(makes_progress(mesh, 120s));
+        mesh.run_for(5min);
+        for (const NodeId one : mesh.running()) {
+            EXPECT_THAT(mesh.status(one).alarms, IsEmpty());
+        }
+    }
+
+    std::vector<NodeId> apart;
+};
+
+TEST_F(NeedlessGoOn, EveryNodeSaysThatTheMeshIsSplitAndTheRelaysThatTheyAreCutOff) {
+    for (int change = 0; change < 3; ++change) {
+        restart_a_console();
     }
     go_on(apart.front(), voters);
     mesh.submit(node(1), "close");
     mesh.run_for(20s);
     mesh.heal();
     mesh.run_for(2min);
-    const NodeStatus relay = mesh.status(apart.front());
-    expect_open_bug([&] { EXPECT_TRUE(relay.delivered == mesh.status(node(1)).delivered || relay.pause); });
+    for (int look = 0; look < 30; ++look) {
+        for (const NodeId one : mesh.running()) {
+            const NodeStatus status = mesh.status(one);
+            const bool is_apart = std::ranges::count(apart, one) > 0;
+            ASSERT_TRUE(says_split(one)) << status.summary;
+            ASSERT_EQ(status.pause.has_value(), is_apart) << status.summary;
+            ASSERT_NE(status.caught_up, is_apart);
+        }
+        mesh.run_for(20s);
+    }
+    expect_emptying_to_mend_it();
+}
+
+// A lone relay stays in the view that the order made, so it goes on offering that decision.
+TEST_F(NeedlessGoOn, TheMeshStillEndsTheViewThatTheOrderEndedElsewhere) {
+    mesh.crash(apart.back());
+    go_on(apart.front(), voters);
+    mesh.submit(node(1), "close");
+    mesh.run_for(10s);
+    mesh.heal();
+    mesh.run_for(60s);
+    ASSERT_EQ(mesh.status(node(1)).view, view);
+    restart_a_console();
+    const Mesh::Label command = mesh.submit(node(2), "open");
+    EXPECT_TRUE(mesh.run_until([&] { return mesh.submitted().at(command).accepted_at.has_value(); }, 30s));
+    expect_emptying_to_mend_it();
+}
+
+TEST_F(GoOnStory, OrdersAtBothSidesOfACutLeadToViewsFarApart) {
+    mesh.run_for(5s);
+    destroy(voters_max);
+    const NodeId relay = mesh.running().back();
+    mesh.cut(FaultKind::partition, {relay});
+    office.order_to_go_on(relay, voters);
+    go_on(node(1), voters);
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(relay).view > view; }, 60s));
+    EXPECT_TRUE(are_of_two_histories(mesh.status(relay).view, mesh.status(node(1)).view));
+}
+
+class TwoStandIns : public GoOnStory, public testing::WithParamInterface<int> {};
+
+TEST_P(TwoStandIns, OrdersThatAreSecondsApartMakeOneHistory) {
+    destroy(voters_max);
+    mesh.submit(node(1), "close");
+    mesh.run_for(60s);
+    const std::vector<NodeId> left = mesh.running();
+    office.order_to_go_on(left.back(), voters);
+    mesh.run_for(GetParam() * 1s);
+    office.order_to_go_on(left.at(2), voters);
+    expect_whole_again();
+    EXPECT_EQ(find_breach(mesh, left), std::nullopt);
+}
+
+INSTANTIATE_TEST_SUITE_P(GoOnStory, TwoStandIns, testing::Range(0, 15, 2));
+
+TEST_F(GoOnStory, AnEmptiedUnitDeliversWithEveryConsoleOff) {
+    mesh.run_for(5s);
+    const LogIndex entries = mesh.delivered_count(node(1));
+    mesh.crash(node(1));
+    mesh.crash(node(2));
+    for (const NodeId relay : {node(23), node(24)}) {
+        empty(relay);
+        mesh.boot(relay);
+        EXPECT_TRUE(mesh.run_until([&] { return mesh.delivered_count(relay) == entries; }, 60s));
+        mesh.run_for(5min);
+    }
+}
+
+// Five voters and console 2 accept commands that nobody else hears of, and are lost. The rest go on.
+class GivenUpHistory : public GoOnStory {
+protected:
+    void SetUp() override {
+        GoOnStory::SetUp();
+        mesh.run_for(5s);
+        const LogIndex kept = mesh.delivered_count(node(1));
+        std::vector<NodeId> apart(voters.begin(), voters.begin() + 5);
+        apart.push_back(node(2));
+        mesh.cut(FaultKind::partition, apart);
+        for (int command = 0; command < 20; ++command) {
+            mesh.submit(node(2), fmt::format("given up {}", command));
+        }
+        ASSERT_TRUE(mesh.run_until([&] { return mesh.delivered_count(voters[0]) == kept + 20; }, 90s));
+        lost = destroy(5);
+        mesh.crash(node(2));
+        mesh.heal();
+        mesh.host(node(1)).agreement().give_up_after(kept);
+        go_on(node(1), lost);
+        ASSERT_TRUE(makes_progress(mesh, 90s));
+    }
+
+    // It starts beside a lost unit, and neither hears the mesh.
+    void mislead(NodeId emptied) {
+        mesh.cut(FaultKind::partition, {lost[0], emptied});
+        mesh.boot(lost[0]);
+        empty(emptied);
+        mesh.boot(emptied);
+    }
+
+    void expect_in_the_mesh(NodeId emptied) {
+        std::vector<NodeId> sound = mesh.running();
+        std::erase(sound, lost[0]);
+        mesh.run_for(90s);
+        EXPECT_EQ(mesh.status(emptied).view, mesh.status(node(1)).view);
+        EXPECT_EQ(demand_progress(mesh, sound, 90s, {}), std::nullopt);
+        for (const NodeId one : sound) {
+            EXPECT_THAT(mesh.status(one).alarms, IsEmpty());
+        }
+        EXPECT_THAT(mesh.status(lost[0]).alarms, ElementsAre(describe(Alarm::views_conflict)));
+    }
+
+    std::vector<NodeId> lost;
+};
+
+TEST_F(GivenUpHistory, AnEmptiedUnitDeliversNoneOfItAndLeavesItForTheMeshs) {
+    mislead(lost[1]);
+    mesh.run_for(3min);
+    ASSERT_EQ(mesh.status(lost[1]).tip, mesh.status(lost[0]).tip);
+    EXPECT_EQ(mesh.delivered_count(lost[1]), 0U);
+    mesh.heal();
+    expect_in_the_mesh(lost[1]);
+}
+
+TEST_F(GivenUpHistory, AlsoIfItRestartsMeanwhile) {
+    mislead(lost[1]);
+    mesh.run_for(60s);
+    ASSERT_EQ(mesh.status(lost[1]).tip, mesh.status(lost[0]).tip);
+    mesh.crash(lost[1]);
+    mesh.boot(lost[1]);
+    mesh.run_for(60s);
+    mesh.heal();
+    expect_in_the_mesh(lost[1]);
+}
+
+TEST_F(GivenUpHistory, AlsoIfItHearsTheMeshInTheMiddleOfItsRefill) {
+    mislead(lost[1]);
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(lost[1]).entries_refilled > 0; }, 60s));
+    ASSERT_GT(mesh.status(lost[1]).entries_missing, 0U);
+    mesh.heal();
+    expect_in_the_mesh(lost[1]);
+}
+
+TEST_F(GivenUpHistory, AlsoIfItStartsAtThePresent) {
+    mislead(lost[1]);
+    mesh.call(lost[1], [](Node& relay, Instant now) { relay.start_at_present(now); });
+    mesh.run_for(60s);
+    ASSERT_EQ(mesh.status(lost[1]).first_index, mesh.status(lost[0]).tip.index + 1);
+    mesh.heal();
+    expect_in_the_mesh(lost[1]);
+    EXPECT_GT(mesh.status(lost[1]).first_index, 1U);
+}
+
+TEST_F(GivenUpHistory, AlsoIfItIsAConsole) {
+    mislead(node(2));
+    mesh.run_for(60s);
+    ASSERT_EQ(mesh.status(node(2)).tip, mesh.status(lost[0]).tip);
+    mesh.heal();
+    const Mesh::Label command = mesh.submit(node(2), "open");
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.submitted().at(command).accepted_at.has_value(); }, 90s));
+    mesh.run_for(30s);
+    EXPECT_EQ(mesh.delivered(node(2)), mesh.delivered(node(1)));
 }
 
 TEST_F(GoOnStory, NotByAnotherKeysOrderOrOneForAnotherView) {

@@ -54,8 +54,12 @@ public:
     [[nodiscard]] std::optional<Instant> hello_due() const override;
     [[nodiscard]] bool wants_own_slot(Instant now) const override { return passenger_.wants_own_slot(now); }
 
+    // It has seen the order work since it started.
+    [[nodiscard]] bool is_current() const { return owed_.has_value(); }
     // Its applications have been given every entry that any node had delivered when this boot began.
-    [[nodiscard]] bool is_caught_up() const { return owed_ && log_.delivered() >= *owed_; }
+    [[nodiscard]] bool is_caught_up() const {
+        return owed_ && log_.delivered() >= *owed_ && !order_.is_stranded();
+    }
     [[nodiscard]] const TrustedTime& time() const { return time_; }
     [[nodiscard]] Freshness freshness(Instant now, Stamp mesh_time, const Entry& entry, int slowdown) const;
     // The entry would read as expired only for want of a time that this node may yet be given.

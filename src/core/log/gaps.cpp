@@ -24,6 +24,13 @@ void Gaps::remove_through(LogIndex index) {
     }
 }
 
+void Gaps::remove_after(LogIndex index) {
+    std::erase_if(ranges_, [&](const IndexRange& range) { return range.first > index; });
+    if (!ranges_.empty()) {
+        ranges_.back().last = std::min(ranges_.back().last, index);
+    }
+}
+
 std::optional<IndexRange> Gaps::around(LogIndex index) const {
     const auto range = std::ranges::lower_bound(ranges_, index, {}, &IndexRange::last);
     return range != ranges_.end() && range->first <= index ? std::optional{*range} : std::nullopt;

@@ -12,6 +12,7 @@ class Gaps {
 public:
     void add(IndexRange range);
     void remove_through(LogIndex index);
+    void remove_after(LogIndex index);
 
     [[nodiscard]] std::optional<IndexRange> around(LogIndex index) const;
     [[nodiscard]] bool empty() const { return ranges_.empty(); }

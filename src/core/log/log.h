@@ -25,6 +25,8 @@ public:
     [[nodiscard]] bool is_whole() const override;
     [[nodiscard]] std::optional<LogIndex> first_missing() const override;
     [[nodiscard]] bool has_given_up_past() const override { return state().base.index > 0 && !is_halted(); }
+    [[nodiscard]] bool is_provisional() const override;
+    void start_over() override;
     [[nodiscard]] Stamp stamp_before(LogIndex index) override;
     void rebuild(std::span<const SkippedMessage> messages) override;
 
@@ -34,6 +36,8 @@ public:
     void hear_entry(LogIndex index, ByteView packed) override { filler_.hear(index, packed); }
     void hear_tip(NodeId neighbour, LogPosition theirs) override;
 
+    // Until this data folder has seen the order work, an empty log keeps back what it fetches.
+    void set_has_seen_order(bool has_seen);
     // Gives up whatever is missing, now and when the node first learns where the mesh's log ends.
     void start_at_present();
     // It has learnt that. An order that stayed armed would skip what a later outage makes it miss.
@@ -80,6 +84,7 @@ private:
     void append_entry(StoredEntry entry);
     [[nodiscard]] std::optional<StoredEntry> entry_before(LogIndex index);
     void skip_gaps();
+    [[nodiscard]] bool keeps_back(LogIndex index) const;
     [[nodiscard]] bool judge_next();
     [[nodiscard]] bool lacks_end_of_pack(LogIndex index, const StoredEntry& entry) const;
     [[nodiscard]] bool take_in_order(LogIndex index, const StoredEntry& entry);
@@ -90,8 +95,10 @@ private:
     EntryStore entry_store_;
     GapFiller filler_;
     Conditions conditions_;
+    LogState blank_;
     LogIndex inherited_;
     bool late_start_ordered_;
+    bool has_seen_order_ = true;
     bool has_heard_mesh_ = false;  // in this boot
     LogIndex highest_tip_heard_ = 0;
     std::uint64_t damage_seen_ = 0;

@@ -88,6 +88,7 @@ std::pair<std::string, Bytes> encode_last_named(NameKey key, LogIndex index) {
 std::optional<LogRecords> decode_log_records(const NodeConfig& config, const Records& records) {
     LogRecords log{.state = blank_state(config),
                    .late_start_ordered = records.contains(log_late_start_key),
+                   .blank = blank_state(config),
                    .inherited = config.inheritance.entries};
     for (const auto& [key, bytes] : records) {
         BitReader in{bytes};

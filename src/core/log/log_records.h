@@ -38,6 +38,7 @@ struct LogRecords {
     std::map<NameKey, LogIndex> last_named;  // each key's last entry in the judged prefix
     std::optional<LogPosition> copy;
     bool late_start_ordered = false;
+    LogState blank;          // as in an empty folder
     LogIndex inherited = 0;  // the entries of the mesh that this one succeeds
 };
 

@@ -133,13 +133,24 @@ void read(BitReader& in, Source& source) {
     }
 }
 
+void write(BitWriter& out, const Resumption& resumption) {
+    write_all(out, resumption.follows, resumption.ended, resumption.view, resumption.ends,
+              resumption.tip.index);
+    out.bits(resumption.tip.hash, hash_bits);
+}
+
+void read(BitReader& in, Resumption& resumption) {
+    read_all(in, resumption.follows, resumption.ended, resumption.view, resumption.ends,
+             resumption.tip.index);
+    resumption.tip.hash = in.bits(hash_bits);
+}
+
 void write(BitWriter& out, const View& view) {
     out.bits(view.name, name_bits);
     write_all(out, view.number, view.start);
-    if (view.resumption) {
+    if (!view.resumptions.empty()) {
         out.number(goes_on_mark);
-        write_all(out, view.resumption->view, view.resumption->tip.index);
-        out.bits(view.resumption->tip.hash, hash_bits);
+        write(out, view.resumptions);
     }
     write_ends(out, view.ends);
     write_all(out, view.sources, view.source_indexes_changed, view.voters);
@@ -148,11 +159,9 @@ void write(BitWriter& out, const View& view) {
 void read(BitReader& in, View& view) {
     view.name = static_cast<std::uint32_t>(in.bits(name_bits));
     read_all(in, view.number, view.start);
-    view.resumption.reset();
+    view.resumptions.clear();
     if (take_mark(in, goes_on_mark)) {
-        Resumption& resumption = view.resumption.emplace();
-        read_all(in, resumption.view, resumption.tip.index);
-        resumption.tip.hash = in.bits(hash_bits);
+        read(in, view.resumptions, resumptions_max);
     }
     read_ends(in, view.ends);
     read_all(in, view.sources, view.source_indexes_changed);

@@ -51,12 +51,17 @@ struct Source {
     }
 };
 
-// Where an order to go on last took effect. The log there includes what that order kept of the
+// Where an order to go on took effect. The log there includes what that order kept of the
 // pending commands, so a history that was given up may be shorter, and yet differ.
 struct Resumption {
+    ViewNumber follows = 0;  // the view of the one before, or 0
+    ViewNumber ended = 0;
     ViewNumber view = 0;
-    LogPosition tip;  // at that view's start
+    std::vector<Stamp> ends;  // by source index of the ended view: it kept the messages up to here
+    LogPosition tip;          // at the new view's start
 };
+// A node that has missed more must be emptied.
+inline constexpr std::size_t resumptions_max = 8;
 
 struct View {
     ViewNumber number = 0;
@@ -65,8 +70,8 @@ struct View {
     std::vector<Source> sources;  // by source index
     std::vector<Member> voters;   // by voter index
     SourceSet source_indexes_changed = 0;
-    std::vector<Stamp> ends;               // as in the decision that made it, but not relative
-    std::optional<Resumption> resumption;  // set when that view is reached
+    std::vector<Stamp> ends;              // as in the decision that made it, but not relative
+    std::vector<Resumption> resumptions;  // oldest first; each is added when its view is reached
 
     [[nodiscard]] bool has_source(std::size_t source_index) const {
         return source_index < sources.size() && sources[source_index].member.node != no_node;

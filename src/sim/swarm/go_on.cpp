@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "sim/progress.h"
 #include "sim/swarm/draw.h"
 #include "sim/swarm/plot_field.h"
 
@@ -48,6 +49,7 @@ std::vector<NodeId> GoOnOperator::destroy_voters(Duration limit) {
         watch_.say(voter, "is destroyed");
         mesh_.crash(voter);
     }
+    destroyed_ = gone;
     const auto is_gone = [&](NodeId node) { return std::ranges::count(gone, node) > 0; };
     // Nobody is quicker to walk the field, and by then the survivors agree on their view.
     constexpr Duration look_gap = 30s;
@@ -63,6 +65,33 @@ std::vector<NodeId> GoOnOperator::destroy_voters(Duration limit) {
         office_.order_to_go_on(console, gone);
     }
     return mesh_.running();
+}
+
+void GoOnOperator::start_empty(NodeId node) {
+    watch_.say(node, "is emptied");
+    mesh_.crash(node);
+    mesh_.act(ActionKind::wipe_disk, node);
+    mesh_.boot(node);
+}
+
+std::optional<std::string> GoOnOperator::bring_back_voters(Duration limit,
+                                                           const std::set<NodeId>& forgetful) {
+    if (destroyed_.empty()) {
+        return std::nullopt;
+    }
+    for (const NodeId voter : destroyed_) {
+        watch_.say(voter, "is found");
+        random_.chance(0.4) ? start_empty(voter) : mesh_.boot(voter);
+        mesh_.run_for(random_.between(0s, 5s));
+    }
+    mesh_.run_for(60s);
+    for (const NodeId voter : destroyed_) {
+        if (find_breach(mesh_, {voter})) {
+            start_empty(voter);
+        }
+    }
+    const std::optional<std::string> problem = demand_progress(mesh_, mesh_.running(), limit, forgetful);
+    return problem ? problem : find_breach(mesh_, mesh_.running());
 }
 
 }  // namespace emberline

@@ -18,13 +18,20 @@ public:
     void misjudge_at(NodeId node);
     // Destroys relays that vote, and gives orders until the view has none of them. Returns the other nodes.
     [[nodiscard]] std::vector<NodeId> destroy_voters(Duration limit);
+    // Those relays turn up again, some with their disks and some emptied, in any order. One that raises an
+    // alarm is emptied too. Returns what is wrong, unless all then have the log.
+    [[nodiscard]] std::optional<std::string> bring_back_voters(Duration limit,
+                                                               const std::set<NodeId>& forgetful);
 
 private:
+    void start_empty(NodeId node);
+
     const Plot& plot_;
     Mesh& mesh_;
     Watch& watch_;
     SimulatedRegister office_;
     Random random_;
+    std::vector<NodeId> destroyed_;
 };
 
 }  // namespace emberline

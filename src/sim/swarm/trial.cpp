@@ -85,6 +85,9 @@ private:
             result_.failure = fmt::format("{} s after the heal, {}", recovery_limit / 1s, *problem);
         }
         result_.recovery = mesh_.now() - healed;
+        if (!problem) {
+            result_.failure = go_on_.bring_back_voters(recovery_limit, forgetful_);
+        }
     }
 
     // Damage may lie unnoticed until the last whole copy of that entry has been shut out.

@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "core/order/mesh.h"
-#include "support/open_bug.h"
 
 namespace emberline::order_test {
 namespace {
@@ -318,7 +317,7 @@ TEST_F(OrderHistories, AndOtherwiseKeepsItsLogAndRaisesAnAlarm) {
     EXPECT_THAT(burnt.status(1).alarms, Contains(Alarm::views_conflict));
 }
 
-TEST_F(OrderHistories, OpenBugASecondOrderToGoOnKeepsOutWhatTheFirstDid) {
+TEST_F(OrderHistories, ASecondOrderToGoOnKeepsOutWhatTheFirstDid) {
     ASSERT_TRUE(burnt.run_until_accepted(burnt.submit(0), 10s));
     burnt.run_for(2s);
     go_on();
@@ -329,7 +328,7 @@ TEST_F(OrderHistories, OpenBugASecondOrderToGoOnKeepsOutWhatTheFirstDid) {
     ASSERT_TRUE(mesh.run_until(60s, [&] { return mesh.status(0).view > view + 1000; }));
     burnt.witness() = mesh.witness();
     burnt.order(1).adopt(burnt.now(), mesh.order(0).checkpoint(false));
-    expect_open_bug([&] { EXPECT_NE(burnt.status(1).view, mesh.status(0).view); });
+    EXPECT_NE(burnt.status(1).view, mesh.status(0).view);
 }
 
 TEST_F(OrderHistories, SoDoesOneWhoseLogIsShorterOnlyByWhatTheOrderToGoOnPutInOrder) {
