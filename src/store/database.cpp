@@ -20,6 +20,8 @@ constexpr const char* settings =
     "PRAGMA page_size = 1024; PRAGMA synchronous = FULL; PRAGMA cache_size = -128;"
     "PRAGMA journal_size_limit = 1048576; PRAGMA cell_size_check = ON; PRAGMA secure_delete = OFF";
 constexpr int journal_pages_max = 950;
+// A node asks for haste only so many times in a row, so this is reached only under a flood.
+constexpr int hurried_journal_pages_max = 16 * journal_pages_max;
 constexpr const char* schema =
     "CREATE TABLE records (key BLOB PRIMARY KEY, value BLOB) WITHOUT ROWID;"
     "CREATE TABLE entries (place INTEGER PRIMARY KEY, value BLOB)";
@@ -125,8 +127,8 @@ void Database::empty_journal() {
     checkpoint("PRAGMA wal_checkpoint(TRUNCATE)");
 }
 
-void Database::recycle_long_journal() {
-    if (connection_.journal_pages() >= journal_pages_max) {
+void Database::recycle_long_journal(bool is_hurried) {
+    if (connection_.journal_pages() >= (is_hurried ? hurried_journal_pages_max : journal_pages_max)) {
         checkpoint("PRAGMA wal_checkpoint(RESTART)");
     }
 }

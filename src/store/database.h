@@ -31,7 +31,8 @@ public:
     // Writes all that the write-ahead log holds into the database, syncs that, and empties the log.
     void empty_journal();
     // Likewise if the log has grown long, but the next commit overwrites it, which spares the flash.
-    void recycle_long_journal();
+    // That takes three more syncs, so a hurried write puts up with a much longer log.
+    void recycle_long_journal(bool is_hurried);
     // Closing it will then write and remove nothing.
     void abandon() noexcept { connection_.abandon(); }
     // Makes the changes whole or not at all, and returns once they are synced.

@@ -452,6 +452,8 @@ void Store::settle() {
 }
 
 void Store::commit(const WriteBatch& batch) {
+    // First, so that this write also bears the sync that starts the journal over.
+    writer_->recycle_long_journal(batch.is_hurried);
     Seal next = seal_;
     next.format = disk_format_version;
     ++next.commits;
@@ -485,7 +487,6 @@ void Store::commit(const WriteBatch& batch) {
     } else {
         seal_copy_->write(seal_);
     }
-    writer_->recycle_long_journal();
     require_files();
 }
 

@@ -70,19 +70,5 @@ TEST(OpenBug, AConsoleThatCrashesDelaysNobodyElse) {
     expect_open_bug([&] { EXPECT_LE(longest_wait_of_the_others(mesh), 2); });
 }
 
-// A card that is always this slow delays only its own console, since that can foresee it.
-TEST(OpenBug, AConsoleWhoseCardIsSlowNowAndThenDelaysNobodyElse) {
-    Scenario scenario = field(grid_of(25), 2);
-    add_load(scenario, nodes(1, 2), 10, 0s, 120s);
-    for (TrueTime at = 5s; at < 120s; at += 12s) {
-        scenario.faults.push_back(
-            {.at = at, .until = at + 1s, .kind = FaultKind::slow_disk, .nodes = {node(1)}, .sync_time = 4s});
-    }
-    Mesh mesh{scenario};
-    warm_up(mesh);
-    mesh.run_for(130s);
-    expect_open_bug([&] { EXPECT_LE(longest_wait_of_the_others(mesh), 2); });
-}
-
 }  // namespace
 }  // namespace emberline

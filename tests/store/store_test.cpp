@@ -628,6 +628,26 @@ TEST_F(StoreTest, TakesABadSectorForDamageAndMovesOffIt) {
     }
 }
 
+TEST_F(StoreTest, AHurriedWriteLeavesALongJournalToTheNextUnhurriedOne) {
+    Store store = open();
+    LogIndex last = 0;
+    const auto syncs_of_write = [&](std::size_t bytes, bool is_hurried) {
+        disk.synced.clear();
+        store.write({.entries = {{++last, Bytes(bytes, 1)}}, .is_hurried = is_hurried});
+        return disk.synced.size();
+    };
+    constexpr std::size_t fills_the_journal = 1'000'000;
+    syncs_of_write(1, false);
+    const std::size_t usual = syncs_of_write(1, false);
+    EXPECT_EQ(syncs_of_write(fills_the_journal, true), usual);
+    EXPECT_EQ(syncs_of_write(1, true), usual);
+    EXPECT_GT(syncs_of_write(1, false), usual);
+    EXPECT_EQ(syncs_of_write(1, true), usual);
+
+    syncs_of_write(16 * fills_the_journal, true);
+    EXPECT_GT(syncs_of_write(1, true), usual) << "the journal has a limit all the same";
+}
+
 TEST_F(StoreTest, ReadsEverySavedEntryWhileAnotherThreadWrites) {
     constexpr LogIndex count = 600;  // enough for the journal to start over
     Store store = open();

@@ -19,6 +19,8 @@ public:
     [[nodiscard]] std::optional<WriteId> under_way() const {
         return under_way_ ? std::optional{under_way_->id} : std::nullopt;
     }
+    [[nodiscard]] bool is_hurried() const { return under_way_ && under_way_->is_hurried; }
+    void hurry_next() { open_.is_hurried = true; }
     // An entry that is not yet durable, or null.
     [[nodiscard]] const Bytes* find_entry(LogIndex index) const;
     [[nodiscard]] std::size_t unsaved_entries() const {

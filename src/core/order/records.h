@@ -42,6 +42,8 @@ public:
 
     [[nodiscard]] bool is_durable(WriteId write) const { return writes_.is_durable(write); }
     [[nodiscard]] std::optional<WriteId> under_way() const { return writes_.under_way(); }
+    [[nodiscard]] bool is_hurried() const { return writes_.is_hurried(); }
+    void hurry_next_write() { writes_.hurry_next(); }
     [[nodiscard]] bool is_failing() const { return writes_.is_failing(); }
 
 private:

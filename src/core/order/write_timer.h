@@ -1,6 +1,9 @@
 #pragma once
 
+#include <deque>
+
 #include "core/order/records.h"
+#include "core/order/timers.h"
 
 namespace emberline::ordering {
 
@@ -8,21 +11,38 @@ namespace emberline::ordering {
 // that far ahead, and then delays only its own commands.
 class WriteTimer {
 public:
-    explicit WriteTimer(const RecordKeeper& records) : records_(records) {}
+    explicit WriteTimer(RecordKeeper& records) : records_(records) {}
 
     [[nodiscard]] bool has_news() const { return records_.under_way() != timed_; }
-    void update(Instant now);
-    // False while the write under way may take any time: it is late, or the last one is long past.
+    // Without `others_wait` nobody gains by an allowance for a write that may be slow.
+    void update(Timers& timers, bool others_wait);
+    // Call it with each stamp.
+    void expect_message();
+    // False while the write under way may take any time: it is late, the last one is long past, or the store
+    // may be tidying up.
     [[nodiscard]] bool can_foresee() const { return can_foresee_; }
     // How far ahead to stamp now; 0 with a disk of the usual speed.
     [[nodiscard]] Stamp lead(Instant now) const;
 
 private:
-    const RecordKeeper& records_;
+    struct Stall {
+        Instant ended;
+        Duration length;
+    };
+
+    void measure(Instant now);
+    [[nodiscard]] bool is_evenly_slow() const;
+    [[nodiscard]] bool owes_rest() const;
+
+    RecordKeeper& records_;
     std::optional<WriteId> timed_;
+    bool is_hurried_ = false;  // of the timed write, like the next
+    bool ran_meanwhile_ = false;
     Instant since_;
     Instant measured_ = Instant::min();
     std::array<Duration, 2> last_times_{};
+    std::deque<Stall> stalls_;  // of late, each shorter than the one before
+    int hurried_in_a_row_ = 0;
     bool can_foresee_ = true;
 };
 

@@ -17,6 +17,7 @@ struct WriteBatch {
     WriteId id = 0;
     std::map<std::string, std::optional<Bytes>> records;  // no value: erase it
     std::map<LogIndex, Bytes> entries;
+    bool is_hurried = false;  // other nodes count on its taking the usual time, so tidying up should wait
 };
 
 using Records = std::map<std::string, Bytes>;

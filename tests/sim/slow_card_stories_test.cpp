@@ -1,0 +1,49 @@
+// A console whose card stalls for 4 s, every 12 s.
+#include "sim/stories.h"
+#include "support/open_bug.h"
+
+namespace emberline {
+namespace {
+
+constexpr TrueTime first_stall = 5s;
+constexpr Duration stall_gap = 12s;
+
+struct Waits {  // the longest, in seconds
+    double own = 0;
+    double others = 0;
+};
+
+Waits waits_of_commands_sent_from(TrueTime from) {
+    Scenario scenario = field(grid_of(25), 2);
+    add_load(scenario, nodes(1, 2), 10, 0s, 120s);
+    for (TrueTime at = first_stall; at < 120s; at += stall_gap) {
+        scenario.faults.push_back(
+            {.at = at, .until = at + 1s, .kind = FaultKind::slow_disk, .nodes = {node(1)}, .sync_time = 4s});
+    }
+    Mesh mesh{scenario};
+    warm_up(mesh);
+    mesh.run_for(130s);
+    Waits waits;
+    for (const auto& [label, command] : mesh.submitted()) {
+        if (command.at >= from) {
+            double& longest = command.console == node(1) ? waits.own : waits.others;
+            longest = std::max(longest, to_seconds(command.accepted_at.value_or(mesh.now()) - command.at));
+        }
+    }
+    return waits;
+}
+
+TEST(SlowCardStory, ACardThatHasStalledBeforeDelaysOnlyItsOwnConsole) {
+    const Waits waits = waits_of_commands_sent_from(first_stall + stall_gap - 2s);
+    EXPECT_LE(waits.others, 2.5);  // they share the channel with the rush of commands that follows a stall
+    EXPECT_LE(waits.own, 30);
+}
+
+// Nothing foretells it, and its stamp can be neither given up nor sent unsaved: journal/bugs/ has the reasons.
+TEST(OpenBug, TheFirstStallOfAConsolesCardDelaysNobodyElse) {
+    const Waits waits = waits_of_commands_sent_from(0s);
+    expect_open_bug([&] { EXPECT_LE(waits.others, 2); });
+}
+
+}  // namespace
+}  // namespace emberline
