@@ -12,6 +12,13 @@ With one such hello, 1 seed in 30 lost it and still gave a false age. The node n
 
 **Cost.** A bit in the hellos of a node without trust, or 4 bytes after a break. Such a part has no ages until it rejoins. A break that only one disk knew of [expired commands everywhere](leap-on-one-disk-expires-commands.md).
 
-**Still open.** The disk may not know the break, or every hello that tells it may be lost before a command arrives. Closing that needs every frame to say whether its commit point was heard live.
+**Third fix,** for a disk that does not know the break. Any boot is now a warning. A node that is not yet current waits for the order to pass the time of that boot.
+A node whose commit point has stood for 100 s gives its time to no boot, and no age or bound to stamps up to that boot, until it has seen the order run. It asks for a pulse to see that.
 
-**Tests.** `RestartStory.ACommitPointFromADiskProvesNothingToANodeWhoseTimeLags` and the two after it. `RestartStory.OpenBugNorDoesItIfThatDiskKnowsNothingOfTheLeap` is expected to fail.
+**Its cost.** Twenty relays that restart 2 s apart catch up in 7.0 s on average, against 5.7 s; after a power cut it is the same as before. A node that restarts during a pause or a cut of over 100 s has no mesh time until that ends.
+Its neighbours know no age for commands that were stamped in that pause, until the order has moved twice.
+
+**Still open.** If the commit point has stood for under 100 s, such a disk's command still gets an age that is too small, by the lag. An idle mesh stands for 50 s anyway, so doubting sooner would take the age from live commands whenever a neighbour restarts; that was not tried.
+Only the nodes that hear the boot's hello are warned. Closing both needs every frame to say whether its commit point was heard live.
+
+**Tests.** `RestartStory.ACommitPointFromADiskProvesNothingToANodeWhoseTimeLags` and those after it, and `RestartStory.ARelayThatBootsInALongPause…`. `RestartStory.OpenBugANodeWhoseTimeLagsBySeconds…` is expected to fail.

@@ -6,6 +6,8 @@
 
 **Fix.** Every read without `stale=true` waits at an entry whose expiry is in doubt, and that is judged last, as the line is written. An expiry that has passed by the stopped clock is told at once.
 
-**Cost.** While the medium is away, a read that meets such an entry gets 503 `catching_up` after 5 s, or is cut off if it has begun.
+**Cost.** While the medium is away, a read that meets such an entry gets 503 `no_time` after 5 s, or is cut off if it has begun.
 
-**Test.** `test_a_live_command_does_not_read_expired_while_the_medium_is_away`.
+At first the refusal was `catching_up`, also in the 10 s after a power cut. The check of the record caught that: a node that has caught up must never say it again. A read now waits out a doubt that is sure to end.
+
+**Tests.** `test_a_live_command_does_not_read_expired_while_the_medium_is_away` and `test_a_node_that_has_caught_up_after_a_power_cut_refuses_no_read`.

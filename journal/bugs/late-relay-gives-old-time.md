@@ -16,7 +16,12 @@
 | six | a field of 400 at three commands a second had a p99 of 5.8 s, averaged over ten seeds, against 5.1 s. Probably its hellos lacked room for links as it settled |
 | four | 5.0 s, and the one to try again. Three stories failed. Two of them also fail on some seeds without it; that of a console's receipts was not understood |
 
-**The third is open,** at a console or voter, if another restarted unit takes its request from their isolation to the mesh. The plan was to distrust a view while trusted hellos are heard, but the story fails just as well with no hello relayed.
+**The third** showed at a console, if another restarted unit takes its request from their isolation to the mesh. The plan was to distrust a view while trusted hellos are heard, but the story fails just as well with no hello relayed.
 A view must go on giving trust, since after a power cut nothing else can.
 
-**Tests.** `TimeOffers.ANeighbourThatWasHeardBeforeALeapIsNotNamed`. `TimeOffers.OpenBugARecordedOfferCountsForNoneOfAMillionOtherBoots` and `StrangerStory.OpenBugAConsoleThatHearsOfItsAdmissionLateGivesNoAgeThatIsTooSmall` are expected to fail.
+**Fix,** of the third at a console. The order cannot pass a source's clock unheard, so it drops that console. One that no hello has named, and whose clock the order has not taken, gives no age, and gives up its trust when it is dropped.
+It costs the ages of commands in a console's first 2.3 s in a view, until the order moves on.
+
+**It is open at a voter,** which the order does not wait for. A voter would have to ask until a hello names it, which needs a bit in hellos and more of them after every founding and power cut. That was not tried.
+
+**Tests.** `TimeOffers.ANeighbourThatWasHeardBeforeALeapIsNotNamed`. `StrangerStory.AConsoleThatHearsOfItsAdmissionLateGivesNoAgeThatIsTooSmall`. `StrangerStory.OpenBugNorDoesAVoterThatHearsOfItsSeatLate` and `TimeOffers.OpenBugARecordedOfferCountsForNoneOfAMillionOtherBoots` are expected to fail.

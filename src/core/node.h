@@ -111,6 +111,7 @@ public:
     // It would read as expired only for want of a time that this node may yet be given, so a reader should
     // wait.
     [[nodiscard]] bool doubts_expiry(Instant now, const Entry& entry) const;
+    [[nodiscard]] bool time_may_lag() const;  // such a doubt then lasts until it sees the order run
     // A command of this console's, unless it has left the history.
     [[nodiscard]] std::optional<CommandReport> command(Ticket ticket) const;
     [[nodiscard]] std::vector<CommandReport> commands(std::size_t count_max) const;  // newest first

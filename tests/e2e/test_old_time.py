@@ -59,10 +59,24 @@ def test_a_live_command_does_not_read_expired_while_the_medium_is_away(mesh: Liv
     eventually(lambda: gate.status()["cut_off"])
     assert gate.call("GET", "/v1/log", limit=1, **{"from": over}).json["expired"]
     refusal = gate.call("GET", "/v1/log", limit=1, **{"from": live})
-    assert (refusal.status, refusal.json["error"]) == (503, "catching_up")
+    assert (refusal.status, refusal.json["error"]) == (503, "no_time")
     with gate.open("GET", "/v1/log", follow="true", **{"from": live}) as follower:
         mesh.start_medium()
         assert not json.loads(follower.readline())["expired"]
+
+
+def test_a_node_that_has_caught_up_after_a_power_cut_refuses_no_read(mesh: LiveMesh) -> None:
+    console = mesh.consoles[0]
+    index = console.send(b"close", expiry_s=86400, wait="delivered")["index"]
+    for process in [*(node.process for node in mesh.nodes), mesh.medium]:
+        process.kill()
+        process.wait()
+    mesh.start_medium(speed=1)  # so that the node's doubt outlasts a request's patience
+    for node in mesh.nodes:
+        node.start()
+    eventually(lambda: console.status()["caught_up"])
+    answer = console.call("GET", "/v1/log", limit=1, **{"from": index})
+    assert answer.status == 200 and answer.json["expired"]
 
 
 def test_a_follower_is_not_told_that_a_command_has_expired_while_its_node_lacks_the_time(mesh: LiveMesh) -> None:

@@ -436,24 +436,52 @@ TEST(RestartStory, ARelayCatchesUpAfterALeapThatOnlyOneDiskKnewOf) {
     EXPECT_TRUE(mesh.status(restarted).mesh_time);
 }
 
+// Its neighbours give no time to a boot while the order stands, and must not leave it out afterwards.
+TEST(RestartStory, ARelayThatBootsInALongPauseCatchesUpSoonAfterItAndKeepsEarlierExpiries) {
+    Mesh mesh{field(grid_of(25), 2)};
+    warm_up(mesh);
+    mesh.submit(node(1), "close gate 7");
+    mesh.run_for(10s);
+    const NodeId gate = non_voters(mesh).back();
+    std::vector<NodeId> lost = mesh.status(node(1)).voters;
+    std::erase_if(lost, [&](NodeId id) { return mesh.status(id).source; });
+    lost.resize(5);
+    std::ranges::for_each(lost, [&](NodeId id) { mesh.crash(id); });
+    mesh.run_for(3min);
+    mesh.crash(gate);
+    mesh.boot(gate);
+    mesh.run_for(1min);
+    std::ranges::for_each(lost, [&](NodeId id) { mesh.boot(id); });
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(node(1)).evidence_age < 20s; }, 2min));
+    EXPECT_TRUE(catches_up_with(mesh, gate, 1, 30s));
+    ASSERT_TRUE(makes_progress(mesh));
+    for (const NodeId id : mesh.nodes()) {
+        EXPECT_TRUE(mesh.run_until([&] { return !reader_waits(mesh, id, 1); }, 30s));
+        EXPECT_FALSE(a_day_may_have_passed(mesh, id, 1));
+    }
+}
+
 enum class Memory : std::uint8_t { of_the_leap, none };  // on the newer disk
+enum class Lag : std::uint8_t { of_minutes, of_seconds };
 
 // The mesh's time leaps while one node is cut off. An old disk boots beside that node, and `delay` later a
 // newer one, just as their time has passed its own. Both lack the last command.
 bool catches_up_on_a_lagging_time(Duration delay, bool brings_a_command = false,
-                                  Memory memory = Memory::of_the_leap) {
+                                  Memory memory = Memory::of_the_leap, Lag lag = Lag::of_minutes) {
     Mesh mesh{field(yard_of(16), 2)};
     warm_up(mesh);
     const std::vector<NodeId> spare = non_voters(mesh);
     const auto [on_battery, lagging, older, newer] =
         std::array{spare.at(0), spare.at(1), spare.at(2), spare.at(3)};
-    outlast_the_field(mesh, on_battery);
+    outlast_the_field(mesh, on_battery, lag == Lag::of_minutes ? 5min : 45s);
     mesh.crash(older);
     mesh.heal();
     mesh.cut(FaultKind::partition, {lagging, older});
-    mesh.run_for(60s);
+    mesh.run_for(lag == Lag::of_minutes ? 60s : 20s);
     if (brings_a_command) {
         mesh.submit(node(1), "open gate 7");
+    } else if (lag == Lag::of_seconds) {  // no pulse may move the commit point so soon
+        mesh.call(node(2), [](Node& console, Instant now) { console.sign_off(now); });
     }
     mesh.run_for(1s);
     EXPECT_TRUE(mesh.run_until([&] { return mesh.status(newer).evidence_age < 3s; }, 2min));
@@ -481,15 +509,24 @@ bool catches_up_on_a_lagging_time(Duration delay, bool brings_a_command = false,
 TEST(RestartStory, ACommitPointFromADiskProvesNothingToANodeWhoseTimeLags) {
     EXPECT_FALSE(catches_up_on_a_lagging_time(2min));
     EXPECT_FALSE(catches_up_on_a_lagging_time(2min, false, Memory::none));
+    EXPECT_FALSE(catches_up_on_a_lagging_time(40s, false, Memory::none, Lag::of_seconds));
 }
 
 TEST(RestartStory, NorDoesItIfTheDiskComesAtTheWorstMoment) {
     EXPECT_FALSE(catches_up_on_a_lagging_time(20s));
 }
 
-TEST(RestartStory, OpenBugNorAtTheWorstMomentIfThatDiskKnowsNothingOfTheLeap) {
+TEST(RestartStory, NorAtTheWorstMomentIfThatDiskKnowsNothingOfTheLeap) {
+    EXPECT_FALSE(catches_up_on_a_lagging_time(20s, false, Memory::none));
+}
+
+TEST(RestartStory, NorIfTheLagIsSoShortThatTheCutDoesNotShowYet) {
+    EXPECT_FALSE(catches_up_on_a_lagging_time(20s, false, Memory::none, Lag::of_seconds));
+}
+
+TEST(RestartStory, OpenBugANodeWhoseTimeLagsBySecondsGivesNoAgeToACommandFromSuchADisk) {
     expect_open_bug(
-        [] { EXPECT_NO_THROW(EXPECT_FALSE(catches_up_on_a_lagging_time(20s, false, Memory::none))); });
+        [] { EXPECT_NO_THROW(catches_up_on_a_lagging_time(20s, true, Memory::none, Lag::of_seconds)); });
 }
 
 TEST(RestartStory, ANodeWhoseTimeLagsGivesNoAgeToACommandFromADisk) {
@@ -497,8 +534,8 @@ TEST(RestartStory, ANodeWhoseTimeLagsGivesNoAgeToACommandFromADisk) {
 }
 
 // It is the same to a node that loses every hello which tells of the leap.
-TEST(RestartStory, OpenBugNorDoesItIfThatDiskKnowsNothingOfTheLeap) {
-    expect_open_bug([] { EXPECT_NO_THROW(catches_up_on_a_lagging_time(2min, true, Memory::none)); });
+TEST(RestartStory, NorDoesItIfThatDiskKnowsNothingOfTheLeap) {
+    EXPECT_NO_THROW(catches_up_on_a_lagging_time(2min, true, Memory::none));
 }
 
 }  // namespace

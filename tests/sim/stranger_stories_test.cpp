@@ -1,4 +1,5 @@
 // Frames from another time or another mesh.
+#include "core/base/require.h"
 #include "core/wire/frame_cipher.h"
 #include "sim/stories.h"
 #include "support/open_bug.h"
@@ -66,13 +67,15 @@ TEST(StrangerStory, NoAgeIsTooSmallAtANodeThatHearsEverythingLate) {
     EXPECT_FALSE(mesh.status(gate).caught_up);
 }
 
-// A restarted console and a relay lag together. The relay then carries the console's request to the mesh, and
+// A restarted truck and a relay lag together. The relay then carries the truck's request to the mesh, and
 // the view that admits it is relayed to it late.
-TEST(StrangerStory, OpenBugAConsoleThatHearsOfItsAdmissionLateGivesNoAgeThatIsTooSmall) {
+// Gives the invariant that breaks, if any.
+std::string hear_of_admission_late(Role role) {
     constexpr Point far_off{10 * layout_range_m, 0};
     constexpr NodeId truck = node(2);
-    constexpr NodeId carrier = node(14);
-    Scenario scenario = field(yard_of(14), 2);
+    const std::size_t size = role == Role::console ? 14 : 8;  // in the smaller, every node has a vote
+    const NodeId carrier = node(size);
+    Scenario scenario = field(yard_of(size), role == Role::console ? 2 : 1);
     scenario.radio.loss_min = scenario.radio.loss_max = 0;
     const Point beside{far_off.x_m + 20, 0};
     scenario.nodes[1].moves = {{TrueTime{1s}, far_off}};
@@ -88,6 +91,8 @@ TEST(StrangerStory, OpenBugAConsoleThatHearsOfItsAdmissionLateGivesNoAgeThatIsTo
     warm_up(mesh);
     mesh.run_for(91s);
 
+    const LogIndex delivered_before = mesh.status(truck).delivered;
+
     std::multimap<TrueTime, Bytes> held;
     mesh.on_air = [&](const AirRecord& air) {
         if (air.purpose != Purpose::hello && air.sender != mesh.station_of(truck) &&
@@ -95,15 +100,27 @@ TEST(StrangerStory, OpenBugAConsoleThatHearsOfItsAdmissionLateGivesNoAgeThatIsTo
             held.emplace(air.started + 20s, Bytes{air.frame.begin(), air.frame.end()});
         }
     };
-    const auto relay_late = [&] {
+    try {
         while (mesh.now() < 250s) {  // the simulator checks every age
             mesh.run_for(held.empty() ? 5ms : std::min<Duration>(5ms, held.begin()->first - mesh.now()));
             for (; !held.empty() && held.begin()->first <= mesh.now(); held.erase(held.begin())) {
                 mesh.transmit(spare_node(0), held.begin()->second);
             }
         }
-    };
-    expect_open_bug([&] { EXPECT_NO_THROW(relay_late()); });
+    } catch (const BrokenInvariant& broken) {
+        return broken.what();
+    }
+    EXPECT_GT(mesh.status(truck).delivered, delivered_before);
+    return "";
+}
+
+TEST(StrangerStory, AConsoleThatHearsOfItsAdmissionLateGivesNoAgeThatIsTooSmall) {
+    EXPECT_EQ(hear_of_admission_late(Role::console), "");
+}
+
+TEST(StrangerStory, OpenBugNorDoesAVoterThatHearsOfItsSeatLate) {
+    const std::string broken = hear_of_admission_late(Role::relay);
+    expect_open_bug([&] { EXPECT_EQ(broken, ""); });
 }
 
 // One node is cut off and one is frozen, while the rest count on: hours of ticks and batches, thousands of

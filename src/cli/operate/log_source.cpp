@@ -44,7 +44,8 @@ void read_once(const NodeTarget& node, LogRange& range, const std::function<void
             range.tail.reset();
             return !range.limit || --*range.limit > 0;
         });
-    if (reply.body.find(R"("catching_up")") != std::string::npos) {
+    if (reply.body.find(R"("catching_up")") != std::string::npos ||
+        reply.body.find(R"("no_time")") != std::string::npos) {
         throw CommandFailure(ExitCode::negative, reply.problem() + ", or add --stale to read what it has");
     }
     if (!reply.ok()) {

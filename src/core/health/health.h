@@ -73,10 +73,14 @@ private:
     void observe_time(Instant now, Stamp mesh_time);
     void vouch_as_member(Instant now, Stamp unbroken);
     void doubt_late_proof(Stamp mesh_time, Stamp commit_point);
+    void hear_boot(Stamp mesh_time);
     void seek_present(Instant now, Stamp mesh_time, Stamp commit_point);
     void seek_own_twin(Instant now, Stamp mesh_time);
     void follow_order(Instant now, Stamp mesh_time);
     void seek_evidence(Instant now, Stamp mesh_time);
+    void follow_own_admission(bool is_source, Stamp commit_point);
+    [[nodiscard]] bool rests_on_unanswered_view(Stamp stamp) const;
+    [[nodiscard]] bool owes_offer(Instant now) const;
     [[nodiscard]] bool is_alone() const;
     [[nodiscard]] bool asks_for_earlier_run() const;
     void want_time_hello(Instant now, bool is_wanted);
@@ -99,7 +103,7 @@ private:
 
     std::optional<LogIndex> owed_;  // the log's tip when the commit point first proved to be the present one
     std::optional<Stamp> waiting_anew_;  // for a commit point past this, in place of its first trusted time
-    Stamp proof_patience_ = std::chrono::seconds{30} / stamp_tick;
+    Stamp proof_patience_;
     std::optional<Instant> twin_sought_at_;
     bool has_sought_twin_ = false;
     std::optional<Instant> evidence_;
@@ -107,7 +111,9 @@ private:
     Stamp commit_point_ = 0;
     Stamp break_told_;
     std::uint64_t messages_ = 0;
-    Instant busy_at_;  // when messages last waited, or were put in order
+    Instant busy_at_;                 // when messages last waited, or were put in order
+    bool has_been_answered_ = false;  // by a hello that names it, or a commit point that took its own clock
+    Stamp admitted_at_ = 0;
     bool is_source_ = false;
     bool is_voter_ = false;
     std::optional<Instant> applicant_since_;

@@ -29,12 +29,14 @@ void TimeOffers::follow_clock(Instant now, Stamp mesh_time) {
                   [&](const Waiter& waiter) { return clock_offset_ > waiter.clock_offset + lag_max; });
 }
 
-void TimeOffers::hear_untrusted(Instant now, BootId sender) {
-    std::erase_if(waiters_, [&](const Waiter& waiter) { return waiter.boot == tag_of(sender); });
+bool TimeOffers::hear_untrusted(Instant now, BootId sender) {
+    const bool is_new =
+        std::erase_if(waiters_, [&](const Waiter& waiter) { return waiter.boot == tag_of(sender); }) == 0;
     if (waiters_.size() == waiters_max) {
         waiters_.erase(waiters_.begin());
     }
     waiters_.push_back({tag_of(sender), now, clock_offset_});
+    return is_new;
 }
 
 bool TimeOffers::hear_trusted(BootId sender, BitReader& in) {
@@ -52,9 +54,9 @@ bool TimeOffers::hear_trusted(BootId sender, BitReader& in) {
     return is_named && in.ok();
 }
 
-void TimeOffers::write(Instant now, BitWriter& out) {
+void TimeOffers::write(Instant now, BitWriter& out, bool may_name) {
     std::erase_if(waiters_, [&](const Waiter& waiter) { return now > waiter.heard + waiter_memory; });
-    const std::size_t count = std::min(waiters_.size(), named_max);
+    const std::size_t count = may_name ? std::min(waiters_.size(), named_max) : 0;
     out.number(count);
     for (std::size_t left = count; left > 0; --left) {
         out.bits(static_cast<std::uint64_t>(waiters_.back().boot), tag_bits);

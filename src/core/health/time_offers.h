@@ -20,11 +20,12 @@ public:
     // A neighbour that was heard before this node's clock leapt may still lag. If its offer were then relayed
     // late, it would trust a lagging time, so it must ask again.
     void follow_clock(Instant now, Stamp mesh_time);
-    void hear_untrusted(Instant now, BootId sender);
+    // True if that boot was not waiting already.
+    bool hear_untrusted(Instant now, BootId sender);
     // Reads what a hello with trusted time adds, and says whether it names this boot.
     [[nodiscard]] bool hear_trusted(BootId sender, BitReader& in);
     // Adds to a hello with trusted time.
-    void write(Instant now, BitWriter& out);
+    void write(Instant now, BitWriter& out, bool may_name = true);
 
     [[nodiscard]] bool is_awaited(Instant now) const;
     // A hello offers trusted time if its sender has it, and otherwise asks for it.

@@ -34,8 +34,18 @@ public:
     // mesh's time leapt. Its own lags, so it gives up its trust, unless it has seen the order run on past
     // that stamp: then the leap never reached the order.
     void hear_saved_break(Stamp stamp);
-    // When it last did so, until it has trust again.
+    // The view that alone gave it trust may have come late, and nothing can now show that it did not.
+    void doubt_own_view();
+    // When it last gave up its trust, until it has it again.
     [[nodiscard]] std::optional<Stamp> given_up_at() const { return given_up_at_; }
+
+    // A neighbour has booted, with a disk that may hold stamps up to `lead_max` ahead.
+    void hear_boot(Stamp lead_max);
+    // That happened while this node had long seen nothing of the order. It may have missed a leap, of which
+    // the disk need not know, so it gives its time to no boot until it sees the order run.
+    [[nodiscard]] bool may_lag() const { return unseen_ && unseen_->through > unseen_->after; }
+    // A commit point past this would show that.
+    [[nodiscard]] std::optional<Stamp> awaited_proof() const;
 
     // The first trusted time since the clock last leapt. All that was delivered before this boot is older.
     [[nodiscard]] std::optional<Stamp> first() const { return first_; }
@@ -43,8 +53,9 @@ public:
     [[nodiscard]] std::optional<Stamp> unbroken_since(Instant now, Stamp mesh_time) const;
     // Whether the same is known of this stamp, which may also lie in an earlier run of this boot's time.
     [[nodiscard]] bool bounds_time_since(Instant now, Stamp mesh_time, Stamp stamp) const;
-    // It has no trust, or its run is so new that a neighbour may yet vouch for earlier stamps.
-    [[nodiscard]] bool may_learn_more(Instant now, Stamp mesh_time) const;
+    // If not, whether it may yet become known: as when the run is so new that a neighbour may have an
+    // earlier.
+    [[nodiscard]] bool may_learn_more(Instant now, Stamp mesh_time, Stamp stamp) const;
     // It began that run by itself, so it should ask them.
     [[nodiscard]] bool is_asking() const;
     // A stamp up to this one may come from a time that lagged. What has passed since is then less than it
@@ -59,6 +70,7 @@ private:
     struct Run {
         Stamp after = 0;
         Stamp through = 0;
+        [[nodiscard]] bool has(Stamp stamp) const { return after < stamp && stamp <= through; }
     };
     struct Question {
         Stamp since = 0;
@@ -72,6 +84,7 @@ private:
     [[nodiscard]] Stamp leap_to(Instant now, Stamp mesh_time) const;
     void trust(Stamp unbroken);
     void end_run();
+    void give_up();
 
     Instant observed_;
     Stamp observed_time_ = 0;
@@ -83,6 +96,8 @@ private:
     std::optional<Question> question_;
     Stamp settled_at_ = 0;  // of a run that a neighbour vouched for
     Stamp commit_point_ = 0;
+    Stamp moved_at_ = 0;
+    std::optional<Run> unseen_;  // once the commit point has long stood: what disks may have brought since
     std::optional<Sighting> sighting_;
     Stamp seen_live_ = 0;  // the order has run this far by this node's time, and not on some disk's word
     Stamp saved_break_;

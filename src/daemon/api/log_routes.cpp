@@ -33,7 +33,13 @@ HttpResponse report_not_saved() {
                           "this node cannot save the report; repeat it later");
 }
 
-HttpResponse cannot_judge(LogIndex index) {
+HttpResponse cannot_judge(const Node& node, LogIndex index, bool lacks_time) {
+    if (lacks_time && node.is_caught_up()) {
+        return error_response(HttpStatus::unavailable, "no_time",
+                              fmt::format("this node has lost the mesh's time, and cannot tell whether entry "
+                                          "{} has expired; ask again shortly",
+                                          index));
+    }
     return error_response(
         HttpStatus::unavailable, "catching_up",
         fmt::format("this node is still fetching what it needs to judge entry {}; ask again shortly", index));
@@ -218,12 +224,15 @@ void LogRoutes::send_part(const ReaderPointer& reader, Instant now) {
         reader->exchange->reply(*refusal);
         return;
     }
-    if (stuck && !reader->follows && !reader->begun) {
+    // A node that has the time settles its doubt within 30 s, so that answer may begin.
+    const bool will_go_on = reader->lacks_time && host_.knows_time();
+    if (stuck && !reader->follows && !reader->begun && !will_go_on) {
         wait_before_beginning(reader);
         return;
     }
     if (stuck && !reader->follows && reader->awaits_time && !host_.knows_time()) {
-        reader->exchange->reply(cannot_judge(reader->next.value_or(1)));  // it may never hear the mesh
+        reader->exchange->reply(
+            cannot_judge(host_.node(), reader->next.value_or(1), true));  // it may never hear the mesh
         return;
     }
     reader->begun = true;
@@ -241,10 +250,10 @@ void LogRoutes::wait_before_beginning(const ReaderPointer& reader) {
     if (std::exchange(reader->has_waited, true)) {
         return;
     }
-    reader->exchange->after(meaning_patience, [reader] {
+    reader->exchange->after(meaning_patience, [this, reader] {
         if (!reader->begun) {
             reader->busy = true;
-            reader->exchange->reply(cannot_judge(reader->next.value_or(1)));
+            reader->exchange->reply(cannot_judge(host_.node(), reader->next.value_or(1), reader->lacks_time));
         }
     });
 }
@@ -279,7 +288,7 @@ std::vector<UncheckedEntry> LogRoutes::take_entries(Reader& reader, Instant now)
     }
     std::vector<UncheckedEntry> entries;
     std::size_t bytes = 0;
-    reader.stuck = reader.has_news = false;
+    reader.stuck = reader.lacks_time = reader.has_news = false;
     for (int reads = 0; reads < reads_at_once_max && bytes < stream_part_bytes && skip_to_match(reader) &&
                         reader.next && is_behind(reader);
          ++reads) {
@@ -289,9 +298,9 @@ std::vector<UncheckedEntry> LogRoutes::take_entries(Reader& reader, Instant now)
             break;
         }
         if (!entry || host_.node().matches(reader.filter, *entry)) {
-            const bool can_judge = entry && !must_await_time(reader, *entry, now);
+            reader.lacks_time = entry && must_await_time(reader, *entry, now);
             std::optional<UncheckedEntry> next =
-                can_judge ? host_.with_check(std::move(*entry)) : std::nullopt;
+                entry && !reader.lacks_time ? host_.with_check(std::move(*entry)) : std::nullopt;
             if (!next) {
                 reader.stuck = true;
                 break;

@@ -37,8 +37,9 @@ private:
         EntryFilter filter;
         std::optional<EntrySearch> search;
         LogIndex searched_through = 0;
-        bool stuck = false;     // at an entry that it cannot read
-        bool has_news = false;  // the log has changed since it last tried
+        bool stuck = false;       // at an entry that it cannot read
+        bool lacks_time = false;  // which is why
+        bool has_news = false;    // the log has changed since it last tried
     };
     using ReaderPointer = std::shared_ptr<Reader>;
     struct Reporter {
@@ -57,7 +58,7 @@ private:
     void advance_soon(const ReaderPointer& reader);
     void advance(const ReaderPointer& reader, Instant now);
     void send_part(const ReaderPointer& reader, Instant now);
-    static void wait_before_beginning(const ReaderPointer& reader);
+    void wait_before_beginning(const ReaderPointer& reader);
     void stream_part(const ReaderPointer& reader, std::string lines, bool stuck, Instant now);
     // Runs `task` with the reader's last reading of the clock, or with a new one if that is stale.
     void with_clock(const ReaderPointer& reader, Instant last_read, std::function<void(Instant)> task);
