@@ -15,7 +15,7 @@ With one such hello, 1 seed in 30 lost it and still gave a false age. The node n
 **Third fix,** for a disk that does not know the break. Any boot is now a warning. A node that is not yet current waits for the order to pass the time of that boot.
 A node whose commit point has stood for 100 s gives its time to no boot, and no age or bound to stamps up to that boot, until it has seen the order run. It asks for a pulse to see that.
 
-**Its cost.** Twenty relays that restart 2 s apart catch up in 7.0 s on average, against 5.7 s; after a power cut it is the same as before. A node that restarts during a pause or a cut of over 100 s has no mesh time until that ends.
+**Its cost** falls only on a mesh whose time has stood still once. Twenty relays that restart 2 s apart catch up in 7.0 s on average, against 5.7 s; after a power cut it is the same as before. A node that restarts during a pause or a cut of over 100 s has no mesh time until that ends.
 Its neighbours know no age for commands that were stamped in that pause, until the order has moved twice.
 
 **Still open.** If the commit point has stood for under 100 s, such a disk's command still gets an age that is too small, by the lag. An idle mesh stands for 50 s anyway, so doubting sooner would take the age from live commands whenever a neighbour restarts; that was not tried.

@@ -440,6 +440,9 @@ TEST(RestartStory, ARelayCatchesUpAfterALeapThatOnlyOneDiskKnewOf) {
 TEST(RestartStory, ARelayThatBootsInALongPauseCatchesUpSoonAfterItAndKeepsEarlierExpiries) {
     Mesh mesh{field(grid_of(25), 2)};
     warm_up(mesh);
+    std::ranges::for_each(mesh.nodes(), [&](NodeId id) { mesh.crash(id); });  // or no time could lag
+    std::ranges::for_each(mesh.nodes(), [&](NodeId id) { mesh.boot(id); });
+    mesh.run_for(1min);
     mesh.submit(node(1), "close gate 7");
     mesh.run_for(10s);
     const NodeId gate = non_voters(mesh).back();

@@ -56,6 +56,8 @@ public:
     // If not, whether it may yet become known: as when the run is so new that a neighbour may have an
     // earlier.
     [[nodiscard]] bool may_learn_more(Instant now, Stamp mesh_time, Stamp stamp) const;
+    // Its run goes back to the founding, so there is no earlier one, and its time lags behind none.
+    [[nodiscard]] bool has_never_stood() const;
     // It began that run by itself, so it should ask them.
     [[nodiscard]] bool is_asking() const;
     // A stamp up to this one may come from a time that lagged. What has passed since is then less than it
