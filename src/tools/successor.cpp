@@ -64,13 +64,13 @@ Settings settings_of(const NodeTarget& node) {
     return {config.radio.slowdown, config.credentials && config.credentials->policy.demands_proof};
 }
 
-// Copies the chosen node's log, checking it, and makes it `mesh`'s inheritance.
-LogExtent inherit_log(const NodeTarget& node, Bundle& mesh, LogExport& copy, Output& output) {
+// Copies the chosen node's log, checking it, and makes it `mesh`'s inheritance, hashed for mesh `heir`.
+LogExtent inherit_log(const NodeTarget& node, Bundle& mesh, MeshId heir, LogExport& copy, Output& output) {
     std::optional<LogChain> chain;
     const LogExtent extent =
         read_log(node, {.from = 1, .stale = true}, output, [&](const LogLine& line, LogIndex newest) {
             if (!chain) {
-                chain.emplace(line.mesh, mesh.config.mesh);
+                chain.emplace(line.mesh, heir);
                 mesh.predecessor = line.mesh;
             }
             chain->add(line.entry);
@@ -111,7 +111,7 @@ std::optional<Bundle> made_already(const fs::path& folder, const Bundle& wanted,
     };
     const bool is_same =
         known.mesh.predecessor == wanted.predecessor &&
-        known.mesh.config.inheritance.entries == wanted.config.inheritance.entries &&
+        known.mesh.config.inheritance == wanted.config.inheritance &&
         known.mesh.config.radio.slowdown == wanted.config.radio.slowdown &&
         std::ranges::equal(known.roles, roster.units, is_same_unit) &&
         name_units({}, roster, {}).directory.units == known.names.units &&
@@ -133,7 +133,10 @@ ExitCode start_successor(const SuccessorOptions& options, Output& output) {
                                    .concat(inherited_log_file);
     fs::remove(copy_path);
     LogExport copy{copy_path, output};
-    const LogExtent extent = inherit_log(options.node, mesh, copy, output);
+    // A folder that holds a mesh gets no other, so only that one's hash is of use.
+    const MeshId heir =
+        holds_mesh(options.folder) ? read_register(options.folder).mesh.config.mesh : mesh.config.mesh;
+    const LogExtent extent = inherit_log(options.node, mesh, heir, copy, output);
     require_no_known_loss(options, mesh.config.inheritance.entries, extent.known);
     if (options.abandoned != hex_name(mesh.predecessor.value())) {
         throw CommandFailure(ExitCode::negative, warning(*mesh.predecessor, mesh.config.inheritance.entries));

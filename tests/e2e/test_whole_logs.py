@@ -169,3 +169,20 @@ def test_a_folder_that_was_mended_out_of_reach_exports_nothing_as_whole(
 
 def test_an_empty_log_is_whole_at_a_node_that_has_caught_up(lone_console: LiveNode, cli: Any) -> None:
     assert cli("log", "export", "log.jsonl", "--data", lone_console.data, "--json")["complete"]
+
+
+def test_a_successor_is_not_taken_for_that_of_another_log_of_the_same_length(
+        lone_console: LiveNode, cli: Any, tmp_path: Path) -> None:
+    (tmp_path / "roster.csv").write_text("id,role\n1,console\n")
+    mesh = lone_console.status()["mesh"]
+    lone_console.stop()
+    other_side = shutil.copytree(lone_console.data, lone_console.data.with_name("other-side"))
+    for text in (b"open gate 7", b"close gate 7"):
+        lone_console.start()
+        lone_console.send(text, wait="delivered")
+        lone_console.stop()
+        lone_console.data, other_side = other_side, lone_console.data
+    words = ["successor", "roster.csv", "--out", "next", "--abandon-mesh", mesh, "--bundle", lone_console.bundle]
+    cli(*words, "--data", lone_console.data)
+    assert "not an empty folder" in cli(*words, "--data", other_side, code=2).stderr
+    cli(*words, "--data", lone_console.data)
