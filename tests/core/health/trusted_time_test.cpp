@@ -33,5 +33,20 @@ TEST(TrustedTime, ALeapShowsThatTheTimeTrustedSoFarHadStoodStill) {
     EXPECT_EQ(time.unbroken_since(Instant{3s}, time_at(1h + 1s)), time_at(1h));
 }
 
+TEST(TrustedTime, OneCommitPointPastABreakKeepsOnlyASourcesTrust) {
+    for (const bool is_source : {true, false}) {
+        TrustedTime time;
+        time.observe(Instant{1s}, time_at(1s));
+        time.vouch(500);
+        time.follow_order(time_at(0s), 100, is_source);
+        time.observe(Instant{30s}, time_at(30s));
+        time.follow_order(time_at(29s), 100, is_source);
+        time.hear_saved_break(time_at(20s));
+        EXPECT_EQ(time.bounds_time_since(Instant{30s}, time_at(30s), time_at(25s)), is_source);
+        EXPECT_TRUE(time.bounds_time_since(Instant{30s}, time_at(30s), time_at(15s)));
+        EXPECT_EQ(time.known_break(), time_at(20s));
+    }
+}
+
 }  // namespace
 }  // namespace emberline
