@@ -54,8 +54,7 @@ void require_no_older_keys(const NodeConfig& next, const NodeConfig& before, con
     }
     const bool lacks_authority =
         !next.credentials || next.credentials->authority != before.credentials->authority;
-    const bool is_void = next.id == before.id &&
-                         next.orders.own_since < std::min(before.orders.own_since, before.orders.key_number);
+    const bool is_void = next.id == before.id && next.orders.own_since < before.orders.own_since;
     if (lacks_authority || is_void) {
         throw InputError(fmt::format(
             "that bundle {}, so it is an old one, or comes from an old copy of the register. If it is the "

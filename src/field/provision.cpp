@@ -195,7 +195,9 @@ std::vector<Bundle> changed_bundles(const Register& before, const Register& know
             (is_revoked && !has_keys && !known.may_be_replaced.contains(id))) {
             continue;
         }
-        if (half_written.contains(id) || (is_revoked && !has_keys)) {
+        // An old copy of the folder has the bundle of a console that was replaced since.
+        const bool is_void = bundle && voided_after(known.history, bundle->config.orders.count).contains(id);
+        if (half_written.contains(id) || ((is_revoked || is_void) && !has_keys)) {
             bundle.reset();
         }
         NodeConfig was{.id = id, .role = role};

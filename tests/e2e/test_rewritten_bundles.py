@@ -235,6 +235,36 @@ def test_a_console_that_is_written_anew_keeps_the_pair_keys_of_all_but_the_voide
     assert len(pairs) == 3
 
 
+def test_an_old_folder_lists_no_void_bundle_for_a_console_that_was_replaced_since(
+        lone_console: LiveNode, provision: Cli, cli: Cli, tmp_path: Path) -> None:
+    roster = "id,role\n1,console\n2,console\n"
+    provision(roster)
+    shutil.copytree(tmp_path / "bundles", tmp_path / "backup")
+    provision(roster, "--replace", 2)
+    cli("revoke", "--data", lone_console.data, "--timeout", PATIENCE_S)
+    cli("revoke", "--update-register", "--register", "backup", "--data", lone_console.data)
+    assert 2 in provision(roster, "--out", "backup", "--rename")["to_install_again"]
+    assert read(tmp_path / "backup/2/node.json")["credentials"] == read(tmp_path / "bundles/2/node.json")["credentials"]
+
+
+def test_a_consoles_old_bundle_is_not_installed_over_its_replacement(bundles: Path, provision: Cli, cli: Cli) -> None:
+    provision(ROSTER, "--replace", 2)
+    cli("install", "bundles/2", "--to", "unit")
+    assert "were revoked" in cli("install", "2", "--to", "unit", code=2).stderr
+
+
+def test_a_console_that_was_made_a_relay_stays_one_when_the_register_is_updated(
+        lone_console: LiveNode, provision: Cli, cli: Cli, tmp_path: Path) -> None:
+    register, roster = tmp_path / "bundles/mesh.json", "id,role\n1,console\n2,relay\n3,{}\n"
+    provision(roster.format("console"))
+    provision(roster.format("relay"), "--replace", 3)
+    backup = register.read_text()
+    cli("revoke", 2, "--data", lone_console.data, "--timeout", PATIENCE_S)
+    register.write_text(backup)
+    cli("revoke", "--update-register", "--data", lone_console.data)
+    assert read(register)["nodes"]["console"] == [1]
+
+
 def test_a_replacement_that_was_never_saved_is_taken_back(bundles: Path, provision: Cli, cli: Cli,
                                                           tmp_path: Path) -> None:
     (bundles / "names.json").unlink()

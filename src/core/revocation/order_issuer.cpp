@@ -173,7 +173,10 @@ void restore_orders(std::vector<Bytes> orders, KeyNumber key_in_use, Authority& 
             restored.revoked.erase(console);
             named[console] = key;
             set_salt(current.console_salts, console, order->salt);
-            roles[console] = Role::console;
+            // No order shows that a console was made a relay, but this copy may know it.
+            if (order->number > shared || untaken.contains(console)) {
+                roles[console] = Role::console;
+            }
         }
         if (order->number == key_in_use) {
             restored.keys[key_in_use] = key_made_by(authority, bytes);
