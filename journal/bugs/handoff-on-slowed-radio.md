@@ -1,6 +1,6 @@
 # The hand-off gave up too soon on a slowed radio
 
-A lead of the developers' own. `handoff.py` waited 60 s at most, and left its command the default expiry of 30 s, whatever the slow-down. It never gave a wrong answer, but ended with 4.
+A lead of the developers' own. `handoff.py` waited 60 s at most, and left its command the default expiry of 30 s, whatever the slow-down. That gives no wrong answer, only code 4. It was not seen to fail: on one hop at a slow-down of 300, a take needed 29 to 56 s of its 60.
 
 **Fix.** Both now grow with the slow-down in the node's status, the wait up to the API's hour. It costs the bytes of an expiry, on a slowed radio only.
 
