@@ -6,12 +6,17 @@
 
 namespace {
 
-template <typename... Arguments>
-int count_and_call(const char* name, Arguments... arguments) {
+// Outside the template, or each kind of call would have a count of its own.
+void count() {
     static long left = std::strtol(std::getenv("KILL_AT"), nullptr, 10);
     if (--left == 0) {
         static_cast<void>(std::raise(SIGKILL));
     }
+}
+
+template <typename... Arguments>
+int count_and_call(const char* name, Arguments... arguments) {
+    count();
     return reinterpret_cast<int (*)(Arguments...)>(dlsym(RTLD_NEXT, name))(arguments...);
 }
 
@@ -28,5 +33,9 @@ extern "C" int remove(const char* path) noexcept {
 
 extern "C" int fsync(int descriptor) {
     return count_and_call("fsync", descriptor);
+}
+
+extern "C" int fdatasync(int descriptor) {
+    return count_and_call("fdatasync", descriptor);
 }
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)

@@ -1,10 +1,12 @@
 """Each command that writes a register or a bundle is killed at every write in turn, and then run again."""
 
+import contextlib
 import itertools
 import json
 import os
 import shutil
 import signal
+import sqlite3
 import subprocess
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -140,3 +142,35 @@ def test_revoking(run_killed: Cli, lone_console: LiveNode, cli: Cli, tmp_path: P
     words = ("revoke", 2, "--data", lone_console.data, "--timeout", PATIENCE_S)
     answer = next(run.stdout for step in itertools.count(1) if (run := run_killed(step, *words)).stdout)
     assert json.loads(answer) == {"done": True, "revoked": [2], "orders": 1, "orders_in_force": 1, "key": 1}
+
+
+def test_updating_a_register(run_killed: Cli, lone_console: LiveNode, cli: Cli, tmp_path: Path) -> None:
+    register, words = tmp_path / "bundles/mesh.json", ("revoke", "--update-register", "--data", lone_console.data)
+    (tmp_path / "roster.csv").write_text(ROSTER)
+    cli("provision", "roster.csv")
+    backup = register.read_text()
+    cli("revoke", 2, "--data", lone_console.data, "--timeout", PATIENCE_S)
+    current = read(register)
+    for step in itertools.count(1):
+        register.write_text(backup)
+        was_killed = run_killed(step, *words).returncode == -signal.SIGKILL
+        cli(*words)
+        assert all(read(register)[part] == current[part] for part in ("orders", "authority", "nodes"))
+        if not was_killed:
+            break
+    assert step > 3
+
+
+def test_importing_a_log(interrupt: Interrupt, lone_console: LiveNode, cli: Cli, tmp_path: Path) -> None:
+    console = lone_console
+    for text in b"one", b"two", b"three":
+        console.send(text, wait="delivered")
+    cli("log", "export", "log.jsonl", "--data", console.data)
+    data = tmp_path / "work/data"
+    saved = set()
+    for answer in interrupt("log", "import", "log.jsonl", "--bundle", console.bundle, "--data", data):
+        assert answer["entries"] == 3
+        with contextlib.closing(sqlite3.connect(data / "node.db")) as database:
+            saved.add("\n".join(database.iterdump()))
+    [dump] = saved
+    assert b"three".hex().upper() in dump
