@@ -171,6 +171,7 @@ def test_importing_a_log(interrupt: Interrupt, lone_console: LiveNode, cli: Cli,
     for answer in interrupt("log", "import", "log.jsonl", "--bundle", console.bundle, "--data", data):
         assert answer["entries"] == 3
         with contextlib.closing(sqlite3.connect(data / "node.db")) as database:
-            saved.add("\n".join(database.iterdump()))
+            # The record with no key counts the writes.
+            saved.add("\n".join(line for line in database.iterdump() if "VALUES(X''," not in line))
     [dump] = saved
     assert b"three".hex().upper() in dump
