@@ -64,6 +64,7 @@ private:
     [[nodiscard]] CommandReport as_told(CommandReport report) const;
     void look_at_meaning(Instant now, Stamp mesh_time);
 
+    void enter_history(ViewNumber history);
     void offer_receipts(Instant now, const Notice& notice);
     void take_receipts(NodeId target, const ReceiptSheet& sheet);
     void tend_receipts(Instant now);

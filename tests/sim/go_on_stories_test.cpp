@@ -308,8 +308,8 @@ protected:
         std::vector<NodeId> apart(voters.begin(), voters.begin() + 5);
         apart.push_back(node(2));
         mesh.cut(FaultKind::partition, apart);
-        for (int command = 0; command < 20; ++command) {
-            mesh.submit(node(2), fmt::format("given up {}", command));
+        for (std::uint8_t command = 0; command < 20; ++command) {
+            mesh.submit(node(2), {.payload = {command}, .targets = {voters[0]}});
         }
         ASSERT_TRUE(mesh.run_until([&] { return mesh.delivered_count(voters[0]) == kept + 20; }, 90s));
         lost = destroy(5);
@@ -340,8 +340,63 @@ protected:
         EXPECT_THAT(mesh.status(lost[0]).alarms, ElementsAre(describe(Alarm::views_conflict)));
     }
 
+    // It gets the index of the last command that was given up, which had the same target.
+    void send_to_the_lost_unit() {
+        while (mesh.delivered_count(node(1)) + 1 < mesh.delivered_count(lost[0])) {
+            EXPECT_TRUE(makes_progress(mesh));
+        }
+        mesh.submit(node(1), {.payload = {'c'}, .targets = {lost[0]}});
+        mesh.run_for(10s);
+        EXPECT_EQ(mesh.delivered_count(node(1)), mesh.delivered_count(lost[0]));
+    }
+
+    ReceiptState receipt_at_the_sender() {
+        ReceiptState state{};
+        mesh.call(node(1), [&](Node& console, Instant) {
+            for (const CommandReport& command : console.commands(1000)) {
+                state = command.progress.receipts.empty() ? state : command.progress.receipts[0].state;
+            }
+        });
+        return state;
+    }
+
+    ReceiptState receipt_in_a_census() {
+        mesh.call(node(1), [](Node& console, Instant now) { console.want_census(now, true); });
+        mesh.run_for(60s);
+        ReceiptState state{};
+        mesh.call(node(1), [&](Node& console, Instant now) {
+            state = console.unit(now, lost[0]).last_command.value().receipt;
+        });
+        return state;
+    }
+
     std::vector<NodeId> lost;
 };
+
+TEST_F(GivenUpHistory, ALostUnitsReceiptsDoNotPassForThoseOfANewCommand) {
+    send_to_the_lost_unit();
+    mesh.boot(lost[0]);
+    mesh.run_for(3min);
+    EXPECT_EQ(receipt_at_the_sender(), ReceiptState::unknown);
+    EXPECT_EQ(receipt_in_a_census(), ReceiptState::unknown);
+
+    empty(lost[0]);
+    mesh.boot(lost[0]);
+    EXPECT_TRUE(mesh.run_until([&] { return receipt_at_the_sender() == ReceiptState::delivered; }, 5min));
+}
+
+TEST_F(GivenUpHistory, FloodedReceiptsOfTheNewHistoryCount) {
+    const NodeId gate = mesh.running().back();
+    mesh.submit(node(1), {.payload = {'c'}, .targets = {gate}});
+    ASSERT_TRUE(mesh.run_until([&] { return receipt_at_the_sender() == ReceiptState::delivered; }, 60s));
+    mesh.call(gate, [](Node& target, Instant now) {
+        target.report_outcome(now, target.status(now).delivered, Outcome::failed, "jammed");
+    });
+    mesh.run_for(10s);
+    mesh.call(mesh.running().at(1), [&](Node& other, Instant now) {
+        EXPECT_EQ(other.unit(now, gate).last_command.value().reason, "jammed");
+    });
+}
 
 TEST_F(GivenUpHistory, AnEmptiedUnitDeliversNoneOfItAndLeavesItForTheMeshs) {
     mislead(lost[1]);

@@ -38,6 +38,7 @@ public:
     [[nodiscard]] bool wants_own_slot(Instant now) const override;
 
     [[nodiscard]] const CensusTable& table() const { return table_; }
+    void forget_reports() { table_.forget_reports(); }
     // All but its last command.
     [[nodiscard]] UnitStatus status_of(NodeId unit, Stamp mesh_time) const;
 

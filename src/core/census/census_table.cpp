@@ -19,6 +19,12 @@ bool CensusTable::has_answered(NodeId unit) const {
     return row != rows_.end() && row->second.heard >= heard_since_;
 }
 
+void CensusTable::forget_reports() {
+    for (auto& [unit, row] : rows_) {
+        row = {.heard = row.heard};
+    }
+}
+
 Stamp CensusTable::reported() const {
     Stamp oldest = finished_;
     for (const auto& [id, row] : rows_) {

@@ -15,6 +15,7 @@ public:
 
     // Answers of a census, which may be under way.
     void take(const CensusCall& call, const Answers& answers, bool has_reports = true);
+    void forget_reports();
     // A second call only gives those who missed `first_call` another chance.
     void finish(const CensusCall& call, std::optional<Stamp> first_call = std::nullopt) {
         finished_ = std::max(finished_, call.at);

@@ -6,10 +6,6 @@ namespace emberline {
 
 namespace {
 
-NoticeKey key_of(NodeId target) {
-    return {.topic = Topic::receipt, .author = target};
-}
-
 NoticeKey request_key_of(NodeId console) {
     return {.topic = Topic::receipt, .author = console, .detail = 1};
 }
@@ -34,13 +30,17 @@ std::optional<ReceiptRequest> read_request(const Notice& notice) {
 
 }  // namespace
 
+bool is_receipt_request(const NoticeKey& key) {
+    return key == request_key_of(key.author);
+}
+
 std::optional<ReceiptSheet> read_receipt_notice(const Notice& notice) {
     const LogIndex ceiling = notice.version / receipt_versions_per_index;
     BitReader in{notice.body};
     ReceiptSheet sheet = read_sheet(in, ceiling, sheet_outcomes_max);
     sheet.boot = static_cast<BootTag>(in.bits_left() < boot_tag_bits ? 0 : in.bits(boot_tag_bits));
     if (!read_reasons(in.rest(), sheet) || !in.ok() || ceiling > log_index_max ||
-        notice.key != key_of(notice.key.author)) {
+        notice.key.topic != Topic::receipt || is_receipt_request(notice.key)) {
         return std::nullopt;
     }
     return sheet;
@@ -51,12 +51,34 @@ Notice receipt_notice(NodeId target, std::uint64_t version, const ReceiptSheet& 
     write_sheet(out, sheet, version / receipt_versions_per_index);
     out.bits(static_cast<std::uint64_t>(sheet.boot), boot_tag_bits);
     out.raw(encode_reasons(sheet));
-    return {key_of(target), version, std::move(out).take()};
+    return {{Topic::receipt, target}, version, std::move(out).take()};
+}
+
+// No history begins with view 1, which is the detail of a request.
+NoticeKey ReceiptBoard::key_of(NodeId target) const {
+    return {Topic::receipt, target, history_};
+}
+
+void ReceiptBoard::enter_history(ViewNumber history) {
+    history_ = history;
+    std::erase_if(by_version_, [&](const auto& posted) {
+        const NoticeKey& key = posted.second;
+        const bool is_foreign = !is_receipt_request(key) && key != key_of(key.author);
+        if (is_foreign) {
+            gossip_store_.retire(key);
+        }
+        return is_foreign;
+    });
+}
+
+Notice ReceiptBoard::in_history(Notice notice) const {
+    notice.key = key_of(notice.key.author);
+    return notice;
 }
 
 std::optional<ReceiptSheet> ReceiptBoard::offer(const Notice& notice) {
     const std::optional<ReceiptSheet> sheet = read_receipt_notice(notice);
-    return sheet && keep(notice) ? sheet : std::nullopt;
+    return sheet && is_in_history(notice) && keep(notice) ? sheet : std::nullopt;
 }
 
 std::optional<ReceiptRequest> ReceiptBoard::offer_request(const Notice& notice) {

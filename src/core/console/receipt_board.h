@@ -30,12 +30,23 @@ using ReceiptRequest = std::vector<OpenReceipt>;
 // Nothing if it is malformed.
 [[nodiscard]] std::optional<ReceiptSheet> read_receipt_notice(const Notice& notice);
 
+[[nodiscard]] bool is_receipt_request(const NoticeKey& key);
+
 // Every node's share of the gossip store: the newest receipts that each target flooded, and each console's
 // request. What it keeps depends only on the notices offered and the log's tip, not on their order or on any
 // clock, so gossip stores converge.
 class ReceiptBoard {
 public:
     explicit ReceiptBoard(GossipStore& gossip_store) : gossip_store_(gossip_store) {}
+
+    // A sheet names entries by index, and after an order to go on an index may mean another command. So the
+    // board takes only sheets of its node's history, and forgets the others.
+    void enter_history(ViewNumber history);
+    // A notice of this node's own, as it goes on the air.
+    [[nodiscard]] Notice in_history(Notice notice) const;
+    [[nodiscard]] bool is_in_history(const Notice& notice) const {
+        return notice.key == key_of(notice.key.author);
+    }
 
     // Its sheet, unless it is malformed or no news. It is posted unless it is too old to keep.
     std::optional<ReceiptSheet> offer(const Notice& notice);
@@ -50,6 +61,7 @@ public:
     [[nodiscard]] std::size_t reasons_for(LogIndex index) const;
 
 private:
+    [[nodiscard]] NoticeKey key_of(NodeId target) const;
     // False if it is no news.
     bool keep(const Notice& notice);
     void trim();
@@ -57,6 +69,7 @@ private:
     GossipStore& gossip_store_;
     std::set<std::pair<std::uint64_t, NoticeKey>> by_version_;
     LogIndex tip_ = 0;
+    ViewNumber history_ = 0;
 };
 
 }  // namespace emberline
