@@ -8,4 +8,7 @@ Found by the project's own record. Revoking could shut out the last copy of an e
 
 **Cost.** Damage that no node has noticed, and entries that the chosen node never heard of, cannot be seen.
 
+**No fix is possible for those.** A relay that stops before a command is sent has the same folder whether the mesh then accepts that command or burns, and in the second case `successor` must go ahead. A running node already takes any longer log of its history that it hears.
+Refusing while the node has commands that are not yet in order was considered and not tried: nearly every stopped mesh has some, so the refusal would tell nothing. Expected to fail: `test_a_successor_loses_no_accepted_command`.
+
 **Test.** `test_nobody_is_revoked_unasked_while_the_console_lacks_an_entry`, `test_a_successor_gives_up_no_entry_unasked_that_its_node_knows_of`.
