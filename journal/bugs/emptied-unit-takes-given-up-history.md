@@ -18,6 +18,6 @@ That left a lost unit that has not heard the mesh, and cannot know.
 
 **Cost.** An emptied unit delivers its first entry only once it is current, and none while the order is paused or it is cut off.
 
-**Left.** A unit that kept its disk and missed the order to go on can still take given-up commands from a lost unit, if it hears that one first. To it they are accepted commands of a paused mesh. It then raises the alarm like any lost unit.
+**Left.** A unit that kept its disk and missed the order to go on can still take given-up commands from a lost unit, if it hears that one first. To it they are accepted commands of a paused mesh. It then raises the alarm like any lost unit. A cure must keep back what any restarted node fetches, also after every power cut, and was not tried. Expected to fail: `OpenBugAUnitThatKeptItsDisk…`.
 
 **Tests.** `GivenUpHistory.*`, `ProvisionalLog.*`, `test_an_emptied_unit_that_first_hears_a_lost_one…`, `CatchUp.ANodeThatHearsItWasLeftBehind…` and `ANodeServesAgain…`. The fault search now brings destroyed voters back.

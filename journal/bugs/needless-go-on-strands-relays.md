@@ -11,6 +11,6 @@ The leap stays, since the old bug stopped a whole mesh after a rightful `go-on`,
 
 **Found on the way.** A lone relay stays in the view that the order made, and so goes on offering that decision. A running mesh in the ended view kept it as its own, though it could not apply it, and could then never end that view. It now refuses such a decision.
 
-**Left.** The relays do not rejoin by themselves, and that was not tried. They would have to go back to a lower view number, which frames, notices and votes all rely on never happening. They must be emptied together.
+**Left.** The relays do not rejoin by themselves, and that was not tried. They would have to go back to a lower view number, which frames, notices and votes all rely on never happening. They must be emptied together. Expected to fail: `OpenBugTheRelaysRejoinByThemselves`.
 
 **Tests.** `NeedlessGoOn.*`.

@@ -243,6 +243,15 @@ TEST_F(NeedlessGoOn, EveryNodeSaysThatTheMeshIsSplitAndTheRelaysThatTheyAreCutOf
     expect_emptying_to_mend_it();
 }
 
+TEST_F(NeedlessGoOn, OpenBugTheRelaysRejoinByThemselves) {
+    go_on(apart.front(), voters);
+    mesh.submit(node(1), "close");
+    mesh.run_for(20s);
+    mesh.heal();
+    mesh.run_for(5min);
+    expect_open_bug([&] { EXPECT_EQ(mesh.delivered_count(apart.front()), mesh.delivered_count(node(1))); });
+}
+
 // A lone relay stays in the view that the order made, so it goes on offering that decision.
 TEST_F(NeedlessGoOn, TheMeshStillEndsTheViewThatTheOrderEndedElsewhere) {
     mesh.crash(apart.back());
@@ -305,6 +314,7 @@ protected:
         GoOnStory::SetUp();
         mesh.run_for(5s);
         const LogIndex kept = mesh.delivered_count(node(1));
+        before_the_cut();
         std::vector<NodeId> apart(voters.begin(), voters.begin() + 5);
         apart.push_back(node(2));
         mesh.cut(FaultKind::partition, apart);
@@ -319,6 +329,8 @@ protected:
         go_on(node(1), lost);
         ASSERT_TRUE(makes_progress(mesh, 90s));
     }
+
+    virtual void before_the_cut() {}
 
     // It starts beside a lost unit, and neither hears the mesh.
     void mislead(NodeId emptied) {
@@ -445,6 +457,27 @@ TEST_F(GivenUpHistory, AlsoIfItIsAConsole) {
     ASSERT_TRUE(mesh.run_until([&] { return mesh.submitted().at(command).accepted_at.has_value(); }, 90s));
     mesh.run_for(30s);
     EXPECT_EQ(mesh.delivered(node(2)), mesh.delivered(node(1)));
+}
+
+class GivenUpHistoryAndASleeper : public GivenUpHistory {
+protected:
+    void before_the_cut() override {
+        sleeper = mesh.running().back();
+        while (std::ranges::count(voters, sleeper) > 0) {
+            sleeper = node(fmt::underlying(sleeper) - 1U);
+        }
+        mesh.crash(sleeper);
+    }
+
+    NodeId sleeper{};
+};
+
+// To that unit they are accepted commands of a mesh that is paused.
+TEST_F(GivenUpHistoryAndASleeper, OpenBugAUnitThatKeptItsDiskAndMissedTheOrderDeliversGivenUpCommands) {
+    mesh.cut(FaultKind::partition, {lost[0], sleeper});
+    mesh.boot(lost[0]);
+    mesh.boot(sleeper);
+    expect_open_bug([&] { EXPECT_NO_THROW(mesh.run_for(2min)); });
 }
 
 TEST_F(GoOnStory, NotByAnotherKeysOrderOrOneForAnotherView) {
