@@ -464,7 +464,7 @@ protected:
     void before_the_cut() override {
         sleeper = mesh.running().back();
         while (std::ranges::count(voters, sleeper) > 0) {
-            sleeper = node(fmt::underlying(sleeper) - 1U);
+            sleeper = node(static_cast<std::size_t>(sleeper) - 1);
         }
         mesh.crash(sleeper);
     }
