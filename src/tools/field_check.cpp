@@ -9,9 +9,8 @@ namespace emberline {
 std::optional<FieldCensus> take_census(const OrderDeskOptions& options, const OrderDesk& desk,
                                        Output& output) {
     using std::chrono::seconds;
-    constexpr double timeouts = 5;  // a thousand units take two minutes to answer, and may be called twice
-    const seconds patience = std::chrono::floor<seconds>(std::min<std::chrono::duration<double>>(
-        std::chrono::duration<double>{timeouts * options.timeout_s}, patience_max));
+    const seconds patience =
+        std::chrono::floor<seconds>(std::min<std::chrono::duration<double>>(desk.time_left(), patience_max));
     output.progress(0, "asking which units are in the field");
     const auto began = std::chrono::steady_clock::now();
     const std::vector<nlohmann::json> rows =
@@ -100,7 +99,7 @@ bool read_whole_log(const OrderDeskOptions& options, OrderDesk& desk, Output& ou
     while (next <= last) {
         output.progress(static_cast<double>(next) / static_cast<double>(last),
                         "reading this console's log, which --despite-gap skips");
-        if (!desk.wait_until(read_on, output)) {
+        if (desk.time_left().count() == 0 || !desk.wait_until(read_on, output)) {
             return false;
         }
     }

@@ -22,8 +22,8 @@ std::vector<NodeId> note_strangers(const FieldCensus& census, Register& known);
 // units that say so, and the voters that say nothing unless a majority has its keys.
 [[nodiscard]] std::vector<NodeId> units_without_keys(const FieldCensus& census, const Register& known,
                                                      const nlohmann::json& status);
-// Reads every entry at the console, which thereby finds and refills the damaged ones. False if one stays
-// unread for longer than the timeout.
+// Reads every entry at the console, which thereby finds and refills the damaged ones. False if time runs
+// out.
 [[nodiscard]] bool read_whole_log(const OrderDeskOptions& options, OrderDesk& desk, Output& output);
 
 }  // namespace emberline

@@ -58,14 +58,18 @@ void OrderDesk::hand_over(const Bytes& signed_order) {
     }
 }
 
+std::chrono::duration<double> OrderDesk::time_left() const {
+    const std::chrono::duration<double> waited = std::chrono::steady_clock::now() - began_;
+    return std::chrono::duration<double>{std::max(options_.timeout_s - waited.count(), 0.0)};
+}
+
 bool OrderDesk::wait_until(const std::function<bool()>& step, Output& output) {
-    const auto began = std::chrono::steady_clock::now();
     while (!step()) {
-        const std::chrono::duration<double> waited = std::chrono::steady_clock::now() - began;
-        if (waited.count() >= options_.timeout_s) {
+        const double left_s = time_left().count();
+        if (left_s == 0) {
             return false;
         }
-        output.progress(waited.count() / options_.timeout_s, printable(status_.value("summary", "")));
+        output.progress(1 - left_s / options_.timeout_s, printable(status_.value("summary", "")));
         std::this_thread::sleep_for(poll_interval);
         status_ = options_.node.ask("GET", "/v1/status");
     }

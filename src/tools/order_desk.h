@@ -1,6 +1,7 @@
 // Where the register meets the running mesh: through the API of one console.
 #pragma once
 
+#include <chrono>
 #include <nlohmann/json.hpp>
 
 #include "cli/operate/node_target.h"
@@ -26,11 +27,14 @@ public:
     // The node's, as last seen.
     [[nodiscard]] const nlohmann::json& status() const { return status_; }
     void hand_over(const Bytes& signed_order);
+    // Of the timeout, which all waits share.
+    [[nodiscard]] std::chrono::duration<double> time_left() const;
     // Calls `step` a few times a second with a fresh status, until it gives true. False if time runs out.
     bool wait_until(const std::function<bool()>& step, Output& output);
 
 private:
     const OrderDeskOptions& options_;
+    std::chrono::steady_clock::time_point began_ = std::chrono::steady_clock::now();
     Register known_;
     nlohmann::json status_;
 };

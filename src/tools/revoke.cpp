@@ -15,7 +15,8 @@ struct RevokeOptions {
     bool new_key = false;
     bool update_register = false;
     bool despite_gap = false;
-    OrderDeskOptions desk;
+    // A thousand units take two minutes to answer the census, and may be called twice.
+    OrderDeskOptions desk{.timeout_s = 600};
 };
 
 // A second register that signs on from an earlier order would leave its change out of force for good.
@@ -280,6 +281,9 @@ std::string prepare_key(const RevokeOptions& options, OrderDesk& desk, Output& o
     }
     if (!options.despite_gap && !voided_after(known.history, desk.status().at("orders").at("key")).empty() &&
         !read_whole_log(options.desk, desk, output)) {
+        if (desk.status().at("entries_missing") == 0) {
+            return "Reading this console's log needs a longer --timeout, or --despite-gap.";
+        }
         return "This console lacks some of the log's entries, and those that only the revoked hold would be "
                "lost. Use another console, or add --despite-gap.";
     }
