@@ -39,7 +39,7 @@ TEST(SlowCardStory, ACardThatHasStalledBeforeDelaysOnlyItsOwnConsole) {
     EXPECT_LE(waits.own, 30);
 }
 
-// Nothing foretells it, and its stamp can be neither given up nor sent unsaved: journal/bugs/ has the reasons.
+// Nothing foretells it, and a stamp can be neither given up nor sent unsaved.
 TEST(OpenBug, TheFirstStallOfAConsolesCardDelaysNobodyElse) {
     const Waits waits = waits_of_commands_sent_from(0s);
     expect_open_bug([&] { EXPECT_LE(waits.others, 2); });

@@ -39,11 +39,8 @@ void WriteTimer::measure(Instant now) {
     }
     const Duration took = now - since_;
     const Duration before = last_times_.front();
-    // One stall does not make a slow card. Only the next write tells which it is.
+    // One stall does not make a slow card.
     last_times_ = {took, before >= stall_min && took < slow_write_min ? took : before};
-    if (took >= stall_min && before < slow_write_min) {
-        measured_ = Instant::min();
-    }
     if (ran_meanwhile_ && took >= stall_min && took <= lead_max) {
         std::erase_if(stalls_, [&](const Stall& stall) { return stall.length <= took; });
         stalls_.push_back({now, took});
@@ -71,7 +68,10 @@ void WriteTimer::update(Timers& timers, bool others_wait) {
     if (!owes_rest()) {
         expect_message();
     }
-    can_foresee_ = !timed_ || (!owes_rest() && since_ < measured_ + measure_lasts &&
+    // The write after a stall soon shows whether the card has turned slow.
+    const bool is_in_doubt = timed_ && last_times_.front() >= stall_min && !is_evenly_slow() &&
+                             !timers.reached(since_ + slow_write_min);
+    can_foresee_ = !timed_ || (!owes_rest() && !is_in_doubt && since_ < measured_ + measure_lasts &&
                                now - since_ <= std::ranges::max(last_times_) + unnoticed_time);
 }
 

@@ -89,8 +89,8 @@ TEST_F(WriteTimerTest, ACardThatTurnsSlowHoldsClocksUpOnce) {
     write_quickly_for(1s);
     write(2s);
     for (int count = 0; count < 5; ++count) {
-        const Duration stood = write(2s);
-        EXPECT_LE(stood, count == 0 ? 4s : 200ms) << count;  // the first holds what was stamped in that one
+        // The first has what was stamped as the card turned slow.
+        EXPECT_LE(write(2s), count == 0 ? 4s : 200ms) << count;
     }
 }
 
