@@ -8,6 +8,12 @@
 
 **Cost.** 6 bytes on the urgent command for each, so 64 of them take it two frames more.
 
-**Still open.** Those past the 64th, or that a long urgent command has no room for. And a command that expired: its console may have been cut off until its disk was lost, so nothing anywhere tells its retry from a new command. No fix is possible.
+**Second fix.** Three kinds still went unnamed: those past the 64th, those that a long urgent command had no room for, and those that an outdated console cancelled after the urgent one had gone.
+The tags now have room of their own, and include the third kind. Over 64 become a Bloom filter of the same size, which misses none. No message can list a full queue of 8,192.
 
-**Tests.** `Retry.ACancelledCommandStaysSoOnAnotherDisk`. `Retry.OpenBugAnExpiredCommandStaysSoOnAnotherDisk` is expected to fail.
+**Its cost.** For 72 hours, on another disk only, a new key without `first_try` can end as `unsent`: one in 70,000 after 100 cancelled commands, one in 400 after 200, and one in 4 after 500, by calculation.
+The filter also holds their targets and payloads, so that other commands mostly pass. First tries and urgent commands always do.
+
+**Still open.** A command that expired: its console may have been cut off until its disk was lost. The mesh and the new disk are then in the same state as if the first try had never reached a console, and in that case the retry must be sent. No fix is possible.
+
+**Tests.** `Retry.ACancelledCommandStaysSoOnAnotherDisk`, `RetryAfterBacklog.*`. `Retry.OpenBugAnExpiredCommandStaysSoOnAnotherDisk` is expected to fail.

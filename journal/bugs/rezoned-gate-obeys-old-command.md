@@ -12,7 +12,6 @@ its filters, its table of units and its conditions.
 **Cost.** A command to the new zone does not reach a unit that has yet to start with its bundle. Its sender's receipt stays `unknown`.
 A folder of an earlier release counts its zones from the start, since its entries must read as before.
 
-**Still open.** A console dates others' spells by its own bundle, so between the two installations its filter and its conditions can differ from the unit's reading. Only the unit knows its date, and it may be out of reach, so no console can answer exactly.
-Refusing was weighed, and not tried: a new console cannot tell who has moved, so it would refuse every unit for good after one change of the roster.
+A console dates others' spells by its own bundle, which was [a bug of its own](console-misses-old-zone.md).
 
-**Tests.** `ZoneStory.AUnitThatMovesKeepsItsPastAndTakesNothingThatWasSentOnItsWay`, `ZoneHistory.*`. `ZoneStory.OpenBugAConsoleFiltersAsAUnitReadsThatStillHasItsOldBundle` is expected to fail.
+**Tests.** `ZoneStory.AUnitThatMovesKeepsItsPastAndTakesNothingThatWasSentOnItsWay`, `ZoneHistory.*`.

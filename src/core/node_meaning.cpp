@@ -41,24 +41,26 @@ std::optional<std::string> Node::filter_fault(const EntryFilter& filter) const {
 
 std::optional<CommandReport> Node::command(Ticket ticket) const {
     std::optional<CommandReport> report = parts_->console_ ? parts_->console_->report(ticket) : std::nullopt;
-    return report ? std::optional{parts_->as_told(std::move(*report))} : std::nullopt;
+    if (report) {
+        report->progress = parts_->as_told(std::move(report->progress));
+    }
+    return report;
 }
 
 std::vector<CommandReport> Node::commands(std::size_t count_max) const {
     std::vector<CommandReport> reports =
         parts_->console_ ? parts_->console_->newest(count_max) : std::vector<CommandReport>{};
     for (CommandReport& report : reports) {
-        report = parts_->as_told(std::move(report));
+        report.progress = parts_->as_told(std::move(report.progress));
     }
     return reports;
 }
 
 // An order that voids this console may come before a command that is in the order already. Its sender hears
 // of that place only with the index, which comes with the verdict, unless this console has skipped the entry.
-CommandReport Node::Parts::as_told(CommandReport report) const {
-    CommandUpdate& progress = report.progress;
+CommandUpdate Node::Parts::as_told(CommandUpdate progress) const {
     if (progress.state != CommandState::accepted || progress.index || !progress.stamp) {
-        return report;
+        return progress;
     }
     const bool knows_of_no_authority = !config_.credentials && !verifier_.has_seen_proofs();
     if (log_.first_index() > 1 && (knows_of_no_authority || !order_watch_.may_lack_some()) &&
@@ -67,11 +69,38 @@ CommandReport Node::Parts::as_told(CommandReport report) const {
         if (first ? *progress.stamp < first->stamp
                   : log_.tip().index < log_.first_index() &&
                         *progress.stamp <= order_.watermarks().commit_point.through) {
-            return report;
+            return progress;
         }
     }
     progress.state = CommandState::pending;
-    return report;
+    return progress;
+}
+
+std::vector<CommandUpdate> Node::Parts::take_updates() {
+    std::vector<CommandUpdate> updates = console_->book().take_updates();
+    for (CommandUpdate& update : updates) {
+        const CommandState saved = update.state;
+        update = as_told(std::move(update));
+        if (update.state == saved) {
+            told_pending_.erase(update.ticket);
+        } else {
+            told_pending_.insert(update.ticket);
+        }
+    }
+    return updates;
+}
+
+// No index will bring the next update of a command whose entry this console has skipped.
+void Node::Parts::tell_of_skipped_commands() {
+    std::erase_if(told_pending_, [this](Ticket ticket) {
+        BookedCommand* const command = console_->book().find(ticket);
+        const bool is_told = command != nullptr && log_.first_index() > 1 &&
+                             as_told(told_progress(*command)).state == CommandState::accepted;
+        if (is_told) {
+            console_->book().save(*command);
+        }
+        return is_told || command == nullptr;
+    });
 }
 
 std::optional<std::string> Node::Parts::address(Submission& submission) const {
@@ -232,7 +261,8 @@ void Node::Parts::look_at_meaning(Instant now, Stamp mesh_time) {
             if (!zones_.is_dated()) {
                 // That stamp is the latest that the boot can have, and a zone must miss nothing since.
                 zones_.date(std::clamp<Stamp>(mesh_time - uptime, 0, *stamp),
-                            health_.time().unbroken_since(now, mesh_time).value());
+                            health_.time().unbroken_since(now, mesh_time).value(),
+                            health_.time().known_break() > break_at_boot_);
             }
         }
     }
@@ -243,6 +273,7 @@ void Node::Parts::look_at_meaning(Instant now, Stamp mesh_time) {
     if (!own_unchecked_.empty()) {
         check_own_entries();
     }
+    tell_of_skipped_commands();
 }
 
 }  // namespace emberline

@@ -61,7 +61,9 @@ private:
     void hear_authority(const Notice& notice);
     void recall_own_unchecked();
     void check_own_entries();
-    [[nodiscard]] CommandReport as_told(CommandReport report) const;
+    [[nodiscard]] CommandUpdate as_told(CommandUpdate progress) const;
+    [[nodiscard]] std::vector<CommandUpdate> take_updates();
+    void tell_of_skipped_commands();
     void look_at_meaning(Instant now, Stamp mesh_time);
 
     void offer_receipts(Instant now, const Notice& notice);
@@ -107,6 +109,8 @@ private:
     OrderWatch order_watch_;
     OrderCount order_count_{config_, log_, revocation_.chain(), order_watch_, gossip_store_};
     std::map<LogIndex, StoredEntry> own_unchecked_;  // the console has not been told of these yet
+    std::set<Ticket> told_pending_;  // they are in the order, and their last updates did not say so
+    Stamp break_at_boot_ = health_.time().known_break();
     Duration retry_delay_{};
     SignOff sign_off_ = SignOff::no;
     OpenAtSignOff open_at_sign_off_;

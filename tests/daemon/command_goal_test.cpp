@@ -43,6 +43,14 @@ TEST(CommandGoal, AConsoleThatStartedLateIsInDoubtWhateverTheTargetReports) {
     EXPECT_EQ(reach_of(report, Goal::accepted, 9), GoalReach::in_doubt);
 }
 
+TEST(CommandGoal, ACommandThatItsTargetCallsOverriddenIsNotDelivered) {
+    CommandReport report = unjudged(ReceiptState::failed);
+    report.progress.verdict = Verdict::applies;
+    EXPECT_EQ(reach_of(report, Goal::delivered, 9), GoalReach::reached);
+    report.progress.reasons[NodeId{7}] = passed_reason;
+    EXPECT_EQ(reach_of(report, Goal::delivered, 9), GoalReach::overtaken);
+}
+
 TEST(CommandGoal, AnOverriddenCommandReachesNoGoal) {
     CommandReport report = unjudged(ReceiptState::done);
     report.progress.verdict = Verdict::overridden;

@@ -76,6 +76,22 @@ def test_a_follower_that_misses_how_a_command_ended_is_cut_off(stranded_console:
             assert len(tickets) == count
 
 
+def test_a_list_ends_whole_though_commands_are_forgotten_while_it_is_read(stranded_console: LiveNode) -> None:
+    console, remembered = stranded_console, 4096
+    connection = connect(console)
+
+    def fill(text: str) -> None:
+        for number in range(remembered):  # each has expired on its way here
+            post(connection, console, text, expiry_s=1, waited_s=2, timeout_s=0 if number % 100 else PATIENCE_S)
+            connection.getresponse().read()
+
+    fill("x" * 1000)
+    console.send(b"still open", wait="queued")
+    with console.open("GET", "/v1/commands", limit=2 * remembered) as listing:
+        fill("later")
+        assert json.loads(listing.read().splitlines()[-1])["text"] == "still open"
+
+
 def test_a_ticket_that_the_console_does_not_know_is_not_decided(lone_console: LiveNode) -> None:
     lone_console.send(b"open")
     asked = subprocess.run([lone_console.mesh.program, "status", "--command", "7", "--data", lone_console.data])

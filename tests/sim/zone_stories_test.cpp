@@ -11,8 +11,8 @@ using testing::HasSubstr;
 constexpr NodeId console = node(1);
 constexpr NodeId gate = node(4);
 
-Scenario two_zones() {
-    Scenario scenario = field(yard_of(6), 1);
+Scenario two_zones(std::size_t units) {
+    Scenario scenario = field(yard_of(units), 1);
     scenario.nodes.at(2).label = {node(3), "east-gate", {"north"}};
     scenario.nodes.at(3).label = {gate, "spare", {"south"}};
     scenario.nodes.at(4).label = {node(5), "", {"south"}};
@@ -21,6 +21,9 @@ Scenario two_zones() {
 
 class ZoneStory : public testing::Test {
 protected:
+    explicit ZoneStory(std::size_t units = 6)
+        : mesh{two_zones(units), {.simulation = {.targets_report_done = true}}} {}
+
     void SetUp() override {
         warm_up(mesh);
         mesh.run_for(5s);
@@ -118,7 +121,7 @@ protected:
         mesh.run_for(60s);
     }
 
-    Mesh mesh{two_zones(), {.simulation = {.targets_report_done = true}}};
+    Mesh mesh;
     Directory roster;
     std::uint8_t sent = 0;
 };
@@ -162,6 +165,52 @@ TEST_F(ZoneStory, AUnitMissesNothingOfItsNewZoneIfItRestartsBeforeItIsHeard) {
     EXPECT_THAT(naming(gate), Contains(2));
 }
 
+// One relay has kept its time through a power cut, and is still out of range.
+class ZoneLeapStory : public ZoneStory {
+protected:
+    ZoneLeapStory() : ZoneStory(16) {}
+
+    void SetUp() override {
+        ZoneStory::SetUp();
+        std::vector<NodeId> others = mesh.nodes();
+        const NodeId on_battery = *std::ranges::find_if(
+            others, [&](NodeId unit) { return unit > gate && !mesh.status(unit).voter; });
+        std::erase(others, on_battery);
+        mesh.cut(FaultKind::partition, {on_battery});
+        std::ranges::for_each(others, [&](NodeId unit) { mesh.crash(unit); });
+        mesh.run_for(10min);
+        std::ranges::for_each(others, [&](NodeId unit) { mesh.boot(unit); });
+        mesh.run_for(90s);
+    }
+
+    void leap_before_the_gate_is_heard() {
+        mesh.heal();
+        mesh.cut(FaultKind::partition, {gate});
+        mesh.run_for(60s);
+        heal_after_restart_of({});
+    }
+};
+
+TEST_F(ZoneLeapStory, AUnitMissesNothingOfItsNewZone) {
+    move_gate_unheard();
+    leap_before_the_gate_is_heard();
+    EXPECT_THAT(naming(gate), Contains(2));
+}
+
+TEST_F(ZoneLeapStory, OpenBugANewUnitKnowsThatACommandCameAfterItsInstallation) {
+    mesh.crash(gate);
+    mesh.act(ActionKind::wipe_disk, gate);
+    mesh.cut(FaultKind::partition, {gate});
+    mesh.boot(gate);
+    mesh.run_for(20s);
+    send({.targets = {gate}});
+    leap_before_the_gate_is_heard();
+    mesh.call(gate, [](Node& reader, Instant now) {
+        const Freshness freshness = reader.freshness(now, reader.entry(1).value());
+        expect_open_bug([&] { EXPECT_FALSE(freshness.before_installation); });
+    });
+}
+
 TEST_F(ZoneStory, AUnitThatRestartsBeforeItIsHeardTakesNothingThatWasSentOnItsWay) {
     move_gate_unheard();
     send({.zone = "north"});
@@ -192,13 +241,14 @@ TEST_F(ZoneStory, NothingOlderFollowsAnUrgentOneAtAMemberOfARosterThatTheConsole
     mesh.call(console, [](Node& sender, Instant now) { sender.sign_off(now); });
     mesh.run_for(20s);
     mesh.call(console, [](Node& sender, Instant now) { sender.sign_on(now); });
-    mesh.submit(console, {.payload = {'o'}, .targets = {gate, node(6)}});
+    const Mesh::Label open = mesh.submit(console, {.payload = {'o'}, .targets = {gate, node(6)}});
     mesh.submit(console, {.payload = {'c'}, .urgent = true, .zone = "north"});
     mesh.run_for(30s);
     heal_after_restart_of({});
     EXPECT_THAT(naming(gate), ElementsAre(2, 3, 4));
     EXPECT_THAT(binding(gate), ElementsAre(2, 3));
     EXPECT_THAT(binding(node(6)), ElementsAre(4));
+    EXPECT_EQ(gates_receipt(mesh.submitted().at(open)), ReceiptState::failed);
 }
 
 TEST_F(ZoneStory, AUnitDoesNotTakeAConditionThatMissedItsNewZone) {
@@ -210,6 +260,37 @@ TEST_F(ZoneStory, AUnitDoesNotTakeAConditionThatMissedItsNewZone) {
     EXPECT_THAT(binding(gate), ElementsAre(2, 4));
 }
 
+TEST_F(ZoneStory, NorOneThatMissedACommandToTheZoneOfItsOldBundle) {
+    relabel({gate, "spare", {"north"}});
+    reinstall(console);
+    send({.zone = "south"});
+    send({.targets = {gate}, .if_quiet_since = 0});
+    send({.targets = {gate}, .if_quiet_since = 2});
+    send({.zone = "south"});
+    reinstall(gate);
+    send({.targets = {gate}, .if_quiet_since = 3});
+    send({.zone = "south"});
+    send({.targets = {gate}, .if_quiet_since = 5});
+    EXPECT_THAT(binding(gate), ElementsAre(1, 3, 4, 7));
+}
+
+TEST_F(ZoneStory, TheLongestCommandWithAllItsMarksIsDeliveredAndRefilled) {
+    mesh.call(console, [](Node& sender, Instant now) { sender.sign_off(now); });
+    mesh.run_for(20s);
+    mesh.call(console, [](Node& sender, Instant now) { sender.sign_on(now); });
+    for (std::uint8_t count = 0; count < 100; ++count) {
+        mesh.submit(console, {.payload = {count}, .retry_key = std::to_string(count), .targets = {gate}});
+    }
+    mesh.submit(console, {.payload = Bytes(command_bytes_max, 'c'), .urgent = true, .targets = {gate}});
+    mesh.run_for(30s);
+    mesh.crash(gate);
+    mesh.act(ActionKind::wipe_disk, gate);
+    mesh.boot(gate);
+    mesh.run_for(60s);
+    ASSERT_THAT(binding(gate), ElementsAre(1));
+    mesh.call(gate, [](Node& reader, Instant) { EXPECT_EQ(reader.entry(1)->overtaken.size(), 64U); });
+}
+
 TEST_F(ZoneStory, OpenBugAConsoleRefusesANameThatHasMovedToAUnitThatItHasNotHeard) {
     mesh.cut(FaultKind::partition, {gate});
     relabel({node(3), "", {"north"}});
@@ -219,16 +300,25 @@ TEST_F(ZoneStory, OpenBugAConsoleRefusesANameThatHasMovedToAUnitThatItHasNotHear
     expect_open_bug([&] { EXPECT_EQ(by_name.refusal, Refusal::invalid); });
 }
 
-TEST_F(ZoneStory, OpenBugAConsoleFiltersAsAUnitReadsThatStillHasItsOldBundle) {
+TEST_F(ZoneStory, AConsoleFiltersOnlyByAUnitThatItKnowsNeverMoved) {
+    const auto filters_by = [&](NodeId unit) {
+        bool filters = false;
+        mesh.call(console, [&](Node& reader, Instant) { filters = !reader.filter_fault({.unit = unit}); });
+        return filters;
+    };
     relabel({gate, "spare", {"north"}});
     reinstall(console);
     send({.zone = "south"});
     ASSERT_THAT(naming(gate), ElementsAre(1));
-    mesh.call(console, [](Node& reader, Instant) {
-        const EntryFilter filter{.unit = gate};
-        expect_open_bug(
-            [&] { EXPECT_TRUE(reader.filter_fault(filter) || reader.matches(filter, *reader.entry(1))); });
-    });
+    EXPECT_FALSE(filters_by(gate));
+    EXPECT_TRUE(filters_by(node(5)));
+
+    mesh.crash(console);
+    mesh.act(ActionKind::wipe_disk, console);
+    mesh.boot(console);
+    mesh.run_for(60s);
+    reinstall(console);
+    EXPECT_FALSE(filters_by(gate));
 }
 
 TEST_F(ZoneStory, ASenderHearsNothingOfAUnitThatIsNotShownTheCommandAsItsOwn) {

@@ -45,7 +45,9 @@ inline constexpr std::size_t voters_max = 9;
 // With a fifth of the units dead on arrival, so many lack a quorum once in a thousand meshes.
 inline constexpr std::size_t founders_max = 31;
 inline constexpr std::size_t signature_bytes = 64;
-inline constexpr std::size_t command_bytes_max = 1024;  // its payload
-inline constexpr std::size_t message_bytes_max = 1125;  // a payload and all that travels with it
+inline constexpr std::size_t command_bytes_max = 1024;   // its payload
+inline constexpr std::size_t unmarked_bytes_max = 1125;  // with its fields and its signature
+// The rest is for the marks that say which commands it has passed, or been passed by.
+inline constexpr std::size_t message_bytes_max = 1575;
 
 }  // namespace emberline

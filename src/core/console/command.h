@@ -27,7 +27,7 @@ inline constexpr std::size_t commands_known_max =
 // A client may have read its condition's index at a node that is a crossing or two ahead of this console.
 inline constexpr std::chrono::seconds condition_patience{5};
 
-// The commands that an urgent one names as overtaken. The rest name it all the same.
+// The tickets that an urgent command lists as overtaken. The rest name it all the same.
 inline constexpr std::size_t overtaken_named_max = 64;
 
 struct Submission {
@@ -86,6 +86,9 @@ struct Receipt {
     ReceiptState state = ReceiptState::unknown;
     bool operator==(const Receipt&) const = default;
 };
+
+// The reason that a target's node gives by itself, if an urgent command to its zone has passed the entry.
+inline constexpr std::string_view passed_reason = "overridden by an urgent command";
 
 // So that a zone's receipts do not all meet at its console, they are spread over this long for each member.
 inline constexpr std::chrono::milliseconds zone_receipt_gap{100};

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "core/base/random.h"
+#include "core/console/overtaken_names.h"
 #include "core/console/retry_index.h"
 
 namespace emberline {
@@ -23,6 +24,7 @@ struct BookedCommand : CommandRecord {
     std::set<NodeId> strangers;
     Ticket passed_by = 0;              // the last of those commands
     std::vector<Ticket> countermands;  // urgent commands that overtake it if its stamp proves void
+    OvertakenNames overtaken;          // by this one, which is urgent
 };
 
 // A console's commands, open and lately settled: it finds them, saves them and tells their senders.
@@ -50,6 +52,8 @@ public:
     [[nodiscard]] std::map<std::uint64_t, BookedCommand>& by_sequence() { return commands_; }
     [[nodiscard]] const std::map<std::uint64_t, BookedCommand>& by_sequence() const { return commands_; }
     [[nodiscard]] std::uint64_t next_sequence() const;
+    // The index of the last entry that this disk has stamped and remembers; 0 for none.
+    [[nodiscard]] LogIndex newest_stamped_entry() const;
     [[nodiscard]] bool has_lost_records() const { return lost_records_; }
 
     void on_durable();

@@ -286,11 +286,7 @@ std::vector<NodeId> remaining_targets(const CommandRecord& record) {
 
 std::size_t exceptions_max(const Submission& submission) {
     const std::size_t taken = body_bytes_at_most(entry_of(submission)) + 1;  // their count grows too
-    return std::min(targets_max, (message_bytes_max - std::min(taken, message_bytes_max)) / sizeof(NodeId));
-}
-
-bool fits_a_message(const Entry& entry) {
-    return !address_fault(entry) && body_bytes_at_most(entry) <= message_bytes_max;
+    return std::min(targets_max, (unmarked_bytes_max - std::min(taken, unmarked_bytes_max)) / sizeof(NodeId));
 }
 
 std::optional<std::string> submission_fault(const Submission& submission) {
@@ -307,7 +303,7 @@ std::optional<std::string> submission_fault(const Submission& submission) {
     // Only the zones of many targets, which a condition names, can outgrow the room beside the payload.
     const std::size_t names = submission.zone.size() + submission.subject.size();
     const std::size_t fields = body_bytes_at_most(entry) - entry.payload.size();
-    if (const std::size_t room = std::min(command_bytes_max - names, message_bytes_max - fields);
+    if (const std::size_t room = std::min(command_bytes_max - names, unmarked_bytes_max - fields);
         entry.payload.size() > room) {
         return fmt::format("with this zone, subject or condition, a command is {} bytes at most", room);
     }

@@ -33,7 +33,5 @@ struct CommandRecord {
 [[nodiscard]] std::size_t exceptions_max(const Submission& submission);
 // Why this cannot be submitted, in words; nothing if it can.
 [[nodiscard]] std::optional<std::string> submission_fault(const Submission& submission);
-// With the longest tag, times and proof that it may yet get.
-[[nodiscard]] bool fits_a_message(const Entry& entry);
 
 }  // namespace emberline

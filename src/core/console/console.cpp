@@ -165,9 +165,7 @@ void Console::on_own_entry(LogIndex index, const StoredEntry& stored) {
     const Entry entry = open_entry(index, stored);
     const bool is_judged = index <= log_.state.judged.index;
     if (is_judged && !entry.overtaken.empty() && command_stamped(entry) == nullptr) {
-        for (const RetryTag tag : entry.overtaken) {
-            book_.other_keys().add_overtaken(tag, index > log_.inherited ? entry.stamp : 0);
-        }
+        book_.other_keys().add_overtaken(index, entry.overtaken, index > log_.inherited ? entry.stamp : 0);
     }
     if (BookedCommand* command = is_judged ? command_of(entry) : command_stamped(entry)) {
         note_entry(*command, entry, stored.verdict);

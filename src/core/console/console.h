@@ -36,8 +36,10 @@ public:
 
     // An entry under this console's id.
     void on_own_entry(LogIndex index, const StoredEntry& stored);
-    // Call it before on_receipts(), with the sheet's boot.
-    void hear_boot(Instant now, NodeId target, BootTag boot) { done_hold_.hear(now, target, boot); }
+    // Call it before on_receipts(), with Log::first_live().
+    void hear_boot(Instant now, NodeId target, const ReceiptSheet& sheet, LogIndex first_live) {
+        done_hold_.hear(now, target, sheet, first_live);
+    }
     void on_receipts(NodeId target, const ReceiptSheet& sheet);
     void on_timer(Instant now);
     [[nodiscard]] std::optional<Instant> next_deadline() const;

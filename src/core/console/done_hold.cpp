@@ -13,14 +13,20 @@ constexpr std::chrono::seconds proof_wait{15};
 constexpr std::chrono::seconds boot_memory{30};
 }  // namespace
 
-void DoneHold::hear(Instant now, NodeId target, BootTag boot) {
-    const auto last = last_.find(target);
-    if (last == last_.end() || last->second.boot != boot) {
-        const bool has_rival = last != last_.end() && now <= last->second.at + boot_memory;
+void DoneHold::hear(Instant now, NodeId target, const ReceiptSheet& sheet, LogIndex first_live) {
+    const auto [place, is_first] = last_.try_emplace(target);
+    Heard& last = place->second;
+    // A kept sheet says nothing of which boots run when a later entry is answered.
+    const bool follows_kept = is_first || last.through < std::min(sheet.through, first_live);
+    const bool is_kept = sheet.through < std::min(last.through, first_live);
+    if (follows_kept || last.boot != sheet.boot) {
+        const bool has_rival = !follows_kept && !is_kept && now <= last.at + boot_memory;
         Instant& until = held_[target].until;
         until = std::max(until, now + (has_rival ? proof_wait : other_boot_wait));
     }
-    last_[target] = {boot, now};
+    if (!is_kept) {
+        last = {sheet.boot, sheet.through, now};
+    }
 }
 
 bool DoneHold::hold(NodeId target, LogIndex index) {

@@ -11,7 +11,8 @@ namespace emberline {
 // running.
 class DoneHold {
 public:
-    void hear(Instant now, NodeId target, BootTag boot);
+    // A sheet on no entry from `first_live` on may have been kept by the mesh for any time.
+    void hear(Instant now, NodeId target, const ReceiptSheet& sheet, LogIndex first_live);
     // False if it counts at once.
     [[nodiscard]] bool hold(NodeId target, LogIndex index);
     [[nodiscard]] std::optional<Instant> next_deadline() const;
@@ -22,6 +23,7 @@ public:
 private:
     struct Heard {
         BootTag boot{};
+        LogIndex through = 0;
         Instant at;
     };
     struct Held {

@@ -46,6 +46,7 @@ public:
 private:
     void recover(ByteView record);
     WriteId save();
+    void report_if_passed(Entry entry);
     void take_saved_reports(Instant now);
     // False if any has no way.
     bool send_unicasts(const Unicaster& unicast);

@@ -5,8 +5,10 @@
 #include <ranges>
 
 #include "core/base/bits.h"
+#include "core/console/overtaken_names.h"
 #include "core/console/retry_tag.h"
 #include "core/disk/records.h"
+#include "core/log/address.h"
 #include "core/log/command_body.h"
 
 namespace emberline {
@@ -59,6 +61,17 @@ RetryIndex::RetryIndex(const Records& records, WriteQueue& writes) : writes_(wri
         }
     }
     std::ranges::sort(pages_, {}, &Page::number);
+    for (const auto& [record, bytes] : records_under(records, overtaken_key_prefix)) {
+        BitReader in{bytes};
+        Filter filter{static_cast<Stamp>(in.number_up_to(log_index_max)),
+                      std::vector<RetryTag>(overtaken_max)};
+        std::ranges::generate(filter.words, [&] { return in.bits(retry_tag_bits_max); });
+        if (in.ok()) {
+            filters_[record] = std::move(filter);
+        } else {
+            writes_.erase(record);
+        }
+    }
     for (const auto& [record, bytes] : records_under(records, retry_index_key_prefix)) {
         BitReader in{bytes};
         const LogIndex index = in.number_up_to(log_index_max);
@@ -83,9 +96,24 @@ void RetryIndex::add_logged(LogIndex index, RetryTag tag, Stamp stamp) {
     add({.hash = stem_of(tag), .index = index});
 }
 
-void RetryIndex::add_overtaken(RetryTag tag, Stamp stamp) {
+void RetryIndex::add_overtaken(LogIndex index, const std::vector<RetryTag>& marks, Stamp stamp) {
     mesh_time_ = std::max(mesh_time_, stamp);
-    add({.hash = stem_of(tag), .state = CommandState::cancelled});
+    if (!is_filter(marks)) {
+        for (const RetryTag tag : marks) {
+            add({.hash = stem_of(tag), .state = CommandState::cancelled});
+        }
+        return;
+    }
+    // It may name strangers, so it lasts no longer than the keys that it is for.
+    const Filter filter{stamp > 0 ? stamp : mesh_time_, marks};
+    BitWriter out;
+    out.number(static_cast<std::uint64_t>(filter.written));
+    for (const RetryTag word : marks) {
+        out.bits(word, retry_tag_bits_max);
+    }
+    const std::string record = fmt::format("{}{}", overtaken_key_prefix, index);
+    writes_.put(record, std::move(out).take());
+    filters_[record] = filter;
 }
 
 void RetryIndex::add(const Key& key) {
@@ -116,6 +144,13 @@ void RetryIndex::retire(Stamp mesh_time) {
            mesh_time_ - pages_.front().written > retry_keys_last / stamp_tick) {
         drop_oldest();
     }
+    std::erase_if(filters_, [this](const auto& one) {
+        const bool is_old = mesh_time_ - one.second.written > retry_keys_last / stamp_tick;
+        if (is_old) {
+            writes_.erase(one.first);
+        }
+        return is_old;
+    });
 }
 
 void RetryIndex::drop_oldest() {
@@ -132,7 +167,10 @@ std::vector<RetryIndex::Key> RetryIndex::find(const Submission& submission) cons
 }
 
 bool RetryIndex::is_overtaken(const Submission& submission) const {
-    return std::ranges::any_of(with_hashes(std::array{stem_of(retry_tag_of(submission))}), is_only_overtaken);
+    return std::ranges::any_of(with_hashes(std::array{stem_of(retry_tag_of(submission))}),
+                               is_only_overtaken) ||
+           std::ranges::any_of(filters_,
+                               [&](const auto& one) { return filter_names(one.second.words, submission); });
 }
 
 std::vector<RetryIndex::Key> RetryIndex::with_hashes(std::span<const std::uint64_t> hashes) const {

@@ -8,6 +8,7 @@
 namespace emberline {
 
 inline constexpr std::string_view retry_page_key_prefix = "console/keys/";
+inline constexpr std::string_view overtaken_key_prefix = "console/overtaken/";
 inline constexpr std::string_view retry_index_key_prefix = "console/logged/";  // of disk format 2
 
 inline constexpr std::chrono::hours retry_keys_last{72};
@@ -33,8 +34,8 @@ public:
     void add_forgotten(const CommandRecord& command);
     // An imported log is searched before the node knows the time, so the key dates from `stamp` at least.
     void add_logged(LogIndex index, RetryTag tag, Stamp stamp);
-    // An urgent command of another disk's took targets from the command with this tag.
-    void add_overtaken(RetryTag tag, Stamp stamp);
+    // An urgent command of another disk's took targets from the commands that its entry's marks name.
+    void add_overtaken(LogIndex index, const std::vector<RetryTag>& marks, Stamp stamp);
     // Mesh time runs no faster than real time, so no key goes too soon.
     void retire(Stamp mesh_time);
     // Those that are, or may be, this submission's. The newest is first.
@@ -48,13 +49,18 @@ private:
         Stamp written = 0;
         std::vector<PackedKey> keys;  // rising
     };
+    struct Filter {
+        Stamp written = 0;
+        std::vector<RetryTag> words;
+    };
 
     [[nodiscard]] std::vector<Key> with_hashes(std::span<const std::uint64_t> hashes) const;
     void add(const Key& key);
     void drop_oldest();
 
     WriteQueue& writes_;
-    std::deque<Page> pages_;  // oldest first
+    std::deque<Page> pages_;                 // oldest first
+    std::map<std::string, Filter> filters_;  // by their records' keys
     Stamp mesh_time_ = 0;
 };
 

@@ -53,8 +53,8 @@ void write_marks(BitWriter& out, const Entry& entry, std::size_t escape) {
 }
 
 void read_marks(BitReader& in, Entry& entry) {
-    entry.passed_by = read_items<NameCode>(in, in.number_up_to(marks_max), code_bits);
-    entry.overtaken = read_items<RetryTag>(in, in.number_up_to(marks_max), retry_tag_bits_max);
+    entry.passed_by = read_items<NameCode>(in, in.number_up_to(passed_by_max), code_bits);
+    entry.overtaken = read_items<RetryTag>(in, in.number_up_to(overtaken_max), retry_tag_bits_max);
     if (!has_marks(entry)) {
         in.fail();
     }
@@ -132,8 +132,8 @@ std::optional<std::string> address_fault(const Entry& entry) {
     if (entry.quiet_zones.size() > (entry.zone || entry.targets.empty() ? 0 : quiet_zones_max)) {
         return "the condition has more zones than its targets can be in";
     }
-    if (std::max(entry.passed_by.size(), entry.overtaken.size()) >
-            (entry.zone || !entry.targets.empty() ? marks_max : 0) ||
+    if (entry.passed_by.size() > passed_by_max || entry.overtaken.size() > overtaken_max ||
+        (has_marks(entry) && !entry.zone && entry.targets.empty()) ||
         std::ranges::any_of(entry.overtaken, [](RetryTag tag) { return tag >> retry_tag_bits_max != 0; })) {
         return "it names more commands than it can have passed, or been passed by";
     }

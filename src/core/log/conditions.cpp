@@ -13,9 +13,13 @@ void Conditions::judge_next(LogIndex index, StoredEntry& stored) {
     const Entry entry = open_entry(index, stored);
     stored.verdict.reset();
     if (const std::optional<LogIndex> since = entry.if_quiet_since) {
-        const bool is_overridden =
-            std::ranges::any_of(keys_watched(entry), [&](NameKey key) { return last_named(key) > *since; });
-        stored.verdict = is_overridden ? Verdict::overridden : verdict_if_none_named(*since);
+        const auto is_named = [&](NameKey key) { return last_named(key) > *since; };
+        if (std::ranges::any_of(keys_watched(entry), is_named)) {
+            stored.verdict = Verdict::overridden;
+        } else {
+            stored.verdict = std::ranges::any_of(own_zones_(entry), is_named) ? Verdict::unknown
+                                                                              : verdict_if_none_named(*since);
+        }
     }
     stored.links.clear();
     for (const NameKey key : keys_named(entry)) {
@@ -31,22 +35,29 @@ void Conditions::judge_next(LogIndex index, StoredEntry& stored) {
 std::optional<Verdict> Conditions::judge_again(const Entry& entry) {
     const LogIndex since = entry.if_quiet_since.value();
     const LogIndex floor = std::max(since, entry_store_.state().base.index);
-    LogIndex& next = unfinished_.try_emplace(entry.index, entry.index - 1).first->second;
+    Rereading& progress =
+        unfinished_.try_emplace(entry.index, Rereading{entry.index - 1, verdict_if_none_named(since)})
+            .first->second;
     const std::vector<NameKey> watched = keys_watched(entry);
-    Verdict verdict = verdict_if_none_named(since);
-    for (LogIndex reads = 0; next > floor && verdict != Verdict::overridden; --next) {
+    const std::vector<NameKey> own = own_zones_(entry);
+    for (LogIndex reads = 0; progress.next > floor && progress.verdict != Verdict::overridden;
+         --progress.next) {
         if (++reads > entries_read_at_once_max) {
             std::ignore = entry_store_.change();  // the end of that write brings the next call
             return std::nullopt;
         }
-        const std::optional<StoredEntry> earlier = entry_store_.read(next);
+        const std::optional<StoredEntry> earlier = entry_store_.read(progress.next);
         if (!earlier) {
             return std::nullopt;
         }
-        if (std::ranges::find_first_of(watched, keys_named(open_entry(next, *earlier))) != watched.end()) {
-            verdict = Verdict::overridden;
+        const std::vector<NameKey> named = keys_named(open_entry(progress.next, *earlier));
+        if (std::ranges::find_first_of(watched, named) != watched.end()) {
+            progress.verdict = Verdict::overridden;
+        } else if (std::ranges::find_first_of(own, named) != own.end()) {
+            progress.verdict = Verdict::unknown;
         }
     }
+    const Verdict verdict = progress.verdict;
     unfinished_.erase(entry.index);
     if (std::optional<StoredEntry> stored = entry_store_.read(entry.index)) {
         stored->verdict = verdict;

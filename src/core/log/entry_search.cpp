@@ -43,8 +43,8 @@ std::optional<std::string> EntryFilter::fault(const Log& log, const ZoneHistory&
         return std::nullopt;
     }
     return fmt::format(
-        "this node does not know the present zones of node {}, and would leave out the commands to them; "
-        "ask that node, or a console with the newest roster",
+        "this node does not know which zones node {} was in at each entry, and could leave out commands to "
+        "them; ask that node, or filter by zone",
         fmt::underlying(*unit));
 }
 

@@ -34,6 +34,8 @@ public:
     void hear_entry(LogIndex index, ByteView packed) override { filler_.hear(index, packed); }
     void hear_tip(NodeId neighbour, LogPosition theirs) override;
 
+    void mind(OwnZones own_zones) { conditions_.mind(std::move(own_zones)); }
+
     // Gives up whatever is missing, now and when the node first learns where the mesh's log ends.
     void start_at_present();
     // It has learnt that. An order that stayed armed would skip what a later outage makes it miss.

@@ -66,6 +66,7 @@ ZoneHistory::ZoneHistory(const NodeConfig& config, const Recovered& recovered, c
             record == recovered.records.end() && !recovered.damaged && log.judged.index > 0;
         if (is_revised_ && !is_of_earlier_release) {
             doubt_own_past(newest);
+            began_revised_ = true;
         }
     }
     // An earlier boot joined these, and nothing says how long ago. So its log's end is all that bounds them.
@@ -126,10 +127,10 @@ void ZoneHistory::note_uptime(Stamp uptime) {
     }
 }
 
-void ZoneHistory::date(Stamp booted, Stamp unbroken) {
+void ZoneHistory::date(Stamp booted, Stamp unbroken, bool has_leapt) {
     for (auto& [unit, spell] : spells_) {
         if (!spell.sure_from) {
-            spell.from = spell.from.value_or(booted + 1);
+            spell.from = spell.from.value_or(has_leapt ? 0 : booted + 1);
             spell.sure_from = std::max(booted - spell.lived, unbroken) + 1;
             if (unit == self_) {
                 just_dated_.push_back(spell);
@@ -147,6 +148,12 @@ bool ZoneHistory::can_tell(const Entry& entry, NodeId unit) const {
     const auto awaits_date = [&](const Spell& spell) { return !spell.sure_from && counts(spell); };
     return std::ranges::none_of(spells_of(spells_, unit), awaits_date) &&
            (writes_.is_durable(dated_by_) || std::ranges::none_of(just_dated_, counts));
+}
+
+bool ZoneHistory::knows(NodeId unit) const {
+    const auto is_a_move = [](const Spell& spell) { return spell.through || spell.sure_from != 0; };
+    return unit == self_ ||
+           (knows_all_ && !began_revised_ && std::ranges::none_of(spells_of(spells_, unit), is_a_move));
 }
 
 bool ZoneHistory::is_target(const Entry& entry, NodeId unit) const {
@@ -193,6 +200,18 @@ std::vector<std::string> ZoneHistory::zones_of(NodeId unit, LogIndex since) cons
     return zones;
 }
 
+std::vector<NameKey> ZoneHistory::own_zones_within(const Entry& entry) const {
+    std::vector<NameKey> keys;
+    if (entry.subject.empty() && std::ranges::count(entry.targets, self_) > 0) {
+        for (const Spell& spell : spells_of(spells_, self_)) {
+            if (spell.after < entry.index && spell.through.value_or(entry.index) > entry.if_quiet_since) {
+                keys.push_back(zone_key(code_of(spell.zone)));
+            }
+        }
+    }
+    return keys;
+}
+
 WriteId ZoneHistory::save() {
     const auto [first, past] =
         is_console_ ? std::pair{spells_.begin(), spells_.end()} : spells_.equal_range(self_);
@@ -209,6 +228,7 @@ WriteId ZoneHistory::save() {
             out.number(static_cast<std::uint64_t>(spell.lived + uptime_saved_));
         }
     }
+    out.flag(began_revised_);
     return writes_.put(zones_key, std::move(out).take());
 }
 
@@ -225,6 +245,7 @@ bool ZoneHistory::load(ByteView record) {
         spell.lived = spell.sure_from ? 0 : static_cast<Stamp>(in.number_up_to(log_index_max));
         spells_.emplace(unit, std::move(spell));
     }
+    began_revised_ = in.bits_left() > 0 && in.flag() && in.ok();
     if (!in.ok()) {
         spells_.clear();
     }

@@ -26,7 +26,8 @@ public:
     // Until it is dated, tell it now and then how many ticks this boot has lasted.
     void note_uptime(Stamp uptime);
     // This boot began at that stamp. It may have been later, up to `unbroken`, if mesh time stood still.
-    void date(Stamp booted, Stamp unbroken = 0);
+    // If that has leapt since the last boot, it may have been any earlier.
+    void date(Stamp booted, Stamp unbroken = 0, bool has_leapt = false);
     // False while it depends on a date that is not yet saved whether that unit is a target.
     [[nodiscard]] bool can_tell(const Entry& entry, NodeId unit) const;
 
@@ -34,14 +35,17 @@ public:
     [[nodiscard]] bool is_revised() const { return is_revised_; }
     // Other units may be in other zones than the bundle says.
     void on_roster_outdated() { knows_all_ = false; }
-    // A relay is told only its own zones, once the roster has been revised.
-    [[nodiscard]] bool knows(NodeId unit) const { return knows_all_ || unit == self_; }
+    // A relay is told only its own zones, once the roster has been revised. And only a unit itself knows
+    // when it got the bundle that moved it.
+    [[nodiscard]] bool knows(NodeId unit) const;
     [[nodiscard]] bool is_target(const Entry& entry, NodeId unit) const;
     // A zone's members are not on the air, so each lists itself as the target. It also judges what only it
     // can.
     void list_as_member(Entry& entry) const;
     // Those through which an entry after that index can reach the unit.
     [[nodiscard]] std::vector<std::string> zones_of(NodeId unit, LogIndex since = 0) const;
+    // As OwnZones.
+    [[nodiscard]] std::vector<NameKey> own_zones_within(const Entry& entry) const;
 
 private:
     struct Spell {
@@ -71,6 +75,7 @@ private:
     bool is_console_;
     bool knows_all_;
     bool is_revised_;
+    bool began_revised_ = false;  // so any unit may have moved before
     WriteQueue& writes_;
     std::multimap<NodeId, Spell> spells_;  // one for each zone of each unit, and one more for each return
     bool has_undated_ = false;

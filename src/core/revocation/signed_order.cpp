@@ -126,7 +126,7 @@ bool has_order_mark(ByteView payload) {
 }
 
 bool may_hold_order(ByteView body) {
-    constexpr std::size_t fields_bytes_max = message_bytes_max - command_bytes_max;
+    constexpr std::size_t fields_bytes_max = unmarked_bytes_max - command_bytes_max;
     return !std::ranges::search(body.first(std::min(body.size(), fields_bytes_max + order_mark.size())),
                                 order_mark)
                 .empty();

@@ -354,11 +354,12 @@ void CommandRoutes::send_changes(const std::shared_ptr<Follower>& follower) {
     for (; !follower->changed.empty() && lines.size() < stream_part_bytes; follower->changed.pop_front()) {
         follower->listed.erase(follower->changed.front());
         const std::optional<CommandReport> report = host_.node().command(follower->changed.front());
-        if (!report) {
+        if (report) {
+            lines += to_line(document_of(*report));
+        } else if (follower->follows) {
             follower->exchange->abort();  // it has missed how that command ended
             return;
         }
-        lines += to_line(document_of(*report));
     }
     follower->busy = true;
     follower->exchange->stream(std::move(lines), [this, follower] {

@@ -293,10 +293,24 @@ TEST(CommandQueue, ABroadcastTellsOfAWaitThatWasNotOrdinary) {
     EXPECT_EQ(open_entry(2, console.stamp_entry()).waited_s, 120);
 }
 
+TEST(CommandQueue, ALeftoverIsDatedNoLaterThanAPowerCutCanTakeMeshTimeBack) {
+    ConsoleRig console;
+    constexpr Stamp paused_at = 1'000'000;
+    console.console->set_mesh_time(console.now, paused_at + 90s / stamp_tick, 0);
+    console.queue().set_order_time(paused_at, 0);
+    console.submit(urgent("open", {gate}));
+    console.boot();
+    console.source.stamp = paused_at + 30s / stamp_tick;
+    console.console->set_mesh_time(console.now, console.source.stamp, 0);
+    console.admit();
+    EXPECT_LE(submitted_stamp(open_entry(1, console.stamp_entry()), 1), paused_at + 1100ms / stamp_tick);
+}
+
 TEST(CommandQueue, ALongWaitTravelsAsMeshTimeAlsoAcrossARestart) {
     ConsoleRig console;
     constexpr Stamp submitted = 1'000'000;
     console.console->set_mesh_time(console.now, submitted, 0);
+    console.queue().set_order_time(submitted, 0);
     console.submit(urgent("close", {gate}));
     console.boot();
     console.submit(lasting("sound", {siren}));

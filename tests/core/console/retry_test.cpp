@@ -4,6 +4,7 @@
 
 #include "core/console/addressing.h"
 #include "core/console/retry_tag.h"
+#include "core/log/address.h"
 #include "core/log/command_body.h"
 #include "core/support/console_rig.h"
 #include "support/open_bug.h"
@@ -160,6 +161,36 @@ TEST_F(Retry, AFirstTryFromBeforeTheAdmissionGoesIfNoOtherBootHasSentSince) {
     EXPECT_FALSE(spare.queue().has_next());
     spare.console->set_mesh_time(spare.now, much_later, 0);
     EXPECT_TRUE(spare.queue().has_next());
+}
+
+TEST_F(Retry, AFirstTryWaitsIfItsConsolesClockMayHaveRunOnWhileTheFieldsStood) {
+    constexpr Stamp after_the_cut = 1h / stamp_tick;
+    for (const bool was_admitted : {false, true}) {
+        ConsoleRig away{3};
+        ConsoleRig copy{4};
+        log.assign(100, {});
+        last.reset();
+        away.console->set_mesh_time(away.now, was_admitted ? after_the_cut : 1, 0);
+        if (was_admitted) {
+            admit(away);
+        }
+        away.console->set_mesh_time(away.now += 1h, after_the_cut, 0);
+        away.submit(first_try(keyed("a")));
+        admit(copy);
+        send(copy, keyed("a"));
+        admit(away);
+        EXPECT_FALSE(away.queue().has_next());
+    }
+}
+
+TEST_F(Retry, NorDoesAFirstTryGoByATimeThatHasLeaptSinceAnotherBootSent) {
+    spare.submit(first_try(keyed("a")));
+    admit(original);
+    send(original, keyed("a"));
+    admit(spare);
+    spare.console->set_mesh_time(spare.now, 1h / stamp_tick, 0);
+    spare.queue().set_order_time(0, last.value().stamp + 1);
+    EXPECT_FALSE(spare.queue().has_next());
 }
 
 TEST_F(Retry, ASuccessorsConsoleSearchesTheInheritedLog) {
@@ -386,6 +417,60 @@ TEST_F(Retry, AConsoleThatStartedLateStaysInDoubt) {
     EXPECT_EQ(spare.state(delivered), in_doubt);
 }
 
+class RetryAtPresent : public Retry {
+protected:
+    // The first two entries are other consoles'.
+    void SetUp() override {
+        log.resize(2);
+        admit(original);
+    }
+
+    void skip(ConsoleRig& console) {
+        console.log.base.index = console.log.judged.index = console.log.tip.index = log.size();
+        for (LogIndex index = 1; index <= log.size(); ++index) {
+            console.disk.entries[index] = {};
+        }
+        console.queue().on_log_changed();
+        console.sync();
+    }
+
+    // What becomes of a retry that expires before the console's next admission.
+    CommandState end_of_retry(const std::string& key) {
+        original.boot();
+        const Ticket retry = original.submit(keyed(key));
+        original.queue().expire(original.now += 1min);
+        admit(original);
+        catch_up(original);
+        original.be_heard();
+        return original.state(retry);
+    }
+};
+
+TEST_F(RetryAtPresent, AConsoleThatKnewItsEntriesAsItSkippedEndsItsDoubts) {
+    skip(original);
+    EXPECT_EQ(end_of_retry("a"), unsent);
+}
+
+TEST_F(RetryAtPresent, ItStaysInDoubtIfItMayHaveSkippedWhatACopySent) {
+    admit(spare);
+    send(spare, first_try(keyed("a")));
+    skip(original);
+    EXPECT_EQ(end_of_retry("a"), in_doubt);
+    log.emplace_back();
+    skip(original);
+    EXPECT_EQ(end_of_retry("b"), in_doubt);
+}
+
+TEST_F(RetryAtPresent, ItSearchesForWhatACopySentLater) {
+    skip(original);
+    send(original, keyed("own"));
+    catch_up(original);
+    admit(spare);
+    send(spare, first_try(keyed("a")));
+    EXPECT_EQ(end_of_retry("a"), accepted);
+    EXPECT_EQ(end_of_retry("b"), unsent);
+}
+
 TEST_F(Retry, ACommandOfFormat1MayBeInTheLogWithNoTag) {
     const Ticket ticket = original.submit(keyed("a"));
     original.disk.records.at(command_key(ticket)).pop_back();  // all that format 2 added
@@ -514,15 +599,86 @@ TEST_F(Retry, ACancelledCommandStaysSoOnAnotherDiskThatHasJustCaughtUp) {
     EXPECT_FALSE(spare.queue().has_next());
 }
 
-TEST_F(Retry, AnUrgentCommandNamesOnlyAsManyOvertakenOnesAsItsMessageHolds) {
+TEST_F(Retry, TheLongestUrgentCommandNamesAsManyOvertakenOnesAsAny) {
     admit(original);
-    for (std::size_t count = 0; count < overtaken_named_max; ++count) {
+    for (std::size_t count = 0; count < overtaken_max; ++count) {
         original.submit(keyed(std::to_string(count), "open", {gate}));
     }
-    original.submit(urgent(std::string(900, 'x'), {gate}));
+    original.submit(urgent(std::string(command_bytes_max, 'x'), {gate}));
     const StoredEntry stored = original.stamp_entry();
     EXPECT_LE(stored.body.size() + signature_bytes, message_bytes_max);
-    EXPECT_GE(open_entry(1, stored).overtaken.size(), 20U);
+    EXPECT_EQ(open_entry(1, stored).overtaken.size(), overtaken_max);
+    EXPECT_FALSE(is_filter(open_entry(1, stored).overtaken));
+}
+
+class RetryAfterBacklog : public Retry {
+protected:
+    void cancel(std::size_t backlog) {
+        for (std::size_t count = 0; count < backlog; ++count) {
+            original.submit(first_try(keyed(std::to_string(count), "open", {gate})));
+        }
+        original.submit(urgent("close", {gate}));
+    }
+
+    void move_to_spare() {
+        admit(original);
+        order_next(original);
+        admit(spare);
+        catch_up(spare);
+        spare.boot();
+        admit(spare);
+    }
+
+    bool spare_sends(Submission submission) {
+        spare.submit(std::move(submission));
+        return spare.stamp().has_value();
+    }
+
+    // Of a hundred keys that begin so.
+    std::size_t opens_sent(const std::string& prefix) {
+        std::size_t sent = 0;
+        for (std::size_t count = 0; count < 100; ++count) {
+            sent += spare_sends(keyed(prefix + std::to_string(count), "open", {gate})) ? 1 : 0;
+        }
+        return sent;
+    }
+};
+
+TEST_F(RetryAfterBacklog, NoneIsSentFromAnotherDiskThoughTheirTagsDoNotFit) {
+    cancel(100);
+    move_to_spare();
+    EXPECT_EQ(opens_sent(""), 0U);
+    EXPECT_EQ(opens_sent("new"), 100U);
+}
+
+TEST_F(RetryAfterBacklog, NorIfTheUrgentOneWentAfterARestart) {
+    cancel(100);
+    original.boot();
+    move_to_spare();
+    EXPECT_EQ(opens_sent(""), 0U);
+}
+
+TEST_F(RetryAfterBacklog, NorIfAnOutdatedConsoleCancelledThemLater) {
+    original.console->on_roster_outdated();
+    const std::string payload(command_bytes_max, 'x');
+    for (std::size_t count = 0; count < 10; ++count) {
+        original.submit(first_try(keyed(std::to_string(count), payload, {gate})));
+    }
+    original.submit({.payload = bytes_of("close"), .urgent = true, .targets = {no_node}, .zone = "north"});
+    move_to_spare();
+    ASSERT_EQ(original.stamp(), std::nullopt);
+    EXPECT_FALSE(spare_sends(keyed("9", payload, {gate})));
+}
+
+TEST_F(RetryAfterBacklog, AFullFilterSparesOtherCommandsAndEndsWithTheKeys) {
+    cancel(3000);
+    move_to_spare();
+    EXPECT_FALSE(spare_sends(keyed("2999", "open", {gate})));
+    EXPECT_TRUE(spare_sends(keyed("a", "close", {gate})));
+    EXPECT_TRUE(spare_sends(keyed("b", "open", {siren})));
+    EXPECT_TRUE(spare_sends(first_try(keyed("c", "open", {gate}))));
+    spare.console->set_mesh_time(spare.now, 2 * retry_keys_last / stamp_tick, 0);
+    EXPECT_TRUE(spare_sends(keyed("d", "open", {gate})));
 }
 
 TEST_F(Retry, OpenBugAnExpiredCommandStaysSoOnAnotherDisk) {

@@ -5,7 +5,6 @@
 #include "core/log/address.h"
 #include "core/log/command_body.h"
 #include "core/support/console_rig.h"
-#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -145,6 +144,28 @@ TEST(Zone, AnUrgentOneThatExpiresInACutStillOvertakesWhatWasStampedInVain) {
     }
 }
 
+TEST(Zone, AnUrgentOneThatExpiresInACutStillCountsAtAnyMemberOfItsZone) {
+    for (const bool is_outdated : {false, true}) {
+        ConsoleRig rig;
+        if (is_outdated) {
+            rig.console->on_roster_outdated();
+        }
+        rig.admit();
+        rig.submit(lasting("stamped in vain", {NodeId{5}}));
+        rig.stamp();
+        rig.submit(lasting("waiting", {NodeId{5}}));
+        const Ticket close = rig.submit(to_north({.payload = bytes_of("close"), .urgent = true}, 2));
+        rig.queue().on_dropped(rig.now);
+        rig.queue().expire(rig.now += expiry_default);
+        rig.submit(lasting("later", {NodeId{5}}));
+        rig.admit();
+        ASSERT_EQ(rig.state(close), CommandState::expired);
+        EXPECT_THAT(open_entry(1, rig.stamp_entry()).passed_by, ElementsAre(code_of("north")));
+        EXPECT_THAT(open_entry(2, rig.stamp_entry()).passed_by, ElementsAre(code_of("north")));
+        EXPECT_THAT(open_entry(3, rig.stamp_entry()).passed_by, ElementsAre());
+    }
+}
+
 TEST(Zone, AVoidStampDoesNotHideThatAnEarlierUrgentOneHasPassed) {
     ConsoleRig rig;
     rig.admit();
@@ -201,7 +222,7 @@ TEST(Zone, ACommandThatCannotNameAllTheZonesThatPassedItIsCancelled) {
     ConsoleRig rig;
     rig.admit();
     const Ticket open = rig.submit(lasting("open", {NodeId{5}}));
-    for (std::size_t zone = 0; zone <= marks_max; ++zone) {
+    for (std::size_t zone = 0; zone <= passed_by_max; ++zone) {
         rig.submit({.payload = {1}, .urgent = true, .targets = {NodeId{9}}, .zone = std::to_string(zone)});
         rig.stamp();
     }
@@ -209,16 +230,16 @@ TEST(Zone, ACommandThatCannotNameAllTheZonesThatPassedItIsCancelled) {
     EXPECT_EQ(rig.state(open), CommandState::cancelled);
 }
 
-TEST(Zone, OpenBugUrgentCommandsToOtherZonesDoNotCancelALongOne) {
+TEST(Zone, UrgentCommandsToOtherZonesDoNotCancelALongOne) {
     ConsoleRig rig;
     rig.admit();
     const Ticket close = rig.submit(lasting(std::string(command_bytes_max, 'x'), {NodeId{5}}));
-    for (std::size_t zone = 0; zone < marks_max; ++zone) {
+    for (std::size_t zone = 0; zone < passed_by_max; ++zone) {
         rig.submit({.payload = {1}, .urgent = true, .targets = {NodeId{9}}, .zone = std::to_string(zone)});
         rig.stamp();
     }
     rig.stamp();
-    expect_open_bug([&] { EXPECT_NE(rig.state(close), CommandState::cancelled); });
+    EXPECT_EQ(rig.state(close), CommandState::pending);
 }
 
 TEST(Zone, ItsNameAndTheSubjectCountAsTheirBytesAlone) {
@@ -272,6 +293,11 @@ TEST(Zone, TheLongestCommandThatAConsoleTakesFitsAMessageWithItsSignature) {
         if (entry.zone) {
             entry.zone->except.assign(exceptions_max(submission), NodeId{1});
         }
+        EXPECT_LE(seal(entry).body.size() + signature_bytes, unmarked_bytes_max);
+        entry.passed_by.resize(passed_by_max);
+        EXPECT_LE(seal(entry).body.size() + signature_bytes, message_bytes_max);
+        entry.passed_by.clear();
+        entry.overtaken.resize(overtaken_max);
         EXPECT_LE(seal(entry).body.size() + signature_bytes, message_bytes_max);
     }
 }

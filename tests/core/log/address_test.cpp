@@ -78,7 +78,7 @@ TEST(Address, EveryFieldComesBackAndAMembersOwnIdDoesNotChangeTheBody) {
         marked.passed_by = {code_of("south")};
         entries.push_back(marked);
         marked.passed_by.clear();
-        marked.overtaken.assign(marks_max, RetryTag{1} << (retry_tag_bits_max - 1));
+        marked.overtaken.assign(overtaken_max, RetryTag{1} << (retry_tag_bits_max - 1));
         entries.push_back(marked);
     }
     entries.push_back(about("sector-3", 0));
