@@ -11,5 +11,6 @@ The long tag for everybody put a command of 220 bytes into two frames. So a long
 
 **Still open.** After a lost disk, the misuse of the key of a first try of 180 to 221 bytes goes unseen. Longer ones take two frames anyway, and now have the long tag. A short tag of the key alone would show the misuse,
 but after 100,000 lost entries it would refuse one sound key in 10,000: that harms a correct client to catch a faulty one. `Retry.OpenBugTheKeyOfALongFirstTryTakesNoOtherCommandOnAnotherDisk` is expected to fail.
+The long tag for all was tried again, on 600 nodes and seed 101. It changes little at the usual size. At 220 bytes the cost goes from 0.52 to 0.82 at ten commands a second, and the p99 from 3.4 s to 11 s at the peak, which breaks the cost promise.
 
 **Test.** `Retry.AnythingElseUnderALostKeyIsRefused`, `AnotherCommandUnderALostKeyIsNotSentThoughItCameDuringTheSearch` and `KeysWhoseShortTagsClashAreTwoCommands`.
