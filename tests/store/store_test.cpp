@@ -11,7 +11,6 @@
 #include "core/base/random.h"
 #include "store/database.h"
 #include "store/faulty_disk.h"
-#include "support/open_bug.h"
 #include "support/refusal.h"
 #include "support/scratch_folder.h"
 
@@ -220,12 +219,30 @@ TEST_F(StoreTest, NoticesThatAPowerCutDamagedTheNewestWrite) {
     EXPECT_THAT(open().damage(), HasSubstr("lost its last 1 writes"));
 }
 
-TEST_F(StoreTest, ATornSealIsNoDamageButARuinedOneIs) {
-    open().write(batch_of_entries(1, 1));
-    open().write(batch_of_entries(2, 2));
-    keep_crash_image();
-    for (const std::size_t place : {std::size_t{0}, sector}) {
+TEST_F(StoreTest, NoticesDamageToBothTheNewestWriteAndItsSeal) {
+    for (const LogIndex last : {3U, 4U}) {  // so that it is in either place
+        fs::remove_all(folder);
+        std::size_t newest = 0;
+        {
+            Store store = open();
+            for (LogIndex index = 1; index <= last; ++index) {
+                newest = index > 1 ? fs::file_size(folder / "node.db-wal") : 0;
+                store.write(batch_of_entries(index, index));
+            }
+            keep_crash_image();
+        }
         restore_crash_image();
+        overwrite(folder / "node.db-wal", newest + 100, "damage");
+        overwrite(folder / "seal", (last - 1) % 2 * sector, "damage");
+        EXPECT_THAT(open().damage(), HasSubstr("may have lost writes")) << last;
+        open().write({});
+        EXPECT_EQ(open().damage(), "");
+    }
+}
+
+TEST_F(StoreTest, ATornSealIsNoDamageButARuinedOneIs) {
+    for (const std::size_t place : {std::size_t{0}, sector, std::size_t{0}, sector}) {
+        open().write(batch_of_entries(1, 1));
         overwrite(folder / "seal", place, std::string(sector, '\xff'));
         EXPECT_EQ(open().damage(), "");
     }
@@ -348,13 +365,48 @@ TEST_F(StoreTest, AStartOutlastsReadsThatFailBetweenGoodSyncs) {
     }
 }
 
-TEST_F(StoreTest, OpenBugReadsThatFailOnlyDuringTheStartLoseNothing) {
+TEST_F(StoreTest, ReadsThatFailOnlyDuringTheStartLoseNoEntry) {
     open().write(batch_of_entries(1, 1000));
     disk.unreadable = id_of_file(folder / "node.db");
     Store store = open();
     disk.unreadable.reset();
     store.write({});
-    expect_open_bug([&] { EXPECT_EQ(entries_in(store, 1000), 1000); });
+    EXPECT_EQ(entries_in(store, 1000), 1000);
+}
+
+TEST_F(StoreTest, AStartWaitsLongerForFailedReadsThanForWrongBytes) {
+    open().write(batch_of_entries(1, 1000));
+    disk.unreadable = id_of_file(folder / "node.db");
+    disk.syncs_until_readable = 300;
+    EXPECT_EQ(open().damage(), "");
+
+    overwrite(folder / "node.db", 0, "damage");
+    disk.synced.clear();
+    EXPECT_NE(open().damage(), "");
+    EXPECT_LT(disk.synced.size(), 50);
+}
+
+TEST_F(StoreTest, ACardThatAnswersNoReadsIsNeverTakenForDamaged) {
+    const FaultyDisk::Fault no_reads{.call = FaultyDisk::Call::read, .lasts = true};
+    open().write(batch_of_entries(1, 1000));
+    {
+        disk.fault = no_reads;
+        Store store = open();
+        EXPECT_THAT([&] { store.write({}); }, ThrowsMessage<std::runtime_error>(HasSubstr("restart")));
+        disk.fault.reset();
+    }
+    {
+        Store store = open();
+        disk.fault = no_reads;
+        EXPECT_EQ(store.read_entry(500), std::nullopt);  // which brings on a check
+        EXPECT_THROW(store.write({}), std::runtime_error);
+        disk.fault.reset();
+        store.write({});
+    }
+    const Store store = open();
+    EXPECT_EQ(store.damage(), "");
+    EXPECT_EQ(store.recover().records, (Records{{"tip", entry_at(1000)}}));
+    EXPECT_EQ(entries_in(store, 1000), 1000);
 }
 
 TEST_F(StoreTest, AVerySlowCardGetsOneSyncAWrite) {
@@ -527,19 +579,33 @@ TEST_F(StoreTest, ConfirmsNoWriteOnceItsFilesAreRemovedOrReplaced) {
     }
 }
 
-TEST_F(StoreTest, StartsOnAWriteProtectedCardAndLeavesItAsItWas) {
-    open().write(batch_of_entries(1, 3));
-    disk.write_protected = true;
+TEST_F(StoreTest, ReadsAWriteProtectedCardAndLeavesItAsItWas) {
+    open().write(batch_of_entries(1, 2));
     {
         Store store = open();
-        EXPECT_THAT(store.damage(), HasSubstr("write-protected"));
-        EXPECT_TRUE(store.recover().damaged);
-        disk.write_protected = false;
-        EXPECT_THAT([&] { store.write({}); }, ThrowsMessage<std::runtime_error>(HasSubstr("restart")));
+        store.write(batch_of_entries(3, 3));
+        keep_crash_image();
     }
-    EXPECT_EQ(open().damage(), "");
-    EXPECT_EQ(entries_in(open(), 3), 3);
-    EXPECT_FALSE(fs::exists(folder / "damaged-node.db"));
+    for (const bool was_killed : {false, true}) {
+        SCOPED_TRACE(was_killed);
+        if (was_killed) {
+            restore_crash_image();
+        }
+        const std::string before = content_of(folder / "node.db") + content_of(folder / "node.db-wal");
+        disk.write_protected = true;
+        {
+            Store store = open();
+            EXPECT_EQ(store.damage(), "");
+            EXPECT_EQ(store.recover().records, (Records{{"tip", entry_at(3)}}));
+            EXPECT_EQ(entries_in(store, 3), 3);
+            disk.write_protected = false;
+            EXPECT_THAT([&] { store.write({}); }, ThrowsMessage<std::runtime_error>(HasSubstr("restart")));
+        }
+        EXPECT_TRUE(content_of(folder / "node.db") + content_of(folder / "node.db-wal") == before);
+        EXPECT_EQ(open().damage(), "");
+        EXPECT_EQ(entries_in(open(), 3), 3);
+        EXPECT_FALSE(fs::exists(folder / "damaged-node.db"));
+    }
 }
 
 TEST_F(StoreTest, TakesABadSectorForDamageAndMovesOffIt) {
