@@ -66,6 +66,7 @@ private:
     void tell_of_skipped_commands();
     void look_at_meaning(Instant now, Stamp mesh_time);
 
+    void enter_history(ViewNumber history);
     void offer_receipts(Instant now, const Notice& notice);
     void take_receipts(NodeId target, const ReceiptSheet& sheet);
     void tend_receipts(Instant now);
