@@ -36,6 +36,8 @@ public:
     void hear_entry(LogIndex index, ByteView packed) override { filler_.hear(index, packed); }
     void hear_tip(NodeId neighbour, LogPosition theirs) override;
 
+    void mind(OwnZones own_zones) { conditions_.mind(std::move(own_zones)); }
+
     // Until this data folder has seen the order work, an empty log keeps back what it fetches.
     void set_has_seen_order(bool has_seen);
     // Gives up whatever is missing, now and when the node first learns where the mesh's log ends.
