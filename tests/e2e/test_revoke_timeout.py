@@ -18,7 +18,10 @@ def test_the_census_gets_only_what_is_left_of_the_timeout(lone_console, cli):
                 census_timeouts.append(float(query["timeout_s"]))
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
             answer = lone_console.call(self.command, target.path, body or None, **query)
-            self.send_response(answer.status)
+            self.send_response_only(answer.status)
+            for name, value in answer.headers.items():
+                if name.lower() not in ("content-length", "transfer-encoding"):
+                    self.send_header(name, value)
             self.send_header("Content-Length", str(len(answer.body)))
             self.end_headers()
             self.wfile.write(answer.body)
