@@ -68,6 +68,7 @@ paths:
       summary: Read or follow the log
       parameters:
         - {name: from, in: query, schema: {type: integer, format: int64, minimum: 1}, description: "The first entry wanted, which may be yet to come. The default is this node's first."}
+        - {name: after_hash, in: query, schema: {type: string}, description: "The `hash` of the entry before `from`. Refuse the request unless this node has that very entry."}
         - {name: tail, in: query, schema: {type: integer, minimum: 1}, description: "Begin with the last so many that match."}
         - {name: limit, in: query, schema: {type: integer, format: int64, minimum: 1}}
         - {name: follow, in: query, schema: {type: boolean}, description: "Wait for further entries."}
@@ -89,6 +90,7 @@ paths:
       summary: Report that this node's application has carried an entry out
       parameters:
         - $ref: "#/components/parameters/index"
+        - $ref: "#/components/parameters/hash"
         - $ref: "#/components/parameters/mesh"
         - $ref: "#/components/parameters/stale"
       responses:
@@ -101,6 +103,7 @@ paths:
       summary: Report that it has not, and will not
       parameters:
         - $ref: "#/components/parameters/index"
+        - $ref: "#/components/parameters/hash"
         - {name: reason, in: query, schema: {type: string, maxLength: 32}}
         - $ref: "#/components/parameters/mesh"
         - $ref: "#/components/parameters/stale"
@@ -226,6 +229,7 @@ components:
 
   parameters:
     index: {name: index, in: path, required: true, schema: {type: integer, format: int64, minimum: 1}}
+    hash: {name: hash, in: query, schema: {type: string}, description: Refuse the report unless the entry has this hash.}
     mesh: {name: mesh, in: query, schema: {type: string}, description: Refuse the request in any other mesh.}
     stale: {name: stale, in: query, schema: {type: boolean}, description: Answer even if this node has not caught up.}
     target: {name: target, in: query, schema: {type: string}, description: "An id, a name or `zone:NAME`."}

@@ -100,6 +100,8 @@ public:
     // A delivered entry. If the disk has lost it, nothing, and the node starts to refill it. Nothing, too,
     // while this node cannot tell whether it had joined the entry's zone; a durable write ends that.
     [[nodiscard]] std::optional<Entry> entry(LogIndex index);
+    // Of a delivered entry, or of the one before the first. Nothing if the disk has lost it, as above.
+    [[nodiscard]] std::optional<LogHash> hash_at(LogIndex index);
     // What proves that entry here. Until its host runs this, an entry is neither authenticated nor forged.
     // Nothing while this node lacks another entry of its pack, or an order that it may depend on.
     [[nodiscard]] std::optional<ProofCheck> proof_check(const Entry& entry);

@@ -8,6 +8,7 @@
 #include "core/base/names.h"
 #include "core/base/require.h"
 #include "core/base/short_text.h"
+#include "daemon/api/cursor_check.h"
 #include "daemon/api/documents.h"
 #include "daemon/api/target_words.h"
 #include "table/text.h"
@@ -58,7 +59,8 @@ std::optional<HttpResponse> refusal_until_caught_up(const Node& node, const Quer
 
 void LogRoutes::read(const HttpRequest& request, const ExchangePointer& exchange) {
     const QueryOptions options{
-        request, {"from", "mesh", "limit", "follow", "stale", "record", "tail", "target", "subject"}};
+        request,
+        {"from", "after_hash", "mesh", "limit", "follow", "stale", "record", "tail", "target", "subject"}};
     const std::optional<std::uint64_t> tail = options.whole_number("tail", 0);
     const bool follows = options.flag("follow");
     Reader wanted{
@@ -71,6 +73,10 @@ void LogRoutes::read(const HttpRequest& request, const ExchangePointer& exchange
         .with_record = options.flag("record"),
         .filter = parse_filter(options.text("target"), options.text("subject"), host_.config().directory)};
     if (refuse_other_mesh(options.text("mesh"), *exchange)) {
+        return;
+    }
+    if (auto refusal = refusal_of_cursor(host_, wanted.next.value_or(1) - 1, options, "after_hash")) {
+        exchange->reply(std::move(*refusal));
         return;
     }
     if (const std::optional<std::string> fault = host_.node().filter_fault(wanted.filter)) {
@@ -127,8 +133,8 @@ bool LogRoutes::skip_to_match(Reader& reader) {
 void LogRoutes::report(const HttpRequest& request, LogIndex index, Outcome outcome,
                        const ExchangePointer& exchange) {
     const QueryOptions options = outcome == Outcome::failed
-                                     ? QueryOptions{request, {"mesh", "stale", "reason"}}
-                                     : QueryOptions{request, {"mesh", "stale"}};
+                                     ? QueryOptions{request, {"mesh", "hash", "stale", "reason"}}
+                                     : QueryOptions{request, {"mesh", "hash", "stale"}};
     const std::string reason = options.text("reason").value_or("");
     if (const std::optional<std::string> fault = short_text_fault(reason)) {
         throw InputError("the reason " + *fault);
@@ -138,6 +144,10 @@ void LogRoutes::report(const HttpRequest& request, LogIndex index, Outcome outco
     }
     if (auto refusal = refusal_until_caught_up(host_.node(), options); refusal || host_.is_disk_failing()) {
         exchange->reply(refusal.value_or(report_not_saved()));
+        return;
+    }
+    if (auto refusal = refusal_of_cursor(host_, index, options, "hash")) {
+        exchange->reply(std::move(*refusal));
         return;
     }
     const auto reporter = reporters_.add({exchange, index, outcome, reason});

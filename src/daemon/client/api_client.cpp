@@ -199,6 +199,11 @@ std::string ApiReply::problem() const {
     return answer.is_object() ? answer.value("message", fallback) : fallback;
 }
 
+bool ApiReply::is_refusal(std::string_view error) const {
+    const auto answer = nlohmann::json::parse(body, nullptr, false);
+    return answer.is_object() && answer.contains("error") && answer.at("error") == error;
+}
+
 void start_call(asio::io_context& context, const NodeAddress& node, ApiRequest request, ReplyHandler on_reply,
                 LineHandler on_line) {
     std::make_shared<Call>(context, node.url, std::move(on_reply), std::move(on_line))

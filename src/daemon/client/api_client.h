@@ -37,6 +37,7 @@ struct ApiReply {
     [[nodiscard]] bool ok() const { return failure.empty() && status / 100 == 2; }
     // The failure, or the node's own words for its refusal.
     [[nodiscard]] std::string problem() const;
+    [[nodiscard]] bool is_refusal(std::string_view error) const;
 };
 
 // Gets each line of a successful answer as it arrives, without its newline. Returning false hangs up.

@@ -53,6 +53,7 @@ public:
     [[nodiscard]] bool is_disk_failing() const { return disk_failing_; }
     // Nothing if the disk has lost it; the node then refills it.
     [[nodiscard]] std::optional<Entry> entry(LogIndex index);
+    [[nodiscard]] std::optional<LogHash> hash_at(LogIndex index);
     [[nodiscard]] EntrySearch::Progress advance(EntrySearch& search);     // likewise
     [[nodiscard]] std::optional<UncheckedEntry> with_check(Entry entry);  // likewise
     [[nodiscard]] UnitStatus unit(Instant now, NodeId id);                // only from a task
