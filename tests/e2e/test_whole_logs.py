@@ -9,6 +9,7 @@ import signal
 import socket
 import subprocess
 import threading
+import urllib.parse
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, HTTPServer
@@ -103,7 +104,7 @@ def proxy_of_first_lines(node: LiveNode, ends_at_once: Callable[[str], bool] = l
     class Proxy(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
             path, _, query = self.path.partition("?")
-            with node.open("GET", path, **dict(pair.split("=") for pair in query.split("&") if pair)) as answer:
+            with node.open("GET", path, **dict(urllib.parse.parse_qsl(query, keep_blank_values=True))) as answer:
                 line = b"" if ends_at_once(self.path) else answer.readline()
                 self.wfile.write(b"HTTP/1.0 200 OK\r\nContent-Type: application/json\r\n\r\n" + line)
 
@@ -134,6 +135,40 @@ def test_a_follower_with_a_tail_keeps_to_its_start_when_it_connects_again(lone_c
     with proxy_of_first_lines(lone_console, send_during_first_read) as way:
         followed = cli("log", "--follow", "--from", 3, "--tail", 5, "--limit", 1, "--format", "jsonl", *way).stdout
     assert json.loads(followed)["text"] == "three"
+
+
+@pytest.mark.parametrize("options, shown", [([], ["b2", "a3", "a4"]), (["--subject", "a"], ["a1", "a3", "a4"])])
+def test_a_follower_that_is_cut_off_before_its_first_line_still_shows_its_tail(
+        lone_console: LiveNode, cli: Any, options: list[str], shown: list[str]) -> None:
+    def send(*texts: str) -> None:
+        for text in texts:
+            lone_console.send(text, subject=text[0], wait="delivered")
+
+    def send_during_first_read(path: str) -> bool:
+        if "tail" in path:
+            send("a4", "a5", "a6")
+        return "tail" in path
+
+    send("a1", "b2", "a3")
+    with proxy_of_first_lines(lone_console, send_during_first_read) as way:
+        followed = cli("log", "--follow", "--tail", 2, "--limit", 3, "--format", "jsonl", *options, *way).stdout
+    assert [json.loads(line)["text"] for line in followed.splitlines()] == shown
+
+
+def test_a_follower_that_begins_at_the_end_names_the_entry_before_it(lone_console: LiveNode, cli: Any) -> None:
+    paths = []
+
+    def send_once_followed(path: str) -> bool:
+        if "follow=true" in path:
+            paths.append(path)
+            lone_console.send(b"two", wait="delivered")
+        return False
+
+    [first] = lone_console.log(1, start=lone_console.send(b"one")["index"])
+    with proxy_of_first_lines(lone_console, send_once_followed) as way:
+        followed = cli("log", "--follow", "--tail", 0, "--limit", 1, "--format", "jsonl", *way).stdout
+    assert json.loads(followed)["text"] == "two"
+    assert f"after_hash={first['hash']}" in paths[0]
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root writes into another user's folder")

@@ -22,13 +22,16 @@ constexpr std::chrono::seconds catch_up_patience{15};
 constexpr std::chrono::milliseconds saving_interval{50};
 constexpr std::size_t entries_per_check = 1024;
 
-// Moves `range` past each entry that it hands over.
-void read_once(const NodeTarget& node, LogRange& range, const std::function<void(const LogLine&)>& on_entry) {
+// Moves `range` past each entry that it hands over. To one who `can_wait`, a node that still fetches what was
+// asked for is out of reach.
+void read_once(const NodeTarget& node, LogRange& range, bool can_wait,
+               const std::function<void(const LogLine&)>& on_entry) {
     std::string target =
         fmt::format("/v1/log?mesh={}&follow={}", url_encoded(range.mesh.value()), range.follow);
     target += range.stale ? "&stale" : "";
     target += range.with_record ? "&record" : "";
     target += range.from ? fmt::format("&from={}", *range.from) : "";
+    target += range.after_hash ? "&after_hash=" + hex_name(*range.after_hash) : "";
     target += range.limit ? fmt::format("&limit={}", *range.limit) : "";
     target += range.tail ? fmt::format("&tail={}", *range.tail) : "";
     target += range.target ? "&target=" + url_encoded(*range.target) : "";
@@ -41,16 +44,58 @@ void read_once(const NodeTarget& node, LogRange& range, const std::function<void
             const LogLine line = parse_log_line(text);
             on_entry(line);
             range.from = line.entry.index + 1;
+            range.after_hash = line.entry.hash;
             range.tail.reset();
             return !range.limit || --*range.limit > 0;
         });
-    if (reply.body.find(R"("catching_up")") != std::string::npos ||
-        reply.body.find(R"("no_time")") != std::string::npos) {
+    if (reply.is_refusal("other_history") || reply.is_refusal("behind_cursor")) {
+        throw CommandFailure(
+            ExitCode::negative,
+            fmt::format("this node no longer has entry {} as it was shown: it has given that "
+                        "history up, so read its log afresh",
+                        range.from.value() - 1));
+    }
+    if (can_wait && (reply.is_refusal("catching_up") || reply.is_refusal("refilling"))) {
+        throw CommandFailure(ExitCode::unreachable, reply.problem());
+    }
+    if (reply.is_refusal("catching_up") || reply.is_refusal("no_time")) {
         throw CommandFailure(ExitCode::negative, reply.problem() + ", or add --stale to read what it has");
     }
     if (!reply.ok()) {
         fail_with(reply);
     }
+}
+
+// Puts the index at which the tail began in its place, so that what has come since is not cut to a tail.
+void pin_tail(const NodeTarget& node, LogRange& range, const LogExtent& extent) {
+    const LogIndex first = range.from.value_or(extent.first);
+    const std::uint64_t count = std::min(range.tail.value(), extent.delivered);
+    LogIndex start = extent.delivered + 1 - count;
+    if (count > 0 && (range.target || range.subject)) {
+        LogRange search{.from = range.from,
+                        .mesh = range.mesh,
+                        .stale = true,
+                        .target = range.target,
+                        .subject = range.subject};
+        std::vector<LogIndex> matches;
+        read_once(node, search, true, [&](const LogLine& line) {
+            if (line.entry.index <= extent.delivered) {
+                matches.push_back(line.entry.index);
+            }
+        });
+        start = matches.size() > count ? matches[matches.size() - count] : first;
+    }
+    range.from = std::max(first, start);
+    range.tail.reset();
+}
+
+// A follower that begins at the end has no line of its own to know its history by.
+void begin_at_end(const NodeTarget& node, LogRange& range, const LogExtent& extent) {
+    LogRange last{.from = extent.delivered, .limit = 1, .mesh = range.mesh, .stale = true};
+    read_once(node, last, true, [](const LogLine&) {});
+    range.from = extent.delivered + 1;
+    range.after_hash = last.after_hash;
+    range.tail.reset();
 }
 
 // Through a proxy, an answer that was cut short may end like any other.
@@ -233,9 +278,15 @@ LogExtent read_log(const NodeTarget& node, LogRange range, Output& output, const
         range.follow && !extent.is_refilling ? extent.delivered : extent.known;  // the rest follows
     note_what_is_missing(extent, range, output);
     range.mesh = range.mesh.value_or(status.at("mesh").get<std::string>());
-    for (bool told = false;; std::this_thread::sleep_for(reconnect_interval)) {
+    for (bool told = false, is_again = false;; std::this_thread::sleep_for(reconnect_interval)) {
         try {
-            read_once(node, range, [&](const LogLine& line) {
+            const bool has_tried = std::exchange(is_again, true);
+            if (range.follow && range.tail == 0U && range.from.value_or(extent.first) <= extent.delivered) {
+                begin_at_end(node, range, extent);
+            } else if (range.tail && has_tried) {
+                pin_tail(node, range, extent);
+            }
+            read_once(node, range, range.follow && range.after_hash, [&](const LogLine& line) {
                 told = false;
                 on_entry(line, extent.delivered);
             });
@@ -244,10 +295,6 @@ LogExtent read_log(const NodeTarget& node, LogRange range, Output& output, const
         } catch (const CommandFailure& failure) {
             if (!range.follow || failure.code() != ExitCode::unreachable) {
                 throw;
-            }
-            if (std::exchange(range.tail, std::nullopt)) {
-                // What comes meanwhile must not be cut to a tail.
-                range.from = std::max(range.from.value_or(0), extent.delivered + 1);
             }
             if (!std::exchange(told, true)) {
                 output.note(printable(failure.what()) + "; waiting for the node to come back");

@@ -6,7 +6,8 @@
 namespace emberline {
 
 struct LogRange {
-    std::optional<LogIndex> from;  // nothing: where the node's log begins
+    std::optional<LogIndex> from;       // nothing: where the node's log begins
+    std::optional<LogHash> after_hash;  // of the entry before that
     std::optional<std::uint64_t> limit;
     std::optional<std::string> mesh;  // refuse any other
     bool follow = false;
@@ -35,7 +36,8 @@ struct LogExtent {
 using EntryHandler = std::function<void(const LogLine& line, LogIndex newest)>;
 
 // Reads a running node's log, or with --bundle a stopped one's. A followed log is taken up again, with no
-// gap or repeat, when its node comes back. Gives what the node had when the reading began.
+// gap or repeat, when its node comes back, and ends if that has another history. Gives what the node had when
+// the reading began.
 LogExtent read_log(const NodeTarget& node, LogRange range, Output& output, const EntryHandler& on_entry);
 
 }  // namespace emberline

@@ -1,0 +1,11 @@
+# `log --follow --tail` dropped its tail
+
+**Found by** a tester, on paper: a follower that was cut off before its first line went on from the end of the log.
+
+**Cause.** It gave the tail up, so that what came meanwhile would not be cut to one.
+
+**Fix.** It works out the index at which the tail began, and asks from there.
+
+**Cost.** With a filter, that takes one more read, of all that matches.
+
+**Test.** `test_a_follower_that_is_cut_off_before_its_first_line_still_shows_its_tail`.
