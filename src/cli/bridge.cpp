@@ -66,15 +66,18 @@ BridgePlan plan_of(const BridgeOptions& options, const Broker& broker, const Cur
                                      options.cursor.string(), printable(cursor.mesh), mesh));
     }
     // A node that starts at the present learns its first index only as it catches up.
-    if (cursor.index == 0) {
-        cursor.index = options.from.value_or(first) - 1;
+    // A cursor with no hash shows another history only by being past the end.
+    const bool is_past_end = cursor.taken.hash.empty() && status.value("caught_up", true) &&
+                             cursor.taken.index > status.at("delivered");
+    if (cursor.taken.index == 0 || is_past_end) {
+        cursor.taken = {.index = options.from.value_or(first) - 1};
     }
-    if (cursor.index + 1 < first) {
+    if (cursor.taken.index + 1 < first) {
         throw CommandFailure(ExitCode::negative,
                              fmt::format("this node was started at index {0}, and has no entry {1}; to go on "
                                          "from {0} and leave a gap, "
                                          "remove {2} and give no earlier --from",
-                                         first, cursor.index + 1, options.cursor.string()));
+                                         first, cursor.taken.index + 1, options.cursor.string()));
     }
     cursor.node = status.at("node");
     return {.node = options.node.address(),

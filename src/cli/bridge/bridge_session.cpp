@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <nlohmann/json.hpp>
+
 #include "cli/bridge/broker_visit.h"
 #include "cli/operate/node_target.h"
 #include "daemon/http/url.h"
@@ -49,18 +51,59 @@ BridgeSession::BridgeSession(BridgePlan plan, CursorFile& file, ToldAnswers& tol
 void BridgeSession::run() {
     retained_ = visit_broker(plan_.broker, plan_.topics, Visit::look);
     OwnCursor cursor = plan_.cursor;
-    // A broker with no cursor may have lost every entry, and nothing vouches for the commands that it holds.
-    cursor.index = std::min(cursor.index, std::max(retained_ ? retained_->index : 0, plan_.first_index - 1));
+    cursor.taken = choose_start();
+    if (cursor.taken.hash.empty() && cursor.taken.index >= plan_.first_index) {
+        cursor.taken.hash = hash_at(cursor.taken.index);
+    }
     if (!retained_) {
-        ++cursor.refusals;
+        ++cursor.refusals;  // nothing vouches for the commands that the broker holds
     } else if (!file_.cursor() && retained_->mark) {
         cursor.refusals = retained_->mark->refusals;
     }
     file_.save(cursor);
-    published_ = acknowledged_ = cursor.index;
-    from_ = cursor.index + 1;
+    acknowledged_ = cursor.taken;
+    published_ = acknowledged_.index;
+    from_ = published_ + 1;
     mqtt_.start();
     loop_.run();
+}
+
+// The earlier of the two cursors, which the node checks as it is read from.
+Bookmark BridgeSession::choose_start() const {
+    const Bookmark& own = plan_.cursor.taken;
+    if (own.index < plan_.first_index) {
+        return own;
+    }
+    // A broker with no cursor may have lost every entry.
+    if (!retained_ || retained_->taken.index < plan_.first_index) {
+        return beginning();
+    }
+    const Bookmark& held = retained_->taken;
+    if (held.index <= own.index) {
+        return held.index == own.index && held.hash.empty() ? own : held;
+    }
+    // A broker that has crashed may have gone back to a longer history, which was given up.
+    return held.hash.empty() || held.hash == hash_at(held.index) ? own : beginning();
+}
+
+std::string BridgeSession::hash_at(LogIndex index) const {
+    const ApiReply reply = call_node(
+        plan_.node,
+        {.target = fmt::format("/v1/log?from={}&limit=1&stale", index), .patience = answer_patience});
+    const auto entry = nlohmann::json::parse(reply.body, nullptr, false);
+    return reply.ok() && entry.is_object() ? entry.value("hash", "") : "";
+}
+
+// Nothing tells where the two histories part.
+void BridgeSession::start_over() {
+    OwnCursor own = file_.cursor().value();
+    own.taken = beginning();
+    file_.save(own);
+    throw CommandFailure(
+        ExitCode::unreachable,
+        fmt::format("the node has given up the history that was published through index {}, so "
+                    "the broker gets its whole log again",
+                    acknowledged_.index));
 }
 
 void BridgeSession::on_connected() {
@@ -100,19 +143,26 @@ void BridgeSession::end_after_flood() {
 }
 
 void BridgeSession::read_log() {
-    if (reading_ || acknowledged_ < published_) {
+    if (reading_ || acknowledged_.index < published_) {
         return;
     }
     reading_ = true;
-    const std::string target = fmt::format("/v1/log?mesh={}&from={}&limit={}&follow=true&record=true",
-                                           url_encoded(plan_.topics.mesh), published_ + 1, entries_per_read);
+    std::string target = fmt::format("/v1/log?mesh={}&from={}&limit={}&follow=true&record=true",
+                                     url_encoded(plan_.topics.mesh), published_ + 1, entries_per_read);
+    target += acknowledged_.hash.empty() ? "" : "&after_hash=" + url_encoded(acknowledged_.hash);
     start_call(
         loop_, plan_.node, {.target = target},
         [this, last = published_ + entries_per_read](const ApiReply& reply) {
+            reading_ = false;
+            if (reply.is_refusal("other_history") || reply.is_refusal("behind_cursor")) {
+                start_over();
+            }
+            if (reply.is_refusal("catching_up") || reply.is_refusal("refilling")) {
+                return;  // until the next save. Commands must not wait for the refill
+            }
             if (!reply.ok() || published_ < last) {
                 end_with(reply);
             }
-            reading_ = false;
             read_log();
         },
         [this](std::string_view line) {
@@ -123,8 +173,13 @@ void BridgeSession::read_log() {
 
 // A node never skips an entry, and a broker acknowledges in order.
 void BridgeSession::publish_entry(std::string_view line) {
-    mqtt_.publish(plan_.topics["log"], line, Retain::no, [this, index = ++published_] {
-        acknowledged_ = index;
+    const auto entry = nlohmann::json::parse(line, nullptr, false);
+    if (!entry.is_object()) {
+        throw CommandFailure(ExitCode::unreachable, "the node's answer was cut short");
+    }
+    const Bookmark taken{++published_, entry.value("hash", "")};
+    mqtt_.publish(plan_.topics["log"], line, Retain::no, [this, taken] {
+        acknowledged_ = taken;
         read_log();
     });
 }
@@ -135,13 +190,13 @@ void BridgeSession::save_cursor() {
                                                              printable(plan_.topics["cursor"])));
     }
     OwnCursor own = file_.cursor().value();
-    own.index = acknowledged_;
+    own.taken = acknowledged_;
     file_.save(own);
     if (inbox_) {
         inbox_->tick(acknowledged_, answers_.retell_from());
-    } else if (!retained_ || retained_->index != acknowledged_) {
+    } else if (!retained_ || retained_->taken != acknowledged_) {
         // The mark stays, for the commands that wait for another bridge.
-        retained_ = RetainedCursor{own.mesh, own.index, retained_ ? retained_->mark : std::nullopt};
+        retained_ = RetainedCursor{own.mesh, own.taken, retained_ ? retained_->mark : std::nullopt};
         // That bridge's session gets cursors in its queue for commands. Only the first shows a refusal.
         if (std::exchange(has_sent_cursor_, true)) {
             mqtt_.retain_unqueued(plan_.topics["cursor"], to_text(*retained_));
@@ -153,6 +208,7 @@ void BridgeSession::save_cursor() {
     timer_.async_wait([this](boost::system::error_code error) {
         if (!error) {
             save_cursor();
+            read_log();
         }
     });
 }

@@ -17,6 +17,10 @@ public:
     void run();
 
 private:
+    [[nodiscard]] Bookmark beginning() const { return {.index = plan_.first_index - 1}; }
+    [[nodiscard]] Bookmark choose_start() const;
+    [[nodiscard]] std::string hash_at(LogIndex index) const;  // empty if the node cannot say
+    [[noreturn]] void start_over();
     void on_connected();
     void on_cursor(const std::string& text);
     void go_online();
@@ -33,7 +37,7 @@ private:
     std::optional<RetainedCursor> retained_;
     LogIndex from_ = 0;
     LogIndex published_ = 0;
-    LogIndex acknowledged_ = 0;
+    Bookmark acknowledged_;
     bool reading_ = false;
     bool has_sent_cursor_ = false;
     std::optional<int> unheard_saves_ = 0;  // until the broker first passes the cursor on

@@ -32,9 +32,9 @@ CommandInbox::Moment CommandInbox::now() const {
     return {.boot_ms = boot_time_ms(), .day = CursorFile::DayClock::now(), .taken = taken_};
 }
 
-void CommandInbox::start(const Mark& held, LogIndex index) {
+void CommandInbox::start(const Mark& held, const Bookmark& published) {
     mark_ = {.boot = this_boot(), .refusals = held.refusals, .retell_from = held.retell_from};
-    index_ = index;
+    published_ = published;
     if (const std::optional<std::int64_t> drained = file_.drained_ms(held);
         held.boot == this_boot() && file_.age() && drained <= boot_time_ms()) {
         mark_.drained_ms = drained;
@@ -71,8 +71,8 @@ void CommandInbox::take_command(const MqttClient::Message& message) {
     handlers_.on_answer(answer);
 }
 
-void CommandInbox::tick(LogIndex index, Ticket retell_from) {
-    index_ = index;
+void CommandInbox::tick(const Bookmark& published, Ticket retell_from) {
+    published_ = published;
     mark_.retell_from = retell_from;
     if (!last_) {
         return;
@@ -81,7 +81,7 @@ void CommandInbox::tick(LogIndex index, Ticket retell_from) {
     if (is_lost && notice_flood()) {
         return;
     }
-    if (is_lost || taken_ != last_->moment.taken || index != last_->cursor.index ||
+    if (is_lost || taken_ != last_->moment.taken || published != last_->cursor.taken ||
         retell_from != last_->cursor.mark.value().retell_from) {
         send_mark();
     } else if (on_their_way_.empty()) {
@@ -97,7 +97,7 @@ void CommandInbox::send_mark() {
     if (!is_suspect_) {
         mark_.refusals = file_.cursor().value().refusals;
     }
-    last_ = on_their_way_.emplace_back(SentMark{{plan_.topics.mesh, index_, mark_}, moment});
+    last_ = on_their_way_.emplace_back(SentMark{{plan_.topics.mesh, published_, mark_}, moment});
     mqtt_.publish(plan_.topics["cursor"], to_text(last_->cursor), Retain::yes);
 }
 

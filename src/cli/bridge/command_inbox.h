@@ -23,9 +23,9 @@ public:
     CommandInbox(boost::asio::io_context& loop, const BridgePlan& plan, CursorFile& file, Handlers handlers);
 
     // `held` must have been read since this object was made, and the file saved.
-    void start(const Mark& held, LogIndex index);
+    void start(const Mark& held, const Bookmark& published);
     // Once a second, with the cursor to retain.
-    void tick(LogIndex index, Ticket retell_from);
+    void tick(const Bookmark& published, Ticket retell_from);
 
 private:
     struct Moment {
@@ -51,7 +51,7 @@ private:
     const BridgePlan& plan_;
     CursorFile& file_;
     Handlers handlers_;
-    LogIndex index_ = 0;
+    Bookmark published_;
     Mark mark_;  // the next to send, with the date that commands get
     std::optional<SentMark> last_;
     std::deque<SentMark> on_their_way_;

@@ -49,7 +49,7 @@ std::optional<OwnCursor> parse_cursor(const std::string& text) {
             return std::nullopt;
         }
         return OwnCursor{.mesh = document.at("mesh"),
-                         .index = document.at("index"),
+                         .taken = {document.at("index"), document.value("hash", "")},
                          .node = document.value("node", std::uint64_t{0}),
                          .refusals = document.value("refusals", std::uint64_t{0})};
     } catch (const nlohmann::json::exception&) {
@@ -94,8 +94,11 @@ void CursorFile::save(const OwnCursor& cursor) {
         return;
     }
     cursor_ = cursor;
-    const nlohmann::ordered_json document{
-        {"mesh", cursor.mesh}, {"index", cursor.index}, {"node", cursor.node}, {"refusals", cursor.refusals}};
+    const nlohmann::ordered_json document{{"mesh", cursor.mesh},
+                                          {"index", cursor.taken.index},
+                                          {"hash", cursor.taken.hash},
+                                          {"node", cursor.node},
+                                          {"refusals", cursor.refusals}};
     is_saved_ = write([&] { write_private_file(path_, document.dump() + '\n'); });
     if (date_) {
         save_date(*date_);

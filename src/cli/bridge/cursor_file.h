@@ -10,7 +10,7 @@ namespace emberline {
 
 struct OwnCursor {
     std::string mesh;
-    LogIndex index = 0;          // the last entry that the broker has taken
+    Bookmark taken;
     std::uint64_t node = 0;      // 0 if the file does not say
     std::uint64_t refusals = 0;  // raised before a sender is told of one
     bool operator==(const OwnCursor&) const = default;

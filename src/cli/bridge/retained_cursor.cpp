@@ -24,7 +24,8 @@ std::int64_t boot_time_ms() {
 }
 
 std::string to_text(const RetainedCursor& cursor) {
-    nlohmann::ordered_json document{{"mesh", cursor.mesh}, {"index", cursor.index}};
+    nlohmann::ordered_json document{
+        {"mesh", cursor.mesh}, {"index", cursor.taken.index}, {"hash", cursor.taken.hash}};
     if (const std::optional<Mark>& mark = cursor.mark) {
         document["mark"] = {{"boot", mark->boot},
                             {"sent_ms", mark->sent_ms},
@@ -40,7 +41,8 @@ std::string to_text(const RetainedCursor& cursor) {
 std::optional<RetainedCursor> parse_retained_cursor(const std::string& text) {
     try {
         const auto document = nlohmann::json::parse(text);
-        RetainedCursor cursor{.mesh = document.at("mesh"), .index = document.at("index")};
+        RetainedCursor cursor{.mesh = document.at("mesh"),
+                              .taken = {document.at("index"), document.value("hash", "")}};
         if (const auto mark = document.find("mark"); mark != document.end()) {
             cursor.mark = Mark{.boot = mark->at("boot"),
                                .sent_ms = mark->at("sent_ms"),

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "cli/bridge/bookmark.h"
 #include "core/console/command.h"
 
 namespace emberline {
@@ -24,7 +25,7 @@ struct Mark {
 
 struct RetainedCursor {
     std::string mesh;
-    LogIndex index = 0;        // the last entry that the broker has taken
+    Bookmark taken;
     std::optional<Mark> mark;  // of the last bridge that took commands
     bool operator==(const RetainedCursor&) const = default;
 };
