@@ -49,6 +49,7 @@ PAGE = 256  # entries. Only a short read shows the log as it is now
 # One flood holds this many reports and reasons. More would hold up the report on the newest command.
 OWED_MAX = 64
 REASONS_MAX = 15
+TRAIL_MAX = 64
 
 
 @dataclasses.dataclass
@@ -57,11 +58,27 @@ class State:
 
     mesh: str | None = None
     index: int = 0  # every entry through this one has been dealt with
+    hash: str | None = None  # of that entry
+    trail: list[tuple[int, str]] = dataclasses.field(default_factory=list)  # earlier cursors, to go back to
     new: bool = False  # it has dealt with no command that is surely younger than its unit
+    rewound: bool = False  # likewise, since its node gave up a history that it had followed
     owed: str | None = None  # the paths of reports that the node has not yet taken, a line each
     position: str = "unknown"  # where its last move left the gate
 
+    def rewind(self) -> None:
+        """Goes back to the last cursor before this one, which may be from before the two histories parted."""
+        self.trail = [cursor for cursor in self.trail if cursor[0] < self.index]
+        self.index, self.hash = self.trail[-1] if self.trail else (0, None)
+        self.new, self.rewound = False, True
+        owed = [path for path in (self.owed or "").split() if int(path.split("/")[3]) <= self.index]
+        self.owed = "\n".join(owed) or None
+
+    def extend_trail(self) -> None:
+        if self.hash and not (self.trail and self.trail[-1][0] == self.index):
+            self.trail = [*self.trail, (self.index, self.hash)][-TRAIL_MAX:]
+
     def save(self, path: Path) -> None:
+        self.extend_trail()
         draft = path.with_name(path.name + ".new")
         with draft.open("w") as file:
             json.dump(dataclasses.asdict(self), file)
@@ -90,6 +107,10 @@ class Controller:
         request = urllib.request.Request(address["url"] + path, headers=headers, method=method)
         with self.opener.open(request, timeout=PATIENCE_S) as answer:
             return [json.loads(line) for line in answer.read().splitlines()]  # only read() notices a cut
+
+    def read(self, after: int, after_hash: str | None, limit: int) -> list[Document]:
+        proof = f"&after_hash={after_hash}" if after_hash else ""
+        return self.call("GET", f"/v1/log?mesh={self.state.mesh}&from={after + 1}&limit={limit}{proof}")
 
     def has_settled(self, status: Document) -> bool:
         """Whether the node has heard the mesh for a while, and knows of nothing that it lacks."""
@@ -129,13 +150,16 @@ class Controller:
 
     def obey(self, entry: Document) -> str:
         """Gives the reason for a failure, or nothing."""
-        [entry] = self.call("GET", f"/v1/log?mesh={self.state.mesh}&from={entry['index']}&limit=1")  # its age now
+        again = self.read(entry["index"] - 1, None, 1)  # for its age now
+        if [one["hash"] for one in again] != [entry["hash"]]:
+            raise OSError("the node's log has changed")
+        [entry] = again
         position = position_in(entry)
         if entry["verdict"] != "applies":
             return UNJUDGED
         if self.is_stale(entry):
             return "too old"
-        if position == "open" and self.state.new and entry["before_installation"]:
+        if position == "open" and (self.state.new or self.state.rewound) and entry["before_installation"]:
             return "may predate this unit"
         self.tell_position("unknown")
         logging.info("entry %d: %s", entry["index"], position)
@@ -150,7 +174,8 @@ class Controller:
         if reason:
             logging.warning("entry %d: %s", entry["index"], reason)
         report = f"{outcome}?reason={urllib.parse.quote(reason)}&" if reason else f"{outcome}?"
-        paths = [*(self.state.owed or "").split(), f"/v1/log/{entry['index']}/{report}mesh={self.state.mesh}"]
+        path = f"/v1/log/{entry['index']}/{report}mesh={self.state.mesh}&hash={entry['hash']}"
+        paths = [*(self.state.owed or "").split(), path]
         self.state.owed = "\n".join(paths[-OWED_MAX:])
 
     def try_report(self, path: str) -> bool:
@@ -170,18 +195,38 @@ class Controller:
             self.state.owed = "\n".join(left) or None
             self.state.save(self.options.state)
 
-    def read_to_end(self, status: Document) -> tuple[list[Document], int, int]:
-        """The entries past the cursor that name the node, the index of the last live entry, and that of the last."""
+    def read_to_end(self, status: Document) -> tuple[list[Document], int, int, str | None]:
+        """The entries past the cursor that name the node, the last live index, and the last index with its hash."""
         named: list[Document] = []
-        live, start = 0, self.state.index + 1
+        live, end, end_hash = 0, self.state.index, self.state.hash
         while True:
-            page = self.call("GET", f"/v1/log?mesh={self.state.mesh}&from={start}&limit={PAGE}")
+            page = self.read(end, end_hash, PAGE)
             named += [entry for entry in page
                       if status["node"] in entry["targets"] and not (self.state.new and is_history(entry, status))]
             live = max((entry["index"] for entry in page if not entry["catch_up"]), default=live)
-            start += len(page)
+            if page:
+                end, end_hash = page[-1]["index"], page[-1]["hash"]
             if len(page) < PAGE:
-                return named, live, start - 1
+                return named, live, end, end_hash
+
+    def go_back(self) -> None:
+        logging.warning("entry %d was of a history that the node has given up", self.state.index)
+        self.state.rewind()
+        self.state.save(self.options.state)
+        self.close_held_since = None
+
+    def place_cursor(self, status: Document) -> None:
+        """Brings the cursor within the log of a node that has caught up, and so has all that it ever had."""
+        while self.state.index > max(status["delivered"], status["first_index"] - 1):
+            self.go_back()
+        if self.state.index < status["first_index"] - 1:
+            logging.warning("the node has no entries before index %d", status["first_index"])
+            self.state.index, self.state.new = status["first_index"] - 1, not self.options.replay
+            self.state.hash, self.state.trail = None, []
+        if self.state.hash is None and self.state.index >= status["first_index"]:  # as earlier releases saved it
+            for entry in self.read(self.state.index - 1, None, 1):
+                self.state.hash = entry["hash"]
+                self.state.save(self.options.state)
 
     def step(self) -> None:
         """Reads to the end of the log, then acts on the newest command alone: it supersedes the others."""
@@ -191,12 +236,11 @@ class Controller:
             return
         if self.state.mesh is None:
             self.state = State(mesh=status["mesh"], new=not self.options.replay)
-        if self.state.index < status["first_index"] - 1 and self.state.mesh == status["mesh"]:
-            logging.warning("the node has no entries before index %d", status["first_index"])
-            self.state.index, self.state.new = status["first_index"] - 1, not self.options.replay
-        if self.state.new and status.get("installed", 0) is None:
+        if self.state.mesh == status["mesh"]:
+            self.place_cursor(status)
+        if (self.state.new or self.state.rewound) and status.get("installed", 0) is None:
             return  # until the node has dated its folder, every entry passes for older
-        named, live, end = self.read_to_end(status)
+        named, live, end, end_hash = self.read_to_end(status)
         if end < status["delivered"]:
             return
         if not self.has_read_to_end and any(map(position_in, named)):
@@ -206,11 +250,15 @@ class Controller:
         moves = list(filter(position_in, heeded(named)))
         has_waited = (self.has_held_close(moves, status) or settled) and end == status["delivered"]
         if has_waited or not moves or live >= moves[-1]["index"]:
-            self.deal_with(named, choose(self.without_outdated(heeded(named), status)), end)
+            newest = choose(self.without_outdated(heeded(named), status))
+            if self.state.rewound:  # it may have reported these done already
+                named = [entry for entry in named if entry is newest or not is_history(entry, status)]
+            self.deal_with(named, newest, end, end_hash, status)
             self.close_held_since = None
         self.pay_reports()
 
-    def deal_with(self, named: list[Document], newest: Document | None, end: int) -> None:
+    def deal_with(self, named: list[Document], newest: Document | None, end: int, end_hash: str | None,
+                  status: Document) -> None:
         reason = self.obey(newest) if newest else ""
         answered = named[-OWED_MAX:]
         for place, entry in enumerate(answered, start=-len(answered)):
@@ -218,10 +266,14 @@ class Controller:
             if entry is not newest and entry["verdict"] not in ("overridden", "forged"):
                 self.owe(entry, "failed", excuse(entry) if place >= -REASONS_MAX else "")
         if newest:
-            self.owe(newest, "failed" if reason else "done", reason)
+            if not (reason and self.state.rewound and is_history(newest, status)):
+                self.owe(newest, "failed" if reason else "done", reason)
+            self.state.rewound = self.state.rewound and newest["before_installation"]
             self.state.new = self.state.new and newest["before_installation"]
         has_turned_page = end // PAGE > self.state.index // PAGE
-        self.state.index = end
+        self.state.index, self.state.hash = end, end_hash
+        if not self.state.trail:
+            self.state.extend_trail()
         if named or has_turned_page:  # a few others mean nothing here, however often they are read
             self.state.save(self.options.state)
 
@@ -231,9 +283,13 @@ class Controller:
             try:
                 self.step()
             except urllib.error.HTTPError as error:
-                if error.code == http.HTTPStatus.CONFLICT:
-                    sys.exit(f"gate: {json.load(error)['message']}; remove {self.options.state} to start afresh")
-                self.note_outage(error)
+                if error.code != http.HTTPStatus.CONFLICT:
+                    self.note_outage(error)
+                elif (refusal := json.load(error))["error"] == "other_history":
+                    self.go_back()
+                    continue
+                else:
+                    sys.exit(f"gate: {refusal['message']}; remove {self.options.state} to start afresh")
             except (OSError, http.client.HTTPException, json.JSONDecodeError) as error:
                 self.note_outage(error)
             time.sleep(POLL_S)

@@ -42,8 +42,8 @@ def own_time(turns: str, status: Document) -> float | None:
 class Siren:
     def __init__(self, options: argparse.Namespace) -> None:
         self.options = options
-        # The mesh, the last entry dealt with, and what the node has yet to be told of it. "timely"
-        # is an entry that came before its expiry.
+        # The mesh, the last entry dealt with and its hash, and what the node has yet to be told of it. "timely" is
+        # the hash of an entry that came before its expiry; earlier releases saved its index.
         self.state: Document = json.loads(options.state.read_text()) if options.state.exists() else {"index": 0}
 
     def call(self, method: str, path: str, **query: object) -> list[Document]:
@@ -65,10 +65,12 @@ class Siren:
     def pay_report(self) -> None:
         if owed := self.state.get("owed"):
             outcome, reason = ("done", {}) if owed == "done" else ("failed", {"reason": owed})
+            proof = {"hash": self.state["hash"]} if self.state.get("hash") else {}
             try:
-                self.call("POST", f"/v1/log/{self.state['index']}/{outcome}", mesh=self.state["mesh"], **reason)
+                self.call("POST", f"/v1/log/{self.state['index']}/{outcome}", mesh=self.state["mesh"], **reason,
+                          **proof)
             except urllib.error.HTTPError as refusal:
-                if refusal.code != http.HTTPStatus.CONFLICT:  # otherwise an earlier report stands
+                if refusal.code != http.HTTPStatus.CONFLICT:  # otherwise a report stands, or the entry is gone
                     return
             self.save(owed=None)
 
@@ -80,7 +82,30 @@ class Siren:
         except OSError:
             return "horn failed"
 
-    def look(self, after: int) -> tuple[Document, Document | None]:
+    def start_over(self) -> None:
+        logging.warning("entry %d was of a history that the node has given up", self.state["index"])
+        self.save(index=0, hash=None, owed=None, timely=None, rewound=True)
+
+    def read_on(self, status: Document, with_last: bool) -> list[Document]:
+        """The commands to a node that has caught up, and so has all that it ever had."""
+        if self.state["index"] > status["delivered"] and self.state["mesh"] == status["mesh"]:
+            self.start_over()
+        query = {"mesh": self.state["mesh"], "target": status["node"]}
+        if not self.state.get("hash") and self.state["index"] >= status["first_index"]:  # from an earlier release
+            for entry in self.call("GET", "/v1/log", mesh=query["mesh"], limit=1, **{"from": self.state["index"]}):
+                self.save(hash=entry["hash"])
+        query["from"] = max(self.state["index"] + (0 if with_last else 1), status["first_index"])
+        if self.state.get("hash") and query["from"] == self.state["index"] + 1:
+            query["after_hash"] = self.state["hash"]
+        try:
+            return self.call("GET", "/v1/log", **query)
+        except urllib.error.HTTPError as refusal:
+            if refusal.code != http.HTTPStatus.CONFLICT or json.load(refusal)["error"] != "other_history":
+                raise
+        self.start_over()
+        return []
+
+    def look(self, with_last: bool = False) -> tuple[Document, Document | None]:
         """The node's status, and the newest command to it. Any later one calls a sequence off."""
         [status] = self.call("GET", "/v1/status")
         self.state.setdefault("mesh", status["mesh"])
@@ -91,8 +116,7 @@ class Siren:
             [status] = self.call("GET", "/v1/status")
         if status["delivered"] < known or status["entries_missing"] or not status["caught_up"]:
             return status, None
-        entries = self.call("GET", "/v1/log", mesh=self.state["mesh"], target=status["node"],
-                            **{"from": max(after + 1, status["first_index"])})
+        entries = self.read_on(status, with_last)
         entries = [entry for entry in entries if entry["verdict"] == "applies" and entry["authenticated"]]
         [status] = self.call("GET", "/v1/status") if entries else [status]  # the time, after a read that took some
         return status, entries[-1] if entries and status["mesh_time"] is not None else None
@@ -103,31 +127,34 @@ class Siren:
         # Mesh time stands still while the whole field is off. An entry with a known age has seen no such spell.
         if entry["age_s"] is None:
             return "time unknown"
-        if late_s > self.options.within or (entry["expired"] and self.state.get("timely") != entry["index"]):
+        was_timely = self.state.get("timely") in (entry["hash"], entry["index"])
+        if late_s > self.options.within or (entry["expired"] and not was_timely):
             return "too late"
         return "now" if late_s >= 0 else "wait"
 
     def step(self) -> None:
         self.pay_report()
-        status, entry = self.look(self.state["index"])
+        status, entry = self.look()
         if entry is None:
             return
-        index = entry["index"]
+        index, name = entry["index"], entry["hash"]
+        may_be_answered = self.state.get("rewound") and entry["before_installation"]
         text = base64.b64decode(entry["payload_base64"]).decode("utf-8-sig", "replace")
         if not (sequence := re.fullmatch(r"\s*sound\b[:\s]*(.*)", text, re.IGNORECASE | re.DOTALL)):
-            self.save(index=index, owed=None)
+            self.save(index=index, hash=name, owed=None)
         elif (turn_s := own_time(sequence[1], status)) is None:
-            self.save(index=index, owed="no time for this siren")
+            self.save(index=index, hash=name, owed="no time for this siren")
         elif (verdict := self.judge(status, entry, turn_s)) == "now":
-            self.save(index=index, timely=index, owed="interrupted")  # so that a kill cannot sound it twice
-            status, entry = self.look(index - 1)  # a card can take seconds
-            verdict = self.judge(status, entry, turn_s) if entry and entry["index"] == index else "interrupted"
+            self.save(index=index, hash=name, timely=name, owed="interrupted")  # so that a kill cannot sound it twice
+            status, entry = self.look(with_last=True)  # a card can take seconds
+            verdict = self.judge(status, entry, turn_s) if entry and entry["hash"] == name else "interrupted"
             logging.info("entry %d: %s", index, verdict)
-            self.save(owed=self.sound() if verdict == "now" else verdict)
+            if self.state["hash"] == name:
+                self.save(owed=self.sound() if verdict == "now" else verdict)
         elif verdict != "wait":
-            self.save(index=index, owed=verdict)
-        elif self.state.get("timely") != index:
-            self.save(timely=index)
+            self.save(index=index, hash=name, owed=None if may_be_answered else verdict)
+        elif self.state.get("timely") != name:
+            self.save(timely=name)
 
 
 def main() -> None:

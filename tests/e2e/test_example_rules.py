@@ -34,7 +34,7 @@ def entry(index, text, **fields):
     return {"index": index, "text": text, "payload_base64": base64.b64encode(text.encode()).decode(), "console": 1,
             "verdict": "applies", "authenticated": True, "age_s": 1, "expired": False, "stamp": 0, "targets": [4],
             "if_quiet_since": 0, "catch_up": False, "before_installation": False, "waited_s": 0, "long_wait_s": None,
-            "lead": None, **fields}
+            "lead": None, "hash": f"{index}-{text.split()[0]}", **fields}
 
 
 class Node:
@@ -44,7 +44,7 @@ class Node:
 
     def call(self, method, path, **query):
         if method == "POST":
-            self.posts.append(path)
+            self.posts.append(path.partition("&hash=")[0])
             return []
         if path == "/v1/status":
             return [dict(self.status)]
@@ -320,6 +320,18 @@ def test_after_a_long_absence_the_newest_report_goes_first_and_all_fit_one_flood
     reports = [post for post in node.posts if "/log/" in post]
     assert (reports[0], len(reports)) == ("/v1/log/300/done?mesh=m", 64)
     assert 0 < sum("reason" in report for report in reports) <= 16
+
+
+def test_a_gate_goes_back_only_as_far_as_the_histories_differ(start_gate, node):
+    gate = start_gate()
+    for index, text in enumerate(["close", "open", "open"], start=1):
+        node.log.append(entry(index, text))
+        node.status["delivered"] = index
+        gate.step()
+    node.posts.clear()
+    node.log, node.status["delivered"] = node.log[:1], 1
+    start_gate().step()
+    assert (reports_of(node), start_gate().state.index) == ([], 1)
 
 
 def test_a_new_gate_begins_where_its_node_does(start_gate, node):

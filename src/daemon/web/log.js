@@ -1,6 +1,6 @@
 // The newest entries of the log.
 
-import { byId, call, element, factsOf, spanOf, timeOfDay } from "./page.js";
+import { Refusal, byId, call, element, factsOf, spanOf, timeOfDay } from "./page.js";
 import { addressOf, nameOf } from "./roster.js";
 
 const ENTRIES_SHOWN = 200;
@@ -10,7 +10,7 @@ const WARNINGS = {
   forged: "FORGED: that console did not send it",
 };
 
-let cursor = { mesh: null, index: 0 };
+const cursor = { mesh: null, index: 0, hash: null };
 
 function entryRow(entry, status) {
   const facts = [
@@ -29,20 +29,38 @@ function entryRow(entry, status) {
       element("div", "warning", WARNINGS[entry.verdict] || "")));
 }
 
+function startAfter(mesh, index) {
+  Object.assign(cursor, { mesh, index, hash: null });
+  byId("log").replaceChildren();
+}
+
+// The entries past the cursor, or null if the node has another history than the one shown.
+async function readOn() {
+  const query = `mesh=${cursor.mesh}&from=${cursor.index + 1}&limit=${ENTRIES_SHOWN}&stale&record`;
+  try {
+    return await call(`v1/log?${query}${cursor.hash ? `&after_hash=${cursor.hash}` : ""}`);
+  } catch (error) {
+    if (cursor.hash && error instanceof Refusal && error.status === 409) {
+      return null;
+    }
+    throw error;
+  }
+}
+
 // Gives the newest index that it shows.
 export async function extendLog(status) {
   const log = byId("log");
   const oldestWanted = Math.max(status.first_index, status.delivered - ENTRIES_SHOWN + 1);
-  if (cursor.mesh !== status.mesh || cursor.index + 1 < oldestWanted) {
-    cursor = { mesh: status.mesh, index: oldestWanted - 1 };
-    log.replaceChildren();
+  const goesOn = cursor.hash && cursor.mesh === status.mesh && cursor.index + 1 >= oldestWanted &&
+    cursor.index <= status.delivered;
+  let entries = goesOn ? await readOn() : null;
+  if (!entries) {
+    startAfter(status.mesh, oldestWanted - 1);
+    entries = cursor.index < status.delivered ? await readOn() : [];
   }
-  if (cursor.index < status.delivered) {
-    const query = `mesh=${cursor.mesh}&from=${cursor.index + 1}&limit=${ENTRIES_SHOWN}&stale&record`;
-    for (const entry of await call(`v1/log?${query}`)) {
-      log.prepend(entryRow(entry, status));
-      cursor.index = entry.index;
-    }
+  for (const entry of entries) {
+    log.prepend(entryRow(entry, status));
+    Object.assign(cursor, { index: entry.index, hash: entry.hash });
   }
   [...log.children].slice(ENTRIES_SHOWN).forEach((row) => row.remove());
   return cursor.index;

@@ -1,0 +1,217 @@
+"""Readers whose unit followed a history that was given up, and was emptied as the manual says."""
+
+import json
+import shutil
+import signal
+import subprocess
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+from broker import Broker
+from live_bridge import start_bridge
+from live_mesh import PATIENCE_S, LiveMesh, LiveNode, eventually
+from pages import await_text, text_of
+from test_console_page import open_page
+from test_gate import Gate
+from test_open_bugs import open_bug, setting_the_scene
+
+GIVEN_UP = 12  # the length of that history
+
+
+class Split:
+    """`unit` is on the side that is given up, and `console` goes on."""
+
+    def __init__(self, mesh: LiveMesh, cli: Any) -> None:
+        self.cli = cli
+        self.stray, self.console = mesh.consoles
+        self.unit = mesh.relays[0]
+        self.lost, self.survivors = [self.stray, *mesh.relays[:3]], [self.console, *mesh.relays[3:]]
+        self.mesh = mesh
+
+    def part(self, *texts: str) -> None:
+        """The last entries of the history that is given up are these commands to the unit."""
+        shared = self.console.send(b"shared")["index"]
+        for node in self.mesh.nodes:
+            node.log(shared)
+        for node in self.survivors:
+            node.kill()
+        while self.stray.send(b"given up")["index"] < GIVEN_UP - len(texts):
+            pass
+        for text in texts:
+            self.unit.log(1, start=self.stray.send(text, targets=self.unit.id)["index"])
+
+    def go_on(self) -> None:
+        for node in self.lost:
+            node.kill()
+        for node in self.survivors:
+            node.start()
+        ids = sorted(node.id for node in self.lost)
+        eventually(lambda: sorted(self.console.status()["voters_missing"]) == ids)
+        self.cli("go-on", "--data", self.console.data, "--view", self.console.status()["view"],
+                 "--gone", ",".join(map(str, ids)), "--timeout", PATIENCE_S)
+
+    def grow_to(self, length: int) -> None:
+        while self.console.send(b"new")["index"] < length:
+            pass
+
+    def empty_unit(self) -> None:
+        shutil.rmtree(self.unit.data)
+        self.unit.start()
+        eventually(lambda: self.unit.status()["caught_up"])
+
+
+@pytest.fixture
+def split(mesh: LiveMesh, cli: Any) -> Split:
+    return Split(mesh, cli)
+
+
+@pytest.fixture
+def broker(tmp_path: Path) -> Iterator[Broker]:
+    made = Broker(tmp_path)
+    made.start()
+    yield made
+    made.close()
+
+
+SHORTER_OR_LONGER = pytest.mark.parametrize("length", [3, GIVEN_UP + 2])
+
+
+def test_a_cursor_is_taken_only_with_the_hash_of_its_entry(lone_console: LiveNode) -> None:
+    for text in b"one", b"two":
+        lone_console.send(text, targets=lone_console.id, wait="delivered")
+    one, two = (entry["hash"] for entry in lone_console.log(2))
+    eventually(lambda: lone_console.status()["caught_up"])
+
+    def read(start: int, after_hash: str, **query: str) -> Any:
+        return lone_console.call("GET", "/v1/log", after_hash=after_hash, **{"from": start}, **query)
+
+    assert [entry["text"] for entry in read(2, one).lines] == ["two"]
+    assert (read(3, two).status, read(3, two).lines) == (200, [])
+    assert read(2, two).refusal == read(3, one, follow="true").refusal == (409, "other_history")
+    assert read(4, two).refusal == read(4, two, follow="true").refusal == (503, "behind_cursor")
+    assert read(1, one).refusal == read(2, "one").refusal == (400, "invalid")
+    assert lone_console.call("POST", "/v1/log/2/failed", hash=one).refusal == (409, "other_history")
+    assert lone_console.call("POST", "/v1/log/2/done", hash=two).status == 200
+
+
+def test_a_cursor_holds_at_a_node_that_was_behind_or_started_just_there(mesh: LiveMesh, cli: Any) -> None:
+    console, relay = mesh.consoles[0], mesh.relays[-1]
+    eventually(lambda: relay.status()["caught_up"])
+    relay.set_disk_full(True)
+    [entry] = console.log(1, start=console.send(b"one")["index"])
+    cursor = {"from": 2, "after_hash": entry["hash"], "follow": "true", "limit": 1}
+    assert relay.call("GET", "/v1/log", **cursor).refusal == (503, "behind_cursor")
+    relay.kill()
+    shutil.rmtree(relay.data)
+    cli("log", "start-at-present", "--give-up-history", relay.id, "--bundle", relay.bundle, "--data", relay.data)
+    relay.start()
+    eventually(lambda: relay.status()["caught_up"] and relay.status()["first_index"] == 2)
+    with relay.open("GET", "/v1/log", **cursor) as answer:
+        assert answer.status == 200, answer.read()
+        console.send(b"two")
+        assert json.load(answer)["text"] == "two"
+
+
+@SHORTER_OR_LONGER
+def test_a_gate_obeys_the_close_that_it_missed_and_the_next_commands(
+        split: Split, repository: Path, length: int) -> None:
+    gate = Gate(split.mesh, repository / "examples/gate/gate.py")
+    split.mesh.send_until_live_at(split.unit)
+    gate.start()
+    split.part("open")
+    eventually(lambda: gate.moves() == ["open"])
+    split.go_on()
+    missed = split.console.send(b"close", targets=split.unit.id)
+    split.grow_to(length)
+    split.empty_unit()
+    eventually(lambda: split.console.command(missed)["confirmed"])
+    split.console.send(b"open", targets=split.unit.id, wait="confirmed")
+    assert gate.moves() == ["open", "close", "open"]
+
+
+def test_a_gate_of_an_earlier_release_pays_no_report_on_the_new_history(split: Split, repository: Path) -> None:
+    gate = Gate(split.mesh, repository / "examples/gate/gate.py")
+    split.part()
+    mesh = split.unit.status()["mesh"]
+    gate.state.write_text(json.dumps({"mesh": mesh, "index": GIVEN_UP, "owed": f"/v1/log/2/done?mesh={mesh}"}))
+    split.go_on()
+    opening = split.console.send(b"open", targets=split.unit.id)
+    assert opening["index"] == 2
+    split.grow_to(3)
+    split.empty_unit()
+    gate.start("--open-within", 3600)
+    eventually(lambda: json.loads(gate.state.read_text())["index"] == 3)
+    split.console.send(b"close", targets=split.unit.id, wait="confirmed")
+    assert gate.moves() == ["close"]
+    assert not split.console.command(opening)["confirmed"]
+
+
+@SHORTER_OR_LONGER
+def test_a_siren_sounds_for_the_new_history(split: Split, repository: Path, length: int) -> None:
+    state = split.mesh.folder / "siren.json"
+    siren = split.mesh.spawn(repository / "examples/sequence/siren.py", "--data", split.unit.data, "--state", state,
+                             "--within", 3600, "--", "true", program=sys.executable)
+    split.part("stop")
+    eventually(lambda: state.exists() and json.loads(state.read_text())["index"] == GIVEN_UP)
+    split.go_on()
+    siren.send_signal(signal.SIGSTOP)
+    split.empty_unit()
+    split.grow_to(2)
+    eventually(lambda: not split.unit.log(1, start=split.console.send(b"tick")["index"])[0]["catch_up"])
+    sounding = split.console.send(f"sound {split.unit.id}=0", targets=split.unit.id)
+    assert sounding["index"] <= GIVEN_UP
+    if length > GIVEN_UP:
+        split.grow_to(length)
+        split.unit.log(length)
+    siren.send_signal(signal.SIGCONT)
+    eventually(lambda: split.console.command(sounding)["confirmed"])
+
+
+@SHORTER_OR_LONGER
+def test_a_follower_stops_and_says_why_and_a_bridge_publishes_the_new_history(
+        split: Split, broker: Broker, length: int) -> None:
+    client = broker.client()
+    topic = f"emberline/{split.unit.id}"
+    start_bridge(split.unit, broker)
+    split.part()
+    follower = subprocess.Popen([split.mesh.program, "log", "--follow", "--json", "--data", split.unit.data],
+                                stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    split.mesh.processes.append(follower)
+    assert follower.stdout
+    next(line for line in follower.stdout if f'"index":{GIVEN_UP},' in line.replace(" ", ""))
+    eventually(lambda: [cursor for cursor in client.documents(f"{topic}/cursor") if cursor["index"] == GIVEN_UP])
+    split.go_on()
+    split.grow_to(length)
+    split.empty_unit()
+    wanted = {entry["hash"] for entry in split.console.log(length)}
+    eventually(lambda: wanted <= {entry["hash"] for entry in client.documents(f"{topic}/log")})
+    assert follower.wait(PATIENCE_S) == 1
+    assert "given that history up" in follower.stdout.read()
+
+
+def test_the_page_drops_the_entries_that_were_given_up(split: Split, browser: Any) -> None:
+    split.part()
+    open_page(browser, split.unit)
+    eventually(lambda: text_of(browser, "#log").count("given up") == GIVEN_UP - 1)
+    listen = split.unit.url.removeprefix("http://")
+    arguments = split.unit.arguments()
+    split.unit.arguments = lambda: [*arguments[:-1], listen]
+    split.go_on()
+    split.grow_to(GIVEN_UP + 1)
+    split.empty_unit()
+    await_text(browser, "#log", "new")
+    assert "given up" not in text_of(browser, "#log")
+
+
+@open_bug("without a hash, its request is that of a reader of the history that went on")
+def test_a_reader_that_gives_only_mesh_and_index_is_told_of_another_history(split: Split) -> None:
+    with setting_the_scene():
+        split.part()
+        [last] = split.unit.log(1, start=GIVEN_UP)
+        split.go_on()
+        split.grow_to(GIVEN_UP + 1)
+        split.empty_unit()
+    assert split.unit.call("GET", "/v1/log", mesh=last["mesh"], **{"from": GIVEN_UP + 1}).status != 200
