@@ -14,7 +14,7 @@
 | `log --follow` | ends with code 1 |
 | page | shows the log afresh |
 
-A saved cursor with no hash counts as given up if it is past the end, and otherwise takes the hash of the entry at its index.
+A saved cursor with no hash counts as given up if it is past the end (for the bridge, even of a node that is refilling), and otherwise takes the hash of the entry at its index.
 
 **A wrong guess.** The first check took a node that had just started at the present for one that was behind: its host counts nothing as delivered until the next entry.
 

@@ -66,10 +66,7 @@ BridgePlan plan_of(const BridgeOptions& options, const Broker& broker, const Cur
                                      options.cursor.string(), printable(cursor.mesh), mesh));
     }
     // A node that starts at the present learns its first index only as it catches up.
-    // A cursor with no hash shows another history only by being past the end.
-    const bool is_past_end = cursor.taken.hash.empty() && status.value("caught_up", true) &&
-                             cursor.taken.index > status.at("delivered");
-    if (cursor.taken.index == 0 || is_past_end) {
+    if (cursor.taken.index == 0) {
         cursor.taken = {.index = options.from.value_or(first) - 1};
     }
     if (cursor.taken.index + 1 < first) {

@@ -11,7 +11,7 @@ from typing import Any
 
 import pytest
 from broker import Broker
-from live_bridge import start_bridge
+from live_bridge import send, start_bridge
 from live_mesh import PATIENCE_S, LiveMesh, LiveNode, eventually
 from pages import await_text, text_of
 from test_console_page import open_page
@@ -190,6 +190,21 @@ def test_a_follower_stops_and_says_why_and_a_bridge_publishes_the_new_history(
     eventually(lambda: wanted <= {entry["hash"] for entry in client.documents(f"{topic}/log")})
     assert follower.wait(PATIENCE_S) == 1
     assert "given that history up" in follower.stdout.read()
+
+
+@pytest.mark.parametrize("own, held, start", [
+    ({"index": 2}, {"index": 2}, 3),
+    ({"index": 9}, {"index": 9}, 1),
+    ({"index": 2}, {"index": 3, "hash": "0123456789abcdef"}, 1),
+])
+def test_a_bridge_goes_on_only_from_cursors_that_fit_the_log(
+        lone_console: LiveNode, broker: Broker, own: Any, held: Any, start: int) -> None:
+    send(lone_console, 3)
+    mesh, client = lone_console.status()["mesh"], broker.client()
+    (lone_console.mesh.folder / "cursor.json").write_text(json.dumps({"mesh": mesh, **own}))
+    client.publish("emberline/1/cursor", {"mesh": mesh, **held}, retain=True)
+    eventually(lambda: client.documents("emberline/1/cursor"))
+    assert start_bridge(lone_console, broker).first_index == start
 
 
 def test_the_page_drops_the_entries_that_were_given_up(split: Split, browser: Any) -> None:

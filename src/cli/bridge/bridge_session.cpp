@@ -53,7 +53,9 @@ void BridgeSession::run() {
     OwnCursor cursor = plan_.cursor;
     cursor.taken = choose_start();
     if (cursor.taken.hash.empty() && cursor.taken.index >= plan_.first_index) {
+        // An earlier release saved none. If the node lacks that entry, it may come to have another.
         cursor.taken.hash = hash_at(cursor.taken.index);
+        cursor.taken = cursor.taken.hash.empty() ? beginning() : cursor.taken;
     }
     if (!retained_) {
         ++cursor.refusals;  // nothing vouches for the commands that the broker holds
