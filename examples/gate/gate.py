@@ -34,6 +34,7 @@ Document = dict[str, Any]
 
 POLL_S = 0.2
 PATIENCE_S = 30
+DOUBT_S = 1  # for a node to judge an expiry. After that, a newer command may have come
 # A node that hears the mesh learns within this long that it has missed something.
 SETTLE_S = 5
 CLOSE_HELD_S = 20  # at most, since a node that is paused or cut off may never learn more
@@ -98,19 +99,38 @@ class Controller:
         self.mark = str(options.state.resolve())
         self.settled_since: float | None = None
         self.close_held_since: float | None = None
+        self.surely_expired: set[str] = set()  # the hashes of entries past the cursor
         # A move that was cut short left nothing in the state. Only its command, still ahead in the log, shows it.
         self.has_read_to_end = False
 
-    def call(self, method: str, path: str) -> list[Document]:
+    def call(self, method: str, path: str, patience_s: float = PATIENCE_S) -> list[Document]:
         address = json.loads((self.options.data / "api.json").read_text())
         headers = {"Authorization": f"Bearer {address['token']}"}
         request = urllib.request.Request(address["url"] + path, headers=headers, method=method)
-        with self.opener.open(request, timeout=PATIENCE_S) as answer:
+        with self.opener.open(request, timeout=patience_s) as answer:
             return [json.loads(line) for line in answer.read().splitlines()]  # only read() notices a cut
 
     def read(self, after: int, after_hash: str | None, limit: int) -> list[Document]:
+        """It does not wait for a node that lacks the time, which then calls any entry with an expiry `expired`."""
         proof = f"&after_hash={after_hash}" if after_hash else ""
-        return self.call("GET", f"/v1/log?mesh={self.state.mesh}&from={after + 1}&limit={limit}{proof}")
+        return self.call("GET", f"/v1/log?mesh={self.state.mesh}&from={after + 1}&limit={limit}&stale{proof}")
+
+    def read_again(self, entry: Document, patience_s: float) -> Document:
+        """With its age now, and with no doubt of its expiry."""
+        again = self.call("GET", f"/v1/log?mesh={self.state.mesh}&from={entry['index']}&limit=1", patience_s=patience_s)
+        if [one["hash"] for one in again] != [entry["hash"]]:
+            raise OSError("the node's log has changed")
+        return again[0]
+
+    def settle_expiries(self, moves: list[Document]) -> None:
+        """Makes sure of those that come after the last move that holds. Earlier ones are superseded anyway."""
+        for entry in reversed(moves):
+            if entry["expired"] and entry["hash"] not in self.surely_expired:
+                entry.update(self.read_again(entry, DOUBT_S))
+            if entry["expired"]:
+                self.surely_expired.add(entry["hash"])
+            elif entry["verdict"] == "applies" and not self.is_stale(entry):
+                return
 
     def has_settled(self, status: Document) -> bool:
         """Whether the node has heard the mesh for a while, and knows of nothing that it lacks."""
@@ -150,10 +170,7 @@ class Controller:
 
     def obey(self, entry: Document) -> str:
         """Gives the reason for a failure, or nothing."""
-        again = self.read(entry["index"] - 1, None, 1)  # for its age now
-        if [one["hash"] for one in again] != [entry["hash"]]:
-            raise OSError("the node's log has changed")
-        [entry] = again
+        entry = self.read_again(entry, PATIENCE_S)
         position = position_in(entry)
         if entry["verdict"] != "applies":
             return UNJUDGED
@@ -250,6 +267,7 @@ class Controller:
         moves = list(filter(position_in, heeded(named)))
         has_waited = (self.has_held_close(moves, status) or settled) and end == status["delivered"]
         if has_waited or not moves or live >= moves[-1]["index"]:
+            self.settle_expiries(moves)
             newest = choose(self.without_outdated(heeded(named), status))
             if self.state.rewound:  # it may have reported these done already
                 named = [entry for entry in named if entry is newest or not is_history(entry, status)]
@@ -264,7 +282,8 @@ class Controller:
         for place, entry in enumerate(answered, start=-len(answered)):
             # The sender of an overridden command is told so, and a forged one has no sender.
             if entry is not newest and entry["verdict"] not in ("overridden", "forged"):
-                self.owe(entry, "failed", excuse(entry) if place >= -REASONS_MAX else "")
+                words = excuse(entry, entry["hash"] in self.surely_expired)
+                self.owe(entry, "failed", words if place >= -REASONS_MAX else "")
         if newest:
             if not (reason and self.state.rewound and is_history(newest, status)):
                 self.owe(newest, "failed" if reason else "done", reason)
@@ -272,6 +291,7 @@ class Controller:
             self.state.new = self.state.new and newest["before_installation"]
         has_turned_page = end // PAGE > self.state.index // PAGE
         self.state.index, self.state.hash = end, end_hash
+        self.surely_expired.clear()
         if not self.state.trail:
             self.state.extend_trail()
         if named or has_turned_page:  # a few others mean nothing here, however often they are read
@@ -395,14 +415,14 @@ def choose(commands: list[Document]) -> Document | None:
     return None if newest and position_in(newest) == "open" and newest is not commands[-1] else newest
 
 
-def excuse(entry: Document) -> str:
+def excuse(entry: Document, has_expired: bool) -> str:
     if not entry["authenticated"]:
         return "not authenticated"
     if not position_in(entry):
         return "not understood"
     if entry["verdict"] != "applies":
         return UNJUDGED
-    return "too old" if entry["expired"] else "superseded"
+    return "too old" if has_expired else "superseded"
 
 
 def main() -> None:

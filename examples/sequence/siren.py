@@ -24,6 +24,7 @@ Document = dict[str, Any]
 
 POLL_S = 0.05
 PATIENCE_S = 30
+DOUBT_S = 0.5  # for a node to judge an expiry. After that, a newer command may have come
 # A name runs from the last time to its "=". A comma before a digit may be a decimal one, and is not understood.
 TURN = re.compile(r"([^=]+)=\s*([0-9]+(?:\.[0-9]+)?)(?!,[0-9])(?:[\s,;]+|$)")
 
@@ -46,11 +47,11 @@ class Siren:
         # the hash of an entry that came before its expiry; earlier releases saved its index.
         self.state: Document = json.loads(options.state.read_text()) if options.state.exists() else {"index": 0}
 
-    def call(self, method: str, path: str, **query: object) -> list[Document]:
+    def call(self, method: str, path: str, patience_s: float = PATIENCE_S, **query: object) -> list[Document]:
         address = json.loads((self.options.data / "api.json").read_text())
         request = urllib.request.Request(f"{address['url']}{path}?{urllib.parse.urlencode(query)}", method=method,
                                          headers={"Authorization": f"Bearer {address['token']}"})
-        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=PATIENCE_S) as answer:
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=patience_s) as answer:
             return [json.loads(line) for line in answer.read().splitlines()]  # only read() notices a cut
 
     def save(self, **changes: object) -> None:
@@ -90,15 +91,16 @@ class Siren:
         """The commands to a node that has caught up, and so has all that it ever had."""
         if self.state["index"] > status["delivered"] and self.state["mesh"] == status["mesh"]:
             self.start_over()
-        query = {"mesh": self.state["mesh"], "target": status["node"]}
+        # A stale read does not wait for a node that lacks the time, and may call any entry with an expiry `expired`.
+        query = {"mesh": self.state["mesh"], "stale": "true"}
         if not self.state.get("hash") and self.state["index"] >= status["first_index"]:  # from an earlier release
-            for entry in self.call("GET", "/v1/log", mesh=query["mesh"], limit=1, **{"from": self.state["index"]}):
+            for entry in self.call("GET", "/v1/log", limit=1, **query, **{"from": self.state["index"]}):
                 self.save(hash=entry["hash"])
         query["from"] = max(self.state["index"] + (0 if with_last else 1), status["first_index"])
         if self.state.get("hash") and query["from"] == self.state["index"] + 1:
             query["after_hash"] = self.state["hash"]
         try:
-            return self.call("GET", "/v1/log", **query)
+            return self.call("GET", "/v1/log", target=status["node"], **query)
         except urllib.error.HTTPError as refusal:
             if refusal.code != http.HTTPStatus.CONFLICT or json.load(refusal)["error"] != "other_history":
                 raise
@@ -118,6 +120,9 @@ class Siren:
             return status, None
         entries = self.read_on(status, with_last)
         entries = [entry for entry in entries if entry["verdict"] == "applies" and entry["authenticated"]]
+        if entries and (last := entries[-1])["expired"] and self.state.get("timely") != last["hash"]:
+            again = self.call("GET", "/v1/log", patience_s=DOUBT_S, limit=1, **{"from": last["index"]})
+            entries = [entry for entry in again if entry["hash"] == last["hash"]]
         [status] = self.call("GET", "/v1/status") if entries else [status]  # the time, after a read that took some
         return status, entries[-1] if entries and status["mesh_time"] is not None else None
 

@@ -406,3 +406,41 @@ def test_an_answer_without_its_last_chunk_is_not_taken_for_the_whole(load, examp
             else:
                 options = argparse.Namespace(data=tmp_path, state=tmp_path / "siren.json")
                 load("sequence/siren.py").Siren(options).call("GET", "/v1/log")
+
+
+def doubt_expiries(node, reader):
+    """Until `node.lacks_time` ends, an entry with `in_doubt` reads as expired, and holds up a plain read."""
+    def call(method, path, **query):
+        answer = node.call(method, path, **query)
+        if node.lacks_time and "stale" not in [*query, *path.split("&")] and any("in_doubt" in one for one in answer):
+            raise TimeoutError
+        return [{**one, "expired": True} if node.lacks_time and "in_doubt" in one else one for one in answer]
+
+    node.lacks_time, reader.call = True, call
+    return reader
+
+
+def test_a_fresh_close_does_not_wait_for_the_expiry_of_earlier_entries_to_be_judged(start_gate, node):
+    node.log = [entry(1, "other", targets=[], in_doubt=True), entry(2, "open", in_doubt=True), entry(3, "close")]
+    doubt_expiries(node, start_gate()).step()
+    assert reports_of(node) == ["3/done?", "2/failed?reason=superseded&"]
+
+
+def test_a_close_that_may_not_have_expired_is_not_passed_over(start_gate, node):
+    node.log = [entry(1, "close", in_doubt=True)]
+    gate = doubt_expiries(node, start_gate())
+    with pytest.raises(TimeoutError):
+        gate.step()
+    node.lacks_time = False
+    gate.step()
+    assert reports_of(node) == ["1/done?"]
+
+
+def test_a_siren_waits_only_for_the_expiry_of_its_newest_command_to_be_judged(siren, node):
+    node.log = [entry(1, "sound Ridge 4=10", in_doubt=True)]
+    with pytest.raises(TimeoutError):
+        doubt_expiries(node, siren).step()
+    node.log.append(entry(2, "sound Ridge 4=10"))
+    node.status.update(delivered=2, newest_index=2)
+    siren.step()
+    assert (siren.state["index"], siren.state["owed"]) == (2, "done")
