@@ -439,7 +439,7 @@ components:
         halted: {type: boolean}
         first_index: {type: integer, format: int64}
         delivered: {type: integer, format: int64, description: "The last index that can be read."}
-        newest_index: {type: integer, format: int64, description: "The last index that it knows of, if only from a copy that it has not verified."}
+        newest_index: {type: integer, format: int64, description: "The last index that it knows of, and until it has caught up, that of a copy on its disk."}
         entries_missing: {type: integer, format: int64}
         entries_refilled: {type: integer, format: int64}
         backlog: {type: integer, description: "Commands known to be on their way."}

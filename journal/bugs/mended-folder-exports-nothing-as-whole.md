@@ -8,4 +8,6 @@
 
 **Cost.** The export of a stopped node whose mesh never had a command ends with 4 too. The copy itself is not exported: nothing but the mesh can vouch for it.
 
-**Test.** `test_a_folder_that_was_mended_out_of_reach_exports_nothing_as_whole`.
+**A regression,** which the tester of these fixes found: after `go-on`, a copy of the longer, given-up log stayed the newest index, and the siren waited for it. A node that has caught up now goes by the mesh alone.
+
+**Tests.** `test_a_folder_that_was_mended_out_of_reach_exports_nothing_as_whole` and `test_a_copy_that_the_mesh_gave_up_is_not_missed_once_the_node_has_caught_up`.

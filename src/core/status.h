@@ -67,7 +67,7 @@ struct NodeStatus {
     std::uint64_t roster_revision = 0;  // the highest in any bundle that this node has heard of
 
     LogPosition tip;                     // the newest entry in its log, and its hash
-    LogIndex newest_index = 0;           // or in a copy on its disk that is not verified yet
+    LogIndex newest_index = 0;           // or in an unverified copy, until it has caught up
     std::uint64_t entries_missing = 0;   // still to refill
     std::uint64_t entries_refilled = 0;  // in this boot
     std::uint64_t backlog = 0;           // commands known to be on their way

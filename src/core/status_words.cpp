@@ -212,7 +212,8 @@ void describe_node(const NodeFacts& facts, NodeStatus& status) {
     status.delivered = log.delivered();
     status.halted = log.is_halted();
     status.tip = log.tip();
-    status.newest_index = log.filler().newest_known();
+    // The mesh may have given a copy's end up.
+    status.newest_index = facts.health.caught_up ? status.tip.index : log.filler().newest_known();
     status.entries_missing = log.state().gaps.entries();
     status.entries_refilled = log.filler().entries_refilled();
 

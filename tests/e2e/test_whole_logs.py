@@ -221,3 +221,20 @@ def test_a_successor_is_not_taken_for_that_of_another_log_of_the_same_length(
     cli(*words, "--data", lone_console.data)
     assert "not an empty folder" in cli(*words, "--data", other_side, code=2).stderr
     cli(*words, "--data", lone_console.data)
+
+
+def test_a_copy_that_the_mesh_gave_up_is_not_missed_once_the_node_has_caught_up(
+        lone_console: LiveNode, cli: Any) -> None:
+    lone_console.stop()
+    shorter = shutil.copytree(lone_console.data, lone_console.data.with_name("shorter"))
+    lone_console.start()
+    for text in (b"one", b"two", b"three"):
+        lone_console.send(text, wait="delivered")
+    cli("log", "export", "longer.jsonl", "--data", lone_console.data)
+    lone_console.stop()
+    lone_console.data = shorter
+    cli("log", "import", "longer.jsonl", "--bundle", lone_console.bundle, "--data", shorter)
+    lone_console.start()
+    lone_console.send(b"other", wait="delivered")
+    eventually(lambda: lone_console.status()["caught_up"])
+    assert lone_console.status()["newest_index"] == 1
