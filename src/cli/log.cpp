@@ -86,15 +86,15 @@ void add_export(Command command) {
         const bool is_unsure = count == 0 && !log.is_caught_up;
         const bool lacks_end = is_unsure || log.known >= log.first + count;
         const bool complete = log.first == 1 && !lacks_end;
+        const char* const doubt = is_unsure ? ". The mesh may have more: export at another node."
+                                            : ". They are only a part of the log.";
         output.result({{"entries", count},
                        {"file", options.file},
                        {"complete", complete},
                        {"first_index", log.first},
                        {"newest_index", std::max(log.known, log.first + count - 1)}},
                       fmt::format("Wrote {} entries to {}{}", count, printable(options.file.string()),
-                                  complete    ? ""
-                                  : is_unsure ? ". The mesh may have more: export at another node."
-                                              : ". They are only a part of the log."));
+                                  complete ? "" : doubt));
         return lacks_end ? ExitCode::undecided : ExitCode::ok;
     });
 }
