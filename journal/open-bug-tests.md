@@ -16,6 +16,11 @@ expected to fail. Any change reshuffles the simulator's runs, so each story was 
 
 At 40% loss, 30 commands a second across one relay do not merely queue: in two runs of three, next to none got everywhere while the load lasted.
 
+## A mean that stood in for a limit
+
+`CollectionStory.AnUrgentCommandDoesNotWaitForCompany` asked for under 3 s on seed 1, and for a while only of the mean of three seeds, which lets seed 1 miss. It now asks for both.
+Of seeds 1 to 13, two miss (3.1 and 3.5 s), so the known issue stays.
+
 ## Checks that printed a pass
 
 `emberline check`, the benchmark and the audit now call every catch-up of over 5 s and every cost of over 0.6 a miss. The audit no longer takes any earlier change of

@@ -43,7 +43,6 @@ protected:
     void SetUp() override {
         disk.records = founding_records(config);
         boot();
-        run_for(15s);  // with no keys it cannot know that it is the only console, and founds late
     }
 
     void boot() {

@@ -54,6 +54,9 @@ TEST(CollectionStory, AnUrgentCommandDoesNotWaitForCompany) {
     const auto slowest = on_three_seeds(scenario, 3, [](const Scenario& seeded) {
         const RunReport report = play(seeded, 70s);
         EXPECT_LT(report.urgent.p99 + 1, report.everywhere.p99);
+        if (seeded.seed == 1) {
+            EXPECT_LT(report.urgent.p99, 3);
+        }
         return report.urgent.p99;
     });
     EXPECT_LT((slowest[0] + slowest[1] + slowest[2]) / 3, 3);

@@ -267,7 +267,7 @@ TEST(AgeStory, ARestartedConsoleThatHasCaughtUpCallsNoLiveCommandExpired) {
     const LogIndex earlier = mesh.status(node(3)).delivered;
     ASSERT_GT(earlier, 0);
     int waits = 0;
-    for (int round = 0; round < 200 && waits < 3; ++round) {
+    for (int round = 0; round < 200; ++round) {
         mesh.crash(node(3));
         mesh.run_for(1s);
         mesh.boot(node(3));
@@ -414,17 +414,16 @@ TEST(AgeStory, NorDoesABreakThatTheFieldHasOnlyJustPassed) {
     EXPECT_FALSE(a_day_may_have_passed(mesh, node(16), live));
 }
 
-// The field gives up its time for that disk's break. The absent relay then brings back the older run.
-TEST(RestartStory, ARelayCatchesUpAfterALeapThatOnlyOneDiskKnewOf) {
-    Mesh mesh{field(yard_of(16), 3)};
-    just_pass_a_break_on_one_disk(mesh);
+// The field may give up its time for that disk's break. The absent relay then brings back the older run.
+void expect_a_relay_to_catch_up_after_the_disk_returns(Mesh& mesh, bool field_gives_up_its_time) {
     std::vector<NodeId> spare = mesh.running();
     std::erase_if(spare, [&](NodeId id) { return mesh.status(id).voter || id == node(3); });
     const auto [absent, restarted] = std::array{spare.at(0), spare.at(1)};
     mesh.heal();
     mesh.cut(FaultKind::partition, {absent});
     mesh.boot(node(1));
-    ASSERT_TRUE(mesh.run_until([&] { return !mesh.status(restarted).mesh_time; }, 60s));
+    ASSERT_EQ(mesh.run_until([&] { return !mesh.status(restarted).mesh_time; }, 60s),
+              field_gives_up_its_time);
     mesh.run_for(2min);
     mesh.heal();
     mesh.run_for(2min);
@@ -434,6 +433,18 @@ TEST(RestartStory, ARelayCatchesUpAfterALeapThatOnlyOneDiskKnewOf) {
     mesh.boot(restarted);
     EXPECT_TRUE(catches_up_with(mesh, restarted, 1));
     EXPECT_TRUE(mesh.status(restarted).mesh_time);
+}
+
+TEST(RestartStory, ARelayCatchesUpAfterALeapThatOnlyOneDiskKnewOf) {
+    Mesh mesh{field(yard_of(16), 3)};
+    just_pass_a_break_on_one_disk(mesh);
+    expect_a_relay_to_catch_up_after_the_disk_returns(mesh, true);
+}
+
+TEST(RestartStory, AlsoIfTheFieldPassedThatLeapMinutesAgo) {
+    Mesh mesh{field(yard_of(16), 3)};
+    leave_a_break_on_one_disk(mesh);
+    expect_a_relay_to_catch_up_after_the_disk_returns(mesh, false);
 }
 
 // Its neighbours give no time to a boot while the order stands, and must not leave it out afterwards.
