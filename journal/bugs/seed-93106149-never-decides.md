@@ -12,4 +12,4 @@ So nobody NACKed, and only a NACK carries the hashes that tell equal ranks apart
 
 **Cost.** None while the order moves.
 
-**Tests.** `Live.AStuckNodeAsksForALackThatItsBacklogHides` and `OrderWatermarks.AMessageThatNothingCountsYetHidesNoLack` depend on no seed. `HiddenLackStory.*` plays the plot on the air.
+**Tests.** `Live.AStuckNodeAsksForALackThatItsBacklogHides` and `OrderWatermarks.AMessageThatNothingCountsYetHidesNoLack` depend on no seed. `HiddenLackStory.*` plays the plot on the air, and `test_found_seeds.py` the seed itself.

@@ -1,4 +1,4 @@
-"""The README's known issues of the register, successors, the bridge and the search. Each test is expected to fail."""
+"""The README's known issues of the register, successors and the bridge. Each test is expected to fail."""
 
 import contextlib
 import shutil
