@@ -25,4 +25,25 @@ Live commands take their share of either. Each limit is the backlog divided by w
 | `cut-at-peak` | 180, in a region | 20 while the peak lasts, then 47 | 5 s | 20 s |
 | `cut-long` | 870, in a region | 47 | 19 s | 44 s |
 
-So `cut-long` is out of the channel's reach, and `cut-at-peak` at its edge. After a power cut the refill shares the air with every node's hellos and the votes; no single wait was found there, and no cure was tried.
+So `cut-long` is out of the channel's reach, and `cut-at-peak` at its edge.
+
+## After a power cut
+
+The times above are from before [an emptied unit kept back what it fetches](emptied-unit-takes-given-up-history.md). Such a unit now delivers nothing until it is current, so it also waits for the order to resume.
+A throwaway build without that rule shows its share, on seed 9:
+
+| case | catch-up | without the rule | the order stands for |
+| --- | --- | --- | --- |
+| `blackout` | 26.2 s | 10.6 s | 15.5 s |
+| `power-cuts` | 34.9 s | 34.9 s | 29.1 s |
+
+In `power-cuts`, the 20 wiped nodes boot at 90 s, and the order resumes at 114 s. Two that were looked at had stopped asking for entries by 100 and 106 s. Eighteen delivered their whole logs at once, between 114 and 122 s.
+The last one sets the figure with or without the rule. It sent only about one request in two seconds, which was not traced.
+
+No cure was tried. The rule prevents a wrong answer and the quorum's waits a fork, so 5 s is out of reach for a wiped node while both stand.
+What could be won is the 4 to 11 s from the order's resuming until most such nodes deliver: the rule needs only proof that the order works, and being current proves more.
+
+## In an idle mesh
+
+No cure was tried. Within the idle bound of 0.1 frames a node a second, the two ends of a single link send one frame in 5 s between them, and three in ten are lost.
+To cross a healed cut within 5 s, a node would have to call every second or two for a lost neighbour, for as long as a cut may last. It cannot tell that neighbour from a burnt one.

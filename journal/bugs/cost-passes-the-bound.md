@@ -33,7 +33,7 @@ Of the 28 incidents of seed 3031 with the `disc` or bursty radio, 8 cost 0.61 to
 Seven are long or uneven fields with 12 neighbours or fewer, where unicasts and asks alone take 0.06 to 0.14, and the eighth has a power cut. The bad draw of `rolling` spent 0.08 on notices, and was not traced.
 
 In like incidents that were traced, at about three commands a second, floods drown the clocks on their way to the hub. The hub calls for them, which adds to the jam, and opens a vote on the part that it has.
-What that vote leaves out is overdue, so the next collection starts at once. The planned wait then has no effect, and neither has the debt. No cure was tried.
+What that vote leaves out is overdue, so the next collection starts at once. [Cures for that](#longer-waits-do-not-cure-it) gained little.
 
 | tried | outcome |
 | --- | --- |
@@ -41,6 +41,29 @@ What that vote leaves out is overdue, so the next collection starts at once. The
 | in debt, heavy load leaves out frames that help nobody | not told apart from the noise, and too like [a trial that failed](../budget.md#tried-without-gain) |
 
 A hundred nodes keep the bound at ten a second, but cost 0.65 at eight and 1.2 at four.
+
+## Longer waits do not cure it
+
+A probe printed the hub's votes in incidents 09, 21 and 34 of seed 3031. It showed two faults:
+
+- **The wait follows a debt too slowly.** In 21 and 34 it stayed at 1.5 to 3 s for up to half a minute, in a debt of 20 to 30.
+- **A collection often takes two votes and two flashes.** The first is opened on a part. Mostly the hub then had every clock, and lacked a message; the earlier guess, that it lacked clocks, was the rarer case.
+
+Twelve settings were run on ten incidents of that seed (08, 09, 14, 18, 21, 22, 27, 31, 32 and 34), once each. One incident's cost moves by about 0.02 with any change. None was kept.
+
+| setting | mean cost | over 0.6 | mean p99 when calm, in seconds |
+| --- | --- | --- | --- |
+| as it is | 0.598 | 6 | 7.8 |
+| *patience:* before a vote on a part, a repeat or a fallback to floods, all wait longer by half of what the wait exceeds 2.5 s | 0.595 | 5 | 8.0 |
+| *prompt debt:* each frame of debt past 6 counts twice, and at once | 0.589 | 4 | 8.8 |
+| both | 0.592 | 5 | 9.9 |
+| prompt debt, and a collection waits for 32 messages, not 16 | 0.582 | 3 | 9.3 |
+| all three, and waits of up to 8 s, not 6 | 0.581 | 3 | 10.5 |
+
+- **Incidents 09, 21 and 27 stayed over in all twelve,** at 0.608 or more. In 09, once the wait is at its longest, floods take 0.39 to 0.46 a command and all else 0.11 to 0.18. No wait shortens a flood, so the cure must lie in [its floor](../budget.md#the-floor-of-a-flood).
+- **Prompt debt slows an even field that keeps the bound.** `CollectionStory.AMinuteOfThreeCommandsASecond…` took 7.1 to 7.7 s, past its 5, in all seven settings tried, even where only a debt past 22 counted. Its hub sees a debt of 29, as deep as in the dear incidents.
+  That is more than the whole field can owe at a cost under 0.6, so the consoles' balances are a poor sample there. A hub that knew the field's mean could tell the two apart.
+- **Catch-up may suffer.** Incident 18 has a power cut. With prompt debt and no patience, its first heal took 9 to 11 s in three settings of four, against under 1 s.
 
 ## No regression
 
