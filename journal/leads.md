@@ -10,6 +10,9 @@ The open bugs are the README's [known issues](../README.md#known-issues). These 
 - A change of key over UDP, and the closing of connections at the limit of 960.
 - After a power cut, a wiped voter counts as absent until its whole refill ends.
 - While the order is paused, each waiting voter floods a notice every 20 s, which was not measured against the idle bound.
+- In a successor, a log that starts over may keep given-up entries waiting. Starting over at the present once lowered `first_index`, and a follower missed four entries. A border node may starve the units behind it after `go-on`.
+- An emptied unit delivers 4 to 11 s after the order resumes, though it needs only proof that the order works.
+- The hub judges the debt by the consoles' balances, which show 29 on an even field that keeps the bound.
 - Three stories fail on some other seeds than theirs, so any change on the air can trip them: `AMinuteOfThreeCommands…` on 4 of 10, `ALoadThatComesAndGoes…` on 1 of 5, and `ABusyMeshOnTheSameChannel…` on 2 of 96.
 - The cost of `rolling` rose from 0.65 to 0.76 on one draw, and the catch-up of `cut-at-peak` from 15 to 20 s on one seed. Neither is traced.
 
@@ -29,6 +32,7 @@ The open bugs are the README's [known issues](../README.md#known-issues). These 
 - `revoke` under load on 600 nodes, and on a log of 72 hours. A console that started at the present cannot vouch for skipped entries before a change of key.
 - Installing from a FAT stick. Another node's bundle over one with a damaged token may lose the old bundle. On FAT or a network share, the register's time of birth may change, and it would pass for a copy.
 - `--replace` of a console that a restored register takes for revoked may change no key. A console from an old copy that missed a change of key says first that the mesh is not founded.
+- `install` may refuse the bundle of the restore recipe. A write-protected folder that root owns cannot be exported, and the probe of a card does not excuse a full quota.
 - After one revocation, a node once said that another network was busy on its channel.
 - The installed packages under systemd, where the bridge's service now changes a file's owner.
 
@@ -36,6 +40,7 @@ The open bugs are the README's [known issues](../README.md#known-issues). These 
 
 - Small queue limits at the broker, other brokers, and two meshes' bridges that start in the same instant are untried.
 - The page cannot send through a proxy that changes the host or adds TLS.
+- A client that closes its sending half gets no bounded read. The gate may misdate a wait that spans a power cut.
 - A counter that has the same value after a quick restart raises no alert.
 - A siren is silent for the whole of a refill.
 - The embedding library, `handoff.py` and `siren.py` have had little testing.

@@ -102,6 +102,20 @@ def test_a_follower_is_not_told_that_a_command_has_expired_while_its_node_lacks_
         assert not json.loads(follower.readline())["expired"]
 
 
+def test_an_expiry_that_cannot_be_judged_does_not_keep_a_later_command_from_its_reader(mesh: LiveMesh) -> None:
+    console, gate = mesh.consoles[0], mesh.relays[-1]
+    mesh.send_until_live_at(gate)
+    gate.kill()
+    first = console.send(b"survey", expiry_s=86400)["index"]
+    console.log(1, start=console.send(b"close", targets=gate.id)["index"])
+    for node in mesh.nodes:
+        node.kill()
+    console.start()
+    gate.start()  # two of seven voters, so nobody gets the time
+    assert [(entry["text"], entry["expired"]) for entry in gate.log(2, start=first)] == [
+        ("survey", True), ("close", False)]
+
+
 def test_the_time_of_day_is_true_on_a_slowed_radio(emberline: Path, tmp_path: Path) -> None:
     mesh = LiveMesh(emberline, tmp_path, consoles=1, relays=0, slowdown=4)
     [console] = mesh.nodes

@@ -9,6 +9,7 @@ import signal
 import socket
 import subprocess
 import threading
+import time
 import urllib.parse
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -238,3 +239,13 @@ def test_a_copy_that_the_mesh_gave_up_is_not_missed_once_the_node_has_caught_up(
     lone_console.send(b"other", wait="delivered")
     eventually(lambda: lone_console.status()["caught_up"])
     assert lone_console.status()["newest_index"] == 1
+
+
+def test_log_waits_for_a_first_line_as_long_as_a_node_may_doubt_its_expiry(lone_console: LiveNode, cli: Any) -> None:
+    def hold_the_read(path: str) -> bool:
+        time.sleep(16 if path.startswith("/v1/log") else 0)  # past the patience for any other answer
+        return False
+
+    lone_console.send(b"one", wait="delivered")
+    with proxy_of_first_lines(lone_console, hold_the_read) as way:
+        assert json.loads(cli("log", "--format", "jsonl", *way).stdout)["text"] == "one"

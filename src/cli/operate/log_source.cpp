@@ -20,6 +20,7 @@ constexpr std::chrono::milliseconds reconnect_interval{500};
 // A node that has just started in a working mesh, and has little to fetch, needs less.
 constexpr std::chrono::seconds catch_up_patience{15};
 constexpr std::chrono::milliseconds saving_interval{50};
+constexpr std::chrono::seconds expiry_doubt_max{30};  // times the slow-down
 constexpr std::size_t entries_per_check = 1024;
 
 // Moves `range` past each entry that it hands over. To one who `can_wait`, a node that still fetches what was
@@ -36,9 +37,13 @@ void read_once(const NodeTarget& node, LogRange& range, bool can_wait,
     target += range.tail ? fmt::format("&tail={}", *range.tail) : "";
     target += range.target ? "&target=" + url_encoded(*range.target) : "";
     target += range.subject ? "&subject=" + url_encoded(*range.subject) : "";
-    // Such an answer begins with its first entry, which may take a scan of the whole log.
+    // Such an answer begins with its first entry, which may take a scan of the whole log, or wait for its
+    // expiry to be judged.
     const bool may_scan = !range.follow && (range.target || range.subject);
-    const auto patience = may_scan ? std::nullopt : std::optional{answer_patience};
+    std::optional<std::chrono::seconds> patience;
+    if (!may_scan) {
+        patience = answer_patience + expiry_doubt_max * (range.follow ? 0 : range.slowdown);
+    }
     const ApiReply reply =
         call_node(node.address(), {.target = target, .patience = patience}, [&](std::string_view text) {
             const LogLine line = parse_log_line(text);
@@ -278,6 +283,7 @@ LogExtent read_log(const NodeTarget& node, LogRange range, Output& output, const
         range.follow && !extent.is_refilling ? extent.delivered : extent.known;  // the rest follows
     note_what_is_missing(extent, range, output);
     range.mesh = range.mesh.value_or(status.at("mesh").get<std::string>());
+    range.slowdown = status.at("radio").at("slowdown");
     for (bool told = false, is_again = false;; std::this_thread::sleep_for(reconnect_interval)) {
         try {
             const bool has_tried = std::exchange(is_again, true);

@@ -5,6 +5,7 @@
 
 #include "bundle/data_folder.h"
 #include "core/node.h"
+#include "daemon/host/doubt_limit.h"
 #include "daemon/host/pause_clock.h"
 #include "daemon/host/proof_checker.h"
 #include "daemon/host/submit_times.h"
@@ -93,10 +94,12 @@ private:
     Node node_;
     NodeObserver* observer_ = nullptr;
     LogIndex delivered_;
+    LogIndex delivered_at_boot_ = delivered_;
     SubmitTimes submit_times_;
     mutable PauseClock pause_clock_;  // StatusLog reads the status every few seconds
     bool disk_failing_ = false;
     std::optional<Instant> doubted_at_;
+    DoubtLimit doubt_limit_;
     std::vector<std::pair<WriteId, std::function<void(bool)>>> awaiting_writes_;
     HostCounters counters_;
     ProofChecker checker_{loop_};
