@@ -15,10 +15,14 @@ With one such hello, 1 seed in 30 lost it and still gave a false age. The node n
 **Third fix,** for a disk that does not know the break. Any boot is now a warning. A node that is not yet current waits for the order to pass the time of that boot.
 A node whose commit point has stood for 100 s gives its time to no boot, and no age or bound to stamps up to that boot, until it has seen the order run. It asks for a pulse to see that.
 
-**Its cost** falls only on a mesh whose time has stood still once. Twenty relays that restart 2 s apart catch up in 7.0 s on average, against 5.7 s; after a power cut it is the same as before. A node that restarts during a pause or a cut of over 100 s has no mesh time until that ends.
-Its neighbours know no age for commands that were stamped in that pause, until the order has moved twice.
+**Its cost** falls only on a mesh whose time has stood still once. Twenty relays that restart 2 s apart catch up in 7.0 s on average, against 5.7 s; after a power cut it is the same as before.
 
-**Still open.** If the commit point has stood for under 100 s, such a disk's command still gets an age that is too small, by the lag. An idle mesh stands for 50 s anyway, so doubting sooner would take the age from live commands whenever a neighbour restarts; that was not tried.
-Only the nodes that hear the boot's hello are warned. Closing both needs every frame to say whether its commit point was heard live.
+**That doubt was too wide,** as the tester of the order found. In a mere pause, a restarted gate got no time, and so could not read a live "close". Behind a relay that came back after two minutes, a follower was held 4 to 5 s, and got a "close" as `expired` that had been live on arrival.
 
-**Tests.** `RestartStory.ACommitPointFromADiskProvesNothingToANodeWhoseTimeLags` and those after it, and `RestartStory.ARelayThatBootsInALongPause…`. `RestartStory.OpenBugANodeWhoseTimeLagsBySeconds…` is expected to fail.
+**Fourth fix.** Only a disk that is ahead of a node shows that the order ran without it. So a boot tells its saved commit point, and the doubt covers just the stamps between the two. In a pause, or at a link that comes back, there are seldom any.
+So narrow a sign needs no 100 s, which had left a lag of seconds open. It waits 10 s, so that a node which is merely being repaired holds up no boot. It costs 4 bytes in the hellos of a restarted node, until it has trust.
+A voter in reach was no use as proof: voters can be cut off too.
+
+**Still open.** Only the nodes that hear the boot's hello are warned. One whose commit point has stood for under 100 s must hear it before that disk's commit point, and one that has had trust or a move in the last 10 s takes no warning. Closing these needs every frame to say whether its commit point was heard live.
+
+**Tests.** `RestartStory.ACommitPointFromADiskProvesNothingToANodeWhoseTimeLags` and those after it, `RestartStory.ARelayThatBootsInALongPause…` and `RestartStory.ALinkThatBootsAfterMinutes…`. `RestartStory.OpenBugANodeThatHasJustTakenALaggingTime…` is expected to fail.

@@ -192,7 +192,9 @@ TEST_F(LoneConsole, ItGivesUpItsTimeForABreakThatItMissedUntilItsOwnOrderHasRunO
     BitWriter rider;
     rider.flag(false);
     rider.flag(true);
+    rider.flag(true);
     rider.number(time - 1, 24);
+    rider.flag(false);
     rider.number(0);
     rider.number(0);
     hellos->hear_rider(now, time, NodeId{2}, BootId{2}, rider.bytes());

@@ -447,13 +447,34 @@ TEST(RestartStory, AlsoIfTheFieldPassedThatLeapMinutesAgo) {
     expect_a_relay_to_catch_up_after_the_disk_returns(mesh, false);
 }
 
-// Its neighbours give no time to a boot while the order stands, and must not leave it out afterwards.
-TEST(RestartStory, ARelayThatBootsInALongPauseCatchesUpSoonAfterItAndKeepsEarlierExpiries) {
-    Mesh mesh{field(grid_of(25), 2)};
+// No time can lag before that.
+void warm_up_through_a_power_cut(Mesh& mesh) {
     warm_up(mesh);
-    std::ranges::for_each(mesh.nodes(), [&](NodeId id) { mesh.crash(id); });  // or no time could lag
+    std::ranges::for_each(mesh.nodes(), [&](NodeId id) { mesh.crash(id); });
     std::ranges::for_each(mesh.nodes(), [&](NodeId id) { mesh.boot(id); });
     mesh.run_for(1min);
+}
+
+TEST(RestartStory, ALinkThatBootsAfterMinutesHoldsUpNoReaderBehindIt) {
+    Mesh mesh{field(yard_of(16), 2)};
+    warm_up_through_a_power_cut(mesh);
+    const std::vector<NodeId> spare = non_voters(mesh);
+    const auto [link, gate] = std::array{spare.at(0), spare.at(1)};
+    mesh.crash(link);
+    mesh.cut(FaultKind::partition, {gate});
+    mesh.run_for(2min);
+    mesh.submit(node(1), "close gate 7");
+    mesh.run_for(10s);
+    mesh.heal();
+    mesh.boot(link);
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(gate).delivered == 1; }, 1min));
+    EXPECT_FALSE(mesh.run_until([&] { return reader_waits(mesh, gate, 1); }, 20s));
+    EXPECT_FALSE(a_day_may_have_passed(mesh, gate, 1));
+}
+
+TEST(RestartStory, ARelayThatBootsInALongPauseGetsTheTimeAndCatchesUpSoonAfterIt) {
+    Mesh mesh{field(grid_of(25), 2)};
+    warm_up_through_a_power_cut(mesh);
     mesh.submit(node(1), "close gate 7");
     mesh.run_for(10s);
     const NodeId gate = non_voters(mesh).back();
@@ -465,6 +486,8 @@ TEST(RestartStory, ARelayThatBootsInALongPauseCatchesUpSoonAfterItAndKeepsEarlie
     mesh.crash(gate);
     mesh.boot(gate);
     mesh.run_for(1min);
+    EXPECT_FALSE(reader_waits(mesh, gate, 1));
+    EXPECT_FALSE(a_day_may_have_passed(mesh, gate, 1));
     std::ranges::for_each(lost, [&](NodeId id) { mesh.boot(id); });
     ASSERT_TRUE(mesh.run_until([&] { return mesh.status(node(1)).evidence_age < 20s; }, 2min));
     EXPECT_TRUE(catches_up_with(mesh, gate, 1, 30s));
@@ -538,9 +561,12 @@ TEST(RestartStory, NorIfTheLagIsSoShortThatTheCutDoesNotShowYet) {
     EXPECT_FALSE(catches_up_on_a_lagging_time(20s, false, Memory::none, Lag::of_seconds));
 }
 
-TEST(RestartStory, OpenBugANodeWhoseTimeLagsBySecondsGivesNoAgeToACommandFromSuchADisk) {
-    expect_open_bug(
-        [] { EXPECT_NO_THROW(catches_up_on_a_lagging_time(20s, true, Memory::none, Lag::of_seconds)); });
+TEST(RestartStory, ANodeWhoseTimeLagsBySecondsGivesNoAgeToACommandFromSuchADisk) {
+    EXPECT_NO_THROW(catches_up_on_a_lagging_time(20s, true, Memory::none, Lag::of_seconds));
+}
+
+TEST(RestartStory, OpenBugANodeThatHasJustTakenALaggingTimeGivesNoAgeToACommandFromSuchADisk) {
+    expect_open_bug([] { EXPECT_NO_THROW(catches_up_on_a_lagging_time(7s, true, Memory::none)); });
 }
 
 TEST(RestartStory, ANodeWhoseTimeLagsGivesNoAgeToACommandFromADisk) {

@@ -39,10 +39,10 @@ public:
     // When it last gave up its trust, until it has it again.
     [[nodiscard]] std::optional<Stamp> given_up_at() const { return given_up_at_; }
 
-    // A neighbour has booted, with a disk that may hold stamps up to `lead_max` ahead.
-    void hear_boot(Stamp lead_max);
-    // That happened while this node had long seen nothing of the order. It may have missed a leap, of which
-    // the disk need not know, so it gives its time to no boot until it sees the order run.
+    // A neighbour has booted with this commit point on its disk.
+    void hear_saved_commit_point(Stamp stamp);
+    // A disk has shown that the order ran on without this node. It may have missed a leap, of which the disk
+    // need not know, so it gives its time to no boot until it sees the order run.
     [[nodiscard]] bool may_lag() const { return unseen_ && unseen_->through > unseen_->after; }
     // A commit point past this would show that.
     [[nodiscard]] std::optional<Stamp> awaited_proof() const;
@@ -99,7 +99,7 @@ private:
     Stamp settled_at_ = 0;  // of a run that a neighbour vouched for
     Stamp commit_point_ = 0;
     Stamp moved_at_ = 0;
-    std::optional<Run> unseen_;  // once the commit point has long stood: what disks may have brought since
+    std::optional<Run> unseen_;  // what disks have brought since the commit point stood
     std::optional<Sighting> sighting_;
     Stamp seen_live_ = 0;  // the order has run this far by this node's time, and not on some disk's word
     Stamp saved_break_;
