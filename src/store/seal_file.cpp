@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::size_t sector_bytes = 4096;
 constexpr std::size_t places = 2;
+constexpr unsigned first_format_with_places = 3;
 
 std::optional<Seal> read_place(const std::filesystem::path& path, std::size_t place) {
     for (int tries = read_tries; tries > 0; --tries) {
@@ -23,24 +24,28 @@ std::optional<Seal> read_place(const std::filesystem::path& path, std::size_t pl
 
 }  // namespace
 
+bool promises_copy(const Seal& saved) {
+    return saved.format >= first_format_with_places && saved.commits > 0;
+}
+
 SealFile::SealFile(std::filesystem::path path) : path_(std::move(path)) {
-    bool are_both_whole = true;
     for (std::size_t place = 0; place < places; ++place) {
         const std::optional<Seal> seal = read_place(path_, place);
-        are_both_whole = are_both_whole && seal;
+        lacks_a_place_ = lacks_a_place_ || !seal;
         if (seal && (!newest_ || seal->commits > newest_->commits)) {
             newest_ = seal;
             next_place_ = (place + 1) % places;
         }
     }
-    std::error_code absent;
-    has_lost_a_place_ =
-        !are_both_whole && std::filesystem::file_size(path_, absent) > sector_bytes && !absent;
 }
 
 // A seal follows its commit. So a power cut tears one only while the database is ahead of the other place.
-bool SealFile::may_hide_more_than(std::uint64_t commits) const {
-    return has_lost_a_place_ && (!newest_ || newest_->commits >= commits);
+bool SealFile::may_hide_more_than(const Seal& saved) const {
+    return promises_copy(saved) && lacks_a_place_ && (!newest_ || newest_->commits >= saved.commits);
+}
+
+bool SealFile::is_behind(const Seal& saved) const {
+    return lacks_a_place_ || !newest_ || newest_->commits < saved.commits;
 }
 
 void SealFile::write(const Seal& seal) {
@@ -49,7 +54,7 @@ void SealFile::write(const Seal& seal) {
     }
     const Bytes stored = encode_seal(seal);
     for (std::size_t place = 0; place < places; ++place) {
-        if (place == next_place_ || (has_lost_a_place_ && !newest_)) {
+        if (place == next_place_ || !newest_) {
             file_->write_at(place * sector_bytes, std::string{stored.begin(), stored.end()});
         }
     }
@@ -63,6 +68,7 @@ void SealFile::save(const Seal& seal) {
         is_listed_ = true;
     }
     newest_ = seal;
+    lacks_a_place_ = false;
     next_place_ = (next_place_ + 1) % places;
 }
 

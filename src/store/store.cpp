@@ -293,7 +293,7 @@ void Store::inspect(Database& database) {
     } else if (copy && copy->commits > saved->commits) {
         damage_ =
             fmt::format("{} has lost its last {} writes", database_name, copy->commits - saved->commits);
-    } else if (seal_copy_->may_hide_more_than(saved->commits)) {
+    } else if (seal_copy_->may_hide_more_than(*saved)) {
         damage_ = fmt::format("its {} is unreadable, so {} may have lost writes", seal_name, database_name);
     }
 }
@@ -332,6 +332,10 @@ void Store::write(const WriteBatch& batch) {
     const auto writing = [&] {
         require_files();
         regain_footing();
+        if (!damage_pending_ && !promises_copy(seal_)) {
+            commit({});
+            settle();  // or the loss of the journal would take that promise back
+        }
         commit(batch);
     };
     try {
@@ -445,7 +449,7 @@ void Store::settle() {
         File{folder_ / journal_name, O_RDONLY}.sync();  // SQLite holds no lock on this file
     }
     // A kill may have come between a commit and its seal, and that commit now counts as saved.
-    if (!damage_pending_ && seal_copy_->newest().value_or(Seal{}).commits < seal_.commits) {
+    if (!damage_pending_ && seal_copy_->is_behind(seal_)) {
         seal_copy_->save(seal_);
     }
     footing_ = Footing::settled;
