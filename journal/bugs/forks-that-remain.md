@@ -28,7 +28,7 @@ Expected to fail: `OpenBugACommandIsLostIfEveryCard…`.
 - **Twin.** They burnt just before, which is what `go-on` is for.
 
 No frame crosses in either, so neither the nodes nor the tool can tell. Only the operator can, by walking the field. The tool refuses while it sees a majority answer, waits while it cannot tell, and says what would be lost.
-What can be had is that the fork does not spread: [the chosen side goes on](console-back-after-go-on-halts-mesh.md), and a unit of the other keeps its log and raises an alarm. It can still spread to [a unit that lags and missed the order](emptied-unit-takes-given-up-history.md).
+What can be had is that the fork does not spread: [the chosen side goes on](console-back-after-go-on-halts-mesh.md), and a unit of the other keeps its log and raises an alarm. It can still spread to [a unit that lags and missed the order](sleeper-takes-given-up-commands.md).
 Naming a minority beside an old disk is the first case again, with more absent.
 Expected to fail: `OpenBugWithoutAMajority…` and `OpenBugACommandThatOnlyTheGone…`.
 
