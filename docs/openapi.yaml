@@ -24,6 +24,7 @@ paths:
         - {name: targets, in: query, schema: {type: string}, description: "Up to 8 ids or names, separated by commas; or `zone:NAME`."}
         - {name: subject, in: query, schema: {type: string}, description: What the command is about. A condition is then on this alone.}
         - {name: if_quiet_since, in: query, schema: {type: integer, format: int64, minimum: 0}, description: "A log index. The command applies only if no later entry named its subject, or without one its targets."}
+        - {name: if_quiet_hash, in: query, schema: {type: string}, description: "The `hash` of that entry. Refuse the command unless this console has that very entry."}
         - {name: require_proof, in: query, schema: {type: boolean}, description: "Sign it even if that takes a second frame. Refused in a mesh with no authority key."}
         - $ref: "#/components/parameters/wait"
         - $ref: "#/components/parameters/timeout_s"

@@ -97,6 +97,16 @@ def test_a_cursor_is_taken_only_with_the_hash_of_its_entry(lone_console: LiveNod
     assert lone_console.call("POST", "/v1/log/2/done", hash=two).status == 200
 
 
+def test_a_condition_is_taken_only_with_the_hash_of_its_entry(lone_console: LiveNode) -> None:
+    for text in b"one", b"two":
+        lone_console.send(text, wait="delivered")
+    one, two = (entry["hash"] for entry in lone_console.log(2))
+    condition = {"subject": "gate", "if_quiet_since": 2}
+    assert lone_console.submit(b"open", if_quiet_hash=one, **condition).refusal == (409, "other_history")
+    assert lone_console.submit(b"open", if_quiet_hash=two).refusal == (400, "invalid")
+    assert lone_console.send(b"open", if_quiet_hash=two, **condition)["index"] == 3
+
+
 def test_a_cursor_holds_at_a_node_that_was_behind_or_started_just_there(mesh: LiveMesh, cli: Any) -> None:
     console, relay = mesh.consoles[0], mesh.relays[-1]
     eventually(lambda: relay.status()["caught_up"])
@@ -230,3 +240,13 @@ def test_a_reader_that_gives_only_mesh_and_index_is_told_of_another_history(spli
         split.grow_to(GIVEN_UP + 1)
         split.empty_unit()
     assert split.unit.call("GET", "/v1/log", mesh=last["mesh"], **{"from": GIVEN_UP + 1}).status != 200
+
+
+@open_bug("without a hash, its request is that of a client of the history that went on")
+def test_a_condition_that_gives_only_an_index_of_the_other_history_is_refused(split: Split) -> None:
+    with setting_the_scene():
+        split.part()
+        split.go_on()
+        split.console.send(b"close", subject="gate")
+        split.grow_to(GIVEN_UP + 1)
+    assert split.console.submit(b"open", subject="gate", if_quiet_since=GIVEN_UP).status != 200

@@ -7,6 +7,7 @@
 #include "core/base/names.h"
 #include "core/base/require.h"
 #include "core/console/retry_tag.h"
+#include "daemon/api/cursor_check.h"
 #include "daemon/api/log_routes.h"
 #include "daemon/api/query_options.h"
 #include "daemon/api/target_words.h"
@@ -165,13 +166,19 @@ CommandRoutes::Waiter CommandRoutes::read_wait(const QueryOptions& options, cons
 }
 
 void CommandRoutes::submit(const HttpRequest& request, const ExchangePointer& exchange) {
-    const QueryOptions options{request,
-                               {"retry_key", "first_try", "require_proof", "expiry_s", "waited_s", "urgent",
-                                "targets", "subject", "if_quiet_since", "wait", "timeout_s"}};
+    const QueryOptions options{
+        request,
+        {"retry_key", "first_try", "require_proof", "expiry_s", "waited_s", "urgent", "targets", "subject",
+         "if_quiet_since", "if_quiet_hash", "wait", "timeout_s"}};
     Submission submission = read_submission(options, request.body, host_.config().directory);
     Waiter wanted = read_wait(options, exchange);
     if (wanted.goal == Goal::confirmed && !options.text("targets")) {
         throw InputError("only a command with targets can be confirmed");
+    }
+    if (auto refusal =
+            refusal_of_cursor(host_, submission.if_quiet_since.value_or(0), options, "if_quiet_hash")) {
+        exchange->reply(std::move(*refusal));
+        return;
     }
     // The place is taken first, so that a refusal for want of one means that nothing was submitted.
     const auto waiter = waiters_.add(std::move(wanted), submission.urgent ? urgent_waiters_room : 0);

@@ -3,7 +3,7 @@
 import { Refusal, byId, call, element, show } from "./page.js";
 import { mayBeName } from "./roster.js";
 
-let quietSince = 0;
+let quietSince = { index: 0, hash: null };
 let isSending = false;
 
 // The last command, with its retry key, for as long as it has had no answer. It outlasts a reload. Any other
@@ -39,7 +39,7 @@ export function showUnanswered(listed = [], delivered = 0) {
 export function showCondition(newestShown) {
   if (!byId("quiet").checked) {
     quietSince = newestShown;
-    show("quiet-index", quietSince);
+    show("quiet-index", quietSince.index);
   }
   show("quiet-about", byId("subject").value.trim() ? "its subject has" : "its targets have");
 }
@@ -58,7 +58,8 @@ function commandInForm() {
     urgent: String(byId("urgent").checked),
     targets: targetsInForm(),
     subject: byId("subject").value.trim(),
-    if_quiet_since: byId("quiet").checked ? String(quietSince) : "",
+    if_quiet_since: byId("quiet").checked ? String(quietSince.index) : "",
+    if_quiet_hash: byId("quiet").checked ? quietSince.hash : "",
   };
   const query = new URLSearchParams(Object.entries(options).filter(([, value]) => value));
   return { query, text: byId("text").value, name: `${query} ${byId("text").value}` };

@@ -47,7 +47,7 @@ async function readOn() {
   }
 }
 
-// Gives the newest index that it shows.
+// Gives the index and hash of the newest entry that it shows.
 export async function extendLog(status) {
   const log = byId("log");
   const oldestWanted = Math.max(status.first_index, status.delivered - ENTRIES_SHOWN + 1);
@@ -63,5 +63,5 @@ export async function extendLog(status) {
     Object.assign(cursor, { index: entry.index, hash: entry.hash });
   }
   [...log.children].slice(ENTRIES_SHOWN).forEach((row) => row.remove());
-  return cursor.index;
+  return { index: cursor.index, hash: cursor.hash };
 }
