@@ -7,4 +7,6 @@ The few that were `unknown` also took turns in the requests with hundreds that l
 
 **Fix.** A flood or a request takes a version above the lowest that a full store holds. Half the room for repeated questions goes to those that are `unknown`. There is no cost.
 
-**Tests.** `ReceiptStory.AConsoleThatWasOffHearsFromMoreMembersThanTheMeshKeepsReceiptsOf`, `ReceiptRequests.OutcomesThatNobodyReportsDoNotCrowdOutAnUnknownReceipt`.
+**Again.** Longer receipts reshuffled the story, and five members stayed `unknown`. Questions for outcomes that had never been asked for came before all repeated ones, and filled every request, one a minute. They now leave that half free too.
+
+**Tests.** `ReceiptRequests.NorDoOutcomes…`, `ReceiptStory.AConsoleThatWasOffHearsFromMoreMembersThanTheMeshKeepsReceiptsOf`, `ReceiptRequests.OutcomesThatNobodyReportsDoNotCrowdOutAnUnknownReceipt`.

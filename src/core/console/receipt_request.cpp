@@ -86,8 +86,8 @@ Duration ReceiptRequests::gap_for(const ReceiptRequest& overdue, Duration excess
     return gap + excess;
 }
 
-// First each target's newest that is new, then the other new ones. The rest take turns, with half the
-// room for those that are unknown: any number of outcomes may never be reported.
+// First each target's newest that is new, then the other new ones. The rest take turns. No question for an
+// outcome, new or not, takes half the room from those that are unknown: any number may never be reported.
 ReceiptRequest ReceiptRequests::choose(const ReceiptRequest& overdue) {
     if (overdue.size() <= request_receipts_max) {
         return overdue;
@@ -106,9 +106,14 @@ ReceiptRequest ReceiptRequests::choose(const ReceiptRequest& overdue) {
     }
     std::ranges::stable_sort(chosen, {}, &OpenReceipt::delivered);
     chosen.insert(chosen.end(), others.begin(), others.end());
+    const std::size_t reserved = std::min(unknown.size(), request_receipts_max / 2);
+    std::size_t place = 0;
+    std::erase_if(chosen, [&](const OpenReceipt& receipt) {
+        return ++place > request_receipts_max - reserved && receipt.delivered;
+    });
     chosen.resize(std::min(chosen.size(), request_receipts_max));
     const std::size_t room = request_receipts_max - chosen.size();
-    const std::size_t outcomes = std::min(delivered.size(), room - std::min(unknown.size(), room / 2));
+    const std::size_t outcomes = std::min(delivered.size(), room - std::min(reserved, room));
     std::generate_n(std::back_inserter(chosen), room - outcomes,
                     [&] { return unknown[unknown_turn_++ % unknown.size()]; });
     std::generate_n(std::back_inserter(chosen), outcomes,
