@@ -23,7 +23,8 @@ void Courier::add(std::span<const Bytes> signed_orders) {
 
 bool Courier::is_spent(const Parcel& parcel) const {
     if (const auto* const order = std::get_if<UnitOrder>(&parcel.order)) {
-        return order->number <= std::max(chain_.count(), keys_.number());
+        return order->number <=
+               chain_.count();  // its key alone may have come from a history that was given up
     }
     const auto& page = std::get<KeyPage>(parcel.order);
     return page.number <= keys_.number() || !keys_.lacks(page) ||

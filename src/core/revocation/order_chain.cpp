@@ -11,14 +11,21 @@ namespace emberline {
 namespace {
 
 constexpr std::string_view record_prefix = "authority/order/";
+constexpr const char* history_record = "authority/history";  // of their indexes; absent in the first
 
 // The greater notice wins, so the earliest index does. Version 0 is an order that is in no log yet.
 constexpr std::uint64_t version_of(LogIndex index) {
     return log_index_max + 1 - index;
 }
 
-NoticeKey key_of(OrderNumber number) {
-    return {.topic = Topic::unit_order, .detail = number};
+constexpr unsigned history_shift = 8 * sizeof(OrderNumber);
+
+NoticeKey key_in(ViewNumber history, OrderNumber number) {
+    return {.topic = Topic::unit_order, .detail = std::uint64_t{history} << history_shift | number};
+}
+
+std::string record_of(OrderNumber number) {
+    return fmt::format("{}{}", record_prefix, number);
 }
 
 }  // namespace
@@ -28,6 +35,9 @@ OrderChain::OrderChain(const std::optional<Credentials>& credentials, const Reco
     : credentials_(credentials), writes_(writes), gossip_store_(gossip_store) {
     if (!credentials) {
         return;
+    }
+    if (const auto record = records.find(history_record); record != records.end()) {
+        history_ = static_cast<ViewNumber>(BitReader{record->second}.number_up_to(~ViewNumber{0}));
     }
     for (const auto& [key, bytes] : records_under(records, record_prefix)) {
         BitReader in{bytes};
@@ -39,6 +49,34 @@ OrderChain::OrderChain(const std::optional<Credentials>& credentials, const Reco
         }
     }
     link_up();
+}
+
+NoticeKey OrderChain::key_of(OrderNumber number) const {
+    return key_in(history_, number);
+}
+
+void OrderChain::enter_history(ViewNumber history, LogIndex tip) {
+    if (!credentials_ || history == history_) {
+        return;
+    }
+    const auto& notices = gossip_store_.notices();
+    const std::map held(notices.lower_bound(key_of(1)), notices.upper_bound(key_of(~OrderNumber{0})));
+    history_ = history;
+    for (const auto& [key, notice] : held) {
+        const auto number = static_cast<OrderNumber>(key.detail);
+        gossip_store_.retire(key);
+        if (notice.version == 0 || version_of(notice.version) <= tip) {
+            gossip_store_.post({key_of(number), notice.version, notice.body});
+        } else {
+            writes_.erase(record_of(number));
+        }
+    }
+    BitWriter record;
+    record.number(history);
+    writes_.put(history_record, std::move(record).take());
+    links_.clear();
+    link_up();
+    news_ = true;
 }
 
 void OrderChain::on_entry(LogIndex index, const UnitOrder& order, ByteView signed_order) {
@@ -55,19 +93,25 @@ void OrderChain::hand_on(const UnitOrder& order, ByteView signed_order) {
 
 void OrderChain::hear(const Notice& notice) {
     const std::optional<UnitOrder> order = read_order_as<UnitOrder>(notice.body);
-    if (!credentials_ || !order || notice.key != key_of(order->number) || notice.version > log_index_max) {
+    const auto history = static_cast<ViewNumber>(notice.key.detail >> history_shift);
+    if (!credentials_ || !order || notice.key != key_in(history, order->number) || history > history_ ||
+        notice.version > log_index_max) {
         return;
     }
-    const Notice* const held = find(order->number);
-    if ((held != nullptr && *held >= notice) || !is_order_of(credentials_->authority, notice.body)) {
+    keep(order->number, {key_of(order->number), history == history_ ? notice.version : 0, notice.body});
+}
+
+void OrderChain::keep(OrderNumber number, const Notice& notice) {
+    const Notice* const held = find(number);
+    if ((held != nullptr && *held >= notice) || !is_order_of(credentials_.value().authority, notice.body)) {
         return;
     }
     gossip_store_.post(notice);
     BitWriter record;
     record.number(notice.version);
     record.raw(notice.body);
-    writes_.put(fmt::format("{}{}", record_prefix, order->number), std::move(record).take());
-    links_.resize(std::min(count(), order->number - 1));
+    writes_.put(record_of(number), std::move(record).take());
+    links_.resize(std::min(count(), number - 1));
     link_up();
     news_ = true;
 }

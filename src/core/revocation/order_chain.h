@@ -26,6 +26,10 @@ public:
     // Takes the orders of the log. It passes over one that does not follow those that it has.
     void on_entry(LogIndex index, const UnitOrder& order, ByteView signed_order);
     void hear(const Notice& notice);
+    // An order to go on has begun that history, in which the log is the same as far as `tip`. Orders past it
+    // are forgotten. One that an earlier history tells of is then handed on, since its index means nothing
+    // here.
+    void enter_history(ViewNumber history, LogIndex tip);
     // Asks the other consoles to put an order in the log.
     void hand_on(const UnitOrder& order, ByteView signed_order);
 
@@ -51,13 +55,16 @@ public:
     [[nodiscard]] bool has_news() const { return news_; }
 
 private:
+    [[nodiscard]] NoticeKey key_of(OrderNumber number) const;
     [[nodiscard]] const Notice* find(OrderNumber number) const;
+    void keep(OrderNumber number, const Notice& notice);
     void link_up();
 
     const std::optional<Credentials>& credentials_;
     WriteQueue& writes_;
     GossipStore& gossip_store_;
     std::vector<Link> links_;
+    ViewNumber history_ = 0;
     bool news_ = true;
 };
 
