@@ -18,6 +18,8 @@ That left a lost unit that has not heard the mesh, and cannot know.
 
 **Cost.** An emptied unit delivers its first entry only once it is current, and none while the order is paused or it is cut off.
 
-**Left.** A unit that kept its disk and missed the order to go on can still take given-up commands from a lost unit, if it hears that one first. To it they are accepted commands of a paused mesh. It then raises the alarm like any lost unit. A cure must keep back what any restarted node fetches, also after every power cut, and was not tried. Expected to fail: `OpenBugAUnitThatKeptItsDisk…`.
+**Third fix.** A node whose records were damaged rejoined as a wiped one, but its folder counted as having seen the order work. The record `rejoining` now says otherwise, across restarts. Such a node also kept its outcomes, which name indexes, and told them for the new history's commands. It now drops them, as a wiped one does. So an outcome that had not reached its console is lost with the damage.
 
-**Tests.** `GivenUpHistory.*`, `ProvisionalLog.*`, `test_an_emptied_unit_that_first_hears_a_lost_one…`, `CatchUp.ANodeThatHearsItWasLeftBehind…` and `ANodeServesAgain…`. The fault search now brings destroyed voters back.
+**Left.** [A unit that kept its disk](sleeper-takes-given-up-commands.md). And, found by the second tester of the order, an order to go on that 3b5eb44 carried out: it left no mark in any view, so both sides pass for one history, as after a fork by old disks. An emptied unit then keeps the log that it heard first, and halts where it meets the other. This was not tried. A cure must keep a provisional tip out of hellos, and start over on every path that finds a fork; the lost unit itself would still halt its neighbours. Expected to fail: `OpenBugAnEmptiedUnitThatFirstHears…`.
+
+**Tests.** `GivenUpHistory.*`, `ProvisionalLog.*`, `HistoryChange.ARefillMixesIn…`, `test_an_emptied_unit_that_first_hears_a_lost_one…`, `CatchUp.ANodeThatHearsItWasLeftBehind…` and `ANodeServesAgain…`. The fault search now brings destroyed voters back.

@@ -10,6 +10,6 @@
 
 **Cost.** A flooded sheet is about four bytes longer after an order to go on. Receipts that were on their way then must be asked for again. A lost unit shows as silent in the table until it is emptied.
 
-**Left.** After a fork by old disks both sides have one history, so a receipt can still cross it.
+After a fork by old disks both sides have one history, which took [another fix](receipt-crosses-a-fork.md).
 
 **Tests.** `GivenUpHistory.ALostUnitsReceipts…`, `FloodedReceiptsOfTheNewHistoryCount` and `ReceiptHistory`.

@@ -64,7 +64,8 @@ UnitReport Node::Parts::own_report() const {
             known.through,
             std::max(receipt_for(known, known.through), ReceiptState::delivered),
             reason_for(known, known.through),
-            {config_.credentials.has_value(), code_of_zones(config_.directory.label_of(config_.id))}};
+            {config_.credentials.has_value(), code_of_zones(config_.directory.label_of(config_.id))},
+            known.through > 0 ? receipt_writer_.mark_at(known.through) : LogMark::none};
 }
 
 // As at the command's sender, a receipt only moves forward and the first outcome stands.
@@ -83,7 +84,8 @@ LastCommand Node::Parts::fate_of(Entry entry, NodeId unit) const {
         learn(receipt_for(*sheet, index), reason_for(*sheet, index));
     }
     const auto& rows = census_.table().rows();
-    if (const auto row = rows.find(unit); row != rows.end() && row->second.report.index == index) {
+    if (const auto row = rows.find(unit); row != rows.end() && row->second.report.index == index &&
+                                          row->second.report.mark == mark_of(last.entry.hash)) {
         learn(row->second.report.receipt, row->second.report.reason);
     }
     if (last.receipt == ReceiptState::done && std::ranges::count(health_.twins(), unit) > 0) {

@@ -38,6 +38,14 @@ protected:
         mesh.act(ActionKind::wipe_disk, one);
     }
 
+    NodeId plain_relay() {
+        NodeId relay = mesh.running().back();
+        while (std::ranges::count(voters, relay) > 0) {
+            relay = node(static_cast<std::size_t>(relay) - 1);
+        }
+        return relay;
+    }
+
     void cut_power() {
         const std::vector<NodeId> running = mesh.running();
         std::ranges::for_each(running, [&](NodeId one) { mesh.crash(one); });
@@ -322,6 +330,7 @@ protected:
             mesh.submit(node(2), {.payload = {command}, .targets = {voters[0]}});
         }
         ASSERT_TRUE(mesh.run_until([&] { return mesh.delivered_count(voters[0]) == kept + 20; }, 90s));
+        while_apart();
         lost = destroy(5);
         mesh.crash(node(2));
         mesh.heal();
@@ -331,6 +340,7 @@ protected:
     }
 
     virtual void before_the_cut() {}
+    virtual void while_apart() {}
 
     // It starts beside a lost unit, and neither hears the mesh.
     void mislead(NodeId emptied) {
@@ -459,13 +469,79 @@ TEST_F(GivenUpHistory, AlsoIfItIsAConsole) {
     EXPECT_EQ(mesh.delivered(node(2)), mesh.delivered(node(1)));
 }
 
+TEST_F(GivenUpHistory, AlsoIfItsRecordsWereDamaged) {
+    const NodeId damaged = lost[1];
+    mesh.cut(FaultKind::partition, {lost[0], damaged});
+    mesh.boot(lost[0]);
+    mesh.host(damaged).disk().folder.damaged = true;
+    for (int boots = 0; boots < 2; ++boots) {
+        mesh.crash(damaged);
+        mesh.boot(damaged);
+        mesh.run_for(60s);
+        ASSERT_EQ(mesh.status(damaged).tip, mesh.status(lost[0]).tip);
+        EXPECT_EQ(mesh.status(damaged).delivered, 0U);
+    }
+    mesh.heal();
+    expect_in_the_mesh(damaged);
+}
+
+TEST_F(GivenUpHistory, ALostUnitWhoseRecordsWereDamagedBringsNoOutcomeIntoTheMesh) {
+    mesh.cut(FaultKind::partition, {lost[0]});
+    mesh.boot(lost[0]);
+    mesh.call(lost[0], [](Node& gate, Instant now) {
+        ASSERT_TRUE(gate.report_outcome(now, gate.status(now).delivered, Outcome::done));
+    });
+    mesh.run_for(5s);
+    mesh.crash(lost[0]);
+    mesh.heal();
+    send_to_the_lost_unit();
+    mesh.host(lost[0]).disk().folder.damaged = true;
+    mesh.boot(lost[0]);
+    mesh.run_for(3min);
+    EXPECT_EQ(receipt_at_the_sender(), ReceiptState::delivered);
+}
+
+// The lost side has revoked a relay, and changed its key.
+class GivenUpRevocation : public GivenUpHistory {
+protected:
+    void while_apart() override {
+        office.sign({.revoked = {voters[4]}});
+        ASSERT_TRUE(office.hand_to(node(2)));
+        ASSERT_TRUE(
+            mesh.run_until([&] { return mesh.status(voters[0]).revocation.next_key.has_value(); }, 90s));
+    }
+
+    std::size_t orders_in_the_log() {
+        std::size_t orders = 0;
+        mesh.call(node(1), [&](Node& console, Instant now) {
+            for (LogIndex index = 1; index <= console.status(now).delivered; ++index) {
+                orders += read_order_as<UnitOrder>(console.entry(index).value().payload) ? 1 : 0;
+            }
+        });
+        return orders;
+    }
+};
+
+TEST_F(GivenUpRevocation, ItIsInForceOnlyOnceItIsInTheLogAgain) {
+    mesh.boot(lost[0]);
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(node(1)).revocation.orders == 1; }, 3min));
+    mesh.run_for(10s);
+    EXPECT_EQ(orders_in_the_log(), 1U);
+    ASSERT_TRUE(office.hand_to(node(1)));
+    mesh.crash(lost[0]);
+    empty(lost[0]);
+    mesh.boot(lost[0]);
+    for (const NodeId one : mesh.running()) {
+        EXPECT_TRUE(mesh.run_until([&] { return office.has_taken_effect(one); }, 90s));
+    }
+    EXPECT_TRUE(makes_progress(mesh, 90s));
+    EXPECT_EQ(orders_in_the_log(), 1U);
+}
+
 class GivenUpHistoryAndASleeper : public GivenUpHistory {
 protected:
     void before_the_cut() override {
-        sleeper = mesh.running().back();
-        while (std::ranges::count(voters, sleeper) > 0) {
-            sleeper = node(static_cast<std::size_t>(sleeper) - 1);
-        }
+        sleeper = plain_relay();
         mesh.crash(sleeper);
     }
 
@@ -478,6 +554,20 @@ TEST_F(GivenUpHistoryAndASleeper, OpenBugAUnitThatKeptItsDiskAndMissedTheOrderDe
     mesh.boot(lost[0]);
     mesh.boot(sleeper);
     expect_open_bug([&] { EXPECT_NO_THROW(mesh.run_for(2min)); });
+}
+
+// The twin of that story: nobody went on, and the sleeper hears the same from its neighbour.
+TEST_F(GoOnStory, AUnitThatRestartsInAPausedMeshGetsTheCommandsThatItMissed) {
+    const NodeId sleeper = plain_relay();
+    mesh.crash(sleeper);
+    ASSERT_TRUE(makes_progress(mesh));
+    mesh.run_for(10s);
+    std::ranges::for_each(mesh.running(), [&](NodeId one) { mesh.crash(one); });
+    mesh.boot(voters[0]);
+    mesh.boot(sleeper);
+    ASSERT_LT(mesh.status(sleeper).delivered, mesh.status(voters[0]).delivered);
+    mesh.run_for(2min);
+    EXPECT_EQ(mesh.status(sleeper).delivered, mesh.status(voters[0]).delivered);
 }
 
 TEST_F(GoOnStory, NotByAnotherKeysOrderOrOneForAnotherView) {

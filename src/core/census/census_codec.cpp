@@ -60,6 +60,9 @@ void write_report(BitWriter& out, const UnitReport& report, Texts& spelled) {
     }
     write_text(out, report.state.text, spelled);
     out.number(report.index, index_order);
+    if (report.index > 0) {
+        out.bits(static_cast<std::uint64_t>(report.mark), log_mark_bits);
+    }
     out.flag(report.receipt != ReceiptState::delivered);
     if (report.receipt != ReceiptState::delivered) {
         out.flag(report.receipt == ReceiptState::failed);
@@ -82,6 +85,9 @@ UnitReport read_report(BitReader& in, Texts& spelled) {
     }
     report.state.text = read_text(in, spelled);
     report.index = in.number_up_to(log_index_max, index_order);
+    if (report.index > 0) {
+        report.mark = static_cast<LogMark>(in.bits(log_mark_bits));
+    }
     if (in.flag()) {
         report.receipt = in.flag() ? ReceiptState::failed : ReceiptState::done;
     }

@@ -5,6 +5,7 @@
 
 #include "core/base/bits.h"
 #include "core/census/unit_status.h"
+#include "core/log/target_receipt.h"
 #include "core/order/gossip_store.h"
 
 namespace emberline {
@@ -23,6 +24,7 @@ struct UnitReport {
     ReceiptState receipt = ReceiptState::delivered;
     std::string reason;
     BundleFacts bundle;
+    LogMark mark{};  // at `index`
     bool operator==(const UnitReport&) const = default;
 };
 

@@ -39,6 +39,7 @@ std::optional<ReceiptSheet> read_receipt_notice(const Notice& notice) {
     BitReader in{notice.body};
     ReceiptSheet sheet = read_sheet(in, ceiling, sheet_outcomes_max);
     sheet.boot = static_cast<BootTag>(in.bits_left() < boot_tag_bits ? 0 : in.bits(boot_tag_bits));
+    sheet.mark = static_cast<LogMark>(in.bits_left() < log_mark_bits ? 0 : in.bits(log_mark_bits));
     if (!read_reasons(in.rest(), sheet) || !in.ok() || ceiling > log_index_max ||
         notice.key.topic != Topic::receipt || is_receipt_request(notice.key)) {
         return std::nullopt;
@@ -50,6 +51,7 @@ Notice receipt_notice(NodeId target, std::uint64_t version, const ReceiptSheet& 
     BitWriter out;
     write_sheet(out, sheet, version / receipt_versions_per_index);
     out.bits(static_cast<std::uint64_t>(sheet.boot), boot_tag_bits);
+    out.bits(static_cast<std::uint64_t>(sheet.mark), log_mark_bits);
     out.raw(encode_reasons(sheet));
     return {{Topic::receipt, target}, version, std::move(out).take()};
 }
@@ -141,7 +143,9 @@ void ReceiptBoard::trim() {
 
 std::optional<ReceiptSheet> ReceiptBoard::sheet_of(NodeId target) const {
     const auto notice = gossip_store_.notices().find(key_of(target));
-    return notice == gossip_store_.notices().end() ? std::nullopt : read_receipt_notice(notice->second);
+    const std::optional<ReceiptSheet> sheet =
+        notice == gossip_store_.notices().end() ? std::nullopt : read_receipt_notice(notice->second);
+    return sheet && (!is_of_own_log_ || is_of_own_log_(*sheet)) ? sheet : std::nullopt;
 }
 
 std::size_t ReceiptBoard::reasons_for(LogIndex index) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <set>
 
 #include "core/console/receipt_sheet.h"
@@ -37,7 +38,9 @@ using ReceiptRequest = std::vector<OpenReceipt>;
 // clock, so gossip stores converge.
 class ReceiptBoard {
 public:
-    explicit ReceiptBoard(GossipStore& gossip_store) : gossip_store_(gossip_store) {}
+    using SheetTest = std::function<bool(const ReceiptSheet&)>;
+    explicit ReceiptBoard(GossipStore& gossip_store, SheetTest is_of_own_log = {})
+        : gossip_store_(gossip_store), is_of_own_log_(std::move(is_of_own_log)) {}
 
     // A sheet names entries by index, and after an order to go on an index may mean another command. So the
     // board takes only sheets of its node's history, and forgets the others.
@@ -56,6 +59,7 @@ public:
     // A new notice below this version would be retired as soon as it is posted.
     [[nodiscard]] std::uint64_t version_min() const;
     void retire_outdated(LogIndex tip);
+    // Nothing unless this node's log shows that the sheet speaks of the same entries.
     [[nodiscard]] std::optional<ReceiptSheet> sheet_of(NodeId target) const;
     // The targets whose notices say why that entry failed.
     [[nodiscard]] std::size_t reasons_for(LogIndex index) const;
@@ -67,6 +71,7 @@ private:
     void trim();
 
     GossipStore& gossip_store_;
+    SheetTest is_of_own_log_;
     std::set<std::pair<std::uint64_t, NoticeKey>> by_version_;
     LogIndex tip_ = 0;
     ViewNumber history_ = 0;

@@ -2,6 +2,7 @@
 
 #include "core/base/bits.h"
 #include "core/console/command.h"
+#include "core/log/target_receipt.h"
 
 namespace emberline {
 
@@ -25,6 +26,7 @@ struct ReceiptSheet {
     std::vector<EntryOutcome> outcomes;
     BootTag boot{};  // of its writer, which only a notice carries, and none that release 1.0.0 saved
     bool minds_zones = false;  // its range has no command to a zone that its writer was not in
+    LogMark mark{};  // at `through`; likewise only in a notice, and in none that an earlier release saved
     bool operator==(const ReceiptSheet&) const = default;
 };
 

@@ -104,6 +104,11 @@ WriteId ReceiptWriter::save() {
     return writes_.put(receipts_key, std::move(out).take());
 }
 
+LogMark ReceiptWriter::mark_at(LogIndex index) const {
+    const std::optional<LogHash> hash = log_.entry_store().hash_at(index);
+    return hash ? mark_of(*hash) : LogMark::none;
+}
+
 bool ReceiptWriter::rosters_may_differ() const {
     return zones_.is_revised() || roster_.is_outdated();
 }
@@ -115,7 +120,7 @@ bool ReceiptWriter::is_own(const Entry& entry) const {
 Duration ReceiptWriter::note(const Entry& entry, TargetReceipt::Word word) {
     const auto id = static_cast<std::uint16_t>(self_.id);
     const std::uint16_t place = entry.zone ? id : place_in<std::uint16_t>(entry.targets, self_.id).value();
-    unsent_[entry.index] = {entry.console, {entry.index, place, word, boot_}};
+    unsent_[entry.index] = {entry.console, {entry.index, place, word, boot_, mark_of(entry.hash)}};
     if (unsent_.size() > scan_entries_max) {
         unsent_.erase(unsent_.begin());
     }
@@ -291,8 +296,8 @@ Notice ReceiptWriter::flood(const ReceiptBoard* board) {
     const auto waiting = all.last(std::max(unposted_, fitting(all | std::views::reverse)));
     const auto carried = waiting.first(fitting(waiting));
     unposted_ = waiting.size() - carried.size();
-    ReceiptSheet sheet{
-        first_vouched(through), through, {carried.begin(), carried.end()}, boot_, rosters_may_differ()};
+    ReceiptSheet sheet{first_vouched(through), through,         {carried.begin(), carried.end()}, boot_,
+                       rosters_may_differ(),   mark_at(through)};
     std::erase_if(sheet.outcomes, [&](const EntryOutcome& outcome) { return outcome.index > through; });
     floods_owed_.erase(floods_owed_.lower_bound(std::min(sheet.first, through)), floods_owed_.end());
     version_ = std::max(

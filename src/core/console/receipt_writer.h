@@ -12,8 +12,6 @@
 
 namespace emberline {
 
-inline constexpr const char* receipts_key = "receipts";
-
 // A target's side of receipts. News goes by unicast to the consoles that it concerns. It is flooded only
 // where no route is known, when a console asks for it, or to say why a command failed. A report is
 // told only once it is saved.
@@ -40,6 +38,7 @@ public:
                                                     const ReceiptBoard* board = nullptr,
                                                     const FloodPace& pace = {});
     [[nodiscard]] const ReceiptSheet& known() const { return known_; }
+    [[nodiscard]] LogMark mark_at(LogIndex index) const;  // none while the log lacks that entry
     // The last flooded notice, which a power cut may have stopped from spreading.
     [[nodiscard]] const std::optional<Notice>& last_notice() const { return last_; }
 

@@ -1,6 +1,7 @@
 #include "core/log/installation.h"
 
 #include <limits>
+#include <utility>
 
 #include "core/base/bits.h"
 #include "core/log/log_records.h"
@@ -11,7 +12,8 @@ namespace {
 constexpr const char* installed_key = "installed";  // empty until it is dated
 }  // namespace
 
-Installation::Installation(const Records& records, WriteQueue& writes) : writes_(writes) {
+Installation::Installation(const Records& records, WriteQueue& writes)
+    : writes_(writes), is_rejoining_(records.contains(rejoining_key)) {
     if (const auto record = records.find(installed_key); record != records.end()) {
         BitReader in{record->second};
         const auto stamp = static_cast<Stamp>(in.number_up_to(std::numeric_limits<Stamp>::max()));
@@ -20,6 +22,12 @@ Installation::Installation(const Records& records, WriteQueue& writes) : writes_
         date(0);  // a folder of format 1
     } else {
         writes_.put(installed_key, {});
+    }
+}
+
+void Installation::on_order_seen() {
+    if (std::exchange(is_rejoining_, false)) {
+        writes_.erase(rejoining_key);
     }
 }
 

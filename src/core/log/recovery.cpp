@@ -3,6 +3,8 @@
 #include "core/base/bits.h"
 #include "core/base/formats.h"
 #include "core/log/command_body.h"
+#include "core/log/installation.h"
+#include "core/log/target_receipt.h"
 #include "core/port/folder_owner.h"
 
 namespace emberline {
@@ -31,7 +33,8 @@ std::optional<LogPosition> find_surviving_entries(const LogReader& reader) {
 
 void discard_protocol_records(Records& records, WriteQueue& writes) {
     std::erase_if(records, [&](const Records::value_type& record) {
-        const bool discarded = record.first.starts_with("order/") || record.first.starts_with("log/");
+        const bool discarded = record.first.starts_with("order/") || record.first.starts_with("log/") ||
+                               record.first == receipts_key;
         if (discarded) {
             writes.erase(record.first);
         }
@@ -74,6 +77,8 @@ LogRecords recover_log(const NodeConfig& config, Recovered& recovered, const Log
     }
     recovered.damaged = true;
     discard_protocol_records(recovered.records, writes);
+    recovered.records[rejoining_key] = {};
+    writes.put(rejoining_key, {});
     LogRecords blank = decode_log_records(config, {}).value();
     blank.copy = find_surviving_entries(reader);
     if (blank.copy) {

@@ -12,9 +12,9 @@ namespace emberline {
 // Throws InputError if the records are of another disk format, mesh or node.
 void check_identity(const NodeConfig& config, const Records& records);
 
-// Checks the records, and gives the log's. If any were lost, the rest of ordering's and the log's could
-// mislead, so they go too, from `recovered` and from the disk: the node starts as if wiped, and says so.
-// Its entries stay, as a copy to verify against the mesh.
+// Checks the records, and gives the log's. If any were lost, its receipts and the rest of ordering's and the
+// log's could mislead, so they go too, from `recovered` and from the disk: the node starts as if wiped, and
+// says so. Its entries stay, as a copy to verify against the mesh.
 [[nodiscard]] LogRecords recover_log(const NodeConfig& config, Recovered& recovered, const LogReader& reader,
                                      WriteQueue& writes);
 

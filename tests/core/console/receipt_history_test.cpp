@@ -1,6 +1,8 @@
 #include <gtest/gtest.h>
 
 #include "core/console/receipt_board.h"
+#include "core/console/receipt_inbox.h"
+#include "core/support/log_rig.h"
 
 namespace emberline {
 namespace {
@@ -21,6 +23,32 @@ TEST(ReceiptHistory, ABoardForgetsAndRefusesTheSheetsOfAnotherHistory) {
     EXPECT_TRUE(
         board.offer(board.in_history(receipt_notice(gate, 3 * receipt_versions_per_index, {.through = 3}))));
     EXPECT_EQ(board.sheet_of(gate).value().through, 3U);
+}
+
+TEST(ReceiptHistory, AConsoleTakesOnlyReceiptsOfItsOwnEntriesOnceItHasThem) {
+    constexpr NodeId gate{7};
+    LogRig console;
+    LogRig same;
+    LogRig forked;
+    const Entry close{.payload = bytes_of("close"), .targets = {gate}};
+    same.append(close);
+    forked.append({.payload = bytes_of("open"), .targets = {gate}});
+    ReceiptInbox inbox;
+    for (const auto& [target, boot] : {std::pair{&forked, BootTag{1}}, std::pair{&same, BootTag{2}}}) {
+        const LogMark mark = mark_of(target->log->tip().hash);
+        inbox.add({.index = 1, .boot = boot, .mark = mark});
+        inbox.add(gate, {.through = 1, .boot = boot, .mark = mark});
+    }
+    EXPECT_TRUE(inbox.take(*console.log).empty());
+
+    console.append(close);
+    console.sync();
+    const auto taken = inbox.take(*console.log);
+    ASSERT_EQ(taken.size(), 2U);
+    for (const auto& [target, sheet] : taken) {
+        EXPECT_EQ(sheet.boot, BootTag{2});
+    }
+    EXPECT_TRUE(inbox.take(*console.log).empty());
 }
 
 }  // namespace

@@ -133,7 +133,7 @@ TEST(Receipts, OnlyATargetPostsAndAQuickOutcomeSharesItsOneTinyNotice) {
     target.report({3, Outcome::done});
     const std::vector<Notice> notices = target.notices();
     ASSERT_EQ(notices.size(), 1U);
-    EXPECT_LE(notices[0].body.size(), 2 + sizeof(BootTag));
+    EXPECT_LE(notices[0].body.size(), 2 + sizeof(BootTag) + sizeof(LogMark));
     EXPECT_EQ(receipt_in(notices[0], 3), done);
     EXPECT_EQ(receipt_in(notices[0], 4), unknown);
 }
@@ -251,13 +251,16 @@ TEST(Receipts, EachConsoleThatNamedTheTargetGetsAUnicastAndNothingIsFlooded) {
     target.deliver(from_console(NodeId{2}));
     const auto first = unicasts_of(target);
     ASSERT_EQ(first.size(), 2U);
-    EXPECT_EQ(first.find(NodeId{1})->second, (TargetReceipt{1, 0, TargetReceipt::Word::delivered}));
-    EXPECT_EQ(first.find(NodeId{2})->second, (TargetReceipt{3, 0, TargetReceipt::Word::delivered}));
+    EXPECT_EQ(first.find(NodeId{1})->second,
+              (TargetReceipt{1, 0, TargetReceipt::Word::delivered, {}, target.writer->mark_at(1)}));
+    EXPECT_EQ(first.find(NodeId{2})->second,
+              (TargetReceipt{3, 0, TargetReceipt::Word::delivered, {}, target.writer->mark_at(3)}));
 
     target.report({1, Outcome::done});
     const auto second = unicasts_of(target);
     ASSERT_EQ(second.count(NodeId{1}), second.size());
-    EXPECT_EQ(second.find(NodeId{1})->second, (TargetReceipt{1, 0, TargetReceipt::Word::done}));
+    EXPECT_EQ(second.find(NodeId{1})->second,
+              (TargetReceipt{1, 0, TargetReceipt::Word::done, {}, target.writer->mark_at(1)}));
 }
 
 TEST(Receipts, WithNoRouteTheyAreFlooded) {
@@ -310,11 +313,14 @@ TEST(Receipts, ARequestBringsAnOldOutcomeBackByFloodUnlessTheConsoleOrTheMeshHas
 
 TEST(Receipts, OneThatOutrunsTheConsolesOwnLogWaitsThereForItsEntry) {
     LogRig console;
+    LogRig same;
+    same.append(sent_to({gate, NodeId{8}}));
+    const LogMark mark = mark_of(same.log->tip().hash);
     ReceiptInbox inbox;
     for (std::size_t stale = 0; stale < ReceiptInbox::waiting_max; ++stale) {
-        inbox.add({.index = 1, .place = 2});
+        inbox.add({.index = 1, .place = 2, .mark = mark});
     }
-    inbox.add({1, 1, TargetReceipt::Word::failed, BootTag{9}});
+    inbox.add({1, 1, TargetReceipt::Word::failed, BootTag{9}, mark});
     EXPECT_TRUE(inbox.take(*console.log).empty());
 
     console.append(sent_to({gate, NodeId{8}}));
@@ -429,6 +435,17 @@ TEST(ReceiptRequests, OutcomesThatNobodyReportsDoNotCrowdOutAnUnknownReceipt) {
         }
     }
     EXPECT_GE(late_requests, 3);
+}
+
+TEST(ReceiptRequests, NorDoOutcomesThatWereNeverAskedFor) {
+    ReceiptRequest open{{NodeId{1}, 1}};
+    for (std::uint16_t id = 2; id <= 600; ++id) {
+        open.push_back({NodeId{id}, 1, true});
+    }
+    ReceiptRequests requests;
+    for (Instant now; now < Instant{5min}; now += 1min) {
+        EXPECT_EQ(std::ranges::count(requests.look(now, open, 1), open[0]), 1);
+    }
 }
 
 TEST(ReceiptRequests, ANewOneReplacesTheLastAtEveryNodeThoughTheLogHasNotGrown) {
