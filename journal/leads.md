@@ -13,6 +13,7 @@ The open bugs are the README's [known issues](../README.md#known-issues). These 
 - In a successor, a log that starts over may keep given-up entries waiting. Starting over at the present once lowered `first_index`, and a follower missed four entries. A border node may starve the units behind it after `go-on`.
 - An emptied unit delivers 4 to 11 s after the order resumes, though it needs only proof that the order works.
 - The hub judges the debt by the consoles' balances, which show 29 on an even field that keeps the bound.
+- 64 nodes in one cell with 32 consoles resume 26 to 36 s after a power cut. Over UDP on an overloaded machine they stopped, which has not been run on a quiet one.
 - Three stories fail on some other seeds than theirs, so any change on the air can trip them: `AMinuteOfThreeCommands…` on 4 of 10, `ALoadThatComesAndGoes…` on 1 of 5, and `ABusyMeshOnTheSameChannel…` on 2 of 96.
 - The cost of `rolling` rose from 0.65 to 0.76 on one draw, and the catch-up of `cut-at-peak` from 15 to 20 s on one seed. Neither is traced.
 
@@ -22,6 +23,7 @@ The open bugs are the README's [known issues](../README.md#known-issues). These 
 - An outdated console on a slowed radio, where an urgent command to a zone may always cancel the others; an urgent command behind one that is held for a search; stalls of under 250 ms.
 - The table of units picks a moved unit's last command by the console's own dates. A unit that restarts every few seconds may keep its `done` held. An `expired` ticket may turn `accepted` if another copy of the console sends its retry.
 - Urgent retries with keys, mixed with held conditions, across restarts. Retries after 4,096 commands on a damaged log.
+- A far twin that answers other indexes than before a console's restart is held for 3 s, not 15.
 - A rezoned node on a one-way link may never get its zone's date, and its followers would wait. Damage at the boot of a rezoning may erase the old zone's past.
 - An empty folder of the second release with a revised bundle once read `unknown` for a "close" that was sent while it was off.
 - Receipts while a mesh grows past 130 units and its bundles disagree on the size. Receipts of a zone on 600 real processes.
