@@ -382,14 +382,26 @@ TEST(AgeStory, NorDoesALeapToThatDisksTimeExpireWhatWasInOrderAlready) {
     EXPECT_FALSE(a_day_may_have_passed(mesh, node(16), 1));
 }
 
-TEST(AgeStory, OpenBugNorAtANodeThatRestartsAfterThatLeap) {
+TEST(AgeStory, NorAtANodeThatRestartsAfterThatLeap) {
     Mesh mesh{field(yard_of(16), 3)};
     leap_to_a_disks_time(mesh);
     mesh.crash(node(16));
     mesh.boot(node(16));
     ASSERT_TRUE(catches_up_with(mesh, node(16), 1));
     mesh.run_for(1min);
-    expect_open_bug([&] { EXPECT_FALSE(a_day_may_have_passed(mesh, node(16), 1)); });
+    EXPECT_FALSE(a_day_may_have_passed(mesh, node(16), 1));
+}
+
+TEST(AgeStory, NorOnceEveryNodeHasRestartedInTurn) {
+    Mesh mesh{field(yard_of(16), 3)};
+    leap_to_a_disks_time(mesh);
+    for (const NodeId id : mesh.running()) {
+        mesh.crash(id);
+        mesh.boot(id);
+        ASSERT_TRUE(catches_up_with(mesh, id, 1));
+        ASSERT_TRUE(mesh.run_until([&] { return !reader_waits(mesh, id, 1); }, 30s));
+        EXPECT_FALSE(a_day_may_have_passed(mesh, id, 1)) << static_cast<int>(id);
+    }
 }
 
 // The field's time has passed that disk's, and only a source knows yet that the order runs on by it.

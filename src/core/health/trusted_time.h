@@ -14,6 +14,12 @@ namespace emberline {
 // after the boot, so the order was running then.
 class TrustedTime {
 public:
+    struct Run {
+        Stamp after = 0;
+        Stamp through = 0;
+        [[nodiscard]] bool has(Stamp stamp) const { return after < stamp && stamp <= through; }
+    };
+
     // The disk has stamps from after that break.
     explicit TrustedTime(Stamp saved_break = 0) : saved_break_(saved_break) {}
 
@@ -25,6 +31,10 @@ public:
     // The same by its own place in the order, which says nothing of earlier stamps. A neighbour may know
     // more.
     void vouch_as_member(Stamp unbroken);
+    // The neighbour that vouches also bounds the time since these stamps.
+    void vouch_for_earlier(Run run);
+    // The last such run that this node has.
+    [[nodiscard]] std::optional<Run> earlier_run() const;
     // Call it after observe(), with the commit point and the most that a stamp can lead mesh time.
     void follow_order(Stamp commit_point, Stamp lead_max, bool is_source);
 
@@ -69,11 +79,6 @@ public:
     [[nodiscard]] Stamp known_break() const { return std::max(saved_break_, told_break_); }
 
 private:
-    struct Run {
-        Stamp after = 0;
-        Stamp through = 0;
-        [[nodiscard]] bool has(Stamp stamp) const { return after < stamp && stamp <= through; }
-    };
     struct Question {
         Stamp since = 0;
         bool has_reply = false;  // a neighbour with trust has spoken, and knew no better

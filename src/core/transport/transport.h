@@ -31,7 +31,7 @@ public:
 class HelloFeed {
 public:
     virtual ~HelloFeed() = default;
-    // 40 bytes at most, and 100 more during a census.
+    // 50 bytes at most, and 100 more during a census.
     [[nodiscard]] virtual Bytes rider(Instant /*now*/, Stamp /*mesh_time*/) { return {}; }
     // Only from a hello that is not from the past, once mesh time has followed it.
     virtual void hear_rider(Instant /*now*/, Stamp /*mesh_time*/, NodeId /*sender*/, BootId /*boot*/,
