@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include <bit>
+
 #include "core/base/bits.h"
 #include "core/console/retry_tag.h"
 #include "core/log/address.h"
@@ -73,6 +75,15 @@ std::vector<RetryTag> OvertakenNames::marks() const {
 
 bool is_filter(std::span<const RetryTag> marks) {
     return marks.size() == overtaken_max && (marks.front() & filter_flag) != 0;
+}
+
+bool is_crowded(std::span<const RetryTag> filter) {
+    constexpr std::size_t bits_set_max = key_section.words * word_bits * 3 / 8;
+    std::size_t bits_set = 0;
+    for (const RetryTag word : filter.subspan(key_section.first_word, key_section.words)) {
+        bits_set += static_cast<std::size_t>(std::popcount(word & ~filter_flag));
+    }
+    return bits_set > bits_set_max;
 }
 
 bool filter_names(std::span<const RetryTag> filter, const Submission& routine) {

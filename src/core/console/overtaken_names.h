@@ -22,6 +22,8 @@ private:
 };
 
 [[nodiscard]] bool is_filter(std::span<const RetryTag> marks);
+// It would name over one new key in 18,000, which takes some 120 keys.
+[[nodiscard]] bool is_crowded(std::span<const RetryTag> filter);
 [[nodiscard]] bool filter_names(std::span<const RetryTag> filter, const Submission& routine);
 
 }  // namespace emberline

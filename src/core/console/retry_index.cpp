@@ -105,15 +105,28 @@ void RetryIndex::add_overtaken(LogIndex index, const std::vector<RetryTag>& mark
         return;
     }
     // It may name strangers, so it lasts no longer than the keys that it is for.
-    const Filter filter{stamp > 0 ? stamp : mesh_time_, marks};
+    const Filter filter{(stamp > 0 ? stamp : mesh_time_) + retry_keys_last / stamp_tick, marks};
+    const auto& [record, kept] =
+        *filters_.try_emplace(fmt::format("{}{}", overtaken_key_prefix, index), filter).first;
+    save(record, kept);
+}
+
+void RetryIndex::end_crowded_filters_by(Stamp end) {
+    for (auto& [record, filter] : filters_) {
+        if (filter.end > end && is_crowded(filter.words)) {
+            filter.end = end;
+            save(record, filter);
+        }
+    }
+}
+
+void RetryIndex::save(const std::string& record, const Filter& filter) {
     BitWriter out;
-    out.number(static_cast<std::uint64_t>(filter.written));
-    for (const RetryTag word : marks) {
+    out.number(static_cast<std::uint64_t>(filter.end));
+    for (const RetryTag word : filter.words) {
         out.bits(word, retry_tag_bits_max);
     }
-    const std::string record = fmt::format("{}{}", overtaken_key_prefix, index);
     writes_.put(record, std::move(out).take());
-    filters_[record] = filter;
 }
 
 void RetryIndex::add(const Key& key) {
@@ -145,7 +158,7 @@ void RetryIndex::retire(Stamp mesh_time) {
         drop_oldest();
     }
     std::erase_if(filters_, [this](const auto& one) {
-        const bool is_old = mesh_time_ - one.second.written > retry_keys_last / stamp_tick;
+        const bool is_old = mesh_time_ > one.second.end;
         if (is_old) {
             writes_.erase(one.first);
         }

@@ -12,6 +12,8 @@ inline constexpr std::string_view overtaken_key_prefix = "console/overtaken/";
 inline constexpr std::string_view retry_index_key_prefix = "console/logged/";  // of disk format 2
 
 inline constexpr std::chrono::hours retry_keys_last{72};
+// Enough for the clients that waited for this console to send their retries.
+inline constexpr std::chrono::minutes crowded_filter_lasts{5};
 inline constexpr std::size_t retry_page_keys = 512;
 // All that the mesh can carry in that time, were it one console's.
 inline constexpr std::size_t retry_pages_max = 12'800;
@@ -38,6 +40,8 @@ public:
     void add_overtaken(LogIndex index, const std::vector<RetryTag>& marks, Stamp stamp);
     // Mesh time runs no faster than real time, so no key goes too soon.
     void retire(Stamp mesh_time);
+    // The search has ended. A filter that is too crowded to tell new keys from old ends by then.
+    void end_crowded_filters_by(Stamp end);
     // Those that are, or may be, this submission's. The newest is first.
     [[nodiscard]] std::vector<Key> find(const Submission& submission) const;
     [[nodiscard]] bool is_overtaken(const Submission& submission) const;
@@ -50,12 +54,13 @@ private:
         std::vector<PackedKey> keys;  // rising
     };
     struct Filter {
-        Stamp written = 0;
+        Stamp end = 0;
         std::vector<RetryTag> words;
     };
 
     [[nodiscard]] std::vector<Key> with_hashes(std::span<const std::uint64_t> hashes) const;
     void add(const Key& key);
+    void save(const std::string& record, const Filter& filter);
     void drop_oldest();
 
     WriteQueue& writes_;

@@ -658,6 +658,17 @@ TEST_F(RetryAfterBacklog, NorIfTheUrgentOneWentAfterARestart) {
     EXPECT_EQ(opens_sent(""), 0U);
 }
 
+TEST_F(RetryAfterBacklog, NorIfALaterUrgentOneTookTheirOtherTargetsAndTheRestartEndedThat) {
+    for (std::size_t count = 0; count < 100; ++count) {
+        original.submit(first_try(keyed(std::to_string(count), "open", {gate, siren})));
+    }
+    original.submit(urgent("close", {gate}));
+    original.submit({.payload = bytes_of("hush"), .urgent = true, .targets = {siren}});
+    original.boot();
+    move_to_spare();
+    EXPECT_FALSE(spare_sends(keyed("99", "open", {gate, siren})));
+}
+
 TEST_F(RetryAfterBacklog, NorIfAnOutdatedConsoleCancelledThemLater) {
     original.console->on_roster_outdated();
     const std::string payload(command_bytes_max, 'x');
@@ -679,6 +690,70 @@ TEST_F(RetryAfterBacklog, AFullFilterSparesOtherCommandsAndEndsWithTheKeys) {
     EXPECT_TRUE(spare_sends(first_try(keyed("c", "open", {gate}))));
     spare.console->set_mesh_time(spare.now, 2 * retry_keys_last / stamp_tick, 0);
     EXPECT_TRUE(spare_sends(keyed("d", "open", {gate})));
+}
+
+TEST_F(RetryAfterBacklog, ACrowdedFilterCountsOnlyForMinutesAfterTheSearchWhateverRestartsComeBetween) {
+    constexpr Stamp swapped = 10h / stamp_tick;
+    cancel(900);
+    admit(original);
+    order_next(original);
+    admit(spare);
+    spare.deliver(log.front());
+    spare.console->set_mesh_time(spare.now, swapped, 0);
+    spare.sync();
+    spare.boot();
+    admit(spare);
+    spare.console->set_mesh_time(spare.now, swapped + 4min / stamp_tick, 0);
+    EXPECT_EQ(opens_sent(""), 0U);
+    spare.console->set_mesh_time(spare.now, swapped + 6min / stamp_tick, 0);
+    EXPECT_EQ(opens_sent("new"), 100U);
+}
+
+TEST_F(RetryAfterBacklog, AFilterThatCanTellLastsAsLongAsTheKeys) {
+    cancel(100);
+    move_to_spare();
+    spare.console->set_mesh_time(spare.now, 1, 0);
+    spare.console->set_mesh_time(spare.now, retry_keys_last / stamp_tick, 0);
+    EXPECT_EQ(opens_sent(""), 0U);
+}
+
+TEST_F(RetryAfterBacklog, OpenBugALateRetryOfOneOfHundredsIsNotSent) {
+    cancel(900);
+    move_to_spare();
+    spare.console->set_mesh_time(spare.now, 1, 0);
+    spare.console->set_mesh_time(spare.now, 1h / stamp_tick, 0);
+    expect_open_bug([&] { EXPECT_EQ(opens_sent(""), 0U); });
+}
+
+TEST_F(RetryAfterBacklog, OpenBugANewKeyIsSentRightAfterTheSearch) {
+    cancel(900);
+    move_to_spare();
+    expect_open_bug([&] { EXPECT_EQ(opens_sent("new"), 100U); });
+}
+
+// Its entry is the same under any key, or none. So the retry of "a" and the new "b" get one answer.
+TEST_F(Retry, OpenBugAKeyOfTheFirstReleaseHoldsOnAnotherDisk) {
+    log.push_back({.stamp = 5, .body = bytes_of("open")});
+    last = CommandId{.stamp = 5};
+    admit(spare);
+    catch_up(spare);
+    spare.submit(keyed("b"));
+    ASSERT_TRUE(spare.stamp());
+    spare.submit(keyed("a"));
+    expect_open_bug([&] { EXPECT_FALSE(spare.queue().has_next()); });
+}
+
+// The ticket stands for its key, and must not deny an entry that the log has.
+TEST_F(Retry, AnExpiredTicketShowsThatAnotherDiskHasSentItsRetry) {
+    const Ticket open = original.submit(first_try(keyed("a", "open", {gate})));
+    original.queue().expire(original.now + expiry_default);
+    ASSERT_EQ(original.state(open), expired);
+    admit(spare);
+    send(spare, keyed("a", "open", {gate}));
+    admit(original);
+    catch_up(original);
+    EXPECT_EQ(original.state(open), accepted);
+    EXPECT_EQ(original.progress(open).index, 1U);
 }
 
 TEST_F(Retry, OpenBugAnExpiredCommandStaysSoOnAnotherDisk) {
