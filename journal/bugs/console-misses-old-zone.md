@@ -9,8 +9,11 @@
 **Fix for the filter.** A console refuses to filter by a unit that has moved, once the log has a command to any zone. If its folder began with a revised roster, any unit may have moved.
 Listing both zones would give commands that the unit never had, and a census tells only that a unit has its bundle, not since which entry.
 
-**Cost.** Such a filter must be asked of the unit itself, for good. After a change of the roster, a new or wiped console is in that respect like a relay.
+**That refused too much,** as a review found: `emberline log --to gate-7 --tail 5` failed for good at every replacement console. Now a read is refused only if it spans a command that the node cannot place.
+For a moved unit those are the commands to the zones that it left or joined, and for a folder that began revised those to any zone. The doubt ends with the stamp at which a census showed the unit's present zones, which is saved.
+
+**Cost.** A console with such doubts calls a census by itself, once it has caught up, a minute later, and then whenever its uptime has doubled, until every such unit has answered with its bundle. Older commands to zones must be asked of the unit itself.
 
 **What is left.** A console that is upgraded with a revised roster filters as it did before. The table of units still picks a unit's last command by the console's own dates.
 
-**Tests.** `ZoneStory.NorOneThatMissedACommandToTheZoneOfItsOldBundle`, `ZoneStory.AConsoleFiltersOnlyByAUnitThatItKnowsNeverMoved`.
+**Tests.** `ZoneStory.NorOneThatMissedACommandToTheZoneOfItsOldBundle`, `ZoneStory.AConsoleFiltersOnly...`, `ZoneStory.AConsoleListsAMovedUnitsCommands...`, `ZoneStory.AReplacedConsoleDoubtsOnly...`, and `test_a_console_refuses_only_the_reads_that_span_a_command_it_cannot_place`.

@@ -108,6 +108,7 @@ public:
     [[nodiscard]] bool has_damaged_entries() const;  // among those that it has delivered
     [[nodiscard]] EntrySearch::Progress advance(EntrySearch& search);
     [[nodiscard]] bool matches(const EntryFilter& filter, const Entry& entry) const;
+    [[nodiscard]] bool doubts(const EntryFilter& filter, const Entry& entry) const;
     [[nodiscard]] std::optional<std::string> filter_fault(const EntryFilter& filter) const;
     [[nodiscard]] Freshness freshness(Instant now, const Entry& entry) const;
     // It would read as expired only for want of a time that this node may yet be given, so a reader should

@@ -35,8 +35,12 @@ bool Node::matches(const EntryFilter& filter, const Entry& entry) const {
     return filter.matches(entry, parts_->zones_);
 }
 
+bool Node::doubts(const EntryFilter& filter, const Entry& entry) const {
+    return filter.doubts(entry, parts_->zones_);
+}
+
 std::optional<std::string> Node::filter_fault(const EntryFilter& filter) const {
-    return filter.fault(parts_->log_, parts_->zones_);
+    return filter.fault(parts_->zones_);
 }
 
 std::optional<CommandReport> Node::command(Ticket ticket) const {
@@ -250,6 +254,29 @@ void Node::Parts::check_own_entries() {
     });
 }
 
+// A unit may get its bundle long after the console, so the console asks again, ever more rarely.
+void Node::Parts::look_at_bundles(Instant now, Stamp mesh_time) {
+    constexpr std::chrono::minutes census_gap_min{1};
+    if (!console_ || !zones_.is_revised() || !health_.is_caught_up()) {
+        return;
+    }
+    std::map<NodeId, bool> is_current;
+    for (const auto& [unit, row] : census_.table().rows()) {
+        if (row.reported > 0 && !zones_.knows(unit)) {
+            is_current[unit] =
+                row.report.bundle.zones_code == code_of_zones(config_.directory.label_of(unit));
+        }
+    }
+    zones_.note_bundles(is_current, mesh_time);
+    if (now >= bundles_census_due_) {
+        bundles_census_due_ = now + std::max<Duration>(census_gap_min, now - troubles_.booted);
+        if (std::ranges::any_of(units_on_roster(config_),
+                                [&](NodeId unit) { return zones_.awaits_census(unit); })) {
+            census_.want(now, mesh_time, false);
+        }
+    }
+}
+
 void Node::Parts::look_at_meaning(Instant now, Stamp mesh_time) {
     if (!installation_.is_dated() || !zones_.is_dated()) {
         const Stamp uptime = (now - troubles_.booted) / stamp_tick;
@@ -274,6 +301,7 @@ void Node::Parts::look_at_meaning(Instant now, Stamp mesh_time) {
         check_own_entries();
     }
     tell_of_skipped_commands();
+    look_at_bundles(now, mesh_time);
 }
 
 }  // namespace emberline

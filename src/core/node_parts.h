@@ -65,6 +65,7 @@ private:
     [[nodiscard]] std::vector<CommandUpdate> take_updates();
     void tell_of_skipped_commands();
     void look_at_meaning(Instant now, Stamp mesh_time);
+    void look_at_bundles(Instant now, Stamp mesh_time);
 
     void enter_history(ViewNumber history);
     void offer_receipts(Instant now, const Notice& notice);
@@ -111,6 +112,7 @@ private:
     OrderCount order_count_{config_, log_, revocation_.chain(), order_watch_, gossip_store_};
     std::map<LogIndex, StoredEntry> own_unchecked_;  // the console has not been told of these yet
     std::set<Ticket> told_pending_;  // they are in the order, and their last updates did not say so
+    Instant bundles_census_due_ = Instant::min();
     Stamp break_at_boot_ = health_.time().known_break();
     Duration retry_delay_{};
     SignOff sign_off_ = SignOff::no;

@@ -50,6 +50,36 @@ def test_any_node_filters_by_any_unit_until_it_hears_of_a_later_roster(make_mesh
     cli("log", "--to", 4, "--bundle", outsider.bundle, "--data", outsider.data, code=2)
 
 
+def test_a_console_refuses_only_the_reads_that_span_a_command_it_cannot_place(make_mesh: Any, cli: Any) -> None:
+    mesh = make_mesh(consoles=1, relays=2, labels={2: "gate,north", 3: "siren,south"})
+    mesh.start()
+    console = mesh.consoles[0]
+    console.send(b"first", targets=2)
+    console.send(b"doubted", targets="zone:north")
+    for _ in range(150):  # more than a search reads at once
+        console.submit(b"hush", targets="zone:south", wait="queued", expiry_s="never")
+    console.send(b"hush", targets="zone:south", expiry_s="never")
+    roster = mesh.folder / "moved.csv"
+    roster.write_text("id,role,name,zone\n1,console,,\n2,relay,gate,east\n3,relay,siren,south\n")
+    cli("provision", roster, "--out", mesh.folder / "bundles", "--rename")
+    console.stop()
+    console.start()
+    last = console.send(b"last", targets=2)["index"]
+
+    def texts(**options: Any) -> list[str]:
+        return [entry["text"] for entry in console.call("GET", "/v1/log", target=2, **options).lines]
+
+    eventually(lambda: console.call("GET", "/v1/log", target=2, tail=1).status == 200)
+    assert texts(tail=1) == texts(**{"from": last}) == ["last"]
+    assert texts(limit=1) == ["first"]
+    for options in ({}, {"tail": 2}, {"limit": 2}, {"follow": "true"}):
+        assert console.call("GET", "/v1/log", target=2, **options).refusal == (400, "invalid")
+    console.stop()
+    folder = ["--bundle", console.bundle, "--data", console.data]
+    cli("log", "--to", "gate", "--tail", 1, *folder)
+    cli("log", "--to", "gate", "--tail", 2, *folder, code=2)
+
+
 def test_a_log_in_which_an_urgent_command_passed_others_can_be_imported(make_mesh: Any, cli: Any) -> None:
     mesh = make_mesh(consoles=1, relays=2, labels={2: "gate,north", 3: "siren,"})
     console, siren = mesh.consoles[0], mesh.relays[1]

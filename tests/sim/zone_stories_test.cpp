@@ -7,6 +7,7 @@ namespace {
 
 using testing::Contains;
 using testing::HasSubstr;
+using testing::Optional;
 
 constexpr NodeId console = node(1);
 constexpr NodeId gate = node(4);
@@ -83,6 +84,18 @@ protected:
                           [&](LogIndex index) { return reader.entry(index)->verdict != Verdict::applies; });
         });
         return found;
+    }
+
+    // The newest entries that the console lists for a unit, newest first. Nothing if it refuses.
+    std::optional<std::vector<LogIndex>> listed_for(NodeId unit, std::uint64_t count) {
+        std::optional<std::vector<LogIndex>> listed;
+        mesh.call(console, [&](Node& reader, Instant now) {
+            EntrySearch search{
+                {.unit = unit}, 1, reader.status(now).delivered, count, EntrySearch::Doubts::found};
+            ASSERT_EQ(reader.advance(search), EntrySearch::Progress::finished);
+            listed = search.has_doubt_within(count) ? std::nullopt : std::optional{search.found()};
+        });
+        return listed;
     }
 
     ReceiptState gates_receipt(const Mesh::Submitted& command) {
@@ -319,6 +332,43 @@ TEST_F(ZoneStory, AConsoleFiltersOnlyByAUnitThatItKnowsNeverMoved) {
     mesh.run_for(60s);
     reinstall(console);
     EXPECT_FALSE(filters_by(gate));
+}
+
+TEST_F(ZoneStory, AConsoleListsAMovedUnitsCommandsFromWhenItHasSeenItsNewBundle) {
+    relabel({gate, "spare", {"north"}});
+    reinstall(console);
+    send({.zone = "south"});
+    send({.targets = {gate}});
+    EXPECT_THAT(listed_for(gate, 1), Optional(ElementsAre(2)));
+    EXPECT_EQ(listed_for(gate, 2), std::nullopt);
+
+    reinstall(gate);
+    mesh.run_for(3min);
+    send({.zone = "north"});
+    send({.zone = "south"});
+    reinstall(console);
+    ASSERT_THAT(naming(gate), ElementsAre(1, 2, 3));
+    EXPECT_THAT(listed_for(gate, 2), Optional(ElementsAre(3, 2)));
+    EXPECT_EQ(listed_for(gate, 3), std::nullopt);
+
+    relabel({gate, "spare", {"south"}});
+    reinstall(console);
+    send({.zone = "north"});
+    EXPECT_EQ(listed_for(gate, 1), std::nullopt);
+}
+
+TEST_F(ZoneStory, AReplacedConsoleDoubtsOnlyEarlierCommandsToZonesAndUnitsWithOldBundles) {
+    relabel({gate, "spare", {"north"}});
+    send({.zone = "south"});
+    mesh.crash(console);
+    mesh.act(ActionKind::wipe_disk, console);
+    boot_with_roster(console);
+    mesh.run_for(60s);
+    send({.zone = "south"});
+    EXPECT_THAT(listed_for(node(5), 1), Optional(ElementsAre(2)));
+    EXPECT_EQ(listed_for(node(5), 2), std::nullopt);
+    ASSERT_THAT(naming(gate), ElementsAre(1, 2));
+    EXPECT_EQ(listed_for(gate, 1), std::nullopt);
 }
 
 TEST_F(ZoneStory, ASenderHearsNothingOfAUnitThatIsNotShownTheCommandAsItsOwn) {

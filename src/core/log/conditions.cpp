@@ -97,6 +97,15 @@ bool Conditions::has_named_a_zone() const {
     return last_named_.lower_bound(zone_key(0)) != last_named_.lower_bound(subject_key(0));
 }
 
+std::vector<NameKey> Conditions::zones_named() const {
+    std::vector<NameKey> zones;
+    for (auto named = last_named_.lower_bound(zone_key(0));
+         named != last_named_.end() && named->first < subject_key(0); ++named) {
+        zones.push_back(named->first);
+    }
+    return zones;
+}
+
 Verdict Conditions::verdict_if_none_named(LogIndex since) const {
     return since < entry_store_.state().base.index ? Verdict::unknown : Verdict::applies;
 }

@@ -32,6 +32,7 @@ public:
     [[nodiscard]] LogIndex last_named(NameKey key) const;
     [[nodiscard]] std::vector<NodeId> units_named() const;  // rising
     [[nodiscard]] bool has_named_a_zone() const;
+    [[nodiscard]] std::vector<NameKey> zones_named() const;
 
 private:
     struct Rereading {

@@ -30,31 +30,44 @@ bool is_called(const std::string& name, const std::string& wanted) {
     return name == wanted || name == plain_name(wanted);
 }
 
+bool has_names_of(const EntryFilter& filter, const Entry& entry) {
+    return (filter.zone.empty() || (entry.zone && is_called(entry.zone->name, filter.zone))) &&
+           (filter.subject.empty() || is_called(entry.subject, filter.subject));
+}
+
 }  // namespace
 
 bool EntryFilter::matches(const Entry& entry, const ZoneHistory& zones) const {
-    return (!unit || zones.is_target(entry, *unit)) &&
-           (zone.empty() || (entry.zone && is_called(entry.zone->name, zone))) &&
-           (subject.empty() || is_called(entry.subject, subject));
+    return (!unit || zones.is_target(entry, *unit)) && has_names_of(*this, entry);
 }
 
-std::optional<std::string> EntryFilter::fault(const Log& log, const ZoneHistory& zones) const {
-    if (!unit || zones.knows(*unit) || !log.has_named_a_zone()) {
+bool EntryFilter::doubts(const Entry& entry, const ZoneHistory& zones) const {
+    return unit && zones.doubts(entry, *unit) && has_names_of(*this, entry);
+}
+
+std::optional<std::string> EntryFilter::fault(const ZoneHistory& zones) const {
+    if (!unit || zones.knows(*unit)) {
         return std::nullopt;
     }
     return fmt::format(
-        "this node does not know which zones node {} was in at each entry, and could leave out commands to "
-        "them; ask that node, or filter by zone",
+        "this node does not know which zones node {} was in at some of these entries, and could leave out "
+        "commands to them; ask that node, read later entries, or filter by zone",
         fmt::underlying(*unit));
 }
 
-EntrySearch::EntrySearch(EntryFilter filter, LogIndex first, LogIndex last, std::uint64_t count_max)
-    : filter_(std::move(filter)), first_(first), last_(last), count_left_(count_max) {}
+EntrySearch::EntrySearch(EntryFilter filter, LogIndex first, LogIndex last, std::uint64_t count_max,
+                         Doubts doubts)
+    : filter_(std::move(filter)), first_(first), last_(last), count_left_(count_max), doubts_(doubts) {}
 
 EntrySearch::Progress EntrySearch::advance(Log& log, const ZoneHistory& zones) {
     if (next_.empty()) {
         for (const NameKey key : keys_to_follow(filter_, zones)) {
             next_[key] = log.last_named(key);
+        }
+        if (doubts_ == Doubts::found && filter_.subject.empty() && filter_.fault(zones)) {
+            for (const NameKey key : log.zones_named()) {
+                next_[key] = log.last_named(key);
+            }
         }
     }
     for (int reads = 0; reads < reads_at_once_max; ++reads) {
@@ -67,10 +80,14 @@ EntrySearch::Progress EntrySearch::advance(Log& log, const ZoneHistory& zones) {
             return Progress::damaged;
         }
         const Entry entry = open_entry(index, *stored);
-        if (index <= last_ && filter_.unit && !zones.can_tell(entry, *filter_.unit)) {
+        const bool is_doubted = doubts_ == Doubts::found && filter_.doubts(entry, zones);
+        if (index <= last_ && !is_doubted && filter_.unit && !zones.can_tell(entry, *filter_.unit)) {
             return Progress::damaged;
         }
-        if (index <= last_ && filter_.matches(entry, zones)) {
+        if (index <= last_ && (is_doubted || filter_.matches(entry, zones))) {
+            if (is_doubted || sure_) {
+                sure_ = is_doubted ? 0 : *sure_ + 1;
+            }
             found_.push_back(index);
             --count_left_;
         }

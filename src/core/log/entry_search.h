@@ -21,8 +21,10 @@ struct EntryFilter {
 
     [[nodiscard]] bool is_empty() const { return !unit && zone.empty() && subject.empty(); }
     [[nodiscard]] bool matches(const Entry& entry, const ZoneHistory& zones) const;
-    // Why this node would leave entries out, in words; nothing if it would not.
-    [[nodiscard]] std::optional<std::string> fault(const Log& log, const ZoneHistory& zones) const;
+    // This node cannot tell whether the entry matches.
+    [[nodiscard]] bool doubts(const Entry& entry, const ZoneHistory& zones) const;
+    // Why it may doubt some entries, in words; nothing if it doubts none.
+    [[nodiscard]] std::optional<std::string> fault(const ZoneHistory& zones) const;
 };
 
 class EntrySearch {
@@ -33,21 +35,31 @@ public:
         damaged,  // it waits for an entry that is being refilled, or for the date of a zone
     };
 
+    enum class Doubts : std::uint8_t {
+        found,    // an entry that the filter doubts counts as a match
+        ignored,  // it goes by this node's own roster and dates
+    };
+
     // Seeks the newest `count_max` entries from `first` to `last`. The filter is not empty.
-    EntrySearch(EntryFilter filter, LogIndex first, LogIndex last, std::uint64_t count_max);
+    EntrySearch(EntryFilter filter, LogIndex first, LogIndex last, std::uint64_t count_max,
+                Doubts doubts = Doubts::ignored);
 
     // Reads a few milliseconds' worth.
     [[nodiscard]] Progress advance(Log& log, const ZoneHistory& zones);
     [[nodiscard]] const EntryFilter& filter() const { return filter_; }
     // Newest first. Taking some changes nothing.
     [[nodiscard]] std::vector<LogIndex>& found() { return found_; }
+    // Once it is finished: whether the oldest `count` that it found include one that the filter doubts.
+    [[nodiscard]] bool has_doubt_within(std::uint64_t count) const { return sure_ && *sure_ < count; }
 
 private:
     EntryFilter filter_;
     LogIndex first_;
     LogIndex last_;
     std::uint64_t count_left_;
-    std::map<NameKey, LogIndex> next_;  // no later entry with that key is still unread
+    Doubts doubts_;
+    std::optional<std::uint64_t> sure_;  // matches before the oldest doubt
+    std::map<NameKey, LogIndex> next_;   // no later entry with that key is still unread
     std::vector<LogIndex> found_;
 };
 

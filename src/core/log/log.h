@@ -67,6 +67,7 @@ public:
     [[nodiscard]] LogIndex last_named(NameKey key) const { return conditions_.last_named(key); }
     [[nodiscard]] std::vector<NodeId> units_named() const { return conditions_.units_named(); }
     [[nodiscard]] bool has_named_a_zone() const { return conditions_.has_named_a_zone(); }
+    [[nodiscard]] std::vector<NameKey> zones_named() const { return conditions_.zones_named(); }
     [[nodiscard]] EntryStore& entry_store() { return entry_store_; }
     [[nodiscard]] const EntryStore& entry_store() const { return entry_store_; }
     [[nodiscard]] const GapFiller& filler() const { return filler_; }

@@ -70,15 +70,15 @@ Entry SavedLog::entry(LogIndex index) {
 }
 
 void SavedLog::finish(EntrySearch& search) {
-    if (const std::optional<std::string> fault = search.filter().fault(*log_, *zones_)) {
-        throw InputError(*fault);
-    }
     auto progress = EntrySearch::Progress::unfinished;
     while (progress == EntrySearch::Progress::unfinished) {
         progress = search.advance(*log_, *zones_);
     }
     if (progress == EntrySearch::Progress::damaged) {
         throw InputError("an entry is missing or damaged here: use another node's log");
+    }
+    if (search.has_doubt_within(search.found().size())) {
+        throw InputError(search.filter().fault(*zones_).value());
     }
 }
 

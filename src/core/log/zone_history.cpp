@@ -55,6 +55,7 @@ ZoneHistory::ZoneHistory(const NodeConfig& config, const Recovered& recovered, c
       is_console_(config.role == Role::console),
       knows_all_(is_console_ || config.directory.first_zones),
       is_revised_(config.directory.revision > 0),
+      inherited_(config.inheritance.entries),
       writes_(writes) {
     const auto record = recovered.records.find(zones_key);
     const bool is_saved = record != recovered.records.end() && load(record->second);
@@ -108,6 +109,7 @@ void ZoneHistory::follow(const Directory& directory, LogIndex delivered, LogInde
     for (auto& [unit, spell] : spells_) {
         if (!spell.through && std::ranges::count(zone_spellings(directory.label_of(unit)), spell.zone) == 0) {
             spell.through = delivered;
+            seen_current_.erase(unit);
         }
     }
     for (const UnitLabel& unit : directory.units) {
@@ -115,6 +117,7 @@ void ZoneHistory::follow(const Directory& directory, LogIndex delivered, LogInde
             const auto lasts = [&](const Spell& spell) { return spell.zone == zone && !spell.through; };
             if (std::ranges::none_of(spells_of(spells_, unit.id), lasts)) {
                 spells_.emplace(unit.id, Spell{zone, newest, std::nullopt, std::nullopt});
+                seen_current_.erase(unit.id);
             }
         }
     }
@@ -151,9 +154,43 @@ bool ZoneHistory::can_tell(const Entry& entry, NodeId unit) const {
 }
 
 bool ZoneHistory::knows(NodeId unit) const {
-    const auto is_a_move = [](const Spell& spell) { return spell.through || spell.sure_from != 0; };
-    return unit == self_ ||
-           (knows_all_ && !began_revised_ && std::ranges::none_of(spells_of(spells_, unit), is_a_move));
+    return unit == self_ || (knows_all_ && !began_revised_ &&
+                             std::ranges::none_of(spells_of(spells_, unit), &Spell::is_a_move));
+}
+
+bool ZoneHistory::doubts(const Entry& entry, NodeId unit) const {
+    if (!entry.zone || knows(unit) || std::ranges::count(entry.zone->except, unit) > 0) {
+        return false;
+    }
+    if (!knows_all_) {
+        return true;
+    }
+    if (const auto seen = seen_current_.find(unit);
+        seen != seen_current_.end() && entry.stamp > seen->second && entry.index > inherited_) {
+        return false;
+    }
+    return began_revised_ || std::ranges::any_of(spells_of(spells_, unit), [&](const Spell& spell) {
+               return spell.is_a_move() && spell.zone == entry.zone->name;
+           });
+}
+
+bool ZoneHistory::awaits_census(NodeId unit) const {
+    return is_console_ && knows_all_ && !knows(unit) && !seen_current_.contains(unit);
+}
+
+void ZoneHistory::note_bundles(const std::map<NodeId, bool>& is_current, Stamp now) {
+    bool has_changed = false;
+    for (const auto& [unit, has_its_zones] : is_current) {
+        if (!has_its_zones) {
+            has_changed = seen_current_.erase(unit) > 0 || has_changed;
+        } else if (awaits_census(unit)) {
+            seen_current_[unit] = now;
+            has_changed = true;
+        }
+    }
+    if (has_changed) {
+        save();
+    }
 }
 
 bool ZoneHistory::is_target(const Entry& entry, NodeId unit) const {
@@ -229,6 +266,11 @@ WriteId ZoneHistory::save() {
         }
     }
     out.flag(began_revised_);
+    for (const auto& [unit, stamp] : seen_current_) {
+        out.flag(true);
+        out.bits(static_cast<std::uint64_t>(unit), node_bits);
+        out.number(static_cast<std::uint64_t>(stamp));
+    }
     return writes_.put(zones_key, std::move(out).take());
 }
 
@@ -246,8 +288,13 @@ bool ZoneHistory::load(ByteView record) {
         spells_.emplace(unit, std::move(spell));
     }
     began_revised_ = in.bits_left() > 0 && in.flag() && in.ok();
+    while (in.ok() && in.bits_left() > 0 && in.flag()) {
+        const auto unit = static_cast<NodeId>(in.bits(node_bits));
+        seen_current_[unit] = static_cast<Stamp>(in.number_up_to(log_index_max));
+    }
     if (!in.ok()) {
         spells_.clear();
+        seen_current_.clear();
     }
     return in.ok();
 }

@@ -38,6 +38,12 @@ public:
     // A relay is told only its own zones, once the roster has been revised. And only a unit itself knows
     // when it got the bundle that moved it.
     [[nodiscard]] bool knows(NodeId unit) const;
+    // is_target() may be wrong of this entry.
+    [[nodiscard]] bool doubts(const Entry& entry, NodeId unit) const;
+    // A census has shown by `now` whether each of these units has the zones that the roster gives it.
+    void note_bundles(const std::map<NodeId, bool>& is_current, Stamp now);
+    // A census could end the doubt about that unit's later entries.
+    [[nodiscard]] bool awaits_census(NodeId unit) const;
     [[nodiscard]] bool is_target(const Entry& entry, NodeId unit) const;
     // A zone's members are not on the air, so each lists itself as the target. It also judges what only it
     // can.
@@ -56,6 +62,7 @@ private:
         std::optional<LogIndex> through;     // nothing while it lasts
         Stamp lived = 0;                     // through earlier boots that could not date it, at least
 
+        [[nodiscard]] bool is_a_move() const { return through || sure_from != 0; }
         [[nodiscard]] bool lasts_at(LogIndex index) const;
         [[nodiscard]] bool spans(const Entry& entry) const;
         // A later, urgent command to this zone went before the entry.
@@ -76,6 +83,8 @@ private:
     bool knows_all_;
     bool is_revised_;
     bool began_revised_ = false;  // so any unit may have moved before
+    LogIndex inherited_;
+    std::map<NodeId, Stamp> seen_current_;  // of units that may have moved: each had its bundle by then
     WriteQueue& writes_;
     std::multimap<NodeId, Spell> spells_;  // one for each zone of each unit, and one more for each return
     bool has_undated_ = false;

@@ -79,9 +79,6 @@ void LogRoutes::read(const HttpRequest& request, const ExchangePointer& exchange
         exchange->reply(std::move(*refusal));
         return;
     }
-    if (const std::optional<std::string> fault = host_.node().filter_fault(wanted.filter)) {
-        throw InputError(*fault);
-    }
     // Entries are final, so only an answer that ends with the log can be wrong.
     const bool is_all_here = wanted.filter.is_empty() && !tail && wanted.next &&
                              *wanted.next <= wanted.last &&
@@ -103,7 +100,8 @@ void LogRoutes::choose_start(Reader& reader, std::optional<std::uint64_t> tail) 
     const LogIndex first = reader.next.value_or(host_.node().first_index());
     const LogIndex last = host_.delivered();
     if (!reader.filter.is_empty() && first >= host_.node().first_index() && first <= last) {
-        reader.search.emplace(reader.filter, first, last, tail.value_or(no_limit));
+        reader.search.emplace(reader.filter, first, last, tail.value_or(no_limit),
+                              EntrySearch::Doubts::found);
         reader.searched_through = last;
         reader.next = first;
     } else if (tail) {
@@ -116,6 +114,10 @@ bool LogRoutes::skip_to_match(Reader& reader) {
         const EntrySearch::Progress progress = host_.advance(*reader.search);
         reader.stuck = progress == EntrySearch::Progress::damaged;
         if (progress != EntrySearch::Progress::finished) {
+            return false;
+        }
+        if (reader.search->has_doubt_within(reader.entries_left)) {
+            reader.stuck = reader.is_unsure = true;
             return false;
         }
         std::vector<LogIndex>& found = reader.search->found();
@@ -234,6 +236,13 @@ void LogRoutes::send_part(const ReaderPointer& reader, Instant now) {
         reader->exchange->reply(*refusal);
         return;
     }
+    // The search may yet find a reason to refuse, which an answer that has begun could not give.
+    if (entries.empty() && !stuck && reader->search && !reader->begun &&
+        host_.node().filter_fault(reader->filter)) {
+        reader->busy = true;
+        advance_soon(reader);
+        return;
+    }
     // A node that has the time settles its doubt within 30 s, so that answer may begin.
     const bool will_go_on = reader->lacks_time && host_.knows_time();
     if (stuck && !reader->follows && !reader->begun && !will_go_on) {
@@ -303,8 +312,8 @@ std::vector<UncheckedEntry> LogRoutes::take_entries(Reader& reader, Instant now)
                         reader.next && is_behind(reader);
          ++reads) {
         std::optional<Entry> entry = host_.entry(*reader.next);
-        if (entry && entry->zone && host_.node().filter_fault(reader.filter)) {
-            reader.stuck = true;
+        if (entry && host_.node().doubts(reader.filter, *entry)) {
+            reader.stuck = reader.is_unsure = true;
             break;
         }
         if (!entry || host_.node().matches(reader.filter, *entry)) {
@@ -357,8 +366,9 @@ std::optional<HttpResponse> LogRoutes::obstacle(const Reader& reader) const {
             HttpStatus::gone, "before_first_index",
             fmt::format("this node was started at index {}, and has no entry {}", first, wanted));
     }
-    if (const std::optional<std::string> fault = host_.node().filter_fault(reader.filter)) {
-        return error_response(HttpStatus::bad_request, "invalid", *fault);
+    if (reader.is_unsure) {
+        return error_response(HttpStatus::bad_request, "invalid",
+                              host_.node().filter_fault(reader.filter).value());
     }
     if (reader.follows || !host_.node().has_damaged_entries()) {
         return std::nullopt;

@@ -39,6 +39,7 @@ private:
         LogIndex searched_through = 0;
         bool stuck = false;       // at an entry that it cannot read
         bool lacks_time = false;  // which is why
+        bool is_unsure = false;   // or the filter doubts it, or one that is to come
         bool has_news = false;    // the log has changed since it last tried
     };
     using ReaderPointer = std::shared_ptr<Reader>;
