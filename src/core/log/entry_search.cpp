@@ -59,16 +59,34 @@ EntrySearch::EntrySearch(EntryFilter filter, LogIndex first, LogIndex last, std:
                          Doubts doubts)
     : filter_(std::move(filter)), first_(first), last_(last), count_left_(count_max), doubts_(doubts) {}
 
+void EntrySearch::begin(const Log& log, const ZoneHistory& zones) {
+    std::vector<NameKey> keys = keys_to_follow(filter_, zones);
+    if (doubts_ == Doubts::found && filter_.subject.empty() && filter_.fault(zones)) {
+        std::ranges::copy(log.zones_named(), std::back_inserter(keys));
+    }
+    for (const NameKey key : keys) {
+        next_[key] = log.last_named(key);
+    }
+}
+
+bool EntrySearch::judge(const Entry& entry, const ZoneHistory& zones) {
+    if (doubts_ == Doubts::found && filter_.doubts(entry, zones)) {
+        sure_ = 0;
+    } else if (filter_.unit && !zones.can_tell(entry, *filter_.unit)) {
+        return false;
+    } else if (!filter_.matches(entry, zones)) {
+        return true;
+    } else if (sure_) {
+        ++*sure_;
+    }
+    found_.push_back(entry.index);
+    --count_left_;
+    return true;
+}
+
 EntrySearch::Progress EntrySearch::advance(Log& log, const ZoneHistory& zones) {
     if (next_.empty()) {
-        for (const NameKey key : keys_to_follow(filter_, zones)) {
-            next_[key] = log.last_named(key);
-        }
-        if (doubts_ == Doubts::found && filter_.subject.empty() && filter_.fault(zones)) {
-            for (const NameKey key : log.zones_named()) {
-                next_[key] = log.last_named(key);
-            }
-        }
+        begin(log, zones);
     }
     for (int reads = 0; reads < reads_at_once_max; ++reads) {
         const LogIndex index = std::ranges::max(next_ | std::views::values);
@@ -80,16 +98,8 @@ EntrySearch::Progress EntrySearch::advance(Log& log, const ZoneHistory& zones) {
             return Progress::damaged;
         }
         const Entry entry = open_entry(index, *stored);
-        const bool is_doubted = doubts_ == Doubts::found && filter_.doubts(entry, zones);
-        if (index <= last_ && !is_doubted && filter_.unit && !zones.can_tell(entry, *filter_.unit)) {
+        if (index <= last_ && !judge(entry, zones)) {
             return Progress::damaged;
-        }
-        if (index <= last_ && (is_doubted || filter_.matches(entry, zones))) {
-            if (is_doubted || sure_) {
-                sure_ = is_doubted ? 0 : *sure_ + 1;
-            }
-            found_.push_back(index);
-            --count_left_;
         }
         // An entry that release 1.0.0 saved, or that was refilled after damage, has no links.
         const std::vector<NameKey> keys = keys_named(entry);

@@ -53,6 +53,10 @@ public:
     [[nodiscard]] bool has_doubt_within(std::uint64_t count) const { return sure_ && *sure_ < count; }
 
 private:
+    void begin(const Log& log, const ZoneHistory& zones);
+    // False if it must wait for the date of a zone.
+    [[nodiscard]] bool judge(const Entry& entry, const ZoneHistory& zones);
+
     EntryFilter filter_;
     LogIndex first_;
     LogIndex last_;
