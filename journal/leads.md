@@ -10,6 +10,8 @@ The open bugs are the README's [known issues](../README.md#known-issues). These 
 - A change of key over UDP, and the closing of connections at the limit of 960.
 - After a power cut, a wiped voter counts as absent until its whole refill ends.
 - While the order is paused, each waiting voter floods a notice every 20 s, which was not measured against the idle bound.
+- A lost unit's key crosses a `go-on` before its order is in the log again, and the count of orders names no history. A lost console whose records were damaged may keep its commands' old indexes.
+- Once, 7 s after `go-on` on a slowed radio, a node that had caught up answered `catching_up`. That may be a read that could not judge an entry, or a false alarm of a split.
 - In a successor, a log that starts over may keep given-up entries waiting. Starting over at the present once lowered `first_index`, and a follower missed four entries. A border node may starve the units behind it after `go-on`.
 - An emptied unit delivers 4 to 11 s after the order resumes, though it needs only proof that the order works.
 - The hub judges the debt by the consoles' balances, which show 29 on an even field that keeps the bound.
