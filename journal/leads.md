@@ -26,6 +26,7 @@ The open bugs are the README's [known issues](../README.md#known-issues). These 
 - The table of units picks a moved unit's last command by the console's own dates. A unit that restarts every few seconds may keep its `done` held. An `expired` ticket may turn `accepted` if another copy of the console sends its retry.
 - Urgent retries with keys, mixed with held conditions, across restarts. Retries after 4,096 commands on a damaged log.
 - A far twin that answers other indexes than before a console's restart is held for 3 s, not 15.
+- A console's own census for moved units, on 600 nodes or a slowed radio. A unit that goes back to an old bundle after that census.
 - A rezoned node on a one-way link may never get its zone's date, and its followers would wait. Damage at the boot of a rezoning may erase the old zone's past.
 - An empty folder of the second release with a revised bundle once read `unknown` for a "close" that was sent while it was off.
 - Receipts while a mesh grows past 130 units and its bundles disagree on the size. Receipts of a zone on 600 real processes.
