@@ -10,6 +10,8 @@ The open bugs are the README's [known issues](../README.md#known-issues). These 
 - A change of key over UDP, and the closing of connections at the limit of 960.
 - After a power cut, a wiped voter counts as absent until its whole refill ends.
 - While the order is paused, each waiting voter floods a notice every 20 s, which was not measured against the idle bound.
+- A lost unit's key crosses a `go-on` before its order is in the log again, and the count of orders names no history. A lost console whose records were damaged may keep its commands' old indexes.
+- Once, 7 s after `go-on` on a slowed radio, a node that had caught up answered `catching_up`. That may be a read that could not judge an entry, or a false alarm of a split.
 - In a successor, a log that starts over may keep given-up entries waiting. Starting over at the present once lowered `first_index`, and a follower missed four entries. A border node may starve the units behind it after `go-on`.
 - An emptied unit delivers 4 to 11 s after the order resumes, though it needs only proof that the order works.
 - The hub judges the debt by the consoles' balances, which show 29 on an even field that keeps the bound.
@@ -24,6 +26,7 @@ The open bugs are the README's [known issues](../README.md#known-issues). These 
 - The table of units picks a moved unit's last command by the console's own dates. A unit that restarts every few seconds may keep its `done` held. An `expired` ticket may turn `accepted` if another copy of the console sends its retry.
 - Urgent retries with keys, mixed with held conditions, across restarts. Retries after 4,096 commands on a damaged log.
 - A far twin that answers other indexes than before a console's restart is held for 3 s, not 15.
+- A console's own census for moved units, on 600 nodes or a slowed radio. A unit that goes back to an old bundle after that census.
 - A rezoned node on a one-way link may never get its zone's date, and its followers would wait. Damage at the boot of a rezoning may erase the old zone's past.
 - An empty folder of the second release with a revised bundle once read `unknown` for a "close" that was sent while it was off.
 - Receipts while a mesh grows past 130 units and its bundles disagree on the size. Receipts of a zone on 600 real processes.

@@ -30,32 +30,63 @@ bool is_called(const std::string& name, const std::string& wanted) {
     return name == wanted || name == plain_name(wanted);
 }
 
+bool has_names_of(const EntryFilter& filter, const Entry& entry) {
+    return (filter.zone.empty() || (entry.zone && is_called(entry.zone->name, filter.zone))) &&
+           (filter.subject.empty() || is_called(entry.subject, filter.subject));
+}
+
 }  // namespace
 
 bool EntryFilter::matches(const Entry& entry, const ZoneHistory& zones) const {
-    return (!unit || zones.is_target(entry, *unit)) &&
-           (zone.empty() || (entry.zone && is_called(entry.zone->name, zone))) &&
-           (subject.empty() || is_called(entry.subject, subject));
+    return (!unit || zones.is_target(entry, *unit)) && has_names_of(*this, entry);
 }
 
-std::optional<std::string> EntryFilter::fault(const Log& log, const ZoneHistory& zones) const {
-    if (!unit || zones.knows(*unit) || !log.has_named_a_zone()) {
+bool EntryFilter::doubts(const Entry& entry, const ZoneHistory& zones) const {
+    return unit && zones.doubts(entry, *unit) && has_names_of(*this, entry);
+}
+
+std::optional<std::string> EntryFilter::fault(const ZoneHistory& zones) const {
+    if (!unit || zones.knows(*unit)) {
         return std::nullopt;
     }
     return fmt::format(
-        "this node does not know which zones node {} was in at each entry, and could leave out commands to "
-        "them; ask that node, or filter by zone",
+        "this node does not know which zones node {} was in at some of these entries, and could leave out "
+        "commands to them; ask that node, read later entries, or filter by zone",
         fmt::underlying(*unit));
 }
 
-EntrySearch::EntrySearch(EntryFilter filter, LogIndex first, LogIndex last, std::uint64_t count_max)
-    : filter_(std::move(filter)), first_(first), last_(last), count_left_(count_max) {}
+EntrySearch::EntrySearch(EntryFilter filter, LogIndex first, LogIndex last, std::uint64_t count_max,
+                         Doubts doubts)
+    : filter_(std::move(filter)), first_(first), last_(last), count_left_(count_max), doubts_(doubts) {}
+
+void EntrySearch::begin(const Log& log, const ZoneHistory& zones) {
+    std::vector<NameKey> keys = keys_to_follow(filter_, zones);
+    if (doubts_ == Doubts::found && filter_.subject.empty() && filter_.fault(zones)) {
+        std::ranges::copy(log.zones_named(), std::back_inserter(keys));
+    }
+    for (const NameKey key : keys) {
+        next_[key] = log.last_named(key);
+    }
+}
+
+bool EntrySearch::judge(const Entry& entry, const ZoneHistory& zones) {
+    if (doubts_ == Doubts::found && filter_.doubts(entry, zones)) {
+        sure_ = 0;
+    } else if (filter_.unit && !zones.can_tell(entry, *filter_.unit)) {
+        return false;
+    } else if (!filter_.matches(entry, zones)) {
+        return true;
+    } else if (sure_) {
+        ++*sure_;
+    }
+    found_.push_back(entry.index);
+    --count_left_;
+    return true;
+}
 
 EntrySearch::Progress EntrySearch::advance(Log& log, const ZoneHistory& zones) {
     if (next_.empty()) {
-        for (const NameKey key : keys_to_follow(filter_, zones)) {
-            next_[key] = log.last_named(key);
-        }
+        begin(log, zones);
     }
     for (int reads = 0; reads < reads_at_once_max; ++reads) {
         const LogIndex index = std::ranges::max(next_ | std::views::values);
@@ -67,12 +98,8 @@ EntrySearch::Progress EntrySearch::advance(Log& log, const ZoneHistory& zones) {
             return Progress::damaged;
         }
         const Entry entry = open_entry(index, *stored);
-        if (index <= last_ && filter_.unit && !zones.can_tell(entry, *filter_.unit)) {
+        if (index <= last_ && !judge(entry, zones)) {
             return Progress::damaged;
-        }
-        if (index <= last_ && filter_.matches(entry, zones)) {
-            found_.push_back(index);
-            --count_left_;
         }
         // An entry that release 1.0.0 saved, or that was refilled after damage, has no links.
         const std::vector<NameKey> keys = keys_named(entry);
