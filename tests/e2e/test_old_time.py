@@ -102,7 +102,9 @@ def test_a_follower_is_not_told_that_a_command_has_expired_while_its_node_lacks_
         assert not json.loads(follower.readline())["expired"]
 
 
-def test_an_expiry_that_cannot_be_judged_does_not_keep_a_later_command_from_its_reader(mesh: LiveMesh) -> None:
+@pytest.mark.parametrize("follows", [True, False])
+def test_an_expiry_that_cannot_be_judged_does_not_keep_a_later_command_from_its_reader(
+        mesh: LiveMesh, follows: bool) -> None:
     console, gate = mesh.consoles[0], mesh.relays[-1]
     mesh.send_until_live_at(gate)
     gate.kill()
@@ -112,8 +114,19 @@ def test_an_expiry_that_cannot_be_judged_does_not_keep_a_later_command_from_its_
         node.kill()
     console.start()
     gate.start()  # two of seven voters, so nobody gets the time
-    assert [(entry["text"], entry["expired"]) for entry in gate.log(2, start=first)] == [
-        ("survey", True), ("close", False)]
+    if follows:
+        entries = gate.log(2, start=first)
+    else:
+        eventually(lambda: gate.status()["delivered"] > first)
+        mesh.medium.send_signal(signal.SIGSTOP)  # so that the first read is refused, however slow it is
+        assert gate.call("GET", "/v1/log", limit=2, **{"from": first}).status == 503
+        mesh.medium.send_signal(signal.SIGCONT)
+        asked_s = gate.status()["pause"]["for_s"]
+        eventually(lambda: gate.status()["pause"]["for_s"] > asked_s + 30)
+        mesh.medium.send_signal(signal.SIGSTOP)  # and the second unless it need not wait at all
+        entries = gate.call("GET", "/v1/log", limit=2, **{"from": first}).lines
+        mesh.medium.send_signal(signal.SIGCONT)
+    assert [(entry.get("text"), entry.get("expired")) for entry in entries] == [("survey", True), ("close", False)]
 
 
 def test_the_time_of_day_is_true_on_a_slowed_radio(emberline: Path, tmp_path: Path) -> None:

@@ -15,16 +15,19 @@ public:
 
     // Notes that a reader is held up.
     [[nodiscard]] bool allows(Instant now) {
-        if (!last_ || now > *last_ + patience) {
-            began_ = now;
-        }
-        last_ = now;
-        return now < began_ + patience;
+        spell_ = Spell{spell_ ? spell_->began : now, now};
+        return now < spell_->began + patience;
     }
+    // No reader has been held up lately. The spell is over only if the node has its time too.
+    [[nodiscard]] bool may_end(Instant now) const { return spell_ && now > spell_->last + patience; }
+    void end() { spell_.reset(); }
 
 private:
-    Instant began_;
-    std::optional<Instant> last_;
+    struct Spell {
+        Instant began;
+        Instant last;
+    };
+    std::optional<Spell> spell_;
 };
 
 }  // namespace emberline
