@@ -35,7 +35,7 @@ Waits waits_of_commands_sent_from(TrueTime from) {
 
 TEST(SlowCardStory, ACardThatHasStalledBeforeDelaysOnlyItsOwnConsole) {
     const Waits waits = waits_of_commands_sent_from(first_stall + stall_gap - 2s);
-    EXPECT_LE(waits.others, 2.5);  // they share the channel with the rush of commands that follows a stall
+    EXPECT_LE(waits.others, 2);
     EXPECT_LE(waits.own, 30);
 }
 
