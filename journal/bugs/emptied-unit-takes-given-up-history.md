@@ -16,7 +16,7 @@ That left a lost unit that has not heard the mesh, and cannot know.
 
 **Rejected.** Taking history only from a neighbour with evidence of the order: a paused mesh may need the emptied unit's answer, or its forwarding, to resume. Keeping back at every empty log: `RestartStory.ANeighbourThatIsItselfCutOffProvesNothing` showed that this also stops a unit that was in the mesh before its first command.
 
-**Cost.** An emptied unit delivers its first entry only once it is current, and none while the order is paused or it is cut off.
+**Cost.** An emptied unit delivers its first entry only once it is current, and none while the order is paused or it is cut off. Expected to fail: `OpenBug.AnEmptiedUnitDeliversWhatItHasFetched…`.
 
 **Third fix.** A node whose records were damaged rejoined as a wiped one, but its folder counted as having seen the order work. The record `rejoining` now says otherwise, across restarts. Such a node also kept its outcomes, which name indexes, and told them for the new history's commands. It now drops them, as a wiped one does. So an outcome that had not reached its console is lost with the damage.
 

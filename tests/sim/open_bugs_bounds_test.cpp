@@ -137,6 +137,23 @@ TEST(OpenBug, AFieldFifteenHopsLongCatchesUpInFiveSecondsAfterPowerCuts) {
     expect_open_bug([&] { EXPECT_LE(std::ranges::max(resumes, {}, &Resume::took).took, catch_up_s); });
 }
 
+TEST(OpenBug, AnEmptiedUnitDeliversWhatItHasFetchedWhileTheOrderStands) {
+    Mesh mesh{field(yard_of(16), 2)};
+    warm_up(mesh);
+    mesh.submit(node(1), "close gate 7");
+    mesh.run_for(10s);
+    const NodeId keeper = node(15);
+    const NodeId emptied = node(16);
+    std::ranges::for_each(mesh.nodes(), [&](NodeId id) { mesh.crash(id); });
+    mesh.act(ActionKind::wipe_disk, emptied);
+    mesh.boot(keeper);
+    mesh.boot(emptied);
+    mesh.run_for(1min);
+    ASSERT_EQ(mesh.status(keeper).delivered, 1U);
+    ASSERT_EQ(mesh.status(emptied).tip, mesh.status(keeper).tip);
+    expect_open_bug([&] { EXPECT_EQ(mesh.status(emptied).delivered, 1U); });
+}
+
 double seconds_to_get_a_missed_key(std::uint64_t seed) {
     Scenario scenario = field(line_of(30), 2);
     scenario.seed = seed;
