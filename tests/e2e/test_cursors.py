@@ -250,3 +250,20 @@ def test_a_condition_that_gives_only_an_index_of_the_other_history_is_refused(sp
         split.console.send(b"close", subject="gate")
         split.grow_to(GIVEN_UP + 1)
     assert split.console.submit(b"open", subject="gate", if_quiet_since=GIVEN_UP).status != 200
+
+
+@open_bug("the hash is judged before the key and the wait")
+def test_a_retry_with_a_hash_is_held_like_one_without_until_the_console_has_the_entry(mesh: LiveMesh) -> None:
+    console = mesh.consoles[0]
+    with setting_the_scene():
+        index = console.send(b"one", wait="delivered")["index"]
+        retry = {"retry_key": "claim", "subject": "gate", "if_quiet_since": index, "wait": "queued"}
+        hashed = {"if_quiet_hash": console.log(1, start=index)[0]["hash"], **retry}
+        console.send(b"open", **{**hashed, "wait": "delivered"})
+        for node in mesh.nodes:
+            node.kill()
+        console.data = console.data.with_name("emptied")
+        console.start()
+        plain = console.submit(b"open", **retry)
+        assert plain.status != 503
+    assert console.submit(b"open", **hashed).status == plain.status

@@ -45,5 +45,31 @@ TEST(OpenBug, TheFirstStallOfAConsolesCardDelaysNobodyElse) {
     expect_open_bug([&] { EXPECT_LE(waits.others, 2); });
 }
 
+double wait_at_a_console_that_starts(bool after_a_stall) {
+    Scenario scenario = field(grid_of(16), 3);
+    add_load(scenario, {node(1)}, 2, 0s, 40s);
+    add_fault(scenario, FaultKind::crash, {node(3)}, 0s, 30s);
+    if (after_a_stall) {
+        scenario.faults.push_back(
+            {.at = 15s, .until = 16s, .kind = FaultKind::slow_disk, .nodes = {node(1)}, .sync_time = 7s});
+    }
+    add_load(scenario, {node(3)}, 1, 30100ms, 31s);
+    Mesh mesh{scenario};
+    warm_up(mesh);
+    mesh.run_for(60s);
+    for (const auto& [label, command] : mesh.submitted()) {
+        if (command.console == node(3)) {
+            return to_seconds(command.accepted_at.value() - command.at);
+        }
+    }
+    throw std::logic_error("that console took no command");
+}
+
+TEST(OpenBug, AnOldStallAtOneConsoleDelaysNoOtherThatStarts) {
+    const double usual = wait_at_a_console_that_starts(false);
+    const double after_a_stall = wait_at_a_console_that_starts(true);
+    expect_open_bug([&] { EXPECT_LE(after_a_stall, usual + 1); });
+}
+
 }  // namespace
 }  // namespace emberline
