@@ -65,9 +65,10 @@ BridgePlan plan_of(const BridgeOptions& options, const Broker& broker, const Cur
         throw InputError(fmt::format("{} is for mesh {}, and this node is in mesh {}; give another --cursor",
                                      options.cursor.string(), printable(cursor.mesh), mesh));
     }
+    const LogIndex from = cursor.has_started_over ? first : options.from.value_or(first);
     // A node that starts at the present learns its first index only as it catches up.
     if (cursor.taken.index == 0) {
-        cursor.taken = {.index = options.from.value_or(first) - 1};
+        cursor.taken = {.index = from - 1};
     }
     if (cursor.taken.index + 1 < first) {
         throw CommandFailure(ExitCode::negative,
@@ -81,7 +82,7 @@ BridgePlan plan_of(const BridgeOptions& options, const Broker& broker, const Cur
             .broker = broker,
             .topics = topics_of(options, cursor.node, mesh),
             .cursor = cursor,
-            .first_index = std::max(first, options.from.value_or(1)),
+            .first_index = std::max(first, from),
             .takes_commands = options.commands};
 }
 

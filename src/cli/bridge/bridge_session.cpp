@@ -51,11 +51,12 @@ BridgeSession::BridgeSession(BridgePlan plan, CursorFile& file, ToldAnswers& tol
 void BridgeSession::run() {
     retained_ = visit_broker(plan_.broker, plan_.topics, Visit::look);
     OwnCursor cursor = plan_.cursor;
-    cursor.taken = choose_start();
+    cursor.origin = find_origin();
+    cursor.taken = choose_start(cursor.origin);
     if (cursor.taken.hash.empty() && cursor.taken.index >= plan_.first_index) {
         // An earlier release saved none. If the node lacks that entry, it may come to have another.
         cursor.taken.hash = hash_at(cursor.taken.index);
-        cursor.taken = cursor.taken.hash.empty() ? beginning() : cursor.taken;
+        cursor.taken = cursor.taken.hash.empty() ? cursor.origin : cursor.taken;
     }
     if (!retained_) {
         ++cursor.refusals;  // nothing vouches for the commands that the broker holds
@@ -70,22 +71,31 @@ void BridgeSession::run() {
     loop_.run();
 }
 
+// With its hash, the node refuses a --from that was meant for another history.
+Bookmark BridgeSession::find_origin() const {
+    const LogIndex index = plan_.first_index - 1;
+    if (const Bookmark& saved = plan_.cursor.origin; saved.index == index && !saved.hash.empty()) {
+        return saved;
+    }
+    return {index, index > 0 ? hash_at(index) : ""};
+}
+
 // The earlier of the two cursors, which the node checks as it is read from.
-Bookmark BridgeSession::choose_start() const {
+Bookmark BridgeSession::choose_start(const Bookmark& origin) const {
     const Bookmark& own = plan_.cursor.taken;
     if (own.index < plan_.first_index) {
-        return own;
+        return own.index == origin.index && own.hash.empty() ? origin : own;
     }
     // A broker with no cursor may have lost every entry.
     if (!retained_ || retained_->taken.index < plan_.first_index) {
-        return beginning();
+        return origin;
     }
     const Bookmark& held = retained_->taken;
     if (held.index <= own.index) {
         return held.index == own.index && held.hash.empty() ? own : held;
     }
     // A broker that has crashed may have gone back to a longer history, which was given up.
-    return held.hash.empty() || held.hash == hash_at(held.index) ? own : beginning();
+    return held.hash.empty() || held.hash == hash_at(held.index) ? own : origin;
 }
 
 std::string BridgeSession::hash_at(LogIndex index) const {
@@ -99,7 +109,8 @@ std::string BridgeSession::hash_at(LogIndex index) const {
 // Nothing tells where the two histories part.
 void BridgeSession::start_over() {
     OwnCursor own = file_.cursor().value();
-    own.taken = beginning();
+    own.taken = own.origin = {};
+    own.has_started_over = true;
     file_.save(own);
     throw CommandFailure(
         ExitCode::unreachable,

@@ -17,8 +17,8 @@ public:
     void run();
 
 private:
-    [[nodiscard]] Bookmark beginning() const { return {.index = plan_.first_index - 1}; }
-    [[nodiscard]] Bookmark choose_start() const;
+    [[nodiscard]] Bookmark find_origin() const;
+    [[nodiscard]] Bookmark choose_start(const Bookmark& origin) const;
     [[nodiscard]] std::string hash_at(LogIndex index) const;  // empty if the node cannot say
     [[noreturn]] void start_over();
     void on_connected();

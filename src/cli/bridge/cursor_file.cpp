@@ -50,6 +50,8 @@ std::optional<OwnCursor> parse_cursor(const std::string& text) {
         }
         return OwnCursor{.mesh = document.at("mesh"),
                          .taken = {document.at("index"), document.value("hash", "")},
+                         .origin = {document.value("origin", LogIndex{0}), document.value("origin_hash", "")},
+                         .has_started_over = document.value("started_over", false),
                          .node = document.value("node", std::uint64_t{0}),
                          .refusals = document.value("refusals", std::uint64_t{0})};
     } catch (const nlohmann::json::exception&) {
@@ -97,6 +99,9 @@ void CursorFile::save(const OwnCursor& cursor) {
     const nlohmann::ordered_json document{{"mesh", cursor.mesh},
                                           {"index", cursor.taken.index},
                                           {"hash", cursor.taken.hash},
+                                          {"origin", cursor.origin.index},
+                                          {"origin_hash", cursor.origin.hash},
+                                          {"started_over", cursor.has_started_over},
                                           {"node", cursor.node},
                                           {"refusals", cursor.refusals}};
     is_saved_ = write([&] { write_private_file(path_, document.dump() + '\n'); });

@@ -11,8 +11,10 @@ namespace emberline {
 struct OwnCursor {
     std::string mesh;
     Bookmark taken;
-    std::uint64_t node = 0;      // 0 if the file does not say
-    std::uint64_t refusals = 0;  // raised before a sender is told of one
+    Bookmark origin;                // the entry before the first that the broker is to have
+    bool has_started_over = false;  // so --from is an index of a history that was given up
+    std::uint64_t node = 0;         // 0 if the file does not say
+    std::uint64_t refusals = 0;     // raised before a sender is told of one
     bool operator==(const OwnCursor&) const = default;
 };
 
