@@ -35,6 +35,8 @@ Document = dict[str, Any]
 POLL_S = 0.2
 PATIENCE_S = 30
 DOUBT_S = 1  # for a node to judge an expiry. After that, a newer command may have come
+DOUBT_HELD_S = 60  # twice what a node needs that hears the mesh
+REORDER_S = 30  # an entry may have been stamped this long before one that it follows
 # A node that hears the mesh learns within this long that it has missed something.
 SETTLE_S = 5
 CLOSE_HELD_S = 20  # at most, since a node that is paused or cut off may never learn more
@@ -99,7 +101,9 @@ class Controller:
         self.mark = str(options.state.resolve())
         self.settled_since: float | None = None
         self.close_held_since: float | None = None
-        self.surely_expired: set[str] = set()  # the hashes of entries past the cursor
+        self.surely_expired: set[str] = set()  # or taken to be: the hashes of entries past the cursor
+        self.doubted_since: dict[str, float] = {}  # likewise
+        self.dated: tuple[int, float] | None = None  # an index, and the `uptime()` after which it was stamped
         # A move that was cut short left nothing in the state. Only its command, still ahead in the log, shows it.
         self.has_read_to_end = False
 
@@ -122,15 +126,44 @@ class Controller:
             raise OSError("the node's log has changed")
         return again[0]
 
-    def settle_expiries(self, moves: list[Document]) -> None:
-        """Makes sure of those that come after the last move that holds. Earlier ones are superseded anyway."""
+    def try_judging(self, entry: Document) -> bool:
+        """False if the node cannot tell yet whether it has expired, which is no outage."""
+        try:
+            entry.update(self.read_again(entry, DOUBT_S))
+        except TimeoutError:
+            return False
+        except urllib.error.HTTPError as refusal:
+            if refusal.code != http.HTTPStatus.SERVICE_UNAVAILABLE:
+                raise
+            return False
+        return True
+
+    def is_timely_close(self, entry: Document, slowdown: int) -> bool:
+        """Whether this program has seen an earlier entry so lately that the expiry cannot have passed."""
+        if position_in(entry) != "close" or not self.dated or self.dated[0] >= entry["index"]:
+            return False
+        return bool(uptime() - self.dated[1] + REORDER_S * slowdown < entry["expires_after_s"])
+
+    def settle_expiries(self, moves: list[Document], slowdown: int) -> list[Document]:
+        """Makes sure of those that come after the last move that holds, since earlier ones are superseded anyway.
+        Gives those that are in doubt, and still worth waiting for."""
+        doubted: list[Document] = []
         for entry in reversed(moves):
             if entry["expired"] and entry["hash"] not in self.surely_expired:
-                entry.update(self.read_again(entry, DOUBT_S))
-            if entry["expired"]:
-                self.surely_expired.add(entry["hash"])
-            elif entry["verdict"] == "applies" and not self.is_stale(entry):
-                return
+                if not doubted and self.try_judging(entry):
+                    if entry["expired"]:
+                        self.surely_expired.add(entry["hash"])
+                elif self.is_timely_close(entry, slowdown):
+                    entry.update(expired=False, is_timely=True)
+                else:
+                    doubted.append(entry)
+            if entry["verdict"] == "applies" and not self.is_stale(entry):
+                break
+        now = time.monotonic()
+        if doubted and now - self.doubted_since.setdefault(doubted[0]["hash"], now) >= DOUBT_HELD_S * slowdown:
+            self.surely_expired.update(entry["hash"] for entry in doubted)
+            return []
+        return doubted
 
     def has_settled(self, status: Document) -> bool:
         """Whether the node has heard the mesh for a while, and knows of nothing that it lacks."""
@@ -170,7 +203,8 @@ class Controller:
 
     def obey(self, entry: Document) -> str:
         """Gives the reason for a failure, or nothing."""
-        entry = self.read_again(entry, PATIENCE_S)
+        if not entry["expired"] and "is_timely" not in entry:
+            entry = self.read_again(entry, PATIENCE_S)
         position = position_in(entry)
         if entry["verdict"] != "applies":
             return UNJUDGED
@@ -217,7 +251,10 @@ class Controller:
         named: list[Document] = []
         live, end, end_hash = 0, self.state.index, self.state.hash
         while True:
+            asked = uptime()
             page = self.read(end, end_hash, PAGE)
+            self.dated = max(((entry["index"], asked - entry["age_s"]) for entry in page if entry["age_s"] is not None),
+                             default=self.dated)
             named += [entry for entry in page
                       if status["node"] in entry["targets"] and not (self.state.new and is_history(entry, status))]
             live = max((entry["index"] for entry in page if not entry["catch_up"]), default=live)
@@ -230,7 +267,7 @@ class Controller:
         logging.warning("entry %d was of a history that the node has given up", self.state.index)
         self.state.rewind()
         self.state.save(self.options.state)
-        self.close_held_since = None
+        self.close_held_since = self.dated = None
 
     def place_cursor(self, status: Document) -> None:
         """Brings the cursor within the log of a node that has caught up, and so has all that it ever had."""
@@ -267,12 +304,17 @@ class Controller:
         moves = list(filter(position_in, heeded(named)))
         has_waited = (self.has_held_close(moves, status) or settled) and end == status["delivered"]
         if has_waited or not moves or live >= moves[-1]["index"]:
-            self.settle_expiries(moves)
+            doubted = self.settle_expiries(moves, int(status["radio"]["slowdown"]))
             newest = choose(self.without_outdated(heeded(named), status))
             if self.state.rewound:  # it may have reported these done already
                 named = [entry for entry in named if entry is newest or not is_history(entry, status)]
-            self.deal_with(named, newest, end, end_hash, status)
-            self.close_held_since = None
+            if not doubted:
+                self.deal_with(named, newest, end, end_hash, status)
+                self.close_held_since = None
+                self.doubted_since.clear()
+            elif newest and all(position_in(entry) == "close" for entry in [newest, *doubted]):
+                # The gate must close either way. Those in doubt stay ahead of the cursor.
+                self.deal_with(named[:named.index(newest) + 1], newest, newest["index"], newest["hash"], status)
         self.pay_reports()
 
     def deal_with(self, named: list[Document], newest: Document | None, end: int, end_hash: str | None,
@@ -317,7 +359,13 @@ class Controller:
     def note_outage(self, error: Exception) -> None:
         logging.warning("trying again: %s", error)
         self.settled_since = self.close_held_since = None
+        self.doubted_since.clear()
         time.sleep(1)
+
+
+def uptime() -> float:
+    """Unlike `time.monotonic`, it runs on while the computer sleeps."""
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
 
 
 def position_in(entry: Document) -> str:

@@ -429,11 +429,45 @@ def test_a_fresh_close_does_not_wait_for_the_expiry_of_earlier_entries_to_be_jud
 def test_a_close_that_may_not_have_expired_is_not_passed_over(start_gate, node):
     node.log = [entry(1, "close", in_doubt=True)]
     gate = doubt_expiries(node, start_gate())
-    with pytest.raises(TimeoutError):
-        gate.step()
+    gate.step()
+    assert (reports_of(node), gate.state.index, gate.state.position) == ([], 0, "unknown")
     node.lacks_time = False
     gate.step()
     assert reports_of(node) == ["1/done?"]
+
+
+@pytest.mark.parametrize("later, meanwhile, at_last", [
+    ("close", ["1/done?"], ["1/done?", "2/done?"]),
+    ("open", [], ["2/done?", "1/failed?reason=superseded&"]),
+])
+def test_a_close_waits_for_a_later_expiry_only_if_that_may_leave_the_gate_open(
+        start_gate, node, step_after, later, meanwhile, at_last):
+    node.log = [entry(1, "close", catch_up=True, age_s=None),
+                entry(2, later, catch_up=True, age_s=None, in_doubt=True)]
+    node.status.update(delivered=2, newest_index=2)
+    gate = doubt_expiries(node, start_gate())
+    for seconds in 0, 6, 7:
+        step_after(gate, seconds)
+    assert reports_of(node) == meanwhile
+    node.lacks_time, node.log[1]["age_s"] = False, 30
+    step_after(gate, 8)
+    assert reports_of(node) == at_last
+
+
+@pytest.mark.parametrize("text, earlier_age_s, reports", [
+    ("close", 120, ["2/done?"]), ("close", 3590, []), ("close", None, []), ("open", 120, [])])
+def test_an_expiry_that_a_cut_off_node_never_judges_is_not_waited_for(
+        start_gate, node, step_after, text, earlier_age_s, reports):
+    gate = doubt_expiries(node, start_gate())
+    node.log = [entry(1, "map", targets=[], age_s=earlier_age_s)]
+    gate.step()
+    node.log.append(entry(2, text, catch_up=True, age_s=None, in_doubt=True, expires_after_s=3600))
+    node.status.update(delivered=2, newest_index=2, cut_off=text == "close")
+    for seconds in 0, 21, 80:
+        step_after(gate, seconds)
+    assert reports_of(node) == reports
+    step_after(gate, 82)
+    assert reports_of(node) == (reports or ["2/failed?reason=too%20old&"])
 
 
 def test_a_siren_waits_only_for_the_expiry_of_its_newest_command_to_be_judged(siren, node):
