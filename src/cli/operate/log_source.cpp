@@ -103,6 +103,15 @@ void begin_at_end(const NodeTarget& node, LogRange& range, const LogExtent& exte
     range.tail.reset();
 }
 
+// A follower may put an index in its tail's place, and the node refuses only a tail.
+void require_known_end(const LogRange& range, const LogExtent& extent) {
+    if (range.follow && range.tail && !range.stale && !extent.is_caught_up) {
+        throw CommandFailure(ExitCode::negative,
+                             "this node has not caught up since it started, so it cannot tell where the log "
+                             "ends; ask again shortly, or add --stale to read what it has");
+    }
+}
+
 // Through a proxy, an answer that was cut short may end like any other.
 void require_whole_answer(const LogRange& rest, const LogExtent& extent) {
     const bool lacks_entries = !rest.target && !rest.subject && rest.tail != 0U &&
@@ -279,6 +288,7 @@ LogExtent read_log(const NodeTarget& node, LogRange range, Output& output, const
     const nlohmann::json status = (range.follow && !range.tail) || range.stale ? node.ask("GET", "/v1/status")
                                                                                : await_catch_up(node, output);
     LogExtent extent = range.follow ? extent_in(status) : await_saving(node, status);
+    require_known_end(range, extent);
     extent.known =
         range.follow && !extent.is_refilling ? extent.delivered : extent.known;  // the rest follows
     note_what_is_missing(extent, range, output);
