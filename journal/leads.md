@@ -10,7 +10,9 @@ The open bugs are the README's [known issues](../README.md#known-issues). These 
 - A change of key over UDP, and the closing of connections at the limit of 960.
 - After a power cut, a wiped voter counts as absent until its whole refill ends.
 - While the order is paused, each waiting voter floods a notice every 20 s, which was not measured against the idle bound.
-- A lost unit's key crosses a `go-on` before its order is in the log again, and the count of orders names no history. A lost console whose records were damaged may keep its commands' old indexes.
+- With every node's journal cut, a mesh stayed in `founding`, and exported none of the ten entries that were on its disks. Damage now discards a target's saved reports, so an unsent `done` may be lost.
+- A reader at a restarted node that never gets the time waits for good at an entry with an expiry, if all later entries were delivered before the restart. One reader can use up the 12 s of another.
+- A card's stalls of over 8 s are not remembered. The count of orders names no history. A lost console whose records were damaged may keep its commands' old indexes.
 - Once, 7 s after `go-on` on a slowed radio, a node that had caught up answered `catching_up`. That may be a read that could not judge an entry, or a false alarm of a split.
 - In a successor, a log that starts over may keep given-up entries waiting. Starting over at the present once lowered `first_index`, and a follower missed four entries. A border node may starve the units behind it after `go-on`.
 - An emptied unit delivers 4 to 11 s after the order resumes, though it needs only proof that the order works.
@@ -45,6 +47,7 @@ The open bugs are the README's [known issues](../README.md#known-issues). These 
 
 - Small queue limits at the broker, other brokers, and two meshes' bridges that start in the same instant are untried.
 - The page cannot send through a proxy that changes the host or adds TLS.
+- A cursor whose entry is damaged, and cannot be refilled, may block the gate for good. The gate's own clock for a doubted "close" is untried across a leap of mesh time, and across its restart.
 - A client that closes its sending half gets no bounded read. The gate may misdate a wait that spans a power cut.
 - A counter that has the same value after a quick restart raises no alert.
 - A siren is silent for the whole of a refill.

@@ -15,6 +15,9 @@ from dataclasses import dataclass
 PATIENCE_S = 180
 # Mesh time may run this much faster than the wall's, and runs slower on a busy host.
 SPEED = 5
+# Below those that the kernel hands out, since a server on all addresses could be given one of those.
+CHOSEN_PORTS = iter(range(21000, 32768))
+port_claims: list[socket.socket] = []  # against other processes, while this one runs
 
 
 def eventually(probe):
@@ -29,8 +32,17 @@ def eventually(probe):
 def private_address():
     """A loopback host and port for a server that must be told its port, which no other test can take meanwhile."""
     host = f"127.77.{os.getpid() // 250 % 250}.{os.getpid() % 250 + 1}"
-    with socket.create_server((host, 0)) as taken:
-        return taken.getsockname()
+    for port in CHOSEN_PORTS:
+        claim = socket.socket(socket.AF_UNIX)
+        try:
+            claim.bind(f"\0emberline-test-port-{port}")
+            socket.create_server((host, port)).close()
+        except OSError:
+            claim.close()
+        else:
+            port_claims.append(claim)
+            return host, port
+    raise RuntimeError("no port is free")
 
 
 @dataclass

@@ -1,6 +1,7 @@
 // More receipts than the air can carry, on a field large enough for them to circle.
 #include "sim/stories.h"
 #include "sim/swarm/draw.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -61,6 +62,32 @@ TEST(ReceiptStory, AConsoleThatWasOffHearsFromMoreMembersThanTheMeshKeepsReceipt
     mesh.call(node(1), [](Node& console, Instant) {
         const std::vector<Receipt> receipts = console.commands(1).at(0).progress.receipts;
         EXPECT_EQ(std::ranges::count(receipts, ReceiptState::delivered, &Receipt::state), 296);
+    });
+}
+
+TEST(ReceiptStory, OpenBugAConsoleThatStartedAtThePresentHearsTheOutcomeOfAnEarlierCommand) {
+    const NodeId gate = node(9);
+    Mesh mesh{field(grid_of(9), 2)};
+    warm_up(mesh);
+    mesh.submit(node(2), {.payload = {1}, .targets = {gate}});
+    mesh.run_for(20s);
+    mesh.crash(node(2));
+    for (int count = 0; count < 1500; ++count) {
+        mesh.submit(node(1), {.payload = Bytes(200, 1)});
+        mesh.run_for(100ms);
+    }
+    mesh.boot(node(2));
+    ASSERT_TRUE(mesh.run_until(
+        [&] {
+            mesh.call(node(2), [](Node& late, Instant now) { std::ignore = late.start_at_present(now); });
+            return mesh.status(node(2)).first_index > 2;
+        },
+        60s));
+    mesh.call(gate, [](Node& at, Instant now) { ASSERT_TRUE(at.report_outcome(now, 1, Outcome::done)); });
+    mesh.run_for(5min);
+    mesh.call(node(2), [](Node& console, Instant) {
+        const ReceiptState state = console.commands(1).at(0).progress.receipts.at(0).state;
+        expect_open_bug([&] { EXPECT_EQ(state, ReceiptState::done); });
     });
 }
 
