@@ -1,23 +1,25 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 
 #include "core/base/types.h"
 
 namespace emberline {
 
-// How long readers wait for an expiry to be judged while later entries wait behind it. All share one spell,
-// so that a reader who asks again and again does not begin it anew.
+// How long readers wait for an entry's expiry to be judged while entries of this boot wait behind it: until
+// the next entry has waited for `patience`, and readers have been held up for as long. All readers share that
+// spell, so that one who asks again and again does not begin it anew.
 class DoubtLimit {
 public:
     // A node that hears a working mesh gets its time sooner.
     static constexpr Duration patience = std::chrono::seconds{12};
 
-    // Notes that a reader is held up.
-    [[nodiscard]] bool allows(Instant now) {
-        spell_ = Spell{spell_ ? spell_->began : now, now};
-        return now < spell_->began + patience;
-    }
+    explicit DoubtLimit(LogIndex delivered_at_boot) : at_boot_(delivered_at_boot), overdue_(at_boot_) {}
+
+    void on_delivered(Instant now, LogIndex last);
+    // Notes that a reader is held up at that entry.
+    [[nodiscard]] bool allows(Instant now, LogIndex index);
     // No reader has been held up lately. The spell is over only if the node has its time too.
     [[nodiscard]] bool may_end(Instant now) const { return spell_ && now > spell_->last + patience; }
     void end() { spell_.reset(); }
@@ -27,6 +29,16 @@ private:
         Instant began;
         Instant last;
     };
+    struct Delivery {
+        Instant at;
+        LogIndex last = 0;
+    };
+
+    void age_deliveries(Instant now);
+
+    LogIndex at_boot_;
+    LogIndex overdue_;             // the last entry that was delivered `patience` ago
+    std::deque<Delivery> recent_;  // those since
     std::optional<Spell> spell_;
 };
 

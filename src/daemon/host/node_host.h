@@ -94,12 +94,11 @@ private:
     Node node_;
     NodeObserver* observer_ = nullptr;
     LogIndex delivered_;
-    LogIndex delivered_at_boot_ = delivered_;
     SubmitTimes submit_times_;
     mutable PauseClock pause_clock_;  // StatusLog reads the status every few seconds
     bool disk_failing_ = false;
     std::optional<Instant> doubted_at_;
-    DoubtLimit doubt_limit_;
+    DoubtLimit doubt_limit_{delivered_};
     std::vector<std::pair<WriteId, std::function<void(bool)>>> awaiting_writes_;
     HostCounters counters_;
     ProofChecker checker_{loop_};

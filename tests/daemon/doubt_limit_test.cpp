@@ -1,0 +1,42 @@
+#include "daemon/host/doubt_limit.h"
+
+#include <gtest/gtest.h>
+
+namespace emberline {
+namespace {
+
+Instant second(int count) {
+    return Instant{} + std::chrono::seconds{count};
+}
+
+TEST(DoubtLimit, AnEntryWithNothingNewBehindItIsAwaitedForGood) {
+    DoubtLimit limit{5};
+    EXPECT_TRUE(limit.allows(second(0), 1));
+    EXPECT_TRUE(limit.allows(second(100), 1));
+    limit.on_delivered(second(100), 6);
+    EXPECT_TRUE(limit.allows(second(101), 6));
+    EXPECT_TRUE(limit.allows(second(200), 6));
+}
+
+TEST(DoubtLimit, AnOldEntryIsAwaitedFromWhenItFirstHoldsAReaderUp) {
+    DoubtLimit limit{0};
+    limit.on_delivered(second(0), 2);
+    EXPECT_TRUE(limit.allows(second(100), 1));
+    EXPECT_TRUE(limit.allows(second(111), 1));
+    EXPECT_FALSE(limit.allows(second(112), 1));
+    EXPECT_FALSE(limit.allows(second(200), 1));
+}
+
+TEST(DoubtLimit, OldEntriesDoNotUseUpTheWaitForANewOne) {
+    DoubtLimit limit{0};
+    limit.on_delivered(second(0), 2);
+    EXPECT_TRUE(limit.allows(second(0), 1));
+    EXPECT_FALSE(limit.allows(second(12), 1));
+    limit.on_delivered(second(20), 4);
+    EXPECT_TRUE(limit.allows(second(20), 3));
+    EXPECT_TRUE(limit.allows(second(31), 3));
+    EXPECT_FALSE(limit.allows(second(32), 3));
+}
+
+}  // namespace
+}  // namespace emberline
