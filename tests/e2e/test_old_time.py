@@ -4,11 +4,13 @@ import http.client
 import json
 import re
 import signal
+import socket
 import time
 from pathlib import Path
 
 import pytest
-from live_mesh import SPEED, LiveMesh, LiveNode, eventually, private_address
+from live_mesh import PATIENCE_S, SPEED, LiveMesh, LiveNode, eventually, private_address
+from test_open_bugs import open_bug, setting_the_scene
 
 SLEEP_MESH_S = 15
 
@@ -127,6 +129,26 @@ def test_an_expiry_that_cannot_be_judged_does_not_keep_a_later_command_from_its_
         entries = gate.call("GET", "/v1/log", limit=2, **{"from": first}).lines
         mesh.medium.send_signal(signal.SIGCONT)
     assert [(entry.get("text"), entry.get("expired")) for entry in entries] == [("survey", True), ("close", False)]
+
+
+@open_bug("the reader's wait begins on the medium's stopped clock, which then jumps")
+def test_a_reader_that_is_there_when_its_node_thaws_is_not_told_that_a_live_command_has_expired(mesh: LiveMesh) -> None:
+    console, gate = mesh.consoles[0], mesh.relays[-1]
+    with setting_the_scene():
+        mesh.send_until_live_at(gate)
+        index = console.send(b"close", expiry_s=86400)["index"]
+        gate.log(1, start=console.send(b"later")["index"])
+    for _ in range(10):  # the read races with the node's first word from the medium
+        with socket.create_connection(gate.address, timeout=PATIENCE_S) as link:
+            gate.process.send_signal(signal.SIGSTOP)
+            frozen_s = age_s(console, index)
+            eventually(lambda: age_s(console, index) > frozen_s + 2 * SLEEP_MESH_S)
+            link.sendall(f"GET /v1/log?from={index}&limit=1&follow HTTP/1.0\r\n"
+                         f"Authorization: Bearer {gate.token}\r\n\r\n".encode())
+            gate.process.send_signal(signal.SIGCONT)
+            answer = http.client.HTTPResponse(link)
+            answer.begin()
+            assert not json.loads(answer.readline())["expired"]
 
 
 def test_the_time_of_day_is_true_on_a_slowed_radio(emberline: Path, tmp_path: Path) -> None:
