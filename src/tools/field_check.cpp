@@ -30,6 +30,7 @@ std::optional<FieldCensus> take_census(const OrderDeskOptions& options, const Or
         }
         if (row.at("heard") == true && row.value("checks_proofs", nlohmann::json{}).is_boolean()) {
             census.facts[id] = {row.at("checks_proofs"), row.at("zones_code")};
+            census.age_s = std::max(census.age_s, row.at("heard_age_s").get<double>());
         }
     }
     return census;

@@ -9,6 +9,7 @@ namespace emberline {
 struct FieldCensus {
     std::set<NodeId> units;               // that answered, vote, or are on the console's roster
     std::map<NodeId, BundleFacts> facts;  // of those that answered
+    double age_s = 0;                     // of the oldest answer
 };
 
 // Nothing if it does not end in time.

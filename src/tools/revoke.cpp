@@ -251,10 +251,24 @@ bool see_through(const RevokeOptions& options, OrderDesk& desk, OrderHistory& hi
     return desk.wait_until(has_taken_effect, output);
 }
 
+// A console gives its last census if that is recent, and a unit may have got its keys since.
+std::optional<FieldCensus> census_for_key(const RevokeOptions& options, OrderDesk& desk, Output& output) {
+    std::optional<FieldCensus> census = take_census(options.desk, desk, output);
+    if (!census || units_without_keys(*census, read_register(options.desk.folder), desk.status()).empty()) {
+        return census;
+    }
+    const auto has_a_later_one = [&] {
+        const std::optional<FieldCensus> next = take_census(options.desk, desk, output);
+        return !next || next->age_s < std::exchange(census, next).value_or(FieldCensus{}).age_s;
+    };
+    std::ignore = desk.wait_until(has_a_later_one, output);
+    return census;
+}
+
 // The change of key silences whoever has no wrap, and takes their copies of the log with them. Gives what is
 // in its way, in words, or nothing.
 std::string prepare_key(const RevokeOptions& options, OrderDesk& desk, Output& output) {
-    const std::optional<FieldCensus> census = take_census(options.desk, desk, output);
+    const std::optional<FieldCensus> census = census_for_key(options, desk, output);
     if (!census) {
         return "The census of the units has not ended, and needs a longer --timeout.";
     }

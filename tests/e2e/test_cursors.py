@@ -116,12 +116,15 @@ def test_a_cursor_holds_at_a_node_that_was_behind_or_started_just_there(mesh: Li
     assert relay.call("GET", "/v1/log", **cursor).refusal == (503, "behind_cursor")
     relay.kill()
     shutil.rmtree(relay.data)
+    for node in mesh.nodes[:-1]:  # so that the entry is history, and no longer live traffic
+        node.stop()
+        node.start()
     cli("log", "start-at-present", "--give-up-history", relay.id, "--bundle", relay.bundle, "--data", relay.data)
     relay.start()
     eventually(lambda: relay.status()["caught_up"] and relay.status()["first_index"] == 2)
     with relay.open("GET", "/v1/log", **cursor) as answer:
         assert answer.status == 200, answer.read()
-        console.send(b"two")
+        console.send(b"two", expiry_s="never")
         assert json.load(answer)["text"] == "two"
 
 

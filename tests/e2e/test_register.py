@@ -350,7 +350,6 @@ def test_the_key_does_not_change_while_a_unit_lacks_its_authority(make_mesh: Cal
         relay.stop()
         cli("install", f"bundles/{relay.id}", "--to", relay.bundle)
         relay.start()
-    eventually(lambda: [row["checks_proofs"] for row in console.call("GET", "/v1/nodes").lines[:5]] == [True] * 5)
     assert cli(*words, "--json")["orders"] == 1
     eventually(lambda: all(relay.status()["orders"]["key"] == 1 for relay in late))
 
