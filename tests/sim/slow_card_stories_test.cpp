@@ -45,8 +45,9 @@ TEST(OpenBug, TheFirstStallOfAConsolesCardDelaysNobodyElse) {
     expect_open_bug([&] { EXPECT_LE(waits.others, 2); });
 }
 
-double wait_at_a_console_that_starts(bool after_a_stall) {
+double wait_at_a_console_that_starts(bool after_a_stall, std::uint64_t seed) {
     Scenario scenario = field(grid_of(16), 3);
+    scenario.seed = seed;
     add_load(scenario, {node(1)}, 2, 0s, 40s);
     add_fault(scenario, FaultKind::crash, {node(3)}, 0s, 30s);
     if (after_a_stall) {
@@ -65,10 +66,14 @@ double wait_at_a_console_that_starts(bool after_a_stall) {
     throw std::logic_error("that console took no command");
 }
 
-TEST(OpenBug, AnOldStallAtOneConsoleDelaysNoOtherThatStarts) {
-    const double usual = wait_at_a_console_that_starts(false);
-    const double after_a_stall = wait_at_a_console_that_starts(true);
-    expect_open_bug([&] { EXPECT_LE(after_a_stall, usual + 1); });
+// One seed's wait varies by a second either way, stall or not, so it takes the mean of several.
+TEST(SlowCardStory, AnOldStallAtOneConsoleDelaysNoOtherThatStarts) {
+    constexpr std::uint64_t seeds = 8;
+    double added = 0;
+    for (std::uint64_t seed = 1; seed <= seeds; ++seed) {
+        added += wait_at_a_console_that_starts(true, seed) - wait_at_a_console_that_starts(false, seed);
+    }
+    EXPECT_LE(added / seeds, 1);
 }
 
 }  // namespace

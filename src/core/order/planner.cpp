@@ -35,8 +35,11 @@ void Planner::step(Timers& timers, bool signing_off) {
         !planned_ && !timeline.first_plan() && timeline.has_reached_view() && !view_change.is_view_frozen();
     const bool moves_only = view_change.requests().empty() && view_change.promises().empty() &&
                             silent_voter_indexes(view_change) == 0;
+    // A source with a slow card stamps seconds ahead, which no other can see. So that a console which asks to
+    // join does not depend on one card, the second source shares the first one's turn.
+    const Duration plan_turn = view_change.requests().empty() ? turn : std::max(turn - turn_time, Duration{});
     const bool due = change_due_.lasted(timers, is_change_due(view_change),
-                                        (moves_only ? move_gather_time : gather_time) + turn);
+                                        (moves_only ? move_gather_time : gather_time) + plan_turn);
     plan_due_ = may_plan && roll_call_.is_over() && (due || signing_off);
     if (plan_due_ && silent_voter_indexes(view_change) != 0 && !view_change.ranked_volunteers().empty()) {
         alert_until_ = timers.now() + alert_time;
