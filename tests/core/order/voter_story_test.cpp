@@ -232,6 +232,30 @@ TEST(OrderVoters, AVoterThatAnswersButTrailsBesideADeadOneCausesNoStreamOfCalls)
     EXPECT_LE(call.version, 12U);
 }
 
+TEST(OrderVoters, VotesThatTheTransportHoldsBackDoNotForceTheEndOfAViewWithARestartedVoter) {
+    Mesh mesh{{.nodes = 11, .consoles = 2, .founders = 9}, Seed{1}};
+    ASSERT_TRUE(mesh.run_until_admitted());
+    send_for(mesh, 5s);
+    for (std::size_t node = 0; node < mesh.size(); ++node) {
+        mesh.order(node).set_watermarks_delay(6s);
+        mesh[node].uptake = {.checkpoint = 0, .votes = false, .commit_points = false};
+    }
+    const auto promises = [&] {
+        return std::ranges::count(mesh[0].host->gossip_store().notices(), Topic::promise,
+                                  [](const auto& notice) { return notice.first.topic; });
+    };
+    mesh.crash(voter(mesh, 0));
+    mesh.boot(voter(mesh, 0));
+    ASSERT_TRUE(mesh.run_until(5s, [&] { return promises() == 1; }));
+    const ViewNumber view = mesh.status(0).view;
+    send_for(mesh, 5s);
+    EXPECT_EQ(mesh.status(0).view, view);
+    EXPECT_EQ(promises(), 1);
+
+    // Votes that never come still do.
+    EXPECT_TRUE(mesh.run_until(10s, [&] { return mesh.status(0).view > view; }));
+}
+
 TEST(OrderVoters, WithoutAMajorityDeliveryPausesAndStatusSaysForWhom) {
     Mesh mesh{{.nodes = 4, .consoles = 1, .founders = 4}, Seed{1}};
     ASSERT_TRUE(mesh.run_until_admitted());
