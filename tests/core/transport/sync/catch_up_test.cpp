@@ -404,6 +404,17 @@ TEST(CatchUp, RowsFromConsolesThatWereCutOffTooDoNotHideTheCut) {
     EXPECT_FALSE(asks_after_learning_of(30));
 }
 
+TEST(CatchUp, NorDoesTheOldStepThatDropsThoseConsoles) {
+    LaggingNode fed;
+    fed.node.waiting = 30;
+    EXPECT_FALSE(fed.asks_within(8s, 0, 30));
+    fed.node.advance_to(7);
+    fed.node.waiting = 0;
+    EXPECT_FALSE(fed.asks_within(300ms, 7, 30));
+    fed.node.waiting = 150;
+    EXPECT_TRUE(fed.asks_within(1s, 157, 30));
+}
+
 TEST(CatchUp, AServerComparesLogsBeforeItServes) {
     RepairMesh mesh(2, 1);
     const std::vector<Bytes> entries = log_of(20);
