@@ -7,9 +7,12 @@ and only then leapt and fetched the same commands again.
 
 **Fix.** A long wait that ends in news of over 48 messages at once is a cut, rows or not.
 
-With [the fixes of heavy load](stood-order-serves-no-lack.md), catch-up went from 23 to 6.6 s on seed 7 and from 10 to 6.5 s on seed 8, but from 15 to 20 s on the fresh seed 9, which was not traced.
+With [the fixes of heavy load](stood-order-serves-no-lack.md), catch-up went from 23 to 6.6 s on seed 7 and from 10 to 6.5 s on seed 8, but from 15 to 20 s on the fresh seed 9.
 
-**Test.** `CatchUp.RowsFromConsolesThatWereCutOffTooDoNotHideTheCut`. `OpenBug.AfterAShortCutAtThePeakARegionCatchesUpAndDelaysNobodyElse` shows what is left.
+**Second fix.** Those 20 s were one node's: the other hundred took 8. The first news to reach it was the view that dropped its console. That moved its commit point by an old step, and so ended the long wait 0.3 s before the news of 166 messages.
+It then gathered rows for 13 s. Such news now counts for 2.5 s after a long wait, and seed 9 takes 8.4 s. The last release takes 29 s there.
+
+**Tests.** `CatchUp.RowsFromConsolesThatWereCutOffTooDoNotHideTheCut` and `NorDoesTheOldStep…`. `OpenBug.AfterAShortCutAtThePeakARegionCatchesUpAndDelaysNobodyElse` shows what is left.
 
 ## What the channel allows
 
@@ -22,7 +25,7 @@ Live commands take their share of either. Each limit is the backlog divided by w
 | `quarter-restarts` | 50, at a quarter of the field | 40 | 1.3 s | 4.9 s |
 | `blackout` | 190, at wiped nodes | 79 | 2.4 s | 9.9 s |
 | `power-cuts` | 330, at wiped nodes | 79 | 4.2 s | 19 s |
-| `cut-at-peak` | 180, in a region | 20 while the peak lasts, then 47 | 5 s | 20 s |
+| `cut-at-peak` | 180, in a region | 20 while the peak lasts, then 47 | 5 s | 8.4 s |
 | `cut-long` | 870, in a region | 47 | 19 s | 44 s |
 
 So `cut-long` is out of the channel's reach, and `cut-at-peak` at its edge.

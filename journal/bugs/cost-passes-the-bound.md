@@ -30,7 +30,7 @@ The fixes were measured together. Cost, and p99 in seconds, on seed 9, which was
 ## What is left
 
 Of the 28 incidents of seed 3031 with the `disc` or bursty radio, 8 cost 0.61 to 0.65, against 9 at 0.60 to 0.66. So **the incidents that missed mostly still do.** Two went under the bound, and one over it.
-Seven are long or uneven fields with 12 neighbours or fewer, where unicasts and asks alone take 0.06 to 0.14, and the eighth has a power cut. The bad draw of `rolling` spent 0.08 on notices, and was not traced.
+Seven are long or uneven fields with 12 neighbours or fewer, where unicasts and asks alone take 0.06 to 0.14, and the eighth has a power cut. The bad draw of `rolling` has [a page of its own](voter-restart-forces-view.md).
 
 In like incidents that were traced, at about three commands a second, floods drown the clocks on their way to the hub. The hub calls for them, which adds to the jam, and opens a vote on the part that it has.
 What that vote leaves out is overdue, so the next collection starts at once. [Cures for that](#longer-waits-do-not-cure-it) gained little.
