@@ -10,6 +10,6 @@
 
 **Cost.** After an order to go on, an order's notice is about seven bytes longer.
 
-**Left.** The key crosses before the order is in the log, so the revoked unit is shut out at once. If it was the only console, the order waits for the next. An answer to "how many orders lie before this index" names no history either; that was not tried.
+**Left.** [Its key](given-up-key-spreads.md), since fixed. An answer to "how many orders lie before this index" names no history either; that was not tried.
 
 **Test.** `GivenUpRevocation`.

@@ -538,22 +538,68 @@ TEST_F(GivenUpRevocation, ItIsInForceOnlyOnceItIsInTheLogAgain) {
     EXPECT_EQ(orders_in_the_log(), 1U);
 }
 
-// The lost side has revoked the only console that survives, and changed its key.
-class GivenUpKey : public GivenUpHistory {
+// The lost side has revoked units that survive, and changed its key.
+class GivenUpKey : public GivenUpRevocation {
 protected:
+    [[nodiscard]] virtual std::vector<NodeId> revoked() const { return {node(1)}; }
+
     void while_apart() override {
-        office.sign({.revoked = {node(1)}});
+        office.sign({.revoked = revoked()});
         ASSERT_TRUE(office.hand_to(node(2)));
         ASSERT_TRUE(mesh.run_until([&] { return mesh.status(voters[0]).revocation.key == 1; }, 5min));
     }
+
+    std::vector<NodeId> remaining() {
+        std::vector<NodeId> units = mesh.running();
+        std::erase_if(units, [&](NodeId one) { return std::ranges::count(revoked(), one) > 0; });
+        return units;
+    }
+
+    bool all_change_key() {
+        const std::vector<NodeId> units = remaining();
+        const auto has_key = [&](NodeId one) { return mesh.status(one).revocation.key == 1; };
+        return mesh.run_until([&] { return std::ranges::all_of(units, has_key); }, 3min);
+    }
 };
 
-TEST_F(GivenUpKey, OpenBugItIsNotUsedBeforeItsOrderIsInTheLogAgain) {
-    const NodeId survivor = mesh.running().back();
+TEST_F(GivenUpKey, ItIsNotUsedBeforeItsOrderIsInTheLogAgain) {
     mesh.boot(lost[0]);
-    mesh.run_for(3min);
-    ASSERT_EQ(mesh.status(survivor).revocation.orders, 0U);
-    expect_open_bug([&] { EXPECT_EQ(mesh.status(survivor).revocation.key, 0U); });
+    ASSERT_TRUE(all_change_key());
+    EXPECT_TRUE(mesh.status(node(1)).revocation.is_revoked);
+    EXPECT_EQ(orders_in_the_log(), 1U);
+}
+
+TEST_F(GivenUpKey, WithNoConsoleOnItIsTakenAtOnce) {
+    mesh.call(node(1), [](Node& console, Instant now) { console.sign_off(now); });
+    mesh.run_for(20s);
+    mesh.boot(lost[0]);
+    EXPECT_TRUE(all_change_key());
+}
+
+class GivenUpKeyOfVoters : public GivenUpKey {
+protected:
+    [[nodiscard]] std::vector<NodeId> revoked() const override { return {voters.begin() + 5, voters.end()}; }
+};
+
+TEST_F(GivenUpKeyOfVoters, TheRevokedLeaveTheViewBeforeTheyAreShutOut) {
+    ASSERT_THAT(mesh.status(node(1)).voters, testing::IsSupersetOf(revoked()));
+    mesh.boot(lost[0]);
+    ASSERT_TRUE(all_change_key());
+    EXPECT_THAT(mesh.status(node(1)).voters, testing::Each(testing::Not(testing::AnyOfArray(revoked()))));
+    EXPECT_EQ(orders_in_the_log(), 1U);
+    std::vector<NodeId> sound = remaining();
+    std::erase(sound, lost[0]);
+    EXPECT_EQ(demand_progress(mesh, sound, 90s, {}), std::nullopt);
+}
+
+TEST_F(GivenUpKeyOfVoters, AnEmptiedUnitThatGotItFromALostOneEndsInTheMesh) {
+    mislead(lost[1]);
+    mesh.run_for(60s);
+    ASSERT_EQ(mesh.status(lost[1]).revocation.key, 1U);
+    mesh.crash(lost[0]);
+    mesh.heal();
+    ASSERT_TRUE(all_change_key());
+    EXPECT_EQ(demand_progress(mesh, remaining(), 90s, {}), std::nullopt);
 }
 
 class GivenUpHistoryAndASleeper : public GivenUpHistory {

@@ -2,8 +2,11 @@
 
 #include <fmt/core.h>
 
+#include <ranges>
+
 #include "core/base/bits.h"
 #include "core/disk/records.h"
+#include "core/order/watermarks.h"
 #include "core/revocation/key_wrap.h"
 
 namespace emberline {
@@ -19,6 +22,17 @@ std::string record_of(KeyNumber number, std::size_t page) {
 
 NoticeKey notice_key_of(std::size_t page) {
     return {.topic = Topic::key_page, .detail = page};
+}
+
+NoticeKey handed_on_key_of(KeyNumber number, std::size_t page) {
+    return {.topic = Topic::key_page, .detail = std::uint64_t{number} << 8 * sizeof(KeyNumber) | page};
+}
+
+// The notices that hand on pages of keys up to that one.
+auto handed_on_in(const GossipStore& gossip_store, KeyNumber through) {
+    return std::ranges::subrange(
+        gossip_store.notices().lower_bound(handed_on_key_of(1, 0)),
+        gossip_store.notices().upper_bound(handed_on_key_of(through, key_pages_max)));
 }
 
 }  // namespace
@@ -96,10 +110,40 @@ void KeyStore::add_page(const KeyPage& page, ByteView signed_page) {
 
 void KeyStore::hear(const Notice& notice) {
     const std::optional<KeyPage> page = read_order_as<KeyPage>(notice.body);
-    if (config_.credentials && page && page->number == number() && notice.version == number() &&
-        notice.key == notice_key_of(page->page)) {
-        add_page(*page, notice.body);
+    if (!config_.credentials || !page || notice.version != page->number) {
+        return;
     }
+    if (page->number == number() && notice.key == notice_key_of(page->page)) {
+        add_page(*page, notice.body);
+    } else if (page->number > number()) {
+        hand_on(*page, notice.body);
+    }
+}
+
+void KeyStore::hand_on(const KeyPage& page, const Bytes& signed_page) {
+    const NoticeKey key = handed_on_key_of(page.number, page.page);
+    const auto held = gossip_store_.notices().find(key);
+    if ((held == gossip_store_.notices().end() || held->second.body < signed_page) &&
+        is_order_of(config_.credentials.value().authority, signed_page)) {
+        gossip_store_.post({key, page.number, signed_page});
+        news_ = true;
+    }
+}
+
+std::vector<Bytes> KeyStore::handed_on() const {
+    std::vector<Bytes> pages;
+    for (const auto& [key, notice] : handed_on_in(gossip_store_, ~KeyNumber{0})) {
+        pages.push_back(notice.body);
+    }
+    return pages;
+}
+
+bool KeyStore::doubts_keys_of(ViewNumber view) const {
+    return is_left_behind(view, history_);
+}
+
+bool KeyStore::borrow(KeyNumber later, const KeyWrap& wrap) {
+    return !next_ && unwrap(later, wrap);
 }
 
 void KeyStore::switch_to_next() {
@@ -138,6 +182,9 @@ void KeyStore::switch_to(KeyNumber later) {
     }
     for (const auto& [page, bytes] : pages_[later].signed_pages) {
         gossip_store_.post({notice_key_of(page), later, bytes});
+    }
+    while (!handed_on_in(gossip_store_, later).empty()) {
+        gossip_store_.retire(NoticeKey{handed_on_in(gossip_store_, later).front().first});
     }
     next_ = next_ > later ? next_ : std::nullopt;
     heard_of_later_key_.reset();

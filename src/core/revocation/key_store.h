@@ -14,6 +14,10 @@ public:
     // Takes a page from the log, if its order is in force.
     void add_page(const KeyPage& page, ByteView signed_page);
     void hear(const Notice& notice);
+    // Keys from before that history count only once their pages are in its log. 0 doubts none.
+    void doubt_keys_before(ViewNumber history) { history_ = history; }
+    // The pages of such keys, for the consoles to put in the log.
+    [[nodiscard]] std::vector<Bytes> handed_on() const;
     [[nodiscard]] bool lacks(const KeyPage& page) const;
     // The newest later key of which all pages are here.
     [[nodiscard]] std::optional<KeyNumber> next() const { return next_; }
@@ -29,6 +33,8 @@ public:
     void hear_key(Instant now, KeyNumber later) override;
     void hear_of_later_key(Instant now) override { heard_of_later_key_ = now; }
     void hear_wrap(Instant now, KeyNumber later, const KeyWrap& wrap) override;
+    [[nodiscard]] bool doubts_keys_of(ViewNumber view) const override;
+    bool borrow(KeyNumber later, const KeyWrap& wrap) override;
     [[nodiscard]] std::optional<KeyWrap> wrap_for(NodeId node) const override;
 
 private:
@@ -39,6 +45,7 @@ private:
 
     void load_key(const Records& records);
     [[nodiscard]] bool keep(const KeyPage& page, ByteView signed_page);
+    void hand_on(const KeyPage& page, const Bytes& signed_page);
     bool unwrap(KeyNumber later, const KeyWrap& wrap);
     void switch_to(KeyNumber later);
 
@@ -47,6 +54,7 @@ private:
     GossipStore& gossip_store_;
     std::map<KeyNumber, Pages> pages_;  // of the key in use, and later ones
     std::optional<KeyNumber> next_;
+    ViewNumber history_ = 0;
     WriteId key_write_ = 0;
     KeyNumber saved_before_ = 0;  // until that write is durable
     std::optional<Instant> heard_of_later_key_;

@@ -17,6 +17,10 @@ constexpr Duration look_gap = 1s;
 constexpr Duration later_key_remembered = 2min;
 constexpr const char* before_proofs_record = "authority/before-proofs";
 
+bool is_a_node(NodeId node) {
+    return node != no_node;
+}
+
 }  // namespace
 
 Revocation::Revocation(const NodeConfig& config, const Records& records, WriteQueue& writes,
@@ -103,6 +107,9 @@ void Revocation::step(Instant now, Order& order) {
     if (has_news()) {
         follow_news(now, order);
     }
+    // With no source, nobody could put a key's pages in the log again.
+    const bool can_log = std::ranges::any_of(order.membership().source_indexes, is_a_node);
+    keys_.doubt_keys_before(can_log ? chain_.history() : 0);
     // Damage may have taken the order, which says who must leave first.
     const bool changes_key = next_key_since_ && keys_.next() <= chain_.count();
     if (changes_key) {
@@ -129,8 +136,11 @@ void Revocation::follow_news(Instant now, Order& order) {
     if (courier_ && is_revoked_) {
         courier_->give_up();
         order.sign_off();
-    } else if (const Bytes* const handed_on = chain_.handed_on(); courier_ && handed_on != nullptr) {
-        courier_->add({handed_on, 1});
+    } else if (courier_) {
+        if (const Bytes* const handed_on = chain_.handed_on()) {
+            courier_->add({handed_on, 1});
+        }
+        courier_->add(keys_.handed_on());
     }
     // Not before the wraps are in: a replacement has the old unit's id, and may be the one that carries them.
     leaving_ = chain_.voided(keys_.number(), keys_.next().value_or(0));
@@ -179,8 +189,7 @@ void Revocation::step_key_change(Instant now, Order& order) {
         keys_.switch_to_next();
     } else if (std::exchange(pulsed_view_, view.number) != view.number) {
         order.await_pulse(view.start + 1);
-        const auto first =
-            std::ranges::find_if(view.source_indexes, [](NodeId node) { return node != no_node; });
+        const auto first = std::ranges::find_if(view.source_indexes, is_a_node);
         if (first != view.source_indexes.end() && *first == config_.id) {
             order.pulse();
         }

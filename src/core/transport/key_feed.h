@@ -24,6 +24,10 @@ public:
     virtual void hear_of_later_key(Instant /*now*/) {}
     // It is addressed to this node, and came in the clear too.
     virtual void hear_wrap(Instant /*now*/, KeyNumber /*number*/, const KeyWrap& /*wrap*/) {}
+    // Whether a node in that view may have its key by an order that this node's history has given up.
+    [[nodiscard]] virtual bool doubts_keys_of(ViewNumber /*view*/) const { return false; }
+    // Takes such a key only to talk to that node. False if it is of no use.
+    virtual bool borrow(KeyNumber /*number*/, const KeyWrap& /*wrap*/) { return false; }
     // The key in use, for that node. Nothing for a revoked one.
     [[nodiscard]] virtual std::optional<KeyWrap> wrap_for(NodeId /*node*/) const { return std::nullopt; }
 

@@ -2,6 +2,7 @@
 
 #include "core/base/deadline.h"
 #include "core/base/formats.h"
+#include "core/transport/sync/anti_entropy.h"
 
 namespace emberline {
 
@@ -27,10 +28,11 @@ void KeyAnswerer::Pace::spend(Instant now) {
     next_ = now + pace_gap * (1 << (times_ / times_per_doubling));
 }
 
-KeyAnswerer::KeyAnswerer(const TransportContext& context, LinkLayer& link, Presence& presence)
+KeyAnswerer::KeyAnswerer(const TransportContext& context, FrameWriter& frames, Presence& presence)
     : self_(context.config.id),
-      link_(link),
-      keys_(link.keys()),
+      frames_(frames),
+      link_(frames.link()),
+      keys_(link_.keys()),
       presence_(presence),
       random_(Seed{static_cast<std::uint64_t>(context.boot)}) {}
 
@@ -70,7 +72,11 @@ void KeyAnswerer::hear_older(Instant now, NodeId sender) {
 
 void KeyAnswerer::hear_answer(Instant now, const KeyAnswer& answer) {
     for (const auto& [node, wrap] : answer.wraps) {
-        if (const KeyNumber before = keys_.number(); node == self_) {
+        if (node == self_ && keys_.doubts_keys_of(answer.view)) {
+            if (keys_.borrow(answer.number, wrap) && now >= borrowing_.next()) {
+                lender_ = {answer.sender, answer.number};
+            }
+        } else if (const KeyNumber before = keys_.number(); node == self_) {
             keys_.hear_wrap(now, answer.number, wrap);
             if (keys_.number() > before) {
                 // Those under the new key must learn its boot, and those under the old one that there is
@@ -101,6 +107,9 @@ std::optional<Slot> KeyAnswerer::borrows_at(Instant now, Slot /*first*/) const {
 }
 
 std::optional<Bid> KeyAnswerer::offer(const Turn& turn) {
+    if (lender_ && turn.is_own() && keys_.keys().contains(lender_->key)) {
+        return Bid{priority::hello, [this, &turn] { return ask_lender(turn); }};
+    }
     const auto is_ripe = [&](const auto& asker) {
         return is_due(turn.now, asker.second.answer_at) && is_owed(turn.now, asker);
     };
@@ -116,7 +125,7 @@ std::optional<Bid> KeyAnswerer::offer(const Turn& turn) {
 }
 
 Send KeyAnswerer::answer(const Turn& turn) {
-    KeyAnswer answer{.number = keys_.number()};
+    KeyAnswer answer{.number = keys_.number(), .sender = self_, .view = frames_.origin_at(turn.slot).view};
     for (auto& asker : askers_) {
         if (answer.wraps.size() < key_answer_wraps_max && is_owed(turn.now, asker)) {
             answer.wraps[asker.first] = keys_.wrap_for(asker.first).value();
@@ -128,6 +137,16 @@ Send KeyAnswerer::answer(const Turn& turn) {
     Send send{link_.in_the_clear(turn.slot, write_key_answer(answer)), Purpose::hello};
     send.transmission.only_if_clear = !turn.is_own();
     return send;
+}
+
+// Its label also gives the lender the time, without which nobody believes its frames.
+Send KeyAnswerer::ask_lender(const Turn& turn) {
+    const Lender lender = std::exchange(lender_, std::nullopt).value();
+    borrowing_.spend(turn.now);
+    BitWriter out = frames_.begin({FrameKind::repair});
+    ask_for_all_notices(out, lender.node);
+    return {link_.seal(frames_.origin_at(turn.slot), 0, out.bytes(), true, false, lender.key),
+            Purpose::notice};
 }
 
 }  // namespace emberline

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/transport/mac/link_layer.h"
+#include "core/transport/frame_writer.h"
 #include "core/transport/mac/presence.h"
 #include "core/transport/sender.h"
 #include "core/wire/key_answer.h"
@@ -9,9 +9,10 @@ namespace emberline {
 
 // Brings a node that missed a change of key back. Its hellos show the old number, and a neighbour answers
 // with its wrap. All that it goes by is in the clear, so whatever it sends is held to a falling rate.
+// A key from a history that was given up is only borrowed, to ask its holder for the orders and pages.
 class KeyAnswerer final : public Sender {
 public:
-    KeyAnswerer(const TransportContext& context, LinkLayer& link, Presence& presence);
+    KeyAnswerer(const TransportContext& context, FrameWriter& frames, Presence& presence);
 
     void hear_unopened(Instant now, ByteView frame);
     void hear_opened(NodeId sender) { askers_.erase(sender); }
@@ -37,12 +38,19 @@ private:
         Pace pace;
     };
 
+    struct Lender {
+        NodeId node{};
+        KeyNumber key = 0;
+    };
+
     void hear_older(Instant now, NodeId sender);
     void hear_answer(Instant now, const KeyAnswer& answer);
     [[nodiscard]] bool is_owed(Instant now, const std::pair<const NodeId, Asker>& asker) const;
     [[nodiscard]] Send answer(const Turn& turn);
+    [[nodiscard]] Send ask_lender(const Turn& turn);
 
     NodeId self_;
+    FrameWriter& frames_;
     LinkLayer& link_;
     KeyFeed& keys_;
     Presence& presence_;
@@ -50,6 +58,8 @@ private:
     std::map<NodeId, Asker> askers_;
     Instant next_answer_ = Instant::min();
     Pace asking_;
+    std::optional<Lender> lender_;  // still to be asked
+    Pace borrowing_;
 };
 
 }  // namespace emberline
