@@ -20,7 +20,7 @@ So four restarts in five ended in Paxos. That floods nine promises and as many a
 
 This draw still passes 0.6. A probe put each data frame down to its rule:
 
-- Collections fail for a fifth of the time, mostly in the seconds after a voter goes down or returns. A vote is probably lost on its way through that voter. Floods then take the place of unicasts.
+- A sixth of those frames are sent while a collection has failed, mostly in the seconds after a voter goes down or returns. A vote is probably lost on its way through that voter. Floods then take the place of unicasts.
 - The debt from that lengthens the wait, and under long waits answers to NACKs cost 0.09 a command, against 0.04 before the first voter's restart. So the wait that should repay the debt adds to it. Who sends those NACKs was not traced.
 
 No cure was tried for either. Other draws are in [the cost's own page](cost-passes-the-bound.md).
