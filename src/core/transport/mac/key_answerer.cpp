@@ -13,6 +13,8 @@ namespace {
 // Every neighbour hears the hello, and all but the first to answer should overhear that answer.
 constexpr Duration answer_delay_max = 400ms;
 constexpr Duration answer_gap = 500ms;
+// An answer may be lost, and in an idle mesh the next hello is long in coming.
+constexpr Duration repeat_time = 2s;
 // A node that has just rejoined is asked before it has the others' wraps.
 constexpr Duration ask_lifetime = 30s;
 
@@ -129,8 +131,10 @@ Send KeyAnswerer::answer(const Turn& turn) {
     for (auto& asker : askers_) {
         if (answer.wraps.size() < key_answer_wraps_max && is_owed(turn.now, asker)) {
             answer.wraps[asker.first] = keys_.wrap_for(asker.first).value();
-            asker.second.answer_at.reset();
             asker.second.pace.spend(turn.now);
+            const Instant again = asker.second.pace.next();
+            asker.second.answer_at =
+                again < asker.second.heard + repeat_time ? std::optional{again} : std::nullopt;
         }
     }
     next_answer_ = turn.now + answer_gap;
