@@ -117,7 +117,7 @@ TEST(OpenBug, AfterAShortCutAtThePeakARegionCatchesUpAndDelaysNobodyElse) {
 }
 
 // Nothing crosses the healed cut until the next hello.
-TEST(OpenBug, ARelayCatchesUpInFiveSecondsInAnIdleMesh) {
+TEST(OpenBug, RelaysBehindOneLinkCatchUpInFiveSecondsInAnIdleMesh) {
     Scenario scenario = field(line_of(12), 1);
     for (TrueTime at = 0s; at < 30min; at += 3min) {
         add_load(scenario, {node(1)}, 1, at + 1s, at + 2s);
@@ -233,6 +233,28 @@ TEST(OpenBug, AnIdleMeshStaysQuietWhileATableOfUnitsIsOpen) {
 
 TEST(OpenBug, ASmallIdleMeshStaysQuiet) {
     expect_idle_bound_missed(field(grid_of(25), 3), 25, false);
+}
+
+// Each of the six voters that return floods a sign of life every 20 s.
+TEST(OpenBug, AMeshStaysQuietWhileItWaitsForVoters) {
+    constexpr std::size_t size = 49;
+    Mesh mesh{field(grid_of(size), 1)};
+    warm_up(mesh);
+    std::vector<NodeId> absent = mesh.status(node(1)).voters;
+    std::erase(absent, node(1));
+    absent.resize(3);
+    std::ranges::for_each(mesh.nodes(), [&](NodeId id) { mesh.crash(id); });
+    for (const NodeId id : mesh.nodes()) {
+        if (std::ranges::count(absent, id) == 0) {
+            mesh.boot(id);
+        }
+    }
+    mesh.run_for(3min);
+    ASSERT_EQ(mesh.status(node(1)).pause.value().cause, PauseCause::voters);
+    double frames = 0;
+    mesh.on_air = [&](const AirRecord&) { ++frames; };
+    mesh.run_for(2min);
+    expect_open_bug([&] { EXPECT_LE(frames / size / to_seconds(2min), 0.1); });
 }
 
 double longest_wait_beside_a_mesh_at_its_peak(std::uint64_t seed) {

@@ -95,6 +95,17 @@ TEST(CatchUpStory, OneNodeGetsAHundredCommandsWithinFiveSeconds) {
     EXPECT_LE(heal.catch_up, 5);
 }
 
+TEST(CatchUpStory, ARelayOfAnIdleMeshCatchesUpWithinFiveSecondsHoweverLongItWasCutOff) {
+    Scenario scenario = field(grid_of(16), 1);
+    for (TrueTime at = 0s; at < 48min; at += 8min) {
+        add_load(scenario, {node(1)}, 1, at + 1s, at + 2s);
+        add_fault(scenario, FaultKind::partition, {node(16)}, at, at + 7min);
+    }
+    const std::vector<Heal> heals = play(scenario, 48min).heals;
+    ASSERT_EQ(heals.size(), 6U);
+    EXPECT_LE(std::ranges::max(heals, {}, &Heal::catch_up).catch_up, 5);
+}
+
 TEST(CatchUpStory, ARegionGetsFiftyCommandsWithinFiveSeconds) {
     const Heal heal = heal_after(FaultKind::partition, relays_near(incident_field(), west_edge, 20), 10s, 5s);
     EXPECT_GE(heal.backlog, 30);

@@ -1,4 +1,6 @@
 // Units are revoked, and the mesh's key changes, while it runs.
+#include <ranges>
+
 #include "core/wire/frame_cipher.h"
 #include "core/wire/key_answer.h"
 #include "sim/simulated_register.h"
@@ -181,6 +183,36 @@ TEST(RevocationStory, HellosUnderAnOldKeyAreAnsweredEverMoreRarely) {
     }
     // Each of four nodes may answer 38 times in those ten minutes, if it overhears none of the others.
     EXPECT_THAT(answers, testing::AllOf(testing::Gt(10), testing::Le(4 * 38)));
+}
+
+TEST(RevocationStory, AnAnswerThatBringsNoReplyIsRepeatedForAMoment) {
+    Scenario scenario = field(yard_of(6), 2);
+    scenario.radio.loss_min = scenario.radio.loss_max = 0;
+    Story story{scenario, {.spares = {{node(6), {0, 0}}}}};
+    Mesh& mesh = story.mesh;
+    mesh.crash(node(4));
+    story.revoke({node(6)});
+    mesh.run_for(10s);
+    std::map<Station, int> answers;
+    mesh.on_air = [&](const AirRecord& air) { answers[air.sender] += read_key_answer(air.frame) ? 1 : 0; };
+    FrameCipher stranger{MeshKey{7}};
+    mesh.transmit(spare_node(0), stranger.seal({node(4), BootId{1}}, LabelForm::full, Bytes(4)));
+    mesh.run_for(30s);
+    EXPECT_THAT(std::ranges::max(answers | std::views::values),
+                testing::AllOf(testing::Ge(2), testing::Le(4)));
+}
+
+TEST(RevocationStory, ARevokedUnitThatStaysOnSoonStopsCalling) {
+    Story story{field(yard_of(6), 2)};
+    Mesh& mesh = story.mesh;
+    story.revoke({node(6)});
+    mesh.run_for(10min);
+    int hellos = 0;
+    mesh.on_air = [&](const AirRecord& air) {
+        hellos += air.sender == mesh.station_of(node(6)) && air.purpose == Purpose::hello ? 1 : 0;
+    };
+    mesh.run_for(5min);
+    EXPECT_LE(hellos, 30);
 }
 
 TEST(RevocationStory, ANodeIsAnsweredAmongMoreAskersThanItsNeighboursCanList) {

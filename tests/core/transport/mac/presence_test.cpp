@@ -234,6 +234,19 @@ TEST(Presence, ANodeThatAllHearAndThatHearsFewIsGreetedOnlyNowAndThen) {
     EXPECT_LE(greetings, 30);
 }
 
+TEST(Presence, ANodeThatHearsNothingKeepsCallingAndItsNeighboursStopGreetingIt) {
+    bool is_deaf = false;
+    Field field{3, [&](int /*sender*/, int listener) { return !is_deaf || listener != 0; }};
+    field.run_for(settling);
+    is_deaf = true;
+    field.run_for(20min);
+    const int calls = field.members[0].hellos;
+    const int greetings = field.members[1].hellos;
+    field.run_for(5min);
+    EXPECT_GE(field.members[0].hellos - calls, 150);
+    EXPECT_LE(field.members[1].hellos - greetings, 15);
+}
+
 TEST(Presence, InADenseYardEveryoneOwnsASlot) {
     Field field{25, in_a_yard};
     field.run_for(settling);

@@ -380,6 +380,16 @@ struct LaggingNode {
     Repair repair{node.context(now)};
 };
 
+TEST(CatchUp, AnyLagIsACutAfterASilenceThatOutlastsTheRows) {
+    const auto asks_after = [](Duration silence) {
+        LaggingNode deaf;
+        deaf.now += silence;
+        return deaf.asks_within(1s, 1, 0);
+    };
+    EXPECT_TRUE(asks_after(20s));
+    EXPECT_FALSE(asks_after(8s));
+}
+
 TEST(CatchUp, ABurstAfterALullIsNoCutIfTheRowsNameAllThatIsMissing) {
     EXPECT_FALSE(LaggingNode{}.asks_within(2s, 25, 30));
     EXPECT_TRUE(LaggingNode{}.asks_within(2s, 25, 3));
