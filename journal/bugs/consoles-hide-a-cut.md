@@ -27,8 +27,10 @@ Live commands take their share of either. Each limit is the backlog divided by w
 | `power-cuts` | 330, at wiped nodes | 79 | 4.2 s | 19 s |
 | `cut-at-peak` | 180, in a region | 20 while the peak lasts, then 47 | 5 s | 8.4 s |
 | `cut-long` | 870, in a region | 47 | 19 s | 44 s |
+| `OpenBug.AfterAShortCutAtThePeak…` | 300, in a region | 20, or 50 if the consoles stop | 6 to 15 s | 13 s |
+| `OpenBug.ARegionCatchesUp…AfterALongCut` | 600, in a region | 40 | 15 s | 35 s |
 
-So `cut-long` is out of the channel's reach, and `cut-at-peak` at its edge.
+So the last three are out of the channel's reach, and `cut-at-peak` at its edge. A region gets about 20 missed commands a second.
 
 ## After a power cut
 
@@ -44,9 +46,7 @@ In `power-cuts`, the 20 wiped nodes boot at 90 s, and the order resumes at 114 s
 The last one sets the figure with or without the rule. It sent only about one request in two seconds, which was not traced.
 
 No cure was tried. The rule prevents a wrong answer and the quorum's waits a fork, so 5 s is out of reach for a wiped node while both stand.
-What could be won is the 4 to 11 s from the order's resuming until most such nodes deliver: the rule needs only proof that the order works, and being current proves more.
+On 100 nodes, 18 wiped relays delivered 2.1 to 6.5 s after the new view reached them, eleven of them within 3 s. That is the 3.2 s by which a stamp can lead the time at a view's start.
+A commit point within that lead may have been stamped before the node booted, so it proves nothing, and the wait stays. What delays the others was not traced.
 
-## In an idle mesh
-
-No cure was tried. Within the idle bound of 0.1 frames a node a second, the two ends of a single link send one frame in 5 s between them, and three in ten are lost.
-To cross a healed cut within 5 s, a node would have to call every second or two for a lost neighbour, for as long as a cut may last. It cannot tell that neighbour from a burnt one.
+An idle mesh has [a page of its own](idle-relay-misses-the-heal.md), and so has [a change of key](lost-key-answer-is-not-repeated.md).

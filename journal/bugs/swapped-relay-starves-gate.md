@@ -27,4 +27,8 @@ Each errand or pause costs the relay's own refill 3 to 10 s, and an errand that 
 Behind three new relays in a row, the gate takes 13 to 38 s on twelve seeds, with 2,000 entries or 6,000. The story's 25 s had held only by its seed, and missed on about half of 24.
 Each relay hears the one behind it only every few seconds. Pausing its own refill at the first request that it hears gained nothing (12 to 34 s), and was taken out. That limit now stands as an open bug, and the plain story allows 25 s for each relay.
 
+The channel could carry those ten commands and a checkpoint over four hops in about 1 s. On eight seeds, the checkpoint reached the gate after 1.5 to 23 s, and the commands 9 to 15 s later.
+In that second part the air was mostly quiet. A relay starts an errand only at a second request, requests come every 2 s by then, and the three relays wait one after another.
+To start at the first request would make every emptied node run errands for neighbours that others are already serving. It was not tried, and would leave the first part as it is.
+
 Tests: `ErrandStory.*` and `ErrandsTest.*`.
