@@ -106,6 +106,11 @@ void require_pause(const nlohmann::json& status) {
     if (status.at("pause").is_null()) {
         throw InputError("this node's mesh is not paused, and needs no order to go on");
     }
+    if (status.at("halted") == true) {
+        throw InputError(
+            "this node has halted, so its log and its voters may not be the mesh's, and no order to go on "
+            "mends that: ask a node that has not halted");
+    }
 }
 
 void check_choice(const GoOnOptions& options, const nlohmann::json& status) {
@@ -121,11 +126,10 @@ void check_choice(const GoOnOptions& options, const nlohmann::json& status) {
                                          fmt::underlying(node), listed(voters)));
         }
     }
-    if (gone_voters(options, status).size() == voters.size() &&
-        (status.at("first_index") > 1 || status.at("halted") == true)) {
+    if (gone_voters(options, status).size() == voters.size() && status.at("first_index") > 1) {
         throw InputError(
-            "this node would become the only voter, and cannot, since it started at the present or has "
-            "halted: ask a node that has the whole log");
+            "this node would become the only voter, and cannot, since it started at the present: "
+            "ask a node that has the whole log");
     }
     if (waits_for_voters(status) && can_fork(options.gone, status) && !can_fork({}, status)) {
         const std::vector<NodeId> missing = missing_voters(status);

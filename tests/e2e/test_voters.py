@@ -89,6 +89,33 @@ def test_an_emptied_unit_that_first_hears_a_lost_one_delivers_only_the_log_that_
     assert emptied.texts(2) == ["before", "after"]
 
 
+def test_go_on_calls_nothing_safe_at_a_node_that_has_halted(make_mesh, cli, tmp_path):
+    mesh = make_mesh(consoles=1, relays=10)
+    mesh.start()
+    console = mesh.consoles[0]
+    voters = console.status()["voters"]
+    witness = next(relay for relay in mesh.relays if relay.id not in voters)
+    others = [node for node in mesh.nodes if node is not witness]
+    for node in others:
+        node.kill()
+        shutil.copytree(node.data, tmp_path / f"backup-{node.id}")
+    for node in others:
+        node.start()
+    console.send(b"forgotten")
+    assert witness.texts(1) == ["forgotten"]
+    for node in mesh.nodes:
+        node.kill()
+    for node in others:
+        shutil.rmtree(node.data)
+        shutil.copytree(tmp_path / f"backup-{node.id}", node.data)
+        node.start()
+    console.send(b"kept")
+    witness.start()
+    eventually(lambda: witness.status()["halted"])
+    refusal = cli("go-on", "--data", witness.data, "--gone", witness.status()["voters"][0], code=2)
+    assert "has halted" in refusal.stderr
+
+
 def test_go_on_discards_no_running_voters_at_a_node_that_has_just_started(make_mesh, cli):
     mesh = make_mesh(consoles=1, relays=10)
     mesh.start()
