@@ -9,7 +9,9 @@ The leap now depends on the decision's hash, so orders at two sides of a cut giv
 
 **Rejected.** Demanding equal tips before an earlier leap: a sound unit that was off through two orders would have to be emptied.
 
-**Cost.** About 30 bytes for each order, and 4 for each console, in a whole checkpoint. Full labels are up to two bytes longer still after an order. A unit that missed over eight must be emptied. About one in a hundred pairs of rival orders lead to numbers within 50,000 of each other; the nodes where those sides meet then halt, as at any fork.
+**Cost.** About 30 bytes for each order, and 4 for each console, in a whole checkpoint. Full labels are up to two bytes longer still after an order. A unit that missed over eight must be emptied. Rival orders may lead to numbers within 50,000 of each other; the nodes where those sides meet then halt, as at any fork.
+
+**Later.** That hit 1 pair in 172. The leap's spread is now 16 times as wide, which makes it about 1 in 2,700, costs another byte in full labels, and leaves numbers for about 200 orders. It cannot be none: two sides that hear nothing of each other choose among 86,000 such ranges. A range for each node id was rejected, since one stand-in could then make the very same number twice.
 
 **Tests.** `OrderHistories.ASecondOrderToGoOnKeepsOutWhatTheFirstDid`, `Histories.*`, `GoOnStory.OrdersAtBothSidesOfACut…` and `TwoStandIns`.
 

@@ -35,6 +35,30 @@ TEST_F(Histories, AShorterLogOfTheEndedViewFollowsOnlyIfEachOfItsCommandsWasKept
     EXPECT_FALSE(is_followed());
 }
 
+TEST_F(Histories, FewerThanOneInAThousandPairsOfRivalOrdersPassForOneHistory) {
+    std::vector<ViewNumber> numbers;
+    for (Stamp length = 0; length < 1000; ++length) {
+        numbers.push_back(number_after(ours.view, {.length = length, .goes_on = true}));
+    }
+    std::size_t pairs = 0;
+    std::size_t mistaken = 0;
+    for (std::size_t one = 0; one < numbers.size(); ++one) {
+        for (std::size_t other = 0; other < one; ++other, ++pairs) {
+            mistaken += are_of_two_histories(numbers[one], numbers[other]) ? 0 : 1;
+        }
+    }
+    EXPECT_LT(1000 * mistaken, pairs);
+}
+
+TEST_F(Histories, TheNumbersLastForTwoHundredOrders) {
+    View view = ours.view;
+    for (Stamp order = 0; order < 200; ++order) {
+        const ViewNumber next = number_after(view, {.length = order, .goes_on = true});
+        ASSERT_TRUE(is_left_behind(view.number, next)) << order;
+        view.number = next;
+    }
+}
+
 TEST_F(Histories, AnEarlierViewFollowsAndALaterOneOnlyWithTheSameLog) {
     ours.view.number = 6;
     EXPECT_TRUE(is_followed());
