@@ -20,6 +20,15 @@ That left a lost unit that has not heard the mesh, and cannot know.
 
 **Third fix.** A node whose records were damaged rejoined as a wiped one, but its folder counted as having seen the order work. The record `rejoining` now says otherwise, across restarts. Such a node also kept its outcomes, which name indexes, and told them for the new history's commands. It now drops them, as a wiped one does. So an outcome that had not reached its console is lost with the damage.
 
-**Left.** [A unit that kept its disk](sleeper-takes-given-up-commands.md). And, found by the second tester of the order, an order to go on that 3b5eb44 carried out: it left no mark in any view, so both sides pass for one history, as after a fork by old disks. An emptied unit then keeps the log that it heard first, and halts where it meets the other. This was not tried. A cure must keep a provisional tip out of hellos, and start over on every path that finds a fork; the lost unit itself would still halt its neighbours. Expected to fail: `OpenBugAnEmptiedUnitThatFirstHears…`.
+**Fourth fix.** The second tester of the order found that an order to go on which 3b5eb44 carried out left no mark in any view, so both sides pass for one history, as after a fork by old disks. An emptied unit kept the log that it heard first, and halted itself and its neighbours. If that log was the shorter, it could even deliver it, once it saw the mesh's order work.
+A provisional log now starts over at any later view that it does not fit, and at any leap if it has halted. At other leaps its entries become a copy, which the next entry proves or rejects. Neighbours that had halted for its old tip resume when they hear the new one.
 
-**Tests.** `GivenUpHistory.*`, `ProvisionalLog.*`, `HistoryChange.ARefillMixesIn…`, `test_an_emptied_unit_that_first_hears_a_lost_one…`, `CatchUp.ANodeThatHearsItWasLeftBehind…` and `ANodeServesAgain…`. The fault search now brings destroyed voters back.
+**Rejected.** Keeping a provisional tip out of hellos: a halted neighbour resumes only on hearing that tip, and the order may need that neighbour.
+
+**Cost.** After a second leap, an emptied unit serves its entries again only once the next has come. A rejected copy raises its alarm.
+
+**Two leads, both true.** A unit that started at the present beside a lost one told of a first index, and lowered it on starting over, so a reader that began there missed commands. It now tells of a late start only once it has seen the order work. In a successor, given-up entries that waited behind the inherited gap outlived the start-over. They are dropped.
+
+**Left.** [A unit that kept its disk](sleeper-takes-given-up-commands.md). And an unmarked fork whose lost side reached a later view than the mesh has. The emptied unit would have to go back to a lower view number, [which no node can](needless-go-on-strands-relays.md), and until it sees the mesh's order work, a later view is just what a mesh with old disks must follow. Expected to fail: `ForkAndALaterView.OpenBug…`.
+
+**Tests.** `GivenUpHistory.*`, `ProvisionalLog.*`, `ForkAndAnEmptiedUnit.*`, `HistoryChange.ARefillMixesIn…`, `test_an_emptied_unit_that_first_hears_a_lost_one…`, `CatchUp.ANodeThatHearsItWasLeftBehind…` and `ANodeServesAgain…`. The fault search now brings destroyed voters back.

@@ -10,4 +10,6 @@
 
 **A regression,** which the tester of these fixes found: after `go-on`, a copy of the longer, given-up log stayed the newest index, and the siren waited for it. A node that has caught up now goes by the mesh alone.
 
+**With every node's journal cut,** a later run gave exports of "0, of at least 10" with code 4, and a mesh that stays in `founding`. That is right: ten more entries had been delivered and were on no disk, so any order that went on from the ten would give their indexes out again.
+
 **Tests.** `test_a_folder_that_was_mended_out_of_reach_exports_nothing_as_whole` and `test_a_copy_that_the_mesh_gave_up_is_not_missed_once_the_node_has_caught_up`.

@@ -11,6 +11,12 @@ The leap stays, since the old bug stopped a whole mesh after a rightful `go-on`,
 
 **Found on the way.** A lone relay stays in the view that the order made, and so goes on offering that decision. A running mesh in the ended view kept it as its own, though it could not apply it, and could then never end that view. It now refuses such a decision.
 
-**Left.** The relays do not rejoin by themselves, and that was not tried. They would have to go back to a lower view number, which frames, notices and votes all rely on never happening. They must be emptied together. Expected to fail: `OpenBugTheRelaysRejoinByThemselves`.
+**Left.** The relays do not rejoin by themselves, since that takes a guess.
+
+- **Bug.** The order was needless, and the old view's majority runs on.
+- **Twin.** The order was rightful. The relays took a console in, which had a command accepted and left. The lost majority is then switched on again, and runs on.
+
+A relay that lags, or the far side, hears the same in both: two histories that both work. Only the operator knows which was chosen. If the mesh leapt over the relays' view, it would undo the twin's order, and lose that command.
+The relays could agree by Paxos that their history is empty, and give it up. But each would then go back to a lower view number, which frames, notices and votes all rely on never happening. That was not built. They must be emptied together. Expected to fail: `OpenBugTheRelaysRejoinByThemselves`.
 
 **Tests.** `NeedlessGoOn.*`.

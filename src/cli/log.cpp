@@ -144,7 +144,8 @@ ExitCode start_at_present(const LateStartOptions& options, Output& output) {
     }
     output.result(
         {{"start_at_present", true}},
-        "If this node lacks any entry, it starts at the present. `emberline status` shows its first index.");
+        "If this node lacks any entry, it starts at the present. `emberline status` shows its first index "
+        "once it has caught up.");
     return ExitCode::ok;
 }
 

@@ -208,8 +208,8 @@ std::string summarise(const NodeStatus& status) {
 void describe_node(const NodeFacts& facts, NodeStatus& status) {
     const Log& log = facts.log;
     const OrderStatus& order = facts.order;
-    status.first_index = log.first_index();
-    status.delivered = log.delivered();
+    status.first_index = log.readable().first;
+    status.delivered = log.readable().last;
     status.halted = log.is_halted();
     status.tip = log.tip();
     // The mesh may have given a copy's end up.

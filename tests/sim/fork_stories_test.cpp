@@ -1,9 +1,22 @@
 // More voters come back with old disks than the order bears, so two logs of one history differ.
+#include <fmt/core.h>
+
 #include "sim/stories.h"
 #include "support/open_bug.h"
 
 namespace emberline {
 namespace {
+
+// What each side does besides its one command.
+struct Sides {
+    LogIndex more_forgotten = 0;
+    LogIndex more_kept = 0;
+    int views_forgotten = 0;
+
+    friend std::ostream& operator<<(std::ostream& out, const Sides& sides) {
+        return out << sides.more_forgotten << '_' << sides.more_kept << '_' << sides.views_forgotten;
+    }
+};
 
 // A gate has done "open" on the side that is forgotten. The rest give its index to "close".
 class ForkByOldDisks : public testing::Test {
@@ -30,6 +43,12 @@ protected:
         mesh.call(gate, [&](Node& target, Instant now) {
             ASSERT_TRUE(target.report_outcome(now, kept + 1, Outcome::failed, "jammed"));
         });
+        send(node(2), sides.more_forgotten);
+        for (int view = 0; view < sides.views_forgotten; ++view) {
+            mesh.crash(node(2));
+            mesh.boot(node(2));
+            send(node(2), 1);
+        }
         mesh.run_for(5s);
         std::ranges::for_each(apart, [&](NodeId one) { mesh.crash(one); });
         for (const auto& [voter, backup] : backups) {
@@ -44,8 +63,18 @@ protected:
         mesh.run_for(90s);
         mesh.submit(node(1), {.payload = {'c'}, .targets = {gate}});
         ASSERT_TRUE(mesh.run_until([&] { return mesh.delivered_count(node(1)) == kept + 1; }, 90s));
+        send(node(1), sides.more_kept);
     }
 
+    void send(NodeId console, LogIndex count) {
+        for (; count > 0; --count) {
+            const Mesh::Label command = mesh.submit(console, fmt::format("at {}", mesh.now().count()));
+            ASSERT_TRUE(
+                mesh.run_until([&] { return mesh.submitted().at(command).accepted_at.has_value(); }, 90s));
+        }
+    }
+
+    Sides sides;
     Mesh mesh{field(yard_of(24), 2)};
     NodeId gate{};
 };
@@ -62,20 +91,47 @@ TEST_F(ForkByOldDisks, NoReceiptCrossesIt) {
 }
 
 // No view marks the two sides, and neither does one after an order to go on of an earlier release.
-TEST_F(ForkByOldDisks, OpenBugAnEmptiedUnitThatFirstHearsTheOtherSideEndsInTheMesh) {
-    const NodeId emptied = mesh.running().back();
-    mesh.crash(emptied);
-    mesh.act(ActionKind::wipe_disk, emptied);
-    mesh.cut(FaultKind::partition, {gate, emptied});
-    mesh.boot(gate);
-    mesh.boot(emptied);
-    mesh.run_for(60s);
-    ASSERT_EQ(mesh.status(emptied).tip, mesh.status(gate).tip);
-    mesh.crash(gate);
-    mesh.heal();
+class ForkAndAnEmptiedUnit : public ForkByOldDisks, public testing::WithParamInterface<Sides> {
+protected:
+    void SetUp() override {
+        sides = GetParam();
+        ForkByOldDisks::SetUp();
+        emptied = mesh.running().back();
+        mesh.crash(emptied);
+        mesh.act(ActionKind::wipe_disk, emptied);
+        mesh.cut(FaultKind::partition, {gate, emptied});
+        mesh.boot(gate);
+        mesh.boot(emptied);
+        mesh.run_for(60s);
+        ASSERT_EQ(mesh.status(emptied).tip, mesh.status(gate).tip);
+        mesh.crash(gate);
+        mesh.heal();
+    }
+
+    NodeId emptied{};
+};
+
+TEST_P(ForkAndAnEmptiedUnit, ThatFirstHearsTheOtherSideEndsInTheMesh) {
     mesh.run_for(90s);
-    expect_open_bug([&] { EXPECT_EQ(mesh.status(emptied).tip, mesh.status(node(1)).tip); });
+    EXPECT_EQ(mesh.status(emptied).tip, mesh.status(node(1)).tip);
+    EXPECT_EQ(demand_progress(mesh, mesh.running(), 90s, {}), std::nullopt);
+    EXPECT_EQ(mesh.delivered(emptied), mesh.delivered(node(1)));
 }
+
+INSTANTIATE_TEST_SUITE_P(ForkByOldDisks, ForkAndAnEmptiedUnit,
+                         testing::Values(Sides{}, Sides{.more_forgotten = 5}, Sides{.more_kept = 5}));
+
+class ForkAndALaterView : public ForkAndAnEmptiedUnit {};
+
+// It would have to go back to an earlier view.
+TEST_P(ForkAndALaterView, OpenBugAnEmptiedUnitThatFirstHearsTheOtherSideEndsInTheMesh) {
+    ASSERT_GT(mesh.status(emptied).view, mesh.status(node(1)).view);
+    const LogPosition kept = mesh.status(node(1)).tip;
+    mesh.run_for(90s);
+    expect_open_bug([&] { EXPECT_EQ(mesh.status(emptied).tip, kept); });
+}
+
+INSTANTIATE_TEST_SUITE_P(ForkByOldDisks, ForkAndALaterView, testing::Values(Sides{.views_forgotten = 5}));
 
 }  // namespace
 }  // namespace emberline

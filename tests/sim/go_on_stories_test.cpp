@@ -452,7 +452,11 @@ TEST_F(GivenUpHistory, AlsoIfItStartsAtThePresent) {
     mislead(lost[1]);
     mesh.call(lost[1], [](Node& relay, Instant now) { relay.start_at_present(now); });
     mesh.run_for(60s);
-    ASSERT_EQ(mesh.status(lost[1]).first_index, mesh.status(lost[0]).tip.index + 1);
+    ASSERT_EQ(mesh.status(lost[1]).tip, mesh.status(lost[0]).tip);
+    ASSERT_EQ(mesh.status(lost[1]).entries_refilled + mesh.status(lost[1]).entries_missing, 0U);
+    // A reader that began past the lost unit's tip would miss the mesh's next commands.
+    EXPECT_EQ(mesh.status(lost[1]).first_index, 1U);
+    EXPECT_EQ(mesh.status(lost[1]).delivered, 0U);
     mesh.heal();
     expect_in_the_mesh(lost[1]);
     EXPECT_GT(mesh.status(lost[1]).first_index, 1U);

@@ -57,6 +57,21 @@ void GapFiller::advance() {
     }
 }
 
+void GapFiller::doubt_after(LogIndex index) {
+    waiting_.erase(waiting_.upper_bound(index), waiting_.end());
+    last_mismatch_ = 0;
+    const LogState& state = entry_store_.state();
+    const LogIndex end = state.gaps.empty() ? state.tip.index : state.gaps.ranges().front().first - 1;
+    if (const std::optional<LogHash> hash =
+            end > index && !copy_ ? entry_store_.hash_at(end) : std::nullopt) {
+        copy_ = {end, *hash};
+        copy_tried_through_ = 0;
+        copy_rejected_ = false;
+        writes_.put(log_copy_key, encode_position(*copy_));
+        entry_store_.change().gaps.add({index + 1, end});
+    }
+}
+
 void GapFiller::try_copy() {
     if (!copy_ || gap_past_copy()) {
         return;

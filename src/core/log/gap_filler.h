@@ -21,6 +21,10 @@ public:
     // Uses whatever a change in the gaps has made usable.
     void advance();
 
+    // Entries past this index may be of another history than the tip is. Those that wait are dropped, and
+    // those that follow it with no gap become a copy.
+    void doubt_after(LogIndex index);
+
     // The last entry that this node knows to exist. A copy may reach past the tip.
     [[nodiscard]] LogIndex newest_known() const;
     [[nodiscard]] std::uint64_t entries_refilled() const { return entries_refilled_; }

@@ -61,6 +61,8 @@ public:
     [[nodiscard]] const LogState& state() const { return entry_store_.state(); }
     [[nodiscard]] LogIndex first_index() const { return state().base.index + 1; }
     [[nodiscard]] LogIndex delivered() const { return delivered_; }
+    // Those two, as applications are told them. A provisional log may yet take a late start back.
+    [[nodiscard]] IndexRange readable() const;
     [[nodiscard]] bool is_halted() const override { return state().fork.has_value(); }
     // Entries from this index on were all ordered here, in this boot.
     [[nodiscard]] LogIndex first_live() const { return first_live_; }

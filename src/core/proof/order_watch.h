@@ -17,7 +17,10 @@ public:
     void look(Instant now, bool hears_mesh);
 
     // These two speak of the orders before the end of the delivered log.
-    [[nodiscard]] bool may_lack_some() const { return log_.state().base.index > known_through_; }
+    [[nodiscard]] bool may_lack_some() const {
+        const LogIndex skipped = log_.state().base.index;  // it may fall, when a provisional log starts over
+        return skipped > 0 && skipped != known_through_;
+    }
     [[nodiscard]] bool lacks_some() const { return may_lack_some() && orders_.count() < key_; }
     // It knows every order that the mesh had when this node last heard of it.
     [[nodiscard]] bool is_abreast() const;
