@@ -1,9 +1,14 @@
-# A console that started at the present hears no outcome of its earlier commands (open)
+# A console that started at the present heard no outcome of its earlier commands
 
-**Found by** the tester of the fixes to receipts. The receipt stays `delivered` though the target has reported.
+**Found by** the tester of the fixes to receipts. The receipt stayed `delivered` though the target had reported.
 
-**Cause.** A receipt now carries a mark of its entry's hash, so that none crosses a fork, and such a console has given that hash up. It is a regression, kept because a false `done` is worse.
+**Cause.** A receipt carries a mark of its entry's hash, so that none crosses a fork, and such a console had given that entry up.
 
-**Not fixed, and nothing has been tried.** The console could keep the mark with each command.
+**Fix.** The entry is still on its disk, and the console checks the mark there if its book has a command at that index and stamp. So no record changes, and commands of an earlier release are covered.
+That alone was too little: a flooded sheet has one mark, of its last entry, which may be one that the console never had. So a request says which entries are skipped, and the target answers with a sheet that ends there.
 
-**Test.** `ReceiptStory.OpenBugAConsoleThatStartedAtThePresent…`, expected to fail.
+**Cost.** 6 bytes on such a request, and a second flood that puts the target's newest sheet back.
+
+**Left.** A command whose entry the console never saw has no index, and its receipts stay `unknown`, as in both releases.
+
+**Tests.** `ReceiptsAtThePresent.*`, `ReceiptHistory.AfterAStartAtThePresent…`.

@@ -8,6 +8,6 @@
 
 **Rejected.** Silencing halted nodes: the gate floods its last sheet at boot, before anyone halts.
 
-**Cost.** Two bytes a receipt. A console takes a sheet only when it has the sheet's last entry, and never if it has skipped that. A sheet that an earlier release saved has no hash, so the console asks again. One false receipt in 65,535 still passes.
+**Cost.** Two bytes a receipt. A console takes a sheet only when it has the sheet's last entry, or [had it](no-receipt-after-start-at-present.md). A sheet that an earlier release saved has no hash, so the console asks again. One false receipt in 65,535 still passes.
 
 **Tests.** `ForkByOldDisks.NoReceiptCrossesIt`, `ReceiptHistory.AConsoleTakesOnly…`.

@@ -1,7 +1,6 @@
 // More receipts than the air can carry, on a field large enough for them to circle.
 #include "sim/stories.h"
 #include "sim/swarm/draw.h"
-#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -65,30 +64,67 @@ TEST(ReceiptStory, AConsoleThatWasOffHearsFromMoreMembersThanTheMeshKeepsReceipt
     });
 }
 
-TEST(ReceiptStory, OpenBugAConsoleThatStartedAtThePresentHearsTheOutcomeOfAnEarlierCommand) {
+// Console 2 sends entry 1 to a gate, and is off while the log grows.
+class ReceiptsAtThePresent : public testing::Test {
+protected:
+    ReceiptsAtThePresent() {
+        warm_up(mesh);
+        mesh.submit(node(2), {.payload = {1}, .targets = {gate}});
+        mesh.run_for(20s);
+        mesh.crash(node(2));
+    }
+
+    void grow_log(int entries) {
+        for (int count = 0; count < entries; ++count) {
+            mesh.submit(node(1), {.payload = Bytes(200, 1)});
+            mesh.run_for(100ms);
+        }
+    }
+
+    void return_at_the_present() {
+        mesh.boot(node(2));
+        ASSERT_TRUE(mesh.run_until(
+            [&] {
+                mesh.call(node(2), [](Node& late, Instant now) { std::ignore = late.start_at_present(now); });
+                return mesh.status(node(2)).first_index > 1500;
+            },
+            60s));
+    }
+
+    void report_done() {
+        mesh.call(gate, [](Node& at, Instant now) { ASSERT_TRUE(at.report_outcome(now, 1, Outcome::done)); });
+    }
+
+    ReceiptState receipt() {
+        ReceiptState state{};
+        mesh.call(node(2), [&](Node& console, Instant) {
+            state = console.commands(1).at(0).progress.receipts.at(0).state;
+        });
+        return state;
+    }
+
     const NodeId gate = node(9);
     Mesh mesh{field(grid_of(9), 2)};
-    warm_up(mesh);
-    mesh.submit(node(2), {.payload = {1}, .targets = {gate}});
+};
+
+TEST_F(ReceiptsAtThePresent, AConsoleHearsTheOutcomeOfAnEarlierCommand) {
+    grow_log(1500);
+    return_at_the_present();
+    mesh.run_for(10s);
+    report_done();
+    mesh.run_for(10s);
+    EXPECT_EQ(receipt(), ReceiptState::done);
+}
+
+TEST_F(ReceiptsAtThePresent, AlsoIfTheTargetsSheetEndsWithAnEntryThatTheConsoleNeverHad) {
+    grow_log(1400);
+    mesh.submit(node(1), {.payload = {2}, .targets = {gate}});
     mesh.run_for(20s);
-    mesh.crash(node(2));
-    for (int count = 0; count < 1500; ++count) {
-        mesh.submit(node(1), {.payload = Bytes(200, 1)});
-        mesh.run_for(100ms);
-    }
-    mesh.boot(node(2));
-    ASSERT_TRUE(mesh.run_until(
-        [&] {
-            mesh.call(node(2), [](Node& late, Instant now) { std::ignore = late.start_at_present(now); });
-            return mesh.status(node(2)).first_index > 2;
-        },
-        60s));
-    mesh.call(gate, [](Node& at, Instant now) { ASSERT_TRUE(at.report_outcome(now, 1, Outcome::done)); });
-    mesh.run_for(5min);
-    mesh.call(node(2), [](Node& console, Instant) {
-        const ReceiptState state = console.commands(1).at(0).progress.receipts.at(0).state;
-        expect_open_bug([&] { EXPECT_EQ(state, ReceiptState::done); });
-    });
+    report_done();
+    grow_log(100);
+    return_at_the_present();
+    mesh.run_for(2min);
+    EXPECT_EQ(receipt(), ReceiptState::done);
 }
 
 TEST(ReceiptStory, TheReceiptsOfAZoneLeaveTheAirToTwentyCommandsASecond) {

@@ -300,8 +300,8 @@ ReceiptRequest Console::open_receipts() {
             const ReceiptState last =
                 progress.verdict == Verdict::overridden ? ReceiptState::delivered : ReceiptState::done;
             if (progress.index && receipt.state < last && receipt.target != no_node) {
-                open.push_back(
-                    {receipt.target, *progress.index, receipt.state == ReceiptState::delivered, spread});
+                open.push_back({receipt.target, *progress.index, receipt.state == ReceiptState::delivered,
+                                spread, *progress.index <= log_.state.base.index});
             }
         }
     }

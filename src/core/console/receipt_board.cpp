@@ -1,5 +1,7 @@
 #include "core/console/receipt_board.h"
 
+#include <bitset>
+
 #include "core/log/command_body.h"
 
 namespace emberline {
@@ -12,6 +14,7 @@ NoticeKey request_key_of(NodeId console) {
 
 constexpr unsigned age_order = 8;
 constexpr unsigned boot_tag_bits = 8 * sizeof(BootTag);
+constexpr unsigned skipped_flags_bits = request_receipts_max;  // they end a request, if any is set
 
 std::optional<ReceiptRequest> read_request(const Notice& notice) {
     const LogIndex ceiling = notice.version / receipt_versions_per_index;
@@ -20,6 +23,12 @@ std::optional<ReceiptRequest> read_request(const Notice& notice) {
     for (OpenReceipt& open : request) {
         open = {static_cast<NodeId>(in.bits(node_bits)), ceiling - in.number_up_to(ceiling, age_order),
                 in.flag()};
+    }
+    if (in.bits_left() >= skipped_flags_bits) {
+        const std::bitset<request_receipts_max> skipped{in.bits(skipped_flags_bits)};
+        for (std::size_t place = 0; place < request.size(); ++place) {
+            request[place].skipped = skipped[place];
+        }
     }
     if (!in.ok() || !in.rest().empty() || ceiling > log_index_max ||
         notice.key != request_key_of(notice.key.author)) {
@@ -102,6 +111,13 @@ void ReceiptBoard::post_request(NodeId console, const ReceiptRequest& request) {
         out.bits(static_cast<std::uint64_t>(open.target), node_bits);
         out.number(notice.version / receipt_versions_per_index - open.index, age_order);
         out.flag(open.delivered);
+    }
+    std::bitset<request_receipts_max> skipped;
+    for (std::size_t place = 0; place < request.size(); ++place) {
+        skipped[place] = request[place].skipped;
+    }
+    if (skipped.any()) {
+        out.bits(skipped.to_ullong(), skipped_flags_bits);
     }
     notice.body = std::move(out).take();
     keep(notice);

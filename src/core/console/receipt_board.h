@@ -23,6 +23,7 @@ struct OpenReceipt {
     LogIndex index = 0;
     bool delivered = false;  // only the outcome is lacking
     Duration spread{};       // how long its target may hold it back. Not on the air
+    bool skipped = false;    // its console started at the present, and knows few hashes from there on
     bool operator==(const OpenReceipt&) const = default;
 };
 using ReceiptRequest = std::vector<OpenReceipt>;

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "core/console/command_book.h"
 #include "core/console/receipt_sheet.h"
 #include "core/log/log.h"
 #include "core/log/target_receipt.h"
@@ -20,8 +21,10 @@ public:
 
     void add(const TargetReceipt& receipt);
     void add(NodeId target, ReceiptSheet sheet);
-    // Those that the log can explain by now, each as its target's sheet.
-    [[nodiscard]] std::vector<std::pair<NodeId, ReceiptSheet>> take(Log& log);
+    // Those that the log can explain by now, each as its target's sheet. Of the entries that a start at the
+    // present gave up, it can explain those in the `book`.
+    [[nodiscard]] std::vector<std::pair<NodeId, ReceiptSheet>> take(Log& log,
+                                                                    const CommandBook* book = nullptr);
 
 private:
     std::deque<TargetReceipt> waiting_;

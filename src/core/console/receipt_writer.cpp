@@ -231,7 +231,7 @@ void ReceiptWriter::hear_request(Instant now, const ReceiptRequest& request, con
     const bool is_trusted = flooded.minds_zones || !rosters_may_differ();
     for (const OpenReceipt& open : request) {
         const ReceiptState told =
-            std::max(is_trusted ? receipt_for(flooded, open.index) : ReceiptState::unknown,
+            std::max(is_trusted && !open.skipped ? receipt_for(flooded, open.index) : ReceiptState::unknown,
                      open.delivered ? ReceiptState::delivered : ReceiptState::unknown);
         if (open.target != self_.id) {
             continue;
@@ -252,7 +252,11 @@ void ReceiptWriter::hear_request(Instant now, const ReceiptRequest& request, con
         if (receipt_for(known_, open.index) <= told) {
             continue;
         }
-        unposted_ = std::max(unposted_, static_cast<std::size_t>(outcomes.end() - asked));
+        if (open.skipped) {
+            skipped_asked_ = std::max(skipped_asked_, open.index);
+        } else {
+            unposted_ = std::max(unposted_, static_cast<std::size_t>(outcomes.end() - asked));
+        }
         has_news_ = must_flood_ = true;
         schedule(now);
     }
@@ -287,8 +291,21 @@ LogIndex ReceiptWriter::first_vouched(LogIndex through) {
     return first;
 }
 
-Notice ReceiptWriter::flood(const ReceiptBoard* board) {
+Notice ReceiptWriter::notice_of(const ReceiptSheet& sheet, const ReceiptBoard* board) {
     const std::uint64_t version_min = board != nullptr ? board->version_min() : 0;
+    version_ = std::max(
+        {version_ + 1, version_min, std::max(log_.tip().index, sheet.through) * receipt_versions_per_index});
+    return receipt_notice(self_.id, version_, sheet);
+}
+
+ReceiptSheet ReceiptWriter::sheet_through(LogIndex through, std::span<const EntryOutcome> outcomes) {
+    ReceiptSheet sheet{first_vouched(through), through,         {outcomes.begin(), outcomes.end()}, boot_,
+                       rosters_may_differ(),   mark_at(through)};
+    std::erase_if(sheet.outcomes, [&](const EntryOutcome& outcome) { return outcome.index > through; });
+    return sheet;
+}
+
+ReceiptSheet ReceiptWriter::take_next_sheet() {
     const LogIndex through =
         unposted_ == 0 && !floods_owed_.empty() ? *floods_owed_.rbegin() : known_.through;
     const std::span all{known_.outcomes};
@@ -296,13 +313,16 @@ Notice ReceiptWriter::flood(const ReceiptBoard* board) {
     const auto waiting = all.last(std::max(unposted_, fitting(all | std::views::reverse)));
     const auto carried = waiting.first(fitting(waiting));
     unposted_ = waiting.size() - carried.size();
-    ReceiptSheet sheet{first_vouched(through), through,         {carried.begin(), carried.end()}, boot_,
-                       rosters_may_differ(),   mark_at(through)};
-    std::erase_if(sheet.outcomes, [&](const EntryOutcome& outcome) { return outcome.index > through; });
+    ReceiptSheet sheet = sheet_through(through, carried);
     floods_owed_.erase(floods_owed_.lower_bound(std::min(sheet.first, through)), floods_owed_.end());
-    version_ = std::max(
-        {version_ + 1, version_min, std::max(log_.tip().index, sheet.through) * receipt_versions_per_index});
-    return receipt_notice(self_.id, version_, sheet);
+    return sheet;
+}
+
+ReceiptSheet ReceiptWriter::take_skipped_sheet() {
+    ReceiptSheet sheet = sheet_through(std::exchange(skipped_asked_, 0), known_.outcomes);
+    std::ranges::sort(sheet.outcomes, std::greater{}, &EntryOutcome::index);
+    sheet.outcomes.resize(fitting(sheet.outcomes));
+    return sheet;
 }
 
 std::optional<Notice> ReceiptWriter::take_notice(Instant now, const Unicaster& unicast,
@@ -332,14 +352,15 @@ std::optional<Notice> ReceiptWriter::take_notice(Instant now, const Unicaster& u
         due_ = flood_turn_;
         return std::nullopt;
     }
+    const bool looks_back = floods && skipped_asked_ > 0;  // so a sheet of the present must follow
     if (floods) {
-        last_ = flood(board);
+        last_ = notice_of(looks_back ? take_skipped_sheet() : take_next_sheet(), board);
         reasons_owed_.clear();
     } else {
         unposted_ = 0;
     }
     may_repeat_ = floods && has_news_;
-    must_flood_ = has_news_ = unposted_ > 0 || !floods_owed_.empty();
+    must_flood_ = has_news_ = unposted_ > 0 || !floods_owed_.empty() || looks_back;
     save();
     if (has_news_) {
         schedule(now);

@@ -49,7 +49,11 @@ private:
     void take_saved_reports(Instant now);
     // False if any has no way.
     bool send_unicasts(const Unicaster& unicast);
-    [[nodiscard]] Notice flood(const ReceiptBoard* board);
+    [[nodiscard]] Notice notice_of(const ReceiptSheet& sheet, const ReceiptBoard* board);
+    // With those of the outcomes that are no later than its end.
+    [[nodiscard]] ReceiptSheet sheet_through(LogIndex through, std::span<const EntryOutcome> outcomes);
+    [[nodiscard]] ReceiptSheet take_next_sheet();
+    [[nodiscard]] ReceiptSheet take_skipped_sheet();
     // Where a sheet that ends there begins.
     [[nodiscard]] LogIndex first_vouched(LogIndex through);
     [[nodiscard]] bool rosters_may_differ() const;
@@ -72,6 +76,7 @@ private:
     std::set<LogIndex> reasons_owed_;
     std::set<LogIndex> asked_early_;  // for an outcome that there was not yet
     std::set<LogIndex> floods_owed_;  // once the roster is revised, each may need a sheet of its own
+    LogIndex skipped_asked_ = 0;      // its console can check only a sheet that ends there
     bool has_news_ = false;
     bool must_flood_ = false;
     bool may_repeat_ = false;

@@ -51,5 +51,29 @@ TEST(ReceiptHistory, AConsoleTakesOnlyReceiptsOfItsOwnEntriesOnceItHasThem) {
     EXPECT_TRUE(inbox.take(*console.log).empty());
 }
 
+TEST(ReceiptHistory, AfterAStartAtThePresentItTakesOnlyThoseOfTheCommandsInItsBook) {
+    constexpr NodeId gate{7};
+    LogRig console;
+    console.append(sent_to({gate}));
+    const LogMark mark = mark_of(console.log->tip().hash);
+    console.log->jump_to({9, 9});
+    console.log->start_at_present();
+    console.sync();
+    CommandBook book{{}, *console.writes, Seed{1}};
+    const auto taken_with = [&](LogMark theirs) {
+        ReceiptInbox inbox;
+        inbox.add({.index = 1, .mark = theirs});
+        inbox.add(gate, {.through = 1, .mark = theirs});
+        return inbox.take(*console.log, &book).size();
+    };
+    EXPECT_EQ(taken_with(mark), 0U);
+
+    BookedCommand& command = book.add({}, {.payload = bytes_of("close"), .targets = {gate}});
+    book.set_id(command, CommandId{.stamp = 10});
+    command.progress.index = 1;
+    EXPECT_EQ(taken_with(mark), 2U);
+    EXPECT_EQ(taken_with(mark_of(9)), 0U);
+}
+
 }  // namespace
 }  // namespace emberline
