@@ -127,6 +127,27 @@ TEST_F(ReceiptsAtThePresent, AlsoIfTheTargetsSheetEndsWithAnEntryThatTheConsoleN
     EXPECT_EQ(receipt(), ReceiptState::done);
 }
 
+TEST(ReceiptStory, AReportThatHadNotLeftOutlastsDamageToItsTargetsRecords) {
+    const NodeId gate = node(9);
+    Mesh mesh{field(grid_of(9), 2)};
+    warm_up(mesh);
+    mesh.submit(node(1), {.payload = {1}, .targets = {gate}});
+    mesh.run_for(20s);
+    mesh.cut(FaultKind::partition, {gate});
+    mesh.call(gate, [](Node& at, Instant now) { ASSERT_TRUE(at.report_outcome(now, 1, Outcome::done)); });
+    mesh.run_for(5s);
+    mesh.crash(gate);
+    mesh.host(gate).disk().folder.damaged = true;
+    mesh.boot(gate);
+    mesh.run_for(5s);
+    mesh.crash(gate);
+    mesh.heal();
+    mesh.boot(gate);
+    mesh.run_for(1min);
+    mesh.call(node(1),
+              [](Node& console, Instant) { EXPECT_TRUE(is_confirmed(console.commands(1).at(0).progress)); });
+}
+
 TEST(ReceiptStory, TheReceiptsOfAZoneLeaveTheAirToTwentyCommandsASecond) {
     constexpr std::size_t count = 1000;
     Mesh mesh{field_with_zone(40), {.simulation = {.targets_report_done = true}}};

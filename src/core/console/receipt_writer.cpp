@@ -62,7 +62,8 @@ ReceiptWriter::ReceiptWriter(UnitLabel self, const ZoneHistory& zones, const Ros
       zones_(zones),
       roster_(roster),
       log_(log),
-      writes_(writes) {
+      writes_(writes),
+      doubted_(records, writes) {
     if (const auto record = records.find(receipts_key); record != records.end()) {
         recover(record->second);
     }
@@ -72,12 +73,21 @@ void ReceiptWriter::recover(ByteView record) {
     BitReader in{record};
     const LogIndex through = in.number_up_to(log_index_max);
     ReceiptSheet known = read_sheet(in, through, outcomes_kept_max);
-    const std::size_t unposted = in.number_up_to(known.outcomes.size());
+    std::size_t unposted = in.number_up_to(known.outcomes.size() + 1);
+    if (unposted > known.outcomes.size()) {  // announces the mark, which earlier formats lack
+        known.mark = static_cast<LogMark>(in.bits(log_mark_bits));
+        unposted = in.number_up_to(known.outcomes.size());
+    }
     const bool has_news = in.flag();
     const std::uint64_t version = in.number_up_to(version_max);
     const ByteView body = in.blob();
     if (!read_reasons(in.rest(), known) || !in.ok()) {
         return;  // a lost receipt reads as unknown, which is safe
+    }
+    if (through > log_.delivered()) {
+        doubted_.add(std::move(known));
+        writes_.erase(receipts_key);
+        return;
     }
     known_ = std::move(known);
     unposted_ = unposted;
@@ -96,6 +106,10 @@ WriteId ReceiptWriter::save() {
     BitWriter out;
     out.number(all.through);
     write_sheet(out, all, all.through);
+    if (!all.outcomes.empty()) {
+        out.number(all.outcomes.size() + 1);
+        out.bits(static_cast<std::uint64_t>(mark_at(all.through)), log_mark_bits);
+    }
     out.number(std::min(unposted_ + unsaved_.size(), all.outcomes.size()));
     out.flag(has_news_ || !unsaved_.empty());
     out.number(last_ ? last_->version : 0);
@@ -130,6 +144,9 @@ Duration ReceiptWriter::note(const Entry& entry, TargetReceipt::Word word) {
 
 void ReceiptWriter::on_log_changed(Instant now) {
     take_saved_reports(now);
+    for (const EntryOutcome& outcome : doubted_.take(log_)) {
+        report(outcome);
+    }
     LogIndex named = 0;
     for (const NameKey key : keys_) {
         named = std::max(named, log_.last_named(key));

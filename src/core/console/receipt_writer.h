@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 
+#include "core/console/doubted_reports.h"
 #include "core/console/flood_pace.h"
 #include "core/console/receipt_board.h"
 #include "core/health/roster_revision.h"
@@ -11,6 +12,8 @@
 #include "core/log/zone_history.h"
 
 namespace emberline {
+
+inline constexpr const char* receipts_key = "receipts";
 
 // A target's side of receipts. News goes by unicast to the consoles that it concerns. It is flooded only
 // where no route is known, when a console asks for it, or to say why a command failed. A report is
@@ -70,6 +73,7 @@ private:
     const RosterRevision& roster_;
     Log& log_;
     WriteQueue& writes_;
+    DoubtedReports doubted_;
     ReceiptSheet known_;        // its outcomes are oldest first, and may be more than one notice carries
     std::size_t unposted_ = 0;  // the newest outcomes, which no notice has carried yet
     std::deque<std::pair<WriteId, EntryOutcome>> unsaved_;  // newer than those

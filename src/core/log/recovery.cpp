@@ -4,7 +4,6 @@
 #include "core/base/formats.h"
 #include "core/log/command_body.h"
 #include "core/log/installation.h"
-#include "core/log/target_receipt.h"
 #include "core/port/folder_owner.h"
 
 namespace emberline {
@@ -33,8 +32,7 @@ std::optional<LogPosition> find_surviving_entries(const LogReader& reader) {
 
 void discard_protocol_records(Records& records, WriteQueue& writes) {
     std::erase_if(records, [&](const Records::value_type& record) {
-        const bool discarded = record.first.starts_with("order/") || record.first.starts_with("log/") ||
-                               record.first == receipts_key;
+        const bool discarded = record.first.starts_with("order/") || record.first.starts_with("log/");
         if (discarded) {
             writes.erase(record.first);
         }

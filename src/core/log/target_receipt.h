@@ -5,8 +5,6 @@
 
 namespace emberline {
 
-inline constexpr const char* receipts_key = "receipts";
-
 // A receipt names an entry by its index, and in a log that has forked an index may mean another command. So
 // it also carries a little of that entry's hash, which covers all before it.
 enum class LogMark : std::uint16_t { none };

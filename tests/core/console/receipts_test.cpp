@@ -27,8 +27,8 @@ struct Target {
 
     Target() { boot(); }
 
-    void boot() {
-        log.boot();
+    void boot(bool damaged = false) {
+        log.boot(damaged);
         zones =
             std::make_unique<ZoneHistory>(config, Recovered{log.disk.records}, log.log->state(), *log.writes);
         roster = std::make_unique<RosterRevision>(config.directory, log.disk.records, *log.writes, gossip);
@@ -63,6 +63,28 @@ struct Target {
 ReceiptState receipt_in(const Notice& notice, LogIndex index) {
     GossipStore gossip_store;
     return receipt_for(ReceiptBoard{gossip_store}.offer(notice).value(), index);
+}
+
+TEST(Receipts, AfterDamageAReportCountsOnlyOnceTheLogHasTheSameEntryAgain) {
+    for (const char* refilled : {"close", "open"}) {
+        Target target;
+        target.deliver(sent_to({gate}));
+        target.report({1, Outcome::failed, "jammed"});
+        target.log.disk.entries.clear();
+        for (int damage = 0; damage < 2; ++damage) {
+            target.boot(true);
+            target.log.sync();
+        }
+        target.boot();
+        EXPECT_TRUE(target.notices().empty());
+
+        target.deliver({.payload = bytes_of(refilled), .targets = {gate}});
+        target.writer->on_log_changed(target.now);
+        const ReceiptSheet sheet = read_receipt_notice(target.notices().at(0)).value();
+        const bool is_same = std::string_view{refilled} == "close";
+        EXPECT_EQ(receipt_for(sheet, 1), is_same ? failed : delivered);
+        EXPECT_EQ(reason_for(sheet, 1), is_same ? "jammed" : "");
+    }
 }
 
 TEST(Receipts, AUnitThatHasNotHeardOfALaterRosterVouchesForNoZoneOfThatRoster) {
