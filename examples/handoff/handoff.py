@@ -40,17 +40,17 @@ def holder_after(entry: Document, holder: int | None) -> int | None:
     return None if entry["text"] == "release" and holder == entry["console"] else holder
 
 
-def read_holders(data: Path, thing: str) -> tuple[set[int | None], int]:
-    """Who may hold it, with None for nobody, and the last index that names it. A partial log is refused."""
+def read_holders(data: Path, thing: str) -> tuple[set[int | None], Document]:
+    """Who may hold it, with None for nobody, and the condition that this still holds. A partial log is refused."""
     holders: set[int | None] = {None}
-    last = 0
+    condition: Document = {"if_quiet_since": 0}
     for entry in call(data, "/v1/log", None, subject=thing, **{"from": 1}):
-        last = entry["index"]
+        condition = {"if_quiet_since": entry["index"], "if_quiet_hash": entry["hash"]}
         if entry["verdict"] == "applies" and entry["if_quiet_since"] is not None:
             after = {holder_after(entry, holder) for holder in holders}
             # One that is not proved, as from the mesh before this one, may or may not be true.
             holders = after if entry["authenticated"] else holders | after
-    return holders, last
+    return holders, condition
 
 
 def finish(thing: str, holders: set[int | None], code: int) -> NoReturn:
@@ -62,12 +62,12 @@ def finish(thing: str, holders: set[int | None], code: int) -> NoReturn:
     sys.exit(code)
 
 
-def send(options: argparse.Namespace, last: int, slowdown: int) -> bool:
+def send(options: argparse.Namespace, condition: Document, slowdown: int) -> bool:
     """Whether it applies. If so, it has overridden any earlier try of this console that is still on its way."""
     wait_s = WAIT_S * slowdown if options.timeout is None else options.timeout
     expiry = {"expiry_s": EXPIRY_S * slowdown} if slowdown > 1 else {}
     try:
-        call(options.data, "/v1/commands", options.verb.encode(), subject=options.thing, if_quiet_since=last,
+        call(options.data, "/v1/commands", options.verb.encode(), subject=options.thing, **condition,
              wait="delivered", timeout_s=min(wait_s, WAIT_MAX_S), **expiry)
     except urllib.error.HTTPError as refusal:
         answer = json.load(refusal)
@@ -84,14 +84,14 @@ def hand_over(options: argparse.Namespace) -> NoReturn:
     within_reach = {None, status["node"]}
     takes, has_applied = options.verb == "take", False
     for _ in range(TRIES):
-        holders, last = read_holders(options.data, options.thing)
+        holders, condition = read_holders(options.data, options.thing)
         if options.verb == "who":
             finish(options.thing, holders, 0)
         if holders.isdisjoint(within_reach) or (takes and not holders <= within_reach):
             finish(options.thing, holders, int(takes))
         if has_applied and (status["node"] in holders) == takes:
             finish(options.thing, holders, 0)
-        has_applied = send(options, last, status["radio"]["slowdown"])
+        has_applied = send(options, condition, status["radio"]["slowdown"])
     raise OSError("others keep naming it")
 
 

@@ -138,7 +138,10 @@ Console::OwnLog Node::Parts::own_log() {
         }
         return entry;
     };
-    return {log_.state(), read, config_.inheritance.entries};
+    const auto hash_at = [this](LogIndex index) {
+        return index <= log_.delivered() ? log_.entry_store().hash_at(index) : std::nullopt;
+    };
+    return {log_.state(), read, config_.inheritance.entries, hash_at};
 }
 
 void Node::Parts::on_entry(LogIndex index, const StoredEntry& entry) {

@@ -107,6 +107,32 @@ def test_a_condition_is_taken_only_with_the_hash_of_its_entry(lone_console: Live
     assert lone_console.send(b"open", if_quiet_hash=two, **condition)["index"] == 3
 
 
+def test_send_gives_a_condition_its_hash(lone_console: LiveNode, cli: Any) -> None:
+    [entry] = lone_console.log(1, start=lone_console.send(b"one", wait="delivered")["index"])
+    words = "send", "open", "--subject", "gate", "--if-quiet-since", 1, "--data", lone_console.data
+    assert "another entry 1" in cli(*words, "--if-quiet-hash", 16 * "0", code=1).stderr
+    assert cli(*words, "--if-quiet-hash", entry["hash"], "--json")["index"] == 2
+
+
+def test_a_retry_with_a_hash_is_held_like_one_without_until_the_console_has_the_entry(mesh: LiveMesh) -> None:
+    console = mesh.consoles[0]
+    index = console.send(b"one", wait="delivered")["index"]
+    plain = {"retry_key": "claim", "subject": "gate", "if_quiet_since": index, "wait": "queued"}
+    hashed = {"if_quiet_hash": console.log(1, start=index)[0]["hash"], **plain}
+    first = console.send(b"open", **{**hashed, "wait": "delivered"})
+    for node in mesh.nodes:
+        node.kill()
+    console.data = console.data.with_name("emptied")
+    console.start()
+    assert console.submit(b"open", **hashed).status == console.submit(b"open", **plain).status == 200
+    foreign = {**hashed, "retry_key": "other", "if_quiet_hash": 16 * "0", "expiry_s": "never"}
+    assert console.submit(b"open", **foreign).status == 200
+    for node in mesh.nodes[1:]:
+        node.start()
+    assert console.send(b"open", **{**hashed, "wait": "delivered"})["index"] == first["index"]
+    eventually(lambda: console.submit(b"open", **foreign).refusal == (409, "unsent"))
+
+
 def test_a_cursor_holds_at_a_node_that_was_behind_or_started_just_there(mesh: LiveMesh, cli: Any) -> None:
     console, relay = mesh.consoles[0], mesh.relays[-1]
     eventually(lambda: relay.status()["caught_up"])
@@ -253,20 +279,3 @@ def test_a_condition_that_gives_only_an_index_of_the_other_history_is_refused(sp
         split.console.send(b"close", subject="gate")
         split.grow_to(GIVEN_UP + 1)
     assert split.console.submit(b"open", subject="gate", if_quiet_since=GIVEN_UP).status != 200
-
-
-@open_bug("the hash is judged before the key and the wait")
-def test_a_retry_with_a_hash_is_held_like_one_without_until_the_console_has_the_entry(mesh: LiveMesh) -> None:
-    console = mesh.consoles[0]
-    with setting_the_scene():
-        index = console.send(b"one", wait="delivered")["index"]
-        retry = {"retry_key": "claim", "subject": "gate", "if_quiet_since": index, "wait": "queued"}
-        hashed = {"if_quiet_hash": console.log(1, start=index)[0]["hash"], **retry}
-        console.send(b"open", **{**hashed, "wait": "delivered"})
-        for node in mesh.nodes:
-            node.kill()
-        console.data = console.data.with_name("emptied")
-        console.start()
-        plain = console.submit(b"open", **retry)
-        assert plain.status != 503
-    assert console.submit(b"open", **hashed).status == plain.status

@@ -51,6 +51,8 @@ struct Submission {
     // As former_name() spells what was typed, if that differs. An earlier try's tag may have hashed these.
     std::string former_zone;
     std::string former_subject;
+    // Of the entry that its condition names, as its client read it. It is dropped once the log bears it out.
+    std::optional<LogHash> quiet_hash;
 };
 
 enum class CommandState : std::uint8_t {
@@ -121,7 +123,7 @@ struct CommandReport {
     Submission submission;
     CommandUpdate progress;
     bool held = false;          // it is queued until this console has searched the log for it
-    bool awaits_index = false;  // or until its log has reached the condition's index
+    bool awaits_index = false;  // or until its log has the condition's entry
 };
 
 enum class Refusal : std::uint8_t {

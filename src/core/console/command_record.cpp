@@ -89,14 +89,18 @@ std::size_t body_bytes_at_most(Entry entry) {
     return seal(entry).body.size() + proof_bytes(ProofKind::signature, 0);
 }
 
+// Their part of the record ends with the condition's hash.
 bool has_spellings(const Submission& submission) {
-    return !submission.former_zone.empty() || !submission.former_subject.empty();
+    return !submission.former_zone.empty() || !submission.former_subject.empty() || submission.quiet_hash;
 }
 
 Bytes encode_spellings(const Submission& submission) {
     BitWriter out;
     write_short_text(out, submission.former_zone);
     write_short_text(out, submission.former_subject);
+    if (submission.quiet_hash) {
+        out.bits(*submission.quiet_hash, hash_bits);
+    }
     return std::move(out).take();
 }
 
@@ -104,6 +108,9 @@ bool decode_spellings(ByteView bytes, Submission& submission) {
     BitReader in{bytes};
     submission.former_zone = read_short_text(in);
     submission.former_subject = read_short_text(in);
+    if (in.bits_left() >= hash_bits) {
+        submission.quiet_hash = in.bits(hash_bits);
+    }
     return in.ok();
 }
 
@@ -295,6 +302,9 @@ std::optional<std::string> submission_fault(const Submission& submission) {
     }
     if (submission.expiry && (*submission.expiry <= Duration::zero() || *submission.expiry > expiry_max)) {
         return "an expiry is above zero and a year at most";
+    }
+    if (submission.quiet_hash && !submission.if_quiet_since) {
+        return "a condition's hash needs its index";
     }
     const Entry entry = entry_of(submission);
     if (std::optional<std::string> fault = command_body_fault(entry)) {

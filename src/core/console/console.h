@@ -17,6 +17,7 @@ public:
         // A judged entry, as on_own_entry() would get it. Nothing while it is being refilled.
         std::function<std::optional<StoredEntry>(LogIndex)> read;
         LogIndex inherited = 0;  // the entries of the mesh that this one succeeds
+        CommandQueue::HashReader hash_at;
     };
 
     Console(const Recovered& recovered, OwnLog log, WriteQueue& writes, const ReceiptBoard& receipts,

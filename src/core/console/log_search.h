@@ -29,6 +29,7 @@ public:
     // An admission of this boot's has shown that the log lacks a command that had been accepted.
     [[nodiscard]] bool has_lost_accepted() const { return has_lost_accepted_; }
     [[nodiscard]] LogIndex tip() const { return log_.tip.index; }
+    [[nodiscard]] LogIndex base() const { return log_.base.index; }
     // A console that started late has given up entries, and may not know those of its own among them.
     [[nodiscard]] bool has_seen_all() const { return !has_hole() && log_.base.index <= known_base_; }
 

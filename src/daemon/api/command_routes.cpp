@@ -50,6 +50,7 @@ Submission read_submission(const QueryOptions& options, const std::string& body,
         submission.zone = parse_filter(list, std::nullopt, directory).zone;  // not yet folded
     }
     submission.address_fault = std::move(address_fault);
+    submission.quiet_hash = read_hash(options, "if_quiet_hash", submission.if_quiet_since.value_or(0));
     submission.names_typed = list && targets.zone.empty() ? hash_of_names(*list) : 0;
     if (options.text("subject") == "") {
         throw InputError("the subject is empty; give one, or leave it out");
@@ -104,11 +105,19 @@ HttpResponse unknown_ticket(Ticket ticket) {
                           fmt::format("this node remembers no command {}", ticket));
 }
 
-HttpResponse past_log(LogIndex condition, LogIndex end) {
+HttpResponse refusal_of_condition(NodeHost& host, LogIndex condition, std::optional<LogHash> hash) {
+    if (hash && condition + 1 < host.node().first_index()) {
+        return error_response(
+            HttpStatus::gone, "before_first_index",
+            fmt::format("this console has given up entry {}, so it cannot check that hash", condition));
+    }
+    if (auto refusal = hash ? refusal_of_hash(host, condition, *hash) : std::nullopt) {
+        return std::move(*refusal);
+    }
     return refusal_response(
         Refusal::past_log,
         fmt::format("the condition's index, {}, is past the end of this console's log, at index {}",
-                    condition, end));
+                    condition, host.delivered()));
 }
 
 }  // namespace
@@ -175,17 +184,13 @@ void CommandRoutes::submit(const HttpRequest& request, const ExchangePointer& ex
     if (wanted.goal == Goal::confirmed && !options.text("targets")) {
         throw InputError("only a command with targets can be confirmed");
     }
-    if (auto refusal =
-            refusal_of_cursor(host_, submission.if_quiet_since.value_or(0), options, "if_quiet_hash")) {
-        exchange->reply(std::move(*refusal));
-        return;
-    }
     // The place is taken first, so that a refusal for want of one means that nothing was submitted.
     const auto waiter = waiters_.add(std::move(wanted), submission.urgent ? urgent_waiters_room : 0);
     if (!waiter) {
         return;
     }
     waiter->condition = submission.if_quiet_since;
+    waiter->condition_hash = submission.quiet_hash;
     arrivals_.emplace(WallClock::now() - request.unread_for, Arrival{waiter, std::move(submission)});
     if (request.unread_for >= stall_min || WallClock::now() - awake_at_ >= stall_min) {
         gathering_until_ = WallClock::now() + stall_gathering;
@@ -271,8 +276,9 @@ bool CommandRoutes::answer(const Waiter& waiter, bool out_of_time) {
     const std::optional<CommandReport> report = host_.node().command(ticket);
     if (!report) {
         // A command that somebody waits for is never forgotten, so it was withdrawn.
-        waiter.exchange->reply(waiter.condition ? past_log(*waiter.condition, host_.delivered())
-                                                : unknown_ticket(ticket));
+        waiter.exchange->reply(waiter.condition
+                                   ? refusal_of_condition(host_, *waiter.condition, waiter.condition_hash)
+                                   : unknown_ticket(ticket));
         return true;
     }
     const GoalReach reach = reach_of(*report, waiter.goal, host_.delivered(), out_of_time);

@@ -33,6 +33,7 @@ private:
         Goal goal = Goal::accepted;
         Duration patience{};
         std::optional<LogIndex> condition;  // of the command that it submitted
+        std::optional<LogHash> condition_hash;
         std::optional<Ticket> ticket;
     };
     struct Arrival {

@@ -22,8 +22,8 @@ HttpResponse past_the_end(const NodeHost& host, LogIndex index) {
 
 }  // namespace
 
-std::optional<HttpResponse> refusal_of_cursor(NodeHost& host, LogIndex index, const QueryOptions& options,
-                                              const std::string& hash_option) {
+std::optional<LogHash> read_hash(const QueryOptions& options, const std::string& hash_option,
+                                 LogIndex index) {
     const std::optional<std::string> text = options.text(hash_option);
     if (!text) {
         return std::nullopt;
@@ -33,6 +33,16 @@ std::optional<HttpResponse> refusal_of_cursor(NodeHost& host, LogIndex index, co
         throw InputError(hash_option +
                          " must be the 16 hexadecimal digits of the entry that the index names");
     }
+    return theirs;
+}
+
+std::optional<HttpResponse> refusal_of_cursor(NodeHost& host, LogIndex index, const QueryOptions& options,
+                                              const std::string& hash_option) {
+    const std::optional<LogHash> theirs = read_hash(options, hash_option, index);
+    return theirs ? refusal_of_hash(host, index, *theirs) : std::nullopt;
+}
+
+std::optional<HttpResponse> refusal_of_hash(NodeHost& host, LogIndex index, LogHash theirs) {
     const LogIndex base = host.node().first_index() - 1;
     if (index < base) {
         return std::nullopt;  // refused anyway, as history that this node lacks

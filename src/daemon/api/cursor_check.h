@@ -7,6 +7,11 @@
 
 namespace emberline {
 
+// It throws unless that option is absent, or is a hash beside an index.
+[[nodiscard]] std::optional<LogHash> read_hash(const QueryOptions& options, const std::string& hash_option,
+                                               LogIndex index);
+[[nodiscard]] std::optional<HttpResponse> refusal_of_hash(NodeHost& host, LogIndex index, LogHash theirs);
+
 // Nothing if that option is not given, or is the hash of this node's entry `index`. The finding holds for as
 // long as the node runs, since what it has delivered is final.
 [[nodiscard]] std::optional<HttpResponse> refusal_of_cursor(NodeHost& host, LogIndex index,

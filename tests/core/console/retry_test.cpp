@@ -623,6 +623,45 @@ TEST_F(Retry, TheLongestUrgentCommandNamesAsManyOvertakenOnesAsAny) {
     EXPECT_FALSE(is_filter(open_entry(1, stored).overtaken));
 }
 
+Submission quiet_since_first(LogHash hash) {
+    Submission submission = urgent("close", {gate});
+    submission.if_quiet_since = 1;
+    submission.quiet_hash = hash;
+    return submission;
+}
+
+TEST_F(Retry, AConditionsHashIsJudgedWhenItsEntryComesAndAWrongOneCancelsNothing) {
+    for (const LogHash hash : {5U, 6U}) {
+        ConsoleRig console;
+        console.admit();
+        const Ticket open = console.submit(lasting("open", {gate}));
+        const Ticket close = console.submit(quiet_since_first(hash));
+        console.log.tip.index = 1;
+        console.queue().on_log_changed();
+        EXPECT_FALSE(console.queue().has_next());
+
+        console.deliver({.body = bytes_of("other"), .hash = 5});
+        console.queue().on_timer(console.now);
+        EXPECT_EQ(console.state(open), hash == 5 ? cancelled : queued);
+        EXPECT_EQ(console.console->report(close).has_value(), hash == 5);
+        EXPECT_TRUE(console.stamp());
+    }
+}
+
+TEST_F(Retry, AConditionsHashOutlastsARestart) {
+    for (const LogHash hash : {5U, 6U}) {
+        ConsoleRig console;
+        Submission submission = quiet_since_first(hash);
+        submission.retry_key = "a";
+        const Ticket close = console.submit(submission);
+        console.boot();
+        console.admit();
+        console.deliver({.body = bytes_of("other"), .hash = 5});
+        console.queue().on_timer(console.now);
+        EXPECT_EQ(console.state(close), hash == 5 ? queued : unsent);
+    }
+}
+
 class RetryAfterBacklog : public Retry {
 protected:
     void cancel(std::size_t backlog) {

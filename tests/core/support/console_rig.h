@@ -27,9 +27,13 @@ public:
             const std::optional<Bytes> bytes = unsaved != nullptr ? *unsaved : disk.read_entry(index);
             return bytes ? decode_stored(*bytes) : std::nullopt;
         };
-        console =
-            std::make_unique<Console>(Recovered{disk.records, damaged}, Console::OwnLog{log, read, inherited},
-                                      *writes, board, Prover{config, trust}, Seed{boots});
+        const auto hash_at = [read](LogIndex index) {
+            const std::optional<StoredEntry> entry = read(index);
+            return entry ? std::optional{entry->hash} : std::nullopt;
+        };
+        console = std::make_unique<Console>(Recovered{disk.records, damaged},
+                                            Console::OwnLog{log, read, inherited, hash_at}, *writes, board,
+                                            Prover{config, trust}, Seed{boots});
     }
 
     void sync() {
