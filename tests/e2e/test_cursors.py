@@ -130,7 +130,7 @@ def test_a_retry_with_a_hash_is_held_like_one_without_until_the_console_has_the_
     for node in mesh.nodes[1:]:
         node.start()
     assert console.send(b"open", **{**hashed, "wait": "delivered"})["index"] == first["index"]
-    eventually(lambda: console.submit(b"open", **foreign).refusal == (409, "unsent"))
+    eventually(lambda: json.loads(console.submit(b"open", **foreign).body)["state"] == "unsent")
 
 
 def test_a_cursor_holds_at_a_node_that_was_behind_or_started_just_there(mesh: LiveMesh, cli: Any) -> None:

@@ -37,6 +37,13 @@ void add_newest(std::set<LogIndex>& indexes, LogIndex index) {
     }
 }
 
+// What the console has, or will get from the sheet that the mesh holds.
+ReceiptState receipt_told(const OpenReceipt& open, const ReceiptSheet* flooded) {
+    return std::max(
+        flooded != nullptr && !open.skipped ? receipt_for(*flooded, open.index) : ReceiptState::unknown,
+        open.delivered ? ReceiptState::delivered : ReceiptState::unknown);
+}
+
 // How many of them one notice holds.
 std::size_t fitting(auto&& outcomes) {
     std::size_t count = 0;
@@ -247,9 +254,7 @@ void ReceiptWriter::hear_request(Instant now, const ReceiptRequest& request, con
     const std::vector<EntryOutcome>& outcomes = known_.outcomes;
     const bool is_trusted = flooded.minds_zones || !rosters_may_differ();
     for (const OpenReceipt& open : request) {
-        const ReceiptState told =
-            std::max(is_trusted && !open.skipped ? receipt_for(flooded, open.index) : ReceiptState::unknown,
-                     open.delivered ? ReceiptState::delivered : ReceiptState::unknown);
+        const ReceiptState told = receipt_told(open, is_trusted ? &flooded : nullptr);
         if (open.target != self_.id) {
             continue;
         }
@@ -308,7 +313,13 @@ LogIndex ReceiptWriter::first_vouched(LogIndex through) {
     return first;
 }
 
-Notice ReceiptWriter::notice_of(const ReceiptSheet& sheet, const ReceiptBoard* board) {
+bool ReceiptWriter::owes_flood() const {
+    return unposted_ > 0 || !floods_owed_.empty() || has_looked_back_;
+}
+
+Notice ReceiptWriter::flood(const ReceiptBoard* board) {
+    has_looked_back_ = skipped_asked_ > 0;
+    const ReceiptSheet sheet = has_looked_back_ ? take_skipped_sheet() : take_next_sheet();
     const std::uint64_t version_min = board != nullptr ? board->version_min() : 0;
     version_ = std::max(
         {version_ + 1, version_min, std::max(log_.tip().index, sheet.through) * receipt_versions_per_index});
@@ -369,15 +380,14 @@ std::optional<Notice> ReceiptWriter::take_notice(Instant now, const Unicaster& u
         due_ = flood_turn_;
         return std::nullopt;
     }
-    const bool looks_back = floods && skipped_asked_ > 0;  // so a sheet of the present must follow
     if (floods) {
-        last_ = notice_of(looks_back ? take_skipped_sheet() : take_next_sheet(), board);
+        last_ = flood(board);
         reasons_owed_.clear();
     } else {
         unposted_ = 0;
     }
     may_repeat_ = floods && has_news_;
-    must_flood_ = has_news_ = unposted_ > 0 || !floods_owed_.empty() || looks_back;
+    must_flood_ = has_news_ = owes_flood();
     save();
     if (has_news_) {
         schedule(now);

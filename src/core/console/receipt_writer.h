@@ -52,7 +52,8 @@ private:
     void take_saved_reports(Instant now);
     // False if any has no way.
     bool send_unicasts(const Unicaster& unicast);
-    [[nodiscard]] Notice notice_of(const ReceiptSheet& sheet, const ReceiptBoard* board);
+    [[nodiscard]] bool owes_flood() const;
+    [[nodiscard]] Notice flood(const ReceiptBoard* board);
     // With those of the outcomes that are no later than its end.
     [[nodiscard]] ReceiptSheet sheet_through(LogIndex through, std::span<const EntryOutcome> outcomes);
     [[nodiscard]] ReceiptSheet take_next_sheet();
@@ -81,6 +82,7 @@ private:
     std::set<LogIndex> asked_early_;  // for an outcome that there was not yet
     std::set<LogIndex> floods_owed_;  // once the roster is revised, each may need a sheet of its own
     LogIndex skipped_asked_ = 0;      // its console can check only a sheet that ends there
+    bool has_looked_back_ = false;    // its last sheet was such a one, so one of the present must follow
     bool has_news_ = false;
     bool must_flood_ = false;
     bool may_repeat_ = false;
