@@ -52,6 +52,7 @@ def whole_log(node):
     return node.texts(node.send(b"end", wait="delivered")["index"])[:-1]
 
 
-def unread_bytes_at(node):
+def has_unread_command(node):
+    """The bridge's other request, for the status, is little more than its token."""
     listing = subprocess.run(["ss", "-Htn", f"sport = :{node.address[1]}"], capture_output=True, text=True, check=True)
-    return sum(int(line.split()[1]) for line in listing.stdout.splitlines())
+    return any(int(line.split()[1]) > len(node.token) + 150 for line in listing.stdout.splitlines())

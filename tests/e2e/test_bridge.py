@@ -7,8 +7,8 @@ import time
 
 import pytest
 from broker import Broker
-from live_bridge import (ANSWERS, COMMANDS, LOG, arguments, await_answer, await_log, end, next_session, saved_index,
-                         send, start_bridge, unread_bytes_at, whole_log)
+from live_bridge import (ANSWERS, COMMANDS, LOG, arguments, await_answer, await_log, end, has_unread_command,
+                         next_session, saved_index, send, start_bridge, whole_log)
 from live_mesh import eventually
 
 
@@ -93,7 +93,7 @@ def test_a_command_outlives_a_bridge_that_dies_while_submitting_it(lone_console,
     await_answer(client, "", state="accepted")
     lone_console.process.send_signal(signal.SIGSTOP)
     client.publish(COMMANDS, {"retry_key": "a", "text": "close", "expiry_s": "never"})
-    eventually(lambda: unread_bytes_at(lone_console))
+    eventually(lambda: has_unread_command(lone_console))
     if node_took_it:
         bridge.send_signal(signal.SIGSTOP)
         lone_console.process.send_signal(signal.SIGCONT)

@@ -430,3 +430,15 @@ def test_a_command_that_was_published_late_in_an_outage_is_sent(lone_console, br
     start_bridge(lone_console, broker, "--commands")
     fate = eventually(lambda: {"accepted", "unsent"} & {answer["state"] for answer in client.documents(ANSWERS)})
     assert fate == {"accepted"}
+
+
+@pytest.mark.parametrize("words", [[], ["--commands"]])
+def test_the_bridge_is_offline_for_as_long_as_its_node_is_frozen(lone_console, broker, words):
+    client = broker.client()
+    start_bridge(lone_console, broker, *words)
+    eventually(lambda: client.texts(STATUS) == ["online"])
+    lone_console.process.send_signal(signal.SIGSTOP)
+    eventually(lambda: client.texts(STATUS) == ["online", "offline"])
+    lone_console.process.send_signal(signal.SIGCONT)
+    eventually(lambda: client.texts(STATUS) == ["online", "offline", "online"])
+    await_log(client, send(lone_console, 1))

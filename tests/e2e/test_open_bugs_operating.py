@@ -1,57 +1,28 @@
 """The README's known issues of the register, successors and the bridge. Each test is expected to fail."""
 
 import contextlib
+import json
 import shutil
-import signal
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
 from broker import Broker
-from live_bridge import ANSWERS, COMMANDS, await_answer, end, start_bridge
+from live_bridge import ANSWERS, COMMANDS, LOG, await_answer, await_log, end, start_bridge
 from live_mesh import LiveMesh, LiveNode, eventually
 from test_open_bugs import open_bug, setting_the_scene
-from test_proofs import edit_document
-from test_register import Cli, read, voided
+from test_register import Cli, voided
 
 STATUS = "emberline/1/status"
+EXPIRY_S = 20
 
 
 @pytest.fixture
 def broker(tmp_path: Path) -> Iterator[Broker]:
     with contextlib.closing(Broker(tmp_path)) as made:
-        made.start("allow_anonymous true\nmax_queued_messages 10")
+        made.start()
         yield made
-
-
-def provision(cli: Cli, folder: Path, *rows: str, rename: bool = False) -> None:
-    (folder / "roster.csv").write_text("\n".join(["id,role,zone", *rows]))
-    cli("provision", "roster.csv", *["--rename"] * rename)
-
-
-def restore_alone(register: Path, backup: str) -> None:
-    """Newer bundles beside it would show that it is old."""
-    shutil.rmtree(register.parent)
-    register.parent.mkdir()
-    register.write_text(backup)
-
-
-@open_bug("revisions of the roster follow the provisioning machine's clock")
-def test_two_rosters_never_share_a_revision_though_the_clock_is_behind(cli: Cli, tmp_path: Path) -> None:
-    register = tmp_path / "bundles/mesh.json"
-    revisions = []
-    with setting_the_scene():
-        provision(cli, tmp_path, "1,console,", "2,relay,south")
-        ahead = 4 * 10**9  # as if the clock had since gone back
-        edit_document(register, lambda document: document["names"].update(revision=ahead))
-        backup = register.read_text()
-        for zone in ("north", "east"):
-            restore_alone(register, backup)
-            provision(cli, tmp_path, "1,console,", f"2,relay,{zone}", rename=True)
-            revisions.append(read(register)["names"]["revision"])
-        assert min(revisions) > ahead
-    assert revisions[0] != revisions[1]
 
 
 @open_bug("orders count in sequence")
@@ -88,6 +59,8 @@ def test_a_successor_loses_no_accepted_command(mesh: LiveMesh, cli: Cli) -> None
 def test_every_command_that_the_broker_took_is_answered(lone_console: LiveNode, broker: Broker) -> None:
     keys = [f"command {number}" for number in range(15)]
     with setting_the_scene():
+        broker.end()
+        broker.start("allow_anonymous true\nmax_queued_messages 10")
         client = broker.client()
         bridge = start_bridge(lone_console, broker, "--commands")
         eventually(lambda: "online" in client.texts(STATUS))
@@ -101,12 +74,30 @@ def test_every_command_that_the_broker_took_is_answered(lone_console: LiveNode, 
     assert {answer.get("retry_key") for answer in client.documents(ANSWERS)} >= set(keys)
 
 
-@open_bug("the bridge asks nothing of its node while no command comes")
-def test_the_bridge_is_not_online_beside_a_frozen_node(lone_console: LiveNode, broker: Broker) -> None:
+@open_bug("a message that its sender's library held back is the same, byte for byte, as a fresh one")
+def test_a_command_that_waited_before_the_broker_is_not_sent_as_fresh(lone_console: LiveNode, broker: Broker) -> None:
     with setting_the_scene():
-        client = broker.client()
+        client, sender = broker.client(), broker.client("sender")
         start_bridge(lone_console, broker, "--commands")
-        eventually(lambda: "online" in client.texts(STATUS))
-        lone_console.process.send_signal(signal.SIGSTOP)
-    time.sleep(15)
-    assert client.texts(STATUS)[-1] == "offline"
+        sender.close()
+        sender.mqtt.publish(COMMANDS, json.dumps({"retry_key": "old", "text": "open", "expiry_s": EXPIRY_S}), qos=1)
+        time.sleep(EXPIRY_S + 1)
+        sender.mqtt.reconnect()
+        sender.mqtt.loop_start()
+        answer = await_answer(client, "old")
+    assert answer["state"] in ("unsent", "in_doubt")
+
+
+@open_bug("a broker passes an entry on as the bridge wrote it")
+def test_an_entry_that_waited_at_the_broker_does_not_pass_for_fresh(lone_console: LiveNode, broker: Broker) -> None:
+    with setting_the_scene():
+        witness, away = broker.client(), broker.client("away")
+        away.close()
+        start_bridge(lone_console, broker)
+        lone_console.mesh.send_until_live_at(lone_console)
+        index = lone_console.send(b"open", expiry_s=EXPIRY_S, wait="delivered")["index"]
+        await_log(witness, index)
+        eventually(lambda: lone_console.log(1, start=index)[0]["expired"])
+        back = broker.client("away")
+        await_log(back, index)
+    assert back.documents(LOG)[-1]["expired"]

@@ -16,6 +16,7 @@ using Retain = MqttClient::Retain;
 
 constexpr std::chrono::seconds save_interval{1};
 constexpr int unheard_saves_max = 30;
+constexpr int node_silence_saves_max = 10;
 constexpr LogIndex entries_per_read = 256;  // and so the most that wait in memory for the broker
 
 // Also for a clean end, which a proxy gives to the answer of a node that has died. The next session's first
@@ -197,6 +198,22 @@ void BridgeSession::publish_entry(std::string_view line) {
     });
 }
 
+// A frozen node keeps its connections open, and looks like an idle one. The wait is counted in saves, so that
+// the time for which the bridge itself is busy or frozen is not held against the node.
+void BridgeSession::watch_node() {
+    if (!node_silence_saves_) {
+        node_silence_saves_ = 0;
+        start_call(loop_, plan_.node, {.target = "/v1/status"}, [this](const ApiReply& reply) {
+            if (!reply.failure.empty()) {
+                end_with(reply);
+            }
+            node_silence_saves_.reset();
+        });
+    } else if (++*node_silence_saves_ >= node_silence_saves_max) {
+        throw CommandFailure(ExitCode::unreachable, "the node has stopped answering");
+    }
+}
+
 void BridgeSession::save_cursor() {
     if (unheard_saves_ && ++*unheard_saves_ > unheard_saves_max) {
         throw CommandFailure(ExitCode::negative, fmt::format("the broker does not let this client read {}",
@@ -220,6 +237,7 @@ void BridgeSession::save_cursor() {
     timer_.expires_after(save_interval);
     timer_.async_wait([this](boost::system::error_code error) {
         if (!error) {
+            watch_node();
             save_cursor();
             read_log();
         }

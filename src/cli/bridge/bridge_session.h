@@ -27,6 +27,7 @@ private:
     void end_after_flood();
     void read_log();
     void publish_entry(std::string_view line);
+    void watch_node();
     void save_cursor();
 
     BridgePlan plan_;
@@ -40,7 +41,8 @@ private:
     Bookmark acknowledged_;
     bool reading_ = false;
     bool has_sent_cursor_ = false;
-    std::optional<int> unheard_saves_ = 0;  // until the broker first passes the cursor on
+    std::optional<int> unheard_saves_ = 0;   // until the broker first passes the cursor on
+    std::optional<int> node_silence_saves_;  // while a question to the node is open
     MqttClient mqtt_;
     AnswerFeed answers_;
     std::optional<CommandInbox> inbox_;  // on its own connection, so that a long queue holds up nothing else
