@@ -26,7 +26,7 @@ for sending.
 
 **A half-closed client.** A client that has only stopped sending looks like one that has gone, until something is written to it. Ignoring the end of input would
 let gone clients hold the 448 waiting places for up to an hour. An interim `100 Continue` would find them, but shows to simple clients. So the node sends the five
-bytes that begin every answer, `HTTP/`, early: a gone client resets the connection, and a live one sees nothing unusual.
+bytes that begin every answer, `HTTP/`, early: a gone client resets the connection, and a live one sees nothing unusual. [In a stream](bugs/half-closed-reader-is-cut-off.md) it is a leading zero.
 
 **Whose answer it is.** Behind nginx, `send` took the proxy's 502 for "no", and the command was delivered. A header of our own would mark the node's answers, but
 older nodes lack it. So the client goes by the body: JSON with an error code, and for a 504 a ticket. Anything else is no answer.

@@ -28,6 +28,9 @@ def test_another_sites_page_is_refused_even_with_the_token(lone_console):
         return lone_console.call("POST", "/v1/commands", b"from a page", headers)
 
     assert submit(Origin="http://other.example").refusal == (403, "other_origin")
+    assert submit(Origin="http://other.example", **{"Emberline-Page": "http://a"}).refusal == (403, "other_origin")
+    consent = lone_console.call("OPTIONS", "/v1/commands", headers={"Origin": "http://other.example"})
+    assert consent.status == 403 and "Access-Control-Allow-Headers" not in consent.headers
     assert submit(Origin="null").refusal == (403, "other_origin")
     rebound = f"other.example:{port}"
     assert submit(Host=rebound, Origin=f"http://{rebound}").refusal == (403, "other_host")

@@ -7,6 +7,7 @@ from pages import (await_post, await_text, hold_posts, is_wider_than_phone, lose
                    texts_of, use_phone)
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
+from test_http import behind_nginx
 from test_proofs import edit_document
 
 
@@ -186,6 +187,13 @@ def test_a_token_in_base_64_opens_the_page(lone_console, browser, cli):
     browser.get(cli("status", "--page", "--data", lone_console.data, "--json")["page"])
     eventually(lambda: text_of(browser, "#summary") or text_of(browser, "#sign-in-problem"))
     assert not text_of(browser, "#sign-in-problem")
+
+
+def test_it_sends_through_a_proxy_that_changes_the_host(lone_console, browser):
+    browser.get(f"{behind_nginx(lone_console)[1]}/#token={lone_console.token}")
+    await_text(browser, "#title", "1")
+    send(browser, "close gate 7")
+    await_text(browser, "#log", "close gate 7")
 
 
 def test_a_damaged_link_offers_the_sign_in(lone_console, browser):

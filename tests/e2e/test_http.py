@@ -1,6 +1,7 @@
 """The API's HTTP, as unusual clients and a proxy speak it."""
 
 import gzip
+import http.client
 import json
 import select
 import shutil
@@ -48,6 +49,28 @@ def test_a_client_that_half_closes_gets_its_answer(lone_console):
     raw.shutdown(socket.SHUT_WR)
     head, _, body = answer_on(raw).partition(b"\r\n\r\n")
     assert head.startswith(b"HTTP/1.1 200 OK") and json.loads(body)["index"] == 1
+
+
+@pytest.mark.parametrize("query", ["", "follow&limit=300"])
+def test_a_reader_that_half_closes_gets_all_of_a_stream(lone_console, query):
+    for _ in range(299):
+        lone_console.send(b"x" * 200, wait="queued")
+    lone_console.send(b"last", wait="delivered")
+    with begin(lone_console, f"GET /v1/log?{query}") as raw:
+        raw.recv(1, socket.MSG_PEEK)
+        raw.shutdown(socket.SHUT_WR)
+        answer = http.client.HTTPResponse(raw)
+        answer.begin()
+        assert [json.loads(line)["index"] for line in answer.read().splitlines()] == list(range(1, 301))
+
+
+def test_a_follower_that_half_closes_gets_the_next_entry(lone_console):
+    with begin(lone_console, "GET /v1/log?follow&limit=1") as raw:
+        answer = http.client.HTTPResponse(raw)
+        answer.begin()
+        raw.shutdown(socket.SHUT_WR)
+        lone_console.send(b"later")
+        assert json.loads(answer.read())["text"] == "later"
 
 
 def test_clients_that_go_away_give_their_places_back(stranded_console):

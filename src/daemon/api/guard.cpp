@@ -19,9 +19,8 @@ bool is_our_name(const std::string& host, const std::vector<std::string>& host_n
     return !not_an_address || matches("localhost") || std::ranges::any_of(host_names, matches);
 }
 
-// Refuses what a browser sends for another site's page: from its origin, or to a name that it has pointed
-// at this node (DNS rebinding).
-std::optional<HttpResponse> check_site(const HttpRequest& request,
+// Another site may point a name of its own at this node (DNS rebinding).
+std::optional<HttpResponse> check_host(const HttpRequest& request,
                                        const std::vector<std::string>& host_names) {
     // Browsers always send a Host, so its absence is no danger.
     if (!request.host.empty() && !is_our_name(parse_url(request.host).host, host_names)) {
@@ -31,7 +30,14 @@ std::optional<HttpResponse> check_site(const HttpRequest& request,
                 "this node does not answer to the name {}; use its address, or start it with --host-name",
                 in_quotes(request.host)));
     }
-    if (!request.origin.empty() && !boost::iequals(request.origin, "http://" + request.host)) {
+    return std::nullopt;
+}
+
+// Behind a proxy the page's origin is not the Host, so the page names it in a header. A browser sends that
+// for another site only with this node's consent, which it never gives.
+std::optional<HttpResponse> check_origin(const HttpRequest& request) {
+    if (!request.origin.empty() && !boost::iequals(request.origin, "http://" + request.host) &&
+        request.origin != request.page_origin) {
         return error_response(HttpStatus::forbidden, "other_origin",
                               "only this node's own page may call it from a browser");
     }
@@ -72,7 +78,7 @@ bool is_read_only(const HttpRequest& request, const ApiTokens& tokens) {
 std::optional<HttpResponse> guard_request(const HttpRequest& request,
                                           const std::vector<std::string>& host_names, const ApiTokens& tokens,
                                           std::span<const PageFile> page) {
-    if (auto refusal = check_site(request, host_names)) {
+    if (auto refusal = check_host(request, host_names)) {
         return refusal;
     }
     const auto file = std::ranges::find(page, request.path, &PageFile::path);
@@ -80,6 +86,9 @@ std::optional<HttpResponse> guard_request(const HttpRequest& request,
         return request.method == "GET"
                    ? HttpResponse{.content_type = file->content_type, .body = std::string{file->content}}
                    : wrong_method_response(request.path, {"GET"});
+    }
+    if (auto refusal = check_origin(request)) {
+        return refusal;
     }
     return check_token(request, tokens);
 }

@@ -16,7 +16,7 @@ export class Refusal extends Error {
 export async function call(path, options = {}) {
   const response = await fetch(path, {
     ...options,
-    headers: { Authorization: `Bearer ${sessionStorage.getItem("token")}` },
+    headers: { Authorization: `Bearer ${sessionStorage.getItem("token")}`, "Emberline-Page": location.origin },
     signal: AbortSignal.timeout(PATIENCE_MS),
   });
   const lines = (await response.text()).split("\n").filter(Boolean).map((line) => JSON.parse(line));
