@@ -25,12 +25,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Losing one more voter would stop the mesh"
-      # increase() misses what a counter had when it was first seen, as after a power cut.
+      # increase() misses what a counter had when it was first seen, as after a power cut, and a counter
+      # that is back at its old value after a restart.
       - alert: EmberlineCommandNotSent
         expr: >-
           increase(emberline_commands_settled_total{state=~"expired|unsent|in_doubt"}[5m]) > 0
           or (emberline_commands_settled_total{state=~"expired|unsent|in_doubt"} > 0
               unless emberline_commands_settled_total{state=~"expired|unsent|in_doubt"} offset 5m)
+          or (emberline_commands_settled_total{state=~"expired|unsent|in_doubt"} > 0
+              and ignoring (state) emberline_uptime_seconds < 300)
         labels: {severity: critical}
         annotations:
           summary: "A command at {{ $labels.instance }} ended as {{ $labels.state }}"
@@ -39,6 +42,8 @@ groups:
           increase(emberline_commands_failed_total[5m]) > 0
           or (emberline_commands_failed_total > 0
               unless emberline_commands_failed_total offset 5m)
+          or (emberline_commands_failed_total > 0
+              and emberline_uptime_seconds < 300)
         labels: {severity: critical}
         annotations:
           summary: "A target failed a command from {{ $labels.instance }}"
@@ -47,6 +52,8 @@ groups:
           increase(emberline_commands_unconfirmed_total[5m]) > 0
           or (emberline_commands_unconfirmed_total > 0
               unless emberline_commands_unconfirmed_total offset 5m)
+          or (emberline_commands_unconfirmed_total > 0
+              and emberline_uptime_seconds < 300)
         labels: {severity: critical}
         annotations:
           summary: "A target has not reported on a command from {{ $labels.instance }}"

@@ -45,7 +45,15 @@ def test_an_expired_and_a_failed_command_raise_their_alerts(stranded_console, re
     # After a power cut, Prometheus has no sample from before.
     runs = [[{"series": name, "values": f"{first.get(name, '_')} {after[name]}"} for name in after if "command" in name]
             for first in (before, {})]
+    tests = [{"interval": "1m", "input_series": series, "promql_expr_test": [query]} for series in runs]
+    # A restart between two samples, after which the counters are as they have long been.
+    uptime = "emberline_uptime_seconds"
+    uptimes = {"series": uptime, "values": f"1000+60x11 {after.get(uptime, '_')}"}
+    level = [{"series": name, "values": f"{after[name]}x12"} for name in after if "command" in name]
+    tests.append({"interval": "1m", "input_series": [uptimes, *level],
+                  "promql_expr_test": [{**query, "eval_time": "11m", "exp_samples": []},
+                                       {**query, "eval_time": "12m"}]})
     (tmp_path / "test.yml").write_text(json.dumps({
         "rule_files": [str(repository / "examples/monitoring/alerts.yml")],
-        "tests": [{"interval": "1m", "input_series": series, "promql_expr_test": [query]} for series in runs]}))
+        "tests": tests}))
     subprocess.run(["promtool", "test", "rules", tmp_path / "test.yml"], check=True)

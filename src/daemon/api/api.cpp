@@ -159,7 +159,8 @@ void Api::carry_order(const Call& call) {
 void Api::answer_metrics(const Call& call) {
     host_.soon([this, exchange = call.exchange](Node&, Instant now) {
         exchange->reply({.content_type = metrics_type,
-                         .body = metrics_text(host_.status(now), host_.counters(), commands_.totals())});
+                         .body = metrics_text(host_.status(now), host_.counters(), commands_.totals(),
+                                              WallClock::now() - started_)});
     });
 }
 

@@ -6,6 +6,7 @@
 #include "daemon/api/unit_routes.h"
 #include "daemon/host/proof_watch.h"
 #include "daemon/logbook/logbook_keeper.h"
+#include "modem/wall_clock.h"
 
 namespace emberline {
 
@@ -57,6 +58,7 @@ private:
     UnitRoutes units_;
     ProofWatch proof_watch_{host_};
     std::vector<Route> routes_;
+    WallTime started_ = WallClock::now();
 };
 
 }  // namespace emberline

@@ -20,7 +20,7 @@ std::string histogram_text(std::string_view name, const LatencyHistogram& histog
 }  // namespace
 
 std::string metrics_text(const NodeStatus& status, const HostCounters& counters,
-                         const CommandTotals& commands) {
+                         const CommandTotals& commands, std::chrono::duration<double> uptime) {
     std::string text;
     const auto declare = [&](std::string_view name, std::string_view help) {
         text += fmt::format("# HELP emberline_{0} {1}\n# TYPE emberline_{0} {2}\n", name, help,
@@ -32,6 +32,7 @@ std::string metrics_text(const NodeStatus& status, const HostCounters& counters,
     };
     const std::chrono::duration<double> paused_for = status.pause ? status.pause->lasted : Duration{};
 
+    add("uptime_seconds", uptime.count(), "How long ago the counters started from 0.");
     add("delivered_index", status.delivered, "The last index that applications can read.");
     add("first_index", status.first_index, "The first index in this node's log.");
     add("entries_missing", status.entries_missing, "Entries still to refill.");

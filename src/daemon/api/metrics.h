@@ -9,6 +9,6 @@ inline constexpr std::string_view metrics_type = "text/plain; version=0.0.4";
 
 // In Prometheus's text format.
 [[nodiscard]] std::string metrics_text(const NodeStatus& status, const HostCounters& counters,
-                                       const CommandTotals& commands);
+                                       const CommandTotals& commands, std::chrono::duration<double> uptime);
 
 }  // namespace emberline
