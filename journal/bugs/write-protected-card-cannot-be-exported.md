@@ -7,3 +7,9 @@
 **Fix.** It reads the database, and any write-ahead log, on a connection that keeps the log's index in memory and takes no lock. The folder's own lock keeps other processes out. A node on such a card starts with its log, as on a full one.
 
 **Test.** `StoreTest.ReadsAWriteProtectedCardAndLeavesItAsItWas`.
+
+## If root owns the folder
+
+Found by the second breaker of the tools. The export ended with "cannot hand over", since the tool took root's files for an interrupted run's. On a read-only file system it now hands nothing over.
+
+**Test.** `test_a_write_protected_folder_that_root_owns_is_exported`.

@@ -56,6 +56,9 @@ void Handover::finish() const {
         }
         struct stat owner {};
         if (::stat(model.c_str(), &owner) != 0 || ::lchown(path.c_str(), owner.st_uid, owner.st_gid) != 0) {
+            if (errno == EROFS) {
+                return;  // so nothing was written either
+            }
             throw std::system_error(errno, std::generic_category(), "cannot hand over " + path.string());
         }
         File{path, O_RDONLY | O_NOFOLLOW | O_NONBLOCK}.sync();

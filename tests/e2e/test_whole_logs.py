@@ -194,6 +194,17 @@ def test_an_import_under_sudo_hands_over_what_an_interrupted_one_left(
     assert {path.stat().st_uid for path in [tmp_path / "left", *tmp_path.glob("left/*")]} == {service_user}
 
 
+def test_a_write_protected_folder_that_root_owns_is_exported(lone_console: LiveNode, emberline: Path,
+                                                             tmp_path: Path) -> None:
+    lone_console.send(b"one", wait="delivered")
+    lone_console.stop()
+    script = 'mount --bind -o ro "$1" "$1" && exec "$0" log export log.jsonl --data "$1" --bundle "$2"'
+    export = subprocess.run(["unshare", "--map-root-user", "--mount", "sh", "-c", script, emberline, lone_console.data,
+                             lone_console.bundle], cwd=tmp_path, capture_output=True, text=True)
+    assert export.returncode == 0, export.stderr
+    assert json.loads((tmp_path / "log.jsonl").read_text().splitlines()[-1])["text"] == "one"
+
+
 @pytest.mark.parametrize("ruined, known", [("seal", 3), ("node.db", 0)])
 def test_a_folder_that_was_mended_out_of_reach_exports_nothing_as_whole(
         mesh: LiveMesh, cli: Any, ruined: str, known: int) -> None:
