@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "bundle/secrets.h"
 #include "core/base/short_text.h"
 
 namespace emberline {
@@ -55,21 +56,30 @@ Naming name_units(const Directory& before, const Roster& roster, std::span<const
     return naming;
 }
 
-// A restored register would count a revision a second time, so they follow the clock where it allows.
-void revise(Directory& directory, const Directory& before, bool outdates_all) {
+// A restored register would count a revision a second time, so they follow the clock where it allows. Where
+// it is behind, a copy leaps past what its original may have counted, and by chance apart from other copies.
+void revise(Directory& directory, const Directory& before, bool outdates_all, bool is_copy) {
     using namespace std::chrono;
     constexpr sys_days first_day = 2025y / January / 1;
     constexpr std::int64_t clock_max = std::numeric_limits<std::int32_t>::max();
+    constexpr std::int64_t quick_changes_max = 60;  // several in a second take the count past a true clock
+    constexpr std::uint32_t leap_min = 1U << 10U;
+    constexpr std::uint32_t leap_spread = 1U << 16U;
     const std::int64_t now = floor<seconds>(system_clock::now() - first_day).count();
     directory.revise_from(before);
     if (outdates_all) {
         directory.revision = directory.names_revision = before.revision + 1;
     }
-    if (directory.revision != before.revision && now > directory.revision && now < clock_max) {
-        const bool moves_name = directory.names_revision == directory.revision;
-        directory.revision = static_cast<std::uint32_t>(now);
-        directory.names_revision = moves_name ? directory.revision : directory.names_revision;
+    if (directory.revision == before.revision) {
+        return;
     }
+    const bool moves_name = directory.names_revision == directory.revision;
+    if (now > directory.revision && now < clock_max) {
+        directory.revision = static_cast<std::uint32_t>(now);
+    } else if (is_copy && (now + quick_changes_max < directory.revision || now >= clock_max)) {
+        directory.revision += leap_min + static_cast<std::uint32_t>(fresh_number() % leap_spread);
+    }
+    directory.names_revision = moves_name ? directory.revision : directory.names_revision;
 }
 
 bool contradicts(const Roster& roster, const Directory& directory) {

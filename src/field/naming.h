@@ -17,7 +17,7 @@ struct Naming {
 
 // Sets the revisions of a directory that replaces `before` in a mesh that may be running.
 // With `outdates_all`, both rise even if nothing differs.
-void revise(Directory& directory, const Directory& before, bool outdates_all);
+void revise(Directory& directory, const Directory& before, bool outdates_all, bool is_copy);
 
 // Whether taking all of the roster would move a name or a zone.
 [[nodiscard]] bool contradicts(const Roster& roster, const Directory& directory);

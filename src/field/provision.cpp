@@ -37,13 +37,15 @@ void require_on_roster(const Roster& roster, std::span<const NodeId> ids) {
 
 // A console may have been stolen, so its replacement always voids it. A relay has no way to bring an order to
 // the mesh, so its replacement gets the same keys unless `emberline revoke` has voided them.
+// A console's id that is revoked is voided again: a restored register may not know of a spare made since.
 UnitChange change_for(const Register& known, std::span<const Unit> units) {
     UnitChange change{.salt = fresh_number()};
     for (const Unit& unit : units) {
         change.added[unit.id] = unit.role;
         if (const auto before = known.roles.find(unit.id);
-            before != known.roles.end() && !known.history.revoked.contains(unit.id) &&
-            (before->second == Role::console || unit.role == Role::console)) {
+            before != known.roles.end() &&
+            (unit.role == Role::console ||
+             (before->second == Role::console && !known.history.revoked.contains(unit.id)))) {
             change.replaced.push_back(unit.id);
         }
     }
@@ -165,7 +167,9 @@ void rename_units(Register& known, const Roster& roster, std::span<const NodeId>
         known.names.revision = std::max(known.names.revision, std::exchange(known.revision_in_field, 0));
         known.may_have_moved.clear();
     }
-    revise(naming.directory, known.names, ends_doubt && std::exchange(known.may_lack_revisions, false));
+    const bool is_copy = known.may_lack_revisions;
+    revise(naming.directory, known.names, ends_doubt && std::exchange(known.may_lack_revisions, false),
+           is_copy);
     known.names = std::move(naming.directory);
     result.outdates_consoles =
         known.names.revision != undisputed && (known.may_lack_revisions || contradicts(roster, known.names));
