@@ -9,6 +9,7 @@ Only a roster that speaks for every unit that is not revoked ends the doubt.
 
 **Cost.** After a move to another disk, the first run needs the whole roster, with `--rename` if it adds a name or a zone.
 
-**Left open.** Nothing offline shows that a whole roster is itself old, that a disk's image was put back, or that a register which only an earlier release has written is a copy. `test_an_old_folder_with_its_old_roster_makes_no_console_current` is expected to fail.
+**Left open.** Nothing offline shows that a whole roster is itself old, that a disk's image was put back, or that a register which only an earlier release has written is a copy. After an image is put back, the machine is just as it was before the lost change, when the same command had to make a current console. To doubt every register would catch only a part of a roster, since the image has the old whole one too.
+Expected to fail: `test_an_old_folder_with_its_old_roster_makes_no_console_current`, `test_a_restored_disk_image_makes_no_console_current`.
 
 **Tests.** `test_an_old_folder_makes_no_console_current_with_a_stale_zone`, `test_a_console_from_an_old_folder_brings_no_key_that_leaves_a_relay_out`. The first version raised the revision again when a killed run was repeated, which `test_adding_and_renaming` showed.

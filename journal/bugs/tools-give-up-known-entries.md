@@ -12,3 +12,10 @@ Found by the project's own record. Revoking could shut out the last copy of an e
 Refusing while the node has commands that are not yet in order was considered and not tried: nearly every stopped mesh has some, so the refusal would tell nothing. Expected to fail: `test_a_successor_loses_no_accepted_command`.
 
 **Test.** `test_nobody_is_revoked_unasked_while_the_console_lacks_an_entry`, `test_a_successor_gives_up_no_entry_unasked_that_its_node_knows_of`.
+
+## Entries that another survivor has
+
+`successor` sees one log, but every survivor passes through `install`. That now reads the data folder beside the old bundle, and refuses a successor's bundle if its log is the longer, or cannot be read.
+Moving the folder aside gives those entries up, so there is no option for it. The manual now has that step after the installation; with the old order of steps nothing is checked. Entries that only lost units had stay lost.
+
+**Test.** `test_a_successor_is_not_installed_unasked_on_a_unit_with_a_longer_log`.

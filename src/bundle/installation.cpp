@@ -13,6 +13,7 @@
 #include "core/base/names.h"
 #include "core/base/require.h"
 #include "core/proof/crypto.h"
+#include "core/revocation/signed_order.h"
 
 namespace emberline {
 namespace {
@@ -48,13 +49,25 @@ fs::path kept_folder(const fs::path& folder, const NodeConfig& config) {
                        hex_name(config.mesh), fmt::underlying(config.id));
 }
 
+// Whether the mesh has taken another order in the place of one that `before` brings. An old copy of the
+// register signed those, so their numbers say nothing of its age.
+bool has_untaken_orders(const OrdersAtIssue& before, const OrdersAtIssue& next) {
+    const auto first_open = next.open.empty() ? std::nullopt : read_order_as<UnitOrder>(next.open.front());
+    return first_open && std::ranges::any_of(before.open, [&](const Bytes& bytes) {
+               const std::optional<UnitOrder> order = read_order_as<UnitOrder>(bytes);
+               return order && order->number + 1 == first_open->number &&
+                      name_of_order(bytes) != first_open->previous;
+           });
+}
+
 void require_no_older_keys(const NodeConfig& next, const NodeConfig& before, const fs::path& folder) {
     if (next.mesh != before.mesh || !before.credentials) {
         return;
     }
     const bool lacks_authority =
         !next.credentials || next.credentials->authority != before.credentials->authority;
-    const bool is_void = next.id == before.id && next.orders.own_since < before.orders.own_since;
+    const bool is_void = next.id == before.id && next.orders.own_since < before.orders.own_since &&
+                         !has_untaken_orders(before.orders, next.orders);
     if (lacks_authority || is_void) {
         throw InputError(fmt::format(
             "that bundle {}, so it is an old one, or comes from an old copy of the register. If it is the "
@@ -80,6 +93,20 @@ std::string token_in(const fs::path& folder, std::string_view file) {
         return file == bundle_read_token_file && !exists(folder / file) ? "" : read_token(folder / file);
     } catch (const InputError&) {
         return fresh_token();
+    }
+}
+
+// Damaged names stay damaged, or the copy would pass for the bundle of a unit that is in no zone.
+void copy_bundle(const fs::path& folder, const fs::path& copy) {
+    Bundle bundle = read_bundle_config(folder);
+    bundle.api_token = token_in(folder, bundle_token_file);
+    bundle.read_token = token_in(folder, bundle_read_token_file);
+    try {
+        bundle.config.directory = read_names(folder, bundle.config.mesh);
+        update_bundle(copy, bundle);
+    } catch (const InputError&) {
+        update_bundle(copy, bundle);
+        write_private_file(copy / names_file, "damaged\n");
     }
 }
 
@@ -151,22 +178,27 @@ void require_whole_bundle(const fs::path& source) {
     }
 }
 
+bool holds_predecessor(const fs::path& folder, const Bundle& next) {
+    const std::optional<NodeConfig> before = config_in(folder);
+    return before && before->mesh == next.predecessor;
+}
+
 std::optional<fs::path> keep_other_bundle(const fs::path& source, const fs::path& folder) {
     const NodeConfig next = read_bundle(source).config;
-    const std::optional<Bundle> before = find_bundle(folder);
-    if (!before || is_same_node(before->config, next) || is_symlink(folder)) {
+    const std::optional<NodeConfig> before = config_in(folder);
+    if (!before || is_same_node(*before, next) || is_symlink(folder)) {
         return std::nullopt;
     }
-    require_no_older_keys(next, before->config, folder);
-    fs::path kept = kept_folder(folder, before->config);
+    require_no_older_keys(next, *before, folder);
+    fs::path kept = kept_folder(folder, *before);
     const Handover handover{kept, kept / ".."};
     create_private_folder(kept);
     handover.finish();
-    update_bundle(kept, *before);
+    copy_bundle(folder, kept);
     if (const std::optional<TokenHashes> hashes = past_tokens_in(folder)) {
         write_document(kept / past_tokens_file, {{"hashes", *hashes}});
     }
-    move_founder_entry(folder, kept, before->config);
+    move_founder_entry(folder, kept, *before);
     handover.finish();
     // From here on the folder holds no bundle, so a second run cannot take a mix of the two for the old one.
     remove_for_good(folder / bundle_config_file);

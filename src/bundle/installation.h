@@ -13,4 +13,7 @@ void require_whole_bundle(const std::filesystem::path& source);
 std::optional<std::filesystem::path> keep_other_bundle(const std::filesystem::path& source,
                                                        const std::filesystem::path& folder);
 
+// Whether the bundle in `folder` is of the mesh that `next` succeeds.
+[[nodiscard]] bool holds_predecessor(const std::filesystem::path& folder, const Bundle& next);
+
 }  // namespace emberline

@@ -4,7 +4,9 @@
 
 #include "bundle/installation.h"
 #include "cli/commands.h"
+#include "cli/operate/log_source.h"
 #include "core/base/names.h"
+#include "core/base/require.h"
 
 namespace emberline {
 namespace {
@@ -14,11 +16,39 @@ struct InstallOptions {
     std::filesystem::path folder = "/var/lib/emberline/bundle";  // where the systemd unit looks
 };
 
+// `successor` sees one unit's log. Every other survivor's passes through here.
+void require_no_lost_entries(const InstallOptions& options) {
+    const Bundle next = read_bundle(options.source);
+    const auto data = weakly_canonical(absolute(options.folder) / ".." / "data");
+    if (!holds_predecessor(options.folder, next) || !exists(data)) {
+        return;
+    }
+    const LogIndex inherited = next.config.inheritance.entries;
+    LogIndex last = 0;
+    try {
+        last = saved_log_extent(options.folder, data).delivered;
+    } catch (const InputError& error) {
+        throw InputError(fmt::format(
+            "cannot tell whether this unit has entries that the successor lacks: {}. Stop its node, or to go "
+            "ahead unchecked, move {} aside",
+            error.what(), data.string()));
+    }
+    if (last > inherited) {
+        throw CommandFailure(
+            ExitCode::negative,
+            fmt::format("ENTRIES {} TO {} WOULD BE LOST: this unit has them, and the successor does not.\n"
+                        "Nothing was done. Make the successor again, from this unit. To give them up, move "
+                        "{} aside, and run this again",
+                        inherited + 1, last, printable(data.string())));
+    }
+}
+
 ExitCode run_install(const InstallOptions& options, Output& output) {
     require_whole_bundle(options.source);
+    require_no_lost_entries(options);
     const std::optional<std::filesystem::path> kept = keep_other_bundle(options.source, options.folder);
     if (kept) {
-        const NodeConfig before = read_bundle(*kept).config;
+        const NodeConfig before = read_bundle_config(*kept).config;
         output.note(fmt::format(
             "This unit was node {} of mesh {}. Move that node's data folder aside, or the new one "
             "will refuse to start. To export its log, give --bundle {}",

@@ -43,7 +43,8 @@ std::string warning(MeshId old_mesh, LogIndex entries) {
 std::string instructions(const Bundle& mesh, const fs::path& folder) {
     return fmt::format(
         "Mesh {0} succeeds mesh {1}, and inherits its log through index {2}. Founders: {3}.\n"
-        "On every unit: stop the node, move its data folder aside, and install its bundle from {4}\n"
+        "On every unit: stop the node, install its bundle from {4}, and then move its data folder aside.\n"
+        "Start none before all are installed: `install` says if a unit has entries that would be lost.\n"
         "On the founders at least, before starting: emberline log import {4}/{5} --bundle BUNDLE --data DATA",
         hex_name(mesh.config.mesh), hex_name(mesh.predecessor.value()), mesh.config.inheritance.entries,
         listed(founders_of(mesh.config)), printable(folder.string()), inherited_log_file);

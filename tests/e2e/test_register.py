@@ -77,6 +77,35 @@ def test_the_recipe_on_an_old_copy_ends_well_only_once_the_thief_is_out(revoke: 
     assert voided(lone_console) == [[2], [2]]
 
 
+def test_a_spare_that_a_restored_register_knows_nothing_of_is_shut_out_by_the_next(
+        revoke: Cli, lone_console: LiveNode, cli: Cli, tmp_path: Path) -> None:
+    register = tmp_path / "bundles/mesh.json"
+    revoke(2)
+    backup, key = register.read_text(), lone_console.status()["orders"]["key"]
+    cli("provision", "roster.csv", "--replace", 2)
+    lost = read(tmp_path / "bundles/2/node.json")["credentials"]
+    register.write_text(backup)
+    cli("provision", "roster.csv", "--replace", 2)
+    assert read(tmp_path / "bundles/2/node.json")["credentials"]["own"] != lost["own"]
+    revoke()
+    assert lone_console.status()["orders"]["key"] > key
+
+
+def test_the_recipes_bundle_is_installed_over_one_with_more_orders_that_the_mesh_never_took(
+        revoke: Cli, lone_console: LiveNode, cli: Cli, tmp_path: Path) -> None:
+    register = tmp_path / "bundles/mesh.json"
+    backup = register.read_text()
+    revoke(3)
+    register.write_text(backup)
+    for _ in range(4):
+        cli("provision", "roster.csv", "--replace", 2)
+    cli("install", "bundles/2", "--to", "unit")
+    revoke("--update-register")
+    cli("provision", "roster.csv", "--replace", 2)
+    cli("install", "bundles/2", "--to", "unit")
+    assert read(tmp_path / "unit/node.json") == read(tmp_path / "bundles/2/node.json")
+
+
 def test_a_repeat_resumes_its_order_and_spares_a_replacement(revoke: Cli, lone_console: LiveNode, cli: Cli) -> None:
     first = revoke("--new-key", "--json", code=4, timeout=0)["orders"]
     assert revoke("--new-key", "--json")["orders"] == first
@@ -243,6 +272,30 @@ def test_a_restored_register_gives_out_no_revision_twice(bundles: Path, cli: Cli
     eventually(lambda: revision_with("east") > first)
 
 
+def test_two_rosters_share_no_revision_though_the_clock_is_behind(cli: Cli, tmp_path: Path) -> None:
+    register = tmp_path / "bundles/mesh.json"
+
+    def revision_with(zone: str) -> int:
+        (tmp_path / "roster.csv").write_text(f"id,role,zone\n1,console,\n2,relay,{zone}")
+        cli("provision", "roster.csv", *["--rename"] * register.exists())
+        return read(register)["names"]["revision"]
+
+    def restored_revision_with(zone: str) -> int:
+        shutil.rmtree(register.parent)
+        register.parent.mkdir()
+        register.write_text(backup)
+        return revision_with(zone)
+
+    revision_with("south")
+    ahead = 4 * 10**9  # as if the clock had since gone back
+    edit_document(register, lambda document: document["names"].update(revision=ahead))
+    backup = register.read_text()
+    lost = revision_with("north")
+    restored = {restored_revision_with(zone) for zone in ("east", "west", "hill")}
+    assert ahead < lost < min(restored)
+    assert len(restored) > 1  # two may meet by chance, once in 65,536 times
+
+
 def test_a_register_restored_beside_later_bundles_takes_no_zone_back(bundles: Path, cli: Cli, tmp_path: Path) -> None:
     backup = (bundles / "mesh.json").read_text()
     (tmp_path / "roster.csv").write_text(ROSTER.replace("south", "north"))
@@ -328,6 +381,30 @@ def test_a_successor_gives_up_no_entry_unasked_that_its_node_knows_of(mesh: Live
     words = ("successor", "nodes.csv", "--out", "heirs", "--data", relay.data, "--abandon-mesh", relay.status()["mesh"])
     assert "ENTRIES 2 TO 2 WOULD BE LOST" in cli(*words, code=1).stderr
     assert cli(*words, "--lose-through", 2, "--json")["entries"] == 1
+
+
+def test_a_successor_is_not_installed_unasked_on_a_unit_with_a_longer_log(mesh: LiveMesh, cli: Cli,
+                                                                          tmp_path: Path) -> None:
+    console, relay = mesh.consoles[0], mesh.relays[0]
+    relay.log(1, console.send(b"heard", wait="delivered")["index"])
+    old_mesh = relay.status()["mesh"]
+    relay.stop()
+    console.send(b"never heard", wait="delivered")
+    cli("successor", "nodes.csv", "--out", "heirs", "--bundle", relay.bundle, "--data", relay.data,
+        "--abandon-mesh", old_mesh)
+    for node in (console, relay):
+        shutil.copytree(node.bundle, tmp_path / f"unit-{node.id}/bundle")
+        (tmp_path / f"unit-{node.id}/data").symlink_to(node.data)
+
+    def install(node: LiveNode, code: int = 0) -> str:
+        return cli("install", f"heirs/{node.id}", "--to", f"unit-{node.id}/bundle", code=code).stderr
+
+    install(relay)
+    assert "cannot tell" in install(console, code=2)
+    console.stop()
+    assert "ENTRIES 2 TO 2 WOULD BE LOST" in install(console, code=1)
+    console.data.rename(tmp_path / "given-up")
+    install(console)
 
 
 def test_the_key_does_not_change_while_a_unit_lacks_its_authority(make_mesh: Callable[..., LiveMesh], cli: Cli,

@@ -1,6 +1,7 @@
 """What `provision`, `install` and `successor` write over earlier work that is old, damaged or unfinished."""
 
 import json
+import os
 import shutil
 from collections.abc import Callable
 from pathlib import Path
@@ -184,6 +185,20 @@ def test_an_old_folder_with_its_old_roster_makes_no_console_current(provision: C
     assert not is_current(tmp_path / "backup/1")
 
 
+@open_bug("an image brings back all that the machine could tell an old register by")
+def test_a_restored_disk_image_makes_no_console_current(provision: Cli, tmp_path: Path) -> None:
+    with setting_the_scene():
+        provision(ROSTER)
+        # Files are only ever replaced, so links keep the old ones as an image does, with their times of birth.
+        shutil.copytree(tmp_path / "bundles", tmp_path / "image", copy_function=os.link)
+        provision(MOVED, "--rename")
+        shutil.rmtree(tmp_path / "bundles")
+        (tmp_path / "image").rename(tmp_path / "bundles")
+        provision("id,role,zone\n4,relay,north")
+        assert read(tmp_path / "bundles/1/names.json")["units"][2]["zones"] == ["south"]
+    assert not is_current(tmp_path / "bundles/1")
+
+
 @pytest.mark.parametrize("in_folder", ["replacement", "revoked", "none"])
 def test_a_relay_that_was_replaced_after_the_backup_gets_its_new_zone(lone_console: LiveNode, provision: Cli, cli: Cli,
                                                                       tmp_path: Path, in_folder: str) -> None:
@@ -251,6 +266,16 @@ def test_a_consoles_old_bundle_is_not_installed_over_its_replacement(bundles: Pa
     provision(ROSTER, "--replace", 2)
     cli("install", "bundles/2", "--to", "unit")
     assert "were revoked" in cli("install", "2", "--to", "unit", code=2).stderr
+
+
+@pytest.mark.parametrize("file", ["api-token", "read-token", "names.json"])
+def test_another_nodes_bundle_keeps_the_old_one_though_that_is_damaged(bundles: Path, cli: Cli, tmp_path: Path,
+                                                                       file: str) -> None:
+    cli("install", "3", "--to", "unit")
+    (tmp_path / "unit" / file).write_bytes(bytes(20))
+    kept = cli("install", "2", "--to", "unit", "--json")["previous_bundle"]
+    assert kept and read(Path(kept) / "node.json") == read(tmp_path / "3/node.json")
+    cli("install", kept, "--to", "other", code=2 if file == "names.json" else 0)
 
 
 def test_a_console_that_was_made_a_relay_stays_one_when_the_register_is_updated(
