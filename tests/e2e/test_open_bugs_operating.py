@@ -3,6 +3,7 @@
 import contextlib
 import json
 import shutil
+import sqlite3
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -101,3 +102,17 @@ def test_an_entry_that_waited_at_the_broker_does_not_pass_for_fresh(lone_console
         back = broker.client("away")
         await_log(back, index)
     assert back.documents(LOG)[-1]["expired"]
+
+
+@open_bug("an entry's proof is checked with the entry before it, which may be of the same pack")
+def test_a_reader_goes_on_from_an_entry_that_no_node_can_refill(lone_console: LiveNode) -> None:
+    with setting_the_scene():
+        for text in (b"open", b"close"):
+            lone_console.send(text, wait="delivered")
+        [cursor] = lone_console.log(1)
+        lone_console.send(b"later", wait="delivered")
+        lone_console.stop()
+        with contextlib.closing(sqlite3.connect(lone_console.data / "node.db")) as database, database:
+            database.execute("DELETE FROM entries WHERE rowid = 1")
+        lone_console.start()
+    assert lone_console.call("GET", "/v1/log", stale="true", after_hash=cursor["hash"], **{"from": 2}).status == 200

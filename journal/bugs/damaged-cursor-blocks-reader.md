@@ -1,0 +1,8 @@
+# A reader whose cursor's entry no node can refill gets no later entry (open)
+
+A lead of the breaker of the cursors. Where a neighbour had the entry, the gate closed after 4 s.
+With it damaged at all five nodes the gate never closed, but [the order had stopped](gap-in-every-log.md), so no new command came either. What the cursor adds is the loss of entries that the node had and the reader had not read.
+
+**Tried.** The cursor's hash was checked against the next entry, whose hash covers it. The cursor then passed, and the read was refused all the same: that entry's proof cannot be checked without the one before it, which may be of the same pack. The change was dropped.
+
+**Test.** Expected to fail: `test_a_reader_goes_on_from_an_entry_that_no_node_can_refill`.
