@@ -7,3 +7,9 @@
 **Fix.** It asks for each command that leaves the list, and keeps the newest 100 that went wrong, until a reload.
 
 **Test.** `test_a_command_that_fails_after_many_others_stays_in_the_list`.
+
+## Its row froze
+
+Found by the third tester of the clients. A row that was kept for one gate's failure never showed a second gate's. Kept rows are now asked for again, five at each refresh.
+
+**Test.** `test_a_failed_command_that_has_left_the_newest_still_shows_later_reports`.

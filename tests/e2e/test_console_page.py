@@ -126,6 +126,27 @@ def test_a_close_is_no_repeat_once_the_log_has_gone_on_past_the_one_whose_answer
     assert lone_console.texts(3) == ["close", "open", "close"]
 
 
+def test_nor_is_it_if_that_one_left_the_newest_while_the_page_was_away(lone_console, browser):
+    open_page(browser, lone_console)
+    browser.execute_script("""window.real = window.fetch;
+        window.fetch = async (path, options) => {
+          if (options.method === "POST") {
+            await window.real(path, options);
+          }
+          throw new TypeError("the link is down");
+        };""")
+    await_text(browser, "#summary", "does not answer")
+    send(browser, "close")
+    assert lone_console.texts(1) == ["close"]
+    for _ in range(25):
+        lone_console.send(b"open", wait="delivered")
+    browser.execute_script("window.fetch = window.real")
+    await_text(browser, "#log", "open")
+    assert not browser.find_element(By.ID, "text").get_attribute("value")
+    send(browser, "close")
+    assert lone_console.texts(27)[-1] == "close"
+
+
 def test_green_is_only_for_what_is_confirmed_and_the_banner_stays_in_sight(lone_console, browser):
     use_phone(browser)
     open_page(browser, lone_console)
@@ -172,6 +193,19 @@ def test_a_command_that_fails_after_many_others_stays_in_the_list(lone_console, 
     assert lone_console.call("POST", "/v1/log/1/failed").status == 200
     eventually(lambda: "delivered" not in texts_of(browser, "#commands .state"))
     assert texts_of(browser, "#commands .state")[-1] == "failed"
+
+
+def test_a_failed_command_that_has_left_the_newest_still_shows_later_reports(mesh, browser):
+    console, (first, second) = mesh.consoles[0], mesh.relays[:2]
+    open_page(browser, console)
+    console.send(b"close", targets=f"{first.id},{second.id}", wait="delivered")
+    eventually(lambda: first.call("POST", "/v1/log/1/failed", reason="stuck").status == 200)
+    await_text(browser, "#commands .detail", "stuck")
+    for number in range(25):
+        console.send(f"later {number}", wait="queued")
+    await_text(browser, "#commands .payload", "later 24")
+    eventually(lambda: second.call("POST", "/v1/log/1/failed", reason="jammed").status == 200)
+    eventually(lambda: "jammed" in texts_of(browser, "#commands .detail")[-1])
 
 
 def test_the_log_names_the_units_that_a_command_to_a_zone_leaves_out(lone_console, browser):

@@ -1,6 +1,6 @@
 // The console's page. It polls, because a browser allows few open streams to one node across all its tabs.
 
-import { send, showCondition, showUnanswered } from "./form.js";
+import { send, showCondition, showUnanswered, unansweredKey } from "./form.js";
 import { extendLog } from "./log.js";
 import { Refusal, byId, call, element, show } from "./page.js";
 import { forgetRoster, loadRoster } from "./roster.js";
@@ -58,7 +58,7 @@ async function refresh() {
     await loadRoster();
     showSignIn(false);
     showStatus(status);
-    showUnanswered(await showSent(status), status.delivered);
+    showUnanswered(await showSent(status, unansweredKey()), status.delivered);
     showCondition(await extendLog(status));
     await refreshUnits();
   } catch (error) {

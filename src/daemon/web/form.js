@@ -11,6 +11,8 @@ let isSending = false;
 const unanswered = () => JSON.parse(sessionStorage.getItem("unanswered"));
 const setUnanswered = (command) => sessionStorage.setItem("unanswered", JSON.stringify(command));
 
+export const unansweredKey = () => unanswered() && unanswered().key;
+
 function takeAnswer(name) {
   setUnanswered(null);
   if (commandInForm().name === name) {

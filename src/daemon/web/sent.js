@@ -6,6 +6,8 @@ import { addressOf } from "./roster.js";
 const NEWEST_SHOWN = 20;
 const OPEN_SHOWN = 100;
 const FAILURES_SHOWN = 100;
+const FAILURES_PER_TURN = 5;
+const SEARCHED_MAX = 16384; // more than a console remembers
 const UNDER_WAY = ["saving", "queued", "pending"];
 
 // The gravest pause that each listed command has waited through. By the time it expires, the node may be
@@ -71,29 +73,53 @@ let listed = [];
 
 const hasGoneWrong = (command) => stateOf(command)[1] === "bad";
 
-// Of the commands that were listed and no longer would be, those that have gone wrong. Their row may be the
-// operator's only answer.
-async function failuresLeaving(current) {
-  const failures = [];
-  for (const known of listed.filter(({ ticket }) => !current.some((command) => command.ticket === ticket))) {
-    try {
-      const isSettled = hasGoneWrong(known) || known.confirmed;
-      failures.push(...(isSettled ? [known] : await call(`v1/commands/${known.ticket}`)).filter(hasGoneWrong));
-    } catch (error) {
-      if (!(error instanceof Refusal && error.status === 404)) {
-        throw error;
-      }
+// Its present state, in a list that is empty once the console has forgotten it.
+async function lookAgain(command) {
+  try {
+    return await call(`v1/commands/${command.ticket}`);
+  } catch (error) {
+    if (error instanceof Refusal && error.status === 404) {
+      return [];
     }
+    throw error;
   }
-  return failures.slice(0, FAILURES_SHOWN);
 }
 
-// Gives the commands that it lists.
-export async function showSent(status) {
+let turn = 0;
+
+// Of the commands that were listed and no longer would be, those that have gone wrong. Their row may be the
+// operator's only answer. Reports may still come for them, so they are looked at in turn.
+async function failuresLeaving(current) {
+  const leaving = listed.filter(({ ticket }) => !current.some((command) => command.ticket === ticket));
+  const failures = [];
+  turn = turn + FAILURES_PER_TURN < leaving.length ? turn + FAILURES_PER_TURN : 0;
+  for (const [place, known] of leaving.entries()) {
+    const isDue = hasGoneWrong(known) ? place >= turn && place < turn + FAILURES_PER_TURN : !known.confirmed;
+    const [present = known] = isDue ? await lookAgain(known) : [];
+    failures.push(present);
+  }
+  return failures.filter(hasGoneWrong).slice(0, FAILURES_SHOWN);
+}
+
+// The command with that key, if it is older than `newest`. It may have passed through while the page was away.
+async function findOlder(key, newest) {
+  const hasKey = (command) => command.retry_key === key;
+  if (listed.some(hasKey)) {
+    return lookAgain(listed.find(hasKey));
+  }
+  const hasMissedSome = newest.length === NEWEST_SHOWN && !listed.some(({ ticket }) => ticket === newest[0].ticket);
+  return hasMissedSome ? (await call(`v1/commands?limit=${SEARCHED_MAX}`)).filter(hasKey) : [];
+}
+
+// Gives the commands that it lists. The one with `unansweredKey` is among them, if the console has it.
+export async function showSent(status, unansweredKey) {
   const open = await call(`v1/commands?open&limit=${OPEN_SHOWN}`);
   const newest = await call(`v1/commands?limit=${NEWEST_SHOWN}`);
   const older = open.filter((command) => !newest.some(({ ticket }) => ticket === command.ticket));
   const current = [...older, ...newest].reverse();
+  if (unansweredKey && !current.some((command) => command.retry_key === unansweredKey)) {
+    current.push(...await findOlder(unansweredKey, newest));
+  }
   const commands = listed = [...current, ...await failuresLeaving(current)];
   obstacles = new Map(commands.map(({ ticket, state }) => [ticket, UNDER_WAY.includes(state) ? graver(obstacles.get(ticket), status) : obstacles.get(ticket)]));
   const rows = commands.map((command) => commandRow(command, status.pause));
