@@ -9,3 +9,13 @@ Found by the tester of the operator's tools. The whole folder was a copy from be
 **Cost.** To undo the installation of a replacement that never went on the air, the unit's bundle must be removed first, as the refusal says.
 
 **Tests.** `test_an_old_folder_lists_no_void_bundle_for_a_console_that_was_replaced_since`, `test_a_consoles_old_bundle_is_not_installed_over_its_replacement`.
+
+## The bundle of a spare
+
+Found by the third tester of the operator's tools. The register was put back beside the bundle of a spare that it knew nothing of, and that had never run. The recipe listed that bundle for the working console, which then refused commands.
+
+**Cause.** `provision` keeps a bundle that is later than the register, since the mesh may have its order. Only `--update-register` can know that it has not.
+
+**Fix.** That moves every bundle aside that brings an order which neither the mesh nor the register has, and says so.
+
+**Test.** `test_the_recipe_gives_no_working_console_the_bundle_of_a_spare`.

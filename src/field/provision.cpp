@@ -260,6 +260,22 @@ bool holds_mesh(const fs::path& folder) {
     return exists(folder / register_file);
 }
 
+std::vector<fs::path> set_untaken_bundles_aside(const Register& known, const fs::path& folder) {
+    const auto is_untaken = [&known](const Bytes& order) {
+        return read_order_as<UnitOrder>(order) && std::ranges::count(known.history.orders, order) == 0;
+    };
+    std::vector<fs::path> moved;
+    for (const auto& [id, role] : known.roles) {
+        const std::optional<Bundle> bundle = find_bundle(bundle_folder(folder, id));
+        if (bundle && std::ranges::any_of(bundle->config.orders.open, is_untaken)) {
+            moved.push_back(folder / fmt::format("{}-untaken-{:x}", fmt::underlying(id), fresh_number()));
+            fs::rename(bundle_folder(folder, id), moved.back());
+            sync_folder(folder);
+        }
+    }
+    return moved;
+}
+
 Bundle draw_mesh(const Roster& roster, std::span<const NodeId> not_founders, int slowdown) {
     require_on_roster(roster, not_founders);
     if (std::ranges::count(roster.units, Role::console, &Unit::role) == 0) {

@@ -40,6 +40,11 @@ struct Provisioned {
 // Rising.
 [[nodiscard]] std::vector<NodeId> founders_of(const NodeConfig& mesh);
 
+// Moves the bundles aside that bring an order which `known` lacks, so that none is taken for that of a unit
+// in the field. Gives where they are now. `known` must have all of the mesh's orders.
+std::vector<std::filesystem::path> set_untaken_bundles_aside(const Register& known,
+                                                             const std::filesystem::path& folder);
+
 // A fresh id, key and founders, as a bundle for no node. For a successor mesh, fill in its predecessor and
 // inheritance before found_mesh().
 [[nodiscard]] Bundle draw_mesh(const Roster& roster, std::span<const NodeId> not_founders = {},

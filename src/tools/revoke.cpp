@@ -2,6 +2,7 @@
 
 #include "bundle/secrets.h"
 #include "cli/frame/wording.h"
+#include "field/provision.h"
 #include "field/unfinished_note.h"
 #include "table/text.h"
 #include "tools/commands.h"
@@ -201,6 +202,12 @@ ExitCode update_register(const RevokeOptions& options, Output& output) {
         words = had_untaken ? "\nConsoles that got their bundles from this copy need new ones, from "
                               "`provision --replace`."
                             : "";
+    }
+    for (const std::filesystem::path& moved : set_untaken_bundles_aside(known, options.desk.folder)) {
+        words += fmt::format(
+            "\nMoved to {}: a bundle whose order the mesh has not taken. Start no unit that has it. If the "
+            "unit that it was to replace is lost, run `provision --replace` again.",
+            printable(moved.string()));
     }
     if (!census) {
         words += "\nWith no census, that is every relay's. To spare most, run this at a console first.";

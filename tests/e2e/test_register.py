@@ -91,6 +91,17 @@ def test_a_spare_that_a_restored_register_knows_nothing_of_is_shut_out_by_the_ne
     assert lone_console.status()["orders"]["key"] > key
 
 
+def test_the_recipe_gives_no_working_console_the_bundle_of_a_spare(revoke: Cli, cli: Cli, tmp_path: Path) -> None:
+    register, bundle = tmp_path / "bundles/mesh.json", tmp_path / "bundles/2/node.json"
+    backup, working = register.read_text(), read(bundle)
+    cli("provision", "roster.csv", "--replace", 2)
+    register.write_text(backup)
+    told = revoke("--update-register").stdout
+    assert 2 in cli("provision", "roster.csv", "--rename", "--json")["to_install_again"]
+    assert all(read(bundle)[part] == working[part] for part in ("credentials", "orders"))
+    assert "2-untaken" in told
+
+
 def test_the_recipes_bundle_is_installed_over_one_with_more_orders_that_the_mesh_never_took(
         revoke: Cli, lone_console: LiveNode, cli: Cli, tmp_path: Path) -> None:
     register = tmp_path / "bundles/mesh.json"
