@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 
+#include "core/console/doubted_reports.h"
 #include "core/console/flood_pace.h"
 #include "core/console/receipt_board.h"
 #include "core/health/roster_revision.h"
@@ -11,6 +12,8 @@
 #include "core/log/zone_history.h"
 
 namespace emberline {
+
+inline constexpr const char* receipts_key = "receipts";
 
 // A target's side of receipts. News goes by unicast to the consoles that it concerns. It is flooded only
 // where no route is known, when a console asks for it, or to say why a command failed. A report is
@@ -49,7 +52,12 @@ private:
     void take_saved_reports(Instant now);
     // False if any has no way.
     bool send_unicasts(const Unicaster& unicast);
+    [[nodiscard]] bool owes_flood() const;
     [[nodiscard]] Notice flood(const ReceiptBoard* board);
+    // With those of the outcomes that are no later than its end.
+    [[nodiscard]] ReceiptSheet sheet_through(LogIndex through, std::span<const EntryOutcome> outcomes);
+    [[nodiscard]] ReceiptSheet take_next_sheet();
+    [[nodiscard]] ReceiptSheet take_skipped_sheet();
     // Where a sheet that ends there begins.
     [[nodiscard]] LogIndex first_vouched(LogIndex through);
     [[nodiscard]] bool rosters_may_differ() const;
@@ -66,12 +74,15 @@ private:
     const RosterRevision& roster_;
     Log& log_;
     WriteQueue& writes_;
+    DoubtedReports doubted_;
     ReceiptSheet known_;        // its outcomes are oldest first, and may be more than one notice carries
     std::size_t unposted_ = 0;  // the newest outcomes, which no notice has carried yet
     std::deque<std::pair<WriteId, EntryOutcome>> unsaved_;  // newer than those
     std::set<LogIndex> reasons_owed_;
     std::set<LogIndex> asked_early_;  // for an outcome that there was not yet
     std::set<LogIndex> floods_owed_;  // once the roster is revised, each may need a sheet of its own
+    LogIndex skipped_asked_ = 0;      // its console can check only a sheet that ends there
+    bool has_looked_back_ = false;    // its last sheet was such a one, so one of the present must follow
     bool has_news_ = false;
     bool must_flood_ = false;
     bool may_repeat_ = false;
