@@ -4,11 +4,13 @@
 
 **Cause.** The Bloom filter of [an earlier fix](cancelled-command-is-sent-from-another-disk.md) was full, and counted for 72 hours all the same.
 
-**No exact way.** The urgent entry is all that is sure to outlive the disk, and it has 2,880 bits for a queue of 8,192 keys. Further entries could hold them, but would reach applications as commands, and the disk can be lost before they go.
+**First fix, undone.** A crowded filter ended 5 minutes after the search. New keys were still dropped in those minutes, and after them the retry of a cancelled "open" followed the urgent "close".
 
-**Fix.** A filter that would name over one new key in 18,000, which takes some 120 keys, ends 5 minutes after the search. That end is saved, so a restart does not renew it.
-It counts from the search and not from the urgent command, since clients retry when the console is back, which may be hours later.
+**Fix.** As it stamps such an urgent command, the console queues lists of the keys, as entries with an order's mark, which no application acts on. Each answers for a range of keys, and another disk uses the filter only for those that no list has covered. The filter lasts as long as the keys again.
 
-**Still open.** In those minutes a new key without `first_try` can be `unsent`, unless it is urgent. After them, the retry of one of those cancelled commands is sent.
+**Cost.** An entry of 1 KB, and a ticket, for each 192 cancelled keys, if there are over 64. That is 43 for a full queue. Later routine commands wait behind them.
 
-**Tests.** `RetryAfterBacklog.ACrowdedFilterCountsOnlyForMinutes...` and `AFilterThatCanTellLastsAsLongAsTheKeys`. The two `RetryAfterBacklog.OpenBug...` are expected to fail.
+**Still open.** If the disk is lost after the urgent command has gone and before its lists have, the filter alone decides, for 72 hours. No retry is sent, but a new routine key without `first_try` can be `unsent`.
+One entry's 2,880 bits cannot tell 8,192 keys from all others. Sending the lists first would be exact, but would put up to 43 KB before an urgent command, on a field that is already overloaded.
+
+**Tests.** `RetryAfterBacklog.*`, `test_overtaken_keys.py`. `RetryAfterBacklog.OpenBugANewKeyIsSentThough…` is expected to fail.

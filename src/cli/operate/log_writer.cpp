@@ -30,7 +30,7 @@ std::string in_words(const LogLine& line) {
         words += " about " + in_quotes(entry.subject);
     }
     if (entry.verdict == Verdict::order) {
-        return words + " (an order of the mesh's authority)\n";
+        return words + " (for the mesh itself)\n";
     }
     if (entry.verdict == Verdict::forged) {
         words += " (FORGED)";

@@ -167,6 +167,9 @@ void Console::on_own_entry(LogIndex index, const StoredEntry& stored) {
     if (is_judged && !entry.overtaken.empty() && command_stamped(entry) == nullptr) {
         book_.other_keys().add_overtaken(index, entry.overtaken, index > log_.inherited ? entry.stamp : 0);
     }
+    if (const std::optional<KeyList> list = is_judged ? read_key_list(entry.payload) : std::nullopt) {
+        book_.other_keys().add_list(*list);
+    }
     if (BookedCommand* command = is_judged ? command_of(entry) : command_stamped(entry)) {
         note_entry(*command, entry, stored.verdict);
     } else if (is_judged) {

@@ -2,12 +2,9 @@
 
 #include <xxhash.h>
 
-#include <bit>
-
 #include "core/base/bits.h"
-#include "core/console/retry_tag.h"
 #include "core/log/address.h"
-#include "core/log/command_body.h"
+#include "core/revocation/signed_order.h"
 
 // These hashes are in saved logs, so they must never change.
 namespace emberline {
@@ -28,6 +25,22 @@ constexpr Section key_section{0, 56, 10};
 constexpr Section address_section{56, 4, 3};
 constexpr Section payload_section{60, 4, 3};
 static_assert(payload_section.first_word + payload_section.words == overtaken_max);
+
+constexpr unsigned filter_name_bits = 32;
+constexpr unsigned stem_bits = retry_tag_bits_max - tag_suffix_bits;
+constexpr std::size_t list_stems_max = 192;  // they fit a command
+
+Bytes write_key_list(const KeyList& list) {
+    BitWriter out;
+    out.bits(list.filter, filter_name_bits);
+    out.bits(list.from, stem_bits);
+    out.bits(list.to - 1, stem_bits);
+    out.number(list.stems.size());
+    for (const std::uint64_t stem : list.stems) {
+        out.bits(stem, stem_bits);
+    }
+    return mark_key_list(out.bytes());
+}
 
 struct Bit {
     std::size_t word = 0;
@@ -60,9 +73,7 @@ void OvertakenNames::add(const Submission& routine) {
     if (routine.retry_key.empty()) {
         return;
     }
-    if (tags_.size() <= overtaken_max) {
-        tags_.insert(retry_tag_of(routine));
-    }
+    tags_.insert(retry_tag_of(routine));
     filter_.resize(overtaken_max, filter_flag);
     for (const Bit bit : bits_of(routine)) {
         filter_[bit.word] |= bit.mask;
@@ -73,17 +84,43 @@ std::vector<RetryTag> OvertakenNames::marks() const {
     return tags_.size() > overtaken_max ? filter_ : std::vector(tags_.begin(), tags_.end());
 }
 
+std::vector<Bytes> OvertakenNames::lists() const {
+    if (tags_.size() <= overtaken_max) {
+        return {};
+    }
+    std::vector<Bytes> payloads;
+    KeyList list{.filter = name_of_filter(filter_), .to = stems_end};
+    for (const RetryTag tag : tags_) {
+        if (list.stems.size() == list_stems_max) {
+            payloads.push_back(write_key_list({list.filter, list.from, stem_of(tag), list.stems}));
+            list.from = stem_of(tag);
+            list.stems.clear();
+        }
+        list.stems.push_back(stem_of(tag));
+    }
+    payloads.push_back(write_key_list(list));
+    return payloads;
+}
+
+std::optional<KeyList> read_key_list(ByteView payload) {
+    BitReader in{key_list_in(payload)};
+    KeyList list{static_cast<std::uint32_t>(in.bits(filter_name_bits)), in.bits(stem_bits),
+                 in.bits(stem_bits) + 1};
+    list.stems.resize(in.number_up_to(list_stems_max));
+    std::ranges::generate(list.stems, [&] { return in.bits(stem_bits); });
+    return in.ok() ? std::optional{std::move(list)} : std::nullopt;
+}
+
 bool is_filter(std::span<const RetryTag> marks) {
     return marks.size() == overtaken_max && (marks.front() & filter_flag) != 0;
 }
 
-bool is_crowded(std::span<const RetryTag> filter) {
-    constexpr std::size_t bits_set_max = key_section.words * word_bits * 3 / 8;
-    std::size_t bits_set = 0;
-    for (const RetryTag word : filter.subspan(key_section.first_word, key_section.words)) {
-        bits_set += static_cast<std::size_t>(std::popcount(word & ~filter_flag));
+std::uint32_t name_of_filter(std::span<const RetryTag> filter) {
+    BitWriter words;
+    for (const RetryTag word : filter) {
+        words.bits(word, retry_tag_bits_max);
     }
-    return bits_set > bits_set_max;
+    return static_cast<std::uint32_t>(XXH3_64bits(words.bytes().data(), words.bytes().size()));
 }
 
 bool filter_names(std::span<const RetryTag> filter, const Submission& routine) {

@@ -5,7 +5,6 @@
 #include <ranges>
 
 #include "core/base/bits.h"
-#include "core/console/overtaken_names.h"
 #include "core/console/retry_tag.h"
 #include "core/disk/records.h"
 #include "core/log/address.h"
@@ -66,6 +65,7 @@ RetryIndex::RetryIndex(const Records& records, WriteQueue& writes) : writes_(wri
         Filter filter{static_cast<Stamp>(in.number_up_to(log_index_max)),
                       std::vector<RetryTag>(overtaken_max)};
         std::ranges::generate(filter.words, [&] { return in.bits(retry_tag_bits_max); });
+        filter.unlisted_from = in.number_up_to(stems_end);
         if (in.ok()) {
             filters_[record] = std::move(filter);
         } else {
@@ -111,12 +111,17 @@ void RetryIndex::add_overtaken(LogIndex index, const std::vector<RetryTag>& mark
     save(record, kept);
 }
 
-void RetryIndex::end_crowded_filters_by(Stamp end) {
+void RetryIndex::add_list(const KeyList& list) {
     for (auto& [record, filter] : filters_) {
-        if (filter.end > end && is_crowded(filter.words)) {
-            filter.end = end;
-            save(record, filter);
+        if (list.from > filter.unlisted_from || list.to <= filter.unlisted_from ||
+            list.filter != name_of_filter(filter.words)) {
+            continue;
         }
+        for (const std::uint64_t stem : list.stems) {
+            add({.hash = stem, .state = CommandState::cancelled});
+        }
+        filter.unlisted_from = list.to;
+        save(record, filter);
     }
 }
 
@@ -126,6 +131,7 @@ void RetryIndex::save(const std::string& record, const Filter& filter) {
     for (const RetryTag word : filter.words) {
         out.bits(word, retry_tag_bits_max);
     }
+    out.number(filter.unlisted_from);
     writes_.put(record, std::move(out).take());
 }
 
@@ -158,11 +164,11 @@ void RetryIndex::retire(Stamp mesh_time) {
         drop_oldest();
     }
     std::erase_if(filters_, [this](const auto& one) {
-        const bool is_old = mesh_time_ > one.second.end;
-        if (is_old) {
+        const bool is_spent = mesh_time_ > one.second.end || one.second.unlisted_from == stems_end;
+        if (is_spent) {
             writes_.erase(one.first);
         }
-        return is_old;
+        return is_spent;
     });
 }
 
@@ -180,10 +186,11 @@ std::vector<RetryIndex::Key> RetryIndex::find(const Submission& submission) cons
 }
 
 bool RetryIndex::is_overtaken(const Submission& submission) const {
-    return std::ranges::any_of(with_hashes(std::array{stem_of(retry_tag_of(submission))}),
-                               is_only_overtaken) ||
-           std::ranges::any_of(filters_,
-                               [&](const auto& one) { return filter_names(one.second.words, submission); });
+    const std::uint64_t stem = stem_of(retry_tag_of(submission));
+    return std::ranges::any_of(with_hashes(std::array{stem}), is_only_overtaken) ||
+           std::ranges::any_of(filters_, [&](const auto& one) {
+               return stem >= one.second.unlisted_from && filter_names(one.second.words, submission);
+           });
 }
 
 std::vector<RetryIndex::Key> RetryIndex::with_hashes(std::span<const std::uint64_t> hashes) const {

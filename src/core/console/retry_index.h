@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "core/console/command_record.h"
+#include "core/console/overtaken_names.h"
 #include "core/disk/write_queue.h"
 
 namespace emberline {
@@ -12,8 +13,6 @@ inline constexpr std::string_view overtaken_key_prefix = "console/overtaken/";
 inline constexpr std::string_view retry_index_key_prefix = "console/logged/";  // of disk format 2
 
 inline constexpr std::chrono::hours retry_keys_last{72};
-// Enough for the clients that waited for this console to send their retries.
-inline constexpr std::chrono::minutes crowded_filter_lasts{5};
 inline constexpr std::size_t retry_page_keys = 512;
 // All that the mesh can carry in that time, were it one console's.
 inline constexpr std::size_t retry_pages_max = 12'800;
@@ -38,10 +37,10 @@ public:
     void add_logged(LogIndex index, RetryTag tag, Stamp stamp);
     // An urgent command of another disk's took targets from the commands that its entry's marks name.
     void add_overtaken(LogIndex index, const std::vector<RetryTag>& marks, Stamp stamp);
+    // It takes the place of its part of a filter.
+    void add_list(const KeyList& list);
     // Mesh time runs no faster than real time, so no key goes too soon.
     void retire(Stamp mesh_time);
-    // The search has ended. A filter that is too crowded to tell new keys from old ends by then.
-    void end_crowded_filters_by(Stamp end);
     // Those that are, or may be, this submission's. The newest is first.
     [[nodiscard]] std::vector<Key> find(const Submission& submission) const;
     [[nodiscard]] bool is_overtaken(const Submission& submission) const;
@@ -56,6 +55,7 @@ private:
     struct Filter {
         Stamp end = 0;
         std::vector<RetryTag> words;
+        std::uint64_t unlisted_from = 0;  // lists have given the keys with lower stems
     };
 
     [[nodiscard]] std::vector<Key> with_hashes(std::span<const std::uint64_t> hashes) const;

@@ -14,6 +14,7 @@ constexpr std::array<std::uint8_t, 8> order_mark{0xff, 0x00, 'o', 'r', 'd', 'e',
 // The other kinds are numbered by their place in SignedOrder.
 constexpr std::uint64_t salted_kind = std::variant_size_v<SignedOrder>;
 constexpr std::uint64_t introduction_kind = salted_kind + 1;
+constexpr std::uint64_t key_list_kind = introduction_kind + 1;
 constexpr std::size_t introduced_max = (command_bytes_max - 2 * order_mark.size()) / sizeof(NodeId);
 constexpr unsigned salt_bits = std::numeric_limits<OrderSalt>::digits;
 
@@ -183,6 +184,19 @@ std::optional<std::vector<NodeId>> read_introduction(ByteView payload) {
     const bool is_one = in.number() == introduction_kind;
     std::vector<NodeId> consoles = read_nodes(in, introduced_max);
     return is_one && in.ok() && !consoles.empty() ? std::optional{std::move(consoles)} : std::nullopt;
+}
+
+Bytes mark_key_list(ByteView list) {
+    BitWriter out;
+    out.raw(order_mark);
+    out.number(key_list_kind);
+    out.raw(list);
+    return std::move(out).take();
+}
+
+ByteView key_list_in(ByteView payload) {
+    BitReader in{has_order_mark(payload) ? payload.subspan(order_mark.size()) : ByteView{}};
+    return in.number() == key_list_kind && in.ok() ? in.rest() : ByteView{};
 }
 
 bool is_order_of(const PublicKey& authority, ByteView signed_order) {

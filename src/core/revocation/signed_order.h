@@ -62,6 +62,11 @@ using SignedOrder = std::variant<UnitOrder, KeyPage, GoOnOrder>;
 [[nodiscard]] std::optional<SignedOrder> read_order(ByteView signed_order);
 [[nodiscard]] bool is_order_of(const PublicKey& authority, ByteView signed_order);
 
+// A console's list of the retry keys that it has cancelled is for no application either.
+[[nodiscard]] Bytes mark_key_list(ByteView list);
+// Empty if the payload is none.
+[[nodiscard]] ByteView key_list_in(ByteView payload);
+
 // What a console sends first in a mesh that got its authority later: the consoles that the authority began
 // with. It has an order's mark, so it is for no application, but only that console's own proof.
 [[nodiscard]] Bytes write_introduction(const std::vector<NodeId>& consoles);

@@ -15,7 +15,7 @@ const cursor = { mesh: null, index: 0, hash: null };
 function entryRow(entry, status) {
   const facts = [
     entry.time && `${entry.time_estimated ? "about " : ""}${timeOfDay(entry.time)}`,
-    entry.verdict === "order" ? "an order of the mesh's authority" : `from ${nameOf(entry.console)}`,
+    entry.verdict === "order" ? "for the mesh itself" : `from ${nameOf(entry.console)}`,
     ...addressOf(entry, entry.targets),
     entry.if_quiet_since !== null && `if quiet since index ${entry.if_quiet_since}`,
     entry.expires_after_s !== null && `expiry ${spanOf(entry.expires_after_s)}`,

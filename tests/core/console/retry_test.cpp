@@ -671,9 +671,12 @@ protected:
         original.submit(urgent("close", {gate}));
     }
 
-    void move_to_spare() {
+    // The first disk is lost once it has sent so many entries, or all that it has.
+    void move_to_spare(std::size_t entries = 1) {
         admit(original);
-        order_next(original);
+        while (log.size() < entries && original.queue().has_next()) {
+            order_next(original);
+        }
         admit(spare);
         catch_up(spare);
         spare.boot();
@@ -743,24 +746,21 @@ TEST_F(RetryAfterBacklog, AFullFilterSparesOtherCommandsAndEndsWithTheKeys) {
     EXPECT_TRUE(spare_sends(keyed("d", "open", {gate})));
 }
 
-TEST_F(RetryAfterBacklog, ACrowdedFilterCountsOnlyForMinutesAfterTheSearchWhateverRestartsComeBetween) {
-    constexpr Stamp swapped = 10h / stamp_tick;
-    cancel(900);
-    admit(original);
-    order_next(original);
-    admit(spare);
-    spare.deliver(log.front());
-    spare.console->set_mesh_time(spare.now, swapped, 0);
-    spare.sync();
-    spare.boot();
-    admit(spare);
-    spare.console->set_mesh_time(spare.now, swapped + 4min / stamp_tick, 0);
-    EXPECT_EQ(opens_sent(""), 0U);
-    spare.console->set_mesh_time(spare.now, swapped + 6min / stamp_tick, 0);
+TEST_F(RetryAfterBacklog, ListsTellAFullQueuesKeysFromNewOnesForAsLongAsKeysLast) {
+    cancel(queue_commands_max);
+    move_to_spare(queue_commands_max);
+    EXPECT_EQ(open_entry(1, log.front()).payload, bytes_of("close"));
     EXPECT_EQ(opens_sent("new"), 100U);
+    spare.console->set_mesh_time(spare.now, 1, 0);
+    spare.console->set_mesh_time(spare.now, retry_keys_last / stamp_tick, 0);
+    for (std::size_t count = 0; count < queue_commands_max; ++count) {
+        spare.offer(keyed(std::to_string(count), "open", {gate}));
+    }
+    EXPECT_FALSE(spare.queue().has_next());
+    EXPECT_EQ(opens_sent("newer"), 100U);
 }
 
-TEST_F(RetryAfterBacklog, AFilterThatCanTellLastsAsLongAsTheKeys) {
+TEST_F(RetryAfterBacklog, AFilterLastsAsLongAsTheKeys) {
     cancel(100);
     move_to_spare();
     spare.console->set_mesh_time(spare.now, 1, 0);
@@ -768,15 +768,37 @@ TEST_F(RetryAfterBacklog, AFilterThatCanTellLastsAsLongAsTheKeys) {
     EXPECT_EQ(opens_sent(""), 0U);
 }
 
-TEST_F(RetryAfterBacklog, OpenBugALateRetryOfOneOfHundredsIsNotSent) {
+TEST_F(RetryAfterBacklog, TheListsOutlastARestart) {
     cancel(900);
-    move_to_spare();
-    spare.console->set_mesh_time(spare.now, 1, 0);
-    spare.console->set_mesh_time(spare.now, 1h / stamp_tick, 0);
-    expect_open_bug([&] { EXPECT_EQ(opens_sent(""), 0U); });
+    admit(original);
+    order_next(original);
+    original.sync();
+    original.boot();
+    move_to_spare(900);
+    EXPECT_EQ(opens_sent(""), 0U);
+    EXPECT_EQ(opens_sent("new"), 100U);
 }
 
-TEST_F(RetryAfterBacklog, OpenBugANewKeyIsSentRightAfterTheSearch) {
+TEST_F(RetryAfterBacklog, ALateRetryIsNotSentThoughTheDiskWasLostBeforeTheLastList) {
+    cancel(900);
+    move_to_spare(3);
+    spare.console->set_mesh_time(spare.now, 1, 0);
+    spare.console->set_mesh_time(spare.now, retry_keys_last / stamp_tick, 0);
+    EXPECT_EQ(opens_sent(""), 0U);
+}
+
+TEST_F(RetryAfterBacklog, NorIfAListIsMissingFromTheMiddle) {
+    cancel(900);
+    admit(original);
+    while (original.queue().has_next()) {
+        order_next(original);
+    }
+    log.erase(log.begin() + 2);
+    move_to_spare();
+    EXPECT_EQ(opens_sent(""), 0U);
+}
+
+TEST_F(RetryAfterBacklog, OpenBugANewKeyIsSentThoughTheDiskWasLostBeforeTheLists) {
     cancel(900);
     move_to_spare();
     expect_open_bug([&] { EXPECT_EQ(opens_sent("new"), 100U); });
