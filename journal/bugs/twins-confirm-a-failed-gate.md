@@ -9,6 +9,8 @@ and for 15 s once it has heard two boots, which is when it asks.
 
 **Cost.** The first command to a unit since it or the console started is confirmed up to 3 s later, if its application is quicker than that. One that restarts within 30 s of a receipt takes 15 s.
 
+**Third fix.** After a console's restart, twins whose sheets ended at different entries were taken for one unit and its kept sheet, so "done" was held for 3 s and stood until the proof came. An entry that both sheets cover now waits the 15 s, and later ones do not (`DoneHold.AnEarlierEntryThatTwoBootsHave…`). That also delays the late report of a unit that has restarted.
+
 **Still open.** A twin that is cut off, far behind, or whose receipt is lost. No fix is possible: no wait tells it from there being none.
 
 **Tests.** `TwinStory.ADistantTwinThatJoinsARunningMeshIsFoundBeforeAnyCommandNamesIt`, `TwinStory.DistantTwinsThatStartWithTheFieldNeverConfirmACommand`. `TwinStory.OpenBugATwinThatIsCutOffKeepsItsOtherFromConfirmingACommand` is expected to fail.

@@ -1,6 +1,7 @@
 #include "core/console/done_hold.h"
 
 #include "core/base/deadline.h"
+#include "core/log/command_body.h"
 
 namespace emberline {
 
@@ -19,10 +20,16 @@ void DoneHold::hear(Instant now, NodeId target, const ReceiptSheet& sheet, LogIn
     // A kept sheet says nothing of which boots run when a later entry is answered.
     const bool follows_kept = is_first || last.through < std::min(sheet.through, first_live);
     const bool is_kept = sheet.through < std::min(last.through, first_live);
+    const auto hold_through = [&](LogIndex through, Duration wait) {
+        Instant& until = held_[{target, through}].until;
+        until = std::max(until, now + wait);
+    };
     if (follows_kept || last.boot != sheet.boot) {
-        const bool has_rival = !follows_kept && !is_kept && now <= last.at + boot_memory;
-        Instant& until = held_[target].until;
-        until = std::max(until, now + (has_rival ? proof_wait : other_boot_wait));
+        hold_through(log_index_max, other_boot_wait);
+    }
+    if (!is_first && last.boot != sheet.boot && now <= last.at + boot_memory) {
+        hold_through(follows_kept || is_kept ? std::min(last.through, sheet.through) : log_index_max,
+                     proof_wait);
     }
     if (!is_kept) {
         last = {sheet.boot, sheet.through, now};
@@ -30,16 +37,17 @@ void DoneHold::hear(Instant now, NodeId target, const ReceiptSheet& sheet, LogIn
 }
 
 bool DoneHold::hold(NodeId target, LogIndex index) {
-    const auto held = held_.find(target);
-    if (held != held_.end()) {
-        held->second.done.insert(index);
+    const auto held = held_.lower_bound({target, index});
+    if (held == held_.end() || held->first.first != target) {
+        return false;
     }
-    return held != held_.end();
+    held->second.done.insert(index);
+    return true;
 }
 
 std::optional<Instant> DoneHold::next_deadline() const {
     std::optional<Instant> deadline;
-    for (const auto& [target, held] : held_) {
+    for (const auto& [place, held] : held_) {
         deadline = earliest({deadline, held.until});
     }
     return deadline;
@@ -48,7 +56,8 @@ std::optional<Instant> DoneHold::next_deadline() const {
 std::vector<std::pair<NodeId, ReceiptSheet>> DoneHold::release(Instant now, std::span<const NodeId> twins) {
     std::vector<std::pair<NodeId, ReceiptSheet>> sheets;
     std::erase_if(held_, [&](const auto& one) {
-        const auto& [target, held] = one;
+        const auto& [place, held] = one;
+        const NodeId target = place.first;
         const bool ends = held.until <= now || std::ranges::count(twins, target) > 0;
         if (ends && !held.done.empty()) {
             ReceiptSheet& sheet = sheets.emplace_back(target, ReceiptSheet{}).second;

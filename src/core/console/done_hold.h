@@ -32,7 +32,8 @@ private:
     };
 
     std::map<NodeId, Heard> last_;
-    std::map<NodeId, Held> held_;
+    // By target, and the last entry that is held. What one hold lets go, another may take.
+    std::map<std::pair<NodeId, LogIndex>, Held> held_;
 };
 
 }  // namespace emberline

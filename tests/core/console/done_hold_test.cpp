@@ -40,6 +40,19 @@ TEST(DoneHold, AKeptSheetOfAnEarlierBootIsNoTwin) {
     EXPECT_EQ(wait_after({sheet(2, 10), sheet(1, 9), sheet(2, 11)}), 0s);
 }
 
+TEST(DoneHold, AnEarlierEntryThatTwoBootsHaveWaitsForTheQuestionHoweverTheirSheetsEnd) {
+    for (const auto& [first, second] : {std::pair{8U, 9U}, {9U, 8U}, {8U, 10U}, {10U, 8U}}) {
+        DoneHold hold;
+        const Instant now;
+        hold.hear(now, NodeId{7}, sheet(1, first), first_live);
+        hold.hear(now, NodeId{7}, sheet(2, second), first_live);
+        std::ignore = hold.release(now + 14s, {});
+        EXPECT_FALSE(hold.hold(NodeId{7}, 9));
+        EXPECT_TRUE(hold.hold(NodeId{7}, 8));
+        EXPECT_EQ(hold.release(now + 15s, {}).size(), 1U);
+    }
+}
+
 TEST(DoneHold, AKeptSheetDoesNotSpareTheFirstLiveOneItsWait) {
     EXPECT_EQ(wait_after({sheet(1, 9), sheet(1, 10)}), 3s);
 }
