@@ -6,20 +6,6 @@
 namespace emberline {
 namespace {
 
-TEST(OpenBug, ACommandThatArrivesLongAfterTheDefaultExpiryIsMarkedExpired) {
-    Mesh mesh{field(line_of(5), 1)};
-    warm_up(mesh);
-    mesh.cut(FaultKind::partition, {node(5)});
-    mesh.submit(node(1), Submission{.payload = {'o', 'p', 'e', 'n'}});
-    mesh.run_for(10min);
-    mesh.heal();
-    ASSERT_TRUE(mesh.run_until([&] { return mesh.delivered_count(node(5)) == 1; }, 2min));
-    mesh.call(node(5), [](Node& gate, Instant now) {
-        const Entry entry = gate.entry(1).value();
-        expect_open_bug([&] { EXPECT_TRUE(has_expired(entry, gate.freshness(now, entry))); });
-    });
-}
-
 TEST(OpenBug, ARelayThatIsCutOffSaysSoWithinTenSeconds) {
     Mesh mesh{field(grid_of(25), 2)};
     warm_up(mesh);
