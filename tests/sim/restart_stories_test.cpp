@@ -1,7 +1,6 @@
 // A node cannot tell an old disk from its own, nor a restart from a power cut. Until it has proof of the
 // present, it must claim neither a whole log nor an age.
 #include "sim/stories.h"
-#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -577,8 +576,8 @@ TEST(RestartStory, ANodeWhoseTimeLagsBySecondsGivesNoAgeToACommandFromSuchADisk)
     EXPECT_NO_THROW(catches_up_on_a_lagging_time(20s, true, Memory::none, Lag::of_seconds));
 }
 
-TEST(RestartStory, OpenBugANodeThatHasJustTakenALaggingTimeGivesNoAgeToACommandFromSuchADisk) {
-    expect_open_bug([] { EXPECT_NO_THROW(catches_up_on_a_lagging_time(7s, true, Memory::none)); });
+TEST(RestartStory, ANodeThatHasJustTakenALaggingTimeGivesNoAgeToACommandFromSuchADisk) {
+    EXPECT_NO_THROW(catches_up_on_a_lagging_time(7s, true, Memory::none));
 }
 
 TEST(RestartStory, ANodeWhoseTimeLagsGivesNoAgeToACommandFromADisk) {
@@ -588,6 +587,67 @@ TEST(RestartStory, ANodeWhoseTimeLagsGivesNoAgeToACommandFromADisk) {
 // It is the same to a node that loses every hello which tells of the leap.
 TEST(RestartStory, NorDoesItIfThatDiskKnowsNothingOfTheLeap) {
     EXPECT_NO_THROW(catches_up_on_a_lagging_time(2min, true, Memory::none));
+}
+
+// The gate hears only the link, and both miss the leap. The disk boots on the link's other side.
+TEST(RestartStory, NorDoesANodeThatCannotHearThatDisk) {
+    std::vector<Point> places = yard_of(16);
+    places.push_back({0.8, 0});
+    places.push_back({1.6, 0});
+    constexpr NodeId link = node(17);
+    constexpr NodeId gate = node(18);
+    Mesh mesh{field(places, 2)};
+    warm_up(mesh);
+    const std::vector<NodeId> spare = non_voters(mesh);
+    const auto [on_battery, disk] = std::array{spare.at(0), spare.at(1)};
+    outlast_the_field(mesh, on_battery);
+    mesh.heal();
+    mesh.cut(FaultKind::partition, {link, gate});
+    mesh.run_for(60s);
+    mesh.submit(node(1), "open gate 7");
+    mesh.run_for(5s);
+    const Stamp saved = mesh.status(disk).mesh_time.value();
+    mesh.crash(disk);
+    mesh.host(disk).disk().folder.records.erase("time");
+    mesh.heal();
+    mesh.cut(FaultKind::partition, {link, gate, disk});
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(gate).mesh_time > saved; }, 10min));
+    mesh.boot(disk);
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(gate).delivered == 1; }, 1min));
+    ASSERT_EQ(mesh.status(gate).transport.neighbours, 1);
+    mesh.run_for(3min);
+    EXPECT_EQ(freshness_at(mesh, gate, 1).age, std::nullopt);
+    EXPECT_GT(freshness_at(mesh, gate, 1).since_stamp, 8min);
+}
+
+TEST(AgeStory, AfterALongPauseAgesAreSoonKnownAgain) {
+    Mesh mesh{field(grid_of(25), 2)};
+    warm_up_through_a_power_cut(mesh);
+    const NodeId gate = non_voters(mesh).back();
+    std::vector<NodeId> lost = mesh.status(node(1)).voters;
+    std::erase_if(lost, [&](NodeId id) { return mesh.status(id).source; });
+    lost.resize(5);
+    mesh.cut(FaultKind::partition, lost);
+    mesh.run_for(3min);
+    mesh.submit(node(1), "open gate 7");
+    mesh.heal();
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(gate).delivered == 1; }, 2min));
+    EXPECT_TRUE(mesh.run_until([&] { return freshness_at(mesh, gate, 1).age.has_value(); }, 15s));
+}
+
+TEST(AgeStory, AMeshWithNoConsoleOnDoesNotPassForPaused) {
+    Mesh mesh{field(grid_of(16), 1)};
+    warm_up_through_a_power_cut(mesh);
+    const NodeId gate = non_voters(mesh).back();
+    mesh.crash(node(1));
+    for (LogIndex index = 1; index <= 4; ++index) {
+        mesh.run_for(5min + index * 15s);
+        mesh.boot(node(1));
+        mesh.submit(node(1), "open gate 7");
+        ASSERT_TRUE(mesh.run_until([&] { return mesh.status(gate).delivered == index; }, 1min));
+        EXPECT_NE(freshness_at(mesh, gate, index).age, std::nullopt) << index;
+        mesh.crash(node(1));
+    }
 }
 
 }  // namespace

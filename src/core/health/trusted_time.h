@@ -49,13 +49,15 @@ public:
     // When it last gave up its trust, until it has it again.
     [[nodiscard]] std::optional<Stamp> given_up_at() const { return given_up_at_; }
 
-    // A neighbour has booted with this commit point on its disk.
+    // A neighbour without trust has this commit point, which may be from a disk.
     void hear_saved_commit_point(Stamp stamp);
     // A disk has shown that the order ran on without this node. It may have missed a leap, of which the disk
     // need not know, so it gives its time to no boot until it sees the order run.
     [[nodiscard]] bool may_lag() const { return unseen_ && unseen_->through > unseen_->after; }
     // A commit point past this would show that.
     [[nodiscard]] std::optional<Stamp> awaited_proof() const;
+    // By how much its time may lag behind the one that made this stamp, which a disk may have brought.
+    [[nodiscard]] Stamp lag_max(Stamp stamp) const;
 
     // The first trusted time since the clock last leapt. All that was delivered before this boot is older.
     [[nodiscard]] std::optional<Stamp> first() const { return first_; }
@@ -89,6 +91,7 @@ private:
     };
 
     [[nodiscard]] Stamp leap_to(Instant now, Stamp mesh_time) const;
+    [[nodiscard]] bool has_stood_for(Stamp span) const;
     void trust(Stamp unbroken);
     void end_run();
     void give_up();
@@ -104,7 +107,7 @@ private:
     Stamp settled_at_ = 0;  // of a run that a neighbour vouched for
     Stamp commit_point_ = 0;
     Stamp moved_at_ = 0;
-    std::optional<Run> unseen_;  // what disks have brought since the commit point stood
+    std::optional<Run> unseen_;  // from where the commit point stood, to the furthest that a disk has
     std::optional<Sighting> sighting_;
     Stamp seen_live_ = 0;  // the order has run this far by this node's time, and not on some disk's word
     Stamp saved_break_;
