@@ -37,7 +37,9 @@ public:
     // Mesh time has reached this, at the least, and the boot begins there.
     [[nodiscard]] Stamp time_at_boot() const { return time_at_boot_; }
     // For every batch of writes.
-    [[nodiscard]] SavedTime time_to_save(Stamp mesh_time) const { return {mesh_time, time_.known_break()}; }
+    [[nodiscard]] SavedTime time_to_save(Stamp mesh_time) const {
+        return {mesh_time, time_.known_break(), time_.last_landing()};
+    }
 
     [[nodiscard]] bool has_news() const {
         return order_.watermarks().commit_point.through != commit_point_ ||

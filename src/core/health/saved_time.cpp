@@ -16,7 +16,8 @@ std::optional<SavedTime> read_saved_time(const Records& records) {
     }
     BitReader in{record->second};
     const SavedTime time{.mesh_time = static_cast<Stamp>(in.number_up_to(ordering::stamp_max)),
-                         .last_break = static_cast<Stamp>(in.number_up_to(ordering::stamp_max))};
+                         .last_break = static_cast<Stamp>(in.number_up_to(ordering::stamp_max)),
+                         .last_landing = static_cast<Stamp>(in.number_up_to(ordering::stamp_max))};
     return in.ok() ? std::optional{time} : std::nullopt;
 }
 
@@ -24,6 +25,7 @@ void save_time(const SavedTime& time, WriteQueue& writes) {
     BitWriter out;
     out.number(static_cast<std::uint64_t>(time.mesh_time));
     out.number(static_cast<std::uint64_t>(time.last_break));
+    out.number(static_cast<std::uint64_t>(time.last_landing));
     writes.put(time_key, std::move(out).take());
 }
 

@@ -11,6 +11,7 @@ struct SavedTime {
     // Saved stamps may lie seconds past it. A boot that began at them would make the mesh's time leap.
     Stamp mesh_time = 0;
     Stamp last_break = 0;
+    Stamp last_landing = 0;
 };
 
 // Nothing in a folder of an earlier release.

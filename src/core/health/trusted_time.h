@@ -20,6 +20,8 @@ public:
         [[nodiscard]] bool has(Stamp stamp) const { return after < stamp && stamp <= through; }
     };
 
+    static constexpr std::size_t runs_told_max = 4;  // a hello has room for these
+
     // The disk has stamps from after that break.
     explicit TrustedTime(Stamp saved_break = 0) : saved_break_(saved_break) {}
 
@@ -33,13 +35,15 @@ public:
     void vouch_as_member(Stamp unbroken);
     // The neighbour that vouches also bounds the time since these stamps.
     void vouch_for_earlier(Run run);
-    // The last such run that this node has.
-    [[nodiscard]] std::optional<Run> earlier_run() const;
+    // The last few such runs that this node has.
+    [[nodiscard]] std::vector<Run> runs_to_tell() const;
     // Call it after observe(), with the commit point and the most that a stamp can lead mesh time.
     void follow_order(Stamp commit_point, Stamp lead_max, bool is_source);
 
     // Another node's time leapt to this stamp, and the order may have run on the time that it left.
     void hear_break(Stamp stamp) { told_break_ = std::max(told_break_, stamp); }
+    // The leap of some break ended at this time.
+    void hear_landing(Stamp stamp) { landing_ = std::max(landing_, stamp); }
     // A node without trust knows of a break at this stamp. If that is news, this node was cut off when the
     // mesh's time leapt. Its own lags, so it gives up its trust, unless it has seen the order run on past
     // that stamp: then the leap never reached the order.
@@ -79,6 +83,9 @@ public:
     [[nodiscard]] Stamp break_to_tell() const { return told_break_; }
     // The same, with what earlier boots knew. No time that has missed it can be trusted.
     [[nodiscard]] Stamp known_break() const { return std::max(saved_break_, told_break_); }
+    // No leap of such a break came later. A break itself may be far earlier, since it names the time that was
+    // left.
+    [[nodiscard]] Stamp last_landing() const { return std::max(landing_, known_break()); }
 
 private:
     struct Question {
@@ -113,6 +120,7 @@ private:
     Stamp saved_break_;
     Stamp own_break_ = 0;
     Stamp told_break_ = 0;
+    Stamp landing_ = 0;
 };
 
 }  // namespace emberline

@@ -26,7 +26,9 @@ bool boot_bounds_time_since(Stamp stamp, int leaps) {
     TrustedTime boot;
     boot.observe(now, time);
     boot.vouch(namer.unbroken_since(now, time).value());
-    boot.vouch_for_earlier(namer.earlier_run().value());
+    for (const TrustedTime::Run run : namer.runs_to_tell()) {
+        boot.vouch_for_earlier(run);
+    }
     return boot.bounds_time_since(now, time, stamp);
 }
 
@@ -37,9 +39,15 @@ TEST(EarlierRun, ABootBoundsJustWhatItsNamerHadInOrderBeforeALeap) {
     EXPECT_FALSE(boot_bounds_time_since(2 * minute + 1, 1));
 }
 
-TEST(EarlierRun, OpenBugAndWhatItHadBeforeTheLastLeapButOne) {
-    ASSERT_TRUE(boot_bounds_time_since(13 * minute, 2));
-    expect_open_bug([] { EXPECT_TRUE(boot_bounds_time_since(2 * minute, 2)); });
+TEST(EarlierRun, AndWhatItHadBeforeTheLastLeapButOne) {
+    EXPECT_TRUE(boot_bounds_time_since(13 * minute, 2));
+    EXPECT_TRUE(boot_bounds_time_since(2 * minute, 2));
+    EXPECT_FALSE(boot_bounds_time_since(2 * minute + 1, 2));
+}
+
+TEST(EarlierRun, OpenBugAndWhatItHadFiveLeapsAgo) {
+    ASSERT_TRUE(boot_bounds_time_since(2 * minute, 4));
+    expect_open_bug([] { EXPECT_TRUE(boot_bounds_time_since(2 * minute, 5)); });
 }
 
 }  // namespace
