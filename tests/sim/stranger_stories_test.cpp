@@ -2,7 +2,6 @@
 #include "core/base/require.h"
 #include "core/wire/frame_cipher.h"
 #include "sim/stories.h"
-#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -70,7 +69,7 @@ TEST(StrangerStory, NoAgeIsTooSmallAtANodeThatHearsEverythingLate) {
 // A restarted truck and a relay lag together. The relay then carries the truck's request to the mesh, and
 // the view that admits it is relayed to it late.
 // Gives the invariant that breaks, if any.
-std::string hear_of_admission_late(Role role) {
+std::string hear_of_admission_late(Role role, std::optional<TrueTime> console_returns = {}) {
     constexpr Point far_off{10 * layout_range_m, 0};
     constexpr NodeId truck = node(2);
     const std::size_t size = role == Role::console ? 14 : 8;  // in the smaller, every node has a vote
@@ -86,7 +85,10 @@ std::string hear_of_admission_late(Role role) {
               -30s);  // too late to get a vote
     add_fault(scenario, FaultKind::crash, {truck}, -15s, 60s);
     add_fault(scenario, FaultKind::crash, {carrier}, 10s, 60s);
-    add_load(scenario, {node(1)}, 0.2, -20s, 200s);
+    if (console_returns) {
+        add_fault(scenario, FaultKind::crash, {node(1)}, 20s, *console_returns);
+    }
+    add_load(scenario, {node(1)}, 0.2, console_returns.value_or(-20s), 200s);
     Mesh mesh{scenario, {.spares = {{truck, far_off}}}};
     warm_up(mesh);
     mesh.run_for(91s);
@@ -118,9 +120,12 @@ TEST(StrangerStory, AConsoleThatHearsOfItsAdmissionLateGivesNoAgeThatIsTooSmall)
     EXPECT_EQ(hear_of_admission_late(Role::console), "");
 }
 
-TEST(StrangerStory, OpenBugNorDoesAVoterThatHearsOfItsSeatLate) {
-    const std::string broken = hear_of_admission_late(Role::relay);
-    expect_open_bug([&] { EXPECT_EQ(broken, ""); });
+TEST(StrangerStory, NorDoesAVoterThatHearsOfItsSeatLate) {
+    EXPECT_EQ(hear_of_admission_late(Role::relay), "");
+}
+
+TEST(StrangerStory, NorIfNoConsoleWasOnWhenItGotThatSeat) {
+    EXPECT_EQ(hear_of_admission_late(Role::relay, 150s), "");
 }
 
 // One node is cut off and one is frozen, while the rest count on: hours of ticks and batches, thousands of

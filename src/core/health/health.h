@@ -80,6 +80,7 @@ private:
     void vouch_as_member(Instant now, Stamp unbroken);
     void doubt_late_proof(Stamp mesh_time, Stamp commit_point);
     void hear_boot(Stamp mesh_time);
+    [[nodiscard]] bool may_trust_view() const;
     void seek_present(Instant now, Stamp mesh_time, Stamp commit_point);
     void seek_own_twin(Instant now, Stamp mesh_time);
     void follow_order(Instant now, Stamp mesh_time);
@@ -119,6 +120,7 @@ private:
     std::uint64_t messages_ = 0;
     Instant busy_at_;                 // when messages last waited, or were put in order
     bool has_been_answered_ = false;  // by a hello that names it, or a commit point that took its own clock
+    bool rests_on_own_seat_ = false;  // for its trust, in a view after the founding that had no source
     Stamp admitted_at_ = 0;
     bool is_source_ = false;
     bool is_voter_ = false;
