@@ -194,6 +194,7 @@ TEST_F(LoneConsole, ItGivesUpItsTimeForABreakThatItMissedUntilItsOwnOrderHasRunO
     rider.flag(true);
     rider.flag(true);
     rider.number(time - 1, 24);
+    rider.number(0, 14);
     rider.flag(false);
     rider.number(0);
     rider.number(0);

@@ -100,6 +100,7 @@ private:
     Random random_;
     Instant booted_;
     Stamp time_at_boot_;
+    Stamp saved_commit_point_;
     TrustedTime time_;
     TimeOffers offers_;
     PulseRequest pulses_;

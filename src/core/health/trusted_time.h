@@ -53,7 +53,7 @@ public:
     // When it last gave up its trust, until it has it again.
     [[nodiscard]] std::optional<Stamp> given_up_at() const { return given_up_at_; }
 
-    // A neighbour without trust has this commit point, which may be from a disk.
+    // A neighbour has booted with this commit point on its disk.
     void hear_saved_commit_point(Stamp stamp);
     // A disk has shown that the order ran on without this node. It may have missed a leap, of which the disk
     // need not know, so it gives its time to no boot until it sees the order run.
