@@ -9,17 +9,25 @@ Instant second(int count) {
     return Instant{} + std::chrono::seconds{count};
 }
 
-TEST(DoubtLimit, AnEntryWithNothingNewBehindItIsAwaitedForGood) {
-    DoubtLimit limit{5};
-    EXPECT_TRUE(limit.allows(second(0), 1));
-    EXPECT_TRUE(limit.allows(second(100), 1));
+TEST(DoubtLimit, AnEntryWithNothingBehindItIsAwaitedForGood) {
+    DoubtLimit limit{second(0), 5};
+    EXPECT_TRUE(limit.allows(second(0), 5));
+    EXPECT_TRUE(limit.allows(second(100), 5));
     limit.on_delivered(second(100), 6);
     EXPECT_TRUE(limit.allows(second(101), 6));
     EXPECT_TRUE(limit.allows(second(200), 6));
 }
 
+TEST(DoubtLimit, AnEntryOfAnEarlierBootHoldsUpTheNextForLongerButNotForGood) {
+    DoubtLimit limit{second(0), 5};
+    EXPECT_TRUE(limit.allows(second(0), 1));
+    EXPECT_TRUE(limit.allows(second(60), 1));
+    EXPECT_TRUE(limit.allows(second(71), 1));
+    EXPECT_FALSE(limit.allows(second(72), 1));
+}
+
 TEST(DoubtLimit, AnOldEntryIsAwaitedFromWhenItFirstHoldsAReaderUp) {
-    DoubtLimit limit{0};
+    DoubtLimit limit{second(0), 0};
     limit.on_delivered(second(0), 2);
     EXPECT_TRUE(limit.allows(second(100), 1));
     EXPECT_TRUE(limit.allows(second(111), 1));
@@ -28,7 +36,7 @@ TEST(DoubtLimit, AnOldEntryIsAwaitedFromWhenItFirstHoldsAReaderUp) {
 }
 
 TEST(DoubtLimit, OldEntriesDoNotUseUpTheWaitForANewOne) {
-    DoubtLimit limit{0};
+    DoubtLimit limit{second(0), 0};
     limit.on_delivered(second(0), 2);
     EXPECT_TRUE(limit.allows(second(0), 1));
     EXPECT_FALSE(limit.allows(second(12), 1));

@@ -10,7 +10,6 @@ from pathlib import Path
 
 import pytest
 from live_mesh import PATIENCE_S, SPEED, LiveMesh, LiveNode, eventually, private_address
-from test_open_bugs import open_bug, setting_the_scene
 
 SLEEP_MESH_S = 15
 
@@ -131,13 +130,22 @@ def test_an_expiry_that_cannot_be_judged_does_not_keep_a_later_command_from_its_
     assert [(entry.get("text"), entry.get("expired")) for entry in entries] == [("survey", True), ("close", False)]
 
 
-@open_bug("the reader's wait begins on the medium's stopped clock, which then jumps")
+def test_nor_does_it_if_both_were_delivered_before_the_node_restarted(mesh: LiveMesh) -> None:
+    console, gate = mesh.consoles[0], mesh.relays[-1]
+    mesh.send_until_live_at(gate)
+    first = console.send(b"survey", expiry_s=86400)["index"]
+    gate.log(1, start=console.send(b"close", targets=gate.id)["index"])
+    for node in mesh.nodes:
+        node.kill()
+    gate.start()
+    assert [(entry["text"], entry["expired"]) for entry in gate.log(2, start=first)] == [("survey", True), ("close", False)]
+
+
 def test_a_reader_that_is_there_when_its_node_thaws_is_not_told_that_a_live_command_has_expired(mesh: LiveMesh) -> None:
     console, gate = mesh.consoles[0], mesh.relays[-1]
-    with setting_the_scene():
-        mesh.send_until_live_at(gate)
-        index = console.send(b"close", expiry_s=86400)["index"]
-        gate.log(1, start=console.send(b"later")["index"])
+    mesh.send_until_live_at(gate)
+    index = console.send(b"close", expiry_s=86400)["index"]
+    gate.log(1, start=console.send(b"later")["index"])
     for _ in range(10):  # the read races with the node's first word from the medium
         with socket.create_connection(gate.address, timeout=PATIENCE_S) as link:
             gate.process.send_signal(signal.SIGSTOP)

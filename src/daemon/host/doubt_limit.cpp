@@ -11,7 +11,7 @@ void DoubtLimit::on_delivered(Instant now, LogIndex last) {
 
 bool DoubtLimit::allows(Instant now, LogIndex index) {
     age_deliveries(now);
-    const LogIndex held = std::max(index, at_boot_);
+    const LogIndex held = now < booted_ + patience_after_boot ? std::max(index, at_boot_) : index;
     if ((recent_.empty() ? overdue_ : recent_.back().last) <= held) {
         return true;
     }

@@ -7,15 +7,18 @@
 
 namespace emberline {
 
-// How long readers wait for an entry's expiry to be judged while entries of this boot wait behind it: until
-// the next entry has waited for `patience`, and readers have been held up for as long. All readers share that
-// spell, so that one who asks again and again does not begin it anew.
+// How long readers wait for an entry's expiry to be judged while others wait behind it: until the next entry
+// has waited for `patience`, and readers have been held up for as long. All readers share that spell, so that
+// one who asks again and again does not begin it anew.
 class DoubtLimit {
 public:
     // A node that hears a working mesh gets its time sooner.
     static constexpr Duration patience = std::chrono::seconds{12};
+    // For entries of earlier boots, which are seldom news. The mesh may be starting too.
+    static constexpr Duration patience_after_boot = std::chrono::minutes{1};
 
-    explicit DoubtLimit(LogIndex delivered_at_boot) : at_boot_(delivered_at_boot), overdue_(at_boot_) {}
+    DoubtLimit(Instant booted, LogIndex delivered_at_boot)
+        : booted_(booted), at_boot_(delivered_at_boot), overdue_(at_boot_) {}
 
     void on_delivered(Instant now, LogIndex last);
     // Notes that a reader is held up at that entry.
@@ -36,6 +39,7 @@ private:
 
     void age_deliveries(Instant now);
 
+    Instant booted_;
     LogIndex at_boot_;
     LogIndex overdue_;             // the last entry that was delivered `patience` ago
     std::deque<Delivery> recent_;  // those since

@@ -98,7 +98,7 @@ private:
     mutable PauseClock pause_clock_;  // StatusLog reads the status every few seconds
     bool disk_failing_ = false;
     std::optional<Instant> doubted_at_;
-    DoubtLimit doubt_limit_{delivered_};
+    DoubtLimit doubt_limit_{radio_.now(), delivered_};
     std::vector<std::pair<WriteId, std::function<void(bool)>>> awaiting_writes_;
     HostCounters counters_;
     ProofChecker checker_{loop_};
