@@ -1,6 +1,7 @@
 // A node cannot tell an old disk from its own, nor a restart from a power cut. Until it has proof of the
 // present, it must claim neither a whole log nor an age.
 #include "sim/stories.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -590,7 +591,7 @@ TEST(RestartStory, NorDoesItIfThatDiskKnowsNothingOfTheLeap) {
 }
 
 // The gate hears only the link, and both miss the leap. The disk boots on the link's other side.
-TEST(RestartStory, NorDoesANodeThatCannotHearThatDisk) {
+Freshness freshness_beyond_a_disks_hellos(Lag lag) {
     std::vector<Point> places = yard_of(16);
     places.push_back({0.8, 0});
     places.push_back({1.6, 0});
@@ -600,10 +601,11 @@ TEST(RestartStory, NorDoesANodeThatCannotHearThatDisk) {
     warm_up(mesh);
     const std::vector<NodeId> spare = non_voters(mesh);
     const auto [on_battery, disk] = std::array{spare.at(0), spare.at(1)};
-    outlast_the_field(mesh, on_battery);
+    outlast_the_field(mesh, on_battery, lag == Lag::of_minutes ? 5min : 20s);
+    EXPECT_TRUE(mesh.run_until([&] { return mesh.status(gate).evidence_age.value_or(1h) < 5s; }, 2min));
     mesh.heal();
     mesh.cut(FaultKind::partition, {link, gate});
-    mesh.run_for(60s);
+    mesh.run_for(30s);
     mesh.submit(node(1), "open gate 7");
     mesh.run_for(5s);
     const Stamp saved = mesh.status(disk).mesh_time.value();
@@ -611,13 +613,23 @@ TEST(RestartStory, NorDoesANodeThatCannotHearThatDisk) {
     mesh.host(disk).disk().folder.records.erase("time");
     mesh.heal();
     mesh.cut(FaultKind::partition, {link, gate, disk});
-    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(gate).mesh_time > saved; }, 10min));
+    EXPECT_TRUE(mesh.run_until([&] { return mesh.status(gate).mesh_time > saved; }, 10min));
     mesh.boot(disk);
-    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(gate).delivered == 1; }, 1min));
-    ASSERT_EQ(mesh.status(gate).transport.neighbours, 1);
+    EXPECT_TRUE(mesh.run_until([&] { return mesh.status(gate).delivered == 1; }, 1min));
+    EXPECT_EQ(mesh.status(gate).transport.neighbours, 1);
     mesh.run_for(3min);
-    EXPECT_EQ(freshness_at(mesh, gate, 1).age, std::nullopt);
-    EXPECT_GT(freshness_at(mesh, gate, 1).since_stamp, 8min);
+    return freshness_at(mesh, gate, 1);
+}
+
+TEST(RestartStory, NorDoesANodeThatCannotHearThatDisk) {
+    const Freshness freshness = freshness_beyond_a_disks_hellos(Lag::of_minutes);
+    EXPECT_EQ(freshness.age, std::nullopt);
+    EXPECT_GT(freshness.since_stamp, 8min);
+}
+
+// To the gate, that is an idle mesh that has just been given a command.
+TEST(RestartStory, OpenBugNorIfItsOwnOrderHasStoodForLessThanTwoPulses) {
+    expect_open_bug([] { EXPECT_NO_THROW(freshness_beyond_a_disks_hellos(Lag::of_seconds)); });
 }
 
 TEST(AgeStory, AfterALongPauseAgesAreSoonKnownAgain) {

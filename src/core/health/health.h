@@ -121,7 +121,7 @@ private:
     std::uint64_t messages_ = 0;
     Instant busy_at_;                 // when messages last waited, or were put in order
     bool has_been_answered_ = false;  // by a hello that names it, or a commit point that took its own clock
-    bool rests_on_own_seat_ = false;  // for its trust, in a view after the founding that had no source
+    bool rests_on_own_seat_ = false;  // for its trust, in a later view than the founding's, with no source
     Stamp admitted_at_ = 0;
     bool is_source_ = false;
     bool is_voter_ = false;
