@@ -23,6 +23,13 @@ A node whose commit point has stood for 100 s gives its time to no boot, and no 
 So narrow a sign needs no 100 s, which had left a lag of seconds open. It waits 10 s, so that a node which is merely being repaired holds up no boot. It costs 4 bytes in the hellos of a restarted node, until it has trust.
 A voter in reach was no use as proof: voters can be cut off too.
 
-**Still open.** Only the nodes that hear the boot's hello are warned. One whose commit point has stood for under 100 s must hear it before that disk's commit point, and one that has had trust or a move in the last 10 s takes no warning. Closing these needs every frame to say whether its commit point was heard live.
+**Fifth fix.** A node that had had trust for under 10 s took no warning, and one that could not hear the boot got none: a gate two hops from the disk called a command of 314 s 15 s old.
+The stand is now measured by the commit point's own age, and one of 100 s needs no hello. A later stamp was made after that commit point, whatever time did since, so it is bounded from there and not left without a bound. A long expiry thus holds no reader up, which was what sank the third fix.
 
-**Tests.** `RestartStory.ACommitPointFromADiskProvesNothingToANodeWhoseTimeLags` and those after it, `RestartStory.ARelayThatBootsInALongPause…` and `RestartStory.ALinkThatBootsAfterMinutes…`. `RestartStory.OpenBugANodeThatHasJustTakenALaggingTime…` is expected to fail.
+**Its cost,** in a mesh whose time has stood still once: after a pause or a cut of over 100 s, a relay gives no ages until it has seen the order move twice, 7 s in one story. Readers wait that long at an expiry which is shorter than the pause.
+
+**Weighed, and not built.** Without leaps, two parts of a field could not share slots. A leap in the log needs a view change before any command on the new time, which stops the order at every leap. A small leap on purpose, by the node that hears the disk, would outrun the disk's data, but one false alarm would void ages everywhere.
+
+**Still open.** A node whose commit point is under 100 s old must hear the disk's hello before its data. To any other it looks like an idle mesh that has been given a command. The error is under 100 s. Closing it needs every frame to say whether its commit point was heard live.
+
+**Tests.** `RestartStory.ACommitPointFromADiskProvesNothingToANodeWhoseTimeLags` and those after it, `RestartStory.ARelayThatBootsInALongPause…`, `RestartStory.ALinkThatBootsAfterMinutes…`, `AgeStory.AfterALongPause…` and `AgeStory.AMeshWithNoConsoleOn…`. `RestartStory.OpenBugNorIfItsOwnOrderHasStood…` is expected to fail.

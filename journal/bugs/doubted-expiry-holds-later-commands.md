@@ -10,6 +10,8 @@ On a slowed radio, `log` also gave up before such a wait ended, and called the n
 **A first cure** began the 12 s anew for a reader who had not asked for that long, so a slow poller was refused for good, as the tester of that cure found. The spell now ends only once the node has its time.
 The tester of the record then found that after a power cut the old entries used that spell up, so that live commands read `expired` at once. Each entry now also waits until the next is 12 s old.
 
+**Entries of an earlier boot** counted for nothing, as reading the code showed. So a restarted node that never got the time kept an unread "close" from its reader for good. They now count once the node has run for a minute.
+
 **Cost.** Such a command may still be live. That is the safe side, since its target does nothing and says so. A later command still waits those 12 s, unless its reader asks for `stale`, as the example gate does.
 
-**Tests.** `DoubtLimit.*`, `test_an_expiry_that_cannot_be_judged_does_not_keep_a_later_command_from_its_reader`, which never got its answer before, and `test_log_waits_for_a_first_line_as_long_as_a_node_may_doubt_its_expiry`.
+**Tests.** `DoubtLimit.*`, `test_an_expiry_that_cannot_be_judged_does_not_keep_a_later_command_from_its_reader`, which never got its answer before, the one after it, and `test_log_waits_for_a_first_line_as_long_as_a_node_may_doubt_its_expiry`.

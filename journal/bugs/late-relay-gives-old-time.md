@@ -22,6 +22,7 @@ A view must go on giving trust, since after a power cut nothing else can.
 **Fix,** of the third at a console. The order cannot pass a source's clock unheard, so it drops that console. One that no hello has named, and whose clock the order has not taken, gives no age, and gives up its trust when it is dropped.
 It costs the ages of commands in a console's first 2.3 s in a view, until the order moves on.
 
-**It is open at a voter,** which the order does not wait for. A voter would have to ask until a hello names it, which needs a bit in hellos and more of them after every founding and power cut. That was not tried.
+**Fix,** of the third at a voter, which the order does not wait for. While a view has a source, a voter gets its time from a hello as any relay does. One that had only a view's word gives it up when the first source comes.
+Voters then catch up no sooner than other relays. Views of the mesh's first minute are exempt: without that, every founding changes on the air, and three stories that are near their limits failed. A node that such a console or voter has named meanwhile keeps the late time.
 
-**Tests.** `TimeOffers.ANeighbourThatWasHeardBeforeALeapIsNotNamed`. `StrangerStory.AConsoleThatHearsOfItsAdmissionLateGivesNoAgeThatIsTooSmall`. `StrangerStory.OpenBugNorDoesAVoterThatHearsOfItsSeatLate` and `TimeOffers.OpenBugARecordedOfferCountsForNoneOfAMillionOtherBoots` are expected to fail.
+**Tests.** `TimeOffers.ANeighbourThatWasHeardBeforeALeapIsNotNamed`. `StrangerStory.AConsoleThatHearsOfItsAdmissionLateGivesNoAgeThatIsTooSmall`. `StrangerStory.NorDoesAVoterThatHearsOfItsSeatLate` and the one after it. `TimeOffers.OpenBugARecordedOfferCountsForNoneOfAMillionOtherBoots` is expected to fail.

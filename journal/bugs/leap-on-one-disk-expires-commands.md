@@ -16,6 +16,8 @@ A first version asked every node for two moves of the commit point, which an idl
 **Second fix.** If the disk's time is still ahead, the field leaps to it. A node that restarted after that read the earlier commands as `expired`, because a hello told of only one run of time.
 After a break, a hello that names a boot now also tells the namer's last earlier run, which that boot keeps and passes on. Such a hello grows by up to 12 bytes, and other hellos after a break by a bit.
 
-**Still open.** After two such leaps, a node that restarts reads the commands from before the first as `expired`. A hello has no room for all 16 runs; telling them in turn was not tried. So it does if its namer has no such run, or knows of no break.
+**Third fix.** That failed again after a second leap, or if the namer knew of no break. The hello now tells the last four runs, at about 7 bytes each.
+
+**Still open.** After five such leaps, a node that restarts reads the commands from before the first as `expired`. A hello has no room for all 16 runs; telling them in turn was not tried. So it does if its namer has no such run.
 
 **Tests.** `AgeStory.ALeapThatOnlyOneDiskKnewOfExpiresNoLaterCommand`, the `AgeStory.Nor…` after it, and `EarlierRun.*`, whose `OpenBug…` is expected to fail.

@@ -91,7 +91,9 @@ private:
     [[nodiscard]] bool is_alone() const;
     [[nodiscard]] bool asks_for_earlier_run() const;
     void want_time_hello(Instant now, bool is_wanted);
-    [[nodiscard]] bool has_break_to_tell() const { return time_.known_break() > break_told_; }
+    [[nodiscard]] bool has_break_to_tell() const {
+        return time_.known_break() > break_told_ || time_.last_landing() > landing_told_;
+    }
 
     NodeId self_;
     Order& order_;
@@ -118,6 +120,7 @@ private:
     ViewNumber view_ = 0;
     Stamp commit_point_ = 0;
     Stamp break_told_;
+    Stamp landing_told_ = 0;
     std::uint64_t messages_ = 0;
     Instant busy_at_;                 // when messages last waited, or were put in order
     bool has_been_answered_ = false;  // by a hello that names it, or a commit point that took its own clock
