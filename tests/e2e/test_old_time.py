@@ -138,7 +138,8 @@ def test_nor_does_it_if_both_were_delivered_before_the_node_restarted(mesh: Live
     for node in mesh.nodes:
         node.kill()
     gate.start()
-    assert [(entry["text"], entry["expired"]) for entry in gate.log(2, start=first)] == [("survey", True), ("close", False)]
+    entries = gate.log(2, start=first)
+    assert [(entry["text"], entry["expired"]) for entry in entries] == [("survey", True), ("close", False)]
 
 
 def test_a_reader_that_is_there_when_its_node_thaws_is_not_told_that_a_live_command_has_expired(mesh: LiveMesh) -> None:
