@@ -49,7 +49,7 @@ Console::Console(const Recovered& recovered, OwnLog log, WriteQueue& writes, con
       queue_(book_,
              {recovered.records, recovered.damaged || book_.has_lost_records(), log_.state, writes,
               log_.inherited},
-             writes, prover, slowdown) {}
+             log_.hash_at, writes, prover, slowdown) {}
 
 SubmitResult Console::submit(Instant now, Submission submission, std::optional<SubmitResult> obstacle) {
     std::vector<NodeId>& targets = submission.targets;
@@ -300,8 +300,8 @@ ReceiptRequest Console::open_receipts() {
             const ReceiptState last =
                 progress.verdict == Verdict::overridden ? ReceiptState::delivered : ReceiptState::done;
             if (progress.index && receipt.state < last && receipt.target != no_node) {
-                open.push_back(
-                    {receipt.target, *progress.index, receipt.state == ReceiptState::delivered, spread});
+                open.push_back({receipt.target, *progress.index, receipt.state == ReceiptState::delivered,
+                                spread, *progress.index <= log_.state.base.index});
             }
         }
     }

@@ -37,6 +37,13 @@ void add_newest(std::set<LogIndex>& indexes, LogIndex index) {
     }
 }
 
+// What the console has, or will get from the sheet that the mesh holds.
+ReceiptState receipt_told(const OpenReceipt& open, const ReceiptSheet* flooded) {
+    return std::max(
+        flooded != nullptr && !open.skipped ? receipt_for(*flooded, open.index) : ReceiptState::unknown,
+        open.delivered ? ReceiptState::delivered : ReceiptState::unknown);
+}
+
 // How many of them one notice holds.
 std::size_t fitting(auto&& outcomes) {
     std::size_t count = 0;
@@ -62,7 +69,8 @@ ReceiptWriter::ReceiptWriter(UnitLabel self, const ZoneHistory& zones, const Ros
       zones_(zones),
       roster_(roster),
       log_(log),
-      writes_(writes) {
+      writes_(writes),
+      doubted_(records, writes) {
     if (const auto record = records.find(receipts_key); record != records.end()) {
         recover(record->second);
     }
@@ -72,12 +80,21 @@ void ReceiptWriter::recover(ByteView record) {
     BitReader in{record};
     const LogIndex through = in.number_up_to(log_index_max);
     ReceiptSheet known = read_sheet(in, through, outcomes_kept_max);
-    const std::size_t unposted = in.number_up_to(known.outcomes.size());
+    std::size_t unposted = in.number_up_to(known.outcomes.size() + 1);
+    if (unposted > known.outcomes.size()) {  // announces the mark, which earlier formats lack
+        known.mark = static_cast<LogMark>(in.bits(log_mark_bits));
+        unposted = in.number_up_to(known.outcomes.size());
+    }
     const bool has_news = in.flag();
     const std::uint64_t version = in.number_up_to(version_max);
     const ByteView body = in.blob();
     if (!read_reasons(in.rest(), known) || !in.ok()) {
         return;  // a lost receipt reads as unknown, which is safe
+    }
+    if (through > log_.delivered()) {
+        doubted_.add(std::move(known));
+        writes_.erase(receipts_key);
+        return;
     }
     known_ = std::move(known);
     unposted_ = unposted;
@@ -96,6 +113,10 @@ WriteId ReceiptWriter::save() {
     BitWriter out;
     out.number(all.through);
     write_sheet(out, all, all.through);
+    if (!all.outcomes.empty()) {
+        out.number(all.outcomes.size() + 1);
+        out.bits(static_cast<std::uint64_t>(mark_at(all.through)), log_mark_bits);
+    }
     out.number(std::min(unposted_ + unsaved_.size(), all.outcomes.size()));
     out.flag(has_news_ || !unsaved_.empty());
     out.number(last_ ? last_->version : 0);
@@ -130,6 +151,9 @@ Duration ReceiptWriter::note(const Entry& entry, TargetReceipt::Word word) {
 
 void ReceiptWriter::on_log_changed(Instant now) {
     take_saved_reports(now);
+    for (const EntryOutcome& outcome : doubted_.take(log_)) {
+        report(outcome);
+    }
     LogIndex named = 0;
     for (const NameKey key : keys_) {
         named = std::max(named, log_.last_named(key));
@@ -230,9 +254,7 @@ void ReceiptWriter::hear_request(Instant now, const ReceiptRequest& request, con
     const std::vector<EntryOutcome>& outcomes = known_.outcomes;
     const bool is_trusted = flooded.minds_zones || !rosters_may_differ();
     for (const OpenReceipt& open : request) {
-        const ReceiptState told =
-            std::max(is_trusted ? receipt_for(flooded, open.index) : ReceiptState::unknown,
-                     open.delivered ? ReceiptState::delivered : ReceiptState::unknown);
+        const ReceiptState told = receipt_told(open, is_trusted ? &flooded : nullptr);
         if (open.target != self_.id) {
             continue;
         }
@@ -252,7 +274,11 @@ void ReceiptWriter::hear_request(Instant now, const ReceiptRequest& request, con
         if (receipt_for(known_, open.index) <= told) {
             continue;
         }
-        unposted_ = std::max(unposted_, static_cast<std::size_t>(outcomes.end() - asked));
+        if (open.skipped) {
+            skipped_asked_ = std::max(skipped_asked_, open.index);
+        } else {
+            unposted_ = std::max(unposted_, static_cast<std::size_t>(outcomes.end() - asked));
+        }
         has_news_ = must_flood_ = true;
         schedule(now);
     }
@@ -287,8 +313,27 @@ LogIndex ReceiptWriter::first_vouched(LogIndex through) {
     return first;
 }
 
+bool ReceiptWriter::owes_flood() const {
+    return unposted_ > 0 || !floods_owed_.empty() || has_looked_back_;
+}
+
 Notice ReceiptWriter::flood(const ReceiptBoard* board) {
+    has_looked_back_ = skipped_asked_ > 0;
+    const ReceiptSheet sheet = has_looked_back_ ? take_skipped_sheet() : take_next_sheet();
     const std::uint64_t version_min = board != nullptr ? board->version_min() : 0;
+    version_ = std::max(
+        {version_ + 1, version_min, std::max(log_.tip().index, sheet.through) * receipt_versions_per_index});
+    return receipt_notice(self_.id, version_, sheet);
+}
+
+ReceiptSheet ReceiptWriter::sheet_through(LogIndex through, std::span<const EntryOutcome> outcomes) {
+    ReceiptSheet sheet{first_vouched(through), through,         {outcomes.begin(), outcomes.end()}, boot_,
+                       rosters_may_differ(),   mark_at(through)};
+    std::erase_if(sheet.outcomes, [&](const EntryOutcome& outcome) { return outcome.index > through; });
+    return sheet;
+}
+
+ReceiptSheet ReceiptWriter::take_next_sheet() {
     const LogIndex through =
         unposted_ == 0 && !floods_owed_.empty() ? *floods_owed_.rbegin() : known_.through;
     const std::span all{known_.outcomes};
@@ -296,13 +341,16 @@ Notice ReceiptWriter::flood(const ReceiptBoard* board) {
     const auto waiting = all.last(std::max(unposted_, fitting(all | std::views::reverse)));
     const auto carried = waiting.first(fitting(waiting));
     unposted_ = waiting.size() - carried.size();
-    ReceiptSheet sheet{first_vouched(through), through,         {carried.begin(), carried.end()}, boot_,
-                       rosters_may_differ(),   mark_at(through)};
-    std::erase_if(sheet.outcomes, [&](const EntryOutcome& outcome) { return outcome.index > through; });
+    ReceiptSheet sheet = sheet_through(through, carried);
     floods_owed_.erase(floods_owed_.lower_bound(std::min(sheet.first, through)), floods_owed_.end());
-    version_ = std::max(
-        {version_ + 1, version_min, std::max(log_.tip().index, sheet.through) * receipt_versions_per_index});
-    return receipt_notice(self_.id, version_, sheet);
+    return sheet;
+}
+
+ReceiptSheet ReceiptWriter::take_skipped_sheet() {
+    ReceiptSheet sheet = sheet_through(std::exchange(skipped_asked_, 0), known_.outcomes);
+    std::ranges::sort(sheet.outcomes, std::greater{}, &EntryOutcome::index);
+    sheet.outcomes.resize(fitting(sheet.outcomes));
+    return sheet;
 }
 
 std::optional<Notice> ReceiptWriter::take_notice(Instant now, const Unicaster& unicast,
@@ -339,7 +387,7 @@ std::optional<Notice> ReceiptWriter::take_notice(Instant now, const Unicaster& u
         unposted_ = 0;
     }
     may_repeat_ = floods && has_news_;
-    must_flood_ = has_news_ = unposted_ > 0 || !floods_owed_.empty();
+    must_flood_ = has_news_ = owes_flood();
     save();
     if (has_news_) {
         schedule(now);
