@@ -37,7 +37,9 @@ public:
     // Mesh time has reached this, at the least, and the boot begins there.
     [[nodiscard]] Stamp time_at_boot() const { return time_at_boot_; }
     // For every batch of writes.
-    [[nodiscard]] SavedTime time_to_save(Stamp mesh_time) const { return {mesh_time, time_.known_break()}; }
+    [[nodiscard]] SavedTime time_to_save(Stamp mesh_time) const {
+        return {mesh_time, time_.known_break(), time_.last_landing()};
+    }
 
     [[nodiscard]] bool has_news() const {
         return order_.watermarks().commit_point.through != commit_point_ ||
@@ -78,6 +80,7 @@ private:
     void vouch_as_member(Instant now, Stamp unbroken);
     void doubt_late_proof(Stamp mesh_time, Stamp commit_point);
     void hear_boot(Stamp mesh_time);
+    [[nodiscard]] bool may_trust_view() const;
     void seek_present(Instant now, Stamp mesh_time, Stamp commit_point);
     void seek_own_twin(Instant now, Stamp mesh_time);
     void follow_order(Instant now, Stamp mesh_time);
@@ -88,7 +91,9 @@ private:
     [[nodiscard]] bool is_alone() const;
     [[nodiscard]] bool asks_for_earlier_run() const;
     void want_time_hello(Instant now, bool is_wanted);
-    [[nodiscard]] bool has_break_to_tell() const { return time_.known_break() > break_told_; }
+    [[nodiscard]] bool has_break_to_tell() const {
+        return time_.known_break() > break_told_ || time_.last_landing() > landing_told_;
+    }
 
     NodeId self_;
     Order& order_;
@@ -115,9 +120,11 @@ private:
     ViewNumber view_ = 0;
     Stamp commit_point_ = 0;
     Stamp break_told_;
+    Stamp landing_told_ = 0;
     std::uint64_t messages_ = 0;
     Instant busy_at_;                 // when messages last waited, or were put in order
     bool has_been_answered_ = false;  // by a hello that names it, or a commit point that took its own clock
+    bool rests_on_own_seat_ = false;  // for its trust, in a later view than the founding's, with no source
     Stamp admitted_at_ = 0;
     bool is_source_ = false;
     bool is_voter_ = false;
