@@ -3,6 +3,7 @@
 #include "core/health/age_gauge.h"
 #include "core/log/command_body.h"
 #include "core/support/console_rig.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -187,15 +188,28 @@ TEST(CommandQueue, AnUrgentCommandGoesFirstAndCancelsOlderOnesForItsTarget) {
     EXPECT_EQ(console.state(later), queued);
 }
 
-TEST(CommandQueue, AnUrgentCommandThatExpiredOnItsWayToTheConsoleCancelsNothing) {
+// Its wait is only a bound, so it may have been given a moment ago.
+TEST(CommandQueue, AnUrgentCommandThatExpiredOnItsWayToTheConsoleStillCancelsThoseBeforeIt) {
     ConsoleRig console;
     const Ticket open = console.submit(lasting("open", {gate}));
     const Ticket close =
         console.submit({.payload = bytes_of("close"), .urgent = true, .targets = {gate}, .waited = 1h});
+    const Ticket later = console.submit(lasting("open again", {gate}));
     console.admit();
     console.stamp();
     EXPECT_EQ(console.state(close), expired);
-    EXPECT_EQ(console.state(open), pending);
+    EXPECT_EQ(console.state(open), cancelled);
+    EXPECT_EQ(console.progress(open).cancelled_by, close);
+    EXPECT_EQ(console.state(later), pending);
+}
+
+TEST(CommandQueue, OpenBugAnUrgentCommandThatWaitedAtABrokerSparesANewerOne) {
+    ConsoleRig console;
+    const Ticket close = console.submit(lasting("close", {gate}));
+    console.submit({.payload = bytes_of("open"), .urgent = true, .targets = {gate}, .waited = 20s});
+    console.admit();
+    console.stamp();
+    expect_open_bug([&] { EXPECT_NE(console.state(close), cancelled); });
 }
 
 TEST(CommandQueue, AnUrgentCommandTakesOnlyItsOwnTargetsFromAnOlderOne) {
