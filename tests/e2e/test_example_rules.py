@@ -470,6 +470,37 @@ def test_an_expiry_that_a_cut_off_node_never_judges_is_not_waited_for(
     assert reports_of(node) == (reports or ["2/failed?reason=too%20old&"])
 
 
+@pytest.mark.parametrize("age_s, report", [(None, "2/done?"), (3700, "2/failed?reason=too%20old&")])
+def test_a_timely_close_is_obeyed_though_its_node_has_given_up_judging_it(start_gate, node, step_after, age_s, report):
+    gate = start_gate()
+    node.log = [entry(1, "map", targets=[], age_s=120)]
+    gate.step()
+    node.log.append(entry(2, "close", catch_up=True, age_s=age_s, expired=True, expires_after_s=3600))
+    node.status.update(delivered=2, newest_index=2)
+    for seconds in 0, 21:
+        step_after(gate, seconds)
+    assert reports_of(node) == [report]
+
+
+def test_a_close_does_not_wait_for_old_reports_on_a_slow_card(start_gate, node, monkeypatch):
+    def call(method, path, **query):
+        clock.append(1 if method == "POST" else 0)
+        return node.call(method, path, **query)
+
+    clock, gate = [], start_gate()
+    monkeypatch.setattr(time, "monotonic", lambda: 1000 + sum(clock))
+    gate.call, node.log = call, [entry(index, "open") for index in range(1, 65)]
+    node.status["delivered"] = 64
+    gate.step()
+    node.log.append(entry(65, "close"))
+    node.status["delivered"] = 65
+    gate.step()
+    assert reports_of(node).index("65/done?") < 5
+    for _ in range(64):
+        gate.step()
+    assert len(reports_of(node)) == 65
+
+
 def test_a_siren_waits_only_for_the_expiry_of_its_newest_command_to_be_judged(siren, node):
     node.log = [entry(1, "sound Ridge 4=10", in_doubt=True)]
     with pytest.raises(TimeoutError):

@@ -115,9 +115,11 @@ def test_a_kill_in_mid_move_ends_the_actuator_and_leaves_the_position_unknown(ga
     assert json.loads(gate.state.read_text())["position"] == "unknown"
 
 
-@pytest.mark.parametrize("ending", [signal.SIGTERM, signal.SIGKILL])
-def test_no_old_move_goes_on_after_the_controller_was_stopped_by_name(gate, ending):
-    gate.start("--open-within", 3600, actuator='[ "$0" = close ] || { sleep 600 & echo $! > pid; wait; }')
+@pytest.mark.parametrize("ending, motor", [
+    (signal.SIGTERM, "sleep 600 & echo $! > pid; wait"), (signal.SIGKILL, "sleep 600 & echo $! > pid; wait"),
+    (signal.SIGKILL, "env -i setsid sh -c 'echo $$ > pid; exec sleep 600'")])
+def test_no_old_move_goes_on_after_the_controller_was_stopped_by_name(gate, ending, motor):
+    gate.start("--open-within", 3600, actuator=f'[ "$0" = close ] || {{ {motor}; }}')
     gate.order(b"open")
     pid_file = gate.mesh.folder / "pid"
     motor = Path("/proc", eventually(lambda: pid_file.exists() and pid_file.read_text().strip()), "cmdline")
