@@ -34,8 +34,8 @@ void require_current_register(const OrderHistory& history, const nlohmann::json&
 
 std::vector<NodeId> ids_of(const RevokeOptions& options, const Register& known,
                            const nlohmann::json& status) {
-    const bool may_have_old_names =
-        known.may_lack_revisions || status.value("roster_revision", 0U) > known.names.revision;
+    const bool may_have_old_names = known.is_copy || known.may_lack_revisions ||
+                                    status.value("roster_revision", 0U) > known.names.revision;
     std::vector<NodeId> ids;
     for (const std::string& unit : options.units) {
         const std::optional<std::uint16_t> id = parse_number<std::uint16_t>(unit);

@@ -91,13 +91,16 @@ def test_a_command_that_waited_before_the_broker_is_not_sent_as_fresh(lone_conso
 
 @open_bug("a broker passes an entry on as the bridge wrote it")
 def test_an_entry_that_waited_at_the_broker_does_not_pass_for_fresh(lone_console: LiveNode, broker: Broker) -> None:
+    def publish_live_entry() -> int | None:
+        index = lone_console.send(b"open", expiry_s=EXPIRY_S, wait="delivered")["index"]
+        await_log(witness, index)
+        return None if witness.documents(LOG)[-1]["expired"] else index
+
     with setting_the_scene():
         witness, away = broker.client(), broker.client("away")
         away.close()
         start_bridge(lone_console, broker)
-        lone_console.mesh.send_until_live_at(lone_console)
-        index = lone_console.send(b"open", expiry_s=EXPIRY_S, wait="delivered")["index"]
-        await_log(witness, index)
+        index = eventually(publish_live_entry)
         eventually(lambda: lone_console.log(1, start=index)[0]["expired"])
         back = broker.client("away")
         await_log(back, index)

@@ -176,6 +176,13 @@ def test_an_old_register_revokes_nobody_by_name(revoke: Cli, lone_console: LiveN
     assert voided(lone_console) == [[3]]
 
 
+def test_nor_does_a_copy_though_the_mesh_has_heard_of_no_later_names(revoke: Cli, cli: Cli, tmp_path: Path) -> None:
+    (tmp_path / "roster.csv").write_text("id,role,name\n1,console,\n2,console,\n3,relay,gate\n")
+    cli("provision", "roster.csv", "--rename")
+    shutil.copytree(tmp_path / "bundles", tmp_path / "backup")
+    assert "give an id" in revoke("gate", "--register", "backup", code=2).stderr
+
+
 def test_a_revocation_that_the_mesh_has_lost_is_sent_again(revoke: Cli, lone_console: LiveNode, tmp_path: Path) -> None:
     console = lone_console
     console.stop()
