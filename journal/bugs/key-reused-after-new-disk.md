@@ -12,5 +12,7 @@ The long tag for everybody put a command of 220 bytes into two frames. So a long
 **Still open.** After a lost disk, the misuse of the key of a first try of 180 to 221 bytes goes unseen. Longer ones take two frames anyway, and now have the long tag. A short tag of the key alone would show the misuse,
 but after 100,000 lost entries it would refuse one sound key in 10,000: that harms a correct client to catch a faulty one. `Retry.OpenBugTheKeyOfALongFirstTryTakesNoOtherCommandOnAnotherDisk` is expected to fail.
 The long tag for all was tried again, on 600 nodes and seed 101. It changes little at the usual size. At 220 bytes the cost goes from 0.52 to 0.82 at ten commands a second, and the p99 from 3.4 s to 11 s at the peak, which breaks the cost promise.
+The long tag up to 204 bytes was tried too, and dropped. It leaves the bug for the rest, and five stories failed that pass without it: the urgent p99 at light load was 4.6 s against a limit of 3, and the p90 during a mass refill 4.1 s against 2.
+Whether the bytes did that or only the new draws was not traced.
 
 **Test.** `Retry.AnythingElseUnderALostKeyIsRefused`, `AnotherCommandUnderALostKeyIsNotSentThoughItCameDuringTheSearch` and `KeysWhoseShortTagsClashAreTwoCommands`.
