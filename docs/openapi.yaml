@@ -426,6 +426,7 @@ components:
         caught_up: {type: boolean}
         mesh_time: {type: integer, format: int64, nullable: true, description: "The present, on the scale of entries' stamps; null until the node can trust it."}
         stamp_s: {type: number, description: "The seconds in one step of a stamp."}
+        last_leap: {type: integer, format: int64, nullable: true, description: "Mesh time may have leapt at any point up to this stamp; null if the node knows of no leap."}
         installed: {type: integer, format: int64, nullable: true, description: "When its data folder began, at the latest, on that scale; null until the node knows."}
         inherited: {type: integer, format: int64, description: "The entries through this index, and their stamps, are of the mesh that this one succeeds."}
         twins: {type: array, items: {type: integer}, description: "The ids that two running units have."}

@@ -7,7 +7,8 @@ The tester of that fix showed that it missed an "open" that had waited too long 
 
 The last tester showed that ages are unknown once the gate's node has restarted, so the "open" superseded again. The gate now compares when each was given: its stamp, less its lead and its wait. That needs no age, and replaces both earlier cases. It costs nothing.
 
-Still open: if mesh time leapt between the two stamps, the "open" looks later by the leap. The entries are then the same as if it had been later, so the gate cannot tell. Letting no "open" that arrived stale supersede would close the gate for a command that truly was superseded, and was rejected. `test_nor_does_an_open_whose_console_made_mesh_time_leap` is expected to fail.
+If mesh time leapt between the two stamps, the "open" looked later by the leap, and the entries alone cannot show that. Letting no "open" that arrived stale supersede would close the gate for a command that truly was superseded, and was rejected.
+The status now tells where the last leap landed, and the gate counts no time before that. If it cannot tell which came first, it closes. `test_nor_does_an_open_whose_console_made_mesh_time_leap` and `AgeStory.EveryNodeKnowsWhereALeapLanded` show it.
 
 The tester of the clients also showed that a "close" with the verdict `unknown` hid a valid one. It now counts like one that has expired.
 

@@ -324,6 +324,34 @@ TEST(AgeStory, AConsoleThatMissedALeapVoidsNoLaterAgeWhenItReturns) {
     EXPECT_NE(freshness_at(mesh, spare.at(1), 1).age, std::nullopt);
 }
 
+TEST(AgeStory, EveryNodeKnowsWhereALeapLanded) {
+    Mesh mesh{field(yard_of(16), 2)};
+    warm_up(mesh);
+    const std::vector<NodeId> spare = non_voters(mesh);
+    const auto [on_battery, wiped] = std::array{spare.at(0), spare.at(1)};
+    outlast_the_field(mesh, on_battery, 10min);
+    EXPECT_EQ(mesh.status(node(1)).last_leap, std::nullopt);
+    const Stamp before = mesh.status(on_battery).mesh_time.value();
+    mesh.heal();
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(node(1)).mesh_time > before; }, 1min));
+    const Stamp after = mesh.status(on_battery).mesh_time.value() + 5s / stamp_tick;
+    mesh.run_for(5min);
+    mesh.crash(wiped);
+    mesh.act(ActionKind::wipe_disk, wiped);
+    mesh.boot(wiped);
+    mesh.run_for(30s);
+    const auto expect_all_to_know = [&] {
+        for (const NodeId id : mesh.nodes()) {
+            EXPECT_GT(mesh.status(id).last_leap, before) << static_cast<int>(id);
+            EXPECT_LT(mesh.status(id).last_leap, after) << static_cast<int>(id);
+        }
+    };
+    expect_all_to_know();
+    std::ranges::for_each(mesh.nodes(), [&](NodeId id) { mesh.crash(id); });
+    std::ranges::for_each(mesh.nodes(), [&](NodeId id) { mesh.boot(id); });
+    expect_all_to_know();
+}
+
 struct BreakPlot {
     Duration outage = 5min;
     Duration out_of_range = 40s;

@@ -86,6 +86,8 @@ public:
     // No leap of such a break came later. A break itself may be far earlier, since it names the time that was
     // left.
     [[nodiscard]] Stamp last_landing() const { return std::max(landing_, known_break()); }
+    // The same, with this boot's own leaps. Nothing if it knows of none.
+    [[nodiscard]] std::optional<Stamp> last_leap() const;
 
 private:
     struct Question {
