@@ -8,8 +8,8 @@
 
 **Cost.** Any other first try from before an admission that shows another copy's commands waits for the search.
 
-**Still open.** The tester of the commands showed that cost with no copy at all: after any leap since a console last sent, an urgent first try that is typed before its new disk's admission waits for the refill, and may expire.
-Counting only a break after this boot's first trusted time was tried, and fails the second test below. A break is a stamp of the time that was left, so a small leap an hour ago and a leap of an hour just now look alike. Hellos would have to carry where the leap landed.
-The fix stays, since a command that is delivered twice is worse than one that is said to wait. `Retry.OpenBugAFirstTryLongAfterALeapDoesNotWaitForTheSearch` is expected to fail.
+**Second fix.** The tester of the commands showed that cost with no copy at all: after any leap since a console last sent, an urgent first try that is typed before its new disk's admission waits for the refill, and may expire.
+Counting only a break after this boot's first trusted time was tried, and fails the second test below. A break is a stamp of the time that was left, so a small leap an hour ago and a leap of an hour just now look alike.
+Hellos and disks now also carry where the leap landed, in 2 to 4 bytes, and a first try from after that does not wait. `Retry.AFirstTryLongAfterALeapDoesNotWaitForTheSearch` shows it.
 
 **Tests.** `Retry.AFirstTryWaitsIfItsConsolesClockMayHaveRunOnWhileTheFieldsStood`, `Retry.NorDoesAFirstTryGoByATimeThatHasLeaptSinceAnotherBootSent`.

@@ -189,20 +189,19 @@ TEST_F(Retry, NorDoesAFirstTryGoByATimeThatHasLeaptSinceAnotherBootSent) {
     send(original, keyed("a"));
     admit(spare);
     spare.console->set_mesh_time(spare.now, 1h / stamp_tick, 0);
-    spare.queue().set_order_time(0, last.value().stamp + 1);
+    spare.queue().set_order_time(0, last.value().stamp + 1, 1h / stamp_tick);
     EXPECT_FALSE(spare.queue().has_next());
 }
 
-// The leap was long before this boot. But a break names the time that was left, and not when that was.
-TEST_F(Retry, OpenBugAFirstTryLongAfterALeapDoesNotWaitForTheSearch) {
+TEST_F(Retry, AFirstTryLongAfterALeapDoesNotWaitForTheSearch) {
     admit(original);
     send(original, keyed("a"));
     spare.submit(first_try(keyed("b")));
     admit(spare);
     spare.console->set_mesh_time(spare.now, 1h / stamp_tick, 0);
     ASSERT_TRUE(spare.queue().has_next());
-    spare.queue().set_order_time(0, last.value().stamp + 1);
-    expect_open_bug([&] { EXPECT_TRUE(spare.queue().has_next()); });
+    spare.queue().set_order_time(0, last.value().stamp + 1, 10min / stamp_tick);
+    EXPECT_TRUE(spare.queue().has_next());
 }
 
 TEST_F(Retry, ASuccessorsConsoleSearchesTheInheritedLog) {
