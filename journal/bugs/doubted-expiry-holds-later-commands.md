@@ -11,6 +11,7 @@ On a slowed radio, `log` also gave up before such a wait ended, and called the n
 The tester of the record then found that after a power cut the old entries used that spell up, so that live commands read `expired` at once. Each entry now also waits until the next is 12 s old.
 
 **Entries of an earlier boot** counted for nothing, as reading the code showed. So a restarted node that never got the time kept an unread "close" from its reader for good. They now count once the node has run for a minute.
+One reader could also use up the 12 s of another. A follower now has its own, for the first minute of the shared spell. Other readers cannot be told apart, and may ask again.
 
 **Cost.** Such a command may still be live. That is the safe side, since its target does nothing and says so. A later command still waits those 12 s, unless its reader asks for `stale`, as the example gate does.
 

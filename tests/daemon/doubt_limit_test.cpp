@@ -35,6 +35,19 @@ TEST(DoubtLimit, AnOldEntryIsAwaitedFromWhenItFirstHoldsAReaderUp) {
     EXPECT_FALSE(limit.allows(second(200), 1));
 }
 
+TEST(DoubtLimit, OneReaderDoesNotUseUpTheWaitOfAFollower) {
+    DoubtLimit limit{second(0), 0};
+    limit.on_delivered(second(0), 2);
+    EXPECT_TRUE(limit.allows(second(0), 1));
+    EXPECT_FALSE(limit.allows(second(12), 1));
+    std::optional<DoubtLimit::Spell> follower;
+    EXPECT_TRUE(limit.allows(second(20), 1, &follower));
+    EXPECT_TRUE(limit.allows(second(31), 1, &follower));
+    EXPECT_FALSE(limit.allows(second(32), 1, &follower));
+    follower.reset();
+    EXPECT_FALSE(limit.allows(second(60), 1, &follower));
+}
+
 TEST(DoubtLimit, OldEntriesDoNotUseUpTheWaitForANewOne) {
     DoubtLimit limit{second(0), 0};
     limit.on_delivered(second(0), 2);

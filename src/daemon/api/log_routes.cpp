@@ -334,8 +334,8 @@ std::vector<UncheckedEntry> LogRoutes::take_entries(Reader& reader, Instant now)
 }
 
 // Without the time, any expiry may have passed, and a reader acts on what it is told first.
-bool LogRoutes::must_await_time(const Reader& reader, const Entry& entry, Instant now) const {
-    return reader.awaits_time && host_.doubts_expiry(now, entry);
+bool LogRoutes::must_await_time(Reader& reader, const Entry& entry, Instant now) const {
+    return reader.awaits_time && host_.doubts_expiry(now, entry, reader.follows ? &reader.spell : nullptr);
 }
 
 std::string LogRoutes::lines_of(Reader& reader, const std::vector<Entry>& entries, Instant now) const {

@@ -28,6 +28,7 @@ private:
         std::uint64_t entries_left = 0;
         bool follows = false;
         bool awaits_time = false;  // at an entry with an expiry
+        std::optional<DoubtLimit::Spell> spell;
         bool with_record = false;
         bool begun = false;
         bool has_waited = false;
@@ -64,7 +65,7 @@ private:
     // Runs `task` with the reader's last reading of the clock, or with a new one if that is stale.
     void with_clock(const ReaderPointer& reader, Instant last_read, std::function<void(Instant)> task);
     [[nodiscard]] std::vector<UncheckedEntry> take_entries(Reader& reader, Instant now);
-    [[nodiscard]] bool must_await_time(const Reader& reader, const Entry& entry, Instant now) const;
+    [[nodiscard]] bool must_await_time(Reader& reader, const Entry& entry, Instant now) const;
     // It gives back to the reader those that must wait.
     [[nodiscard]] std::string lines_of(Reader& reader, const std::vector<Entry>& entries, Instant now) const;
     [[nodiscard]] std::optional<HttpResponse> obstacle(const Reader& reader) const;

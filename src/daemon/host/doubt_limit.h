@@ -9,9 +9,15 @@ namespace emberline {
 
 // How long readers wait for an entry's expiry to be judged while others wait behind it: until the next entry
 // has waited for `patience`, and readers have been held up for as long. All readers share that spell, so that
-// one who asks again and again does not begin it anew.
+// one who asks again and again does not begin it anew. A follower is told only once, so it also has a spell
+// of its own, unless the shared one is very long.
 class DoubtLimit {
 public:
+    struct Spell {
+        Instant began;
+        Instant last;
+    };
+
     // A node that hears a working mesh gets its time sooner.
     static constexpr Duration patience = std::chrono::seconds{12};
     // For entries of earlier boots, which are seldom news. The mesh may be starting too.
@@ -22,16 +28,12 @@ public:
 
     void on_delivered(Instant now, LogIndex last);
     // Notes that a reader is held up at that entry.
-    [[nodiscard]] bool allows(Instant now, LogIndex index);
+    [[nodiscard]] bool allows(Instant now, LogIndex index, std::optional<Spell>* followers = nullptr);
     // No reader has been held up lately. The spell is over only if the node has its time too.
     [[nodiscard]] bool may_end(Instant now) const { return spell_ && now > spell_->last + patience; }
     void end() { spell_.reset(); }
 
 private:
-    struct Spell {
-        Instant began;
-        Instant last;
-    };
     struct Delivery {
         Instant at;
         LogIndex last = 0;

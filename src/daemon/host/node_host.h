@@ -63,7 +63,8 @@ public:
     [[nodiscard]] bool knows_time() const;
     // These three are the node's own, and what only its host knows. After a doubt, the observer soon hears
     // that the log has changed.
-    [[nodiscard]] bool doubts_expiry(Instant now, const Entry& entry);
+    [[nodiscard]] bool doubts_expiry(Instant now, const Entry& entry,
+                                     std::optional<DoubtLimit::Spell>* followers);
     [[nodiscard]] Freshness freshness(Instant now, const Entry& entry) const;
     [[nodiscard]] NodeStatus status(Instant now) const;
     [[nodiscard]] std::optional<UnbrokenTime> unbroken_time(Instant now) const;
