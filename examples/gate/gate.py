@@ -13,11 +13,11 @@ import contextlib
 import ctypes
 import dataclasses
 import http.client
-import itertools
 import json
 import logging
 import math
 import os
+import resource
 import select
 import signal
 import socket
@@ -27,6 +27,7 @@ import time
 import urllib.error
 import urllib.parse
 import urllib.request
+import zlib
 from pathlib import Path
 from typing import Any
 
@@ -36,6 +37,7 @@ POLL_S = 0.2
 PATIENCE_S = 30
 DOUBT_S = 1  # for a node to judge an expiry. After that, a newer command may have come
 DOUBT_HELD_S = 60  # twice what a node needs that hears the mesh
+REPORTING_S = 2  # at a stretch, since each report waits for the card, and a command may have come
 REORDER_S = 30  # an entry may have been stamped this long before one that it follows
 # A node that hears the mesh learns within this long that it has missed something.
 SETTLE_S = 5
@@ -44,7 +46,8 @@ GIVEN_DOUBT_S = 5  # the time at which a command was given may be off by this mu
 WAIT_UNKNOWN = 255
 POSITIONS = ("open", "close")
 UNJUDGED = "cannot tell if it applies"
-MARK = "EMBERLINE_GATE"  # in an actuator's environment, to find it if its keeper is killed
+# Linux ignores this limit, and every process inherits it. Its value marks an actuator, in case its keeper is killed.
+RLIMIT_LOCKS = 10
 PR_SET_CHILD_SUBREAPER = 36
 REAP_S = 0.02
 KILL_S = 5  # what runs as another user never ends
@@ -150,13 +153,15 @@ class Controller:
         doubted: list[Document] = []
         for entry in reversed(moves):
             if entry["expired"] and entry["hash"] not in self.surely_expired:
-                if not doubted and self.try_judging(entry):
-                    if entry["expired"]:
-                        self.surely_expired.add(entry["hash"])
-                elif self.is_timely_close(entry, slowdown):
+                has_answer = not doubted and self.try_judging(entry)
+                # A node that has held its readers up for long enough says `expired` without knowing the age.
+                is_unsure = not has_answer or (entry["expired"] and entry["age_s"] is None)
+                if is_unsure and self.is_timely_close(entry, slowdown):
                     entry.update(expired=False, is_timely=True)
-                else:
+                elif not has_answer:
                     doubted.append(entry)
+                elif entry["expired"]:
+                    self.surely_expired.add(entry["hash"])
             if entry["verdict"] == "applies" and not self.is_stale(entry):
                 break
         now = time.monotonic()
@@ -241,7 +246,9 @@ class Controller:
         # Every time, since a node forgets it when it restarts. Only a change goes on the air.
         self.tell_position(self.state.position if self.has_read_to_end else "unknown")
         owed = (self.state.owed or "").split()
-        left = list(itertools.dropwhile(self.try_report, reversed(owed)))[::-1]
+        left, deadline = list(owed), time.monotonic() + REPORTING_S
+        while left and time.monotonic() < deadline and self.try_report(left[-1]):
+            left.pop()
         if left != owed:
             self.state.owed = "\n".join(left) or None
             self.state.save(self.options.state)
@@ -376,11 +383,22 @@ def position_in(entry: Document) -> str:
 
 
 def time_given(entry: Document, status: Document) -> float | None:
-    """In seconds of mesh time. Unlike an age, it outlasts a restart. Earlier releases did not tell a long wait.
-    Of the time that seems to have passed before the last leap, none may have."""
+    """In seconds of mesh time. Unlike an age, it outlasts a restart. Earlier releases did not tell a long wait."""
     waited_s = entry.get("long_wait_s") if entry["waited_s"] == WAIT_UNKNOWN else entry["waited_s"]
-    stamp: float = max(entry["stamp"] - (entry.get("lead") or 0), status.get("last_leap") or -math.inf)
-    return None if waited_s is None else stamp * float(status["stamp_s"]) - waited_s
+    stamped_s: float = (entry["stamp"] - (entry.get("lead") or 0)) * status["stamp_s"]
+    return None if waited_s is None else stamped_s - waited_s
+
+
+def number_of(mark: str) -> int:
+    """Far above any real limit, and within that of a 32-bit system."""
+    return 1 << 30 | zlib.crc32(os.fsencode(mark)) >> 2
+
+
+def begin_move(mark: str) -> None:
+    """In the actuator's process."""
+    os.setpgrp()
+    with contextlib.suppress(ValueError):  # under a lower hard limit, only the keeper can end it
+        resource.setrlimit(RLIMIT_LOCKS, (number_of(mark), resource.getrlimit(RLIMIT_LOCKS)[1]))
 
 
 def end_move(keeper: int | None, mark: str) -> None:
@@ -389,7 +407,7 @@ def end_move(keeper: int | None, mark: str) -> None:
         with contextlib.suppress(OSError, ValueError):
             parent, group, session = map(int, (path / "stat").read_bytes().rpartition(b")")[2].split()[1:4])
             if group != keeper and (keeper in (parent, session) or
-                                    os.fsencode(f"{MARK}={mark}") in (path / "environ").read_bytes().split(b"\0")):
+                                    resource.prlimit(int(path.name), RLIMIT_LOCKS)[0] == number_of(mark)):
                 os.killpg(group, signal.SIGKILL)
 
 
@@ -411,7 +429,7 @@ def keep(words: list[str], limit_s: float, mark: str, controller: socket.socket)
     if ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1), *[ctypes.c_ulong(0)] * 3):
         return "cannot watch the actuator"
     try:
-        move = subprocess.Popen(words, env={**os.environ, MARK: mark}, preexec_fn=os.setpgrp)
+        move = subprocess.Popen(words, preexec_fn=lambda: begin_move(mark))
     except OSError:
         return "actuator does not start"
     codes: dict[int, int] = {}

@@ -12,6 +12,7 @@ import urllib.parse
 from pathlib import Path
 
 import pytest
+from test_open_bugs import open_bug
 
 STATUS = {"node": 4, "name": "Ridge 4", "mesh": "m", "mesh_time": 10, "stamp_s": 1, "first_index": 1, "delivered": 1,
           "newest_index": 1, "entries_missing": 0, "caught_up": True, "checks_proofs": True, "pause": None,
@@ -221,13 +222,12 @@ def test_nor_does_an_open_that_waited_too_long_to_have_an_age(start_gate, node):
     assert "1/done?" in reports_of(node)
 
 
-@pytest.mark.parametrize("after_close, is_obeyed", [(12, True), (90, False)])
-def test_nor_does_an_open_whose_console_made_mesh_time_leap(start_gate, node, after_close, is_obeyed):
-    leap = 1000
-    node.status.update(last_leap=leap + 2)
+@open_bug("the log does not show a leap of mesh time")
+def test_nor_does_an_open_whose_console_made_mesh_time_leap(start_gate, node):
+    leap, after_close = 1000, 12
     node.log = [entry(1, "close", age_s=None), entry(2, "open", age_s=None, waited_s=80, stamp=leap + after_close)]
     start_gate().step()
-    assert ("1/done?" in reports_of(node)) == is_obeyed
+    assert "1/done?" in reports_of(node)
 
 
 @pytest.mark.parametrize("first, report", [("close", "1/done?"), ("open", "1/failed?reason=superseded&")])
@@ -468,6 +468,37 @@ def test_an_expiry_that_a_cut_off_node_never_judges_is_not_waited_for(
     assert reports_of(node) == reports
     step_after(gate, 82)
     assert reports_of(node) == (reports or ["2/failed?reason=too%20old&"])
+
+
+@pytest.mark.parametrize("age_s, report", [(None, "2/done?"), (3700, "2/failed?reason=too%20old&")])
+def test_a_timely_close_is_obeyed_though_its_node_has_given_up_judging_it(start_gate, node, step_after, age_s, report):
+    gate = start_gate()
+    node.log = [entry(1, "map", targets=[], age_s=120)]
+    gate.step()
+    node.log.append(entry(2, "close", catch_up=True, age_s=age_s, expired=True, expires_after_s=3600))
+    node.status.update(delivered=2, newest_index=2)
+    for seconds in 0, 21:
+        step_after(gate, seconds)
+    assert reports_of(node) == [report]
+
+
+def test_a_close_does_not_wait_for_old_reports_on_a_slow_card(start_gate, node, monkeypatch):
+    def call(method, path, **query):
+        clock.append(1 if method == "POST" else 0)
+        return node.call(method, path, **query)
+
+    clock, gate = [], start_gate()
+    monkeypatch.setattr(time, "monotonic", lambda: 1000 + sum(clock))
+    gate.call, node.log = call, [entry(index, "open") for index in range(1, 65)]
+    node.status["delivered"] = 64
+    gate.step()
+    node.log.append(entry(65, "close"))
+    node.status["delivered"] = 65
+    gate.step()
+    assert reports_of(node).index("65/done?") < 5
+    for _ in range(64):
+        gate.step()
+    assert len(reports_of(node)) == 65
 
 
 def test_a_siren_waits_only_for_the_expiry_of_its_newest_command_to_be_judged(siren, node):
