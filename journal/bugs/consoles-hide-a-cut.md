@@ -9,10 +9,19 @@ and only then leapt and fetched the same commands again.
 
 With [the fixes of heavy load](stood-order-serves-no-lack.md), catch-up went from 23 to 6.6 s on seed 7 and from 10 to 6.5 s on seed 8, but from 15 to 20 s on the fresh seed 9.
 
-**Second fix.** Those 20 s were one node's: the other hundred took 8. The first news to reach it was the view that dropped its console. That moved its commit point by an old step, and so ended the long wait 0.3 s before the news of 166 messages.
-It then gathered rows for 13 s. Such news now counts for 2.5 s after a long wait, and seed 9 takes 8.4 s. The last release takes 29 s there.
+**A second fix, undone.** Those 20 s were one node's: the other hundred took 8. The first news to reach it was the view that dropped its console. That moved its commit point by an old step, and so ended the long wait 0.3 s before the news of 166 messages.
+It then gathered rows for 13 s. The last release takes 29 s there.
 
-**Tests.** `CatchUp.RowsFromConsolesThatWereCutOffTooDoNotHideTheCut` and `NorDoesTheOldStep…`. `OpenBug.AfterAShortCutAtThePeakARegionCatchesUpAndDelaysNobodyElse` shows what is left.
+Counting such news for 2.5 s after a long wait took seed 9 to 8.4 s. But on some fresh seeds the whole region takes that old step, none of it leaps, and live rows bring it back as quickly as a refill and for less:
+
+| seven seeds from 96400001 | catch-up, s | mean p99, s | mean cost |
+| --- | --- | --- | --- |
+| as it is | 7.3, 13.0, 6.9, 15.9, 7.4, 9.7, 9.6 | 18.4 | 0.538 |
+| with that rule | 10.0, 9.2, 10.0, 11.4, 7.5, 10.1, 10.3 | 21.4 | 0.550 |
+
+Ignoring such news just after a leap changed little. So the rule was taken out. The harm comes from a node that chooses otherwise than its neighbours, and the next thing to try is that such a node adopts a checkpoint that it overhears, but asks for none.
+
+**Tests.** `CatchUp.RowsFromConsolesThatWereCutOffTooDoNotHideTheCut`. `CatchUp.OpenBugNorDoesTheOldStep…` and `OpenBug.AfterAShortCutAtThePeak…` show what is left.
 
 ## What the channel allows
 
@@ -25,9 +34,9 @@ Live commands take their share of either. Each limit is the backlog divided by w
 | `quarter-restarts` | 50, at a quarter of the field | 40 | 1.3 s | 4.9 s |
 | `blackout` | 190, at wiped nodes | 79 | 2.4 s | 9.9 s |
 | `power-cuts` | 330, at wiped nodes | 79 | 4.2 s | 19 s |
-| `cut-at-peak` | 180, in a region | 20 while the peak lasts, then 47 | 5 s | 8.4 s |
+| `cut-at-peak` | 180, in a region | 20 while the peak lasts, then 47 | 5 s | 20 s, and 7 to 16 on other seeds |
 | `cut-long` | 870, in a region | 47 | 19 s | 44 s |
-| `OpenBug.AfterAShortCutAtThePeak…` | 300, in a region | 20, or 50 if the consoles stop | 6 to 15 s | 13 s |
+| `OpenBug.AfterAShortCutAtThePeak…` | 300, in a region | 20, or 50 if the consoles stop | 6 to 15 s | 12 s |
 | `OpenBug.ARegionCatchesUp…AfterALongCut` | 600, in a region | 40 | 15 s | 35 s |
 
 So the last three are out of the channel's reach, and `cut-at-peak` at its edge. A region gets about 20 missed commands a second.

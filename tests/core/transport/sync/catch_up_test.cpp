@@ -4,6 +4,7 @@
 #include "core/transport/sync/coded_blob.h"
 #include "core/transport/sync/repair_mesh.h"
 #include "core/transport/sync/wants.h"
+#include "support/open_bug.h"
 
 namespace emberline::testing {
 namespace {
@@ -414,7 +415,8 @@ TEST(CatchUp, RowsFromConsolesThatWereCutOffTooDoNotHideTheCut) {
     EXPECT_FALSE(asks_after_learning_of(30));
 }
 
-TEST(CatchUp, NorDoesTheOldStepThatDropsThoseConsoles) {
+// If its neighbours leap and it does not, it gathers rows in vain for 13 s.
+TEST(CatchUp, OpenBugNorDoesTheOldStepThatDropsThoseConsoles) {
     LaggingNode fed;
     fed.node.waiting = 30;
     EXPECT_FALSE(fed.asks_within(8s, 0, 30));
@@ -422,7 +424,7 @@ TEST(CatchUp, NorDoesTheOldStepThatDropsThoseConsoles) {
     fed.node.waiting = 0;
     EXPECT_FALSE(fed.asks_within(300ms, 7, 30));
     fed.node.waiting = 150;
-    EXPECT_TRUE(fed.asks_within(1s, 157, 30));
+    expect_open_bug([&] { EXPECT_TRUE(fed.asks_within(1s, 157, 30)); });
 }
 
 TEST(CatchUp, AServerComparesLogsBeforeItServes) {
