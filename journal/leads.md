@@ -4,20 +4,17 @@ The open bugs are the README's [known issues](../README.md#known-issues). These 
 
 ## The order and the disks
 
-- `go-on` at a halted node once called going on safe.
 - Voters behind a new relay cannot vote until it has run their errands.
 - Repeated short outages of a card during a rebuild. Errands during a mass refill, or across a fork.
-- A change of key over UDP, and the closing of connections at the limit of 960.
+- The closing of connections at the limit of 960.
 - After a power cut, a wiped voter counts as absent until its whole refill ends.
 - While the order is paused, each waiting voter floods a notice every 20 s, which was not measured against the idle bound.
-- With every node's journal cut, a mesh stayed in `founding`, and exported none of the ten entries that were on its disks. Damage now discards a target's saved reports, so an unsent `done` may be lost.
 - A reader at a restarted node that never gets the time waits for good at an entry with an expiry, if all later entries were delivered before the restart. One reader can use up the 12 s of another.
 - A card's stalls of over 8 s are not remembered. The count of orders names no history. A lost console whose records were damaged may keep its commands' old indexes.
-- Once, 7 s after `go-on` on a slowed radio, a node that had caught up answered `catching_up`. That may be a read that could not judge an entry, or a false alarm of a split.
-- In a successor, a log that starts over may keep given-up entries waiting. Starting over at the present once lowered `first_index`, and a follower missed four entries. A border node may starve the units behind it after `go-on`.
+- Once, 7 s after `go-on` on a slowed radio, a node that had caught up answered `catching_up`. Five more such runs did not. A bounded read gets that code whenever it cannot yet judge an entry.
+- A border node may starve the units behind it after `go-on`.
 - An emptied unit delivers 4 to 11 s after the order resumes, though it needs only proof that the order works.
 - The hub judges the debt by the consoles' balances, which show 29 on an even field that keeps the bound.
-- 64 nodes in one cell with 32 consoles resume 26 to 36 s after a power cut. Over UDP on an overloaded machine they stopped, which has not been run on a quiet one.
 - Three stories fail on some other seeds than theirs, so any change on the air can trip them: `AMinuteOfThreeCommands…` on 4 of 10, `ALoadThatComesAndGoes…` on 1 of 5, and `ABusyMeshOnTheSameChannel…` on 2 of 96.
 - The cost of `rolling` rose from 0.65 to 0.76 on one draw, and the catch-up of `cut-at-peak` from 15 to 20 s on one seed. Neither is traced.
 
@@ -27,28 +24,26 @@ The open bugs are the README's [known issues](../README.md#known-issues). These 
 - An outdated console on a slowed radio, where an urgent command to a zone may always cancel the others; an urgent command behind one that is held for a search; stalls of under 250 ms.
 - The table of units picks a moved unit's last command by the console's own dates. A unit that restarts every few seconds may keep its `done` held. An `expired` ticket may turn `accepted` if another copy of the console sends its retry.
 - Urgent retries with keys, mixed with held conditions, across restarts. Retries after 4,096 commands on a damaged log.
-- A far twin that answers other indexes than before a console's restart is held for 3 s, not 15.
 - A console's own census for moved units, on 600 nodes or a slowed radio. A unit that goes back to an old bundle after that census.
 - A rezoned node on a one-way link may never get its zone's date, and its followers would wait. Damage at the boot of a rezoning may erase the old zone's past.
 - An empty folder of the second release with a revised bundle once read `unknown` for a "close" that was sent while it was off.
+- Lists of cancelled keys wait behind older routine commands, and are untried on 600 nodes.
 - Receipts while a mesh grows past 130 units and its bundles disagree on the size. Receipts of a zone on 600 real processes.
 
 ## The operator's tools
 
 - Two live copies of one register, two restores in a row, and mixed interrupted runs of `--replace`, `revoke` and `--rename`.
+- A console from an old copy of the register that missed a change of key says first that the mesh is not founded.
 - `revoke` under load on 600 nodes, and on a log of 72 hours. A console that started at the present cannot vouch for skipped entries before a change of key.
-- Installing from a FAT stick. Another node's bundle over one with a damaged token may lose the old bundle. On FAT or a network share, the register's time of birth may change, and it would pass for a copy.
-- `--replace` of a console that a restored register takes for revoked may change no key. A console from an old copy that missed a change of key says first that the mesh is not founded.
-- `install` may refuse the bundle of the restore recipe. A write-protected folder that root owns cannot be exported, and the probe of a card does not excuse a full quota.
+- Installing from a FAT stick. On FAT or a network share, the register's time of birth may change, and it would pass for a copy.
+- The probe of a card does not excuse a full quota.
 - After one revocation, a node once said that another network was busy on its channel.
 - The installed packages under systemd, where the bridge's service now changes a file's owner.
 
 ## Connectors
 
 - Small queue limits at the broker, other brokers, and two meshes' bridges that start in the same instant are untried.
-- The page cannot send through a proxy that changes the host or adds TLS.
-- A cursor whose entry is damaged, and cannot be refilled, may block the gate for good. The gate's own clock for a doubted "close" is untried across a leap of mesh time, and across its restart.
-- A client that closes its sending half gets no bounded read. The gate may misdate a wait that spans a power cut.
-- A counter that has the same value after a quick restart raises no alert.
+- The gate's own clock for a doubted "close" is untried across a leap of mesh time, and across its restart.
+- The gate may misdate a wait that spans a power cut.
+- The page behind a proxy that adds TLS. The gate's mark on its actuator, under systemd.
 - A siren is silent for the whole of a refill.
-- The embedding library, `handoff.py` and `siren.py` have had little testing.
