@@ -440,6 +440,7 @@ components:
         disk_failing: {type: boolean}
         halted: {type: boolean}
         first_index: {type: integer, format: int64}
+        started_at_present: {type: boolean, description: "It has skipped entries. On an emptied disk, `first_index` shows that only once the order works."}
         delivered: {type: integer, format: int64, description: "The last index that can be read."}
         newest_index: {type: integer, format: int64, description: "The last index that it knows of, and until it has caught up, that of a copy on its disk."}
         entries_missing: {type: integer, format: int64}

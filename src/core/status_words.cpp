@@ -209,6 +209,7 @@ void describe_node(const NodeFacts& facts, NodeStatus& status) {
     const Log& log = facts.log;
     const OrderStatus& order = facts.order;
     status.first_index = log.readable().first;
+    status.is_late_start = log.first_index() > 1;
     status.delivered = log.readable().last;
     status.halted = log.is_halted();
     status.tip = log.tip();

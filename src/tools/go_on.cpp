@@ -126,7 +126,7 @@ void check_choice(const GoOnOptions& options, const nlohmann::json& status) {
                                          fmt::underlying(node), listed(voters)));
         }
     }
-    if (gone_voters(options, status).size() == voters.size() && status.at("first_index") > 1) {
+    if (gone_voters(options, status).size() == voters.size() && status.at("started_at_present") == true) {
         throw InputError(
             "this node would become the only voter, and cannot, since it started at the present: "
             "ask a node that has the whole log");

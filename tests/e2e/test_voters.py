@@ -116,6 +116,25 @@ def test_go_on_calls_nothing_safe_at_a_node_that_has_halted(make_mesh, cli, tmp_
     assert "has halted" in refusal.stderr
 
 
+def test_go_on_makes_no_only_voter_of_a_unit_that_started_at_the_present_in_the_pause(make_mesh, cli):
+    mesh = make_mesh(consoles=1, relays=12)
+    mesh.start()
+    mesh.consoles[0].send(b"skipped")
+    voters = mesh.consoles[0].status()["voters"]
+    *survivors, late = [relay for relay in mesh.relays if relay.id not in voters]
+    assert all(relay.texts(1) == ["skipped"] for relay in survivors)
+    for node in mesh.nodes:
+        if node not in survivors:
+            node.kill()
+    shutil.rmtree(late.data)
+    cli("log", "start-at-present", "--give-up-history", late.id, "--data", late.data, "--bundle", late.bundle)
+    late.start()
+    eventually(lambda: late.status()["voters"] == voters and late.status()["newest_index"] == 1)
+    refusal = cli("go-on", "--data", late.data, "--view", late.status()["view"],
+                  "--gone", ",".join(map(str, voters)), "--timeout", 5, code=2)
+    assert "started at the present" in refusal.stderr
+
+
 def test_go_on_discards_no_running_voters_at_a_node_that_has_just_started(make_mesh, cli):
     mesh = make_mesh(consoles=1, relays=10)
     mesh.start()

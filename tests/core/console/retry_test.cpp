@@ -36,8 +36,8 @@ protected:
         console.admit(last);
     }
 
-    void order_next(ConsoleRig& console) {
-        log.push_back(console.stamp_entry());
+    void order_next(ConsoleRig& console, StampingRoom room = {}) {
+        log.push_back(console.stamp_entry(room));
         last = console.source;
         console.queue().on_accepted(console.now, console.source.stamp);
     }
@@ -732,6 +732,19 @@ TEST_F(RetryAfterBacklog, NorIfAnOutdatedConsoleCancelledThemLater) {
     move_to_spare();
     ASSERT_EQ(original.stamp(), std::nullopt);
     EXPECT_FALSE(spare_sends(keyed("9", payload, {gate})));
+}
+
+TEST_F(RetryAfterBacklog, AnOutdatedConsoleListsTheKeysThatItCancelsAsItStamps) {
+    original.console->on_roster_outdated();
+    for (std::size_t count = 0; count < 2000; ++count) {
+        original.submit(first_try(keyed(std::to_string(count), "open", {gate})));
+    }
+    original.submit({.payload = bytes_of("close"), .urgent = true, .targets = {no_node}, .zone = "north"});
+    admit(original);
+    order_next(original, {.commands_max = 2});
+    move_to_spare(queue_commands_max);
+    EXPECT_EQ(opens_sent(""), 0U);
+    EXPECT_EQ(opens_sent("new"), 100U);
 }
 
 TEST_F(RetryAfterBacklog, AFullFilterSparesOtherCommandsAndEndsWithTheKeys) {

@@ -79,8 +79,8 @@ public:
     }
 
     // Stamps the next command, and gives the entry that it would become.
-    StoredEntry stamp_entry() {
-        Draft draft = stamp().value();
+    StoredEntry stamp_entry(StampingRoom room = {}) {
+        Draft draft = stamp(room).value();
         return {.stamp = source.stamp, .kind = draft.kind, .body = std::move(draft.body)};
     }
 
