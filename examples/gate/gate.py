@@ -383,10 +383,11 @@ def position_in(entry: Document) -> str:
 
 
 def time_given(entry: Document, status: Document) -> float | None:
-    """In seconds of mesh time. Unlike an age, it outlasts a restart. Earlier releases did not tell a long wait."""
+    """In seconds of mesh time. Unlike an age, it outlasts a restart. Earlier releases did not tell a long wait.
+    Of the time that seems to have passed before the last leap, none may have."""
     waited_s = entry.get("long_wait_s") if entry["waited_s"] == WAIT_UNKNOWN else entry["waited_s"]
-    stamped_s: float = (entry["stamp"] - (entry.get("lead") or 0)) * status["stamp_s"]
-    return None if waited_s is None else stamped_s - waited_s
+    stamp: float = max(entry["stamp"] - (entry.get("lead") or 0), status.get("last_leap") or -math.inf)
+    return None if waited_s is None else stamp * float(status["stamp_s"]) - waited_s
 
 
 def number_of(mark: str) -> int:

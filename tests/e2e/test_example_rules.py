@@ -12,7 +12,6 @@ import urllib.parse
 from pathlib import Path
 
 import pytest
-from test_open_bugs import open_bug
 
 STATUS = {"node": 4, "name": "Ridge 4", "mesh": "m", "mesh_time": 10, "stamp_s": 1, "first_index": 1, "delivered": 1,
           "newest_index": 1, "entries_missing": 0, "caught_up": True, "checks_proofs": True, "pause": None,
@@ -222,12 +221,13 @@ def test_nor_does_an_open_that_waited_too_long_to_have_an_age(start_gate, node):
     assert "1/done?" in reports_of(node)
 
 
-@open_bug("the log does not show a leap of mesh time")
-def test_nor_does_an_open_whose_console_made_mesh_time_leap(start_gate, node):
-    leap, after_close = 1000, 12
+@pytest.mark.parametrize("after_close, is_obeyed", [(12, True), (90, False)])
+def test_nor_does_an_open_whose_console_made_mesh_time_leap(start_gate, node, after_close, is_obeyed):
+    leap = 1000
+    node.status.update(last_leap=leap + 2)
     node.log = [entry(1, "close", age_s=None), entry(2, "open", age_s=None, waited_s=80, stamp=leap + after_close)]
     start_gate().step()
-    assert "1/done?" in reports_of(node)
+    assert ("1/done?" in reports_of(node)) == is_obeyed
 
 
 @pytest.mark.parametrize("first, report", [("close", "1/done?"), ("open", "1/failed?reason=superseded&")])
