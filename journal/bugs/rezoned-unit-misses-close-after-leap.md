@@ -8,7 +8,9 @@
 
 **Cost.** After such a leap, what was sent while the unit was off reads `unknown` too.
 
-**Still open.** A new folder dates its installation in the same way, so a command from between its start and the leap reads `before_installation`, which means "or may be".
-That date must never be too early, so it needs the least that the leap can have been. Hellos tell only its stamp, and the log only the most. Carrying its size has not been tried.
+**Second fix.** Hellos tell no break after a power cut, as the tester of the record showed. So it does the same if its run of time began after its start, which costs the same after any power cut.
 
-**Tests.** `ZoneLeapStory.AUnitMissesNothingOfItsNewZone`. `ZoneLeapStory.OpenBugANewUnitKnowsThatACommandCameAfterItsInstallation` is expected to fail.
+**Still open.** A new folder dates its installation in the same way, so a command from between its start and the leap reads `before_installation`, which means "or may be".
+That date must never be too early, so it needs the least that the leap can have been. Hellos tell the break and the landing, which give it only to within two minutes, and overstate it once a member has returned late. Carrying its size has not been tried.
+
+**Tests.** `ZoneLeapStory.AUnitMissesNothingOfItsNewZone` and the one after it. `ZoneLeapStory.OpenBugANewUnitKnowsThatACommandCameAfterItsInstallation` is expected to fail.

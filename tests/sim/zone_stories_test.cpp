@@ -210,6 +210,20 @@ TEST_F(ZoneLeapStory, AUnitMissesNothingOfItsNewZone) {
     EXPECT_THAT(naming(gate), Contains(2));
 }
 
+TEST_F(ZoneLeapStory, NorIfTheFieldRestartsAfterTheLeap) {
+    move_gate_unheard();
+    mesh.heal();
+    mesh.cut(FaultKind::partition, {gate});
+    mesh.run_for(60s);
+    std::vector<NodeId> others = mesh.nodes();
+    std::erase(others, gate);
+    std::ranges::for_each(others, [&](NodeId unit) { mesh.crash(unit); });
+    std::ranges::for_each(others, [&](NodeId unit) { mesh.boot(unit); });
+    mesh.run_for(60s);
+    heal_after_restart_of({});
+    EXPECT_THAT(naming(gate), Contains(2));
+}
+
 TEST_F(ZoneLeapStory, OpenBugANewUnitKnowsThatACommandCameAfterItsInstallation) {
     mesh.crash(gate);
     mesh.act(ActionKind::wipe_disk, gate);

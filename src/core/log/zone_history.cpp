@@ -133,7 +133,7 @@ void ZoneHistory::note_uptime(Stamp uptime) {
 void ZoneHistory::date(Stamp booted, Stamp unbroken, bool has_leapt) {
     for (auto& [unit, spell] : spells_) {
         if (!spell.sure_from) {
-            spell.from = spell.from.value_or(has_leapt ? 0 : booted + 1);
+            spell.from = spell.from.value_or(has_leapt || unbroken > booted ? 0 : booted + 1);
             spell.sure_from = std::max(booted - spell.lived, unbroken) + 1;
             if (unit == self_) {
                 just_dated_.push_back(spell);

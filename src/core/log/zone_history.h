@@ -26,7 +26,7 @@ public:
     // Until it is dated, tell it now and then how many ticks this boot has lasted.
     void note_uptime(Stamp uptime);
     // This boot began at that stamp. It may have been later, up to `unbroken`, if mesh time stood still.
-    // If that has leapt since the last boot, it may have been any earlier.
+    // If that has leapt since the last boot, or its run began after this one, it may have been any earlier.
     void date(Stamp booted, Stamp unbroken = 0, bool has_leapt = false);
     // False while it depends on a date that is not yet saved whether that unit is a target.
     [[nodiscard]] bool can_tell(const Entry& entry, NodeId unit) const;

@@ -117,7 +117,7 @@ TEST(ZoneHistory, AUnitIsSureOnlyAsFarBackAsMeshTimeIsUnbroken) {
     node.sync();
     ZoneHistory zones = boot(gate_in("north"), node);
     zones.date(100, 300);
-    EXPECT_EQ(reading(zones, to_zone("north", 1, 100)), std::nullopt);
+    EXPECT_EQ(reading(zones, to_zone("north", 1, 100)), Verdict::unknown);  // time may have leapt since
     EXPECT_EQ(reading(zones, to_zone("north", 2, 300)), Verdict::unknown);
     EXPECT_EQ(reading(zones, to_zone("north", 3, 301)), Verdict::applies);
 }
