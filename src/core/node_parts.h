@@ -113,6 +113,7 @@ private:
     std::map<LogIndex, StoredEntry> own_unchecked_;  // the console has not been told of these yet
     std::set<Ticket> told_pending_;  // they are in the order, and their last updates did not say so
     Instant bundles_census_due_ = Instant::min();
+    Stamp last_trusted_time_ = health_.time_at_boot();
     Stamp break_at_boot_ = health_.time().known_break();
     Duration retry_delay_{};
     SignOff sign_off_ = SignOff::no;

@@ -352,6 +352,31 @@ TEST(AgeStory, EveryNodeKnowsWhereALeapLanded) {
     expect_all_to_know();
 }
 
+TEST(AgeStory, ACommandThatWaitedThroughALeapIsOlderThanAUnitInstalledMeanwhile) {
+    Mesh mesh{field(yard_of(16), 2)};
+    warm_up(mesh);
+    outlast_the_field(mesh, node(2), 2min);
+    const NodeId gate = non_voters(mesh).back();
+    const auto send = [&] { mesh.submit(node(2), {.payload = {1}, .expiry = 10min, .targets = {gate}}); };
+    send();
+    mesh.run_for(20s);
+    mesh.crash(gate);
+    mesh.act(ActionKind::wipe_disk, gate);
+    mesh.boot(gate);
+    mesh.run_for(30s);
+    ASSERT_TRUE(mesh.status(gate).installed);
+    send();
+    mesh.run_for(10s);
+    mesh.heal();
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(gate).delivered == 2; }, 1min));
+    for (int boot = 0; boot < 2; ++boot) {
+        EXPECT_TRUE(freshness_at(mesh, gate, 1).before_installation);
+        EXPECT_FALSE(freshness_at(mesh, gate, 2).before_installation);
+        mesh.crash(gate);
+        mesh.boot(gate);
+    }
+}
+
 struct BreakPlot {
     Duration outage = 5min;
     Duration out_of_range = 40s;

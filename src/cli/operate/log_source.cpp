@@ -226,9 +226,8 @@ LogExtent read_saved_log(StoppedNode& folder, const LogRange& range, Output& out
         const auto limit = static_cast<std::int64_t>(std::min(range.limit.value_or(last), last));
         read_checked(proofs, indexes | std::views::take(limit), [&](Entry entry) {
             LogLine line{.mesh = config.mesh, .entry = std::move(entry)};
-            line.freshness.before_installation =
-                line.entry.index <= config.inheritance.entries ||
-                installation.is_after(submitted_stamp(line.entry, config.radio.slowdown));
+            line.freshness.before_installation = line.entry.index <= config.inheritance.entries ||
+                                                 installation.is_after(line.entry, config.radio.slowdown);
             if (logbook != nullptr) {
                 line.record = logbook->record_of(line.entry);
             }

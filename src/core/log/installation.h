@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/disk/write_queue.h"
+#include "core/log/entry.h"
 
 namespace emberline {
 
@@ -16,16 +17,28 @@ public:
     [[nodiscard]] bool is_dated() const { return stamp_.has_value(); }
     [[nodiscard]] std::optional<Stamp> stamp() const { return stamp_; }
     void date(Stamp stamp);
-    // True of every stamp until it is dated.
-    [[nodiscard]] bool is_after(Stamp stamp) const { return stamp <= stamp_.value_or(stamp); }
+    // Mesh time may have leapt up to `landing`, and has not since. `left` is the last time that this node
+    // had before it knew so.
+    void follow_time(Stamp left, Stamp landing);
+    // Whether the entry may have been submitted before. True of every entry until it is dated.
+    [[nodiscard]] bool is_after(const Entry& entry, int slowdown) const;
 
     // Until then its log may have come from a unit that an order to go on has left behind.
     [[nodiscard]] bool has_seen_order() const { return is_dated() && !is_rejoining_; }
     void on_order_seen();
 
 private:
+    struct Leap {
+        Stamp left = 0;
+        Stamp landing = 0;
+        Stamp age = 0;  // of the folder then, at least
+    };
+
+    void save();
+
     WriteQueue& writes_;
     std::optional<Stamp> stamp_;
+    std::vector<Leap> leaps_;  // the last few since
     bool is_rejoining_;
 };
 
