@@ -382,7 +382,7 @@ components:
         zones: {$ref: "#/components/schemas/Words"}
         latitude: {type: number, nullable: true}
         longitude: {type: number, nullable: true}
-        heard: {type: boolean, nullable: true, description: "It answered the last census; null if none has told in two minutes."}
+        heard: {type: boolean, nullable: true, description: "It answered the last census; null if that was called over two minutes ago, and ended over 40 s ago."}
         heard_age_s: {type: number, nullable: true, description: "The age of its last answer."}
         battery: {type: integer, nullable: true, description: "Per cent, to within 5 points."}
         state: {type: string, nullable: true}

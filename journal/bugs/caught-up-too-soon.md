@@ -28,8 +28,13 @@ The stand is now measured by the commit point's own age, and one of 100 s needs 
 
 **Its cost,** in a mesh whose time has stood still once: after a pause or a cut of over 100 s, a relay gives no ages until it has seen the order move twice, 7 s in one story. Readers wait that long at an expiry which is shorter than the pause.
 
+**Sixth fix.** The tester of the record showed three more ways, on real processes. A node that had run since the founding took no warning, though a unit that was switched on before the founders is ahead of it.
+And the doubt ended once the order ran again, even if it ran on the doubter's own time after a power cut. That node then vouched for the whole field, or a siren took a leap that the field made as it started for time passed, and sounded 60 s early.
+Every node now heeds a disk's hello, and one that had been cut off ends its run. Doubting a run from the founding with no hello too was tried: every late command then arrived without an age, and `ExpiryStory.ALateCommand…` failed.
+What such a node had missed has no age there for good. A cut-off neighbour that did not hear the disk can still vouch for it again.
+
 **Weighed, and not built.** Without leaps, two parts of a field could not share slots. A leap in the log needs a view change before any command on the new time, which stops the order at every leap. A small leap on purpose, by the node that hears the disk, would outrun the disk's data, but one false alarm would void ages everywhere.
 
-**Still open.** A node whose commit point is under 100 s old must hear the disk's hello before its data. To any other it looks like an idle mesh that has been given a command. The error is under 100 s. Closing it needs every frame to say whether its commit point was heard live.
+**Still open.** A node whose commit point is under 100 s old, or whose run goes back to the founding, must hear the disk's hello before its data. To any other it looks like an idle mesh that has been given a command. Closing it needs every frame to say whether its commit point was heard live.
 
-**Tests.** `RestartStory.ACommitPointFromADiskProvesNothingToANodeWhoseTimeLags` and those after it, `RestartStory.ARelayThatBootsInALongPause…`, `RestartStory.ALinkThatBootsAfterMinutes…`, `AgeStory.AfterALongPause…` and `AgeStory.AMeshWithNoConsoleOn…`. `RestartStory.OpenBugNorIfItsOwnOrderHasStood…` is expected to fail.
+**Tests.** `RestartStory.ACommitPointFromADiskProvesNothingToANodeWhoseTimeLags` and those after it, `RestartStory.ARelayThatBootsInALongPause…`, `RestartStory.ALinkThatBootsAfterMinutes…`, `AgeStory.AfterALongPause…` `AgeStory.AMeshWithNoConsoleOn…` and `TrustedTime.WhatADiskBrings…`. `RestartStory.OpenBugNorIfItsOwnOrderHasStood…` is expected to fail.

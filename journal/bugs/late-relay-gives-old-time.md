@@ -15,6 +15,7 @@
 | three | a field of 100 took 22 to 27 s to catch up after a power cut in five of seven seeds, against mostly 17 s |
 | six | a field of 400 at three commands a second had a p99 of 5.8 s, averaged over ten seeds, against 5.1 s. Probably its hellos lacked room for links as it settled |
 | four | 5.0 s, and the one to try again. Three stories failed. Two of them also fail on some seeds without it; that of a console's receipts was not understood |
+| four, a second time | Every founding changes on the air. Five stories failed: one by [a real fault](refused-checkpoint-is-passed-on.md), and four that state a figure, of which the two that were read missed it by 1% and 5%. There was no time to mend those |
 
 **The third** showed at a console, if another restarted unit takes its request from their isolation to the mesh. The plan was to distrust a view while trusted hellos are heard, but the story fails just as well with no hello relayed.
 A view must go on giving trust, since after a power cut nothing else can.

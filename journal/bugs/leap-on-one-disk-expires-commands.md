@@ -16,8 +16,11 @@ A first version asked every node for two moves of the commit point, which an idl
 **Second fix.** If the disk's time is still ahead, the field leaps to it. A node that restarted after that read the earlier commands as `expired`, because a hello told of only one run of time.
 After a break, a hello that names a boot now also tells the namer's last earlier run, which that boot keeps and passes on. Such a hello grows by up to 12 bytes, and other hellos after a break by a bit.
 
-**Third fix.** That failed again after a second leap, or if the namer knew of no break. The hello now tells the last four runs, at about 7 bytes each.
+**Third fix.** That failed again after a second leap, or if the namer knew of no break. The hello now tells the first run and the last three, at about 7 bytes each.
 
-**Still open.** After five such leaps, a node that restarts reads the commands from before the first as `expired`. A hello has no room for all 16 runs; telling them in turn was not tried. So it does if its namer has no such run.
+**Fourth fix.** The tester of the record showed that a leap of 3 s, to a relay that was switched on early, expired every command in flight: no run held their stamps.
+A stamp past the end of a run was made after that end, so it is now counted from there. That also covers the runs that a hello leaves out.
 
-**Tests.** `AgeStory.ALeapThatOnlyOneDiskKnewOfExpiresNoLaterCommand`, the `AgeStory.Nor…` after it, and `EarlierRun.*`, whose `OpenBug…` is expected to fail.
+**Still open.** A leap counts as time passed, so one of 100 s expires a command with 90 s left. Subtracting a node's own leaps was written, and taken out again: a node whose clock had stood, as in a paused virtual machine, sees just the same, and would call an old command live for good.
+
+**Tests.** `AgeStory.ALeapThatOnlyOneDiskKnewOfExpiresNoLaterCommand`, the `AgeStory.Nor…` after it, `EarlierRun.*` and `TrustedTime.ASmallLeap…`. `TrustedTime.OpenBugALeapAddsNothingToTheTimeSinceAStamp` is expected to fail.

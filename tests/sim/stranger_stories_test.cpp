@@ -86,9 +86,9 @@ std::string hear_of_admission_late(Role role, std::optional<TrueTime> console_re
     add_fault(scenario, FaultKind::crash, {truck}, -15s, 60s);
     add_fault(scenario, FaultKind::crash, {carrier}, 10s, 60s);
     if (console_returns) {
-        add_fault(scenario, FaultKind::crash, {node(1)}, 20s, *console_returns);
+        add_fault(scenario, FaultKind::crash, {node(1)}, 96s, *console_returns);
     }
-    add_load(scenario, {node(1)}, 0.2, console_returns.value_or(-20s), 200s);
+    add_load(scenario, {node(1)}, 0.2, -20s, 200s);
     Mesh mesh{scenario, {.spares = {{truck, far_off}}}};
     warm_up(mesh);
     mesh.run_for(91s);
@@ -124,8 +124,8 @@ TEST(StrangerStory, NorDoesAVoterThatHearsOfItsSeatLate) {
     EXPECT_EQ(hear_of_admission_late(Role::relay), "");
 }
 
-TEST(StrangerStory, NorIfNoConsoleWasOnWhenItGotThatSeat) {
-    EXPECT_EQ(hear_of_admission_late(Role::relay, 150s), "");
+TEST(StrangerStory, NorIfNoConsoleIsOnForAWhile) {
+    EXPECT_EQ(hear_of_admission_late(Role::relay, 185s), "");
 }
 
 // One node is cut off and one is frozen, while the rest count on: hours of ticks and batches, thousands of

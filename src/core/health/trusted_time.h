@@ -17,7 +17,6 @@ public:
     struct Run {
         Stamp after = 0;
         Stamp through = 0;
-        [[nodiscard]] bool has(Stamp stamp) const { return after < stamp && stamp <= through; }
     };
 
     static constexpr std::size_t runs_told_max = 4;  // a hello has room for these
@@ -35,7 +34,7 @@ public:
     void vouch_as_member(Stamp unbroken);
     // The neighbour that vouches also bounds the time since these stamps.
     void vouch_for_earlier(Run run);
-    // The last few such runs that this node has.
+    // The first and the last few such runs that this node has.
     [[nodiscard]] std::vector<Run> runs_to_tell() const;
     // Call it after observe(), with the commit point and the most that a stamp can lead mesh time.
     void follow_order(Stamp commit_point, Stamp lead_max, bool is_source);
@@ -67,12 +66,12 @@ public:
     [[nodiscard]] std::optional<Stamp> first() const { return first_; }
     // Mesh time has moved at least as far as real time since every later stamp.
     [[nodiscard]] std::optional<Stamp> unbroken_since(Instant now, Stamp mesh_time) const;
-    // Whether the same is known of this stamp, which may also lie in an earlier run of this boot's time.
-    [[nodiscard]] bool bounds_time_since(Instant now, Stamp mesh_time, Stamp stamp) const;
-    // If not, whether it may yet become known: as when the run is so new that a neighbour may have an
+    // The latest that it can be now by the time that made this stamp. Nothing if there is no bound.
+    [[nodiscard]] std::optional<Stamp> present_for(Instant now, Stamp mesh_time, Stamp stamp) const;
+    // Whether a closer one may yet become known: as when the run is so new that a neighbour may have an
     // earlier.
     [[nodiscard]] bool may_learn_more(Instant now, Stamp mesh_time, Stamp stamp) const;
-    // Its run goes back to the founding, so there is no earlier one, and its time lags behind none.
+    // Its run goes back to the founding, so there is no earlier one.
     [[nodiscard]] bool has_never_stood() const;
     // It began that run by itself, so it should ask them.
     [[nodiscard]] bool is_asking() const;
@@ -103,6 +102,7 @@ private:
     [[nodiscard]] bool has_stood_for(Stamp span) const;
     void trust(Stamp unbroken);
     void end_run();
+    void begin_run(Stamp mesh_time);
     void give_up();
 
     Instant observed_;

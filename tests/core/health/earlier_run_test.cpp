@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "core/health/trusted_time.h"
-#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -12,7 +11,8 @@ using namespace std::chrono_literals;
 constexpr Stamp minute = 1min / stamp_tick;
 
 // The namer's first run begins at minute 1. Each lasts a minute, and each leap is of ten.
-bool boot_bounds_time_since(Stamp stamp, int leaps) {
+// Gives by how much the boot's bound exceeds the mesh time since the stamp.
+std::optional<Stamp> excess_of_a_boots_bound(Stamp stamp, int leaps) {
     Instant now;
     Stamp time = minute;
     TrustedTime namer;
@@ -29,25 +29,23 @@ bool boot_bounds_time_since(Stamp stamp, int leaps) {
     for (const TrustedTime::Run run : namer.runs_to_tell()) {
         boot.vouch_for_earlier(run);
     }
-    return boot.bounds_time_since(now, time, stamp);
+    const std::optional<Stamp> present = boot.present_for(now, time, stamp);
+    return present ? std::optional{*present - time} : std::nullopt;
 }
 
-TEST(EarlierRun, ABootBoundsJustWhatItsNamerHadInOrderBeforeALeap) {
-    EXPECT_FALSE(boot_bounds_time_since(minute, 1));
-    EXPECT_TRUE(boot_bounds_time_since(minute + 1, 1));
-    EXPECT_TRUE(boot_bounds_time_since(2 * minute, 1));
-    EXPECT_FALSE(boot_bounds_time_since(2 * minute + 1, 1));
+TEST(EarlierRun, ABootBoundsWhatItsNamerHadInOrderBeforeALeapAndCountsTheRestFromThere) {
+    EXPECT_EQ(excess_of_a_boots_bound(minute, 1), std::nullopt);
+    EXPECT_EQ(excess_of_a_boots_bound(minute + 1, 1), 0);
+    EXPECT_EQ(excess_of_a_boots_bound(2 * minute, 1), 0);
+    EXPECT_EQ(excess_of_a_boots_bound(7 * minute, 1), 5 * minute);
 }
 
-TEST(EarlierRun, AndWhatItHadBeforeTheLastLeapButOne) {
-    EXPECT_TRUE(boot_bounds_time_since(13 * minute, 2));
-    EXPECT_TRUE(boot_bounds_time_since(2 * minute, 2));
-    EXPECT_FALSE(boot_bounds_time_since(2 * minute + 1, 2));
-}
-
-TEST(EarlierRun, OpenBugAndWhatItHadFiveLeapsAgo) {
-    ASSERT_TRUE(boot_bounds_time_since(2 * minute, 4));
-    expect_open_bug([] { EXPECT_TRUE(boot_bounds_time_since(2 * minute, 5)); });
+TEST(EarlierRun, AndWhatItHadBeforeAnyNumberOfLeaps) {
+    EXPECT_EQ(excess_of_a_boots_bound(13 * minute, 2), 0);
+    for (const int leaps : {2, 5, 40}) {
+        EXPECT_EQ(excess_of_a_boots_bound(2 * minute, leaps), 0);
+    }
+    EXPECT_EQ(excess_of_a_boots_bound(13 * minute, 40), 11 * minute);
 }
 
 }  // namespace

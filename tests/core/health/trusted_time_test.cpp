@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "support/open_bug.h"
+
 namespace emberline {
 namespace {
 
@@ -33,6 +35,46 @@ TEST(TrustedTime, ALeapShowsThatTheTimeTrustedSoFarHadStoodStill) {
     EXPECT_EQ(time.unbroken_since(Instant{3s}, time_at(1h + 1s)), time_at(1h));
 }
 
+// It has run since the founding, and its commit point has stood since second 10.
+TrustedTime time_seen_until(Duration last) {
+    TrustedTime time;
+    time.observe(Instant{10s}, time_at(10s));
+    time.vouch(0);
+    time.follow_order(time_at(10s), 100, false);
+    time.observe(Instant{last}, time_at(last));
+    return time;
+}
+
+TEST(TrustedTime, ASmallLeapLeavesAStampThatWasInFlightItsBound) {
+    TrustedTime time = time_seen_until(12s);
+    time.observe(Instant{13s}, time_at(16s));
+    const std::optional<Stamp> present = time.present_for(Instant{13s}, time_at(16s), time_at(12s));
+    EXPECT_GE(present, time_at(16s));
+    EXPECT_LE(present, time_at(19s));
+}
+
+// It cannot tell that its own clock did not stand for that hour.
+TEST(TrustedTime, OpenBugALeapAddsNothingToTheTimeSinceAStamp) {
+    TrustedTime time = time_seen_until(12s);
+    time.observe(Instant{13s}, time_at(1h));
+    const Stamp present = time.present_for(Instant{13s}, time_at(1h), time_at(9s)).value();
+    expect_open_bug([&] { EXPECT_LE(present, time_at(14s)); });
+}
+
+TEST(TrustedTime, WhatADiskBringsToACutOffNodeStaysInDoubtWhenTheOrderRunsAgain) {
+    TrustedTime time = time_seen_until(80s);
+    time.hear_saved_commit_point(time_at(75s));
+    EXPECT_TRUE(time.may_lag());
+    for (const Duration at : {90s, 100s}) {
+        time.observe(Instant{at}, time_at(at));
+        time.follow_order(time_at(at), 100, false);
+    }
+    ASSERT_FALSE(time.may_lag());
+    EXPECT_GE(time.last_break(), time_at(75s));
+    EXPECT_GE(time.unbroken_since(Instant{100s}, time_at(100s)), time_at(75s));
+    EXPECT_GE(time.present_for(Instant{100s}, time_at(100s), time_at(70s)), time_at(159s));
+}
+
 TEST(TrustedTime, OneCommitPointPastABreakKeepsOnlyASourcesTrust) {
     for (const bool is_source : {true, false}) {
         TrustedTime time;
@@ -42,8 +84,8 @@ TEST(TrustedTime, OneCommitPointPastABreakKeepsOnlyASourcesTrust) {
         time.observe(Instant{30s}, time_at(30s));
         time.follow_order(time_at(29s), 100, is_source);
         time.hear_saved_break(time_at(20s));
-        EXPECT_EQ(time.bounds_time_since(Instant{30s}, time_at(30s), time_at(25s)), is_source);
-        EXPECT_TRUE(time.bounds_time_since(Instant{30s}, time_at(30s), time_at(15s)));
+        EXPECT_EQ(time.present_for(Instant{30s}, time_at(30s), time_at(25s)) == time_at(30s), is_source);
+        EXPECT_EQ(time.present_for(Instant{30s}, time_at(30s), time_at(15s)), time_at(30s));
         EXPECT_EQ(time.known_break(), time_at(20s));
     }
 }
