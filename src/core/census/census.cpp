@@ -18,6 +18,8 @@ constexpr Stamp stamps_in(Duration time) {
 // A unit that dies just after it has answered misses the next census, which ends within the time that a
 // result holds.
 constexpr Stamp result_life = stamps_in(120s);
+// A census may itself take longer than that.
+constexpr Stamp life_after_end = stamps_in(40s);
 constexpr Stamp watch_gap = stamps_in(78s);
 constexpr Stamp eager_gap = stamps_in(40s);
 constexpr Stamp turn_gap = stamps_in(3s);
@@ -32,6 +34,10 @@ constexpr Stamp round_life = stamps_in(10min);
 // What a unit may add to a census, with a report and without.
 constexpr Duration report_time = 250ms;
 constexpr Duration answer_time = 20ms;
+// A caller that needs longer says so again and again, since a console far from it hears none of the answers.
+constexpr Stamp word_gap = stamps_in(30s);
+constexpr Stamp word_life = stamps_in(75s);
+constexpr Duration flood_time = 10s;
 // Its caller's time has come along with it, so a call from further ahead is malformed.
 constexpr Stamp lead_max = stamps_in(2s);
 constexpr std::size_t calls_remembered = 64;
@@ -63,12 +69,16 @@ void Census::want(Instant now, Stamp mesh_time, bool eager) {
 
 void Census::look(Instant now, Stamp mesh_time) {
     booted_ = booted_.value_or(now);
-    if (round_ && mesh_time > latest_.at + round_life) {
-        round_.reset();
-        gathered_.reset();
+    const bool is_over = mesh_time > latest_.at + round_life;
+    if (round_ && gathered_) {
+        if (is_over || now > std::max(round_->planned_end(), last_answer_) + quiet_needed()) {
+            finish(mesh_time);
+        } else {
+            keep_the_air(now, mesh_time);
+        }
     }
-    if (round_ && gathered_ && now > std::max(round_->planned_end(), last_answer_) + quiet_needed()) {
-        finish();
+    if (is_over) {
+        round_.reset();
     }
     if (!wanted_since_ || gathered_) {
         return;
@@ -81,19 +91,40 @@ void Census::look(Instant now, Stamp mesh_time) {
     if ((is_fresh || reported >= *wanted_since_) && !may_learn_more) {
         wanted_since_.reset();
         is_awaited_ = false;
-    } else if (!is_anothers_under_way(now) && mesh_time > latest_.at) {
+    } else if (!is_anothers_under_way(now, mesh_time) && !gives_way(mesh_time, may_learn_more) &&
+               mesh_time > latest_.at) {
         first_call_ = may_learn_more ? first_call_.value_or(own_finished_.at) : std::optional<Stamp>{};
         join(now, mesh_time, {mesh_time, host_.config.id, reported});
     }
 }
 
 // A caller that has died sends no result, nor does one that did not know that it was wanted.
-bool Census::is_anothers_under_way(Instant now) const {
+bool Census::is_anothers_under_way(Instant now, Stamp mesh_time) const {
+    if (word_.is_gathering && word_.call >= latest_ && word_.call.caller != host_.config.id &&
+        mesh_time < word_.at + word_life) {
+        return true;
+    }
     if (!round_ || table_.finished() >= latest_.at) {
         return false;
     }
     const Duration for_each = round_->is_result_wanted() && latest_.since == 0 ? report_time : answer_time;
-    return now < round_->planned_end() + long_quiet_end + static_cast<int>(nodes()) * for_each;
+    return now < round_->planned_end() + long_quiet_end + static_cast<int>(nodes()) * for_each + flood_time;
+}
+
+// After a result, a console at which somebody waits goes first, unless it has just had its turn.
+bool Census::gives_way(Stamp mesh_time, bool is_second_call) const {
+    const bool goes_first = is_awaited_ && (is_second_call || latest_.caller != host_.config.id);
+    return !goes_first && mesh_time < gives_way_until_;
+}
+
+// Its first word must arrive before any rival loses patience.
+void Census::keep_the_air(Instant now, Stamp mesh_time) {
+    const Duration allowed = long_quiet_end + static_cast<int>(nodes()) * answer_time;
+    const bool is_late = now > round_->callers_turn() + allowed && last_answer_ > round_->callers_turn();
+    if (kept_air_at_ ? mesh_time >= *kept_air_at_ + word_gap : is_late) {
+        kept_air_at_ = mesh_time;
+        share({.call = latest_, .took = mesh_time - latest_.at});
+    }
 }
 
 std::size_t Census::nodes() const {
@@ -123,6 +154,7 @@ void Census::join(Instant now, Stamp mesh_time, const CensusCall& call) {
     gathered_.reset();
     if (call.caller == self) {
         gathered_.emplace();
+        kept_air_at_.reset();
         gather(now, {{self, setting.report}});
     }
 }
@@ -170,19 +202,21 @@ bool Census::has_newly_silent() const {
            });
 }
 
-void Census::finish() {
+void Census::finish(Stamp mesh_time) {
     round_->stop_calling();
     misses_units_ = !first_call_ && has_newly_silent();
     table_.finish(latest_, first_call_);
     own_finished_ = latest_;
+    own_ended_at_ = mesh_time;
     wanted_since_ = std::min(wanted_since_.value_or(latest_.at), latest_.at);
     Answers answers = std::exchange(gathered_, std::nullopt).value();
-    if (round_->is_result_wanted()) {
-        share({latest_, true, std::move(answers)});
+    if (round_->is_result_wanted() || kept_air_at_) {
+        share({latest_, true, std::move(answers), mesh_time - latest_.at});
     }
 }
 
 void Census::share(CensusResult result) {
+    note(result);
     if (census_notice(result).body.size() > notice_bytes_max) {
         result.has_reports = false;
         for (auto& [id, report] : result.answers) {
@@ -194,10 +228,21 @@ void Census::share(CensusResult result) {
     }
 }
 
+// The others take their turns by lot, so that none is always the loser.
+void Census::note(const CensusResult& result) {
+    if (result.call >= word_.call) {
+        word_ = {result.call, result.posted(), result.answers.empty()};
+    }
+    if (!result.answers.empty()) {
+        gives_way_until_ = result.posted() + stamps_in(random_.between(flood_time, 2 * flood_time));
+    }
+}
+
 void Census::hear_notice(Stamp mesh_time, const Notice& notice) {
     const std::optional<CensusResult> result = read_census_notice(notice);
-    if (result && result->call.at <= mesh_time + lead_max && host_.gossip.post(notice) &&
+    if (result && result->posted() <= mesh_time + lead_max && host_.gossip.post(notice) &&
         host_.config.role == Role::console) {
+        note(*result);
         table_.take(result->call, result->answers, result->has_reports);
         // One that did not reach this console may have been called on the other side of a cut.
         if (result->answers.contains(host_.config.id)) {
@@ -256,6 +301,12 @@ void Census::hear_rider(Instant now, Stamp mesh_time, NodeId sender, BootId /*bo
     }
 }
 
+bool Census::still_holds(Stamp called, Stamp mesh_time) const {
+    return mesh_time - called <= result_life || (gathered_ && called == latest_.at) ||
+           (called == own_finished_.at && mesh_time - own_ended_at_ <= life_after_end) ||
+           (called == word_.call.at && mesh_time - word_.at <= life_after_end);
+}
+
 UnitStatus Census::status_of(NodeId unit, Stamp mesh_time) const {
     const auto found = table_.rows().find(unit);
     const CensusTable::Row row = found != table_.rows().end() ? found->second : CensusTable::Row{};
@@ -266,7 +317,7 @@ UnitStatus Census::status_of(NodeId unit, Stamp mesh_time) const {
     UnitStatus status{
         .heard_age = age_of(row.heard), .state = row.report.state, .state_age = age_of(row.reported)};
     if (const Stamp latest = std::max(row.heard, table_.finished());
-        latest > 0 && mesh_time - latest <= result_life) {
+        latest > 0 && still_holds(latest, mesh_time)) {
         status.heard = table_.has_answered(unit);
     }
     return status;

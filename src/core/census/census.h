@@ -43,15 +43,26 @@ public:
     [[nodiscard]] UnitStatus status_of(NodeId unit, Stamp mesh_time) const;
 
 private:
+    // The last that a caller, this console or another, has said of its census.
+    struct Word {
+        CensusCall call;
+        Stamp at = 0;
+        bool is_gathering = false;
+    };
+
     void join(Instant now, Stamp mesh_time, const CensusCall& call);
     [[nodiscard]] std::optional<UnitReport> answer_to(const CensusCall& call, bool is_first_answer);
     void gather(Instant now, const Answers& answers);
     [[nodiscard]] std::optional<Instant> due() const;
     [[nodiscard]] Duration quiet_needed() const;
-    [[nodiscard]] bool is_anothers_under_way(Instant now) const;
+    [[nodiscard]] bool is_anothers_under_way(Instant now, Stamp mesh_time) const;
+    [[nodiscard]] bool gives_way(Stamp mesh_time, bool is_second_call) const;
+    [[nodiscard]] bool still_holds(Stamp called, Stamp mesh_time) const;
     [[nodiscard]] bool has_newly_silent() const;
-    void finish();
+    void keep_the_air(Instant now, Stamp mesh_time);
+    void finish(Stamp mesh_time);
     void share(CensusResult result);
+    void note(const CensusResult& result);
     [[nodiscard]] std::size_t nodes() const;
 
     Host host_;
@@ -68,12 +79,16 @@ private:
     CensusTable table_;
     Instant looked_at_ = Instant::min();
     CensusCall own_finished_;
+    Stamp own_ended_at_ = 0;
     bool misses_units_ = false;          // that census did, which the one before had heard
     std::optional<Stamp> first_call_;    // if its last call only repeated that one
     bool is_awaited_ = false;            // somebody waits for the table
     std::optional<Stamp> wanted_since_;  // a census must be this recent
     std::optional<Answers> gathered_;    // while its own call is being answered
     Instant last_answer_;
+    std::optional<Stamp> kept_air_at_;  // when it last said that it was gathering those
+    Word word_;
+    Stamp gives_way_until_ = 0;
 };
 
 }  // namespace emberline

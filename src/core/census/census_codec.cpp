@@ -182,15 +182,20 @@ Notice census_notice(const CensusResult& result) {
     write_call(out, result.call);
     out.flag(result.has_reports);
     write_answers(out, result.answers);
-    return {result_key, static_cast<std::uint64_t>(result.call.at), std::move(out).take()};
+    return {result_key, static_cast<std::uint64_t>(result.posted()), std::move(out).take()};
 }
 
 std::optional<CensusResult> read_census_notice(const Notice& notice) {
     BitReader in{notice.body};
     CensusResult result{read_call(in), in.flag(), read_answers(in)};
     const bool is_sound = in.ok() && in.rest().empty() && notice.key == result_key &&
-                          notice.version == static_cast<std::uint64_t>(result.call.at);
-    return is_sound ? std::optional{std::move(result)} : std::nullopt;
+                          notice.version >= static_cast<std::uint64_t>(result.call.at) &&
+                          notice.version <= stamp_max;
+    if (!is_sound) {
+        return std::nullopt;
+    }
+    result.took = static_cast<Stamp>(notice.version) - result.call.at;
+    return result;
 }
 
 }  // namespace emberline

@@ -57,11 +57,15 @@ struct CensusRider {
     bool operator==(const CensusRider&) const = default;
 };
 
-// A finished census, which its caller floods so that other consoles need not make their own.
+// A finished census, which its caller floods so that other consoles need not make their own. One with
+// no answers says that its caller is still gathering them.
 struct CensusResult {
     CensusCall call;
     bool has_reports = true;  // false if they did not fit
     Answers answers;
+    Stamp took = 0;  // from the call until this was posted
+
+    [[nodiscard]] Stamp posted() const { return call.at + took; }
     bool operator==(const CensusResult&) const = default;
 };
 

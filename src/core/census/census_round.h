@@ -40,6 +40,8 @@ public:
     // The caller has all that it will get.
     void stop_calling() { call_due_.reset(); }
 
+    // The same at every node.
+    [[nodiscard]] Instant callers_turn() const { return turn_of(0); }
     // By then the nearest level has had its turn.
     [[nodiscard]] Instant planned_end() const;
     // By this node, or by one whose answer has come through it.

@@ -72,7 +72,7 @@ RC_GTEST_PROP(CensusCodec, EveryFieldComesBack, (std::uint64_t seed)) {
             reports.at(random.below(reports.size()));
     }
     RC_ASSERT(decode_rider(encode_rider(rider)) == rider);
-    const CensusResult result{rider.call, true, rider.answers};
+    const CensusResult result{rider.call, true, rider.answers, static_cast<Stamp>(random.below(9000))};
     RC_ASSERT(read_census_notice(census_notice(result)) == result);
 }
 
@@ -264,6 +264,96 @@ TEST(Census, WhoeverWaitsHearsThatAUnitIsSilentOnlyOnceItHasMissedTwoCalls) {
     EXPECT_EQ(caller.census.status_of(gate, caller.time()).heard, true);
     EXPECT_EQ(caller.census.status_of(NodeId{8}, caller.time()).heard, true);
     EXPECT_EQ(caller.census.status_of(NodeId{9}, caller.time()).heard, false);
+}
+
+// Two consoles far apart. The second hears the first's call and its notices, and none of the answers.
+class SlowCensus : public testing::Test {
+protected:
+    SlowCensus() {
+        caller.census.want(caller.now, caller.time(), false);
+        call = caller.run_for(1s).at(0).call;
+        rival.run_for(1s);
+        rival.hear(gate, {.call = call, .place = {0, 5}});
+        rival.census.want(rival.now, rival.time(), true);
+    }
+
+    void run_for(Duration length) {
+        for (; length > 0s; length -= 1s) {
+            caller.run_for(1s);
+            for (const auto& [key, notice] : caller.gossip.notices()) {
+                rival.census.hear_notice(rival.time(), notice);
+            }
+            rival_has_called = rival_calls_within(1s) || rival_has_called;
+        }
+    }
+
+    void trickle_for(Duration length) {
+        for (unsigned id = 10; length > 0s; length -= 5s, ++id) {
+            caller.hear(gate, {.call = call, .place = {0, 1}, .answers = {{static_cast<NodeId>(id), {}}}});
+            run_for(5s);
+        }
+    }
+
+    bool rival_calls_within(Duration length) {
+        return std::ranges::any_of(rival.run_for(length),
+                                   [&](const CensusRider& said) { return said.call != call; });
+    }
+
+    CensusRig caller{console, Role::console};
+    CensusRig rival{NodeId{2}, Role::console};
+    CensusCall call;
+    bool rival_has_called = false;
+};
+
+TEST_F(SlowCensus, ARivalWaitsWhileAnswersComeInAndCallsOnceTheyEnd) {
+    trickle_for(300s);
+    EXPECT_FALSE(rival_has_called);
+    run_for(4s);
+    EXPECT_TRUE(rival_has_called);
+}
+
+TEST_F(SlowCensus, ARivalCallsOnceTheCallerHasDied) {
+    trickle_for(200s);
+    ASSERT_FALSE(rival_has_called);
+    EXPECT_TRUE(rival_calls_within(76s));
+}
+
+TEST_F(SlowCensus, AConsoleThatMissedTheCallWaitsToo) {
+    trickle_for(100s);
+    CensusRig late{NodeId{3}, Role::console};
+    late.now = caller.now;
+    for (const auto& [key, notice] : caller.gossip.notices()) {
+        late.census.hear_notice(late.time(), notice);
+    }
+    late.census.want(late.now, late.time(), true);
+    EXPECT_THAT(late.run_for(30s), testing::IsEmpty());
+}
+
+TEST_F(SlowCensus, ItsCallerLetsOthersGoFirstAfterwards) {
+    trickle_for(100s);
+    run_for(2s);
+    ASSERT_EQ(caller.census.table().finished(), call.at);
+    caller.census.want(caller.now, caller.time(), true);
+    EXPECT_THAT(caller.run_for(8s), testing::IsEmpty());
+    EXPECT_THAT(caller.run_for(13s), testing::Not(testing::IsEmpty()));
+}
+
+TEST_F(SlowCensus, ItsAnswersHoldWhileItLastsAndSomeTimeAfter) {
+    const auto heard = [&](NodeId unit) { return caller.census.status_of(unit, caller.time()).heard; };
+    trickle_for(200s);
+    EXPECT_EQ(heard(NodeId{10}), true);
+    EXPECT_EQ(heard(NodeId{9}), std::nullopt);
+    run_for(30s);
+    EXPECT_EQ(heard(NodeId{10}), true);
+    EXPECT_EQ(heard(NodeId{9}), false);
+    run_for(15s);
+    EXPECT_EQ(heard(NodeId{10}), std::nullopt);
+}
+
+TEST_F(SlowCensus, ItEndsAfterTenMinutesWithWhatItHas) {
+    trickle_for(605s);
+    EXPECT_EQ(caller.census.table().finished(), call.at);
+    EXPECT_FALSE(caller.census.is_wanted());
 }
 
 TEST(Census, AWatcherIsNotToldThatALiveUnitIsSilent) {

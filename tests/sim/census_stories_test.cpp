@@ -1,0 +1,40 @@
+// Consoles that all want a census, while commands make each one slow.
+#include "sim/stories.h"
+
+namespace emberline {
+namespace {
+
+constexpr NodeId waiter = node(1);
+
+UnitState long_state_of(NodeId unit) {
+    return {50, "the rather long state of no. " + std::to_string(static_cast<unsigned>(unit))};
+}
+
+TEST(CensusStory, ConsolesThatWatchDoNotEndASlowCensus) {
+    Scenario scenario = incident_field();
+    add_load(scenario, nodes(5, 12), 10, TrueTime{}, TrueTime{600s});
+    Mesh mesh{scenario};
+    warm_up(mesh);
+    for (const NodeId unit : mesh.nodes()) {
+        mesh.call(unit, [&](Node& at, Instant) { at.report_state(long_state_of(unit)); });
+    }
+    mesh.call(waiter, [](Node& at, Instant now) { at.want_census(now, true); });
+    mesh.run_for(10s);
+    bool waits = true;
+    for (; waits && mesh.now() < TrueTime{150s}; mesh.run_for(2s)) {
+        for (const NodeId watcher : nodes(2, 12)) {
+            mesh.call(watcher, [](Node& at, Instant now) { at.want_census(now, false); });
+        }
+        mesh.call(waiter, [&](Node& at, Instant) { waits = at.awaits_census(); });
+    }
+    ASSERT_FALSE(waits);
+    mesh.call(waiter, [&](Node& at, Instant now) {
+        for (const NodeId unit : mesh.nodes()) {
+            EXPECT_EQ(at.unit(now, unit).heard, true);
+            EXPECT_EQ(at.unit(now, unit).state, long_state_of(unit));
+        }
+    });
+}
+
+}  // namespace
+}  // namespace emberline
