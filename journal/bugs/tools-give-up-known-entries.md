@@ -18,4 +18,6 @@ Refusing while the node has commands that are not yet in order was considered an
 `successor` sees one log, but every survivor passes through `install`. That now reads the data folder beside the old bundle, and refuses a successor's bundle if its log is the longer, or cannot be read.
 Moving the folder aside gives those entries up, so there is no option for it. The manual now has that step after the installation; with the old order of steps nothing is checked. Entries that only lost units had stay lost.
 
-**Test.** `test_a_successor_is_not_installed_unasked_on_a_unit_with_a_longer_log`.
+At first it compared only lengths, so the other side of a fork passed if it was no longer, as the tester of the tools' fixes showed. It now also looks for the unit's last shared entry, by hash, in the successor's log. That costs one reading of the file on each unit.
+
+**Tests.** `test_a_successor_is_not_installed_unasked_on_a_unit_with_a_longer_log`, `test_nor_on_one_with_a_shorter_log_of_another_history`.

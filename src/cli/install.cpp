@@ -4,9 +4,11 @@
 
 #include "bundle/installation.h"
 #include "cli/commands.h"
-#include "cli/operate/log_source.h"
+#include "cli/operate/log_file.h"
 #include "core/base/names.h"
 #include "core/base/require.h"
+#include "core/log/transfer.h"
+#include "field/provision.h"
 
 namespace emberline {
 namespace {
@@ -17,7 +19,7 @@ struct InstallOptions {
 };
 
 // `successor` sees one unit's log. Every other survivor's passes through here.
-void require_no_lost_entries(const InstallOptions& options) {
+void require_no_lost_entries(const InstallOptions& options, Output& output) {
     const Bundle next = read_bundle(options.source);
     const auto data = weakly_canonical(absolute(options.folder) / ".." / "data");
     if (!holds_predecessor(options.folder, next) || !exists(data)) {
@@ -25,13 +27,31 @@ void require_no_lost_entries(const InstallOptions& options) {
     }
     const LogIndex inherited = next.config.inheritance.entries;
     LogIndex last = 0;
+    std::optional<LogIndex> differs_at;
     try {
-        last = saved_log_extent(options.folder, data).delivered;
+        StoppedNode folder{options.folder, data};
+        SavedLog log{folder.bundle.config, folder.store.recover(), folder.store};
+        last = log.delivered();
+        if (const LogIndex shared = std::min(last, inherited); shared >= log.first_index()) {
+            const auto copy = weakly_canonical(absolute(options.source) / ".." / inherited_log_file);
+            if (!log_file_has(copy, {shared, log.entry(shared).hash}, output)) {
+                differs_at = shared;
+            }
+        }
     } catch (const InputError& error) {
         throw InputError(fmt::format(
-            "cannot tell whether this unit has entries that the successor lacks: {}. Stop its node, or to go "
-            "ahead unchecked, move {} aside",
+            "cannot tell whether this unit has entries that the successor lacks: {}. That takes a stopped "
+            "node, and the successor's log beside the bundle. To go ahead unchecked, move {} aside",
             error.what(), data.string()));
+    }
+    if (differs_at) {
+        throw CommandFailure(
+            ExitCode::negative,
+            fmt::format(
+                "THIS UNIT HAS ANOTHER HISTORY: it ends at entry {}, and differs from the successor's "
+                "at or before entry {}.\nNothing was done. Export its log. To give its side up, "
+                "move {} aside, and run this again",
+                last, *differs_at, printable(data.string())));
     }
     if (last > inherited) {
         throw CommandFailure(
@@ -45,7 +65,7 @@ void require_no_lost_entries(const InstallOptions& options) {
 
 ExitCode run_install(const InstallOptions& options, Output& output) {
     require_whole_bundle(options.source);
-    require_no_lost_entries(options);
+    require_no_lost_entries(options, output);
     const std::optional<std::filesystem::path> kept = keep_other_bundle(options.source, options.folder);
     if (kept) {
         const NodeConfig before = read_bundle_config(*kept).config;

@@ -425,6 +425,29 @@ def test_a_successor_is_not_installed_unasked_on_a_unit_with_a_longer_log(mesh: 
     install(console)
 
 
+def test_nor_on_one_with_a_shorter_log_of_another_history(lone_console: LiveNode, cli: Cli, tmp_path: Path) -> None:
+    console = lone_console
+    console.send(b"shared", wait="delivered")
+    old_mesh = console.status()["mesh"]
+    console.stop()
+    shutil.copytree(console.data, tmp_path / "backup")
+    console.start()
+    console.send(b"close", wait="delivered")
+    console.stop()
+    shutil.copytree(console.bundle, tmp_path / "unit/bundle")
+    console.data.rename(tmp_path / "unit/data")
+    shutil.copytree(tmp_path / "backup", console.data)
+    console.start()
+    for text in (b"open", b"sound"):
+        console.send(text, wait="delivered")
+    cli("successor", "nodes.csv", "--out", "heirs", "--data", console.data, "--abandon-mesh", old_mesh)
+
+    words = ("install", f"heirs/{console.id}", "--to", "unit/bundle")
+    assert "ANOTHER HISTORY" in cli(*words, code=1).stderr
+    (tmp_path / "heirs/inherited-log.jsonl").unlink()
+    assert "cannot tell" in cli(*words, code=2).stderr
+
+
 def test_the_key_does_not_change_while_a_unit_lacks_its_authority(make_mesh: Callable[..., LiveMesh], cli: Cli,
                                                                   tmp_path: Path) -> None:
     mesh = make_mesh(consoles=1, relays=5)

@@ -32,7 +32,7 @@ std::ofstream create_file(const fs::path& path) {
 }
 
 // Any InputError, `on_entry`'s too, is given the file's name and line.
-void read_log_file(const fs::path& path, Output& output,
+void read_log_file(const fs::path& path, Output& output, const std::string& activity,
                    const std::function<void(const LogLine&)>& on_entry) {
     std::ifstream file{path, std::ios::binary};
     std::error_code unknown_size;
@@ -50,7 +50,7 @@ void read_log_file(const fs::path& path, Output& output,
             throw InputError(fmt::format("{}, line {}: {}", path.string(), number, error.what()));
         }
         done += static_cast<double>(file.gcount());
-        output.progress(done / size, "importing");
+        output.progress(done / size, activity);
     }
     if (!file.is_open() || file.bad()) {
         cannot("read", path);
@@ -122,7 +122,7 @@ std::uint64_t import_log(const fs::path& path, StoppedNode& folder, Output& outp
     std::optional<LogImport> import;
     WriteBatch batch;
     std::uint64_t count = 0;
-    read_log_file(path, output, [&](const LogLine& line) {
+    read_log_file(path, output, "importing", [&](const LogLine& line) {
         if (!import) {
             folder.install();
             import.emplace(folder.bundle.config, folder.store.recover(), folder.store, line.mesh);
@@ -138,6 +138,14 @@ std::uint64_t import_log(const fs::path& path, StoppedNode& folder, Output& outp
     import->finish(batch);
     folder.store.write(batch);
     return count;
+}
+
+bool log_file_has(const fs::path& path, LogPosition position, Output& output) {
+    bool is_there = false;
+    read_log_file(path, output, "comparing", [&](const LogLine& line) {
+        is_there = is_there || LogPosition{line.entry.index, line.entry.hash} == position;
+    });
+    return is_there;
 }
 
 }  // namespace emberline

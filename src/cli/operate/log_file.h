@@ -33,4 +33,6 @@ private:
 // Gives the number of entries. If it throws, the node ignores whatever it had written.
 std::uint64_t import_log(const std::filesystem::path& path, StoppedNode& folder, Output& output);
 
+[[nodiscard]] bool log_file_has(const std::filesystem::path& path, LogPosition position, Output& output);
+
 }  // namespace emberline

@@ -259,12 +259,10 @@ std::unique_ptr<StoppedNode> open_used_folder(const std::filesystem::path& bundl
 }  // namespace
 
 LogExtent log_extent(const NodeTarget& node) {
-    return node.bundle() ? saved_log_extent(*node.bundle(), node.data())
-                         : extent_in(node.ask("GET", "/v1/status"));
-}
-
-LogExtent saved_log_extent(const std::filesystem::path& bundle, const std::filesystem::path& data) {
-    StoppedNode folder{bundle, data};
+    if (!node.bundle()) {
+        return extent_in(node.ask("GET", "/v1/status"));
+    }
+    StoppedNode folder{*node.bundle(), node.data()};
     const NodeConfig& config = folder.bundle.config;
     return extent_of(SavedLog{config, folder.store.recover(), folder.store}, config);
 }

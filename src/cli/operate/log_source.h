@@ -31,8 +31,6 @@ struct LogExtent {
 };
 
 [[nodiscard]] LogExtent log_extent(const NodeTarget& node);
-[[nodiscard]] LogExtent saved_log_extent(const std::filesystem::path& bundle,
-                                         const std::filesystem::path& data);
 [[nodiscard]] Directory read_directory(const NodeTarget& node);
 
 // `newest` is the last index that the node had delivered when the reading began.
