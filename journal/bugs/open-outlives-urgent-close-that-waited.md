@@ -2,13 +2,14 @@
 
 **Found by** the tester of the clients. A console was off for 35 s while "open" (expiry 300 s) and then an urgent "close" (30 s) waited at the broker. The "close" was `unsent`, and the "open" went out. Two `send`s at a frozen console did the same.
 
-**Cause.** An urgent command that had expired on arrival cancelled nothing, lest an old one cancel a new one. But its wait is only a bound: it may be a second old.
+**Cause.** An urgent command that had expired on arrival cancelled nothing, lest an old one cancel a new one.
 
-**Fix.** The exception is deleted. An urgent command takes its targets from whatever reached the console before it.
+**Fix.** It overtakes like any other if a command for its targets is as old as its own wait.
 
-**Cost.** A stale urgent command from a broker can cancel a newer one that is still queued, whose sender is told so.
+**A wrong turn.** At first the exception was simply deleted. The tester of the tools' fixes then had a dead "open" from the broker cancel the operator's fresh "close", so that neither went.
 
-**Still open.** The same tester showed that with an urgent command that had not expired. MQTT dates no message, so the console cannot tell which of the two was given first.
+**Still open.** An urgent command that has waited, and not expired, can cancel a newer one. MQTT dates no message, so the console cannot tell which of the two was given first.
 To spare the routine one would let a truly older one follow, and to send it first ends in the same position of the gate, with nobody told. So it cancels, and says so.
+Likewise a dead one spares a command that was given at the console during its wait, though that may be the older.
 
-**Tests.** `CommandQueue.AnUrgentCommandThatExpiredOnItsWayToTheConsoleStillCancelsThoseBeforeIt`, which replaces one that demanded the exception, and `OpenBugAnUrgentCommandThatWaitedAtABrokerSparesANewerOne`.
+**Tests.** `CommandQueue.ButItCancelsWhatHasWaitedAsLong`, and `OpenBugAnUrgentCommandThatWaitedAtABrokerSparesANewerOne`.

@@ -188,10 +188,22 @@ TEST(CommandQueue, AnUrgentCommandGoesFirstAndCancelsOlderOnesForItsTarget) {
     EXPECT_EQ(console.state(later), queued);
 }
 
-// Its wait is only a bound, so it may have been given a moment ago.
-TEST(CommandQueue, AnUrgentCommandThatExpiredOnItsWayToTheConsoleStillCancelsThoseBeforeIt) {
+TEST(CommandQueue, AnUrgentCommandThatExpiredOnItsWayToTheConsoleCancelsNothingThatCameSince) {
     ConsoleRig console;
     const Ticket open = console.submit(lasting("open", {gate}));
+    const Ticket close =
+        console.submit({.payload = bytes_of("close"), .urgent = true, .targets = {gate}, .waited = 1h});
+    console.admit();
+    console.stamp();
+    EXPECT_EQ(console.state(close), expired);
+    EXPECT_EQ(console.state(open), pending);
+}
+
+TEST(CommandQueue, ButItCancelsWhatHasWaitedAsLong) {
+    ConsoleRig console;
+    Submission before = lasting("open", {gate});
+    before.waited = 1h - 1s;
+    const Ticket open = console.submit(before);
     const Ticket close =
         console.submit({.payload = bytes_of("close"), .urgent = true, .targets = {gate}, .waited = 1h});
     const Ticket later = console.submit(lasting("open again", {gate}));
