@@ -43,6 +43,7 @@ paths:
         - {name: limit, in: query, schema: {type: integer, minimum: 0, default: 100}}
         - {name: open, in: query, schema: {type: boolean}, description: Count only those that are unsettled or await a report.}
         - {name: follow, in: query, schema: {type: boolean}, description: Add a line for each change.}
+        - {name: retry_key, in: query, schema: {type: string}, description: "Only the command with this key, however old, if the console still lists it. Not with `open` or `follow`."}
       responses:
         "200":
           description: A command on each line

@@ -8,15 +8,13 @@ The open bugs are the README's [known issues](../README.md#known-issues). These 
 - Repeated short outages of a card during a rebuild. Errands during a mass refill, or across a fork.
 - The closing of connections at the limit of 960.
 - After a power cut, a wiped voter counts as absent until its whole refill ends.
-- While the order is paused, each waiting voter floods a notice every 20 s, which was not measured against the idle bound.
+- Under long collection waits, answers to NACKs cost twice as much, so a debt feeds itself. `NackTimer`'s 3 s and admission's 5 s take no account of that wait.
 - A reader at a restarted node that never gets the time waits for good at an entry with an expiry, if all later entries were delivered before the restart. One reader can use up the 12 s of another.
 - A card's stalls of over 8 s are not remembered. The count of orders names no history. A lost console whose records were damaged may keep its commands' old indexes.
 - Once, 7 s after `go-on` on a slowed radio, a node that had caught up answered `catching_up`. Five more such runs did not. A bounded read gets that code whenever it cannot yet judge an entry.
 - A border node may starve the units behind it after `go-on`.
-- An emptied unit delivers 4 to 11 s after the order resumes, though it needs only proof that the order works.
 - The hub judges the debt by the consoles' balances, which show 29 on an even field that keeps the bound.
 - Three stories fail on some other seeds than theirs, so any change on the air can trip them: `AMinuteOfThreeCommands…` on 4 of 10, `ALoadThatComesAndGoes…` on 1 of 5, and `ABusyMeshOnTheSameChannel…` on 2 of 96.
-- The cost of `rolling` rose from 0.65 to 0.76 on one draw, and the catch-up of `cut-at-peak` from 15 to 20 s on one seed. Neither is traced.
 
 ## Commands, zones and receipts
 
@@ -35,6 +33,7 @@ The open bugs are the README's [known issues](../README.md#known-issues). These 
 - Two live copies of one register, two restores in a row, and mixed interrupted runs of `--replace`, `revoke` and `--rename`.
 - A console from an old copy of the register that missed a change of key says first that the mesh is not founded.
 - `revoke` under load on 600 nodes, and on a log of 72 hours. A console that started at the present cannot vouch for skipped entries before a change of key.
+- `go-on`'s advice is not refused at a returning unit that has the alarm of two views. A damaged `node.json` skips `install`'s check for a successor.
 - Installing from a FAT stick. On FAT or a network share, the register's time of birth may change, and it would pass for a copy.
 - The probe of a card does not excuse a full quota.
 - After one revocation, a node once said that another network was busy on its channel.
@@ -46,4 +45,5 @@ The open bugs are the README's [known issues](../README.md#known-issues). These 
 - The gate's own clock for a doubted "close" is untried across a leap of mesh time, and across its restart.
 - The gate may misdate a wait that spans a power cut.
 - The page behind a proxy that adds TLS. The gate's mark on its actuator, under systemd.
+- A follower that half-closes and then leaves keeps its place for a minute. Sixty commands at once on a slow card cost the bridge its connection. Three gaps between sirens were 1.4 to 1.8 s in place of 3, on a loaded machine.
 - A siren is silent for the whole of a refill.

@@ -140,7 +140,13 @@ def test_nor_is_it_if_that_one_left_the_newest_while_the_page_was_away(lone_cons
     assert lone_console.texts(1) == ["close"]
     for _ in range(25):
         lone_console.send(b"open", wait="delivered")
-    browser.execute_script("window.fetch = window.real")
+    browser.execute_script("""window.fetch = async (path, options) => {
+          const answer = await window.real(path, options);
+          if (path.startsWith("v1/commands?") && (await answer.clone().text()).split("\\n").length > 22) {
+            throw new TypeError("the link is too slow for a long list");
+          }
+          return answer;
+        };""")
     await_text(browser, "#log", "open")
     assert not browser.find_element(By.ID, "text").get_attribute("value")
     send(browser, "close")

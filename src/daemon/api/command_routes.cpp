@@ -295,7 +295,11 @@ bool CommandRoutes::answer(const Waiter& waiter, bool out_of_time) {
 }
 
 void CommandRoutes::list(const HttpRequest& request, const ExchangePointer& exchange) {
-    const QueryOptions options{request, {"follow", "limit", "open"}};
+    const QueryOptions options{request, {"follow", "limit", "open", "retry_key"}};
+    const std::optional<std::string> key = options.text("retry_key");
+    if (key && (options.flag("follow") || options.flag("open"))) {
+        throw InputError("retry_key goes with neither follow nor open");
+    }
     const std::size_t count =
         std::min<std::uint64_t>(options.whole_number("limit", 0).value_or(listed_default), changes_max);
     const auto follower = followers_.add({.exchange = exchange, .follows = options.flag("follow")});
@@ -312,7 +316,10 @@ void CommandRoutes::list(const HttpRequest& request, const ExchangePointer& exch
             }
         }
     } else {
-        const std::vector<CommandReport> newest_first = host_.node().commands(count);
+        std::vector<CommandReport> newest_first = host_.node().commands(key ? changes_max : count);
+        std::erase_if(newest_first, [&](const CommandReport& report) {
+            return key && report.submission.retry_key != *key;
+        });
         std::for_each(newest_first.rbegin(), newest_first.rend(), [&](const CommandReport& report) {
             if (!report.awaits_index || report.progress.state != CommandState::saving) {
                 note_change(*follower, report.progress.ticket);

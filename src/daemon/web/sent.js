@@ -7,7 +7,6 @@ const NEWEST_SHOWN = 20;
 const OPEN_SHOWN = 100;
 const FAILURES_SHOWN = 100;
 const FAILURES_PER_TURN = 5;
-const SEARCHED_MAX = 16384; // more than a console remembers
 const UNDER_WAY = ["saving", "queued", "pending"];
 
 // The gravest pause that each listed command has waited through. By the time it expires, the node may be
@@ -108,7 +107,7 @@ async function findOlder(key, newest) {
     return lookAgain(listed.find(hasKey));
   }
   const hasMissedSome = newest.length === NEWEST_SHOWN && !listed.some(({ ticket }) => ticket === newest[0].ticket);
-  return hasMissedSome ? (await call(`v1/commands?limit=${SEARCHED_MAX}`)).filter(hasKey) : [];
+  return hasMissedSome ? call(`v1/commands?retry_key=${encodeURIComponent(key)}`) : [];
 }
 
 // Gives the commands that it lists. The one with `unansweredKey` is among them, if the console has it.
