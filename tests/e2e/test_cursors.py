@@ -107,6 +107,26 @@ def test_a_condition_is_taken_only_with_the_hash_of_its_entry(lone_console: Live
     assert lone_console.send(b"open", if_quiet_hash=two, **condition)["index"] == 3
 
 
+def test_the_hash_of_an_entry_that_the_console_has_skipped_is_refused_for_good(mesh: LiveMesh, cli: Any) -> None:
+    console, other = mesh.consoles
+    for text in b"one", b"two":
+        other.send(text, wait="delivered")
+    one, two = (entry["hash"] for entry in other.log(2))
+    console.kill()
+    shutil.rmtree(console.data)
+    for node in mesh.nodes[1:]:  # so that the entries are history, and no longer live traffic
+        node.stop()
+        node.start()
+    cli("log", "start-at-present", "--give-up-history", console.id, "--bundle", console.bundle, "--data", console.data)
+    console.start()
+    eventually(lambda: console.status()["caught_up"] and console.status()["first_index"] == 3)
+    refused = console.submit(b"open", subject="gate", if_quiet_since=1, if_quiet_hash=one)
+    assert refused.refusal == (410, "before_first_index")
+    condition = {"subject": "gate", "if_quiet_since": 2, "expiry_s": "never"}
+    assert console.submit(b"open", if_quiet_hash=one, **condition).refusal == (409, "other_history")
+    assert console.send(b"open", if_quiet_hash=two, wait="delivered", **condition)["index"] == 3
+
+
 def test_send_gives_a_condition_its_hash(lone_console: LiveNode, cli: Any) -> None:
     [entry] = lone_console.log(1, start=lone_console.send(b"one", wait="delivered")["index"])
     words = "send", "open", "--subject", "gate", "--if-quiet-since", 1, "--data", lone_console.data

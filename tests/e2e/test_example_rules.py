@@ -470,6 +470,17 @@ def test_an_expiry_that_a_cut_off_node_never_judges_is_not_waited_for(
     assert reports_of(node) == (reports or ["2/failed?reason=too%20old&"])
 
 
+@open_bug("with no earlier entry to date it by, the gate cannot tell it from one that has expired")
+def test_a_close_that_has_an_hour_is_not_failed_for_a_minute_of_doubt(start_gate, node, step_after):
+    node.log = [entry(1, "close", catch_up=True, age_s=None, in_doubt=True, expires_after_s=3600)]
+    gate = doubt_expiries(node, start_gate())
+    for seconds in 0, 21, 82:
+        step_after(gate, seconds)
+    node.lacks_time, node.log[0]["age_s"] = False, 90
+    step_after(gate, 90)
+    assert reports_of(node) == ["1/done?"]
+
+
 @pytest.mark.parametrize("age_s, report", [(None, "2/done?"), (3700, "2/failed?reason=too%20old&")])
 def test_a_timely_close_is_obeyed_though_its_node_has_given_up_judging_it(start_gate, node, step_after, age_s, report):
     gate = start_gate()

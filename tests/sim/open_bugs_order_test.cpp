@@ -50,6 +50,41 @@ TEST(OpenBug, SixOfNineVotersGoOnAfterAPowerCut) {
     expect_open_bug([&] { EXPECT_TRUE(makes_progress(mesh, 5min)); });
 }
 
+// In seconds, from the power's return until a relay has caught up. Node 1 signs off just before, if at all.
+double wait_after_a_power_cut(const std::vector<NodeId>& stay_off, bool signs_off = false) {
+    Mesh mesh{field(yard_of(20), signs_off ? 1 : 2)};
+    warm_up(mesh);
+    EXPECT_TRUE(makes_progress(mesh));
+    if (signs_off) {
+        mesh.call(node(1), [](Node& console, Instant now) { console.sign_off(now); });
+        EXPECT_TRUE(mesh.run_until([&] { return !mesh.status(node(1)).source; }, 20s));
+    }
+    std::ranges::for_each(mesh.nodes(), [&](NodeId id) { mesh.crash(id); });
+    mesh.run_for(5s);
+    for (const NodeId id : mesh.nodes()) {
+        if (std::ranges::count(stay_off, id) == 0) {
+            mesh.boot(id);
+        }
+    }
+    const TrueTime returned = mesh.now();
+    EXPECT_TRUE(mesh.run_until([&] { return mesh.status(node(20)).caught_up; }, 3min));
+    return to_seconds(mesh.now() - returned);
+}
+
+TEST(OpenBug, TheOrderResumesInFiveSecondsAfterAPowerCut) {
+    for (const double wait : {wait_after_a_power_cut({}), wait_after_a_power_cut({node(2)})}) {
+        expect_open_bug([&] { EXPECT_LE(wait, 5); });
+    }
+}
+
+TEST(OpenBug, ItTakesNoLongerIfNoConsoleReturns) {
+    const double usual = wait_after_a_power_cut({node(2)});
+    for (const double wait :
+         {wait_after_a_power_cut({node(1), node(2)}), wait_after_a_power_cut({node(1)}, true)}) {
+        expect_open_bug([&] { EXPECT_LE(wait, usual + 5); });
+    }
+}
+
 TEST(OpenBug, AMeshOfSixBeginsThoughOneUnitIsDeadOnArrival) {
     Scenario scenario = field(yard_of(6), 1);
     add_fault(scenario, FaultKind::crash, {node(6)}, -scenario.warmup);

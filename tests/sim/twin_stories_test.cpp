@@ -165,18 +165,38 @@ TEST(TwinStory, DistantTwinsThatStartWithTheFieldNeverConfirmACommand) {
     EXPECT_EQ(receipt_of(mesh, close), ReceiptState::disputed);
 }
 
-TEST(TwinStory, OpenBugATwinThatIsCutOffKeepsItsOtherFromConfirmingACommand) {
+// What the console is told of a command that the twin has done, while `hide` keeps the gate from answering.
+ReceiptState receipt_beside_a_hidden_gate(const std::function<void(Mesh&, NodeId)>& hide, LogIndex gate_gets) {
     const NodeId gate = furthest_relay(false);
     Mesh mesh{twin_field(), {.spares = {{gate, place_of(node(2))}}}};
     mesh.run_for(20s);
     mesh.boot_twin(twin, false);
     mesh.run_for(3min);
-    mesh.cut(FaultKind::partition, {gate});
+    hide(mesh, gate);
     const Mesh::Label close = mesh.submit(node(1), Submission{.payload = {'c'}, .targets = {gate}});
-    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(twin).delivered == 1; }, 10s));
+    EXPECT_TRUE(mesh.run_until([&] { return mesh.status(twin).delivered == 1; }, 10s));
     report(mesh, twin, 1, Outcome::done);
     mesh.run_for(30s);
-    expect_open_bug([&] { EXPECT_NE(receipt_of(mesh, close), ReceiptState::done); });
+    EXPECT_EQ(mesh.status(gate).delivered, gate_gets);
+    return receipt_of(mesh, close);
+}
+
+TEST(TwinStory, OpenBugATwinThatIsCutOffKeepsItsOtherFromConfirmingACommand) {
+    const ReceiptState receipt = receipt_beside_a_hidden_gate(
+        [](Mesh& mesh, NodeId gate) { mesh.cut(FaultKind::partition, {gate}); }, 0);
+    expect_open_bug([&] { EXPECT_NE(receipt, ReceiptState::done); });
+}
+
+TEST(TwinStory, OpenBugSoDoesOneThatIsFarBehind) {
+    const ReceiptState receipt =
+        receipt_beside_a_hidden_gate([](Mesh& mesh, NodeId gate) { mesh.act(ActionKind::fill_disk, gate); }, 0);
+    expect_open_bug([&] { EXPECT_NE(receipt, ReceiptState::done); });
+}
+
+TEST(TwinStory, OpenBugSoDoesOneWhoseReceiptIsLost) {
+    const ReceiptState receipt =
+        receipt_beside_a_hidden_gate([](Mesh& mesh, NodeId gate) { mesh.cut(FaultKind::mute, {gate}); }, 1);
+    expect_open_bug([&] { EXPECT_NE(receipt, ReceiptState::done); });
 }
 
 }  // namespace

@@ -11,6 +11,7 @@
 #include "core/base/random.h"
 #include "store/database.h"
 #include "store/faulty_disk.h"
+#include "support/open_bug.h"
 #include "support/refusal.h"
 #include "support/scratch_folder.h"
 
@@ -67,6 +68,22 @@ protected:
     void restore_crash_image() {
         fs::remove_all(folder);
         fs::copy(root / "image", folder);
+    }
+    void damage_newest_write_in_a_power_cut(std::chrono::milliseconds its_sync_takes) {
+        disk.card.emplace();
+        std::size_t newest = 0;
+        {
+            Store store = open();
+            store.write(batch_of_entries(1, 1));
+            newest = fs::file_size(folder / "node.db-wal");
+            disk.next_sync_takes = its_sync_takes;
+            store.write(batch_of_entries(2, 2));
+            disk.is_dead = true;
+        }
+        disk.is_dead = false;
+        disk.card->cut_power();
+        disk.card.reset();
+        overwrite(folder / "node.db-wal", newest + 100, "damage");
     }
 
     ScratchFolder root;
@@ -203,20 +220,16 @@ TEST_F(StoreTest, NoticesThatADamagedJournalLostWrites) {
 }
 
 TEST_F(StoreTest, NoticesThatAPowerCutDamagedTheNewestWrite) {
-    disk.card.emplace();
-    std::size_t newest = 0;
-    {
-        Store store = open();
-        store.write(batch_of_entries(1, 1));
-        newest = fs::file_size(folder / "node.db-wal");
-        store.write(batch_of_entries(2, 2));
-        disk.is_dead = true;
-    }
-    disk.is_dead = false;
-    disk.card->cut_power();
-    disk.card.reset();
-    overwrite(folder / "node.db-wal", newest + 100, "damage");
+    damage_newest_write_in_a_power_cut({});
     EXPECT_THAT(open().damage(), HasSubstr("lost its last 1 writes"));
+}
+
+// Its seal is not synced, so the folder passes for one that never had the write.
+TEST_F(StoreTest, OpenBugAlsoOnAVerySlowCard) {
+    damage_newest_write_in_a_power_cut(std::chrono::seconds{2});
+    const Store store = open();
+    ASSERT_EQ(entries_in(store, 2), 1U);
+    expect_open_bug([&] { EXPECT_THAT(store.damage(), HasSubstr("lost its last 1 writes")); });
 }
 
 TEST_F(StoreTest, NoticesDamageToBothTheNewestWriteAndItsSeal) {
