@@ -17,6 +17,7 @@ from pages import await_text, text_of
 from test_console_page import open_page
 from test_gate import Gate
 from test_open_bugs import open_bug, setting_the_scene
+from test_proofs import edit_document
 
 GIVEN_UP = 12  # the length of that history
 
@@ -117,7 +118,10 @@ def test_the_hash_of_an_entry_that_the_console_has_skipped_is_refused_for_good(m
     for node in mesh.nodes[1:]:  # so that the entries are history, and no longer live traffic
         node.stop()
         node.start()
-    cli("log", "start-at-present", "--give-up-history", console.id, "--bundle", console.bundle, "--data", console.data)
+    # A console takes that order only while it runs, where it would race with the refill.
+    as_relay = shutil.copytree(console.bundle, mesh.folder / "as-relay")
+    edit_document(as_relay / "node.json", lambda bundle: bundle.update(role="relay"))
+    cli("log", "start-at-present", "--give-up-history", console.id, "--bundle", as_relay, "--data", console.data)
     console.start()
     eventually(lambda: console.status()["caught_up"] and console.status()["first_index"] == 3)
     refused = console.submit(b"open", subject="gate", if_quiet_since=1, if_quiet_hash=one)

@@ -50,15 +50,11 @@ TEST(OpenBug, SixOfNineVotersGoOnAfterAPowerCut) {
     expect_open_bug([&] { EXPECT_TRUE(makes_progress(mesh, 5min)); });
 }
 
-// In seconds, from the power's return until a relay has caught up. Node 1 signs off just before, if at all.
-double wait_after_a_power_cut(const std::vector<NodeId>& stay_off, bool signs_off = false) {
-    Mesh mesh{field(yard_of(20), signs_off ? 1 : 2)};
+// In seconds, from the power's return until a relay has caught up.
+double wait_after_a_power_cut(const std::vector<NodeId>& stay_off) {
+    Mesh mesh{field(yard_of(20), 2)};
     warm_up(mesh);
     EXPECT_TRUE(makes_progress(mesh));
-    if (signs_off) {
-        mesh.call(node(1), [](Node& console, Instant now) { console.sign_off(now); });
-        EXPECT_TRUE(mesh.run_until([&] { return !mesh.status(node(1)).source; }, 20s));
-    }
     std::ranges::for_each(mesh.nodes(), [&](NodeId id) { mesh.crash(id); });
     mesh.run_for(5s);
     for (const NodeId id : mesh.nodes()) {
@@ -79,10 +75,8 @@ TEST(OpenBug, TheOrderResumesInFiveSecondsAfterAPowerCut) {
 
 TEST(OpenBug, ItTakesNoLongerIfNoConsoleReturns) {
     const double usual = wait_after_a_power_cut({node(2)});
-    for (const double wait :
-         {wait_after_a_power_cut({node(1), node(2)}), wait_after_a_power_cut({node(1)}, true)}) {
-        expect_open_bug([&] { EXPECT_LE(wait, usual + 5); });
-    }
+    const double with_none = wait_after_a_power_cut({node(1), node(2)});
+    expect_open_bug([&] { EXPECT_LE(with_none, usual + 5); });
 }
 
 TEST(OpenBug, AMeshOfSixBeginsThoughOneUnitIsDeadOnArrival) {

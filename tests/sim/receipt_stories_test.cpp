@@ -116,6 +116,14 @@ TEST_F(ReceiptsAtThePresent, AConsoleHearsTheOutcomeOfAnEarlierCommand) {
     EXPECT_EQ(receipt(), ReceiptState::done);
 }
 
+TEST_F(ReceiptsAtThePresent, AlsoIfItIsReportedAtTheMomentOfThatStart) {
+    grow_log(1500);
+    return_at_the_present();
+    report_done();
+    mesh.run_for(5min);
+    EXPECT_EQ(receipt(), ReceiptState::done);
+}
+
 TEST_F(ReceiptsAtThePresent, AlsoIfTheTargetsSheetEndsWithAnEntryThatTheConsoleNeverHad) {
     grow_log(1400);
     mesh.submit(node(1), {.payload = {2}, .targets = {gate}});

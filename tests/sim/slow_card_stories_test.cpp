@@ -70,9 +70,16 @@ double wait_at_a_console_that_starts(bool after_a_stall, std::uint64_t seed) {
 TEST(SlowCardStory, AnOldStallAtOneConsoleDelaysNoOtherThatStarts) {
     constexpr std::uint64_t seeds = 8;
     double added = 0;
+    double worst_usual = 0;
+    double worst_after_a_stall = 0;
     for (std::uint64_t seed = 1; seed <= seeds; ++seed) {
-        added += wait_at_a_console_that_starts(true, seed) - wait_at_a_console_that_starts(false, seed);
+        const double usual = wait_at_a_console_that_starts(false, seed);
+        const double after_a_stall = wait_at_a_console_that_starts(true, seed);
+        added += after_a_stall - usual;
+        worst_usual = std::max(worst_usual, usual);
+        worst_after_a_stall = std::max(worst_after_a_stall, after_a_stall);
     }
+    EXPECT_LE(worst_after_a_stall, worst_usual + 1);
     EXPECT_LE(added / seeds, 1);
 }
 

@@ -1,7 +1,8 @@
-// A relay that lies about what it has heard. Ordering believes whoever has the mesh's key.
+// A relay that lies about what it has heard. A node believes whoever has the mesh's key.
 #include <gtest/gtest.h>
 
 #include "core/order/mesh.h"
+#include "core/support/log_rig.h"
 #include "support/open_bug.h"
 
 namespace emberline::order_test {
@@ -28,32 +29,16 @@ protected:
         return mesh[stolen].host->packet();
     }
 
-    void tell(std::size_t node, const Packet& packet) {
-        mesh[node].host->hear(mesh.now(), packet, {.checkpoint = 0});
-        mesh.work(node);
-    }
-
-    // All the while, the relay tells everyone that the console has stamped so many more messages.
-    bool accepts_a_command(std::uint64_t invented) {
-        const Serial command = mesh.submit(console);
-        return mesh.run_until(2min, [&] {
-            Packet packet = mesh[stolen].host->packet();
-            for (Watermark& source : packet.watermarks.sources) {
-                source.clock += invented > 0 ? 1s / stamp_tick : 0;
-                source.count += invented;
-            }
-            for (std::size_t node = gate; node < mesh.size(); ++node) {
-                tell(node, packet);
-            }
-            return mesh.witness().is_accepted(command);
-        });
+    void tell_the_gate(const Packet& packet) {
+        mesh[gate].host->hear(mesh.now(), packet, {.checkpoint = 0});
+        mesh.work(gate);
     }
 
     Mesh mesh{{.nodes = 11, .consoles = 1, .founders = 9}, Seed{1}};
 };
 
 TEST_F(OrderWithAStolenRelay, OpenBugItCannotSplitTheLog) {
-    tell(gate, news_for_the_gate());
+    tell_the_gate(news_for_the_gate());
     ASSERT_EQ(mesh[gate].host->state().log.size(), 1U);
 
     Packet lie = news_for_the_gate();
@@ -62,13 +47,19 @@ TEST_F(OrderWithAStolenRelay, OpenBugItCannotSplitTheLog) {
     body.bits(mesh.witness().submitted(Mesh::id(console)), 16);
     other.body = std::move(body).take();
     lie.messages.back() = std::make_shared<const Message>(other);
-    expect_open_bug([&] { EXPECT_NO_THROW(tell(gate, lie)); });
+    expect_open_bug([&] { EXPECT_NO_THROW(tell_the_gate(lie)); });
 }
 
-TEST_F(OrderWithAStolenRelay, OpenBugItCannotStopTheLog) {
-    ASSERT_TRUE(accepts_a_command(0));
-    const bool goes_on = accepts_a_command(1);
-    expect_open_bug([&] { EXPECT_TRUE(goes_on); });
+// The node cannot tell that from a true fork.
+TEST(LogWithAStolenRelay, OpenBugItCannotStopANodeWithAFalseHash) {
+    constexpr NodeId stolen{9};
+    LogRig gate;
+    gate.grow_to(5);
+    const LogPosition tip = gate.log->tip();
+    gate.log->hear_tip(stolen, tip);
+    ASSERT_FALSE(gate.log->is_halted());
+    gate.log->hear_tip(stolen, {tip.index, ~tip.hash});
+    expect_open_bug([&] { EXPECT_FALSE(gate.log->is_halted()); });
 }
 
 }  // namespace
