@@ -156,13 +156,15 @@ def test_a_follower_that_is_cut_off_before_its_first_line_still_shows_its_tail(
     assert [json.loads(line)["text"] for line in followed.splitlines()] == shown
 
 
-def test_a_follower_takes_no_end_of_the_log_from_a_node_that_has_not_caught_up(mesh: LiveMesh, cli: Any) -> None:
+def test_a_follower_takes_no_end_of_the_log_from_a_node_that_has_not_caught_up(mesh: LiveMesh) -> None:
     relay = mesh.relays[-1]
     relay.log(1, start=mesh.consoles[0].send(b"one")["index"])
     for node in mesh.nodes:
         node.kill()
     relay.start()
-    assert "add --stale" in cli("log", "--follow", "--tail", 0, "--data", relay.data, code=1).stderr
+    follower = subprocess.run([mesh.program, "log", "--follow", "--tail", "0", "--data", relay.data],
+                              capture_output=True, text=True, timeout=PATIENCE_S)
+    assert follower.returncode == 1 and "add --stale" in follower.stderr
 
 
 def test_a_follower_that_begins_at_the_end_names_the_entry_before_it(lone_console: LiveNode, cli: Any) -> None:

@@ -166,7 +166,8 @@ TEST(TwinStory, DistantTwinsThatStartWithTheFieldNeverConfirmACommand) {
 }
 
 // What the console is told of a command that the twin has done, while `hide` keeps the gate from answering.
-ReceiptState receipt_beside_a_hidden_gate(const std::function<void(Mesh&, NodeId)>& hide, LogIndex gate_gets) {
+ReceiptState receipt_beside_a_hidden_gate(const std::function<void(Mesh&, NodeId)>& hide,
+                                          LogIndex gate_gets) {
     const NodeId gate = furthest_relay(false);
     Mesh mesh{twin_field(), {.spares = {{gate, place_of(node(2))}}}};
     mesh.run_for(20s);
@@ -188,8 +189,8 @@ TEST(TwinStory, OpenBugATwinThatIsCutOffKeepsItsOtherFromConfirmingACommand) {
 }
 
 TEST(TwinStory, OpenBugSoDoesOneThatIsFarBehind) {
-    const ReceiptState receipt =
-        receipt_beside_a_hidden_gate([](Mesh& mesh, NodeId gate) { mesh.act(ActionKind::fill_disk, gate); }, 0);
+    const ReceiptState receipt = receipt_beside_a_hidden_gate(
+        [](Mesh& mesh, NodeId gate) { mesh.act(ActionKind::fill_disk, gate); }, 0);
     expect_open_bug([&] { EXPECT_NE(receipt, ReceiptState::done); });
 }
 
