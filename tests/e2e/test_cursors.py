@@ -17,6 +17,7 @@ from pages import await_text, text_of
 from test_console_page import open_page
 from test_gate import Gate
 from test_open_bugs import open_bug, setting_the_scene
+from test_proofs import edit_document
 
 GIVEN_UP = 12  # the length of that history
 
@@ -105,6 +106,29 @@ def test_a_condition_is_taken_only_with_the_hash_of_its_entry(lone_console: Live
     assert lone_console.submit(b"open", if_quiet_hash=one, **condition).refusal == (409, "other_history")
     assert lone_console.submit(b"open", if_quiet_hash=two).refusal == (400, "invalid")
     assert lone_console.send(b"open", if_quiet_hash=two, **condition)["index"] == 3
+
+
+def test_the_hash_of_an_entry_that_the_console_has_skipped_is_refused_for_good(mesh: LiveMesh, cli: Any) -> None:
+    console, other = mesh.consoles
+    for text in b"one", b"two":
+        other.send(text, wait="delivered")
+    one, two = (entry["hash"] for entry in other.log(2))
+    console.kill()
+    shutil.rmtree(console.data)
+    for node in mesh.nodes[1:]:  # so that the entries are history, and no longer live traffic
+        node.stop()
+        node.start()
+    # A console takes that order only while it runs, where it would race with the refill.
+    as_relay = shutil.copytree(console.bundle, mesh.folder / "as-relay")
+    edit_document(as_relay / "node.json", lambda bundle: bundle.update(role="relay"))
+    cli("log", "start-at-present", "--give-up-history", console.id, "--bundle", as_relay, "--data", console.data)
+    console.start()
+    eventually(lambda: console.status()["caught_up"] and console.status()["first_index"] == 3)
+    refused = console.submit(b"open", subject="gate", if_quiet_since=1, if_quiet_hash=one)
+    assert refused.refusal == (410, "before_first_index")
+    condition = {"subject": "gate", "if_quiet_since": 2, "expiry_s": "never"}
+    assert console.submit(b"open", if_quiet_hash=one, **condition).refusal == (409, "other_history")
+    assert console.send(b"open", if_quiet_hash=two, wait="delivered", **condition)["index"] == 3
 
 
 def test_send_gives_a_condition_its_hash(lone_console: LiveNode, cli: Any) -> None:
