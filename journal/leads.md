@@ -9,12 +9,13 @@ The open bugs are the README's [known issues](../README.md#known-issues). These 
 - The closing of connections at the limit of 960.
 - After a power cut, a wiped voter counts as absent until its whole refill ends.
 - Under long collection waits, answers to NACKs cost twice as much, so a debt feeds itself. `NackTimer`'s 3 s and admission's 5 s take no account of that wait.
-- A reader at a restarted node that never gets the time waits for good at an entry with an expiry, if all later entries were delivered before the restart. One reader can use up the 12 s of another.
+- A field that leaps as it starts knows of no break, so `last_leap` and times of day miss that leap. Symbols of a checkpoint that is not yet whole are passed on before the order has judged it.
 - A card's stalls of over 8 s are not remembered. The count of orders names no history. A lost console whose records were damaged may keep its commands' old indexes.
 - Once, 7 s after `go-on` on a slowed radio, a node that had caught up answered `catching_up`. Five more such runs did not. A bounded read gets that code whenever it cannot yet judge an entry.
 - A border node may starve the units behind it after `go-on`.
 - The hub judges the debt by the consoles' balances, which show 29 on an even field that keeps the bound.
-- Three stories fail on some other seeds than theirs, so any change on the air can trip them: `AMinuteOfThreeCommands…` on 4 of 10, `ALoadThatComesAndGoes…` on 1 of 5, and `ABusyMeshOnTheSameChannel…` on 2 of 96.
+- Three stories fail on some other seeds than theirs, so any change on the air can trip them: `AMinuteOfThreeCommands…` on 4 of 10, `ALoadThatComesAndGoes…` on 1 of 5, and `ABusyMeshOnTheSameChannel…` on 2 of 96. `ACardThatHasStalledBefore…` and `AQuarterOfTheFieldRefills…` are near their limits.
+- On another draw, `TheAlarmNamesTwinsThatStandTogether…` kept its alarm for over 4 minutes, and `AfterABurstOfCommandsToAllRelays…` took 248 unicasts for 132. Neither is traced.
 
 ## Commands, zones and receipts
 
@@ -26,13 +27,14 @@ The open bugs are the README's [known issues](../README.md#known-issues). These 
 - A rezoned node on a one-way link may never get its zone's date, and its followers would wait. Damage at the boot of a rezoning may erase the old zone's past.
 - An empty folder of the second release with a revised bundle once read `unknown` for a "close" that was sent while it was off.
 - Lists of cancelled keys wait behind older routine commands, and are untried on 600 nodes. The page may show their bytes among the sent commands. A keyed command with a wrong hash at a lagging console ends `unsent`, and not `other_history`.
+- One rezoned relay of 12 gave no receipt in 150 s on 300 nodes, after two changes of key. Three simulated runs without those did not show it.
 - Receipts while a mesh grows past 130 units and its bundles disagree on the size. Receipts of a zone on 600 real processes.
 
 ## The operator's tools
 
 - Two live copies of one register, two restores in a row, and mixed interrupted runs of `--replace`, `revoke` and `--rename`.
 - A console from an old copy of the register that missed a change of key says first that the mesh is not founded.
-- `revoke` under load on 600 nodes, and on a log of 72 hours. A console that started at the present cannot vouch for skipped entries before a change of key.
+- `revoke` under load on 300 nodes or more may need over its default 600 s, and is untried on a log of 72 hours. `census_for_key` waits for a smaller age, which a slower census does not have. A console that started at the present cannot vouch for skipped entries before a change of key.
 - `go-on`'s advice is not refused at a returning unit that has the alarm of two views. A damaged `node.json` skips `install`'s check for a successor.
 - Installing from a FAT stick. On FAT or a network share, the register's time of birth may change, and it would pass for a copy.
 - The probe of a card does not excuse a full quota.
