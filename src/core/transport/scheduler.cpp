@@ -26,13 +26,13 @@ std::optional<Send> Scheduler::use(const Turn& turn) {
     Entry* winner = nullptr;
     for (Entry& entry : entries_) {
         std::optional<Bid> offer = entry.sender->offer(turn);
+        entry.has_bid = offer.has_value();
         if (!offer) {
             continue;
         }
         if (turn.is_own() && entry.losses >= offer->patience) {
             offer->priority = std::max(offer->priority, priority::pressing + 1);
         }
-        entry.losses += turn.is_own() && entry.losses < Bid::never_overdue - 1 ? 1 : 0;
         if (!best || offer->priority > best->priority) {
             best = std::move(offer);
             winner = &entry;
@@ -41,7 +41,14 @@ std::optional<Send> Scheduler::use(const Turn& turn) {
     if (!best) {
         return std::nullopt;
     }
-    winner->losses = turn.is_own() ? 0 : winner->losses;
+    // If booked slots counted, all would be overdue in each of the few others, and the first would take them
+    // all.
+    if (turn.is_own() && best->priority < priority::booked) {
+        for (Entry& entry : entries_) {
+            entry.losses += entry.has_bid && entry.losses < Bid::never_overdue - 1 ? 1 : 0;
+        }
+        winner->losses = 0;
+    }
     last_ = winner->sender;
     return best->send();
 }

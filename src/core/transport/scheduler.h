@@ -20,7 +20,8 @@ public:
 private:
     struct Entry {
         Sender* sender = nullptr;
-        int losses = 0;  // of own slots, since it last won one
+        bool has_bid = false;  // for the latest slot
+        int losses = 0;        // of own slots that were not booked, since it last won one
     };
 
     std::vector<Entry> entries_;

@@ -1,15 +1,23 @@
 #include "core/transport/sync/booking.h"
 
+#include <numeric>
+
+#include "core/wire/hello.h"
+
 namespace emberline {
 
 namespace {
 
 using namespace std::chrono_literals;
 
-// The slots that a period leaves unbooked lie together, since a unicast needs several in a row. Periods
-// drift against the cycle of owned slots, so every owner keeps a share.
-constexpr int period_slots = 24;
+// The slots that a period leaves unbooked lie together, since a flash needs several in a row. They follow
+// from mesh time alone, so bookings that overlap leave the same ones.
+constexpr int period_slots = 25;
 constexpr int booked_slots = 18;
+// With each cycle an owned slot moves through the period, and never steps over the unbooked part. It also
+// meets that part in every turn of a slot that is pooled or lent. So no booking silences an owner.
+static_assert(cycle_slots % period_slots <= period_slots - booked_slots);
+static_assert(std::gcd(period_slots, cycle_slots) == 1);
 // The client reports twice a period, since the host hears under half of its reports.
 constexpr int report_gap = 9;
 // Several reports, so that a neighbour that misses a few still keeps quiet.

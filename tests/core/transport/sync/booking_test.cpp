@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "core/wire/hello.h"
+
 namespace emberline {
 namespace {
 
@@ -14,7 +16,7 @@ constexpr Instant start{100s};
 
 int slots_for(SlotUse use, const Booking& booking, Instant now) {
     int count = 0;
-    for (Stamp slot = 0; slot < 24; ++slot) {
+    for (Stamp slot = 0; slot < 25; ++slot) {
         count += booking.use_of(now, slot) == use ? 1 : 0;
     }
     return count;
@@ -35,12 +37,24 @@ TEST(Booking, OneNodeSpeaksInEachBookedSlot) {
     }
 }
 
+TEST(Booking, LeavesEveryOwnerItsSlotAtLeastOnceInFourCycles) {
+    Booking booking{bystander};
+    booking.hear(start, client, host);
+    for (Stamp first = 0; first < Stamp{100} * cycle_slots; ++first) {
+        bool is_left = false;
+        for (Stamp cycle = 0; cycle < 4; ++cycle) {
+            is_left = is_left || booking.use_of(start, first + cycle * cycle_slots) == SlotUse::unbooked;
+        }
+        ASSERT_TRUE(is_left) << "slot " << first;
+    }
+}
+
 TEST(Booking, EndsWhenItsClientSaysSoOrFallsSilent) {
     Booking booking{bystander};
     booking.hear(start, client, host);
     booking.hear(start, host, no_node);
     EXPECT_TRUE(booking.stands(start + 1s));
-    EXPECT_EQ(slots_for(SlotUse::as_usual, booking, start + 2s), 24);
+    EXPECT_EQ(slots_for(SlotUse::as_usual, booking, start + 2s), 25);
     booking.hear(start, client, no_node);
     EXPECT_FALSE(booking.stands(start));
 }
