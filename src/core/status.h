@@ -35,6 +35,7 @@ struct PauseReport {
 
 struct NodeStatus {
     LogIndex first_index = 1;  // above 1 after a late start
+    bool is_late_start = false;  // also while first_index does not show it yet
     LogIndex delivered = 0;
     ViewNumber view = 0;
     std::uint32_t view_name = 0;  // a hash of all views so far
@@ -51,6 +52,7 @@ struct NodeStatus {
     std::optional<Duration> evidence_age;
     bool caught_up = false;          // as Node::is_caught_up()
     std::optional<Stamp> mesh_time;  // the present, while the node can trust it
+    std::optional<Stamp> last_leap;  // stamps before it may lie further apart than their moments did
     std::optional<Stamp> installed;  // when its data folder began, at the latest
     bool cut_off = false;
     bool disk_failing = false;

@@ -176,6 +176,13 @@ def test_an_old_register_revokes_nobody_by_name(revoke: Cli, lone_console: LiveN
     assert voided(lone_console) == [[3]]
 
 
+def test_nor_does_a_copy_though_the_mesh_has_heard_of_no_later_names(revoke: Cli, cli: Cli, tmp_path: Path) -> None:
+    (tmp_path / "roster.csv").write_text("id,role,name\n1,console,\n2,console,\n3,relay,gate\n")
+    cli("provision", "roster.csv", "--rename")
+    shutil.copytree(tmp_path / "bundles", tmp_path / "backup")
+    assert "give an id" in revoke("gate", "--register", "backup", code=2).stderr
+
+
 def test_a_revocation_that_the_mesh_has_lost_is_sent_again(revoke: Cli, lone_console: LiveNode, tmp_path: Path) -> None:
     console = lone_console
     console.stop()
@@ -416,6 +423,29 @@ def test_a_successor_is_not_installed_unasked_on_a_unit_with_a_longer_log(mesh: 
     assert "ENTRIES 2 TO 2 WOULD BE LOST" in install(console, code=1)
     console.data.rename(tmp_path / "given-up")
     install(console)
+
+
+def test_nor_on_one_with_a_shorter_log_of_another_history(lone_console: LiveNode, cli: Cli, tmp_path: Path) -> None:
+    console = lone_console
+    console.send(b"shared", wait="delivered")
+    old_mesh = console.status()["mesh"]
+    console.stop()
+    shutil.copytree(console.data, tmp_path / "backup")
+    console.start()
+    console.send(b"close", wait="delivered")
+    console.stop()
+    shutil.copytree(console.bundle, tmp_path / "unit/bundle")
+    console.data.rename(tmp_path / "unit/data")
+    shutil.copytree(tmp_path / "backup", console.data)
+    console.start()
+    for text in (b"open", b"sound"):
+        console.send(text, wait="delivered")
+    cli("successor", "nodes.csv", "--out", "heirs", "--data", console.data, "--abandon-mesh", old_mesh)
+
+    words = ("install", f"heirs/{console.id}", "--to", "unit/bundle")
+    assert "ANOTHER HISTORY" in cli(*words, code=1).stderr
+    (tmp_path / "heirs/inherited-log.jsonl").unlink()
+    assert "cannot tell" in cli(*words, code=2).stderr
 
 
 def test_the_key_does_not_change_while_a_unit_lacks_its_authority(make_mesh: Callable[..., LiveMesh], cli: Cli,
