@@ -98,6 +98,27 @@ TEST(CatchUp, ANodeServesAgainOnceTheViewThatLeftItBehindIsGone) {
     EXPECT_EQ(mesh.node(2).view.number, 3);
 }
 
+// A fork by old disks leaves the view numbers close. An order to go on does not.
+TEST(CatchUp, NodesThatRefuseAnotherHistoryDoNotHandItToAnEmptiedOne) {
+    for (const ViewNumber other : {ViewNumber{9}, go_on_view_step + 1}) {
+        for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+            RepairMesh mesh(12, 3, Seed{seed});
+            const std::size_t emptied = mesh.size() - 1;
+            mesh.set_hello_interval(2s);
+            mesh.node(0).view.number = other;
+            for (std::size_t place = 1; place < emptied; ++place) {
+                mesh.node(place).view.number = 3;
+                mesh.node(place).refuses_checkpoints = true;
+            }
+            mesh.set_deaf(emptied, true);
+            mesh.run_for(30s);
+            mesh.set_deaf(emptied, false);
+            mesh.run_for(90s);
+            EXPECT_EQ(mesh.node(emptied).view.number, 3) << "seed " << seed;
+        }
+    }
+}
+
 TEST(CatchUp, WorksAcrossASingleLink) {
     RepairMesh mesh(2, 1);
     const std::vector<Bytes> entries = log_of(100);
