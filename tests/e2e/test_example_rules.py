@@ -12,6 +12,7 @@ import urllib.parse
 from pathlib import Path
 
 import pytest
+from test_open_bugs import open_bug
 
 STATUS = {"node": 4, "name": "Ridge 4", "mesh": "m", "mesh_time": 10, "stamp_s": 1, "first_index": 1, "delivered": 1,
           "newest_index": 1, "entries_missing": 0, "caught_up": True, "checks_proofs": True, "pause": None,
