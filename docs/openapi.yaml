@@ -43,6 +43,7 @@ paths:
         - {name: limit, in: query, schema: {type: integer, minimum: 0, default: 100}}
         - {name: open, in: query, schema: {type: boolean}, description: Count only those that are unsettled or await a report.}
         - {name: follow, in: query, schema: {type: boolean}, description: Add a line for each change.}
+        - {name: retry_key, in: query, schema: {type: string}, description: "Only the command with this key, however old, if the console still lists it. Not with `open` or `follow`."}
       responses:
         "200":
           description: A command on each line
@@ -382,7 +383,7 @@ components:
         zones: {$ref: "#/components/schemas/Words"}
         latitude: {type: number, nullable: true}
         longitude: {type: number, nullable: true}
-        heard: {type: boolean, nullable: true, description: "It answered the last census; null if none has told in two minutes."}
+        heard: {type: boolean, nullable: true, description: "It answered the last census; null if that was called over two minutes ago, and ended over 40 s ago."}
         heard_age_s: {type: number, nullable: true, description: "The age of its last answer."}
         battery: {type: integer, nullable: true, description: "Per cent, to within 5 points."}
         state: {type: string, nullable: true}
