@@ -66,10 +66,16 @@ TEST(StrangerStory, NoAgeIsTooSmallAtANodeThatHearsEverythingLate) {
     EXPECT_FALSE(mesh.status(gate).caught_up);
 }
 
+struct ConsoleAbsence {
+    TrueTime from;
+    TrueTime until;
+    TrueTime commands_from = -20s;
+};
+
 // A restarted truck and a relay lag together. The relay then carries the truck's request to the mesh, and
 // the view that admits it is relayed to it late.
 // Gives the invariant that breaks, if any.
-std::string hear_of_admission_late(Role role, std::optional<TrueTime> console_returns = {}) {
+std::string hear_of_admission_late(Role role, std::optional<ConsoleAbsence> absence = {}) {
     constexpr Point far_off{10 * layout_range_m, 0};
     constexpr NodeId truck = node(2);
     const std::size_t size = role == Role::console ? 14 : 8;  // in the smaller, every node has a vote
@@ -85,10 +91,10 @@ std::string hear_of_admission_late(Role role, std::optional<TrueTime> console_re
               -30s);  // too late to get a vote
     add_fault(scenario, FaultKind::crash, {truck}, -15s, 60s);
     add_fault(scenario, FaultKind::crash, {carrier}, 10s, 60s);
-    if (console_returns) {
-        add_fault(scenario, FaultKind::crash, {node(1)}, 96s, *console_returns);
+    if (absence) {
+        add_fault(scenario, FaultKind::crash, {node(1)}, absence->from, absence->until);
     }
-    add_load(scenario, {node(1)}, 0.2, -20s, 200s);
+    add_load(scenario, {node(1)}, 0.2, absence ? absence->commands_from : -20s, 200s);
     Mesh mesh{scenario, {.spares = {{truck, far_off}}}};
     warm_up(mesh);
     mesh.run_for(91s);
@@ -125,7 +131,11 @@ TEST(StrangerStory, NorDoesAVoterThatHearsOfItsSeatLate) {
 }
 
 TEST(StrangerStory, NorIfNoConsoleIsOnForAWhile) {
-    EXPECT_EQ(hear_of_admission_late(Role::relay, 185s), "");
+    EXPECT_EQ(hear_of_admission_late(Role::relay, ConsoleAbsence{96s, 185s}), "");
+}
+
+TEST(StrangerStory, NorIfNoConsoleWasOnWhenItGotThatSeat) {
+    EXPECT_EQ(hear_of_admission_late(Role::relay, ConsoleAbsence{20s, 150s, 150s}), "");
 }
 
 // One node is cut off and one is frozen, while the rest count on: hours of ticks and batches, thousands of
