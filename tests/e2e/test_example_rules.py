@@ -222,12 +222,13 @@ def test_nor_does_an_open_that_waited_too_long_to_have_an_age(start_gate, node):
     assert "1/done?" in reports_of(node)
 
 
-@open_bug("the log does not show a leap of mesh time")
-def test_nor_does_an_open_whose_console_made_mesh_time_leap(start_gate, node):
-    leap, after_close = 1000, 12
+@pytest.mark.parametrize("after_close, is_obeyed", [(12, True), (90, False)])
+def test_nor_does_an_open_whose_console_made_mesh_time_leap(start_gate, node, after_close, is_obeyed):
+    leap = 1000
+    node.status.update(last_leap=leap + 2)
     node.log = [entry(1, "close", age_s=None), entry(2, "open", age_s=None, waited_s=80, stamp=leap + after_close)]
     start_gate().step()
-    assert "1/done?" in reports_of(node)
+    assert ("1/done?" in reports_of(node)) == is_obeyed
 
 
 @pytest.mark.parametrize("first, report", [("close", "1/done?"), ("open", "1/failed?reason=superseded&")])
@@ -468,6 +469,17 @@ def test_an_expiry_that_a_cut_off_node_never_judges_is_not_waited_for(
     assert reports_of(node) == reports
     step_after(gate, 82)
     assert reports_of(node) == (reports or ["2/failed?reason=too%20old&"])
+
+
+@open_bug("with no earlier entry to date it by, the gate cannot tell it from one that has expired")
+def test_a_close_that_has_an_hour_is_not_failed_for_a_minute_of_doubt(start_gate, node, step_after):
+    node.log = [entry(1, "close", catch_up=True, age_s=None, in_doubt=True, expires_after_s=3600)]
+    gate = doubt_expiries(node, start_gate())
+    for seconds in 0, 21, 82:
+        step_after(gate, seconds)
+    node.lacks_time, node.log[0]["age_s"] = False, 90
+    step_after(gate, 90)
+    assert reports_of(node) == ["1/done?"]
 
 
 @pytest.mark.parametrize("age_s, report", [(None, "2/done?"), (3700, "2/failed?reason=too%20old&")])
