@@ -30,7 +30,7 @@ Booked slots no longer count as losses.
 
 A host's neighbours that cannot hear its client know nothing of the booking, and lose most frames to the host's. That is loss and not silence, but repeats back off.
 On a ribbon of 24 with a refill at each end, all receipts for one command came within 10 s in 21 seeds of 24, and in 17, 20 and 39 s in the others, each well before the refill's end. With no refill they take 4 to 10 s.
-The ribbon's story first demanded all receipts in 25 s. One seed of twelve took 42 s with the fix, though the late node was sending. So that story now listens to the air. No cure for this tail was tried.
+The ribbon's story first demanded all receipts in 25 s. One seed of twelve took 42 s with the fix, though the late node was sending. So that story listens to the air, and its first form is `OpenBug.EveryNodeOfARibbonAnswersWhileAConsoleAndARelayRefill`, on one of the three seeds in 24 that now show it. No cure for this tail was tried.
 
 **Tests.** `Booking.LeavesEveryOwnerItsSlotAtLeastOnceInFourCycles`, `Scheduler.TheSlotsThatABookingLeavesAreSharedLikeAnyOthers`, and `BookingStory`.
 Without the fix its three stories fail on 10, 5 and 5 seeds of 12, and with it on none. The fault search still has no check for a silenced node.

@@ -1,5 +1,6 @@
 // A long refill books most of the air around it, and must silence nobody.
 #include "sim/stories.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -111,6 +112,16 @@ TEST_P(BookingStory, EveryNodeOfARibbonGetsToSpeakWhileAConsoleAndARelayRefill) 
     ribbon.mesh.run_for(15s);
     EXPECT_THAT(mute, IsEmpty());
     EXPECT_TRUE(ribbon.is_refilling(node(2)) && ribbon.is_refilling(relay));
+}
+
+TEST(OpenBug, EveryNodeOfARibbonAnswersWhileAConsoleAndARelayRefill) {
+    LongLog ribbon{ribbon_of(24), 7};
+    const NodeId relay = ribbon.last_without_a_vote();
+    ribbon.swap(node(2));
+    ribbon.swap(relay);
+    ribbon.mesh.run_for(10s);
+    const std::vector<NodeId> silent = ribbon.silent_for(25s);
+    expect_open_bug([&] { EXPECT_THAT(silent, IsEmpty()); });
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, BookingStory, testing::Range<std::uint64_t>(1, 5));
