@@ -7,7 +7,8 @@ The open bugs are the README's [known issues](../README.md#known-issues). These 
 - Voters behind a new relay cannot vote until it has run their errands.
 - Repeated short outages of a card during a rebuild. Errands during a mass refill, or across a fork.
 - The closing of connections at the limit of 960.
-- The fault search has no check for a silenced node.
+- The fault search has no check for a silenced node. The stories of `go-on` note the voters at 10 s, and on about one seed in seven the view changes just after. `Agreement::give_up_after` does not bring back forgotten copies, so it may wrongly report a command with no majority; seed 3 of those stories ends in "delivers past a gap" as the lost unit boots, which is not traced.
+- After a fork by old disks, a node passes on the first foreign checkpoint in each view. Two fixes now keep a refused one from emptied units, and one may be redundant.
 - After a power cut, a wiped voter counts as absent until its whole refill ends.
 - Under long collection waits, answers to NACKs cost twice as much, so a debt feeds itself. `NackTimer`'s 3 s and admission's 5 s take no account of that wait.
 - A field that leaps as it starts knows of no break, so `last_leap` and times of day miss that leap. Symbols of a checkpoint that is not yet whole are passed on before the order has judged it.
