@@ -468,6 +468,7 @@ components:
             count: {type: integer}
             last: {type: string}
             key: {type: integer, description: "The number of the mesh's key in use."}
+            key_name: {type: string, description: "Tells apart two keys of that number, as after `go-on`."}
             next_key: {type: integer, nullable: true, description: "That of a key that waits."}
             revoked: {type: boolean}
             carrying: {type: boolean, description: "This console is putting orders in the log."}

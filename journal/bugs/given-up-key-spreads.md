@@ -1,17 +1,24 @@
 # The key of a given-up revocation spread without its order
 
-**Found by** the tester of the fixes to histories. After `go-on`, one lost relay returned, and the survivors changed to its key with no order in their log. The revoked console was the only one on, so nobody logged the order again, and it said only `cut_off`. Revoked voters were shut out while they still had their seats.
+**Found by** the tester of the fixes to histories. After `go-on`, one lost relay returned, and the survivors changed to its key with no order in their log. Revoked voters were shut out while they still had their seats.
 
 **Cause.** An order names its history, and a key answer did not.
 
-**Fix.** The answer names its sender and view. A key from an earlier history is only borrowed, for one frame that asks its holder for its notices. The orders and pages are handed on to the consoles, and the key then changes as after any revocation.
+**The first fix, undone.** A node borrowed such a key to fetch its order and pages, and the consoles logged them again. A view with no source took it at once. The tester of the fixes to `go-on` broke that three ways, each with the register lost too and restored from a backup:
 
-**Rejected.** Refusing the key leaves the thief in, and an emptied unit that has taken it from a lost one would be deaf for good. Only listening under it cannot work: the lost unit lacks the time, so its frames pass for replays.
+- The pages had no wrap for relays that were added since. Six were shut out with no alarm, and where they held most seats the mesh stopped.
+- With the consoles signed off, the mesh took a given-up key 2, which readmitted a unit that the survivors had revoked. `revoke --new-key` then ended with 0 and changed nothing, since it compared numbers.
+- Emptied units took a lost relay's key 1, and never heard the mesh, whose key 1 was another.
 
-**Two wrong turns.** Nodes that had the pages switched at the lost unit's next frame, and then at another borrower's. So a frame moves the key only if it is of the node's own history, and its label shows that key.
+No node can tell whom old pages miss or admit. Only the register and a census can.
 
-**Cost.** A key answer is 3 to 10 bytes longer.
+**Fix.** A key belongs to a history. An answer names its sender's view, and a node takes no key from an earlier history. Borrowing and the handing on of pages are deleted.
+An emptied node has no history until it delivers, so it goes back to its bundle's key when it keeps hearing labels of a later history that it cannot open. A lost unit raises an alarm instead.
+`revoke` compares the key's name, and signs orders until its key's number passes the mesh's.
 
-**What stays.** A view with no source can log nothing, and takes the key at once: stranded relays would otherwise never hear that the mesh is split. The order then waits for the next console. This is also how it ends when the revoked console is the only one on, after it has logged its own order.
+**Cost.** A returning unit no longer restores a lost revocation: the operator runs `revoke`, as when none returns. An emptied unit beside a lost one joins 30 s later or more. A key answer is 1 to 8 bytes longer.
 
-**Tests.** `GivenUpKey.*` and `GivenUpKeyOfVoters.*`.
+**What stays.** If a needless `go-on` splits the mesh and the earlier side then changes its key, the sides cannot talk. A side that is paused or has no source raises the alarm, and one that works does not, since the labels could be another mesh's.
+Views in labels and answers are in the clear. A forged label can send a node that has yet to deliver back to its bundle's key. Whoever replays a wrap of a given-up key under a later view can still move a node to it, if its number is greater, until the next `revoke --new-key`.
+
+**Tests.** `GivenUpKey.*`, `TwoGivenUpKeys.*`, and `test_revoke_ends_well_only_on_its_own_key_and_not_on_another_with_as_great_a_number`.

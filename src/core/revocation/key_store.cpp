@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <ranges>
-
 #include "core/base/bits.h"
 #include "core/disk/records.h"
 #include "core/order/watermarks.h"
@@ -11,7 +9,15 @@
 
 namespace emberline {
 
+using namespace std::chrono_literals;
+
 namespace {
+
+// By then a node whose key is right has mostly seen its order work, so another mesh's labels do not move it.
+constexpr Duration other_history_borne = 30s;
+constexpr Duration other_history_remembered = 3min;
+// The label may have been a lie, and its neighbours' key the only one there is.
+constexpr Duration history_sought_for = 1min;
 
 constexpr const char* key_record = "authority/key";
 constexpr std::string_view page_prefix = "authority/page/";
@@ -22,17 +28,6 @@ std::string record_of(KeyNumber number, std::size_t page) {
 
 NoticeKey notice_key_of(std::size_t page) {
     return {.topic = Topic::key_page, .detail = page};
-}
-
-NoticeKey handed_on_key_of(KeyNumber number, std::size_t page) {
-    return {.topic = Topic::key_page, .detail = std::uint64_t{number} << 8 * sizeof(KeyNumber) | page};
-}
-
-// The notices that hand on pages of keys up to that one.
-auto handed_on_in(const GossipStore& gossip_store, KeyNumber through) {
-    return std::ranges::subrange(
-        gossip_store.notices().lower_bound(handed_on_key_of(1, 0)),
-        gossip_store.notices().upper_bound(handed_on_key_of(through, key_pages_max)));
 }
 
 }  // namespace
@@ -103,47 +98,19 @@ bool KeyStore::keep(const KeyPage& page, ByteView signed_page) {
 }
 
 void KeyStore::add_page(const KeyPage& page, ByteView signed_page) {
-    if (keep(page, signed_page)) {
+    // Its log may still be filling with what was given up.
+    const bool is_leaving = sought_ && is_left_behind(view_, sought_->view) && page.number > number();
+    if (!(is_leaving && is_provisional_) && keep(page, signed_page)) {
         writes_.put(record_of(page.number, page.page), {signed_page.begin(), signed_page.end()});
     }
 }
 
 void KeyStore::hear(const Notice& notice) {
     const std::optional<KeyPage> page = read_order_as<KeyPage>(notice.body);
-    if (!config_.credentials || !page || notice.version != page->number) {
-        return;
-    }
-    if (page->number == number() && notice.key == notice_key_of(page->page)) {
+    if (config_.credentials && page && page->number == number() && notice.version == number() &&
+        notice.key == notice_key_of(page->page)) {
         add_page(*page, notice.body);
-    } else if (page->number > number()) {
-        hand_on(*page, notice.body);
     }
-}
-
-void KeyStore::hand_on(const KeyPage& page, const Bytes& signed_page) {
-    const NoticeKey key = handed_on_key_of(page.number, page.page);
-    const auto held = gossip_store_.notices().find(key);
-    if ((held == gossip_store_.notices().end() || held->second.body < signed_page) &&
-        is_order_of(config_.credentials.value().authority, signed_page)) {
-        gossip_store_.post({key, page.number, signed_page});
-        news_ = true;
-    }
-}
-
-std::vector<Bytes> KeyStore::handed_on() const {
-    std::vector<Bytes> pages;
-    for (const auto& [key, notice] : handed_on_in(gossip_store_, ~KeyNumber{0})) {
-        pages.push_back(notice.body);
-    }
-    return pages;
-}
-
-bool KeyStore::doubts_keys_of(ViewNumber view) const {
-    return is_left_behind(view, history_);
-}
-
-bool KeyStore::borrow(KeyNumber later, const KeyWrap& wrap) {
-    return !next_ && unwrap(later, wrap);
 }
 
 void KeyStore::switch_to_next() {
@@ -174,20 +141,64 @@ void KeyStore::switch_to(KeyNumber later) {
     record.raw(wrap_key(config_.credentials.value().own, later, keys().at(later)));
     key_write_ = writes_.put(key_record, std::move(record).take());
 
-    for (; !pages_.empty() && pages_.begin()->first < later; pages_.erase(pages_.begin())) {
+    drop_pages_before(later);
+    for (const auto& [page, bytes] : pages_[later].signed_pages) {
+        gossip_store_.post({notice_key_of(page), later, bytes});
+    }
+    next_ = next_ > later ? next_ : std::nullopt;
+    heard_of_later_key_.reset();
+    other_history_.reset();
+    news_ = true;
+}
+
+void KeyStore::drop_pages_before(KeyNumber limit) {
+    for (; !pages_.empty() && pages_.begin()->first < limit; pages_.erase(pages_.begin())) {
         for (const auto& [page, bytes] : pages_.begin()->second.signed_pages) {
             writes_.erase(record_of(pages_.begin()->first, page));
             gossip_store_.retire(notice_key_of(page));
         }
     }
-    for (const auto& [page, bytes] : pages_[later].signed_pages) {
-        gossip_store_.post({notice_key_of(page), later, bytes});
+}
+
+void KeyStore::follow_view(ViewNumber view, bool is_provisional) {
+    if (are_of_two_histories(std::exchange(view_, view), view)) {
+        other_history_.reset();
     }
-    while (!handed_on_in(gossip_store_, later).empty()) {
-        gossip_store_.retire(NoticeKey{handed_on_in(gossip_store_, later).front().first});
+    is_provisional_ = is_provisional;
+}
+
+bool KeyStore::doubts_keys_of(Instant now, ViewNumber view) const {
+    return is_left_behind(view, view_) ||
+           (sought_ && now < sought_->until && is_left_behind(view, sought_->view));
+}
+
+void KeyStore::hear_unopened(Instant now, ViewNumber view, KeyNumber theirs) {
+    const bool is_later = is_left_behind(view_, view);
+    // The earlier history is given the later one's key, if that has the greater number.
+    if (!are_of_two_histories(view, view_) || (is_later ? theirs > number() : theirs < number())) {
+        return;
     }
-    next_ = next_ > later ? next_ : std::nullopt;
-    heard_of_later_key_.reset();
+    const bool goes_on = other_history_ && now < other_history_->last + other_history_remembered;
+    other_history_ = {goes_on ? other_history_->first : now, now};
+    if (is_later && is_provisional_ && number() > config_.orders.key_number && hears_other_history(now)) {
+        sought_ = {view, now + history_sought_for};
+        go_back();
+    }
+}
+
+bool KeyStore::hears_other_history(Instant now) const {
+    return other_history_ && other_history_->last - other_history_->first >= other_history_borne &&
+           now < other_history_->last + other_history_remembered;
+}
+
+// That leaves it as it was when it started empty.
+void KeyStore::go_back() {
+    take_keys_of(config_);
+    saved_before_ = number();
+    writes_.erase(key_record);
+    drop_pages_before(~KeyNumber{0});
+    next_.reset();
+    other_history_.reset();
     news_ = true;
 }
 

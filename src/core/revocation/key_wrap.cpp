@@ -36,6 +36,10 @@ Bytes run_key_wrap(const NodeKey& holder, KeyNumber number, ByteView input, bool
 
 }  // namespace
 
+KeyName name_of_key(const MeshKey& key) {
+    return derive_key<KeyName>(key, "name");
+}
+
 KeyWrap wrap_key(const NodeKey& holder, KeyNumber number, const MeshKey& key) {
     const Bytes output = run_key_wrap(holder, number, key, true);
     KeyWrap wrap{};

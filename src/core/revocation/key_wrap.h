@@ -7,6 +7,10 @@
 
 namespace emberline {
 
+// It tells apart two histories' keys of one number, and gives neither away.
+using KeyName = std::array<std::uint8_t, 8>;
+[[nodiscard]] KeyName name_of_key(const MeshKey& key);
+
 [[nodiscard]] KeyWrap wrap_key(const NodeKey& holder, KeyNumber number, const MeshKey& key);
 // Nothing if it was made for another holder or number.
 [[nodiscard]] std::optional<MeshKey> unwrap_key(const NodeKey& holder, KeyNumber number, const KeyWrap& wrap);

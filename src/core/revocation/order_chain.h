@@ -35,7 +35,6 @@ public:
 
     [[nodiscard]] const std::vector<Link>& links() const { return links_; }
     [[nodiscard]] OrderNumber count() const { return static_cast<OrderNumber>(links_.size()); }
-    [[nodiscard]] ViewNumber history() const { return history_; }
     // All zeros if there is no such order yet.
     [[nodiscard]] OrderName name_of(OrderNumber number) const;
     [[nodiscard]] std::vector<Bytes> signed_orders() const;

@@ -17,10 +17,6 @@ constexpr Duration look_gap = 1s;
 constexpr Duration later_key_remembered = 2min;
 constexpr const char* before_proofs_record = "authority/before-proofs";
 
-bool is_a_node(NodeId node) {
-    return node != no_node;
-}
-
 }  // namespace
 
 Revocation::Revocation(const NodeConfig& config, const Records& records, WriteQueue& writes,
@@ -107,9 +103,7 @@ void Revocation::step(Instant now, Order& order) {
     if (has_news()) {
         follow_news(now, order);
     }
-    // With no source, nobody could put a key's pages in the log again.
-    const bool can_log = std::ranges::any_of(order.membership().source_indexes, is_a_node);
-    keys_.doubt_keys_before(can_log ? chain_.history() : 0);
+    keys_.follow_view(order.membership().number, order.is_provisional());
     // Damage may have taken the order, which says who must leave first.
     const bool changes_key = next_key_since_ && keys_.next() <= chain_.count();
     if (changes_key) {
@@ -136,11 +130,8 @@ void Revocation::follow_news(Instant now, Order& order) {
     if (courier_ && is_revoked_) {
         courier_->give_up();
         order.sign_off();
-    } else if (courier_) {
-        if (const Bytes* const handed_on = chain_.handed_on()) {
-            courier_->add({handed_on, 1});
-        }
-        courier_->add(keys_.handed_on());
+    } else if (const Bytes* const handed_on = chain_.handed_on(); courier_ && handed_on != nullptr) {
+        courier_->add({handed_on, 1});
     }
     // Not before the wraps are in: a replacement has the old unit's id, and may be the one that carries them.
     leaving_ = chain_.voided(keys_.number(), keys_.next().value_or(0));
@@ -189,7 +180,8 @@ void Revocation::step_key_change(Instant now, Order& order) {
         keys_.switch_to_next();
     } else if (std::exchange(pulsed_view_, view.number) != view.number) {
         order.await_pulse(view.start + 1);
-        const auto first = std::ranges::find_if(view.source_indexes, is_a_node);
+        const auto first =
+            std::ranges::find_if(view.source_indexes, [](NodeId node) { return node != no_node; });
         if (first != view.source_indexes.end() && *first == config_.id) {
             order.pulse();
         }
@@ -205,11 +197,13 @@ RevocationStatus Revocation::status(Instant now) const {
     return {.orders = chain_.count(),
             .last_order = chain_.name_of(chain_.count()),
             .key = keys_.saved_number(),
+            .key_name = name_of_key(keys_.keys().begin()->second),
             .next_key = keys_.next(),
             .is_revoked = is_revoked_,
             .is_disowned = is_disowned_,
             .revoked_for = is_revoked_ ? now - revoked_since_ : Duration{},
             .is_left_behind = heard && now < *heard + later_key_remembered,
+            .hears_other_history = keys_.hears_other_history(now),
             .is_carrying = courier_ && courier_->is_busy()};
 }
 

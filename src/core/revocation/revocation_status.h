@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/revocation/key_wrap.h"
 #include "core/revocation/signed_order.h"
 
 namespace emberline {
@@ -7,13 +8,15 @@ namespace emberline {
 struct RevocationStatus {
     OrderNumber orders = 0;  // in force
     OrderName last_order{};
-    KeyNumber key = 0;                  // in use
+    KeyNumber key = 0;  // in use
+    KeyName key_name{};
     std::optional<KeyNumber> next_key;  // it has all its wraps, and waits for the revoked to leave the view
     bool is_revoked = false;            // this node's own bundle
     bool is_disowned = false;           // and that is because it came from an old copy of the register
     Duration revoked_for{};
-    bool is_left_behind = false;  // it has lately heard of a later key, and has been given none
-    bool is_carrying = false;     // orders to the log
+    bool is_left_behind = false;       // it has lately heard of a later key, and has been given none
+    bool hears_other_history = false;  // under a key that it will not be given
+    bool is_carrying = false;          // orders to the log
 };
 
 }  // namespace emberline

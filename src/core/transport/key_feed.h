@@ -9,9 +9,7 @@ namespace emberline {
 // The mesh's keys, as a transport sees them. This one has only those of the bundle.
 class KeyFeed {
 public:
-    explicit KeyFeed(const NodeConfig& config) : keys_(config.orders.later_keys) {
-        keys_[config.orders.key_number] = config.key;
-    }
+    explicit KeyFeed(const NodeConfig& config) { take_keys_of(config); }
     virtual ~KeyFeed() = default;
 
     // Frames are sealed under the first, and opened under any. They change only before an on_change().
@@ -25,13 +23,17 @@ public:
     // It is addressed to this node, and came in the clear too.
     virtual void hear_wrap(Instant /*now*/, KeyNumber /*number*/, const KeyWrap& /*wrap*/) {}
     // Whether a node in that view may have its key by an order that this node's history has given up.
-    [[nodiscard]] virtual bool doubts_keys_of(ViewNumber /*view*/) const { return false; }
-    // Takes such a key only to talk to that node. False if it is of no use.
-    virtual bool borrow(KeyNumber /*number*/, const KeyWrap& /*wrap*/) { return false; }
+    [[nodiscard]] virtual bool doubts_keys_of(Instant /*now*/, ViewNumber /*view*/) const { return false; }
+    // The label of a frame that did not open. It may take this node back to its bundle's key.
+    virtual void hear_unopened(Instant /*now*/, ViewNumber /*view*/, KeyNumber /*number*/) {}
     // The key in use, for that node. Nothing for a revoked one.
     [[nodiscard]] virtual std::optional<KeyWrap> wrap_for(NodeId /*node*/) const { return std::nullopt; }
 
 protected:
+    void take_keys_of(const NodeConfig& config) {
+        keys_ = config.orders.later_keys;
+        keys_[config.orders.key_number] = config.key;
+    }
     // It replaces the bundle's key of that number, which may be of an order that the mesh never took.
     void add_key(KeyNumber number, const MeshKey& key) { keys_[number] = key; }
     void forget_before(KeyNumber number) { keys_.erase(keys_.begin(), keys_.lower_bound(number)); }

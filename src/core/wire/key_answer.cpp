@@ -22,7 +22,6 @@ Bytes write_key_answer(const KeyAnswer& answer) {
         out.bits(static_cast<std::uint64_t>(node), node_bits);
         out.raw(wrap);
     }
-    out.bits(static_cast<std::uint64_t>(answer.sender), node_bits);
     out.number(answer.view);
     return std::move(out).take();
 }
@@ -37,7 +36,6 @@ std::optional<KeyAnswer> read_key_answer(ByteView frame) {
         KeyWrap& wrap = answer.wraps[static_cast<NodeId>(in.bits(node_bits))];
         std::ranges::copy(in.raw(wrap.size()), wrap.begin());
     }
-    answer.sender = static_cast<NodeId>(in.bits(node_bits));
     answer.view = static_cast<ViewNumber>(in.number_up_to(~ViewNumber{0}));
     return in.ok() ? std::optional{std::move(answer)} : std::nullopt;
 }

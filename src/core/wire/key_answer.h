@@ -13,8 +13,7 @@ inline constexpr std::size_t key_answer_wraps_max = 4;
 struct KeyAnswer {
     KeyNumber number = 0;
     std::map<NodeId, KeyWrap> wraps;  // 1 to key_answer_wraps_max
-    NodeId sender{};
-    ViewNumber view = 0;  // the sender's
+    ViewNumber view = 0;              // the sender's
     bool operator==(const KeyAnswer&) const = default;
 };
 

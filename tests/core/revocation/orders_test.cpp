@@ -245,7 +245,7 @@ TEST(KeyNumber, CostsAFullLabelNothingAtFirstAndAnyFits) {
     };
     EXPECT_EQ(label_of(200, 0).bytes, 17);
     EXPECT_EQ(label_of(~ViewNumber{0}, ~KeyNumber{0}).origin.key, ~KeyNumber{0});
-    const KeyAnswer answer{~KeyNumber{0}, {{console, {1}}, {relay, {2}}}, relay, ~ViewNumber{0}};
+    const KeyAnswer answer{~KeyNumber{0}, {{console, {1}}, {relay, {2}}}, ~ViewNumber{0}};
     EXPECT_EQ(read_key_answer(write_key_answer(answer)), answer);
     EXPECT_FALSE(read_label(write_key_answer(answer)));
 }

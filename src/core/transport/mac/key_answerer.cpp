@@ -2,7 +2,6 @@
 
 #include "core/base/deadline.h"
 #include "core/base/formats.h"
-#include "core/transport/sync/anti_entropy.h"
 
 namespace emberline {
 
@@ -49,15 +48,27 @@ void KeyAnswerer::hear_unopened(Instant now, ByteView frame) {
     if (label->form != LabelForm::full || label->version != wire_format_version) {
         return;
     }
+    const KeyNumber before = keys_.number();
+    keys_.hear_unopened(now, label->origin.view, label->origin.key);
+    if (keys_.number() != before) {
+        announce_change(now);
+    }
     if (label->origin.key < keys_.number()) {
         hear_older(now, label->origin.node);
-    } else if (label->origin.key > keys_.number()) {
+    } else if (label->origin.key > keys_.number() && !keys_.doubts_keys_of(now, label->origin.view)) {
         keys_.hear_of_later_key(now);
         if (now >= asking_.next()) {
             asking_.spend(now);
             presence_.hurry_hello(now);
         }
     }
+}
+
+// Those under the new key must learn its boot, and those under the old one that there is news.
+void KeyAnswerer::announce_change(Instant now) {
+    presence_.on_discord(now, Discord::leap);
+    presence_.hurry_hello(now);
+    asking_ = {};
 }
 
 void KeyAnswerer::hear_older(Instant now, NodeId sender) {
@@ -73,19 +84,14 @@ void KeyAnswerer::hear_older(Instant now, NodeId sender) {
 }
 
 void KeyAnswerer::hear_answer(Instant now, const KeyAnswer& answer) {
+    if (keys_.doubts_keys_of(now, answer.view)) {
+        return;
+    }
     for (const auto& [node, wrap] : answer.wraps) {
-        if (node == self_ && keys_.doubts_keys_of(answer.view)) {
-            if (keys_.borrow(answer.number, wrap) && now >= borrowing_.next()) {
-                lender_ = {answer.sender, answer.number};
-            }
-        } else if (const KeyNumber before = keys_.number(); node == self_) {
+        if (const KeyNumber before = keys_.number(); node == self_) {
             keys_.hear_wrap(now, answer.number, wrap);
             if (keys_.number() > before) {
-                // Those under the new key must learn its boot, and those under the old one that there is
-                // news.
-                presence_.on_discord(now, Discord::leap);
-                presence_.hurry_hello(now);
-                asking_ = {};
+                announce_change(now);
             }
         } else if (const auto asker = askers_.find(node);
                    asker != askers_.end() && answer.number == keys_.number() && asker->second.answer_at &&
@@ -109,9 +115,6 @@ std::optional<Slot> KeyAnswerer::borrows_at(Instant now, Slot /*first*/) const {
 }
 
 std::optional<Bid> KeyAnswerer::offer(const Turn& turn) {
-    if (lender_ && turn.is_own() && keys_.keys().contains(lender_->key)) {
-        return Bid{priority::hello, [this, &turn] { return ask_lender(turn); }};
-    }
     const auto is_ripe = [&](const auto& asker) {
         return is_due(turn.now, asker.second.answer_at) && is_owed(turn.now, asker);
     };
@@ -127,7 +130,7 @@ std::optional<Bid> KeyAnswerer::offer(const Turn& turn) {
 }
 
 Send KeyAnswerer::answer(const Turn& turn) {
-    KeyAnswer answer{.number = keys_.number(), .sender = self_, .view = frames_.origin_at(turn.slot).view};
+    KeyAnswer answer{.number = keys_.number(), .view = frames_.origin_at(turn.slot).view};
     for (auto& asker : askers_) {
         if (answer.wraps.size() < key_answer_wraps_max && is_owed(turn.now, asker)) {
             answer.wraps[asker.first] = keys_.wrap_for(asker.first).value();
@@ -141,16 +144,6 @@ Send KeyAnswerer::answer(const Turn& turn) {
     Send send{link_.in_the_clear(turn.slot, write_key_answer(answer)), Purpose::hello};
     send.transmission.only_if_clear = !turn.is_own();
     return send;
-}
-
-// Its label also gives the lender the time, without which nobody believes its frames.
-Send KeyAnswerer::ask_lender(const Turn& turn) {
-    const Lender lender = std::exchange(lender_, std::nullopt).value();
-    borrowing_.spend(turn.now);
-    BitWriter out = frames_.begin({FrameKind::repair});
-    ask_for_all_notices(out, lender.node);
-    return {link_.seal(frames_.origin_at(turn.slot), 0, out.bytes(), true, false, lender.key),
-            Purpose::notice};
 }
 
 }  // namespace emberline

@@ -9,7 +9,6 @@ namespace emberline {
 
 // Brings a node that missed a change of key back. Its hellos show the old number, and a neighbour answers
 // with its wrap. All that it goes by is in the clear, so whatever it sends is held to a falling rate.
-// A key from a history that was given up is only borrowed, to ask its holder for the orders and pages.
 class KeyAnswerer final : public Sender {
 public:
     KeyAnswerer(const TransportContext& context, FrameWriter& frames, Presence& presence);
@@ -38,16 +37,11 @@ private:
         Pace pace;
     };
 
-    struct Lender {
-        NodeId node{};
-        KeyNumber key = 0;
-    };
-
+    void announce_change(Instant now);
     void hear_older(Instant now, NodeId sender);
     void hear_answer(Instant now, const KeyAnswer& answer);
     [[nodiscard]] bool is_owed(Instant now, const std::pair<const NodeId, Asker>& asker) const;
     [[nodiscard]] Send answer(const Turn& turn);
-    [[nodiscard]] Send ask_lender(const Turn& turn);
 
     NodeId self_;
     FrameWriter& frames_;
@@ -58,8 +52,6 @@ private:
     std::map<NodeId, Asker> askers_;
     Instant next_answer_ = Instant::min();
     Pace asking_;
-    std::optional<Lender> lender_;  // still to be asked
-    Pace borrowing_;
 };
 
 }  // namespace emberline

@@ -14,15 +14,15 @@ public:
 
     [[nodiscard]] KeyFeed& feed() { return feed_; }
     [[nodiscard]] KeyNumber number() const { return feed_.number(); }
-    [[nodiscard]] Bytes seal(KeyNumber key, const Origin& origin, LabelForm form, ByteView body) {
-        return cipher_of(feed_.keys().at(key)).seal(origin, form, body);
+    [[nodiscard]] Bytes seal(const Origin& origin, LabelForm form, ByteView body) {
+        return cipher_of(*feed_.keys().begin()).seal(origin, form, body);
     }
     // As FrameCipher's. A frame that opens under a later key ends the use of those before it, unless
-    // its sender has only borrowed that key, or may have it from a history that was given up.
+    // its sender may have that key from a history that was given up.
     [[nodiscard]] bool open(const Reception& reception, const Label& label, Bytes& body);
 
 private:
-    [[nodiscard]] FrameCipher& cipher_of(const MeshKey& key);
+    [[nodiscard]] FrameCipher& cipher_of(const MeshKeys::value_type& key);
 
     std::unique_ptr<KeyFeed> of_bundle_;
     KeyFeed& feed_;

@@ -53,24 +53,7 @@ struct Page {
     [[nodiscard]] bool covers(BlobId id) const { return id % count == number; }
 };
 
-void write_inventory(BitWriter& out, NodeId named, Page page, std::uint64_t salt,
-                     std::span<const BlobId> ids) {
-    write_kind(out, PacketKind::inventory);
-    out.bits(static_cast<std::uint64_t>(named), node_bits);
-    out.number(page.count - 1);
-    out.number(page.number);
-    out.bits(salt, salt_bits);
-    out.number(ids.size());
-    for (const BlobId id : ids) {
-        out.bits(tag_of(id, salt), tag_bits);
-    }
-}
-
 }  // namespace
-
-void ask_for_all_notices(BitWriter& out, NodeId neighbour) {
-    write_inventory(out, neighbour, {}, 0, {});
-}
 
 void AntiEntropy::follow(Instant now, const PeerSummary& ours) {
     if (ours.committed_messages != ours_.committed_messages) {
@@ -208,7 +191,17 @@ void AntiEntropy::compose(Instant now, BitWriter& out) {
     std::erase_if(ids, [&](BlobId id) { return !page.covers(id); });
     ids.resize(std::min(ids.size(), tags_per_page_max));
     const std::uint64_t salt = random_.next() >> (64 - salt_bits);
-    write_inventory(out, pressing == disputes_.end() ? no_node : pressing->neighbour, page, salt, ids);
+
+    write_kind(out, PacketKind::inventory);
+    out.bits(static_cast<std::uint64_t>(pressing == disputes_.end() ? no_node : pressing->neighbour),
+             node_bits);
+    out.number(page.count - 1);
+    out.number(page.number);
+    out.bits(salt, salt_bits);
+    out.number(ids.size());
+    for (const BlobId id : ids) {
+        out.bits(tag_of(id, salt), tag_bits);
+    }
     if (next_page_ == 0) {
         count_try(now);
     }

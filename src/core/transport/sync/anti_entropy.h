@@ -62,7 +62,4 @@ private:
     std::size_t next_page_ = 0;  // nonzero while a long inventory is under way
 };
 
-// Writes a repair packet that lists no notice as known.
-void ask_for_all_notices(BitWriter& out, NodeId neighbour);
-
 }  // namespace emberline
