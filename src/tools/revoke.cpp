@@ -2,6 +2,7 @@
 
 #include "bundle/secrets.h"
 #include "cli/frame/wording.h"
+#include "core/revocation/key_wrap.h"
 #include "field/provision.h"
 #include "field/unfinished_note.h"
 #include "table/text.h"
@@ -82,6 +83,21 @@ bool has_order(const OrderHistory& history, const std::string& name) {
                                [&](const Bytes& order) { return key_to_hex(name_of_order(order)) == name; });
 }
 
+// After `go-on`, a key of that number or a greater one may be of an order that was given up. An earlier
+// release gives no name.
+bool uses_newest_key(const OrderHistory& history, const nlohmann::json& orders) {
+    if (orders.at("key") != newest_key(history)) {
+        return false;
+    }
+    return history.keys.empty() || !orders.contains("key_name") ||
+           orders.at("key_name") == key_to_hex(name_of_key(history.keys.rbegin()->second));
+}
+
+// Nodes take only a key with a greater number than theirs.
+bool is_newest_key_too_low(const OrderHistory& history, const nlohmann::json& orders) {
+    return orders.at("key") >= newest_key(history) && !uses_newest_key(history, orders);
+}
+
 // As after `go-on` without the only nodes that had it. Its pages are gone, so it takes a new key.
 bool has_lost_key(const OrderHistory& history, const nlohmann::json& status) {
     const nlohmann::json& orders = status.at("orders");
@@ -93,7 +109,8 @@ bool has_lost_key(const OrderHistory& history, const nlohmann::json& status) {
 Register sign(const RevokeOptions& options, const OrderDesk& desk, const std::vector<NodeId>& nodes) {
     const RegisterLock lock{options.desk.folder};
     Register known = lock.read();
-    require_current_register(known.history, desk.status().at("orders"));
+    const nlohmann::json& orders = desk.status().at("orders");
+    require_current_register(known.history, orders);
 
     const UnfinishedNote unfinished{options.desk.folder, "revoke"};
     const nlohmann::json note = unfinished.read();
@@ -108,9 +125,14 @@ Register sign(const RevokeOptions& options, const OrderDesk& desk, const std::ve
                          [&](NodeId node) { return begun.insert(node).second; });
     // A key that was begun before more units were registered has no wraps for those.
     const bool has_begun_key = is_repeat && note.value("new_key_for", std::size_t{0}) == known.roles.size();
-    change.new_key = (options.new_key && !has_begun_key) || has_lost_key(known.history, desk.status());
+    change.new_key = (options.new_key && !has_begun_key) || has_lost_key(known.history, desk.status()) ||
+                     is_newest_key_too_low(known.history, orders);
     if (change.new_key || !change.revoked.empty()) {
         order_change(change, known.authority.value(), known.roles, known.history);
+        while (is_newest_key_too_low(known.history, orders)) {
+            order_change({.new_key = true, .salt = fresh_number()}, known.authority.value(), known.roles,
+                         known.history);
+        }
         std::erase_if(known.may_be_replaced,
                       [&](NodeId node) { return std::ranges::count(nodes, node) > 0; });
         // It counts only once the register has its order.
@@ -241,8 +263,7 @@ bool see_through(const RevokeOptions& options, OrderDesk& desk, OrderHistory& hi
         history = std::move(present);
         const nlohmann::json& orders = desk.status().at("orders");
         require_current_register(history, orders);
-        if (orders.at("count") == history.orders.size() &&
-            (!with_key || orders.at("key") >= newest_key(history))) {
+        if (orders.at("count") == history.orders.size() && (!with_key || uses_newest_key(history, orders))) {
             return true;
         }
         history.confirmed = std::min(history.confirmed, orders.at("count").get<OrderNumber>());
@@ -344,7 +365,7 @@ ExitCode revoke(const RevokeOptions& options, Output& output) {
     }
     bool is_through = see_through(options, desk, history, false, output);
     std::string obstacle;
-    if (is_through && desk.status().at("orders").at("key") < newest_key(history)) {
+    if (is_through && !uses_newest_key(history, desk.status().at("orders"))) {
         obstacle = prepare_key(options, desk, output);
         is_through = obstacle.empty() && see_through(options, desk, history, true, output);
     }

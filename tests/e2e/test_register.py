@@ -511,3 +511,16 @@ def test_a_revocation_first_takes_the_last_sound_copy_of_an_entry(make_mesh: Cal
     cli("revoke", stolen.id, "--data", console.data, "--timeout", PATIENCE_S)
     stolen.kill()
     assert b"the only copy" in console.call("GET", "/v1/log", limit=1, **{"from": index}).body
+
+
+@pytest.mark.parametrize("number", [2, 3])  # the revocation is order 2
+def test_revoke_ends_well_only_on_its_own_key_and_not_on_another_with_as_great_a_number(
+        revoke: Cli, lone_console: LiveNode, number: int) -> None:
+    """The console is as a survivor of `go-on` that had got a key, whose order was then given up."""
+    lone_console.stop()
+    orders = {"count": 0, "own_since": 0, "key_number": number, "later_keys": [], "open": []}
+    edit_document(lone_console.bundle / "node.json", lambda document: document.update(orders=orders))
+    lone_console.start()
+    assert lone_console.status()["orders"]["key"] == number
+    revoke(3)
+    assert lone_console.status()["orders"]["key"] > number
