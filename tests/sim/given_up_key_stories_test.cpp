@@ -126,6 +126,20 @@ TEST_F(GivenUpKey, AnEmptiedUnitLeavesItForAnotherOfTheSameNumberEvenAfterAResta
     expect_to_join(lost[1]);
 }
 
+// Their first frames are refused as of the past, which is no sign of another key.
+TEST_F(GivenUpKey, UnitsThatStartEmptyWhileNoConsoleIsOnRaiseNoAlarm) {
+    mesh.call(node(1), [](Node& console, Instant now) { console.sign_off(now); });
+    mesh.run_for(20s);
+    for (const NodeId emptied : lost) {
+        mesh.act(ActionKind::wipe_disk, emptied);
+        mesh.boot(emptied);
+        mesh.run_for(40s);
+    }
+    for (const NodeId one : mesh.running()) {
+        ASSERT_THAT(mesh.status(one).alarms, IsEmpty());
+    }
+}
+
 class TwoGivenUpKeys : public GivenUpKey {
 protected:
     [[nodiscard]] KeyNumber keys_given_up() const override { return 2; }

@@ -48,11 +48,6 @@ void KeyAnswerer::hear_unopened(Instant now, ByteView frame) {
     if (label->form != LabelForm::full || label->version != wire_format_version) {
         return;
     }
-    const KeyNumber before = keys_.number();
-    keys_.hear_unopened(now, label->origin.view, label->origin.key);
-    if (keys_.number() != before) {
-        announce_change(now);
-    }
     if (label->origin.key < keys_.number()) {
         hear_older(now, label->origin.node);
     } else if (label->origin.key > keys_.number() && !keys_.doubts_keys_of(now, label->origin.view)) {
@@ -62,13 +57,6 @@ void KeyAnswerer::hear_unopened(Instant now, ByteView frame) {
             presence_.hurry_hello(now);
         }
     }
-}
-
-// Those under the new key must learn its boot, and those under the old one that there is news.
-void KeyAnswerer::announce_change(Instant now) {
-    presence_.on_discord(now, Discord::leap);
-    presence_.hurry_hello(now);
-    asking_ = {};
 }
 
 void KeyAnswerer::hear_older(Instant now, NodeId sender) {
@@ -91,7 +79,11 @@ void KeyAnswerer::hear_answer(Instant now, const KeyAnswer& answer) {
         if (const KeyNumber before = keys_.number(); node == self_) {
             keys_.hear_wrap(now, answer.number, wrap);
             if (keys_.number() > before) {
-                announce_change(now);
+                // Those under the new key must learn its boot, and those under the old one that there is
+                // news.
+                presence_.on_discord(now, Discord::leap);
+                presence_.hurry_hello(now);
+                asking_ = {};
             }
         } else if (const auto asker = askers_.find(node);
                    asker != askers_.end() && answer.number == keys_.number() && asker->second.answer_at &&

@@ -37,7 +37,6 @@ private:
         Pace pace;
     };
 
-    void announce_change(Instant now);
     void hear_older(Instant now, NodeId sender);
     void hear_answer(Instant now, const KeyAnswer& answer);
     [[nodiscard]] bool is_owed(Instant now, const std::pair<const NodeId, Asker>& asker) const;
