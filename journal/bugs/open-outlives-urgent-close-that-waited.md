@@ -4,9 +4,9 @@
 
 **Cause.** An urgent command that had expired on arrival cancelled nothing, lest an old one cancel a new one.
 
-**Fix.** It overtakes like any other if a command for its targets is as old as its own wait.
+**Fix.** It overtakes the commands that are as old as its own wait. If it is to a zone and there is such a command, its mark goes on all that are queued.
 
-**A wrong turn.** At first the exception was simply deleted. The tester of the tools' fixes then had a dead "open" from the broker cancel the operator's fresh "close", so that neither went.
+**A wrong turn.** At first the exception was simply deleted. The tester of the tools' fixes then had a dead "open" from the broker cancel the operator's fresh "close", so that neither went. The next form spared all or none, and the tester of the last fixes undid that with an older command to another zone.
 
 **Still open.** An urgent command that has waited, and not expired, can cancel a newer one. MQTT dates no message, so the console cannot tell which of the two was given first.
 To spare the routine one would let a truly older one follow, and to send it first ends in the same position of the gate, with nobody told. So it cancels, and says so.

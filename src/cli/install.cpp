@@ -34,7 +34,7 @@ void require_no_lost_entries(const InstallOptions& options, Output& output) {
         last = log.delivered();
         if (const LogIndex shared = std::min(last, inherited); shared >= log.first_index()) {
             const auto copy = weakly_canonical(absolute(options.source) / ".." / inherited_log_file);
-            if (!log_file_has(copy, {shared, log.entry(shared).hash}, output)) {
+            if (hash_in_log_file(copy, shared, output) != log.entry(shared).hash) {
                 differs_at = shared;
             }
         }

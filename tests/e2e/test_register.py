@@ -444,6 +444,8 @@ def test_nor_on_one_with_a_shorter_log_of_another_history(lone_console: LiveNode
 
     words = ("install", f"heirs/{console.id}", "--to", "unit/bundle")
     assert "ANOTHER HISTORY" in cli(*words, code=1).stderr
+    (tmp_path / "heirs/inherited-log.jsonl").write_text("")
+    assert "cannot tell" in cli(*words, code=2).stderr
     (tmp_path / "heirs/inherited-log.jsonl").unlink()
     assert "cannot tell" in cli(*words, code=2).stderr
 

@@ -140,12 +140,17 @@ std::uint64_t import_log(const fs::path& path, StoppedNode& folder, Output& outp
     return count;
 }
 
-bool log_file_has(const fs::path& path, LogPosition position, Output& output) {
-    bool is_there = false;
+LogHash hash_in_log_file(const fs::path& path, LogIndex index, Output& output) {
+    std::optional<LogHash> hash;
     read_log_file(path, output, "comparing", [&](const LogLine& line) {
-        is_there = is_there || LogPosition{line.entry.index, line.entry.hash} == position;
+        if (line.entry.index == index) {
+            hash = line.entry.hash;
+        }
     });
-    return is_there;
+    if (!hash) {
+        throw InputError(fmt::format("{} lacks entry {}", path.string(), index));
+    }
+    return *hash;
 }
 
 }  // namespace emberline

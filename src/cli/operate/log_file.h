@@ -33,6 +33,6 @@ private:
 // Gives the number of entries. If it throws, the node ignores whatever it had written.
 std::uint64_t import_log(const std::filesystem::path& path, StoppedNode& folder, Output& output);
 
-[[nodiscard]] bool log_file_has(const std::filesystem::path& path, LogPosition position, Output& output);
+[[nodiscard]] LogHash hash_in_log_file(const std::filesystem::path& path, LogIndex index, Output& output);
 
 }  // namespace emberline

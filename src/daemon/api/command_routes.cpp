@@ -297,8 +297,8 @@ bool CommandRoutes::answer(const Waiter& waiter, bool out_of_time) {
 void CommandRoutes::list(const HttpRequest& request, const ExchangePointer& exchange) {
     const QueryOptions options{request, {"follow", "limit", "open", "retry_key"}};
     const std::optional<std::string> key = options.text("retry_key");
-    if (key && (options.flag("follow") || options.flag("open"))) {
-        throw InputError("retry_key goes with neither follow nor open");
+    if (key && (key->empty() || options.flag("follow") || options.flag("open"))) {
+        throw InputError("retry_key must not be empty, and goes with neither follow nor open");
     }
     const std::size_t count =
         std::min<std::uint64_t>(options.whole_number("limit", 0).value_or(listed_default), changes_max);

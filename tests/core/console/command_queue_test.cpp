@@ -204,6 +204,7 @@ TEST(CommandQueue, ButItCancelsWhatHasWaitedAsLong) {
     Submission before = lasting("open", {gate});
     before.waited = 1h - 1s;
     const Ticket open = console.submit(before);
+    const Ticket fresh = console.submit(lasting("stop", {gate}));
     const Ticket close =
         console.submit({.payload = bytes_of("close"), .urgent = true, .targets = {gate}, .waited = 1h});
     const Ticket later = console.submit(lasting("open again", {gate}));
@@ -212,7 +213,8 @@ TEST(CommandQueue, ButItCancelsWhatHasWaitedAsLong) {
     EXPECT_EQ(console.state(close), expired);
     EXPECT_EQ(console.state(open), cancelled);
     EXPECT_EQ(console.progress(open).cancelled_by, close);
-    EXPECT_EQ(console.state(later), pending);
+    EXPECT_EQ(console.state(fresh), pending);
+    EXPECT_EQ(console.state(later), queued);
 }
 
 TEST(CommandQueue, OpenBugAnUrgentCommandThatWaitedAtABrokerSparesANewerOne) {
