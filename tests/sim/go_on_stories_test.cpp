@@ -542,6 +542,24 @@ TEST_F(GivenUpRevocation, ItIsInForceOnlyOnceItIsInTheLogAgain) {
     EXPECT_EQ(orders_in_the_log(), 1U);
 }
 
+// The lost side has revoked the only console that survives, and changed its key.
+class GivenUpKeyAndTheLastConsole : public GivenUpHistory {
+protected:
+    void while_apart() override {
+        office.sign({.revoked = {node(1)}});
+        ASSERT_TRUE(office.hand_to(node(2)));
+        ASSERT_TRUE(mesh.run_until([&] { return mesh.status(voters[0]).revocation.key == 1; }, 5min));
+    }
+};
+
+TEST_F(GivenUpKeyAndTheLastConsole, ItIsNotUsedWhileItsOrderIsNotInTheLog) {
+    const NodeId survivor = mesh.running().back();
+    mesh.boot(lost[0]);
+    mesh.run_for(3min);
+    ASSERT_EQ(mesh.status(survivor).revocation.orders, 0U);
+    EXPECT_EQ(mesh.status(survivor).revocation.key, 0U);
+}
+
 class GivenUpHistoryAndASleeper : public GivenUpHistory {
 protected:
     void before_the_cut() override {
