@@ -17,3 +17,5 @@ Censuses are no quicker: one that is under way must end before `revoke` gets its
 
 **Not explained.** The same tester saw one of 12 rezoned relays give no receipt in 150 s, on 300 nodes at 10 commands a second. In three simulated runs of that rezoning, all receipts came within 5 s.
 The tester's run had followed two changes of key, and nodes were still refilling just before, so that relay may not have had the entry yet.
+
+**A regression,** found by the tester of the last fixes. A caller that was suspended for 135 s ended its census on waking, and showed live units as silent and a dead one as heard. It now drops that census, and calls again. `SlowCensus.ACallerThatWasSuspended…` shows it.

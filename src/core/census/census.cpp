@@ -69,6 +69,11 @@ void Census::want(Instant now, Stamp mesh_time, bool eager) {
 
 void Census::look(Instant now, Stamp mesh_time) {
     booted_ = booted_.value_or(now);
+    // A caller that was suspended has missed answers, and those that it has are old.
+    if (now - std::exchange(awake_at_, now) > result_life * stamp_tick && gathered_) {
+        gathered_.reset();
+        round_.reset();
+    }
     const bool is_over = mesh_time > latest_.at + round_life;
     if (round_ && gathered_) {
         if (is_over || now > std::max(round_->planned_end(), last_answer_) + quiet_needed()) {

@@ -86,6 +86,7 @@ private:
     std::optional<Stamp> wanted_since_;  // a census must be this recent
     std::optional<Answers> gathered_;    // while its own call is being answered
     Instant last_answer_;
+    Instant awake_at_;
     std::optional<Stamp> kept_air_at_;  // when it last said that it was gathering those
     Word word_;
     Stamp gives_way_until_ = 0;

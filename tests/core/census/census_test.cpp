@@ -356,6 +356,14 @@ TEST_F(SlowCensus, ItEndsAfterTenMinutesWithWhatItHas) {
     EXPECT_FALSE(caller.census.is_wanted());
 }
 
+TEST_F(SlowCensus, ACallerThatWasSuspendedCallsAgainAndTellsNothingOfTheOldCensus) {
+    caller.hear(gate, {.call = call, .place = {0, 1}, .answers = {{gate, {}}}});
+    caller.now += 135s;
+    EXPECT_GT(caller.run_for(1s).at(0).call, call);
+    EXPECT_EQ(caller.census.table().finished(), 0);
+    EXPECT_EQ(caller.census.status_of(gate, caller.time()).heard, std::nullopt);
+}
+
 TEST(Census, AWatcherIsNotToldThatALiveUnitIsSilent) {
     CensusRig caller{console, Role::console};
     caller.config.roster = {console, gate};
