@@ -685,6 +685,25 @@ TEST(RestartStory, OpenBugNorIfItsOwnOrderHasStoodForLessThanTwoPulses) {
     expect_open_bug([] { EXPECT_NO_THROW(freshness_beyond_a_disks_hellos(Lag::of_seconds)); });
 }
 
+// Its time has never stood, but the command was stamped by one that was two minutes ahead.
+TEST(RestartStory, OpenBugARelayThatMissedALeapHidesNoLaterPowerCutWhenItReturns) {
+    Mesh mesh{field(yard_of(16), 2)};
+    warm_up(mesh);
+    const std::vector<NodeId> spare = non_voters(mesh);
+    const auto [on_battery, away, gate] = std::array{spare.at(0), spare.at(1), spare.at(2)};
+    outlast_the_field(mesh, on_battery, 2min);
+    mesh.heal();
+    mesh.cut(FaultKind::partition, {away});
+    mesh.run_for(30s);
+    mesh.submit(node(1), "open gate 7");
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(gate).delivered == 1; }, 1min));
+    mesh.run_for(5s);
+    outlast_the_field(mesh, away, 3min);
+    mesh.heal();
+    mesh.run_for(30s);
+    expect_open_bug([&] { EXPECT_GE(freshness_at(mesh, gate, 1).since_stamp.value_or(1h), 270s); });
+}
+
 TEST(AgeStory, AfterALongPauseAgesAreSoonKnownAgain) {
     Mesh mesh{field(grid_of(25), 2)};
     warm_up_through_a_power_cut(mesh);

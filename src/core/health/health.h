@@ -64,7 +64,7 @@ public:
     }
     [[nodiscard]] const TrustedTime& time() const { return time_; }
     [[nodiscard]] Freshness freshness(Instant now, Stamp mesh_time, const Entry& entry, int slowdown) const;
-    // The entry would read as expired only for want of a time that this node may yet be given.
+    // The entry would read as expired, or lack an age, only for want of a time that may yet be given.
     [[nodiscard]] bool doubts_expiry(Instant now, Stamp mesh_time, const Entry& entry, int slowdown) const;
     // Once it has caught up: no command that was submitted before this boot has a later submitted_stamp().
     [[nodiscard]] std::optional<Stamp> boot_stamp(Instant now, Stamp mesh_time, int slowdown) const;

@@ -53,7 +53,11 @@ public:
     [[nodiscard]] std::optional<Stamp> given_up_at() const { return given_up_at_; }
 
     // A neighbour has booted with this commit point on its disk.
-    void hear_saved_commit_point(Stamp stamp);
+    void hear_saved_commit_point(Stamp stamp, BootId boot);
+    // That boot has trust now, and this run. Call it before vouch(). If its disk ended this node's run, only
+    // it can mend that: it had its time from a node that knew the disk's stamps. Others may have been cut off
+    // too.
+    void hear_trusted_boot(BootId boot, Stamp unbroken);
     // A disk has shown that the order ran on without this node. It may have missed a leap, of which the disk
     // need not know, so it gives its time to no boot until it sees the order run.
     [[nodiscard]] bool may_lag() const { return unseen_ && unseen_->through > unseen_->after; }
@@ -71,13 +75,15 @@ public:
     // Whether a closer one may yet become known: as when the run is so new that a neighbour may have an
     // earlier.
     [[nodiscard]] bool may_learn_more(Instant now, Stamp mesh_time, Stamp stamp) const;
+    // Only a doubt that usually passes within seconds keeps this stamp from having an age.
+    [[nodiscard]] bool may_soon_give_age(Stamp mesh_time, Stamp stamp) const;
     // Its run goes back to the founding, so there is no earlier one.
     [[nodiscard]] bool has_never_stood() const;
     // It began that run by itself, so it should ask them.
     [[nodiscard]] bool is_asking() const;
     // A stamp up to this one may come from a time that lagged. What has passed since is then less than it
     // seems.
-    [[nodiscard]] Stamp last_break() const { return std::max(own_break_, told_break_); }
+    [[nodiscard]] Stamp last_break() const { return std::max(last_own_break(), told_break_); }
     // The same, for others to hear. A mere relay's leap may only show that its own clock had stood.
     [[nodiscard]] Stamp break_to_tell() const { return told_break_; }
     // The same, with what earlier boots knew. No time that has missed it can be trusted.
@@ -93,12 +99,19 @@ private:
         Stamp since = 0;
         bool has_reply = false;  // a neighbour with trust has spoken, and knew no better
     };
+    struct Gap {         // in its run, which a disk has shown
+        Run stamps;      // no run that a neighbour vouches for may cross these
+        BootId witness;  // whose disk reaches furthest
+        Stamp heard_at = 0;
+    };
     struct Sighting {
         Stamp commit_point = 0;
         Stamp stamps_max = 0;  // that any disk can have held by then
     };
 
     [[nodiscard]] Stamp leap_to(Instant now, Stamp mesh_time) const;
+    [[nodiscard]] Stamp gap_end() const { return gap_ ? gap_->stamps.through : 0; }
+    [[nodiscard]] Stamp last_own_break() const { return std::max(own_break_, gap_end()); }
     [[nodiscard]] bool has_stood_for(Stamp span) const;
     void trust(Stamp unbroken);
     void end_run();
@@ -117,6 +130,7 @@ private:
     Stamp commit_point_ = 0;
     Stamp moved_at_ = 0;
     std::optional<Run> unseen_;  // from where the commit point stood, to the furthest that a disk has
+    std::optional<Gap> gap_;
     std::optional<Sighting> sighting_;
     Stamp seen_live_ = 0;  // the order has run this far by this node's time, and not on some disk's word
     Stamp saved_break_;

@@ -63,7 +63,7 @@ TEST(TrustedTime, OpenBugALeapAddsNothingToTheTimeSinceAStamp) {
 
 TEST(TrustedTime, WhatADiskBringsToACutOffNodeStaysInDoubtWhenTheOrderRunsAgain) {
     TrustedTime time = time_seen_until(80s);
-    time.hear_saved_commit_point(time_at(75s));
+    time.hear_saved_commit_point(time_at(75s), BootId{7});
     EXPECT_TRUE(time.may_lag());
     for (const Duration at : {90s, 100s}) {
         time.observe(Instant{at}, time_at(at));
@@ -73,6 +73,38 @@ TEST(TrustedTime, WhatADiskBringsToACutOffNodeStaysInDoubtWhenTheOrderRunsAgain)
     EXPECT_GE(time.last_break(), time_at(75s));
     EXPECT_GE(time.unbroken_since(Instant{100s}, time_at(100s)), time_at(75s));
     EXPECT_GE(time.present_for(Instant{100s}, time_at(100s), time_at(70s)), time_at(159s));
+}
+
+TEST(TrustedTime, TheBootWhoseDiskEndedARunMendsItWithARunThatSpansTheGap) {
+    TrustedTime time = time_seen_until(25s);
+    time.hear_saved_commit_point(time_at(11s), BootId{7});
+    EXPECT_TRUE(time.may_soon_give_age(time_at(25s), time_at(24s)));
+    time.hear_trusted_boot(BootId{7}, 0);
+    time.vouch(0);
+    EXPECT_EQ(time.last_break(), 0);
+    EXPECT_EQ(time.last_leap(), std::nullopt);
+    EXPECT_EQ(time.present_for(Instant{25s}, time_at(25s), time_at(24s)), time_at(25s));
+    EXPECT_FALSE(time.may_soon_give_age(time_at(25s), time_at(24s)));
+}
+
+TEST(TrustedTime, ANeighbourThatMayHaveBeenCutOffTooDoesNotMendIt) {
+    TrustedTime time = time_seen_until(80s);
+    time.hear_saved_commit_point(time_at(75s), BootId{7});
+    time.hear_trusted_boot(BootId{8}, 0);
+    time.vouch(0);
+    EXPECT_GE(time.unbroken_since(Instant{80s}, time_at(80s)), time_at(75s));
+    EXPECT_FALSE(time.may_soon_give_age(time_at(91s), time_at(70s)));
+}
+
+TEST(TrustedTime, AFreshStampAfterALongPauseIsWorthAShortWait) {
+    TrustedTime time;
+    time.observe(Instant{10s}, time_at(10s));
+    time.vouch(time_at(0s));
+    time.follow_order(time_at(10s), 100, false);
+    time.observe(Instant{140s}, time_at(140s));
+    time.follow_order(time_at(10s), 100, false);
+    EXPECT_TRUE(time.may_soon_give_age(time_at(141s), time_at(140s)));
+    EXPECT_FALSE(time.may_soon_give_age(time_at(151s), time_at(140s)));
 }
 
 TEST(TrustedTime, OneCommitPointPastABreakKeepsOnlyASourcesTrust) {
