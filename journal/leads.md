@@ -12,6 +12,7 @@ The open bugs are the README's [known issues](../README.md#known-issues). These 
 - After a fork by old disks, a node passes on the first foreign checkpoint in each view. Two fixes now keep a refused one from emptied units, and one may be redundant.
 - After a power cut, a wiped voter counts as absent until its whole refill ends.
 - Under long collection waits, answers to NACKs cost twice as much, so a debt feeds itself. `NackTimer`'s 3 s and admission's 5 s take no account of that wait.
+- After `go-on` has given up the last of several changes of key, and no console is left, a new one may lack the survivors' key.
 - A field that leaps as it starts knows of no break, so `last_leap` and times of day miss that leap. Symbols of a checkpoint that is not yet whole are passed on before the order has judged it.
 - A card's stalls of over 8 s are not remembered. The count of orders names no history. A lost console whose records were damaged may keep its commands' old indexes.
 - Once, 7 s after `go-on` on a slowed radio, a node that had caught up answered `catching_up`. Five more such runs did not. A bounded read gets that code whenever it cannot yet judge an entry.

@@ -242,8 +242,10 @@ ExitCode update_register(const RevokeOptions& options, Output& output) {
     std::erase_if(known.may_be_replaced, [&](NodeId node) {
         return still_in.contains(node) || known.roles.at(node) != Role::relay;
     });
+    // A new unit must get the key that the mesh has, though `go-on` has given up a later one.
+    known.history.confirmed = std::min(known.history.confirmed, count);
     lock.write(known);
-    // The mesh may have lost some, or have been brought some by a new console.
+    // A new console may have brought it more.
     known.history.confirmed = count;
     output.result({{"orders", known.history.confirmed}, {"revoked", known.history.revoked}},
                   describe_update(known.history) + words);

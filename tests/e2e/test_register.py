@@ -526,3 +526,23 @@ def test_revoke_ends_well_only_on_its_own_key_and_not_on_another_with_as_great_a
     assert lone_console.status()["orders"]["key"] == number
     revoke(3)
     assert lone_console.status()["orders"]["key"] > number
+
+
+def test_an_update_gives_new_units_the_key_of_a_mesh_that_has_lost_a_revocation(
+        revoke: Cli, lone_console: LiveNode, cli: Cli, tmp_path: Path) -> None:
+    """The console is as a survivor of `go-on` that never heard of the order."""
+    lone_console.stop()
+    shutil.copytree(lone_console.data, tmp_path / "before")
+    lone_console.start()
+    revoke(3)
+    lone_console.stop()
+    shutil.rmtree(lone_console.data)
+    shutil.copytree(tmp_path / "before", lone_console.data)
+    lone_console.start()
+    eventually(lambda: lone_console.status()["caught_up"])
+    revoke("--update-register")
+    (tmp_path / "more.csv").write_text("id,role\n4,console\n")
+    cli("provision", "more.csv")
+    assert read(tmp_path / "bundles/4/node.json")["orders"]["key_number"] == 0
+    revoke()
+    assert [3] in voided(lone_console) and lone_console.status()["orders"]["key"] > 0
