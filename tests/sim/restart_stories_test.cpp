@@ -377,6 +377,29 @@ TEST(AgeStory, ACommandThatWaitedThroughALeapIsOlderThanAUnitInstalledMeanwhile)
     }
 }
 
+TEST(AgeStory, OpenBugACommandIsOlderThanAUnitInstalledMeanwhileIfTimeLeapsAsTheFieldBoots) {
+    Mesh mesh{field(yard_of(16), 2)};
+    warm_up(mesh);
+    outlast_the_field(mesh, node(2), 2min);
+    const NodeId gate = non_voters(mesh).back();
+    mesh.submit(node(2), {.payload = {1}, .expiry = 10min, .targets = {gate}});
+    mesh.run_for(20s);
+    mesh.crash(gate);
+    mesh.act(ActionKind::wipe_disk, gate);
+    mesh.boot(gate);
+    mesh.run_for(30s);
+    ASSERT_TRUE(mesh.status(gate).installed);
+    std::vector<NodeId> others = mesh.nodes();
+    std::erase(others, node(2));
+    std::ranges::for_each(others, [&](NodeId id) { mesh.crash(id); });
+    mesh.heal();
+    mesh.run_for(1s);
+    std::ranges::for_each(others, [&](NodeId id) { mesh.boot(id); });
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(gate).delivered == 1; }, 1min));
+    const Freshness freshness = freshness_at(mesh, gate, 1);
+    expect_open_bug([&] { EXPECT_TRUE(freshness.before_installation); });
+}
+
 struct BreakPlot {
     Duration outage = 5min;
     Duration out_of_range = 40s;

@@ -5,6 +5,7 @@
 #include "core/wire/key_answer.h"
 #include "sim/simulated_register.h"
 #include "sim/stories.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -139,6 +140,37 @@ TEST(RevocationStory, ACutOffRegionRejoinsHopByHop) {
     mesh.heal();
     ASSERT_TRUE(story.all_follow(region, 60s));
     EXPECT_LT(mesh.delivered_count(node(28)), before_the_order);
+}
+
+// How long the last relay of a line, with one neighbour, takes to catch up once it hears again.
+Duration catch_up_after_deafness(Duration deaf_for, bool changes_key) {
+    Story story{field(line_of(12), 1)};
+    Mesh& mesh = story.mesh;
+    const NodeId spur = node(12);
+    mesh.cut(FaultKind::jam, {spur});
+    if (changes_key) {
+        story.office.sign({.new_key = true});
+        EXPECT_TRUE(story.office.hand_to(node(1)));
+        EXPECT_TRUE(story.all_follow(nodes(1, 11), 2min));
+    }
+    mesh.submit(node(1), "close");
+    mesh.run_for(deaf_for);
+    const LogIndex entries = mesh.delivered_count(node(1));
+    EXPECT_LT(mesh.delivered_count(spur), entries);
+    EXPECT_EQ(story.key_of(spur), 0);
+    mesh.heal();
+    const TrueTime healed = mesh.now();
+    EXPECT_TRUE(mesh.run_until([&] { return mesh.delivered_count(spur) >= entries; }, 10min));
+    return mesh.now() - healed;
+}
+
+TEST(RevocationStory, OpenBugARelayWithOneNeighbourCatchesUpSoonAfterBeingDeafAcrossAChangeOfKey) {
+    ASSERT_LT(catch_up_after_deafness(200s, false), 20s);
+    Duration longest{};
+    for (const Duration deaf_for : {200s, 220s, 240s, 260s}) {
+        longest = std::max(longest, catch_up_after_deafness(deaf_for, true));
+    }
+    expect_open_bug([&] { EXPECT_LT(longest / 1s, 20); });
 }
 
 TEST(RevocationStory, ANodeNeverGoesBackToAnOlderKey) {

@@ -186,7 +186,7 @@ protected:
     void SetUp() override {
         ZoneStory::SetUp();
         std::vector<NodeId> others = mesh.nodes();
-        const NodeId on_battery = *std::ranges::find_if(
+        on_battery = *std::ranges::find_if(
             others, [&](NodeId unit) { return unit > gate && !mesh.status(unit).voter; });
         std::erase(others, on_battery);
         mesh.cut(FaultKind::partition, {on_battery});
@@ -202,6 +202,8 @@ protected:
         mesh.run_for(60s);
         heal_after_restart_of({});
     }
+
+    NodeId on_battery{};
 };
 
 TEST_F(ZoneLeapStory, AUnitMissesNothingOfItsNewZone) {
@@ -222,6 +224,22 @@ TEST_F(ZoneLeapStory, NorIfTheFieldRestartsAfterTheLeap) {
     mesh.run_for(60s);
     heal_after_restart_of({});
     EXPECT_THAT(naming(gate), Contains(2));
+}
+
+TEST_F(ZoneLeapStory, OpenBugNorIfTheLeapComesWhileTheFieldBoots) {
+    move_gate_unheard();
+    std::vector<NodeId> others = mesh.nodes();
+    std::erase(others, gate);
+    std::erase(others, on_battery);
+    std::ranges::for_each(others, [&](NodeId unit) { mesh.crash(unit); });
+    mesh.heal();
+    mesh.cut(FaultKind::partition, {gate});
+    mesh.run_for(1s);
+    std::ranges::for_each(others, [&](NodeId unit) { mesh.boot(unit); });
+    mesh.run_for(60s);
+    heal_after_restart_of({});
+    ASSERT_EQ(mesh.status(gate).delivered, 2U);
+    expect_open_bug([&] { EXPECT_THAT(naming(gate), Contains(2)); });
 }
 
 TEST_F(ZoneLeapStory, OpenBugANewUnitKnowsThatACommandCameAfterItsInstallation) {

@@ -2,11 +2,13 @@
 #include <gmock/gmock.h>
 
 #include "core/base/require.h"
+#include "core/order/watermarks.h"
 #include "core/revocation/key_store.h"
 #include "core/revocation/key_wrap.h"
 #include "core/revocation/order_issuer.h"
 #include "core/wire/frame_cipher.h"
 #include "core/wire/key_answer.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -221,6 +223,24 @@ TEST_F(Orders, TheMeshsKeyReplacesTheBundlesOfAnOrderThatWasLost) {
     change({.revoked = {console}});
     store.hear_wrap({}, 1, wrap_for_relay());
     EXPECT_EQ(store.keys(), history.keys);
+}
+
+// Its own mesh is paused, so it delivers nothing, and its neighbours answer whenever it lacks their key.
+TEST_F(Orders, OpenBugAnEmptiedUnitKeepsItsMeshsKeyBesideAnotherMeshThatWasOrderedToGoOn) {
+    change({.new_key = true});
+    keys.follow_view(2, true);
+    std::vector<KeyNumber> used;
+    for (Instant now{}; now < Instant{} + std::chrono::minutes{5}; now += std::chrono::seconds{1}) {
+        if (!keys.doubts_keys_of(now, 2)) {
+            keys.hear_wrap(now, 1, wrap_for_relay());
+        }
+        keys.hear_unopened(now, go_on_view_step + 2, 0);
+        if (used.empty() || used.back() != keys.number()) {
+            used.push_back(keys.number());
+        }
+    }
+    ASSERT_EQ(used.front(), 1U);
+    expect_open_bug([&] { EXPECT_THAT(used, testing::ElementsAre(1U)); });
 }
 
 TEST_F(Orders, NoBundleBringsTheFirstChangeOfKeyToAMeshThatGotItsAuthorityLater) {
