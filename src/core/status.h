@@ -34,7 +34,7 @@ struct PauseReport {
 };
 
 struct NodeStatus {
-    LogIndex first_index = 1;  // above 1 after a late start
+    LogIndex first_index = 1;    // above 1 after a late start
     bool is_late_start = false;  // also while first_index does not show it yet
     LogIndex delivered = 0;
     ViewNumber view = 0;
