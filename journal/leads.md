@@ -7,6 +7,7 @@ The open bugs are the README's [known issues](../README.md#known-issues). These 
 - Voters behind a new relay cannot vote until it has run their errands.
 - Repeated short outages of a card during a rebuild. Errands during a mass refill, or across a fork.
 - The closing of connections at the limit of 960.
+- One of the seeds 9411 to 9413 of `cut-at-peak` takes 37 s to catch up, which is not traced or compared with earlier code. A thin field of 40 idles at 0.2 to 0.37 frames a node a second. Watchers once showed six live units as silent after callers restarted.
 - The fault search has no check for a silenced node. The stories of `go-on` note the voters at 10 s, and on about one seed in seven the view changes just after. `Agreement::give_up_after` does not bring back forgotten copies, so it may wrongly report a command with no majority; seed 3 of those stories ends in "delivers past a gap" as the lost unit boots, which is not traced.
 - After a needless `go-on`, if the working side changes its key, only a side that is paused or has no console raises an alarm. A forged key answer could replay a given-up wrap with a greater number. A given-up order may be logged again without its key.
 - After a fork by old disks, a node passes on the first foreign checkpoint in each view. Two fixes now keep a refused one from emptied units, and one may be redundant.

@@ -2,6 +2,7 @@
 #include "scenario/provisioning.h"
 #include "sim/simulated_register.h"
 #include "sim/stories.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -98,6 +99,17 @@ TEST_F(GivenUpKey, ALostUnitThatReturnsShutsNobodyOutAndRaisesAnAlarm) {
         ASSERT_THAT(mesh.status(lost[0]).alarms, Contains(HasSubstr("another history and another key")));
         mesh.run_for(1min);
     }
+}
+
+TEST_F(GivenUpKey, OpenBugSomeNodeRaisesAnAlarmIfTheLostSideReturnsWithItsConsole) {
+    mesh.boot(node(2));
+    std::ranges::for_each(lost, [&](NodeId one) { mesh.boot(one); });
+    mesh.run_for(3min);
+    ASSERT_EQ(mesh.status(node(1)).pause, std::nullopt);
+    ASSERT_EQ(mesh.status(node(2)).pause, std::nullopt);
+    ASSERT_NE(mesh.status(node(1)).view_name, mesh.status(node(2)).view_name);
+    const auto has_alarm = [&](NodeId one) { return !mesh.status(one).alarms.empty(); };
+    expect_open_bug([&] { EXPECT_TRUE(std::ranges::any_of(mesh.running(), has_alarm)); });
 }
 
 TEST_F(GivenUpKey, TheRegisterThatMadeItStillShutsTheRevokedOut) {
