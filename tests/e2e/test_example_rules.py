@@ -12,7 +12,7 @@ import urllib.parse
 from pathlib import Path
 
 import pytest
-from test_open_bugs import open_bug
+from test_open_bugs import open_bug, setting_the_scene
 
 STATUS = {"node": 4, "name": "Ridge 4", "mesh": "m", "mesh_time": 10, "stamp_s": 1, "first_index": 1, "delivered": 1,
           "newest_index": 1, "entries_missing": 0, "caught_up": True, "checks_proofs": True, "pause": None,
@@ -492,6 +492,21 @@ def test_a_timely_close_is_obeyed_though_its_node_has_given_up_judging_it(start_
     for seconds in 0, 21:
         step_after(gate, seconds)
     assert reports_of(node) == [report]
+
+
+@open_bug("the gate reads it again without `stale`, and a node holds such a read while it may soon have the age")
+def test_a_close_with_no_expiry_does_not_wait_for_its_age(start_gate, node):
+    def call(method, path, **query):
+        if path.startswith("/v1/log?") and "stale" not in [*query, *path.split("&")] and not reports_of(node):
+            held_reads.append(path)
+        return node.call(method, path, **query)
+
+    held_reads, gate = [], start_gate()
+    gate.call, node.log = call, [entry(1, "close", age_s=None, expires_after_s=None)]
+    with setting_the_scene():
+        gate.step()
+        assert reports_of(node) == ["1/done?"]
+    assert held_reads == []
 
 
 def test_a_close_does_not_wait_for_old_reports_on_a_slow_card(start_gate, node, monkeypatch):

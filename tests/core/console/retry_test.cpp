@@ -661,6 +661,29 @@ TEST_F(Retry, AConditionsHashOutlastsARestart) {
     }
 }
 
+// The search ends when the entries are judged, but a node tells their hashes only once it has delivered them.
+TEST_F(Retry, OpenBugATrueHashHoldsThoughAWipedConsolesLogComesLate) {
+    const auto state_if_log_takes = [](Duration delay) {
+        ConsoleRig wiped;
+        Submission submission = quiet_since_first(5);
+        submission.retry_key = "a";
+        const Ticket close = wiped.submit(submission);
+        wiped.queue().on_timer(wiped.now += delay);
+        wiped.log.tip.index = 1;
+        wiped.admit(CommandId{.stamp = 5});
+        wiped.log.judged.index = 1;
+        wiped.queue().on_log_changed();
+        wiped.queue().on_timer(wiped.now);
+
+        wiped.disk.entries[1] = encode_stored({.stamp = 5, .body = bytes_of("other"), .hash = 5});
+        wiped.queue().on_log_changed();
+        return wiped.state(close);
+    };
+    ASSERT_EQ(state_if_log_takes(condition_patience - 1s), queued);
+    const CommandState late = state_if_log_takes(condition_patience + 1s);
+    expect_open_bug([&] { EXPECT_EQ(late, queued); });
+}
+
 class RetryAfterBacklog : public Retry {
 protected:
     void cancel(std::size_t backlog) {

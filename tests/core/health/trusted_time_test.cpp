@@ -96,6 +96,24 @@ TEST(TrustedTime, ANeighbourThatMayHaveBeenCutOffTooDoesNotMendIt) {
     EXPECT_FALSE(time.may_soon_give_age(time_at(91s), time_at(70s)));
 }
 
+// Time never stood. The boot dies before it has trust, and the link comes back through another relay.
+TEST(TrustedTime, OpenBugARunIsMendedThoughTheBootWhoseDiskEndedItDies) {
+    TrustedTime time = time_seen_until(25s);
+    ASSERT_EQ(time.present_for(Instant{25s}, time_at(25s), time_at(24s)), time_at(25s));
+    time.hear_saved_commit_point(time_at(11s), BootId{7});
+    for (Duration at = 30s; at <= 10min; at += 5s) {
+        time.observe(Instant{at}, time_at(at));
+        time.hear_trusted_boot(BootId{8}, 0);
+        time.vouch(0);
+        time.follow_order(time_at(at), 100, false);
+    }
+    ASSERT_EQ(time.present_for(Instant{10min}, time_at(10min), time_at(9min)), time_at(10min));
+    expect_open_bug([&] {
+        EXPECT_LT(time.last_break(), time_at(24s));  // only later stamps have an age
+        EXPECT_EQ(time.last_leap(), std::nullopt);
+    });
+}
+
 TEST(TrustedTime, AFreshStampAfterALongPauseIsWorthAShortWait) {
     TrustedTime time;
     time.observe(Instant{10s}, time_at(10s));
