@@ -124,12 +124,13 @@ def test_go_on_makes_no_only_voter_of_a_unit_that_started_at_the_present_in_the_
     *survivors, late = [relay for relay in mesh.relays if relay.id not in voters]
     assert all(relay.texts(1) == ["skipped"] for relay in survivors)
     for node in mesh.nodes:
-        if node not in survivors:
-            node.kill()
+        node.kill()
+    for node in survivors:  # so that the entry is history, and no longer live traffic
+        node.start()
     shutil.rmtree(late.data)
     cli("log", "start-at-present", "--give-up-history", late.id, "--data", late.data, "--bundle", late.bundle)
     late.start()
-    eventually(lambda: late.status()["voters"] == voters and late.status()["newest_index"] == 1)
+    eventually(lambda: late.status()["voters"] == voters and late.status()["started_at_present"])
     refusal = cli("go-on", "--data", late.data, "--view", late.status()["view"],
                   "--gone", ",".join(map(str, voters)), "--timeout", 5, code=2)
     assert "started at the present" in refusal.stderr
