@@ -1,5 +1,12 @@
-"""Seeds on which the fault search once failed."""
+"""Seeds on which the fault search has failed."""
+
+from test_open_bugs import open_bug
 
 
 def test_the_fault_search_recovers_on_seed_93106149(cli):
     cli("swarm", "--first", 93106149, "--seeds", 1)
+
+
+@open_bug("a revoked console on an old disk calls a delivered command unsent")
+def test_no_delivered_command_is_called_unsent_on_seed_97026394(cli):
+    cli("swarm", "--first", 97026394, "--seeds", 1)
