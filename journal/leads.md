@@ -11,6 +11,7 @@ The open bugs are the README's [known issues](../README.md#known-issues). These 
 - The fault search has no check for a silenced node. The stories of `go-on` note the voters at 10 s, and on about one seed in seven the view changes just after. `Agreement::give_up_after` does not bring back forgotten copies, so it may wrongly report a command with no majority; seed 3 of those stories ends in "delivers past a gap" as the lost unit boots, which is not traced.
 - After a needless `go-on`, if the working side changes its key, only a side that is paused or has no console raises an alarm. A forged key answer could replay a given-up wrap with a greater number. A given-up order may be logged again without its key.
 - After a fork by old disks, a node passes on the first foreign checkpoint in each view. Two fixes now keep a refused one from emptied units, and one may be redundant.
+- Whether the voters wait a minute after a power cut for a console that had just signed off. In one try they did not: a relay caught up in 32 s, against 85 s with no sign-off.
 - After a power cut, a wiped voter counts as absent until its whole refill ends.
 - Under long collection waits, answers to NACKs cost twice as much, so a debt feeds itself. `NackTimer`'s 3 s and admission's 5 s take no account of that wait.
 - After `go-on` has given up the last of several changes of key, and no console is left, a new one may lack the survivors' key.

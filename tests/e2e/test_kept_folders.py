@@ -85,7 +85,10 @@ def test_a_kept_register_signs_the_next_order_and_writes_new_bundles(kept, conso
     shutil.copytree(kept / "register", tmp_path / "bundles", dirs_exist_ok=True)
     orders = console.status()["orders"]
     assert (orders["count"], orders["key"]) == (1, 1)
-    unit = "gate-2" if kept.name == "format-2" else 2  # a later register knows that it is a copy
+    unit = "gate-2"
+    if kept.name != "format-2":  # a later register knows that it is a copy
+        assert "give an id" in cli("revoke", unit, "--data", console.data, code=2).stderr
+        unit = 2
     assert cli("revoke", unit, "--data", console.data, "--json")["key"] == 2
     (tmp_path / "more.csv").write_text("id,role\n4,console\n")
     assert cli("provision", "more.csv", "--json")["added"] == [4]
