@@ -35,7 +35,7 @@ Document = dict[str, Any]
 
 POLL_S = 0.2
 PATIENCE_S = 30
-DOUBT_S = 1  # for a node to judge an expiry. After that, a newer command may have come
+DOUBT_S = 1  # for a node to judge an expiry or an age. After that, a newer command may have come
 DOUBT_HELD_S = 60  # twice what a node needs that hears the mesh
 REPORTING_S = 2  # at a stretch, since each report waits for the card, and a command may have come
 REORDER_S = 30  # an entry may have been stamped this long before one that it follows
@@ -122,17 +122,11 @@ class Controller:
         proof = f"&after_hash={after_hash}" if after_hash else ""
         return self.call("GET", f"/v1/log?mesh={self.state.mesh}&from={after + 1}&limit={limit}&stale{proof}")
 
-    def read_again(self, entry: Document, patience_s: float) -> Document:
-        """With its age now, and with no doubt of its expiry."""
-        again = self.call("GET", f"/v1/log?mesh={self.state.mesh}&from={entry['index']}&limit=1", patience_s=patience_s)
-        if [one["hash"] for one in again] != [entry["hash"]]:
-            raise OSError("the node's log has changed")
-        return again[0]
-
     def try_judging(self, entry: Document) -> bool:
-        """False if the node cannot tell yet whether it has expired, which is no outage."""
+        """False if the node cannot tell yet how old it is or whether it has expired, which is no outage."""
+        path = f"/v1/log?mesh={self.state.mesh}&from={entry['index']}&limit=1"
         try:
-            entry.update(self.read_again(entry, DOUBT_S))
+            entry.update(same_entry(entry, self.call("GET", path, patience_s=DOUBT_S)))
         except TimeoutError:
             return False
         except urllib.error.HTTPError as refusal:
@@ -152,20 +146,25 @@ class Controller:
         Gives those that are in doubt, and still worth waiting for."""
         doubted: list[Document] = []
         for entry in reversed(moves):
-            if entry["expired"] and entry["hash"] not in self.surely_expired:
+            is_last_open = entry is moves[-1] and position_in(entry) == "open"
+            needs_age = entry["age_s"] is None and (is_last_open or entry["expires_after_s"])
+            if (entry["expired"] or needs_age) and entry["hash"] not in self.surely_expired:
                 has_answer = not doubted and self.try_judging(entry)
                 # A node that has held its readers up for long enough says `expired` without knowing the age.
                 is_unsure = not has_answer or (entry["expired"] and entry["age_s"] is None)
                 if is_unsure and self.is_timely_close(entry, slowdown):
                     entry.update(expired=False, is_timely=True)
-                elif not has_answer:
+                elif not has_answer or (position_in(entry) == "open" and not self.is_stale(entry)):
+                    entry["expired"] = True  # for this step. An "open" has waited, so the next must look at all again
                     doubted.append(entry)
                 elif entry["expired"]:
                     self.surely_expired.add(entry["hash"])
             if entry["verdict"] == "applies" and not self.is_stale(entry):
                 break
         now = time.monotonic()
-        if doubted and now - self.doubted_since.setdefault(doubted[0]["hash"], now) >= DOUBT_HELD_S * slowdown:
+        lives_s = [entry["expires_after_s"] or 0 for entry in doubted if position_in(entry) == "close"]
+        patience_s = max([DOUBT_HELD_S * slowdown, *lives_s])
+        if doubted and now - self.doubted_since.setdefault(doubted[0]["hash"], now) >= patience_s:
             self.surely_expired.update(entry["hash"] for entry in doubted)
             return []
         return doubted
@@ -206,10 +205,15 @@ class Controller:
             kept.append(entry)
         return kept
 
-    def obey(self, entry: Document) -> str:
-        """Gives the reason for a failure, or nothing."""
-        if not entry["expired"] and "is_timely" not in entry:
-            entry = self.read_again(entry, PATIENCE_S)
+    def still_holds(self, entry: Document, end: int, status: Document) -> bool:
+        """The last look before a move, since any request may have taken long. A "close" yields to no later command."""
+        if "is_timely" not in entry and self.is_stale(same_entry(entry, self.read(entry["index"] - 1, None, 1))):
+            return False
+        later = self.read(end, None, PAGE) if position_in(entry) == "open" else []
+        return len(later) < PAGE and not any(status["node"] in one["targets"] for one in heeded(later))
+
+    def obey(self, entry: Document, end: int, status: Document) -> str | None:
+        """Gives the reason for a failure, which may be empty, or None if the next step must choose again."""
         position = position_in(entry)
         if entry["verdict"] != "applies":
             return UNJUDGED
@@ -218,6 +222,8 @@ class Controller:
         if position == "open" and (self.state.new or self.state.rewound) and entry["before_installation"]:
             return "may predate this unit"
         self.tell_position("unknown")
+        if not self.still_holds(entry, end, status):
+            return None
         logging.info("entry %d: %s", entry["index"], position)
         reason = actuate([*self.options.actuator, position], self.options.move_within, self.mark)
         self.state.position = "unknown" if reason else position
@@ -317,8 +323,9 @@ class Controller:
                 named = [entry for entry in named if entry is newest or not is_history(entry, status)]
             if not doubted:
                 self.deal_with(named, newest, end, end_hash, status)
-                self.close_held_since = None
-                self.doubted_since.clear()
+                if self.state.index == end:
+                    self.close_held_since = None
+                    self.doubted_since.clear()
             elif newest and all(position_in(entry) == "close" for entry in [newest, *doubted]):
                 # The gate must close either way. Those in doubt stay ahead of the cursor.
                 self.deal_with(named[:named.index(newest) + 1], newest, newest["index"], newest["hash"], status)
@@ -326,7 +333,9 @@ class Controller:
 
     def deal_with(self, named: list[Document], newest: Document | None, end: int, end_hash: str | None,
                   status: Document) -> None:
-        reason = self.obey(newest) if newest else ""
+        reason = self.obey(newest, end, status) if newest else ""
+        if reason is None:
+            return
         answered = named[-OWED_MAX:]
         for place, entry in enumerate(answered, start=-len(answered)):
             # The sender of an overridden command is told so, and a forged one has no sender.
@@ -373,6 +382,13 @@ class Controller:
 def uptime() -> float:
     """Unlike `time.monotonic`, it runs on while the computer sleeps."""
     return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+
+def same_entry(entry: Document, again: list[Document]) -> Document:
+    """The answer to a second read of it, which has its age now."""
+    if [one["hash"] for one in again] != [entry["hash"]]:
+        raise OSError("the node's log has changed")
+    return again[0]
 
 
 def position_in(entry: Document) -> str:

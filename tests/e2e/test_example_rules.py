@@ -12,7 +12,6 @@ import urllib.parse
 from pathlib import Path
 
 import pytest
-from test_open_bugs import open_bug, setting_the_scene
 
 STATUS = {"node": 4, "name": "Ridge 4", "mesh": "m", "mesh_time": 10, "stamp_s": 1, "first_index": 1, "delivered": 1,
           "newest_index": 1, "entries_missing": 0, "caught_up": True, "checks_proofs": True, "pause": None,
@@ -34,7 +33,7 @@ def entry(index, text, **fields):
     return {"index": index, "text": text, "payload_base64": base64.b64encode(text.encode()).decode(), "console": 1,
             "verdict": "applies", "authenticated": True, "age_s": 1, "expired": False, "stamp": 0, "targets": [4],
             "if_quiet_since": 0, "catch_up": False, "before_installation": False, "waited_s": 0, "long_wait_s": None,
-            "lead": None, "hash": f"{index}-{text.split()[0]}", **fields}
+            "lead": None, "expires_after_s": None, "hash": f"{index}-{text.split()[0]}", **fields}
 
 
 class Node:
@@ -464,14 +463,14 @@ def test_an_expiry_that_a_cut_off_node_never_judges_is_not_waited_for(
     gate.step()
     node.log.append(entry(2, text, catch_up=True, age_s=None, in_doubt=True, expires_after_s=3600))
     node.status.update(delivered=2, newest_index=2, cut_off=text == "close")
-    for seconds in 0, 21, 80:
+    patience_s = 3600 if text == "close" else 60
+    for seconds in 0, 21, 20 + patience_s:
         step_after(gate, seconds)
     assert reports_of(node) == reports
-    step_after(gate, 82)
+    step_after(gate, 22 + patience_s)
     assert reports_of(node) == (reports or ["2/failed?reason=too%20old&"])
 
 
-@open_bug("with no earlier entry to date it by, the gate cannot tell it from one that has expired")
 def test_a_close_that_has_an_hour_is_not_failed_for_a_minute_of_doubt(start_gate, node, step_after):
     node.log = [entry(1, "close", catch_up=True, age_s=None, in_doubt=True, expires_after_s=3600)]
     gate = doubt_expiries(node, start_gate())
@@ -494,7 +493,6 @@ def test_a_timely_close_is_obeyed_though_its_node_has_given_up_judging_it(start_
     assert reports_of(node) == [report]
 
 
-@open_bug("the gate reads it again without `stale`, and a node holds such a read while it may soon have the age")
 def test_a_close_with_no_expiry_does_not_wait_for_its_age(start_gate, node):
     def call(method, path, **query):
         if path.startswith("/v1/log?") and "stale" not in [*query, *path.split("&")] and not reports_of(node):
@@ -503,10 +501,82 @@ def test_a_close_with_no_expiry_does_not_wait_for_its_age(start_gate, node):
 
     held_reads, gate = [], start_gate()
     gate.call, node.log = call, [entry(1, "close", age_s=None, expires_after_s=None)]
-    with setting_the_scene():
-        gate.step()
-        assert reports_of(node) == ["1/done?"]
-    assert held_reads == []
+    gate.step()
+    assert (reports_of(node), held_reads) == (["1/done?"], [])
+
+
+def happen_during(node, gate, is_slow, event):
+    """Lets the event happen before the first slow request is answered."""
+    def call(method, path, **query):
+        if events and is_slow(path):
+            events.pop()()
+        return node.call(method, path, **query)
+
+    events, gate.call = [event], call
+    return gate
+
+
+def is_held_read(path):
+    return path.startswith("/v1/log?") and "stale" not in path.split("&")
+
+
+def begins_move(path):
+    return path == "/v1/state?state=unknown"
+
+
+@pytest.mark.parametrize("age_s, is_slow", [(None, is_held_read), (1, begins_move)])
+def test_an_open_that_has_waited_yields_to_a_close_that_came_meanwhile(start_gate, node, age_s, is_slow):
+    def close_comes():
+        node.log = [entry(1, "open", age_s=9), entry(2, "close")]
+
+    node.log = [entry(1, "open", age_s=age_s)]
+    gate = happen_during(node, start_gate(), is_slow, close_comes)
+    gate.step()
+    gate.step()
+    assert reports_of(node) == ["2/done?", "1/failed?reason=superseded&"]
+
+
+def test_an_open_that_has_waited_for_its_age_waits_for_what_its_node_now_lacks(start_gate, node, step_after):
+    def mesh_is_heard():
+        node.log, node.status["backlog"] = [entry(1, "open", catch_up=True, age_s=9)], 1
+
+    node.log = [entry(1, "open", catch_up=True, age_s=None)]
+    gate = happen_during(node, start_gate(), is_held_read, mesh_is_heard)
+    for seconds in 0, 6, 7:
+        step_after(gate, seconds)
+    assert not reports_of(node)
+    node.status["backlog"] = 0
+    for seconds in 8, 14:
+        step_after(gate, seconds)
+    assert reports_of(node) == ["1/done?"]
+
+
+@pytest.mark.parametrize("text, change", [("open", {"age_s": 61}), ("open", {"expired": True}),
+                                          ("close", {"expired": True})])
+def test_a_command_that_grows_too_old_while_its_node_is_slow_is_not_obeyed(start_gate, node, text, change):
+    def time_passes():
+        node.log = [entry(1, text, **change)]
+
+    node.log = [entry(1, text)]
+    gate = happen_during(node, start_gate(), begins_move, time_passes)
+    gate.step()
+    gate.step()
+    assert reports_of(node) == ["1/failed?reason=too%20old&"]
+
+
+@pytest.mark.parametrize("expires_after_s, reports", [(3600, ["2/done?"]), (100, [])])
+def test_a_close_with_an_expiry_waits_for_its_age_only_if_its_time_may_be_up(
+        start_gate, node, expires_after_s, reports):
+    def call(method, path, **query):
+        if is_held_read(path):
+            raise TimeoutError
+        return node.call(method, path, **query)
+
+    node.log = [entry(1, "map", targets=[], age_s=120), entry(2, "close", age_s=None, expires_after_s=expires_after_s)]
+    gate = start_gate()
+    gate.call = call
+    gate.step()
+    assert reports_of(node) == reports
 
 
 def test_a_close_does_not_wait_for_old_reports_on_a_slow_card(start_gate, node, monkeypatch):
