@@ -104,6 +104,7 @@ class Controller:
         self.mark = str(options.state.resolve())
         self.settled_since: float | None = None
         self.close_held_since: float | None = None
+        self.undated: str | None = None  # the hash of an "open" that was last read with no age
         self.surely_expired: set[str] = set()  # or taken to be: the hashes of entries past the cursor
         self.doubted_since: dict[str, float] = {}  # likewise
         self.dated: tuple[int, float] | None = None  # an index, and the `uptime()` after which it was stamped
@@ -185,6 +186,13 @@ class Controller:
             return False
         self.close_held_since = self.close_held_since or time.monotonic()
         return time.monotonic() - self.close_held_since >= CLOSE_HELD_S * int(status["radio"]["slowdown"])
+
+    def has_just_dated_open(self, moves: list[Document]) -> bool:
+        """An age comes late if the node was cut off, and then before the entries that it has missed."""
+        last = moves[-1] if moves and position_in(moves[-1]) == "open" else None
+        was_undated = last is not None and last["hash"] == self.undated
+        self.undated = last["hash"] if last and last["age_s"] is None else None
+        return was_undated and not self.undated
 
     def is_stale(self, entry: Document) -> bool:
         """Whether it is too old to obey."""
@@ -315,6 +323,8 @@ class Controller:
         self.has_read_to_end = True
         # Until a live entry shows that the log is recent, one that supersedes a move may still be on its way.
         moves = list(filter(position_in, heeded(named)))
+        if self.has_just_dated_open(moves):
+            self.settled_since, settled = None, False
         has_waited = (self.has_held_close(moves, status) or settled) and end == status["delivered"]
         if has_waited or not moves or live >= moves[-1]["index"]:
             doubted = self.settle_expiries(moves, int(status["radio"]["slowdown"]))

@@ -12,6 +12,7 @@ import urllib.parse
 from pathlib import Path
 
 import pytest
+from test_open_bugs import open_bug
 
 STATUS = {"node": 4, "name": "Ridge 4", "mesh": "m", "mesh_time": 10, "stamp_s": 1, "first_index": 1, "delivered": 1,
           "newest_index": 1, "entries_missing": 0, "caught_up": True, "checks_proofs": True, "pause": None,
@@ -450,7 +451,8 @@ def test_a_close_waits_for_a_later_expiry_only_if_that_may_leave_the_gate_open(
         step_after(gate, seconds)
     assert reports_of(node) == meanwhile
     node.lacks_time, node.log[1]["age_s"] = False, 30
-    step_after(gate, 8)
+    for seconds in [8] if later == "close" else [8, 9, 14]:  # an "open" waits again once it has its age
+        step_after(gate, seconds)
     assert reports_of(node) == at_last
 
 
@@ -478,6 +480,19 @@ def test_a_close_that_has_an_hour_is_not_failed_for_a_minute_of_doubt(start_gate
         step_after(gate, seconds)
     node.lacks_time, node.log[0]["age_s"] = False, 90
     step_after(gate, 90)
+    assert reports_of(node) == ["1/done?"]
+
+
+@open_bug("a node that has given up says the same as one that knows of a power cut since the stamp")
+def test_a_close_that_has_an_hour_is_not_failed_when_its_node_gives_up_judging_it(start_gate, node, step_after):
+    node.log = [entry(1, "close", catch_up=True, age_s=None, expired=True, expires_after_s=3600),
+                entry(2, "map", targets=[], catch_up=True, age_s=None)]
+    node.status.update(delivered=2, newest_index=2)
+    gate = start_gate()
+    for seconds in 0, 21:
+        step_after(gate, seconds)
+    node.log[0].update(expired=False, age_s=30)
+    step_after(gate, 30)
     assert reports_of(node) == ["1/done?"]
 
 
@@ -536,18 +551,16 @@ def test_an_open_that_has_waited_yields_to_a_close_that_came_meanwhile(start_gat
     assert reports_of(node) == ["2/done?", "1/failed?reason=superseded&"]
 
 
-def test_an_open_that_has_waited_for_its_age_waits_for_what_its_node_now_lacks(start_gate, node, step_after):
+def test_an_open_whose_age_comes_late_waits_for_what_its_node_may_have_missed(start_gate, node, step_after):
     def mesh_is_heard():
-        node.log, node.status["backlog"] = [entry(1, "open", catch_up=True, age_s=9)], 1
+        node.log = [entry(1, "open", catch_up=True, age_s=9)]
 
     node.log = [entry(1, "open", catch_up=True, age_s=None)]
     gate = happen_during(node, start_gate(), is_held_read, mesh_is_heard)
-    for seconds in 0, 6, 7:
+    for seconds in 0, 6, 7, 8, 12:
         step_after(gate, seconds)
     assert not reports_of(node)
-    node.status["backlog"] = 0
-    for seconds in 8, 14:
-        step_after(gate, seconds)
+    step_after(gate, 14)
     assert reports_of(node) == ["1/done?"]
 
 
