@@ -1,5 +1,6 @@
 """The API's HTTP, as unusual clients and a proxy speak it."""
 
+import contextlib
 import gzip
 import http.client
 import json
@@ -71,6 +72,25 @@ def test_a_follower_that_half_closes_gets_the_next_entry(lone_console):
         raw.shutdown(socket.SHUT_WR)
         lone_console.send(b"later")
         assert json.loads(answer.read())["text"] == "later"
+
+
+def test_a_follower_that_half_closes_and_may_have_left_keeps_no_other_out(lone_console):
+    def follow():
+        raw = clients.enter_context(begin(lone_console, "GET /v1/log?follow&limit=1"))
+        answer = clients.enter_context(http.client.HTTPResponse(raw))
+        answer.begin()
+        return raw, answer
+
+    with contextlib.ExitStack() as clients:
+        *others, (raw, answer) = [follow() for _ in range(LOG_READERS_MAX)]
+        raw.shutdown(socket.SHUT_WR)
+        assert raw.recv(1) == b"0"  # so the node has found it still there
+        answer.close()
+        raw.close()
+        others.append(follow())
+        assert (others[-1][1].status, follow()[1].status) == (200, 429)
+        lone_console.send(b"later")
+        assert {json.loads(answer.read())["text"] for _, answer in others} == {"later"}
 
 
 def test_clients_that_go_away_give_their_places_back(stranded_console):

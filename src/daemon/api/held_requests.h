@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <list>
 #include <memory>
 
@@ -32,7 +33,7 @@ public:
 
     // Null, after refusing the request, if there are too many.
     Pointer add(State state, std::size_t further_places = 0) {
-        if (states_.size() >= count_max_ + further_places) {
+        if (states_.size() >= count_max_ + further_places && !make_room()) {
             state.exchange->reply(error_response(
                 HttpStatus::too_many, "too_many_requests",
                 "this node already serves " + std::to_string(count_max_) + " requests like this one"));
@@ -47,6 +48,17 @@ public:
     [[nodiscard]] auto end() const { return states_.end(); }
 
 private:
+    // One that is still there resumes from its cursor.
+    bool make_room() {
+        const auto oldest = std::ranges::find_if(
+            states_, [](const Pointer& each) { return each->exchange->may_have_left(); });
+        if (oldest == states_.end()) {
+            return false;
+        }
+        (*oldest)->exchange->abort();
+        return true;
+    }
+
     std::size_t count_max_;
     std::list<Pointer> states_;
 };
