@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import json
 import os
+import re
 import shutil
 import signal
 import socket
@@ -11,7 +12,7 @@ import subprocess
 import tempfile
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import paho.mqtt.client as mqtt
@@ -24,6 +25,7 @@ from paho.mqtt.packettypes import PacketTypes
 from paho.mqtt.properties import Properties
 
 CURSOR, STATUS = "emberline/1/cursor", "emberline/1/status"
+NODE_SILENCE_S, KEEP_ALIVE_S = 10, 15  # as the manual says
 
 
 @pytest.fixture
@@ -442,3 +444,71 @@ def test_the_bridge_is_offline_for_as_long_as_its_node_is_frozen(lone_console, b
     lone_console.process.send_signal(signal.SIGCONT)
     eventually(lambda: client.texts(STATUS) == ["online", "offline", "online"])
     await_log(client, send(lone_console, 1))
+
+
+def test_the_bridge_gives_a_frozen_node_ten_ticks_and_the_broker_its_keep_alive(lone_console, tmp_path):
+    """An idle bridge unsubscribes once in each tick of a second, so the broker's log counts them on any machine."""
+    log = tmp_path / "broker.log"
+    with contextlib.closing(Broker(tmp_path)) as broker:
+        broker.start(f"allow_anonymous true\nlog_type all\nlog_dest file {log}")
+        client = broker.client()
+        start_bridge(lone_console, broker, "--commands")
+        assert re.search(rf"/log \(p5, c1, k{KEEP_ALIVE_S}\)\.\n.*Will message.*\n.*{STATUS}", log.read_text())
+        eventually(lambda: "Received UNSUBSCRIBE" in log.read_text())
+        lone_console.process.send_signal(signal.SIGSTOP)
+        os.waitpid(lone_console.process.pid, os.WUNTRACED)
+        before = log.read_text().count("Received UNSUBSCRIBE")
+        eventually(lambda: client.texts(STATUS) == ["online", "offline"])
+        # One may have been on its way, and one tick may pass before the bridge asks the frozen node.
+        assert log.read_text().count("Received UNSUBSCRIBE") - before <= NODE_SILENCE_S + 2
+
+
+class SlowNode(Proxy):
+    """It lets a command through only once `is_due` says so, given how many have come."""
+
+    def __init__(self, target: tuple[str, int], is_due: Callable[[int], bool]) -> None:
+        self.is_due, self.counter = is_due, itertools.count(1)
+        super().__init__(target)
+
+    def join(self, near: socket.socket) -> None:
+        if near.recv(4, socket.MSG_PEEK) == b"POST":
+            number = next(self.counter)
+            eventually(lambda: self.is_due(number))
+        super().join(near)
+
+
+def test_a_queue_of_commands_to_a_slow_node_holds_up_nothing_else(lone_console, broker, tmp_path):
+    """The node is too slow for a bridge that does nothing else between commands. Refusals show that soonest."""
+    client, keys = broker.client(), [str(number) for number in range(60)]
+    end(start_bridge(lone_console, broker, "--commands"))
+    for key in keys:
+        client.publish(COMMANDS, order(key, if_quiet_since=99))
+    (tmp_path / "token").write_text(lone_console.token)
+    with SlowNode(lone_console.address, lambda number: len(client.texts(ANSWERS)) >= number - 3) as proxy:
+        lone_console.mesh.spawn("bridge", broker.address, "--commands", "--cursor", "cursor.json",
+                                "--url", f"http://{proxy.address}", "--token-file", "token")
+        assert eventually(lambda: client.texts(STATUS)[2:])[0] == "online"
+    assert [answer["retry_key"] for answer in client.documents(ANSWERS)] == keys
+
+
+@pytest.mark.parametrize("is_restarted", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the bridge's memory knows who still waits"))])
+def test_a_command_that_an_emptied_console_has_forgotten_gets_a_last_answer(stranded_console, broker, is_restarted):
+    client = broker.client()
+    bridge = start_bridge(stranded_console, broker, "--commands")
+    client.publish(COMMANDS, order("close"))
+    await_answer(client, "close", state="queued")
+    if is_restarted:
+        end(bridge)
+    stranded_console.kill()
+    shutil.rmtree(stranded_console.data)
+    stranded_console.start()
+    start_bridge(stranded_console, broker, "--commands") if is_restarted else next_session(bridge)
+    eventually(lambda: client.texts(STATUS).count("online") == 2)
+    last = client.documents(ANSWERS)[-1]
+    assert (last["retry_key"], last["state"], last.get("error")) == ("close", "in_doubt", "unknown_ticket")
+
+    stranded_console.kill()
+    stranded_console.start()
+    eventually(lambda: client.texts(STATUS).count("online") == 3)
+    assert client.documents(ANSWERS).count(last) == 1

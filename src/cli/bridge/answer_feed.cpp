@@ -12,12 +12,17 @@ namespace {
 using nlohmann::json;
 
 constexpr std::size_t unanswered_max = 16384;  // MQTT numbers them in 16 bits
+constexpr std::size_t undecided_max = 16384;   // twice a console's queue. Beyond it, one is dropped
 constexpr std::size_t told_again_min = 100;    // also covers those that are submitted during start()
 
-bool is_final(const json& command) {
+bool has_fate(const json& command) {
     const json& state = command.at("state");
-    if (state != "accepted") {
-        return state == "expired" || state == "cancelled" || state == "unsent";
+    return state == "accepted" || state == "expired" || state == "cancelled" || state == "unsent";
+}
+
+bool is_final(const json& command) {
+    if (command.at("state") != "accepted") {
+        return has_fate(command);
     }
     return !command.at("index").is_null() &&
            (command.at("if_quiet_since").is_null() || !command.at("verdict").is_null()) &&
@@ -38,21 +43,27 @@ void bound(Container& tickets) {
 
 void AnswerFeed::start(boost::asio::io_context& loop, const Mark& held, ReplyHandler on_end) {
     // A broker that has crashed may have lost what it took after its mark.
-    std::erase_if(told_, [&](const auto& each) {
+    std::erase_if(told_.taken, [&](const auto& each) {
         return held.boot != this_boot() || each.second.taken_ms >= held.sent_ms;
     });
     held_ = held;
     std::size_t count = 0;
+    std::map<Ticket, std::string> unlisted = told_.undecided;
     const ApiReply listing = call_node(
         plan_.node,
         {.target = fmt::format("/v1/commands?limit={}", commands_known_max), .patience = answer_patience},
         [&](std::string_view line) {
-            count = json::parse(line).at("ticket") == held.retell_from ? 1 : count + 1;
+            const Ticket ticket = json::parse(line).at("ticket");
+            count = ticket == held.retell_from ? 1 : count + 1;
+            unlisted.erase(ticket);
             return true;
         });
     if (!listing.ok()) {
         on_end(listing);
         return;
+    }
+    for (const auto& each : unlisted) {
+        answer_if_forgotten(each.first);
     }
     start_call(loop, plan_.node,
                {.target = fmt::format("/v1/commands?follow=true&limit={}", count + told_again_min)},
@@ -60,6 +71,27 @@ void AnswerFeed::start(boost::asio::io_context& loop, const Mark& held, ReplyHan
                    on_change(line);
                    return true;
                });
+}
+
+// A console that has lost its disk will never say more of it, though it may have gone out.
+void AnswerFeed::answer_if_forgotten(Ticket ticket) {
+    const ApiReply reply = call_node(
+        plan_.node, {.target = fmt::format("/v1/commands/{}?stale", ticket), .patience = answer_patience});
+    if (!reply.failure.empty()) {
+        fail_with(reply);
+    }
+    if (!reply.is_refusal("unknown_ticket")) {
+        return;
+    }
+    auto last = nlohmann::ordered_json::parse(told_.undecided.at(ticket));
+    if (!has_fate(last)) {
+        last["state"] = "in_doubt";
+        last["error"] = "unknown_ticket";
+        last["message"] = last["summary"] =
+            "the console no longer remembers it, and it may have gone out; publish it again with the same "
+            "key";
+    }
+    publish(last.dump(), {});
 }
 
 Ticket AnswerFeed::retell_from() {
@@ -75,7 +107,7 @@ void AnswerFeed::publish(const Answer& answer) {
     if (answer.ticket) {
         bound(ahead_);
         ahead_.insert(*answer.ticket);
-        told_.erase(*answer.ticket);
+        told_.taken.erase(*answer.ticket);
     }
     publish(answer.line, {});
 }
@@ -93,15 +125,15 @@ void AnswerFeed::on_change(std::string_view line) {
     };
     const std::string newest = ahead_.contains(ticket) ? look_again(ticket, line) : std::string{line};
     const std::size_t hash = std::hash<std::string>{}(newest);
-    if (const auto told = told_.find(ticket);
-        told != told_.end() && told->second.hash == hash && told->second.taken_ms < held_.sent_ms) {
+    if (const auto told = told_.taken.find(ticket);
+        told != told_.taken.end() && told->second.hash == hash && told->second.taken_ms < held_.sent_ms) {
         settle();
         return;
     }
-    told_.erase(ticket);
+    told_.taken.erase(ticket);
     publish(newest, [this, ticket, hash, settle] {
-        bound(told_);
-        told_[ticket] = {hash, boot_time_ms()};
+        bound(told_.taken);
+        told_.taken[ticket] = {hash, boot_time_ms()};
         settle();
     });
 }
@@ -123,8 +155,26 @@ void AnswerFeed::publish(std::string_view line, MqttClient::Done done) {
     if (mqtt_.unanswered() >= unanswered_max) {
         throw CommandFailure(ExitCode::unreachable, "the broker does not keep up");
     }
-    mqtt_.publish(plan_.topics["answers"], line.substr(0, line.find('\n')), MqttClient::Retain::no,
-                  std::move(done));
+    const std::string text{line.substr(0, line.find('\n'))};
+    if (const json answer = json::parse(text); answer.contains("ticket")) {
+        const Ticket ticket = answer.at("ticket");
+        if (told_.undecided.size() > undecided_max) {
+            told_.undecided.erase(told_.undecided.begin());
+        }
+        told_.undecided[ticket] = text;
+        if (has_fate(answer) || answer.value("error", "") == "unknown_ticket") {
+            done = [this, ticket, text, then = std::move(done)] {
+                if (const auto last = told_.undecided.find(ticket);
+                    last != told_.undecided.end() && last->second == text) {
+                    told_.undecided.erase(last);
+                }
+                if (then) {
+                    then();
+                }
+            };
+        }
+    }
+    mqtt_.publish(plan_.topics["answers"], text, MqttClient::Retain::no, std::move(done));
 }
 
 }  // namespace emberline

@@ -8,12 +8,16 @@
 
 namespace emberline {
 
-// The last answer that the broker took of each command. It outlasts a session, so that the next repeats few.
 struct ToldAnswer {
     std::size_t hash = 0;
     std::int64_t taken_ms = 0;
 };
-using ToldAnswers = std::map<Ticket, ToldAnswer>;
+
+// It outlasts a session, so that the next repeats few, and knows which senders still wait.
+struct ToldAnswers {
+    std::map<Ticket, ToldAnswer> taken;       // the last that the broker took of each command
+    std::map<Ticket, std::string> undecided;  // the last of each, until the broker has taken its fate
+};
 
 class AnswerFeed {
 public:
@@ -26,6 +30,7 @@ public:
     [[nodiscard]] Ticket retell_from();
 
 private:
+    void answer_if_forgotten(Ticket ticket);
     void on_change(std::string_view line);
     [[nodiscard]] std::string look_again(Ticket ticket, std::string_view line);
     void publish(std::string_view line, MqttClient::Done done);

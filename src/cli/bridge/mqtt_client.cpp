@@ -51,7 +51,7 @@ MqttClient::MqttClient(boost::asio::io_context& loop, const Broker& broker, Sess
 }
 
 void MqttClient::start() {
-    read();
+    read(Socket::wait_read);
     keep_alive();
 }
 
@@ -71,6 +71,9 @@ void MqttClient::set_callbacks() {
             self->events_.emplace_back(std::bind_front(
                 self->session_.on_message,
                 Message{message->topic, {payload, payload + message->payloadlen}, message->retain}));
+            // The library reads a packet for each request that is open, or until it sees this. A message may
+            // take seconds to handle, and several in one turn would starve every connection of the loop.
+            errno = EAGAIN;
         });
     mosquitto_publish_v5_callback_set(
         client_.get(), [](mosquitto*, void* owner, int id, int reason, const mosquitto_property*) {
@@ -177,20 +180,23 @@ void MqttClient::check_reason(int reason, std::string_view what) const {
     }
 }
 
-void MqttClient::read() {
-    socket_.async_wait(Socket::wait_read, [this](error_code error) {
+// TLS may hold more than the socket shows, so each read that brings something is followed by another, once
+// its acknowledgement can go.
+void MqttClient::read(Socket::wait_type readiness) {
+    socket_.async_wait(readiness, [this](error_code error) {
         if (error) {
             return;
         }
         const int result = mosquitto_loop_read(client_.get(), 1);
         const int cause = errno;
+        const bool may_hold_more = !events_.empty();
         for (; !events_.empty(); events_.pop_front()) {
             events_.front()();
         }
         errno = cause;
         check(result);
         write();
-        read();
+        read(may_hold_more ? Socket::wait_write : Socket::wait_read);
     });
 }
 

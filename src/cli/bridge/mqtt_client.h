@@ -74,7 +74,7 @@ private:
     void on_answer(int id, int reason);
     void check(int result) const;
     void check_reason(int reason, std::string_view what) const;
-    void read();
+    void read(boost::asio::posix::stream_descriptor::wait_type readiness);
     void write();
     void keep_alive();
 

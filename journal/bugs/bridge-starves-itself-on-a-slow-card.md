@@ -1,0 +1,13 @@
+# Sixty commands at once on a slow card cost the bridge its connections
+
+A tester's lead. With syncs of 0.5 s the bridge went `offline` after 25 commands, on "no answer: end of stream" from its node. With 1.5 s the broker dropped it.
+
+**Cause.** A submit blocks the bridge's one loop. libmosquitto reads as many packets in a call as it has requests open, and the answers to the bridge's marks stood behind the queue of commands. So each turn of the loop took more commands than the last, until a connection to the node had been silent for 10 s, or one to the broker for 22 s.
+
+**Fix.** One message in a turn. The library has no option for that, but stops reading when `errno` is `EAGAIN`, which the callback now sets. A read that brings something is followed by another, for what TLS holds.
+
+**Rejected.** Sending fewer marks makes waiting commands count as older, and each refusal needs its mark. Submitting without blocking does not help while the library acknowledges all that it has read at once.
+
+**Cost.** A turn more for each message. A library that stopped heeding `errno` would bring the fault back, and fail the test.
+
+**Test.** `test_a_queue_of_commands_to_a_slow_node_holds_up_nothing_else`.
