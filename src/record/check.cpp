@@ -88,7 +88,9 @@ void play_deliveries(const fs::path& path, const Scenario& scenario, const auto&
     while (table.next()) {
         see({time_in(table, time), known_node(table, node, scenario),
              static_cast<std::uint32_t>(table.integer(boot, 1, std::numeric_limits<std::uint32_t>::max())),
-             count_in(table, index), count_in(table, command), digest_in(table, digest)});
+             count_in(table, index),
+             table.text(command) == mesh_entry_name ? mesh_entry : count_in(table, command),
+             digest_in(table, digest)});
     }
 }
 

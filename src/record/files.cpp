@@ -109,7 +109,8 @@ void write_deliveries(const fs::path& folder, const Record& record) {
     CsvWriter table{folder / deliveries_file, {"t_s", "node", "boot", "index", "command", "digest"}};
     record.deliveries([&](const DeliveryRow& row) {
         put_time(table, row.at);
-        table.integer(underlying(row.node)).integer(row.boot).integer(row.index).integer(row.command);
+        table.integer(underlying(row.node)).integer(row.boot).integer(row.index);
+        row.command == mesh_entry ? table.text(mesh_entry_name) : table.integer(row.command);
         table.text(hex_name(row.digest)).end_row();
     });
     table.finish();

@@ -12,6 +12,7 @@ struct SeenEntry {
     NodeId console{};
     Stamp stamp = 0;
     Digest digest = 0;
+    bool has_order_mark = false;
     auto operator<=>(const SeenEntry&) const = default;
 };
 
@@ -22,8 +23,8 @@ struct StampClaim {
     bool accepted = false;
 };
 
-// The command of each entry, or no_command. A wrong entry is given the command that it most resembles, so
-// that the judge can say what is wrong with it.
+// The command of each entry, or else mesh_entry or no_command. A wrong entry is given the command that it
+// most resembles, so that the judge can say what is wrong with it.
 [[nodiscard]] std::vector<CommandNumber> name_entries(std::span<const SeenEntry> entries,
                                                       std::span<const CommandRow> commands,
                                                       std::span<const StampClaim> claims);

@@ -6,6 +6,15 @@ namespace emberline {
 
 using fmt::underlying;
 
+namespace {
+
+std::string content_of(const DeliveryRow& row) {
+    return row.command == mesh_entry ? fmt::format("the mesh's entry {:016x}", row.digest)
+                                     : fmt::format("command {}", row.command);
+}
+
+}  // namespace
+
 OrderCheck::OrderCheck(const Record& record)
     : record_(record),
       progress_(record.scenario.nodes.size()),
@@ -31,6 +40,9 @@ void OrderCheck::check_content(const Sighting& sighting) {
     const auto complain = [&](std::string_view what) {
         forks_.add("node {} delivered at index {} {}", underlying(row.node), row.index, what);
     };
+    if (row.command == mesh_entry) {
+        return;
+    }
     if (!sighting.command) {
         complain("a command that nobody submitted");
         return;
@@ -56,16 +68,19 @@ void OrderCheck::check_agreement(const Sighting& sighting) {
                           underlying(row.node), row.command, row.index, index);
         }
     }
-    // An index beyond the number of commands needs a skip, a repeat or an invention, and those are caught.
+    if (row.index == order_.size() + 1) {
+        order_.emplace_back();
+    }
+    // An index beyond that needs a skip, which is caught.
     if (row.index == 0 || row.index > order_.size()) {
         return;
     }
     std::optional<DeliveryRow>& first = order_[row.index - 1];
     if (!first) {
         first = row;
-    } else if (first->command != row.command) {
-        forks_.add("index {} is command {} at node {}, but command {} at node {}", row.index, first->command,
-                   underlying(first->node), row.command, underlying(row.node));
+    } else if (first->command != row.command || (row.command == mesh_entry && first->digest != row.digest)) {
+        forks_.add("index {} is {} at node {}, but {} at node {}", row.index, content_of(*first),
+                   underlying(first->node), content_of(row), underlying(row.node));
     }
 }
 

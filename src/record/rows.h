@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <limits>
 
 #include "core/transport/transport.h"
 #include "scenario/scenario.h"
@@ -11,6 +12,9 @@ namespace emberline {
 using Digest = std::uint64_t;
 using CommandNumber = std::uint64_t;            // a place in Scenario::commands, counted from 1
 inline constexpr CommandNumber no_command = 0;  // in a delivery: nobody submitted this
+// In a delivery: an entry with an order's mark, which a console makes for the mesh itself.
+inline constexpr CommandNumber mesh_entry = std::numeric_limits<CommandNumber>::max();
+inline constexpr std::string_view mesh_entry_name = "mesh";
 
 struct CommandRow {
     CommandNumber id = no_command;

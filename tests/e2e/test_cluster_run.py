@@ -1,6 +1,7 @@
 """`cluster run`: scenarios on real processes."""
 
 import json
+import re
 import signal
 import subprocess
 
@@ -60,6 +61,17 @@ def test_targets_confirm_and_a_slow_disk_delays_its_own_deliveries(cli, tmp_path
     times = [time for time, _, _ in deliveries_of(tmp_path / "record", 7)]
     assert times[0] < float(first["confirmed_s"]) and untargeted["confirmed_s"] == ""
     assert 25 + 3 < times[2] < float(slowed["confirmed_s"])
+
+
+@pytest.mark.parametrize("player", [["sim"], ["cluster", "run", "--speed", 20]], ids=["sim", "cluster"])
+def test_the_judge_takes_no_list_of_cancelled_keys_for_an_invented_command(cli, tmp_path, player):
+    scenario = write_scenario(tmp_path / "scenario", [])
+    (scenario / "commands.csv").write_text(
+        "t_s,console,bytes,targets,urgent\n" + 200 * "5,1,200,3,0\n" + "5.1,1,20,3,1\n")
+    for words in [*player, scenario, "--out", "record"], ["check", "record"]:
+        report = cli(*words, code=1).stdout  # the cancelled commands count as undelivered
+        assert re.search("promise 1.*held", report), report
+    assert "mesh" in {row["command"] for row in rows_of(tmp_path / "record/deliveries.csv")}
 
 
 @pytest.mark.parametrize("ending, code", [(signal.SIGINT, 130), (signal.SIGKILL, -signal.SIGKILL)])

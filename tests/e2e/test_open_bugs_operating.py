@@ -1,4 +1,4 @@
-"""The README's known issues of the register, successors, the bridge and the judge. Each test is expected to fail."""
+"""The README's known issues of the register, successors and the bridge. Each test is expected to fail."""
 
 import contextlib
 import json
@@ -119,16 +119,3 @@ def test_a_reader_goes_on_from_an_entry_that_no_node_can_refill(lone_console: Li
             database.execute("DELETE FROM entries WHERE rowid = 1")
         lone_console.start()
     assert lone_console.call("GET", "/v1/log", stale="true", after_hash=cursor["hash"], **{"from": 2}).status == 200
-
-
-@open_bug("a run's record has no row for an entry that is for the mesh itself")
-def test_the_judge_takes_no_list_of_cancelled_keys_for_an_invented_command(cli: Cli, tmp_path: Path) -> None:
-    with setting_the_scene():
-        (tmp_path / "scenario.toml").write_text(
-            'warmup_s = 30\nduration_s = 60\n[radio]\nloss = 0.1\nrange_m = 540\n[field]\nnodes = "nodes.csv"\n')
-        (tmp_path / "nodes.csv").write_text("id,role,x_m,y_m\n1,console,0,0\n2,relay,200,0\n3,relay,300,0\n")
-        (tmp_path / "commands.csv").write_text(
-            "t_s,console,bytes,targets,urgent\n" + 200 * "5,1,200,3,0\n" + "5.1,1,20,3,1\n")
-        report = cli("sim", ".", code=1).stdout  # the cancelled commands count as undelivered
-        assert "promise 1" in report
-    assert "nobody submitted" not in report

@@ -92,6 +92,17 @@ TEST_F(Check, CatchesACommandThatNobodySubmitted) {
     expect_wrong(1, ",2,3,3,", ",2,3,9,", "nobody submitted");
 }
 
+TEST_F(Check, ComparesTheMeshsOwnEntriesBetweenNodes) {
+    const RunReport report = doctored("deliveries.csv", "(30.500000,.,2),3,3,(.*\n)", "$&$1,4,mesh,$2");
+    EXPECT_TRUE(report.safe) << summary_text(report);
+    expect_wrong(1, "(,3,2,4,mesh,).*", "${1}0123456789abcdef",
+                 "but the mesh's entry 0123456789abcdef at node 3");
+}
+
+TEST_F(Check, CatchesAnEntryOfTheMeshsInACommandsPlace) {
+    expect_wrong(1, ",3,2,3,3,", ",3,2,3,mesh,", "index 3 is command 3 at node 1, but the mesh's entry");
+}
+
 TEST_F(Check, CatchesADeliveryBeforeItsSubmission) {
     expect_wrong(1, "30.500000,1,", "29,1,", "before it was submitted");
 }
