@@ -53,5 +53,5 @@ The open bugs are the README's [known issues](../README.md#known-issues). These 
 - The gate's own clock for a doubted "close" is untried across a leap of mesh time, and across its restart.
 - The gate may misdate a wait that spans a power cut.
 - The page behind a proxy that adds TLS. The gate's mark on its actuator, under systemd.
-- A follower that half-closes and then leaves keeps its place for a minute. Sixty commands at once on a slow card cost the bridge its connection. Three gaps between sirens were 1.4 to 1.8 s in place of 3, on a loaded machine.
+- Three gaps between sirens were 1.4 to 1.8 s in place of 3, on a loaded machine.
 - A siren is silent for the whole of a refill.

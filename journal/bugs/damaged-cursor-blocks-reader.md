@@ -5,4 +5,6 @@ With it damaged at all five nodes the gate never closed, but [the order had stop
 
 **Tried.** The cursor's hash was checked against the next entry, whose hash covers it. The cursor then passed, and the read was refused all the same: that entry's proof cannot be checked without the one before it, which may be of the same pack. The change was dropped.
 
+**Weighed, and not built.** The signature could be tried on the entries that are readable, since it verifies only if they are the whole message. But the lost entry may be one that a stolen unit put before that message with the same stamp. Other nodes then call the message `forged`, and this one would call it `authenticated`. It would also leave a cursor inside a pack stuck.
+
 **Test.** Expected to fail: `test_a_reader_goes_on_from_an_entry_that_no_node_can_refill`.
