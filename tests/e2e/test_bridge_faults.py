@@ -491,6 +491,34 @@ def test_a_queue_of_commands_to_a_slow_node_holds_up_nothing_else(lone_console, 
     assert [answer["retry_key"] for answer in client.documents(ANSWERS)] == keys
 
 
+class ImpatientNode(Proxy):
+    """It hangs up on the first request of each kind in `dropped`, as a node does on one that comes 10 s late."""
+
+    dropped: set[bytes] = set()
+
+    def join(self, near: socket.socket) -> None:
+        if (kind := near.recv(len(b"GET /v1/log"), socket.MSG_PEEK)) in self.dropped:
+            self.dropped.discard(kind)
+            near.close()
+        else:
+            super().join(near)
+
+
+def test_a_request_that_the_node_hangs_up_on_is_made_again(lone_console, broker, tmp_path):
+    client = broker.client()
+    (tmp_path / "token").write_text(lone_console.token)
+    with ImpatientNode(lone_console.address) as proxy:
+        proxy.dropped = {b"GET /v1/log"}
+        bridge = lone_console.mesh.spawn("bridge", broker.address, "--cursor", "cursor.json", "--json",
+                                         "--url", f"http://{proxy.address}", "--token-file", "token")
+        next_session(bridge)
+        proxy.dropped.add(b"GET /v1/sta")
+        eventually(lambda: not proxy.dropped)
+        await_log(client, send(lone_console, 1))
+        eventually(lambda: client.documents(CURSOR)[-1]["index"] == 1)
+        assert client.texts(STATUS) == ["online"]
+
+
 @pytest.mark.parametrize("is_restarted", [False, pytest.param(True, marks=pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="only the bridge's memory knows who still waits"))])
 def test_a_command_that_an_emptied_console_has_forgotten_gets_a_last_answer(stranded_console, broker, is_restarted):

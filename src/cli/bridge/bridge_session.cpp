@@ -25,6 +25,12 @@ constexpr LogIndex entries_per_read = 256;  // and so the most that wait in memo
     throw CommandFailure(ExitCode::unreachable, reply.ok() ? "the node's answer has ended" : reply.problem());
 }
 
+// A node hangs up on a request that a slow submit keeps the loop from sending. If it has died, the next
+// request finds that.
+bool is_worth_repeating(const ApiReply& reply) {
+    return reply.connected && reply.status == 0;
+}
+
 }  // namespace
 
 BridgeSession::BridgeSession(BridgePlan plan, CursorFile& file, ToldAnswers& told,
@@ -42,7 +48,7 @@ BridgeSession::BridgeSession(BridgePlan plan, CursorFile& file, ToldAnswers& tol
     if (plan_.takes_commands) {
         inbox_.emplace(
             loop_, plan_, file_,
-            CommandInbox::Handlers{.on_answer = [this](const Answer& answer) { answers_.publish(answer); },
+            CommandInbox::Handlers{.on_answer = [this](const Answer& answer) { on_answer(answer); },
                                    .on_drained = [this] { go_online(); },
                                    .on_flooded = [this] { end_after_flood(); }});
     }
@@ -144,6 +150,13 @@ void BridgeSession::on_cursor(const std::string& text) {
     }
 }
 
+void BridgeSession::on_answer(const Answer& answer) {
+    if (answer.ticket || answer.is_nodes_refusal) {
+        node_silence_saves_ = 0;
+    }
+    answers_.publish(answer);
+}
+
 void BridgeSession::go_online() {
     mqtt_.publish(plan_.topics["status"], "online", Retain::yes, [this] { on_ready_(from_); });
 }
@@ -171,7 +184,8 @@ void BridgeSession::read_log() {
             if (reply.is_refusal("other_history") || reply.is_refusal("behind_cursor")) {
                 start_over();
             }
-            if (reply.is_refusal("catching_up") || reply.is_refusal("refilling")) {
+            if (reply.is_refusal("catching_up") || reply.is_refusal("refilling") ||
+                is_worth_repeating(reply)) {
                 return;  // until the next save. Commands must not wait for the refill
             }
             if (!reply.ok() || published_ < last) {
@@ -201,17 +215,20 @@ void BridgeSession::publish_entry(std::string_view line) {
 // A frozen node keeps its connections open, and looks like an idle one. The wait is counted in saves, so that
 // the time for which the bridge itself is busy or frozen is not held against the node.
 void BridgeSession::watch_node() {
-    if (!node_silence_saves_) {
-        node_silence_saves_ = 0;
-        start_call(loop_, plan_.node, {.target = "/v1/status"}, [this](const ApiReply& reply) {
-            if (!reply.failure.empty()) {
-                end_with(reply);
-            }
-            node_silence_saves_.reset();
-        });
-    } else if (++*node_silence_saves_ >= node_silence_saves_max) {
+    if (node_silence_saves_++ >= node_silence_saves_max) {
         throw CommandFailure(ExitCode::unreachable, "the node has stopped answering");
     }
+    if (std::exchange(is_asking_node_, true)) {
+        return;
+    }
+    start_call(loop_, plan_.node, {.target = "/v1/status"}, [this](const ApiReply& reply) {
+        is_asking_node_ = false;
+        if (reply.failure.empty()) {
+            node_silence_saves_ = 0;
+        } else if (!is_worth_repeating(reply)) {
+            end_with(reply);
+        }
+    });
 }
 
 void BridgeSession::save_cursor() {

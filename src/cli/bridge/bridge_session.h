@@ -23,6 +23,7 @@ private:
     [[noreturn]] void start_over();
     void on_connected();
     void on_cursor(const std::string& text);
+    void on_answer(const Answer& answer);
     void go_online();
     void end_after_flood();
     void read_log();
@@ -41,8 +42,9 @@ private:
     Bookmark acknowledged_;
     bool reading_ = false;
     bool has_sent_cursor_ = false;
-    std::optional<int> unheard_saves_ = 0;   // until the broker first passes the cursor on
-    std::optional<int> node_silence_saves_;  // while a question to the node is open
+    std::optional<int> unheard_saves_ = 0;  // until the broker first passes the cursor on
+    int node_silence_saves_ = 0;            // since it last answered
+    bool is_asking_node_ = false;
     MqttClient mqtt_;
     AnswerFeed answers_;
     std::optional<CommandInbox> inbox_;  // on its own connection, so that a long queue holds up nothing else
