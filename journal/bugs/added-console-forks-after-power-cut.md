@@ -22,4 +22,5 @@ That was tried, and it passed the test. But it adds 15 s to every power cut, whi
 Expected to fail: `OpenBugAConsoleThatNoVoterKnowsOf…`.
 
 **A second copy of a console** shortens the wait for the true one from 25 s to 10 s, since the voters take it for that console with a new card. Not counting such a testimony has the same price wherever a console was wiped, as in `DiskStory.AfterABlackoutWithStaleDisks…`, which then took 32.7 s.
+Nor would it be a whole cure. A copy that runs on a backup of the console's folder gives the very testimony that the console would have given after a power cut at the time of that backup.
 Expected to fail: `OpenBugASecondCopyOfAConsole…`.

@@ -14,6 +14,6 @@ The cost: a node whose older place has rotted rejoins as a wiped one, though it 
 The tester of the edges found that a seal which was cut short or gone, with the journal lost, still passed: a short file was taken for an older release's, or for a new folder's. Now the database says whether a seal is due.
 Before its first write in format 3, the store fills both places, makes an empty commit, and moves that into the database. A kill at any step leaves a folder that needs no seal, or has one. That costs about six more syncs, once in a folder's life, and a folder whose seal alone is deleted now rejoins as a wiped one.
 
-What is left leaves no trace: a card that cleanly forgets both, and a write of over 2 s, whose seal is not synced.
+What is left leaves no trace: a card that cleanly forgets both, and [a console's write of over 2 s](second-sync-stops-slow-console.md), whose seal is not synced.
 
 Tests: `SealTest.*`, `StoreTest.NoticesThatAPowerCutDamagedTheNewestWrite`, `StoreTest.NoticesDamageToBothTheNewestWriteAndItsSeal` and `StoreTest.ATornSealIsNoDamageButARuinedOneIs`.

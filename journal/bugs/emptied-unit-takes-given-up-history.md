@@ -30,5 +30,14 @@ A provisional log now starts over at any later view that it does not fit, and at
 **Two leads, both true.** A unit that started at the present beside a lost one told of a first index, and lowered it on starting over, so a reader that began there missed commands. It now tells of a late start only once it has seen the order work. In a successor, given-up entries that waited behind the inherited gap outlived the start-over. They are dropped.
 
 **Left.** [A unit that kept its disk](sleeper-takes-given-up-commands.md). And an unmarked fork whose lost side reached a later view than the mesh has. The emptied unit would have to go back to a lower view number, [which no node can](needless-go-on-strands-relays.md), and until it sees the mesh's order work, a later view is just what a mesh with old disks must follow. Expected to fail: `ForkAndALaterView.OpenBug…`.
+It is worse than was recorded: the emptied unit brings that view to the mesh, which stops, as it would for the lost unit itself.
+
+**Two attempts at that,** in the simulator. Both let a provisional node go back to the founding view, as if it had been emptied again.
+
+- *When its log halts.* It never does in time. The mesh's nodes take its checkpoint first, or halt for its tip.
+- *When it hears an earlier view of its own history.* That cured the story, also with a longer log in the mesh or a greater lead in views, and passed 400 seeds of the fault search. But a neighbour that merely lags looks the same, so nodes of a sound mesh threw their refill away. In `CrowdStory.AHundredNeighboursRefillEmptyDisksAtOnce` one had fetched 580 entries for a log of 302, and missed the limit.
+  By reading, a relay beside a laggard that cannot follow would start over for as long as the order is paused, and a blank voter would forget its promise within one boot. It was taken out.
+
+What tells the two apart is a commit point of the earlier view that lies past the later one's start. Frames give only a count of messages, which shows that only if the mesh's log is the longer.
 
 **Tests.** `GivenUpHistory.*`, `ProvisionalLog.*`, `ForkAndAnEmptiedUnit.*`, `HistoryChange.ARefillMixesIn…`, `test_an_emptied_unit_that_first_hears_a_lost_one…`, `CatchUp.ANodeThatHearsItWasLeftBehind…` and `ANodeServesAgain…`. The fault search now brings destroyed voters back.

@@ -26,8 +26,8 @@ constexpr const char* damaged_prefix = "damaged-";
 constexpr const char* seal_name = "seal";
 constexpr const char* probe_name = "probe";
 constexpr std::chrono::minutes check_interval{10};  // a check of a long log holds writes up for seconds
-// A console whose writes take over 4 s holds up the others, so past this the seal is left to the kernel to
-// sync.
+// A console whose writes take over 4 s holds up the others, so past this the seal of a hurried write is left
+// to the kernel to sync.
 constexpr std::chrono::seconds commit_time_sealed_max{2};
 // A loose contact can fail a read and pass the next sync, but hardly so many times in a row. A rebuild gives
 // an entry up only then, and a start the files.
@@ -486,7 +486,7 @@ void Store::commit(const WriteBatch& batch) {
     seal_ = next;
     damage_pending_ = false;
     // After the commit, so that it never leads.
-    if (std::chrono::steady_clock::now() - began < commit_time_sealed_max) {
+    if (!batch.is_hurried || std::chrono::steady_clock::now() - began < commit_time_sealed_max) {
         seal_copy_->save(seal_);
     } else {
         seal_copy_->write(seal_);

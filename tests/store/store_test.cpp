@@ -69,7 +69,8 @@ protected:
         fs::remove_all(folder);
         fs::copy(root / "image", folder);
     }
-    void damage_newest_write_in_a_power_cut(std::chrono::milliseconds its_sync_takes) {
+    void damage_newest_write_in_a_power_cut(std::chrono::milliseconds its_sync_takes,
+                                            bool is_hurried = false) {
         disk.card.emplace();
         std::size_t newest = 0;
         {
@@ -77,7 +78,9 @@ protected:
             store.write(batch_of_entries(1, 1));
             newest = fs::file_size(folder / "node.db-wal");
             disk.next_sync_takes = its_sync_takes;
-            store.write(batch_of_entries(2, 2));
+            WriteBatch batch = batch_of_entries(2, 2);
+            batch.is_hurried = is_hurried;
+            store.write(batch);
             disk.is_dead = true;
         }
         disk.is_dead = false;
@@ -224,9 +227,14 @@ TEST_F(StoreTest, NoticesThatAPowerCutDamagedTheNewestWrite) {
     EXPECT_THAT(open().damage(), HasSubstr("lost its last 1 writes"));
 }
 
-// Its seal is not synced, so the folder passes for one that never had the write.
-TEST_F(StoreTest, OpenBugAlsoOnAVerySlowCard) {
+TEST_F(StoreTest, AlsoOnAVerySlowCard) {
     damage_newest_write_in_a_power_cut(std::chrono::seconds{2});
+    EXPECT_THAT(open().damage(), HasSubstr("lost its last 1 writes"));
+}
+
+// Its seal is not synced, so the folder passes for one that never had the write.
+TEST_F(StoreTest, OpenBugAlsoIfAConsoleHurriesThatWrite) {
+    damage_newest_write_in_a_power_cut(std::chrono::seconds{2}, true);
     const Store store = open();
     ASSERT_EQ(entries_in(store, 2), 1U);
     expect_open_bug([&] { EXPECT_THAT(store.damage(), HasSubstr("lost its last 1 writes")); });
@@ -422,12 +430,14 @@ TEST_F(StoreTest, ACardThatAnswersNoReadsIsNeverTakenForDamaged) {
     EXPECT_EQ(entries_in(store, 1000), 1000);
 }
 
-TEST_F(StoreTest, AVerySlowCardGetsOneSyncAWrite) {
+TEST_F(StoreTest, AVerySlowCardGetsOneSyncForAHurriedWrite) {
     Store store = open();
     store.write(batch_of_entries(1, 1));
     disk.synced.clear();
     disk.next_sync_takes = std::chrono::seconds{2};
-    store.write(batch_of_entries(2, 2));
+    WriteBatch batch = batch_of_entries(2, 2);
+    batch.is_hurried = true;
+    store.write(batch);
     EXPECT_EQ(disk.synced.size(), 1);
 }
 
