@@ -11,6 +11,9 @@ and for 15 s once it has heard two boots, which is when it asks.
 
 **Third fix.** After a console's restart, twins whose sheets ended at different entries were taken for one unit and its kept sheet, so "done" was held for 3 s and stood until the proof came. An entry that both sheets cover now waits the 15 s, and later ones do not (`DoneHold.AnEarlierEntryThatTwoBootsHave…`). That also delays the late report of a unit that has restarted.
 
-**Still open.** A twin that is cut off, far behind, or whose receipt is lost. No fix is possible: no wait tells it from there being none.
+**Still open.** A twin that is cut off, far behind, or whose receipt is lost. No fix is possible for one that is not heard: no wait tells it from there being none.
+
+**Tried,** for one that is far behind, since that can still answer. The first receipt of every boot raised the question after its id, and "done" was held for 15 s. That cured `OpenBugSoDoesOneThatIsFarBehind`, and not the other two.
+On 600 nodes and seed 101, confirming then took 20 to 22 s in place of 7 to 9, and `targeted-3` went from a cost of 0.54 to just past the promised 0.6. It was taken out: every sound unit would pay for a misuse that still could not be ruled out. And the mesh carries eight questions at a time, so most members of a zone would never be asked.
 
 **Tests.** `TwinStory.ADistantTwinThatJoinsARunningMeshIsFoundBeforeAnyCommandNamesIt`, `TwinStory.DistantTwinsThatStartWithTheFieldNeverConfirmACommand`. `TwinStory.OpenBugATwinThatIsCutOffKeepsItsOtherFromConfirmingACommand` is expected to fail.
