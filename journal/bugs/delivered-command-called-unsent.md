@@ -1,9 +1,20 @@
 # A delivered command was called `unsent`
 
-**Found by** the fault search, on one of 30,000 seeds: `emberline swarm --first 97026394 --seeds 1 --trace`. It has not been shown on real processes.
+**Found by** the fault search, on one of 30,000 seeds: `emberline swarm --first 97026394 --seeds 1 --trace`.
 
-**How it showed.** A console is wiped, gets an old disk back two seconds later, and is revoked while its clients retry. A retry goes `in_doubt` with a stamp, and then `unsent` as the console catches up and learns of its revocation. The command is in the log.
+**How it showed.** A console sent a command just behind the order that revoked it, lost its disk, and took the retry. That went `in_doubt`, and then `unsent`. The log had the command, as `forged`, so no application would have acted on it.
+On real processes the emptied console was not admitted again, and the retry stayed `in_doubt` for good.
 
-**Open.** The cause is not traced, and no cure was tried. The seed passes at `5ee0178` and fails at `d3ad65f`, but changes on the air between them reshuffle every seed, so the fault may be older.
+**Cause.** A node told its console of no forged entry that this disk had not stamped, so that [a replacement sends the retry](retry-answered-with-forged-entry.md). The revoked unit itself then searched a log with that entry left out.
 
-**Test.** `test_no_delivered_command_is_called_unsent_on_seed_97026394`, expected to fail.
+**Fix.** Past the order that ends this unit, every entry under its id is checked and told. The retry reads as on the first disk: `accepted` and `forged`, which is 409 `revoked`.
+
+**The same mistake elsewhere.** A node withholds an entry of its own while it cannot judge the proof, and the search could end meanwhile. Nothing that may have gone out is now `unsent` while an entry is withheld. This was found by reading.
+
+**Cost.** Such a command stays `in_doubt` for as long, which at a console with no keys from an old register can be for good.
+
+**Wrong guesses.** `reject` and `has_key_taken_by` had no part in it.
+
+**Left.** A restart forgets a withheld entry that this disk did not stamp. That takes a revoked console that also started at the present, which is not admitted again.
+
+**Tests.** `VerdictStory.ARevokedConsoleOnAnEmptyDiskFindsItsRetryBehindTheOrder`, `Retry.ASearchCallsNothingUnsentWhileTheNodeWithholdsAnEntryForItsProof`, and the seed in `test_found_seeds.py`.

@@ -141,7 +141,8 @@ Console::OwnLog Node::Parts::own_log() {
     const auto hash_at = [this](LogIndex index) {
         return index <= log_.delivered() ? log_.entry_store().hash_at(index) : std::nullopt;
     };
-    return {log_.state(), read, config_.inheritance.entries, hash_at};
+    return {log_.state(), read, config_.inheritance.entries, hash_at,
+            [this] { return !own_unchecked_.empty(); }};
 }
 
 void Node::Parts::on_entry(LogIndex index, const StoredEntry& entry) {
@@ -249,7 +250,9 @@ void Node::Parts::check_own_entries() {
         if (run_check(*check) == Finding::forged) {
             stored.verdict = Verdict::forged;
         }
-        if (stored.verdict != Verdict::forged || is_stamped_here) {
+        // A forged entry must not take the place of a retry that can still count. Past this unit's end none
+        // can, and the entry may be a lost disk's.
+        if (stored.verdict != Verdict::forged || is_stamped_here || verifier_.is_shut_out_at(index)) {
             console_->on_own_entry(index, stored);
             receipt_requests_.watch(latest_);
         }

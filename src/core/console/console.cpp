@@ -49,7 +49,7 @@ Console::Console(const Recovered& recovered, OwnLog log, WriteQueue& writes, con
       queue_(book_,
              {recovered.records, recovered.damaged || book_.has_lost_records(), log_.state, writes,
               log_.inherited},
-             log_.hash_at, writes, prover, slowdown) {}
+             log_.hash_at, log_.withholds_entries, writes, prover, slowdown) {}
 
 SubmitResult Console::submit(Instant now, Submission submission, std::optional<SubmitResult> obstacle) {
     std::vector<NodeId>& targets = submission.targets;

@@ -18,6 +18,8 @@ public:
         std::function<std::optional<StoredEntry>(LogIndex)> read;
         LogIndex inherited = 0;  // the entries of the mesh that this one succeeds
         CommandQueue::HashReader hash_at;
+        // The log has entries that on_own_entry() has yet to get, since their proofs cannot be judged yet.
+        std::function<bool()> withholds_entries = [] { return false; };
     };
 
     Console(const Recovered& recovered, OwnLog log, WriteQueue& writes, const ReceiptBoard& receipts,

@@ -25,6 +25,13 @@ const OrderChain::Link* Trust::replacement(NodeId console, LogIndex index) const
     return orders_ != nullptr ? orders_->replacement(console, index) : nullptr;
 }
 
+bool Trust::is_voided_since_issue(NodeId node, LogIndex index) const {
+    return orders_ != nullptr && std::ranges::any_of(orders_->links(), [&](const OrderChain::Link& link) {
+               return link.order.number > at_issue_.count && link.index < index &&
+                      std::ranges::count(link.order.voided, node) > 0;
+           });
+}
+
 bool Trust::may_lack_orders() const {
     return watch_ != nullptr && watch_->may_lack_some();
 }

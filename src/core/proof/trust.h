@@ -22,6 +22,8 @@ public:
     [[nodiscard]] std::optional<PublicKey> console_key(NodeId console, LogIndex index) const;
     // The order that gave the id its key at that index, if another unit had that id before.
     [[nodiscard]] const OrderChain::Link* replacement(NodeId console, LogIndex index) const;
+    // By an order before that index, which is later than this node's bundle.
+    [[nodiscard]] bool is_voided_since_issue(NodeId node, LogIndex index) const;
     // As OrderWatch has them.
     [[nodiscard]] bool may_lack_orders() const;
     [[nodiscard]] bool lacks_orders() const;

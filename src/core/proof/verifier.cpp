@@ -199,13 +199,18 @@ bool Verifier::needs_check(LogIndex index, bool is_stamped_here) const {
     if (index <= config_.inheritance.entries) {
         return std::ranges::binary_search(config_.inherited_forged, index);
     }
-    return lacks_key_at(index, is_stamped_here) ||
+    return lacks_key_at(index, is_stamped_here) || is_shut_out_at(index) ||
            awaits_takeover(trust_.replacement(config_.id, index), config_.id, index);
+}
+
+bool Verifier::is_shut_out_at(LogIndex index) const {
+    return config_.credentials ? trust_.is_voided_since_issue(config_.id, index)
+                               : shut_out_at_ && index > *shut_out_at_;
 }
 
 bool Verifier::lacks_key_at(LogIndex index, bool is_stamped_here) const {
     if (!config_.credentials) {
-        return is_stamped_here && shut_out_at_ && index > *shut_out_at_;
+        return is_stamped_here && is_shut_out_at(index);
     }
     const std::optional<PublicKey> key = trust_.console_key(config_.id, index);
     return !key || (is_stamped_here && key != own_key_);

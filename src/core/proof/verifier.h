@@ -28,6 +28,8 @@ public:
     [[nodiscard]] bool needs_check(LogIndex index, bool is_stamped_here) const;
     // The orders give this id no key there, or for an entry of this unit's, another than its own.
     [[nodiscard]] bool lacks_key_at(LogIndex index, bool is_stamped_here) const;
+    // An earlier entry has ended this unit for good.
+    [[nodiscard]] bool is_shut_out_at(LogIndex index) const;
     // False at a console that replaces another, until the log has a signature of its own.
     [[nodiscard]] bool has_taken_over() const;
     [[nodiscard]] bool has_seen_proofs() const { return !first_proven_.empty(); }

@@ -622,6 +622,25 @@ TEST_F(Retry, TheLongestUrgentCommandNamesAsManyOvertakenOnesAsAny) {
     EXPECT_FALSE(is_filter(open_entry(1, stored).overtaken));
 }
 
+TEST_F(Retry, ASearchCallsNothingUnsentWhileTheNodeWithholdsAnEntryForItsProof) {
+    const Ticket sent = original.submit(keyed("a"));
+    const Ticket left = original.submit(keyed("b"));
+    copy_to_spare();
+    admit(original);
+    order_next(original, {.commands_max = 1});
+    spare.withholds_entries = true;
+    spare.log.judged.index = 1;
+    admit(spare);
+    spare.be_heard();
+    EXPECT_EQ(spare.state(sent), in_doubt);
+
+    spare.withholds_entries = false;
+    spare.console->on_own_entry(1, log.front());
+    spare.be_heard();
+    EXPECT_EQ(spare.state(sent), accepted);
+    EXPECT_EQ(spare.state(left), unsent);
+}
+
 Submission quiet_since_first(LogHash hash) {
     Submission submission = urgent("close", {gate});
     submission.if_quiet_since = 1;

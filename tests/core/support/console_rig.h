@@ -31,9 +31,10 @@ public:
             const std::optional<StoredEntry> entry = read(index);
             return entry ? std::optional{entry->hash} : std::nullopt;
         };
-        console = std::make_unique<Console>(Recovered{disk.records, damaged},
-                                            Console::OwnLog{log, read, inherited, hash_at}, *writes, board,
-                                            Prover{config, trust}, Seed{boots});
+        console = std::make_unique<Console>(
+            Recovered{disk.records, damaged},
+            Console::OwnLog{log, read, inherited, hash_at, [this] { return withholds_entries; }}, *writes,
+            board, Prover{config, trust}, Seed{boots});
     }
 
     void sync() {
@@ -102,6 +103,7 @@ public:
     MemoryDisk disk;
     LogState log;
     LogIndex inherited = 0;
+    bool withholds_entries = false;
     GossipStore gossip_store;
     ReceiptBoard board{gossip_store};
     std::unique_ptr<WriteQueue> writes;
