@@ -12,5 +12,7 @@
 
 **Still open.** If the disk is lost after the urgent command has gone and before its lists have, the filter alone decides, for 72 hours. No retry is sent, but a new routine key without `first_try` can be `unsent`.
 One entry's 2,880 bits cannot tell 8,192 keys from all others. Sending the lists first would be exact, but would put up to 43 KB before an urgent command, on a field that is already overloaded.
+That `unsent` is true: the log lacks the command, and the console will not send it. The loss is one of availability, and `first_try`, urgency or other words get past it.
+The lost disk alone knew which keys were cancelled, so the next one must either hold back a new "open" or risk an old one after the "close". Sending the lists before routine commands would only narrow the window, and was not built.
 
 **Tests.** `RetryAfterBacklog.*`, `test_overtaken_keys.py`. `RetryAfterBacklog.OpenBugANewKeyIsSentThough…` is expected to fail.

@@ -12,4 +12,4 @@
 To spare the routine one would let a truly older one follow, and to send it first ends in the same position of the gate, with nobody told. So it cancels, and says so.
 Likewise a dead one spares a command that was given at the console during its wait, though that may be the older.
 
-**Tests.** `CommandQueue.ButItCancelsWhatHasWaitedAsLong`, and `OpenBugAnUrgentCommandThatWaitedAtABrokerSparesANewerOne`.
+**Tests.** `CommandQueue.AnUrgentCommandThatExpiredOnItsWayCancelsOnlyWhatHasWaitedAsLong`, and `OpenBugAnUrgentCommandThatWaitedAtABrokerSparesANewerOne`.

@@ -377,3 +377,12 @@ def test_a_wall_display_cannot_send_and_marks_forged_and_unsigned_entries(make_m
         (True, False), (False, True), (False, False)]
     await_text(browser, "#alarms", "is forged")
     assert "can only read" in text_of(browser, "#read-only") and not text_of(browser, "#send")
+
+
+def test_what_a_console_sends_for_the_mesh_itself_shows_no_bytes(stranded_console, browser, cli):
+    console = stranded_console
+    cli("revoke", console.mesh.relays[0].id, "--data", console.data, "--timeout", 1, code=4)
+    open_page(browser, console)
+    await_text(browser, "#commands .state", "queued")
+    assert set(texts_of(browser, "#commands .payload")) == {""}
+    await_text(browser, "#commands .facts", "for the mesh itself")

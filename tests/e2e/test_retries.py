@@ -10,6 +10,12 @@ from live_mesh import eventually
 HISTORY = 4096
 
 
+def test_an_empty_retry_key_is_refused(stranded_console):
+    assert stranded_console.submit(b"open", retry_key="", wait="queued").refusal == (400, "invalid")
+    assert stranded_console.call("GET", "/v1/commands").lines == []
+    assert stranded_console.call("GET", "/v1/commands", retry_key="").refusal == (400, "invalid")
+
+
 def test_a_retry_at_a_wiped_console_is_neither_denied_nor_doubled(mesh, cli):
     console, *others = mesh.nodes
     console.send(b"open gate 7", retry_key="a")

@@ -51,17 +51,21 @@ function reasonFor(command, pause) {
   return command.state in usual ? (pause ? pause.reason : usual[command.state]) + mayBeLate : "";
 }
 
+// Orders and lists of cancelled keys begin with this mark, and are no text.
+const isForTheMesh = (command) => atob(command.payload_base64).startsWith("\xff\x00order\xe7");
+
 function commandRow(command, pause) {
   const [word, tone] = stateOf(command);
   const facts = [
     timeOfDay(command.time),
+    isForTheMesh(command) && "for the mesh itself",
     ...addressOf(command, command.receipts.map((receipt) => receipt.target)),
     command.urgent && "urgent",
     command.if_quiet_since !== null && `if quiet since index ${command.if_quiet_since}`,
     command.expiry_s === null ? "no expiry" : `expiry ${spanOf(command.expiry_s)}`,
   ];
   return element("li", "",
-    element("div", "payload", command.text),
+    element("div", "payload", isForTheMesh(command) ? "" : command.text),
     element("span", `state ${tone}`, word),
     element("div", "facts", ...factsOf(facts)),
     element("div", "detail", command.summary),

@@ -188,18 +188,7 @@ TEST(CommandQueue, AnUrgentCommandGoesFirstAndCancelsOlderOnesForItsTarget) {
     EXPECT_EQ(console.state(later), queued);
 }
 
-TEST(CommandQueue, AnUrgentCommandThatExpiredOnItsWayToTheConsoleCancelsNothingThatCameSince) {
-    ConsoleRig console;
-    const Ticket open = console.submit(lasting("open", {gate}));
-    const Ticket close =
-        console.submit({.payload = bytes_of("close"), .urgent = true, .targets = {gate}, .waited = 1h});
-    console.admit();
-    console.stamp();
-    EXPECT_EQ(console.state(close), expired);
-    EXPECT_EQ(console.state(open), pending);
-}
-
-TEST(CommandQueue, ButItCancelsWhatHasWaitedAsLong) {
+TEST(CommandQueue, AnUrgentCommandThatExpiredOnItsWayCancelsOnlyWhatHasWaitedAsLong) {
     ConsoleRig console;
     Submission before = lasting("open", {gate});
     before.waited = 1h - 1s;

@@ -681,7 +681,7 @@ TEST_F(Retry, AConditionsHashOutlastsARestart) {
 }
 
 // The search ends when the entries are judged, but a node tells their hashes only once it has delivered them.
-TEST_F(Retry, OpenBugATrueHashHoldsThoughAWipedConsolesLogComesLate) {
+TEST_F(Retry, ATrueHashHoldsThoughAWipedConsolesLogComesLate) {
     const auto state_if_log_takes = [](Duration delay) {
         ConsoleRig wiped;
         Submission submission = quiet_since_first(5);
@@ -699,8 +699,21 @@ TEST_F(Retry, OpenBugATrueHashHoldsThoughAWipedConsolesLogComesLate) {
         return wiped.state(close);
     };
     ASSERT_EQ(state_if_log_takes(condition_patience - 1s), queued);
-    const CommandState late = state_if_log_takes(condition_patience + 1s);
-    expect_open_bug([&] { EXPECT_EQ(late, queued); });
+    EXPECT_EQ(state_if_log_takes(condition_patience + 1s), queued);
+}
+
+// It has never sent anything, so its admission ends the search before its log has come.
+TEST_F(Retry, AConditionHasItsWholePatienceOnceItIsKnownToBeNoRetry) {
+    Submission submission = quiet_since_first(5);
+    submission.retry_key = "a";
+    const Ticket close = spare.submit(submission);
+    spare.now += 2 * condition_patience;
+    spare.admit();
+    spare.be_heard();
+    spare.queue().on_timer(spare.now += condition_patience - 1s);
+    EXPECT_EQ(spare.state(close), queued);
+    spare.queue().on_timer(spare.now += 1s);
+    EXPECT_EQ(spare.state(close), unsent);
 }
 
 class RetryAfterBacklog : public Retry {
