@@ -38,14 +38,12 @@ What such a node had missed has no age there for good.
 **Seventh fix.** Only the boot whose disk ended a run can mend it, since it gets its time from a node that has no doubt of that disk. Its word also takes back the break. Other neighbours vouch only from the gap's end.
 Readers wait for an age that such a doubt withholds, for 10 s from the disk's hello or from the stamp. Nothing changes on the air.
 
-**Its cost.** That wait, also for a command with no expiry. If that boot is never heard with trust, the gap stays.
+**Its cost.** That wait, also for a command with no expiry. If that boot was never heard with trust, [the gap stayed](dead-witness-leaves-a-gap-in-ages.md).
 
 **Weighed, and not built.** Without leaps, two parts of a field could not share slots. A leap in the log needs a view change before any command on the new time, which stops the order at every leap. A small leap on purpose, by the node that hears the disk, would outrun the disk's data, but one false alarm would void ages everywhere.
 
 **Still open.** A node whose commit point is under 100 s old, or whose run goes back to the founding, must hear the disk's hello before its data. To any other it looks like an idle mesh that has been given a command. Closing it needs every frame to say whether its commit point was heard live.
 
-**Also open.** A relay that missed a leap, and returns after the field has resumed from a later power cut, vouches for the whole field with its old run. An expired command then reads as live. No disk boots near it, so nothing warns it.
-No fix was built; two were weighed on paper. Asking that its hello tell the break fails, since it learns the break from the first hello that it hears. Refusing every run that crosses a saved break would expire live commands at each restarted console.
-A hello would have to say whether its run was in touch with the order at that break. `RestartStory.OpenBugARelayThatMissedALeap…` is expected to fail.
+A relay that missed a leap could also [hide a later power cut](returning-relay-hides-power-cut.md).
 
 **Tests.** `RestartStory.ACommitPointFromADiskProvesNothingToANodeWhoseTimeLags` and those after it, `RestartStory.ARelayThatBootsInALongPause…`, `RestartStory.ALinkThatBootsAfterMinutes…`, `AgeStory.AfterALongPause…` `AgeStory.AMeshWithNoConsoleOn…` and `TrustedTime.WhatADiskBrings…` with the three after it. `RestartStory.OpenBugNorIfItsOwnOrderHasStood…` is expected to fail.

@@ -1,12 +1,15 @@
-# A relay that reboots and dies leaves a cut-off gate without ages for good
+# A relay that rebooted and died left a cut-off gate without ages for good
 
-Found by the checker of the record. Open, and a regression since 7038395.
+Found by the checker of the record. A regression since 7038395.
 
 There was no power cut and no leap. A gate's links faded for 16 s. A relay rebooted, was heard by the gate alone for 3 s, and died before it had the time. Then the link through another relay came back.
 The gate told of a false `last_leap`, and the entries of the gap never got an age. A fresh "open" failed as "too old" in 5 tries of 6, and in none of 3 without the reboot or on 7038395. It fails safe.
 
-**Suspected cause.** The commit point on the relay's disk ends the gate's run of time, and `TrustedTime::hear_trusted_boot` lets only that boot mend it. This was read, and not traced on real processes.
+**Cause.** The commit point on the relay's disk ends the gate's run of time, and only that boot could mend it. Another neighbour's word will not do, since it may have been cut off too.
 
-No cure was tried. One must keep what `TrustedTime.ANeighbourThatMayHaveBeenCutOffTooDoesNotMendIt` guards, so it needs more evidence than a neighbour's run, and the test below must then supply that.
+**Fix.** The order mends it as well, once the gate has seen it run with most of the same boots as voters, and has not leapt. Those voters' clocks never went back, so they were never ahead of the gate's.
+Readers wait for that for up to 20 s from when the order first passes the relay's disk. With 10 s, 2 seeds in 22 ran out, since an idle console leaves that long between two pulses.
 
-**Test.** `TrustedTime.OpenBugARunIsMendedThoughTheBootWhoseDiskEndedItDies`.
+**Cost.** That wait. If most voters also restarted or were replaced during the cut, the gap stays: that may have been a power cut.
+
+**Tests.** `AgeStory.ALinkThatRestartsAndDiesTakesNoAgeFromTheGateBehindIt`, `TrustedTime.ARunIsMendedThoughTheBootWhoseDiskEndedItDies` and the one after it.

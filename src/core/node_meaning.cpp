@@ -281,11 +281,6 @@ void Node::Parts::look_at_bundles(Instant now, Stamp mesh_time) {
 }
 
 void Node::Parts::look_at_meaning(Instant now, Stamp mesh_time) {
-    // A field that leaps as it starts knows of no leap, but its run of time begins after that.
-    if (const std::optional<Stamp> unbroken = health_.time().unbroken_since(now, mesh_time)) {
-        installation_.follow_time(std::exchange(last_trusted_time_, mesh_time),
-                                  std::max(*unbroken, health_.time().last_leap().value_or(0)));
-    }
     if (!installation_.is_dated() || !zones_.is_dated()) {
         const Stamp uptime = (now - troubles_.booted) / stamp_tick;
         zones_.note_uptime(uptime);
@@ -297,7 +292,7 @@ void Node::Parts::look_at_meaning(Instant now, Stamp mesh_time) {
                 // That stamp is the latest that the boot can have, and a zone must miss nothing since.
                 zones_.date(std::clamp<Stamp>(mesh_time - uptime, 0, *stamp),
                             health_.time().unbroken_since(now, mesh_time).value(),
-                            health_.time().known_break() > break_at_boot_);
+                            health_.may_have_missed_leap());
             }
         }
     }

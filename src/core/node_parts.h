@@ -64,6 +64,10 @@ private:
     [[nodiscard]] CommandUpdate as_told(CommandUpdate progress) const;
     [[nodiscard]] std::vector<CommandUpdate> take_updates();
     void tell_of_skipped_commands();
+    void follow_clock() {
+        installation_.follow_clock(latest_, transport_->mesh_time(latest_),
+                                   order_.watermarks().commit_point.through);
+    }
     void look_at_meaning(Instant now, Stamp mesh_time);
     void look_at_bundles(Instant now, Stamp mesh_time);
 
@@ -113,8 +117,6 @@ private:
     std::map<LogIndex, StoredEntry> own_unchecked_;  // the console has not been told of these yet
     std::set<Ticket> told_pending_;  // they are in the order, and their last updates did not say so
     Instant bundles_census_due_ = Instant::min();
-    Stamp last_trusted_time_ = health_.time_at_boot();
-    Stamp break_at_boot_ = health_.time().known_break();
     Duration retry_delay_{};
     SignOff sign_off_ = SignOff::no;
     OpenAtSignOff open_at_sign_off_;

@@ -352,8 +352,9 @@ TEST(AgeStory, EveryNodeKnowsWhereALeapLanded) {
     expect_all_to_know();
 }
 
-TEST(AgeStory, ACommandThatWaitedThroughALeapIsOlderThanAUnitInstalledMeanwhile) {
-    Mesh mesh{field(yard_of(16), 2)};
+// Console 2 has kept its time out of range. It is given one command before the gate is swapped, and one
+// after.
+NodeId swap_a_gate_between_two_waiting_commands(Mesh& mesh) {
     warm_up(mesh);
     outlast_the_field(mesh, node(2), 2min);
     const NodeId gate = non_voters(mesh).back();
@@ -364,9 +365,15 @@ TEST(AgeStory, ACommandThatWaitedThroughALeapIsOlderThanAUnitInstalledMeanwhile)
     mesh.act(ActionKind::wipe_disk, gate);
     mesh.boot(gate);
     mesh.run_for(30s);
-    ASSERT_TRUE(mesh.status(gate).installed);
+    EXPECT_TRUE(mesh.status(gate).installed);
     send();
     mesh.run_for(10s);
+    return gate;
+}
+
+TEST(AgeStory, ACommandThatWaitedThroughALeapIsOlderThanAUnitInstalledMeanwhile) {
+    Mesh mesh{field(yard_of(16), 2)};
+    const NodeId gate = swap_a_gate_between_two_waiting_commands(mesh);
     mesh.heal();
     ASSERT_TRUE(mesh.run_until([&] { return mesh.status(gate).delivered == 2; }, 1min));
     for (int boot = 0; boot < 2; ++boot) {
@@ -377,27 +384,54 @@ TEST(AgeStory, ACommandThatWaitedThroughALeapIsOlderThanAUnitInstalledMeanwhile)
     }
 }
 
-TEST(AgeStory, OpenBugACommandIsOlderThanAUnitInstalledMeanwhileIfTimeLeapsAsTheFieldBoots) {
+TEST(AgeStory, AlsoIfTimeLeapsAsTheFieldBoots) {
     Mesh mesh{field(yard_of(16), 2)};
-    warm_up(mesh);
-    outlast_the_field(mesh, node(2), 2min);
-    const NodeId gate = non_voters(mesh).back();
-    mesh.submit(node(2), {.payload = {1}, .expiry = 10min, .targets = {gate}});
-    mesh.run_for(20s);
-    mesh.crash(gate);
-    mesh.act(ActionKind::wipe_disk, gate);
-    mesh.boot(gate);
-    mesh.run_for(30s);
-    ASSERT_TRUE(mesh.status(gate).installed);
+    const NodeId gate = swap_a_gate_between_two_waiting_commands(mesh);
     std::vector<NodeId> others = mesh.nodes();
     std::erase(others, node(2));
     std::ranges::for_each(others, [&](NodeId id) { mesh.crash(id); });
     mesh.heal();
     mesh.run_for(1s);
     std::ranges::for_each(others, [&](NodeId id) { mesh.boot(id); });
-    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(gate).delivered == 1; }, 1min));
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(gate).delivered == 2; }, 1min));
+    for (int boot = 0; boot < 12; ++boot) {  // more than a folder keeps apart
+        EXPECT_TRUE(freshness_at(mesh, gate, 1).before_installation) << boot;
+        mesh.crash(gate);
+        mesh.run_for(2s);
+        mesh.boot(gate);
+        mesh.run_for(5s);
+    }
+    mesh.submit(node(2), {.payload = {1}, .targets = {gate}});
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(gate).delivered == 3; }, 1min));
+    EXPECT_FALSE(freshness_at(mesh, gate, 3).before_installation);
+}
+
+TEST(AgeStory, AlsoIfTheUnitIsCutOffUntilItsOwnTimeHasPassedTheStamp) {
+    Mesh mesh{field(yard_of(16), 2)};
+    const NodeId gate = swap_a_gate_between_two_waiting_commands(mesh);
+    mesh.heal();
+    mesh.cut(FaultKind::partition, {gate});
+    mesh.run_for(5min);
+    mesh.heal();
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(gate).delivered == 2; }, 1min));
+    EXPECT_TRUE(freshness_at(mesh, gate, 1).before_installation);
+    EXPECT_FALSE(freshness_at(mesh, gate, 2).before_installation);
+}
+
+// A folder is dated late by the most that a stamp can lead unannounced.
+TEST(AgeStory, OpenBugACommandOfAFoldersFirstSecondsIsNotOlderThanIt) {
+    Mesh mesh{field(yard_of(12), 2)};
+    warm_up(mesh);
+    const NodeId gate = non_voters(mesh).back();
+    mesh.crash(gate);
+    mesh.act(ActionKind::wipe_disk, gate);
+    mesh.boot(gate);
+    mesh.run_for(500ms);
+    mesh.submit(node(1), {.payload = {1}, .targets = {gate}});
+    ASSERT_TRUE(catches_up_with(mesh, gate, 1));
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(gate).installed.has_value(); }, 1min));
     const Freshness freshness = freshness_at(mesh, gate, 1);
-    expect_open_bug([&] { EXPECT_TRUE(freshness.before_installation); });
+    expect_open_bug([&] { EXPECT_FALSE(freshness.before_installation); });
 }
 
 struct BreakPlot {
@@ -708,8 +742,11 @@ TEST(RestartStory, OpenBugNorIfItsOwnOrderHasStoodForLessThanTwoPulses) {
     expect_open_bug([] { EXPECT_NO_THROW(freshness_beyond_a_disks_hellos(Lag::of_seconds)); });
 }
 
-// Its time has never stood, but the command was stamped by one that was two minutes ahead.
-TEST(RestartStory, OpenBugARelayThatMissedALeapHidesNoLaterPowerCutWhenItReturns) {
+enum class Leap : std::uint8_t { in_a_running_field, as_the_field_boots };
+
+// The relay's time has not stood, but the command was stamped by one that was two minutes ahead. Gives the
+// least that any node says has passed since.
+Duration since_stamp_after_a_relay_that_missed_a_leap_returns(Leap leap) {
     Mesh mesh{field(yard_of(16), 2)};
     warm_up(mesh);
     const std::vector<NodeId> spare = non_voters(mesh);
@@ -717,14 +754,76 @@ TEST(RestartStory, OpenBugARelayThatMissedALeapHidesNoLaterPowerCutWhenItReturns
     outlast_the_field(mesh, on_battery, 2min);
     mesh.heal();
     mesh.cut(FaultKind::partition, {away});
+    if (leap == Leap::as_the_field_boots) {
+        std::vector<NodeId> others = mesh.nodes();
+        std::erase_if(others, [&](NodeId id) { return id == on_battery || id == away; });
+        std::ranges::for_each(others, [&](NodeId id) { mesh.crash(id); });
+        std::ranges::for_each(others, [&](NodeId id) { mesh.boot(id); });
+    }
     mesh.run_for(30s);
     mesh.submit(node(1), "open gate 7");
-    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(gate).delivered == 1; }, 1min));
+    EXPECT_TRUE(mesh.run_until([&] { return mesh.status(gate).delivered == 1; }, 1min));
     mesh.run_for(5s);
     outlast_the_field(mesh, away, 3min);
     mesh.heal();
-    mesh.run_for(30s);
-    expect_open_bug([&] { EXPECT_GE(freshness_at(mesh, gate, 1).since_stamp.value_or(1h), 270s); });
+    Duration least = Duration::max();
+    for (Duration left = 30s; left > 0s; left -= 100ms) {
+        for (const NodeId id : mesh.nodes()) {
+            if (mesh.status(id).delivered > 0) {
+                least = std::min(least, freshness_at(mesh, id, 1).since_stamp.value_or(1h) + left);
+            }
+        }
+        mesh.run_for(100ms);
+    }
+    mesh.submit(node(1), "close gate 7");
+    mesh.run_for(5s);
+    for (const NodeId id : mesh.nodes()) {
+        EXPECT_THAT(freshness_at(mesh, id, 2).age, testing::Optional(testing::Lt(10s)));
+    }
+    return least;
+}
+
+TEST(RestartStory, ARelayThatMissedALeapHidesNoLaterPowerCutWhenItReturns) {
+    EXPECT_GE(since_stamp_after_a_relay_that_missed_a_leap_returns(Leap::in_a_running_field), 270s);
+}
+
+// No node knows of that leap.
+TEST(RestartStory, OpenBugNorIfThatLeapCameAsTheFieldBooted) {
+    const Duration least = since_stamp_after_a_relay_that_missed_a_leap_returns(Leap::as_the_field_boots);
+    expect_open_bug([&] { EXPECT_GE(least, 270s); });
+}
+
+// The gate hears only two links. One restarts with a command on its disk, and dies before it has the time.
+TEST(AgeStory, ALinkThatRestartsAndDiesTakesNoAgeFromTheGateBehindIt) {
+    std::vector<Point> places = yard_of(16);
+    places.insert(places.end(), {{0.8, 0}, {0.8, 0.05}, {1.6, 0}});
+    constexpr NodeId dying = node(17);
+    constexpr NodeId gate = node(19);
+    int runs_ended = 0;  // the gate must hear that link's hello before its data
+    for (std::uint64_t seed = 115; seed <= 119; ++seed) {
+        Scenario scenario = field(places, 2);
+        scenario.seed = seed;
+        Mesh mesh{scenario};
+        warm_up(mesh);
+        mesh.run_for(30s);
+        mesh.cut(FaultKind::partition, {gate});
+        mesh.submit(node(1), "survey");
+        mesh.run_for(16s);
+        mesh.crash(dying);
+        mesh.heal();
+        mesh.cut(FaultKind::partition, {dying, gate});
+        mesh.submit(node(1), "open gate 7");
+        mesh.run_for(2s);
+        mesh.boot(dying);
+        runs_ended += mesh.run_until([&] { return mesh.status(gate).last_leap.has_value(); }, 10s) ? 1 : 0;
+        mesh.crash(dying);
+        mesh.heal();
+        ASSERT_TRUE(mesh.run_until([&] { return mesh.status(gate).delivered == 2; }, 1min));
+        ASSERT_TRUE(mesh.run_until([&] { return !reader_waits(mesh, gate, 2); }, 25s));
+        EXPECT_NE(freshness_at(mesh, gate, 2).age, std::nullopt) << seed;
+        EXPECT_EQ(mesh.status(gate).last_leap, std::nullopt) << seed;
+    }
+    EXPECT_GT(runs_ended, 0);
 }
 
 TEST(AgeStory, AfterALongPauseAgesAreSoonKnownAgain) {

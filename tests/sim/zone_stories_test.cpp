@@ -226,7 +226,7 @@ TEST_F(ZoneLeapStory, NorIfTheFieldRestartsAfterTheLeap) {
     EXPECT_THAT(naming(gate), Contains(2));
 }
 
-TEST_F(ZoneLeapStory, OpenBugNorIfTheLeapComesWhileTheFieldBoots) {
+TEST_F(ZoneLeapStory, NorIfTheLeapComesWhileTheFieldBoots) {
     move_gate_unheard();
     std::vector<NodeId> others = mesh.nodes();
     std::erase(others, gate);
@@ -239,7 +239,8 @@ TEST_F(ZoneLeapStory, OpenBugNorIfTheLeapComesWhileTheFieldBoots) {
     mesh.run_for(60s);
     heal_after_restart_of({});
     ASSERT_EQ(mesh.status(gate).delivered, 2U);
-    expect_open_bug([&] { EXPECT_THAT(naming(gate), Contains(2)); });
+    EXPECT_THAT(naming(gate), Contains(2));
+    EXPECT_THAT(binding(gate), testing::Not(Contains(1)));
 }
 
 TEST_F(ZoneLeapStory, OpenBugANewUnitKnowsThatACommandCameAfterItsInstallation) {

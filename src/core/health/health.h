@@ -68,6 +68,8 @@ public:
     [[nodiscard]] bool doubts_expiry(Instant now, Stamp mesh_time, const Entry& entry, int slowdown) const;
     // Once it has caught up: no command that was submitted before this boot has a later submitted_stamp().
     [[nodiscard]] std::optional<Stamp> boot_stamp(Instant now, Stamp mesh_time, int slowdown) const;
+    // Once it has caught up: the order's time may have leapt since this node last ran.
+    [[nodiscard]] bool may_have_missed_leap() const;
     [[nodiscard]] std::vector<NodeId> twins() const { return twins_.ids(); }
     [[nodiscard]] HealthReport report(Instant now, const OrderStatus& order) const;
 
@@ -121,6 +123,9 @@ private:
     Stamp commit_point_ = 0;
     Stamp break_told_;
     Stamp landing_told_ = 0;
+    Stamp break_at_boot_;
+    std::vector<BootId> voters_at_boot_;
+    std::vector<BootId> voters_before_doubt_;
     std::uint64_t messages_ = 0;
     Instant busy_at_;                 // when messages last waited, or were put in order
     bool has_been_answered_ = false;  // by a hello that names it, or a commit point that took its own clock

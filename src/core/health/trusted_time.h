@@ -54,10 +54,15 @@ public:
 
     // A neighbour has booted with this commit point on its disk.
     void hear_saved_commit_point(Stamp stamp, BootId boot);
-    // That boot has trust now, and this run. Call it before vouch(). If its disk ended this node's run, only
-    // it can mend that: it had its time from a node that knew the disk's stamps. Others may have been cut off
-    // too.
+    // That boot has trust now, and this run. Call it before vouch(). If its disk ended this node's run, no
+    // other neighbour can mend that: it had its time from a node that knew the disk's stamps. Others may have
+    // been cut off too.
     void hear_trusted_boot(BootId boot, Stamp unbroken);
+    // The order has stood, or a disk has ended this node's run.
+    [[nodiscard]] bool doubts_run() const { return unseen_ || gap_; }
+    // Most voters are the boots that they were before that. If their order is seen to run by this node's
+    // time, which has not leapt, then it never lagged behind theirs, and the run is mended too.
+    void vouch_by_lasting_voters();
     // A disk has shown that the order ran on without this node. It may have missed a leap, of which the disk
     // need not know, so it gives its time to no boot until it sees the order run.
     [[nodiscard]] bool may_lag() const { return unseen_ && unseen_->through > unseen_->after; }
@@ -103,6 +108,8 @@ private:
         Run stamps;      // no run that a neighbour vouches for may cross these
         BootId witness;  // whose disk reaches furthest
         Stamp heard_at = 0;
+        std::optional<Stamp> unbroken;   // of the run that it ended, until the clock leaps
+        std::optional<Stamp> passed_at;  // when lasting voters' order first passed that disk
     };
     struct Sighting {
         Stamp commit_point = 0;

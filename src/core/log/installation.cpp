@@ -49,16 +49,29 @@ void Installation::date(Stamp stamp) {
     save();
 }
 
-void Installation::follow_time(Stamp left, Stamp landing) {
-    const Leap last = leaps_.empty() ? Leap{.landing = stamp_.value_or(landing)} : leaps_.back();
-    if (landing <= last.landing) {
+// The order may have made the leap at any time since the commit point, while this node was off or cut off.
+void Installation::follow_clock(Instant now, Stamp mesh_time, Stamp commit_point) {
+    const std::optional<Reading> last = std::exchange(reading_, Reading{now, mesh_time, commit_point});
+    if (!last || !stamp_) {
+        return;
+    }
+    if (const Stamp leap = mesh_time - last->mesh_time - (now - last->at) / stamp_tick;
+        leap > time_leap_min) {
+        note_leap(std::min(last->commit_point, last->mesh_time), leap, mesh_time);
+    }
+}
+
+void Installation::note_leap(Stamp earliest, Stamp length, Stamp present) {
+    const Leap last = leaps_.empty() ? Leap{.landing = stamp_.value()} : leaps_.back();
+    const Stamp left = std::max(earliest, last.landing);
+    if (present <= left) {
         return;
     }
     if (leaps_.size() == leaps_max) {
-        leaps_.erase(leaps_.begin());
+        leaps_[0].landing += leaps_[1].landing - leaps_[1].left;  // as if it had come at once
+        leaps_.erase(leaps_.begin() + 1);
     }
-    left = std::min(left, landing);
-    leaps_.push_back({left, landing, last.age + std::max<Stamp>(left - last.landing, 0)});
+    leaps_.push_back({left, std::min(left + length, present), last.age + left - last.landing});
     save();
 }
 

@@ -17,9 +17,9 @@ public:
     [[nodiscard]] bool is_dated() const { return stamp_.has_value(); }
     [[nodiscard]] std::optional<Stamp> stamp() const { return stamp_; }
     void date(Stamp stamp);
-    // Mesh time may have leapt up to `landing`, and has not since. `left` is the last time that this node
-    // had before it knew so.
-    void follow_time(Stamp left, Stamp landing);
+    // Call it at the boot, and before each batch of writes. Any leap of this node's clock counts, with or
+    // without trust: it cannot tell the time that it was off from a leap of the whole field.
+    void follow_clock(Instant now, Stamp mesh_time, Stamp commit_point);
     // Whether the entry may have been submitted before. True of every entry until it is dated.
     [[nodiscard]] bool is_after(const Entry& entry, int slowdown) const;
 
@@ -34,11 +34,19 @@ private:
         Stamp age = 0;  // of the folder then, at least
     };
 
+    struct Reading {
+        Instant at;
+        Stamp mesh_time = 0;
+        Stamp commit_point = 0;
+    };
+
+    void note_leap(Stamp earliest, Stamp length, Stamp present);
     void save();
 
     WriteQueue& writes_;
     std::optional<Stamp> stamp_;
-    std::vector<Leap> leaps_;  // the last few since
+    std::vector<Leap> leaps_;  // since then; the oldest stands for several
+    std::optional<Reading> reading_;
     bool is_rejoining_;
 };
 

@@ -50,7 +50,8 @@ struct Membership {
     std::vector<NodeId> source_indexes;  // each source index's console, or no_node; the last is in use
     std::vector<NodeId> voter_indexes;   // the voters
     std::uint32_t source_indexes_changed =
-        0;  // a bit for each source index that lost or gained a source at `start`
+        0;                            // a bit for each source index that lost or gained a source at `start`
+    std::vector<BootId> voter_boots;  // by voter index
 
     [[nodiscard]] std::optional<SourceIndex> source_index_of(NodeId node) const {
         return place_in<SourceIndex>(source_indexes, node);

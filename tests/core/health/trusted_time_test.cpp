@@ -97,7 +97,7 @@ TEST(TrustedTime, ANeighbourThatMayHaveBeenCutOffTooDoesNotMendIt) {
 }
 
 // Time never stood. The boot dies before it has trust, and the link comes back through another relay.
-TEST(TrustedTime, OpenBugARunIsMendedThoughTheBootWhoseDiskEndedItDies) {
+TEST(TrustedTime, ARunIsMendedThoughTheBootWhoseDiskEndedItDies) {
     TrustedTime time = time_seen_until(25s);
     ASSERT_EQ(time.present_for(Instant{25s}, time_at(25s), time_at(24s)), time_at(25s));
     time.hear_saved_commit_point(time_at(11s), BootId{7});
@@ -106,12 +106,25 @@ TEST(TrustedTime, OpenBugARunIsMendedThoughTheBootWhoseDiskEndedItDies) {
         time.hear_trusted_boot(BootId{8}, 0);
         time.vouch(0);
         time.follow_order(time_at(at), 100, false);
+        time.vouch_by_lasting_voters();
     }
     ASSERT_EQ(time.present_for(Instant{10min}, time_at(10min), time_at(9min)), time_at(10min));
-    expect_open_bug([&] {
-        EXPECT_LT(time.last_break(), time_at(24s));  // only later stamps have an age
-        EXPECT_EQ(time.last_leap(), std::nullopt);
-    });
+    EXPECT_LT(time.last_break(), time_at(24s));  // only later stamps have an age
+    EXPECT_EQ(time.last_leap(), std::nullopt);
+}
+
+TEST(TrustedTime, LastingVotersMendNothingUntilTheirOrderIsSeenToRunNorAfterALeap) {
+    TrustedTime time = time_seen_until(25s);
+    time.hear_saved_commit_point(time_at(20s), BootId{7});
+    time.follow_order(time_at(20s), 100, false);
+    time.vouch_by_lasting_voters();
+    EXPECT_GE(time.unbroken_since(Instant{25s}, time_at(25s)), time_at(25s));
+    for (const Duration at : {30s, 35s, 40s}) {
+        time.observe(Instant{at}, time_at(at + 1min));
+        time.follow_order(time_at(at + 1min), 100, false);
+        time.vouch_by_lasting_voters();
+    }
+    EXPECT_GE(time.unbroken_since(Instant{40s}, time_at(100s)), time_at(25s));
 }
 
 TEST(TrustedTime, AFreshStampAfterALongPauseIsWorthAShortWait) {
