@@ -41,6 +41,7 @@ bool offer(const Bytes& bytes) {
         require(read_key_answer(write_key_answer(*answer)) == answer, "an answer comes back");
         keys.hear_wrap({}, answer->number, answer->wraps.begin()->second);
     }
+    require(!read_history_call(config.mesh, bytes), "no tag is guessed");
     require(keys.number() == 0, "no wrap is guessed");
     return !notices.notices().empty() || keys.next();
 }

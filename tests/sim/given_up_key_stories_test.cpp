@@ -2,7 +2,6 @@
 #include "scenario/provisioning.h"
 #include "sim/simulated_register.h"
 #include "sim/stories.h"
-#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -101,15 +100,23 @@ TEST_F(GivenUpKey, ALostUnitThatReturnsShutsNobodyOutAndRaisesAnAlarm) {
     }
 }
 
-TEST_F(GivenUpKey, OpenBugSomeNodeRaisesAnAlarmIfTheLostSideReturnsWithItsConsole) {
+TEST_F(GivenUpKey, EveryNodeTellsOfTheSplitIfTheLostSideReturnsWithItsConsole) {
     mesh.boot(node(2));
     std::ranges::for_each(lost, [&](NodeId one) { mesh.boot(one); });
     mesh.run_for(3min);
     ASSERT_EQ(mesh.status(node(1)).pause, std::nullopt);
     ASSERT_EQ(mesh.status(node(2)).pause, std::nullopt);
     ASSERT_NE(mesh.status(node(1)).view_name, mesh.status(node(2)).view_name);
-    const auto has_alarm = [&](NodeId one) { return !mesh.status(one).alarms.empty(); };
-    expect_open_bug([&] { EXPECT_TRUE(std::ranges::any_of(mesh.running(), has_alarm)); });
+    for (int look = 0; look < 6; ++look) {
+        for (const NodeId one : mesh.running()) {
+            ASSERT_THAT(mesh.status(one).alarms, Contains(HasSubstr("has split the mesh")));
+        }
+        mesh.run_for(30s);
+    }
+    mesh.crash(node(2));
+    std::ranges::for_each(lost, [&](NodeId one) { mesh.crash(one); });
+    mesh.run_for(5min);
+    expect_survivors_on(mesh.status(node(1)).revocation);
 }
 
 TEST_F(GivenUpKey, TheRegisterThatMadeItStillShutsTheRevokedOut) {

@@ -216,6 +216,15 @@ protected:
         return std::ranges::count(mesh.status(one).alarms, describe(Alarm::split)) > 0;
     }
 
+    void go_on_and_change_the_key(const UnitChange& change) {
+        go_on(apart.front(), voters);
+        office.sign(change);
+        ASSERT_TRUE(office.hand_to(node(1)));
+        ASSERT_TRUE(mesh.run_until([&] { return office.has_taken_effect(node(1)); }, 60s));
+        mesh.run_for(5s);
+        mesh.heal();
+    }
+
     void expect_emptying_to_mend_it() {
         std::ranges::for_each(apart, [&](NodeId one) { empty(one); });
         std::ranges::for_each(apart, [&](NodeId one) { mesh.boot(one); });
@@ -249,6 +258,23 @@ TEST_F(NeedlessGoOn, EveryNodeSaysThatTheMeshIsSplitAndTheRelaysThatTheyAreCutOf
         mesh.run_for(20s);
     }
     expect_emptying_to_mend_it();
+}
+
+TEST_F(NeedlessGoOn, EveryNodeSaysSoThoughTheWorkingSideHasChangedItsKey) {
+    go_on_and_change_the_key({.new_key = true});
+    mesh.run_for(3min);
+    for (const NodeId one : mesh.running()) {
+        ASSERT_TRUE(says_split(one)) << mesh.status(one).summary;
+    }
+    expect_emptying_to_mend_it();
+}
+
+TEST_F(NeedlessGoOn, RelaysThatWereRevokedForItRaiseNoAlarmInTheMesh) {
+    go_on_and_change_the_key({.revoked = apart});
+    for (int look = 0; look < 5; ++look) {
+        mesh.run_for(1min);
+        ASSERT_FALSE(says_split(node(1)));
+    }
 }
 
 TEST_F(NeedlessGoOn, OpenBugTheRelaysRejoinByThemselves) {

@@ -2,6 +2,7 @@
 #include <ranges>
 
 #include "core/wire/frame_cipher.h"
+#include "core/wire/history_call.h"
 #include "core/wire/key_answer.h"
 #include "sim/simulated_register.h"
 #include "sim/stories.h"
@@ -199,6 +200,40 @@ TEST(RevocationStory, ANodeNeverGoesBackToAnOlderKey) {
     }
     EXPECT_EQ(story.key_of(node(4)), 2);
     EXPECT_GT(mesh.status(node(4)).transport.frames_rejected, 0);
+}
+
+TEST(RevocationStory, AnotherMeshThatWasOrderedToGoOnRaisesNoAlarmAndMovesNoEmptiedUnitOffItsKey) {
+    Story story{field(yard_of(6), 1), {.spares = {{node(6), {0, 0}}}}};
+    Mesh& mesh = story.mesh;
+    story.office.sign({.new_key = true});
+    ASSERT_TRUE(story.office.hand_to(node(1)));
+    ASSERT_TRUE(story.all_follow(nodes(1, 6), 40s));
+    std::size_t calls = 0;
+    const MeshId own = mesh.host(node(1)).config().mesh;
+    mesh.on_air = [&](const AirRecord& air) { calls += read_history_call(own, air.frame) ? 1 : 0; };
+    const auto run_beside_it = [&](NodeId watched) {
+        constexpr ViewNumber view = go_on_view_step + 2;
+        for (int turn = 0; turn < 90; ++turn) {
+            mesh.transmit(spare_node(0),
+                          turn % 2 == 0 ? FrameCipher{MeshKey{7}}.seal({node(9), BootId{1}, 0, view},
+                                                                       LabelForm::full, Bytes(4))
+                                        : write_history_call(MeshId{7}, {.node = node(9), .view = view}));
+            mesh.run_for(2s);
+            ASSERT_EQ(story.key_of(watched), 1);
+            ASSERT_THAT(mesh.status(watched).alarms, Not(Contains(HasSubstr("history"))));
+            ASSERT_THAT(mesh.status(watched).alarms, Not(Contains(HasSubstr("split"))));
+        }
+    };
+    run_beside_it(node(1));
+    EXPECT_LT(calls, 60);
+
+    for (const NodeId one : {node(1), node(2), node(3), node(4), node(6)}) {
+        mesh.crash(one);
+    }
+    mesh.act(ActionKind::wipe_disk, node(6));
+    mesh.boot(node(6));
+    ASSERT_TRUE(mesh.run_until([&] { return story.key_of(node(6)) == 1; }, 60s));
+    run_beside_it(node(6));
 }
 
 TEST(RevocationStory, HellosUnderAnOldKeyAreAnsweredEverMoreRarely) {

@@ -18,6 +18,24 @@ void SplitWatch::on_refused(Stamp mesh_time) {
     refusals_ = {refusals_ ? refusals_->first : mesh_time, mesh_time};
 }
 
+// A call brings no mesh time, so a lost unit's clock may be behind the commit point of the next one to
+// return. It counts as a refusal only once the commit point has moved, and then that must move again.
+void SplitWatch::on_called(Stamp mesh_time, Stamp commit_point) {
+    const Stamp before = std::exchange(commit_point_when_called_, commit_point).value_or(commit_point);
+    if (refusals_ || commit_point > before) {
+        on_refused(mesh_time);
+    }
+}
+
+void SplitWatch::on_followed() {
+    refusals_.reset();
+    commit_point_when_called_.reset();
+}
+
+bool SplitWatch::tell(Instant now, Stamp mesh_time, Stamp split_at) {
+    return split_at > told_ + repeat_gap && hear(now, mesh_time, {key, static_cast<std::uint64_t>(split_at)});
+}
+
 bool SplitWatch::hear(Instant now, Stamp mesh_time, const Notice& notice) {
     if (!notice.body.empty() || std::cmp_greater(notice.version, mesh_time + repeat_gap)) {
         return false;
@@ -40,8 +58,7 @@ bool SplitWatch::follow_order(Instant now, Stamp mesh_time, Stamp commit_point) 
         return false;
     }
     const Stamp stamped_before = refusals_->first + command_lead_max(refusals_->first, refusals_->first);
-    return commit_point > std::max(stamped_before, told_ + repeat_gap) &&
-           hear(now, mesh_time, {key, static_cast<std::uint64_t>(commit_point)});
+    return commit_point > stamped_before && tell(now, mesh_time, commit_point);
 }
 
 void SplitWatch::step(Timers& timers) {

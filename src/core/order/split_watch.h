@@ -19,7 +19,11 @@ public:
     explicit SplitWatch(GossipStore& gossip_store) : gossip_store_(gossip_store) {}
 
     void on_refused(Stamp mesh_time);
-    void on_followed() { refusals_.reset(); }
+    // A later history has called from under another key.
+    void on_called(Stamp mesh_time, Stamp commit_point);
+    void on_followed();
+    // The mesh was split at that time. True if that is news.
+    bool tell(Instant now, Stamp mesh_time, Stamp split_at);
     // True if it is news.
     bool hear(Instant now, Stamp mesh_time, const Notice& notice);
     // True if it has news.
@@ -44,8 +48,9 @@ private:
 
     GossipStore& gossip_store_;
     std::optional<Refusals> refusals_;
+    std::optional<Stamp> commit_point_when_called_;
     std::optional<Split> split_;
-    Stamp told_ = 0;  // the commit point in the last notice
+    Stamp told_ = 0;  // the time in the last notice
 };
 
 }  // namespace emberline::ordering

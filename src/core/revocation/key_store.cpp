@@ -13,10 +13,10 @@ using namespace std::chrono_literals;
 
 namespace {
 
-// By then a node whose key is right has mostly seen its order work, so another mesh's labels do not move it.
+// By then a node whose key is right has mostly seen its order work, so a needless go-on does not move it.
 constexpr Duration other_history_borne = 30s;
 constexpr Duration other_history_remembered = 3min;
-// The label may have been a lie, and its neighbours' key the only one there is.
+// The call may have been a replay, and its neighbours' key the only one there is.
 constexpr Duration history_sought_for = 1min;
 
 constexpr const char* key_record = "authority/key";
@@ -172,16 +172,17 @@ bool KeyStore::doubts_keys_of(Instant now, ViewNumber view) const {
            (sought_ && now < sought_->until && is_left_behind(view, sought_->view));
 }
 
-void KeyStore::hear_unopened(Instant now, ViewNumber view, KeyNumber theirs) {
-    const bool is_later = is_left_behind(view_, view);
+void KeyStore::hear_call(Instant now, const HistoryCall& call) {
+    call_ = call;
+    const bool is_later = is_left_behind(view_, call.view);
     // The earlier history is given the later one's key, if that has the greater number.
-    if (!are_of_two_histories(view, view_) || (is_later ? theirs > number() : theirs < number())) {
+    if (is_later ? call.key > number() : call.key < number()) {
         return;
     }
     const bool goes_on = other_history_ && now < other_history_->last + other_history_remembered;
     other_history_ = {goes_on ? other_history_->first : now, now};
     if (is_later && is_provisional_ && number() > config_.orders.key_number && hears_other_history(now)) {
-        sought_ = {view, now + history_sought_for};
+        sought_ = {call.view, now + history_sought_for};
         go_back();
     }
 }

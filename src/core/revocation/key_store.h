@@ -16,6 +16,8 @@ public:
     void add_page(const KeyPage& page, ByteView signed_page);
     void hear(const Notice& notice);
     void follow_view(ViewNumber view, bool is_provisional);
+    void set_knows_of_split(bool knows) { knows_of_split_ = knows; }
+    [[nodiscard]] std::optional<HistoryCall> take_call() { return std::exchange(call_, std::nullopt); }
     [[nodiscard]] bool lacks(const KeyPage& page) const;
     // The newest later key of which all pages are here.
     [[nodiscard]] std::optional<KeyNumber> next() const { return next_; }
@@ -34,7 +36,8 @@ public:
     void hear_of_later_key(Instant now) override { heard_of_later_key_ = now; }
     void hear_wrap(Instant now, KeyNumber later, const KeyWrap& wrap) override;
     [[nodiscard]] bool doubts_keys_of(Instant now, ViewNumber view) const override;
-    void hear_unopened(Instant now, ViewNumber view, KeyNumber theirs) override;
+    void hear_call(Instant now, const HistoryCall& call) override;
+    [[nodiscard]] bool knows_of_split() const override { return knows_of_split_; }
     [[nodiscard]] std::optional<KeyWrap> wrap_for(NodeId node) const override;
 
 private:
@@ -66,8 +69,10 @@ private:
     std::optional<KeyNumber> next_;
     ViewNumber view_ = 0;
     bool is_provisional_ = false;
+    bool knows_of_split_ = false;
+    std::optional<HistoryCall> call_;
     std::optional<Spell> other_history_;
-    std::optional<Sought> sought_;  // the history for which it went back, on the word of a label
+    std::optional<Sought> sought_;  // the history for which it went back, on the word of a call
     WriteId key_write_ = 0;
     KeyNumber saved_before_ = 0;  // until that write is durable
     std::optional<Instant> heard_of_later_key_;

@@ -104,6 +104,11 @@ void Revocation::step(Instant now, Order& order) {
         follow_news(now, order);
     }
     keys_.follow_view(order.membership().number, order.is_provisional());
+    keys_.set_knows_of_split(order.is_split());
+    if (const std::optional<HistoryCall> call = keys_.take_call();
+        call && !chain_.voided(call->own_since).contains(call->node)) {
+        order.hear_other_history(now, call->view, call->knows_of_split);
+    }
     // Damage may have taken the order, which says who must leave first.
     const bool changes_key = next_key_since_ && keys_.next() <= chain_.count();
     if (changes_key) {

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "core/port/config.h"
+#include "core/wire/history_call.h"
 
 namespace emberline {
 
@@ -24,8 +25,9 @@ public:
     virtual void hear_wrap(Instant /*now*/, KeyNumber /*number*/, const KeyWrap& /*wrap*/) {}
     // Whether a node in that view may have its key by an order that this node's history has given up.
     [[nodiscard]] virtual bool doubts_keys_of(Instant /*now*/, ViewNumber /*view*/) const { return false; }
-    // The label of a frame that no key opens. It may take this node back to its bundle's key.
-    virtual void hear_unopened(Instant /*now*/, ViewNumber /*view*/, KeyNumber /*number*/) {}
+    // From a unit of this mesh in another history. It may take this node back to its bundle's key.
+    virtual void hear_call(Instant /*now*/, const HistoryCall& /*call*/) {}
+    [[nodiscard]] virtual bool knows_of_split() const { return false; }
     // The key in use, for that node. Nothing for a revoked one.
     [[nodiscard]] virtual std::optional<KeyWrap> wrap_for(NodeId /*node*/) const { return std::nullopt; }
 

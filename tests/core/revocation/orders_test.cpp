@@ -2,13 +2,11 @@
 #include <gmock/gmock.h>
 
 #include "core/base/require.h"
-#include "core/order/watermarks.h"
 #include "core/revocation/key_store.h"
 #include "core/revocation/key_wrap.h"
 #include "core/revocation/order_issuer.h"
 #include "core/wire/frame_cipher.h"
 #include "core/wire/key_answer.h"
-#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -226,23 +224,6 @@ TEST_F(Orders, TheMeshsKeyReplacesTheBundlesOfAnOrderThatWasLost) {
 }
 
 // Its own mesh is paused, so it delivers nothing, and its neighbours answer whenever it lacks their key.
-TEST_F(Orders, OpenBugAnEmptiedUnitKeepsItsMeshsKeyBesideAnotherMeshThatWasOrderedToGoOn) {
-    change({.new_key = true});
-    keys.follow_view(2, true);
-    std::vector<KeyNumber> used;
-    for (Instant now{}; now < Instant{} + std::chrono::minutes{5}; now += std::chrono::seconds{1}) {
-        if (!keys.doubts_keys_of(now, 2)) {
-            keys.hear_wrap(now, 1, wrap_for_relay());
-        }
-        keys.hear_unopened(now, go_on_view_step + 2, 0);
-        if (used.empty() || used.back() != keys.number()) {
-            used.push_back(keys.number());
-        }
-    }
-    ASSERT_EQ(used.front(), 1U);
-    expect_open_bug([&] { EXPECT_THAT(used, testing::ElementsAre(1U)); });
-}
-
 TEST_F(Orders, NoBundleBringsTheFirstChangeOfKeyToAMeshThatGotItsAuthorityLater) {
     const auto pages_carried = [&] {
         change({.replaced = {console}, .added = {{console, Role::console}}});
@@ -256,6 +237,20 @@ TEST_F(Orders, NoBundleBringsTheFirstChangeOfKeyToAMeshThatGotItsAuthorityLater)
     EXPECT_EQ(pages_carried(), 0);
     confirm_orders(history);
     EXPECT_EQ(pages_carried(), 1);
+}
+
+TEST(HistoryCall, IsReadOnlyInItsMeshAndOnlyUnchanged) {
+    const HistoryCall call{relay, ~OrderNumber{0}, ~ViewNumber{0}, ~KeyNumber{0}, true};
+    const Bytes frame = write_history_call(MeshId{1}, call);
+    EXPECT_EQ(read_history_call(MeshId{1}, frame), call);
+    EXPECT_FALSE(read_history_call(MeshId{2}, frame));
+    EXPECT_FALSE(read_label(frame));
+    EXPECT_FALSE(read_key_answer(frame));
+    for (std::size_t bit = 0; bit < 8 * frame.size(); ++bit) {
+        Bytes changed = frame;
+        changed[bit / 8] ^= 1U << bit % 8;
+        EXPECT_FALSE(read_history_call(MeshId{1}, changed));
+    }
 }
 
 TEST(KeyNumber, CostsAFullLabelNothingAtFirstAndAnyFits) {

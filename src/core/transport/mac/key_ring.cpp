@@ -1,7 +1,5 @@
 #include "core/transport/mac/key_ring.h"
 
-#include "core/base/formats.h"
-
 namespace emberline {
 
 KeyRing::KeyRing(const TransportContext& context)
@@ -20,9 +18,6 @@ bool KeyRing::open(const Reception& reception, const Label& label, Bytes& body) 
         return cipher_of(key).open(reception.frame, label, body);
     });
     if (opening == feed_.keys().end()) {
-        if (label.form == LabelForm::full && label.version == wire_format_version) {
-            feed_.hear_unopened(reception.started, label.origin.view, label.origin.key);
-        }
         return false;
     }
     if (opening != feed_.keys().begin() && !feed_.doubts_keys_of(reception.started, label.origin.view)) {

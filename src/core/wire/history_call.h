@@ -1,0 +1,25 @@
+// Tells the units of this mesh that have another history and another key that they are not hearing strangers.
+// It is sent in the clear, with a tag under the mesh's id, which all of them share and no frame shows.
+#pragma once
+
+#include <optional>
+
+#include "core/port/mesh_keys.h"
+
+namespace emberline {
+
+// All are the sender's.
+struct HistoryCall {
+    NodeId node{};
+    OrderNumber own_since = 0;  // from its bundle; a later order that voids its id has revoked it
+    ViewNumber view = 0;
+    KeyNumber key = 0;
+    bool knows_of_split = false;
+    bool operator==(const HistoryCall&) const = default;
+};
+
+[[nodiscard]] Bytes write_history_call(MeshId mesh, const HistoryCall& call);
+// Nothing for another mesh's.
+[[nodiscard]] std::optional<HistoryCall> read_history_call(MeshId mesh, ByteView frame);
+
+}  // namespace emberline
