@@ -9,12 +9,12 @@ The open bugs are the README's [known issues](../README.md#known-issues). These 
 - The closing of connections at the limit of 960.
 - One of the seeds 9411 to 9413 of `cut-at-peak` takes 37 s to catch up, which is not traced or compared with earlier code. A thin field of 40 idles at 0.2 to 0.37 frames a node a second. Watchers once showed six live units as silent after callers restarted.
 - The fault search has no check for a silenced node. The stories of `go-on` note the voters at 10 s, and on about one seed in seven the view changes just after. `Agreement::give_up_after` does not bring back forgotten copies, so it may wrongly report a command with no majority; seed 3 of those stories ends in "delivers past a gap" as the lost unit boots, which is not traced.
-- After a needless `go-on`, if the working side changes its key, only a side that is paused or has no console raises an alarm. A forged key answer could replay a given-up wrap with a greater number. A given-up order may be logged again without its key.
+- A side that went on raises no alarm of a split if the other has revoked all of its units in range. A forged key answer could replay a given-up wrap with a greater number. A given-up order may be logged again without its key.
 - After a fork by old disks, a node passes on the first foreign checkpoint in each view. Two fixes now keep a refused one from emptied units, and one may be redundant.
 - Whether the voters wait a minute after a power cut for a console that had just signed off. In one try they did not: a relay caught up in 32 s, against 85 s with no sign-off.
 - After a power cut, a wiped voter counts as absent until its whole refill ends.
 - Under long collection waits, answers to NACKs cost twice as much, so a debt feeds itself. `NackTimer`'s 3 s and admission's 5 s take no account of that wait.
-- After `go-on` has given up the last of several changes of key, and no console is left, a new one may lack the survivors' key.
+- If `go-on` keeps an order and gives up its pages, and no console is left, a new one may lack the survivors' key.
 - A field that leaps as it starts knows of no break, so `last_leap` and times of day miss that leap. Symbols of a checkpoint that is not yet whole are passed on before the order has judged it.
 - A card's stalls of over 8 s are not remembered. The count of orders names no history. A lost console whose records were damaged may keep its commands' old indexes.
 - Once, 7 s after `go-on` on a slowed radio, a node that had caught up answered `catching_up`. Five more such runs did not. A bounded read gets that code whenever it cannot yet judge an entry.

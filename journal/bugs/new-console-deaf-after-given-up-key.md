@@ -6,6 +6,6 @@
 
 **Fix.** The lower count is saved. A new bundle then has the mesh's key, and brings the orders.
 
-**Not tried.** The register keeps only its last confirmed key. If the survivors have one between that and the first, a new console may still be deaf.
+**A second cause,** found from a lead on real processes. The register keeps only its last confirmed key. Where the survivors had key 1 and key 2 was given up, a new console got keys 0 and 2, and was deaf. The update now works the mesh's key out again from its order. That costs nothing.
 
-**Test.** `test_an_update_gives_new_units_the_key_of_a_mesh_that_has_lost_a_revocation`.
+**Test.** `test_an_update_gives_new_units_the_key_of_a_mesh_that_has_lost_a_revocation`, with and without an earlier change of key.

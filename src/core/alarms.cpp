@@ -45,9 +45,8 @@ std::vector<std::string> find_alarms(const NodeFacts& facts, const NodeStatus& s
             "revoked or is another mesh's, and needs a new bundle.");
     } else if (status.revocation.hears_other_history && (status.pause || status.sources.empty())) {
         alarms.emplace_back(
-            "Units in range have another history and another key. Unless they are another mesh's, an order "
-            "to "
-            "go on has left them or this unit behind, and that side's data folders must be emptied.");
+            "Units in range have another history and another key. An order to go on has left them or this "
+            "unit behind, and that side's data folders must be emptied.");
     }
     if (log.state().fork) {
         alarms.push_back(describe_fork(*log.state().fork));

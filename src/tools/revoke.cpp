@@ -244,6 +244,7 @@ ExitCode update_register(const RevokeOptions& options, Output& output) {
     });
     // A new unit must get the key that the mesh has, though `go-on` has given up a later one.
     known.history.confirmed = std::min(known.history.confirmed, count);
+    recall_key(key, known.authority.value(), known.history);
     lock.write(known);
     // A new console may have brought it more.
     known.history.confirmed = count;

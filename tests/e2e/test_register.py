@@ -528,9 +528,14 @@ def test_revoke_ends_well_only_on_its_own_key_and_not_on_another_with_as_great_a
     assert lone_console.status()["orders"]["key"] > number
 
 
+@pytest.mark.parametrize("changes_key_before", [False, True])
 def test_an_update_gives_new_units_the_key_of_a_mesh_that_has_lost_a_revocation(
-        revoke: Cli, lone_console: LiveNode, cli: Cli, tmp_path: Path) -> None:
+        revoke: Cli, lone_console: LiveNode, cli: Cli, tmp_path: Path, changes_key_before: bool) -> None:
     """The console is as a survivor of `go-on` that never heard of the order."""
+    if changes_key_before:
+        revoke("--new-key")
+    key = lone_console.status()["orders"]["key"]
+    assert (key > 0) == changes_key_before
     lone_console.stop()
     shutil.copytree(lone_console.data, tmp_path / "before")
     lone_console.start()
@@ -543,6 +548,6 @@ def test_an_update_gives_new_units_the_key_of_a_mesh_that_has_lost_a_revocation(
     revoke("--update-register")
     (tmp_path / "more.csv").write_text("id,role\n4,console\n")
     cli("provision", "more.csv")
-    assert read(tmp_path / "bundles/4/node.json")["orders"]["key_number"] == 0
+    assert read(tmp_path / "bundles/4/node.json")["orders"]["key_number"] == key
     revoke()
-    assert [3] in voided(lone_console) and lone_console.status()["orders"]["key"] > 0
+    assert [3] in voided(lone_console) and lone_console.status()["orders"]["key"] > key

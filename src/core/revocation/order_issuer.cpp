@@ -135,6 +135,12 @@ void confirm_orders(OrderHistory& history) {
     history.pages.clear();
 }
 
+void recall_key(KeyNumber number, const Authority& authority, OrderHistory& history) {
+    if (number > 0 && number < newest_key(history)) {
+        history.keys.try_emplace(number, key_made_by(authority, history.orders.at(number - 1)));
+    }
+}
+
 std::set<NodeId> voided_after(const OrderHistory& history, OrderNumber count) {
     std::set<NodeId> nodes;
     for (std::size_t place = count; place < history.orders.size(); ++place) {

@@ -40,6 +40,8 @@ void order_change(const UnitChange& change, Authority& authority, std::map<NodeI
 [[nodiscard]] KeyNumber newest_key(const OrderHistory& history);
 // The mesh has been seen with all the orders, and on the newest key.
 void confirm_orders(OrderHistory& history);
+// Works out again a key that was dropped when a later one was confirmed.
+void recall_key(KeyNumber number, const Authority& authority, OrderHistory& history);
 // Brings an old copy of the register up to the mesh's orders. What it had voided in orders that the mesh
 // never took is revoked anew under `salt`, and so is a change of key that was left unfinished signed anew.
 // Relays that were added or given new bundles since show in no order. Throws InputError for another's orders.
