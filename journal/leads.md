@@ -8,7 +8,7 @@ The open bugs are the README's [known issues](../README.md#known-issues). These 
 - Repeated short outages of a card during a rebuild. Errands during a mass refill, or across a fork.
 - The closing of connections at the limit of 960.
 - One of the seeds 9411 to 9413 of `cut-at-peak` takes 37 s to catch up, which is not traced or compared with earlier code. A thin field of 40 idles at 0.2 to 0.37 frames a node a second. Watchers once showed six live units as silent after callers restarted.
-- The fault search has no check for a silenced node. The stories of `go-on` note the voters at 10 s, and on about one seed in seven the view changes just after. `Agreement::give_up_after` does not bring back forgotten copies, so it may wrongly report a command with no majority; seed 3 of those stories ends in "delivers past a gap" as the lost unit boots, which is not traced.
+- The fault search has no check for a silenced node. The stories of `go-on` note the voters at 10 s, and on about one seed in seven the view changes just after. `Agreement::give_up_after` does not bring back forgotten copies, so it may wrongly report a command with no majority. It also calls it a gap when a lost unit hands its own reader the next entry of the given-up log, as on seed 3 of `GivenUpRevocation`. That is no skip.
 - A side that went on raises no alarm of a split if the other has revoked all of its units in range. A forged key answer could replay a given-up wrap with a greater number. A given-up order may be logged again without its key.
 - After a fork by old disks, a node passes on the first foreign checkpoint in each view. Two fixes now keep a refused one from emptied units, and one may be redundant.
 - Whether the voters wait a minute after a power cut for a console that had just signed off. In one try they did not: a relay caught up in 32 s, against 85 s with no sign-off.
