@@ -32,7 +32,7 @@ The open bugs are the README's [known issues](../README.md#known-issues). These 
 - A console's own census for moved units, on 600 nodes or a slowed radio. A unit that goes back to an old bundle after that census.
 - A rezoned node on a one-way link may never get its zone's date, and its followers would wait. Damage at the boot of a rezoning may erase the old zone's past.
 - An empty folder of the second release with a revised bundle once read `unknown` for a "close" that was sent while it was off.
-- Lists of cancelled keys wait behind older routine commands, and are untried on 600 nodes. The page may show their bytes among the sent commands. A keyed command with a wrong hash at a lagging console ends `unsent`, and not `other_history`.
+- Lists of cancelled keys wait behind older routine commands, and are untried on 600 nodes. An emptied console from an old register may call the retry of its own forged entry `applies`, if another unit holds its id.
 - One rezoned relay of 12 gave no receipt in 150 s on 300 nodes, after two changes of key. Three simulated runs without those did not show it.
 - Receipts while a mesh grows past 130 units and its bundles disagree on the size. Receipts of a zone on 600 real processes.
 

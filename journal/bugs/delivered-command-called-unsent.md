@@ -11,10 +11,13 @@ On real processes the emptied console was not admitted again, and the retry stay
 
 **The same mistake elsewhere.** A node withholds an entry of its own while it cannot judge the proof, and the search could end meanwhile. Nothing that may have gone out is now `unsent` while an entry is withheld. This was found by reading.
 
-**Cost.** Such a command stays `in_doubt` for as long, which at a console with no keys from an old register can be for good.
+**A second cause,** which the search showed on seed 132000838, also before this fix. A console that was not admitted read its own entry, so the command had an index and was still `pending`. A new bundle then put every open command in doubt, and the end of the search made that one `unsent`, though it applied.
+A leftover with an index is now `accepted`, as at an admission (`Retry.ANewBundlePutsNoCommandInDoubtThatHasItsIndex`). This was not tried on real processes.
+
+**Cost.** A command beside a withheld entry stays `in_doubt` for as long, which at a console with no keys from an old register can be for good.
 
 **Wrong guesses.** `reject` and `has_key_taken_by` had no part in it.
 
 **Left.** A restart forgets a withheld entry that this disk did not stamp. That takes a revoked console that also started at the present, which is not admitted again.
 
-**Tests.** `VerdictStory.ARevokedConsoleOnAnEmptyDiskFindsItsRetryBehindTheOrder`, `Retry.ASearchCallsNothingUnsentWhileTheNodeWithholdsAnEntryForItsProof`, and the seed in `test_found_seeds.py`.
+**Tests.** `VerdictStory.ARevokedConsoleOnAnEmptyDiskFindsItsRetryBehindTheOrder`, `Retry.ASearchCallsNothingUnsentWhileTheNodeWithholdsAnEntryForItsProof`, and the seeds in `test_found_seeds.py`.

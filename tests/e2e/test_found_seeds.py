@@ -7,3 +7,7 @@ def test_the_fault_search_recovers_on_seed_93106149(cli):
 
 def test_no_delivered_command_is_called_unsent_on_seed_97026394(cli):
     cli("swarm", "--first", 97026394, "--seeds", 1)
+
+
+def test_no_delivered_command_is_called_unsent_on_seed_132000838(cli):
+    cli("swarm", "--first", 132000838, "--seeds", 1)

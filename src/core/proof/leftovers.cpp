@@ -26,7 +26,9 @@ void disown_leftovers(const NodeConfig& config, Records& records, WriteQueue& wr
         std::optional<CommandRecord> command =
             name.starts_with(command_key_prefix) ? decode_command(bytes) : std::nullopt;
         if (command && !is_settled(command->progress.state)) {
-            command->progress.state = CommandState::in_doubt;  // the disk may be an old one
+            // The disk may be an old one, so only an index settles it.
+            command->progress.state =
+                command->progress.index ? CommandState::accepted : CommandState::in_doubt;
             bytes = encode_command(*command);
             writes.put(name, bytes);
         }

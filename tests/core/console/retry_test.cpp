@@ -6,6 +6,7 @@
 #include "core/console/retry_tag.h"
 #include "core/log/address.h"
 #include "core/log/command_body.h"
+#include "core/proof/leftovers.h"
 #include "core/support/console_rig.h"
 #include "support/open_bug.h"
 
@@ -639,6 +640,24 @@ TEST_F(Retry, ASearchCallsNothingUnsentWhileTheNodeWithholdsAnEntryForItsProof) 
     spare.be_heard();
     EXPECT_EQ(spare.state(sent), accepted);
     EXPECT_EQ(spare.state(left), unsent);
+}
+
+// It read its entry while it was not admitted, so the command was still pending.
+TEST_F(Retry, ANewBundlePutsNoCommandInDoubtThatHasItsIndex) {
+    admit(original);
+    const Ticket sent = original.submit(keyed("a"));
+    log.push_back(original.stamp_entry());
+    last = original.source;
+    catch_up(original);
+    ASSERT_EQ(original.state(sent), pending);
+
+    NodeConfig renewed;
+    renewed.credentials.emplace().signing.emplace();
+    renewed.orders.own_since = 1;
+    disown_leftovers(renewed, original.disk.records, *original.writes);
+    original.boot();
+    admit(original);
+    EXPECT_EQ(original.state(sent), accepted);
 }
 
 Submission quiet_since_first(LogHash hash) {
