@@ -1,9 +1,13 @@
-# A relay with one neighbour is slow to return after being deaf across a change of key (open)
+# A relay with one neighbour is slow to return after being deaf across a change of key
 
 **Found by** the tester of the core's fixes, on real processes. The relay's receiver failed for about four minutes, during which the key changed. Once it heard again it took 35, 46 and 180 s to catch up (B11), against 6 s with no change of key.
 
-**Suspected cause,** read and not traced. The neighbour answers the deaf relay's hellos in vain, which slows `KeyAnswerer::Pace` to one answer in 64 s. At that pace a lost answer is not repeated, and no other neighbour can step in.
+**Cause.** The neighbour answers the deaf relay's hellos in vain, which slows `KeyAnswerer::Pace` to one answer in 64 s. At that pace a lost answer is not repeated, and no other neighbour can step in.
 
-**No cure was tried.** The pace also limits what forged labels can make a node send.
+**Fix.** A hello does not show whether its sender hears. A node that has opened nothing for 40 s and then sees a later key also sends a [call](split-with-another-key-raises-no-alarm.md), which no stranger can forge. Calls and their answers have falling paces of their own, so forged labels earn no more than before.
 
-**Test,** expected to fail: `RevocationStory.OpenBugARelayWithOneNeighbourCatchesUpSoonAfterBeingDeafAcrossAChangeOfKey`. Its four spells of deafness give 13 to 59 s, against at most 2 s with no change of key.
+**Cost.** A revoked unit that stays on sends one more short frame a minute. A replayed call can double the answers.
+
+**What stays.** The relay first waits for a full label. Deaf relays that hear each other again before they hear the mesh do not call. This was measured in the simulator only.
+
+**Test.** `RevocationStory.ARelayWithOneNeighbourCatchesUpSoon…`. Its four spells of deafness gave 13 to 59 s, and give 5 to 14 s. Eight more give 4 to 14 s.

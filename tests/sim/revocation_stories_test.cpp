@@ -6,7 +6,6 @@
 #include "core/wire/key_answer.h"
 #include "sim/simulated_register.h"
 #include "sim/stories.h"
-#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -165,13 +164,13 @@ Duration catch_up_after_deafness(Duration deaf_for, bool changes_key) {
     return mesh.now() - healed;
 }
 
-TEST(RevocationStory, OpenBugARelayWithOneNeighbourCatchesUpSoonAfterBeingDeafAcrossAChangeOfKey) {
+TEST(RevocationStory, ARelayWithOneNeighbourCatchesUpSoonAfterBeingDeafAcrossAChangeOfKey) {
     ASSERT_LT(catch_up_after_deafness(200s, false), 20s);
     Duration longest{};
     for (const Duration deaf_for : {200s, 220s, 240s, 260s}) {
         longest = std::max(longest, catch_up_after_deafness(deaf_for, true));
     }
-    expect_open_bug([&] { EXPECT_LT(longest / 1s, 20); });
+    EXPECT_LT(longest / 1s, 20);
 }
 
 TEST(RevocationStory, ANodeNeverGoesBackToAnOlderKey) {

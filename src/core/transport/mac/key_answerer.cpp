@@ -17,6 +17,9 @@ constexpr Duration repeat_time = 2s;
 // A node that has just rejoined is asked before it has the others' wraps.
 constexpr Duration ask_lifetime = 30s;
 
+// Its hellos have by then used up its neighbours' answers.
+constexpr Duration deafness = 40s;
+
 constexpr Duration pace_gap = 500ms;
 constexpr int times_per_doubling = 4;
 constexpr int doublings_max = 7;
@@ -30,18 +33,28 @@ void KeyAnswerer::Pace::spend(Instant now) {
 }
 
 KeyAnswerer::KeyAnswerer(const TransportContext& context, FrameWriter& frames, Presence& presence)
-    : self_(context.config.id),
+    : config_(context.config),
+      self_(context.config.id),
       frames_(frames),
       link_(frames.link()),
       keys_(link_.keys()),
       presence_(presence),
-      random_(Seed{static_cast<std::uint64_t>(context.boot)}) {}
+      random_(Seed{static_cast<std::uint64_t>(context.boot)}),
+      opened_(context.now) {}
+
+void KeyAnswerer::hear_opened(Instant now, NodeId sender) {
+    askers_.erase(sender);
+    opened_ = now;
+    calls_until_.reset();
+}
 
 void KeyAnswerer::hear_unopened(Instant now, ByteView frame) {
     const std::optional<Label> label = read_label(frame);
     if (!label) {
         if (const std::optional<KeyAnswer> answer = read_key_answer(frame)) {
             hear_answer(now, *answer);
+        } else if (const std::optional<HistoryCall> call = read_history_call(config_.mesh, frame)) {
+            hear_call(now, *call);
         }
         return;
     }
@@ -52,6 +65,9 @@ void KeyAnswerer::hear_unopened(Instant now, ByteView frame) {
         hear_older(now, label->origin.node);
     } else if (label->origin.key > keys_.number() && !keys_.doubts_keys_of(now, label->origin.view)) {
         keys_.hear_of_later_key(now);
+        if (now > opened_ + deafness) {
+            calls_until_ = now + ask_lifetime;
+        }
         if (now >= asking_.next()) {
             asking_.spend(now);
             presence_.hurry_hello(now);
@@ -71,6 +87,16 @@ void KeyAnswerer::hear_older(Instant now, NodeId sender) {
     }
 }
 
+// Unlike a hello, a call shows that its sender hears again.
+void KeyAnswerer::hear_call(Instant now, const HistoryCall& call) {
+    const auto asker = askers_.find(call.node);
+    if (asker != askers_.end() && call.key < keys_.number() && now >= asker->second.pace_of_calls.next()) {
+        asker->second.pace_of_calls.spend(now);
+        asker->second.heard = now;
+        asker->second.answer_at = now + random_.between(0ms, answer_delay_max);
+    }
+}
+
 void KeyAnswerer::hear_answer(Instant now, const KeyAnswer& answer) {
     if (keys_.doubts_keys_of(now, answer.view)) {
         return;
@@ -84,6 +110,8 @@ void KeyAnswerer::hear_answer(Instant now, const KeyAnswer& answer) {
                 presence_.on_discord(now, Discord::leap);
                 presence_.hurry_hello(now);
                 asking_ = {};
+                calling_ = {};
+                calls_until_.reset();
             }
         } else if (const auto asker = askers_.find(node);
                    asker != askers_.end() && answer.number == keys_.number() && asker->second.answer_at &&
@@ -98,8 +126,12 @@ bool KeyAnswerer::is_owed(Instant now, const std::pair<const NodeId, Asker>& ask
     return asker.second.answer_at && now < asker.second.heard + ask_lifetime && keys_.wrap_for(asker.first);
 }
 
+std::optional<Instant> KeyAnswerer::call_due(Instant now) const {
+    return now < calls_until_ ? std::optional{std::max(now, calling_.next())} : std::nullopt;
+}
+
 std::optional<Slot> KeyAnswerer::borrows_at(Instant now, Slot /*first*/) const {
-    std::optional<Instant> due;
+    std::optional<Instant> due = call_due(now);
     for (const auto& asker : askers_) {
         due = earliest({due, is_owed(now, asker) ? asker.second.answer_at : std::nullopt});
     }
@@ -107,6 +139,9 @@ std::optional<Slot> KeyAnswerer::borrows_at(Instant now, Slot /*first*/) const {
 }
 
 std::optional<Bid> KeyAnswerer::offer(const Turn& turn) {
+    if (is_due(turn.now, call_due(turn.now))) {
+        return Bid{priority::hello, [this, &turn] { return call(turn); }};
+    }
     const auto is_ripe = [&](const auto& asker) {
         return is_due(turn.now, asker.second.answer_at) && is_owed(turn.now, asker);
     };
@@ -119,6 +154,13 @@ std::optional<Bid> KeyAnswerer::offer(const Turn& turn) {
         return std::nullopt;
     }
     return Bid{priority::hello, [this, &turn] { return answer(turn); }};
+}
+
+Send KeyAnswerer::call(const Turn& turn) {
+    calling_.spend(turn.now);
+    const HistoryCall call{self_, config_.orders.own_since, frames_.origin_at(turn.slot).view,
+                           keys_.number()};
+    return sensing({link_.in_the_clear(turn.slot, write_history_call(config_.mesh, call)), Purpose::hello});
 }
 
 Send KeyAnswerer::answer(const Turn& turn) {

@@ -14,7 +14,7 @@ public:
     KeyAnswerer(const TransportContext& context, FrameWriter& frames, Presence& presence);
 
     void hear_unopened(Instant now, ByteView frame);
-    void hear_opened(NodeId sender) { askers_.erase(sender); }
+    void hear_opened(Instant now, NodeId sender);
 
     [[nodiscard]] std::optional<Slot> borrows_at(Instant now, Slot first) const override;
     [[nodiscard]] std::optional<Bid> offer(const Turn& turn) override;
@@ -35,13 +35,18 @@ private:
         Instant heard;
         std::optional<Instant> answer_at;
         Pace pace;
+        Pace pace_of_calls;
     };
 
     void hear_older(Instant now, NodeId sender);
+    void hear_call(Instant now, const HistoryCall& call);
     void hear_answer(Instant now, const KeyAnswer& answer);
     [[nodiscard]] bool is_owed(Instant now, const std::pair<const NodeId, Asker>& asker) const;
     [[nodiscard]] Send answer(const Turn& turn);
+    [[nodiscard]] std::optional<Instant> call_due(Instant now) const;
+    [[nodiscard]] Send call(const Turn& turn);
 
+    const NodeConfig& config_;
     NodeId self_;
     FrameWriter& frames_;
     LinkLayer& link_;
@@ -51,6 +56,9 @@ private:
     std::map<NodeId, Asker> askers_;
     Instant next_answer_ = Instant::min();
     Pace asking_;
+    Instant opened_;
+    std::optional<Instant> calls_until_;
+    Pace calling_;
 };
 
 }  // namespace emberline
