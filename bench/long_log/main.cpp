@@ -7,10 +7,10 @@
 #include "bundle/bundle.h"
 #include "cli/frame/command.h"
 #include "core/base/require.h"
-#include "core/log/command_body.h"
-#include "core/log/log.h"
-#include "core/log/recovery.h"
 #include "core/node.h"
+#include "core/replica/log/log.h"
+#include "core/replica/log/recovery.h"
+#include "core/service/command/command_body.h"
 #include "daemon/logbook/logbook.h"
 #include "store/store.h"
 

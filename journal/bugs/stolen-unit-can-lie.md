@@ -22,4 +22,4 @@ A cure exists, and **was not built**: a MAC on each receipt, under the key that 
 So it would cost time and air, and might be borne. The census's answers carry receipts too, and would need the same. A sheet would need a MAC for consoles that its writer has yet to hear of, and a console that lacks a target's key, as in an upgraded mesh or after a replacement, could confirm nothing of it.
 A stolen unit could still put a false sheet in the true one's place at every relay, which has no key to check it, and so withhold the receipt.
 
-**Tests,** expected to fail: both in `tests/core/order/stolen_unit_test.cpp`, and `test_a_stolen_relay_cannot_give_the_receipt_of_a_gate_that_is_off`.
+**Tests,** expected to fail: both in `tests/core/replica/order/stolen_unit_test.cpp`, and `test_a_stolen_relay_cannot_give_the_receipt_of_a_gate_that_is_off`.

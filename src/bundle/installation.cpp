@@ -12,8 +12,8 @@
 #include "bundle/secrets.h"
 #include "core/base/names.h"
 #include "core/base/require.h"
-#include "core/proof/crypto.h"
-#include "core/revocation/signed_order.h"
+#include "core/service/admin/admin_record.h"
+#include "core/service/proof/crypto.h"
 
 namespace emberline {
 namespace {
@@ -52,11 +52,11 @@ fs::path kept_folder(const fs::path& folder, const NodeConfig& config) {
 // Whether the mesh has taken another order in the place of one that `before` brings. An old copy of the
 // register signed those, so their numbers say nothing of its age.
 bool has_untaken_orders(const OrdersAtIssue& before, const OrdersAtIssue& next) {
-    const auto first_open = next.open.empty() ? std::nullopt : read_order_as<UnitOrder>(next.open.front());
+    const auto first_open = next.open.empty() ? std::nullopt : read_order_as<UnitRecord>(next.open.front());
     return first_open && std::ranges::any_of(before.open, [&](const Bytes& bytes) {
-               const std::optional<UnitOrder> order = read_order_as<UnitOrder>(bytes);
+               const std::optional<UnitRecord> order = read_order_as<UnitRecord>(bytes);
                return order && order->number + 1 == first_open->number &&
-                      name_of_order(bytes) != first_open->previous;
+                      name_of_admin_record(bytes) != first_open->previous;
            });
 }
 

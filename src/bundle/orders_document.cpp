@@ -41,7 +41,7 @@ OrdersAtIssue orders_from_json(const json& document) {
             .is_keyless_addition = document.value("is_keyless_addition", false)};
 }
 
-json history_to_json(const OrderHistory& history) {
+json history_to_json(const AdminHistory& history) {
     return {{"first_consoles", keys_to_json(history.first_consoles)},
             {"signed", signed_to_json(history.orders)},
             {"confirmed", history.confirmed},
@@ -50,7 +50,7 @@ json history_to_json(const OrderHistory& history) {
             {"revoked", history.revoked}};
 }
 
-OrderHistory history_from_json(const json& document) {
+AdminHistory history_from_json(const json& document) {
     return {.first_consoles = keys_from_json<PublicKey>(document.at("first_consoles")),
             .orders = signed_from_json(document.at("signed")),
             .confirmed = document.at("confirmed"),

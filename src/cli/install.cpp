@@ -7,7 +7,7 @@
 #include "cli/operate/log_file.h"
 #include "core/base/names.h"
 #include "core/base/require.h"
-#include "core/log/transfer.h"
+#include "core/service/read/transfer.h"
 #include "field/provision.h"
 
 namespace emberline {

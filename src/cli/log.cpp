@@ -6,7 +6,7 @@
 #include "cli/commands.h"
 #include "cli/operate/log_file.h"
 #include "cli/operate/log_source.h"
-#include "core/log/transfer.h"
+#include "core/service/read/transfer.h"
 
 namespace emberline {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "cli/commands.h"
 #include "cli/operate/node_target.h"
-#include "core/console/command.h"
+#include "core/service/console/command.h"
 
 namespace emberline {
 namespace {

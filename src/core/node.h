@@ -4,11 +4,11 @@
 #include <memory>
 #include <string>
 
-#include "core/census/unit_status.h"
-#include "core/console/command.h"
-#include "core/log/entry_search.h"
 #include "core/port/disk.h"
-#include "core/proof/proof_check.h"
+#include "core/service/census/unit_status.h"
+#include "core/service/console/command.h"
+#include "core/service/proof/proof_check.h"
+#include "core/service/read/entry_search.h"
 #include "core/status.h"
 #include "core/transport/transport.h"
 

@@ -3,9 +3,9 @@
 #include <ranges>
 #include <set>
 
-#include "core/console/addressing.h"
-#include "core/log/command_body.h"
 #include "core/node_parts.h"
+#include "core/service/command/command_body.h"
+#include "core/service/roster/addressing.h"
 
 namespace emberline {
 
@@ -67,7 +67,7 @@ CommandUpdate Node::Parts::as_told(CommandUpdate progress) const {
         return progress;
     }
     const bool knows_of_no_authority = !config_.credentials && !verifier_.has_seen_proofs();
-    if (log_.first_index() > 1 && (knows_of_no_authority || !order_watch_.may_lack_some()) &&
+    if (log_.first_index() > 1 && (knows_of_no_authority || !admin_watch_.may_lack_some()) &&
         !revocation_.is_void()) {
         const std::optional<StoredEntry> first = log_.entry_store().peek(log_.first_index());
         if (first ? *progress.stamp < first->stamp
@@ -121,7 +121,7 @@ std::optional<std::string> Node::Parts::address(Submission& submission) const {
 // missing must hold its reader up. Only in that spell is the arithmetic done here.
 std::optional<ProofCheck> Node::Parts::proof_check(const Entry& entry) {
     std::optional<ProofCheck> check = verifier_.check_of(entry, log_);
-    if (!check || !order_watch_.may_lack_some()) {
+    if (!check || !admin_watch_.may_lack_some()) {
         return check;
     }
     const Finding finding = run_check(*check);
@@ -150,8 +150,8 @@ void Node::Parts::on_entry(LogIndex index, const StoredEntry& entry) {
     verifier_.on_entry(index, entry);
     if (is_in_prefix || index == log_.tip().index) {
         revocation_.on_entry(index, entry, is_in_prefix);
-        if (index == log_.tip().index && may_hold_order(entry.body)) {
-            order_count_.note_possible_order(index);
+        if (index == log_.tip().index && may_hold_admin_record(entry.body)) {
+            admin_count_.note_possible_order(index);
         }
     }
     if (is_in_prefix) {
@@ -165,7 +165,7 @@ void Node::Parts::on_entry(LogIndex index, const StoredEntry& entry) {
         return;  // it may be the replaced unit's, and must answer no retry until that is known
     }
     const bool may_be_void =
-        !order_count_.knows_all_through(index) || (!config_.credentials && verifier_.has_seen_proofs());
+        !admin_count_.knows_all_through(index) || (!config_.credentials && verifier_.has_seen_proofs());
     if (verifier_.needs_check(index, is_stamped_here) || (is_stamped_here && may_be_void)) {
         own_unchecked_[index] = entry;
     } else {
@@ -180,16 +180,16 @@ void Node::Parts::hear_authority(const Notice& notice) {
     const auto places = [this] {
         std::vector<LogIndex> indexes;
         std::ranges::transform(revocation_.chain().links(), std::back_inserter(indexes),
-                               &OrderChain::Link::index);
+                               &AdminChain::Link::index);
         return indexes;
     };
     const std::vector<LogIndex> before = places();
-    notice.key == OrderCount::key ? order_count_.hear(notice) : revocation_.hear_notice(notice);
+    notice.key == AdminCount::key ? admin_count_.hear(notice) : revocation_.hear_notice(notice);
     const std::vector<LogIndex> after = places();
     if (const auto changed = std::ranges::mismatch(before, after).in2; changed != after.end()) {
         verifier_.look_again(*changed, log_);
     }
-    order_count_.answer(verifier_.has_seen_proofs());
+    admin_count_.answer(verifier_.has_seen_proofs());
     if (console_) {
         check_own_entries();
     }
@@ -229,8 +229,8 @@ void Node::Parts::check_own_entries() {
     trust_.set_signs_all(!verifier_.has_taken_over());
     std::erase_if(own_unchecked_, [this](const auto& own) {
         const LogIndex index = own.first;
-        if (!order_count_.knows_all_through(index)) {
-            order_count_.ask();
+        if (!admin_count_.knows_all_through(index)) {
+            admin_count_.ask();
             return false;
         }
         if (!config_.credentials && revocation_.is_void() && !verifier_.proofs_seen().shuts_out) {
@@ -299,10 +299,10 @@ void Node::Parts::look_at_meaning(Instant now, Stamp mesh_time) {
             }
         }
     }
-    if (config_.credentials && order_watch_.may_lack_some()) {
-        order_watch_.look(now, health_.is_caught_up() && transport_->status(now).neighbours > 0);
+    if (config_.credentials && admin_watch_.may_lack_some()) {
+        admin_watch_.look(now, health_.is_caught_up() && transport_->status(now).neighbours > 0);
     }
-    order_count_.answer(verifier_.has_seen_proofs());
+    admin_count_.answer(verifier_.has_seen_proofs());
     if (!own_unchecked_.empty()) {
         check_own_entries();
     }

@@ -1,21 +1,21 @@
 // The inside of a Node: its parts, and what passes between them.
 #pragma once
 
-#include "core/census/census.h"
-#include "core/console/console.h"
-#include "core/console/open_at_sign_off.h"
-#include "core/console/receipt_inbox.h"
-#include "core/console/receipt_request.h"
-#include "core/console/receipt_writer.h"
 #include "core/health/health.h"
-#include "core/health/roster_revision.h"
-#include "core/log/installation.h"
-#include "core/log/zone_history.h"
 #include "core/node.h"
-#include "core/order/order.h"
-#include "core/proof/order_count.h"
-#include "core/proof/verifier.h"
-#include "core/revocation/revocation.h"
+#include "core/replica/order/order.h"
+#include "core/service/admin/admin_count.h"
+#include "core/service/admin/revocation.h"
+#include "core/service/census/census.h"
+#include "core/service/console/console.h"
+#include "core/service/console/open_at_sign_off.h"
+#include "core/service/proof/verifier.h"
+#include "core/service/receipt/receipt_inbox.h"
+#include "core/service/receipt/receipt_request.h"
+#include "core/service/receipt/receipt_writer.h"
+#include "core/service/roster/installation.h"
+#include "core/service/roster/roster_revision.h"
+#include "core/service/roster/zone_history.h"
 #include "core/status_words.h"
 
 namespace emberline {
@@ -112,8 +112,8 @@ private:
 
     Troubles troubles_;
     Installation installation_;
-    OrderWatch order_watch_;
-    OrderCount order_count_{config_, log_, revocation_.chain(), order_watch_, gossip_store_};
+    AdminWatch admin_watch_;
+    AdminCount admin_count_{config_, log_, revocation_.chain(), admin_watch_, gossip_store_};
     std::map<LogIndex, StoredEntry> own_unchecked_;  // the console has not been told of these yet
     std::set<Ticket> told_pending_;  // they are in the order, and their last updates did not say so
     Instant bundles_census_due_ = Instant::min();

@@ -3,8 +3,8 @@
 
 #include <string>
 
-#include "core/console/command.h"
-#include "core/revocation/revocation_status.h"
+#include "core/service/admin/revocation_status.h"
+#include "core/service/console/command.h"
 #include "core/transport/transport.h"
 
 namespace emberline {

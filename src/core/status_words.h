@@ -3,7 +3,7 @@
 
 #include "core/health/foreign_air.h"
 #include "core/health/health.h"
-#include "core/order/order_status.h"
+#include "core/replica/order/order_status.h"
 #include "core/status.h"
 
 namespace emberline {

@@ -8,15 +8,15 @@ namespace emberline {
 namespace {
 
 // Of an order of units, or of a page.
-OrderNumber number_of(const Bytes& order) {
+AdminNumber number_of(const Bytes& order) {
     const std::optional<KeyPage> page = read_order_as<KeyPage>(order);
-    return page ? page->number : read_order_as<UnitOrder>(order).value().number;
+    return page ? page->number : read_order_as<UnitRecord>(order).value().number;
 }
 
-OrderNumber last_order_about(const OrderHistory& history, NodeId id) {
-    OrderNumber last = 0;
+AdminNumber last_order_about(const AdminHistory& history, NodeId id) {
+    AdminNumber last = 0;
     for (const Bytes& bytes : history.orders) {
-        const UnitOrder order = read_order_as<UnitOrder>(bytes).value();
+        const UnitRecord order = read_order_as<UnitRecord>(bytes).value();
         if (order.consoles.contains(id) || std::ranges::count(order.voided, id) > 0) {
             last = order.number;
         }

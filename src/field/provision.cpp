@@ -262,7 +262,7 @@ bool holds_mesh(const fs::path& folder) {
 
 std::vector<fs::path> set_untaken_bundles_aside(const Register& known, const fs::path& folder) {
     const auto is_untaken = [&known](const Bytes& order) {
-        return read_order_as<UnitOrder>(order) && std::ranges::count(known.history.orders, order) == 0;
+        return read_order_as<UnitRecord>(order) && std::ranges::count(known.history.orders, order) == 0;
     };
     std::vector<fs::path> moved;
     for (const auto& [id, role] : known.roles) {

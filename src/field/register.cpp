@@ -21,7 +21,7 @@ namespace {
 constexpr std::chrono::seconds lock_patience{60};
 constexpr std::chrono::milliseconds lock_poll_gap{20};
 
-using Salts = std::map<NodeId, OrderSalt>;
+using Salts = std::map<NodeId, AdminSalt>;
 
 std::string birth_in_hex(const std::filesystem::path& path) {
     return fmt::format("{:x}", birth_of_file(path));

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "bundle/bundle.h"
-#include "core/revocation/order_issuer.h"
+#include "core/service/admin/admin_issuer.h"
 #include "store/files.h"
 
 namespace emberline {
@@ -13,7 +13,7 @@ struct Register {
     Bundle mesh;  // for no node
     std::map<NodeId, Role> roles;
     std::optional<Authority> authority;  // a mesh of release 1.0.0 has none until it is given one
-    OrderHistory history;
+    AdminHistory history;
     Directory names;
     // The roster has contradicted `names` since this revision, so consoles' bundles claim no later one.
     std::optional<std::uint32_t> undisputed_revision;

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
 
-#include "core/proof/crypto.h"
+#include "core/service/proof/crypto.h"
 
 namespace emberline {
 namespace {

@@ -101,7 +101,7 @@ std::vector<CommandNumber> name_entries(std::span<const SeenEntry> entries,
     }
     std::vector<CommandNumber> names(entries.size());
     for (const std::size_t entry : in_log_order) {
-        names[entry] = entries[entry].has_order_mark ? mesh_entry : namer.name(entries[entry]);
+        names[entry] = entries[entry].has_admin_mark ? mesh_entry : namer.name(entries[entry]);
     }
     return names;
 }

@@ -12,7 +12,7 @@ struct SeenEntry {
     NodeId console{};
     Stamp stamp = 0;
     Digest digest = 0;
-    bool has_order_mark = false;
+    bool has_admin_mark = false;
     auto operator<=>(const SeenEntry&) const = default;
 };
 

@@ -21,7 +21,7 @@ struct Delivery {
     NodeId console{};  // with the stamp, this names the command
     Stamp stamp = 0;
     Digest digest = 0;  // of the bytes that this node handed over
-    bool has_order_mark = false;
+    bool has_admin_mark = false;
 };
 
 // One transmission.

@@ -3,7 +3,7 @@
 
 #include "core/base/random.h"
 #include "core/port/config.h"
-#include "core/proof/authority.h"
+#include "core/service/proof/authority.h"
 #include "scenario/roster.h"
 
 namespace emberline {

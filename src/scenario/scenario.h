@@ -5,9 +5,9 @@
 #include <optional>
 #include <string_view>
 
-#include "core/console/command.h"
 #include "core/port/directory.h"
 #include "core/port/radio.h"
+#include "core/service/console/command.h"
 
 namespace emberline {
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "core/base/require.h"
-#include "core/revocation/signed_order.h"
+#include "core/service/admin/admin_record.h"
 
 namespace emberline {
 namespace {
@@ -114,7 +114,7 @@ void Agreement::extend(const Command& command, const Entry& entry) {
         invariant_broken(fmt::format("{} follows {}", describe(command), describe(log_.back())));
     }
     // A console sends the authority's orders unasked, and a repeat of one does nothing.
-    if (!has_order_mark(entry.payload) && !take_submission(command.console, command.digest)) {
+    if (!has_admin_mark(entry.payload) && !take_submission(command.console, command.digest)) {
         invariant_broken(fmt::format("{} is a repeat, is void or was never submitted", describe(command)));
     }
     awaited_.erase(command);

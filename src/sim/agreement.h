@@ -3,8 +3,8 @@
 #include <map>
 #include <set>
 
-#include "core/log/entry.h"
 #include "core/port/mesh_keys.h"
+#include "core/service/command/entry.h"
 #include "sim/saved_copies.h"
 
 namespace emberline {
@@ -44,9 +44,9 @@ public:
     [[nodiscard]] SavedCopies& copies() { return copies_; }
     // A second copy of this console runs, so one may send what the other calls unsent.
     // The bundles of this id from before that order are void.
-    void note_voided(NodeId node, OrderNumber order) { voided_[node] = order; }
+    void note_voided(NodeId node, AdminNumber order) { voided_[node] = order; }
     // A console whose bundle has followed so many orders took this command.
-    void note_bundle(NodeId console, Digest digest, OrderNumber orders) {
+    void note_bundle(NodeId console, Digest digest, AdminNumber orders) {
         bundles_[{console, digest}] = orders;
     }
     // Whether its sender's or its reader's keys have changed since, so that a true command may count as
@@ -75,8 +75,8 @@ private:
     std::map<std::pair<NodeId, Digest>, std::set<std::string>> keys_tried_;
     std::set<NodeId> copied_;
     SavedCopies copies_;
-    std::map<NodeId, OrderNumber> voided_;
-    std::map<std::pair<NodeId, Digest>, OrderNumber> bundles_;
+    std::map<NodeId, AdminNumber> voided_;
+    std::map<std::pair<NodeId, Digest>, AdminNumber> bundles_;
 };
 
 }  // namespace emberline

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/console/command.h"
+#include "core/service/console/command.h"
 #include "radio/medium.h"
 #include "record/recorder.h"
 

@@ -1,8 +1,8 @@
 #include "sim/past.h"
 
-#include "core/log/recovery.h"
 #include "core/node.h"
-#include "core/order/records.h"
+#include "core/replica/log/recovery.h"
+#include "core/replica/order/records.h"
 
 namespace emberline {
 

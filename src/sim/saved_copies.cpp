@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "core/log/command_body.h"
-#include "core/log/command_pack.h"
-#include "core/order/codec.h"
+#include "core/replica/order/codec.h"
+#include "core/service/command/command_body.h"
+#include "core/service/command/command_pack.h"
 
 namespace emberline {
 namespace {

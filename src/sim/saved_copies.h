@@ -3,8 +3,8 @@
 #include <map>
 #include <set>
 
-#include "core/order/watermarks.h"
 #include "core/port/disk.h"
+#include "core/replica/order/watermarks.h"
 #include "record/recorder.h"
 
 namespace emberline {

@@ -16,7 +16,7 @@ void SimulatedRegister::sign(const UnitChange& change) {
     order_change(change, authority_, roles_, history_);
     for (const auto& nodes : {change.revoked, change.replaced}) {
         for (const NodeId node : nodes) {
-            mesh_.host(node).agreement().note_voided(node, static_cast<OrderNumber>(history_.orders.size()));
+            mesh_.host(node).agreement().note_voided(node, static_cast<AdminNumber>(history_.orders.size()));
         }
     }
 }
@@ -34,8 +34,8 @@ void SimulatedRegister::order_to_go_on(NodeId node, std::vector<NodeId> gone) {
     std::ranges::for_each(gone, [&](NodeId voter) { survivors.erase(voter); });
     mesh_.host(node).agreement().copies().see_survivors(survivors.empty() ? std::set{node} : survivors);
     const Bytes order =
-        sign_order(authority_.signing_key(),
-                   GoOnOrder{status.view, status.view_name, ++go_on_serial_, std::move(gone), node});
+        sign_admin_record(authority_.signing_key(),
+                          GoOnRecord{status.view, status.view_name, ++go_on_serial_, std::move(gone), node});
     mesh_.call(node, [&](Node& taker, Instant now) {
         require(!taker.carry_orders(now, {&order, 1}), "any node takes an order to go on");
     });

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/revocation/order_issuer.h"
+#include "core/service/admin/admin_issuer.h"
 #include "sim/mesh.h"
 
 namespace emberline {
@@ -22,14 +22,14 @@ public:
     // The bundle that this id would be given now.
     [[nodiscard]] NodeConfig bundle_for(NodeId node) const;
 
-    [[nodiscard]] const OrderHistory& history() const { return history_; }
+    [[nodiscard]] const AdminHistory& history() const { return history_; }
 
 private:
     Mesh& mesh_;
     NodeConfig first_;
     Authority authority_;
     std::map<NodeId, Role> roles_;
-    OrderHistory history_;
+    AdminHistory history_;
     std::uint64_t go_on_serial_ = 0;
 };
 

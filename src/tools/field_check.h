@@ -1,7 +1,7 @@
 // What the register cannot know, and a console can find out: who is in the field, and with which bundle.
 #pragma once
 
-#include "core/census/unit_status.h"
+#include "core/service/census/unit_status.h"
 #include "tools/order_desk.h"
 
 namespace emberline {

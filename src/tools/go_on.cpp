@@ -85,11 +85,11 @@ Bytes sign_for_view(const GoOnOptions& options, const Authority& authority, cons
     const std::uint64_t serial =
         std::max(static_cast<std::uint64_t>(now / std::chrono::milliseconds{1}) % go_on_serial_max,
                  status.at("go_on_serial").get<std::uint64_t>() + 1);
-    return sign_order(authority.signing_key(), GoOnOrder{.view = status.at("view"),
-                                                         .view_name = status.at("view_name"),
-                                                         .serial = serial,
-                                                         .gone = gone_voters(options, status),
-                                                         .stand_in = status.at("node")});
+    return sign_admin_record(authority.signing_key(), GoOnRecord{.view = status.at("view"),
+                                                                 .view_name = status.at("view_name"),
+                                                                 .serial = serial,
+                                                                 .gone = gone_voters(options, status),
+                                                                 .stand_in = status.at("node")});
 }
 
 // Whether the node knows of no working order. One that has just started, or is fetching, shows a pause too.

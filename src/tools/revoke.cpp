@@ -2,7 +2,7 @@
 
 #include "bundle/secrets.h"
 #include "cli/frame/wording.h"
-#include "core/revocation/key_wrap.h"
+#include "core/service/admin/key_wrap.h"
 #include "field/provision.h"
 #include "field/unfinished_note.h"
 #include "table/text.h"
@@ -22,10 +22,10 @@ struct RevokeOptions {
 };
 
 // A second register that signs on from an earlier order would leave its change out of force for good.
-void require_current_register(const OrderHistory& history, const nlohmann::json& orders) {
+void require_current_register(const AdminHistory& history, const nlohmann::json& orders) {
     const auto count = orders.at("count").get<std::size_t>();
     if (count > history.orders.size() ||
-        (count > 0 && orders.at("last") != key_to_hex(name_of_order(history.orders[count - 1])))) {
+        (count > 0 && orders.at("last") != key_to_hex(name_of_admin_record(history.orders[count - 1])))) {
         throw InputError(
             fmt::format("the mesh's order {} is not in this register, which is an old copy: use the {} that "
                         "signed it, or if that is lost, --update-register",
@@ -78,14 +78,14 @@ void require_carrier(const std::vector<NodeId>& nodes, const Register& known, co
     }
 }
 
-bool has_order(const OrderHistory& history, const std::string& name) {
-    return std::ranges::any_of(history.orders,
-                               [&](const Bytes& order) { return key_to_hex(name_of_order(order)) == name; });
+bool has_order(const AdminHistory& history, const std::string& name) {
+    return std::ranges::any_of(
+        history.orders, [&](const Bytes& order) { return key_to_hex(name_of_admin_record(order)) == name; });
 }
 
 // After `go-on`, a key of that number or a greater one may be of an order that was given up. An earlier
 // release gives no name.
-bool uses_newest_key(const OrderHistory& history, const nlohmann::json& orders) {
+bool uses_newest_key(const AdminHistory& history, const nlohmann::json& orders) {
     if (orders.at("key") != newest_key(history)) {
         return false;
     }
@@ -94,12 +94,12 @@ bool uses_newest_key(const OrderHistory& history, const nlohmann::json& orders) 
 }
 
 // Nodes take only a key with a greater number than theirs.
-bool is_newest_key_too_low(const OrderHistory& history, const nlohmann::json& orders) {
+bool is_newest_key_too_low(const AdminHistory& history, const nlohmann::json& orders) {
     return orders.at("key") >= newest_key(history) && !uses_newest_key(history, orders);
 }
 
 // As after `go-on` without the only nodes that had it. Its pages are gone, so it takes a new key.
-bool has_lost_key(const OrderHistory& history, const nlohmann::json& status) {
+bool has_lost_key(const AdminHistory& history, const nlohmann::json& status) {
     const nlohmann::json& orders = status.at("orders");
     return history.pages.empty() && status.at("caught_up") == true && orders.at("next_key").is_null() &&
            orders.at("key") < newest_key(history);
@@ -136,7 +136,7 @@ Register sign(const RevokeOptions& options, const OrderDesk& desk, const std::ve
         std::erase_if(known.may_be_replaced,
                       [&](NodeId node) { return std::ranges::count(nodes, node) > 0; });
         // It counts only once the register has its order.
-        unfinished.write({{"order", key_to_hex(name_of_order(known.history.orders.back()))},
+        unfinished.write({{"order", key_to_hex(name_of_admin_record(known.history.orders.back()))},
                           {"units", begun},
                           {"new_key_for", options.new_key || has_begun_key ? known.roles.size() : 0}});
         lock.write(known);
@@ -144,7 +144,7 @@ Register sign(const RevokeOptions& options, const OrderDesk& desk, const std::ve
     return known;
 }
 
-std::string describe_done(const RevokeOptions& options, const OrderHistory& history) {
+std::string describe_done(const RevokeOptions& options, const AdminHistory& history) {
     if (history.orders.empty()) {
         return "Nothing to do: no unit has been revoked. Name the ids of those to take out.";
     }
@@ -161,7 +161,7 @@ std::string describe_done(const RevokeOptions& options, const OrderHistory& hist
         printable((options.desk.folder / register_file).string()));
 }
 
-std::string describe_unfinished(const OrderHistory& history, const nlohmann::json& status,
+std::string describe_unfinished(const AdminHistory& history, const nlohmann::json& status,
                                 const std::string& obstacle) {
     const bool is_in_force = status.at("orders").at("count") == history.orders.size();
     return fmt::format("{} {}\nRun this again to see it through, here or at any other console.",
@@ -178,7 +178,7 @@ std::string describe_reissued(const std::vector<NodeId>& nodes) {
         listed(nodes));
 }
 
-std::string describe_update(const OrderHistory& history) {
+std::string describe_update(const AdminHistory& history) {
     std::string words = fmt::format(
         "The register has the mesh's {}.\n"
         "Run `provision --rename` with the whole roster, and install the bundles that it adds or changes.",
@@ -214,7 +214,7 @@ ExitCode update_register(const RevokeOptions& options, Output& output) {
         throw InputError(
             "that node may not have all the orders yet: wait until it has caught up, or ask another");
     }
-    const auto count = static_cast<OrderNumber>(orders.size());
+    const auto count = static_cast<AdminNumber>(orders.size());
     std::string words;
     if (std::ranges::mismatch(orders, known.history.orders).in1 != orders.end()) {
         const bool had_untaken =
@@ -255,11 +255,11 @@ ExitCode update_register(const RevokeOptions& options, Output& output) {
 
 // Hands the open orders over until the mesh has them all, and if `with_key`, their pages until it has the
 // key. Others may sign more meanwhile, and `history` follows those.
-bool see_through(const RevokeOptions& options, OrderDesk& desk, OrderHistory& history, bool with_key,
+bool see_through(const RevokeOptions& options, OrderDesk& desk, AdminHistory& history, bool with_key,
                  Output& output) {
     std::vector<Bytes> handed_over;
     const auto has_taken_effect = [&] {
-        OrderHistory present = read_register(options.desk.folder).history;
+        AdminHistory present = read_register(options.desk.folder).history;
         if (std::ranges::mismatch(history.orders, present.orders).in1 != history.orders.end()) {
             throw InputError("the register was replaced meanwhile, and has lost this order: run this again");
         }
@@ -269,7 +269,7 @@ bool see_through(const RevokeOptions& options, OrderDesk& desk, OrderHistory& hi
         if (orders.at("count") == history.orders.size() && (!with_key || uses_newest_key(history, orders))) {
             return true;
         }
-        history.confirmed = std::min(history.confirmed, orders.at("count").get<OrderNumber>());
+        history.confirmed = std::min(history.confirmed, orders.at("count").get<AdminNumber>());
         std::vector<Bytes> open = open_orders(history);
         open.resize(open.size() - (with_key ? 0 : history.pages.size()));
         // A console forgets them when it restarts.
@@ -359,7 +359,7 @@ ExitCode revoke(const RevokeOptions& options, Output& output) {
         await_whole_log(desk, output);
     }
     const Register at_signing = sign(options, desk, nodes);
-    OrderHistory history = at_signing.history;
+    AdminHistory history = at_signing.history;
     std::set<NodeId> others = voided_after(history, desk.status().at("orders").at("count"));
     std::erase_if(others, [&](NodeId node) { return std::ranges::count(nodes, node) > 0; });
     if (!nodes.empty() && !others.empty()) {

@@ -6,7 +6,7 @@
 #include "cli/operate/log_file.h"
 #include "cli/operate/log_source.h"
 #include "core/base/names.h"
-#include "core/log/transfer.h"
+#include "core/service/read/transfer.h"
 #include "field/naming.h"
 #include "field/provision.h"
 #include "tools/commands.h"

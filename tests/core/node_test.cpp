@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "core/log/transfer.h"
+#include "core/service/read/transfer.h"
 #include "core/support/console_rig.h"
 
 namespace emberline {

@@ -4,7 +4,7 @@
 
 #include <boost/asio/executor_work_guard.hpp>
 
-#include "core/proof/crypto.h"
+#include "core/service/proof/crypto.h"
 
 namespace emberline {
 namespace {

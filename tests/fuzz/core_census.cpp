@@ -2,7 +2,7 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "core/base/require.h"
-#include "core/census/census.h"
+#include "core/service/census/census.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
     using namespace emberline;
@@ -21,7 +21,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
             census.want(now, time, false);
         }
         const Bytes bytes = input.ConsumeBytes<std::uint8_t>(input.ConsumeIntegral<std::uint8_t>());
-        if (const std::optional<CensusRider> rider = decode_rider(bytes)) {
+        if (const std::optional<CensusPiggyback> rider = decode_rider(bytes)) {
             require(decode_rider(encode_rider(*rider)) == rider, "a rider comes back");
         }
         census.hear_rider(now, time, sender, {}, bytes);

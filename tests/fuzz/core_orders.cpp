@@ -1,9 +1,9 @@
 // Any bytes, as an order, a notice, a saved record or an answer with wraps, give a node no order and no key.
 // With the authority's signature put on them, they are still used or refused.
 #include "core/base/require.h"
-#include "core/proof/authority.h"
-#include "core/proof/crypto.h"
-#include "core/revocation/key_store.h"
+#include "core/service/admin/key_store.h"
+#include "core/service/proof/authority.h"
+#include "core/service/proof/crypto.h"
 #include "core/wire/key_answer.h"
 
 namespace emberline {
@@ -25,9 +25,9 @@ bool offer(const Bytes& bytes) {
         {"authority/key", bytes}, {"authority/order/1", bytes}, {"authority/page/1/0", bytes}};
     WriteQueue writes;
     GossipStore notices;
-    OrderChain chain{config.credentials, records, writes, notices};
+    AdminChain chain{config.credentials, records, writes, notices};
     KeyStore keys{config, records, writes, notices};
-    if (const auto order = read_order_as<UnitOrder>(bytes)) {
+    if (const auto order = read_order_as<UnitRecord>(bytes)) {
         chain.hear({{Topic::unit_order, no_node, order->number}, 0, bytes});
         chain.on_entry(1, *order, bytes);
         std::ignore = chain.former_consoles();
@@ -49,15 +49,15 @@ bool offer(const Bytes& bytes) {
 void fuzz(ByteView input) {
     require(!offer({input.begin(), input.end()}), "no signature is guessed");
     static const SigningKey key = authority().signing_key();
-    static const Bytes any_order = sign_order(key, UnitOrder{.number = 1});
+    static const Bytes any_order = sign_admin_record(key, UnitRecord{.number = 1});
     constexpr std::size_t mark_bytes = 8;
     Bytes marked(any_order.begin(), any_order.begin() + mark_bytes);
     marked.insert(marked.end(), input.begin(), input.end());
     const Signature signature = sign(key, marked);
     marked.insert(marked.end(), signature.begin(), signature.end());
     offer(marked);
-    if (const std::optional<SignedOrder> order = read_order(marked)) {
-        require(read_order(sign_order(key, *order)) == order, "an order comes back");
+    if (const std::optional<AdminRecord> order = read_order(marked)) {
+        require(read_order(sign_admin_record(key, *order)) == order, "an order comes back");
     }
 }
 

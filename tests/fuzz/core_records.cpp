@@ -2,12 +2,12 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "core/base/require.h"
-#include "core/console/receipt_writer.h"
-#include "core/log/command_pack.h"
-#include "core/log/entry_search.h"
-#include "core/log/zone_history.h"
-#include "core/proof/authority.h"
-#include "core/proof/verifier.h"
+#include "core/service/command/command_pack.h"
+#include "core/service/proof/authority.h"
+#include "core/service/proof/verifier.h"
+#include "core/service/read/entry_search.h"
+#include "core/service/receipt/receipt_writer.h"
+#include "core/service/roster/zone_history.h"
 #include "core/support/console_rig.h"
 #include "core/support/log_rig.h"
 

@@ -2,7 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "core/base/require.h"
-#include "core/log/transfer.h"
+#include "core/service/read/transfer.h"
 #include "daemon/api/log_line.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {

@@ -1,5 +1,5 @@
 // Power cuts, and disks that are empty, old, full or damaged.
-#include "core/log/log_records.h"
+#include "core/replica/log/log_records.h"
 #include "sim/simulated_register.h"
 #include "sim/stories.h"
 

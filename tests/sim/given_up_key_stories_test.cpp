@@ -23,7 +23,7 @@ protected:
         std::vector<NodeId> apart = lost;
         apart.push_back(node(2));
         mesh.cut(FaultKind::partition, apart);
-        for (OrderSalt salt = 1; salt <= keys_given_up(); ++salt) {
+        for (AdminSalt salt = 1; salt <= keys_given_up(); ++salt) {
             original.sign(
                 {.revoked = salt == 1 ? unwrapped : std::vector<NodeId>{}, .new_key = true, .salt = salt});
         }

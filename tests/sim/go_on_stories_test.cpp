@@ -1,7 +1,7 @@
 // A mesh has lost its quorum, and the authority orders it to go on.
 #include <fmt/core.h>
 
-#include "core/order/order_status.h"
+#include "core/replica/order/order_status.h"
 #include "scenario/provisioning.h"
 #include "sim/simulated_register.h"
 #include "sim/stories.h"
@@ -545,7 +545,7 @@ protected:
         std::size_t orders = 0;
         mesh.call(node(1), [&](Node& console, Instant now) {
             for (LogIndex index = 1; index <= console.status(now).delivered; ++index) {
-                orders += read_order_as<UnitOrder>(console.entry(index).value().payload) ? 1 : 0;
+                orders += read_order_as<UnitRecord>(console.entry(index).value().payload) ? 1 : 0;
             }
         });
         return orders;
@@ -623,7 +623,7 @@ TEST_F(GoOnStory, NotByAnotherKeysOrderOrOneForAnotherView) {
     const std::uint32_t name = mesh.status(node(1)).view_name;
     const SigningKey key = authority_of(scenario).signing_key();
     const auto post = [&](const SigningKey& signer, ViewNumber number, std::uint32_t view_name) {
-        const Bytes order = sign_order(signer, GoOnOrder{number, view_name, 1, gone, node(1)});
+        const Bytes order = sign_admin_record(signer, GoOnRecord{number, view_name, 1, gone, node(1)});
         mesh.host(node(1)).hear_notice({{Topic::go_on, no_node, view}, 1, order});
     };
     post(SigningKey{1}, view, name);

@@ -8,7 +8,7 @@
 
 #include "cli/operate/node_target.h"
 #include "core/base/require.h"
-#include "core/console/command.h"
+#include "core/service/console/command.h"
 #include "daemon/api/documents.h"
 #include "daemon/http/url.h"
 #include "table/text.h"

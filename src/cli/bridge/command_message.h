@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/console/command.h"
+#include "core/service/console/command.h"
 #include "daemon/client/api_client.h"
 #include "modem/wall_clock.h"
 

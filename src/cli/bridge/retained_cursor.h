@@ -6,7 +6,7 @@
 #include <string>
 
 #include "cli/bridge/bookmark.h"
-#include "core/console/command.h"
+#include "core/service/console/command.h"
 
 namespace emberline {
 

@@ -7,7 +7,7 @@
 #include <boost/algorithm/string/classification.hpp>
 
 #include "core/base/require.h"
-#include "core/log/transfer.h"
+#include "core/service/read/transfer.h"
 #include "table/text.h"
 
 namespace emberline {

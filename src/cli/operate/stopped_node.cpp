@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "core/base/require.h"
-#include "core/console/command_book.h"
+#include "core/service/console/command_book.h"
 
 namespace emberline {
 

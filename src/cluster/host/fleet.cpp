@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "airlink/link/medium_key.h"
-#include "core/proof/crypto.h"
+#include "core/service/proof/crypto.h"
 #include "scenario/provisioning.h"
 
 namespace emberline::cluster {

@@ -5,7 +5,7 @@
 
 #include "cluster/host/node_client.h"
 #include "cluster/host/node_process.h"
-#include "core/proof/authority.h"
+#include "core/service/proof/authority.h"
 #include "radio/script.h"
 
 namespace emberline::cluster {

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "core/revocation/signed_order.h"
+#include "core/service/admin/admin_record.h"
 #include "daemon/api/log_line.h"
 #include "scenario/tables.h"
 #include "table/text.h"
@@ -89,7 +89,7 @@ void NodeClient::on_entry(std::string_view line) {
                      .console = entry.console,
                      .stamp = entry.stamp,
                      .digest = digest_of(entry.payload),
-                     .has_order_mark = has_order_mark(entry.payload)});
+                     .has_admin_mark = has_admin_mark(entry.payload)});
     if (std::ranges::count(entry.targets, node_) > 0 && to_confirm_.contains(digest_of(entry.payload))) {
         start_call(loop_, address_.value(),
                    {.method = "POST", .target = fmt::format("/v1/log/{}/done", entry.index)},

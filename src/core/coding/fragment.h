@@ -2,7 +2,7 @@
 #pragma once
 
 #include "core/coding/decoder.h"
-#include "core/order/message.h"
+#include "core/replica/order/message.h"
 
 namespace emberline {
 

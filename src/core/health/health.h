@@ -2,14 +2,14 @@
 
 #include "core/health/contact.h"
 #include "core/health/pulse_request.h"
-#include "core/health/saved_time.h"
-#include "core/health/time_offers.h"
-#include "core/health/trusted_time.h"
-#include "core/health/twins.h"
 #include "core/health/vote_news.h"
 #include "core/health/voter_evidence.h"
-#include "core/log/log.h"
-#include "core/order/order.h"
+#include "core/replica/log/log.h"
+#include "core/replica/order/order.h"
+#include "core/service/roster/duplicate_ids.h"
+#include "core/time/saved_time.h"
+#include "core/time/time_offers.h"
+#include "core/time/trusted_time.h"
 #include "core/transport/transport.h"
 
 namespace emberline {
@@ -70,7 +70,7 @@ public:
     [[nodiscard]] std::optional<Stamp> boot_stamp(Instant now, Stamp mesh_time, int slowdown) const;
     // Once it has caught up: the order's time may have leapt since this node last ran.
     [[nodiscard]] bool may_have_missed_leap() const;
-    [[nodiscard]] std::vector<NodeId> twins() const { return twins_.ids(); }
+    [[nodiscard]] std::vector<NodeId> twins() const { return duplicate_ids_.ids(); }
     [[nodiscard]] HealthReport report(Instant now, const OrderStatus& order) const;
 
 private:
@@ -109,7 +109,7 @@ private:
     TimeOffers offers_;
     PulseRequest pulses_;
     Contact contact_;
-    Twins twins_;
+    DuplicateIds duplicate_ids_;
     VoteNews vote_news_;
     VoterEvidence voters_;
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/order/gossip_store.h"
+#include "core/replica/gossip_store.h"
 
 namespace emberline {
 

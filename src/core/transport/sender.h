@@ -4,7 +4,7 @@
 #include <functional>
 #include <limits>
 
-#include "core/transport/mac/mesh_clock.h"
+#include "core/link/mesh_clock.h"
 #include "core/transport/transport.h"
 
 namespace emberline {

@@ -5,7 +5,7 @@
 
 #include "core/base/bits.h"
 #include "core/base/formats.h"
-#include "core/proof/crypto.h"
+#include "core/service/proof/crypto.h"
 #include "core/wire/cipher.h"
 
 namespace emberline {
@@ -41,7 +41,7 @@ std::optional<HistoryCall> read_history_call(MeshId mesh, ByteView frame) {
         return std::nullopt;
     }
     const HistoryCall call{.node = static_cast<NodeId>(in.bits(node_bits)),
-                           .own_since = static_cast<OrderNumber>(in.number_up_to(~OrderNumber{0})),
+                           .own_since = static_cast<AdminNumber>(in.number_up_to(~AdminNumber{0})),
                            .view = static_cast<ViewNumber>(in.number_up_to(~ViewNumber{0})),
                            .key = static_cast<KeyNumber>(in.number_up_to(~KeyNumber{0})),
                            .knows_of_split = in.flag()};

@@ -11,7 +11,7 @@ namespace emberline {
 // All are the sender's.
 struct HistoryCall {
     NodeId node{};
-    OrderNumber own_since = 0;  // from its bundle; a later order that voids its id has revoked it
+    AdminNumber own_since = 0;  // from its bundle; a later order that voids its id has revoked it
     ViewNumber view = 0;
     KeyNumber key = 0;
     bool knows_of_split = false;

@@ -1,8 +1,8 @@
 // How far a command has come, against how far its sender wants to see it go.
 #pragma once
 
-#include "core/console/command.h"
 #include "core/port/directory.h"
+#include "core/service/console/command.h"
 
 namespace emberline {
 

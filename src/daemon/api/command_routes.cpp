@@ -6,7 +6,7 @@
 
 #include "core/base/names.h"
 #include "core/base/require.h"
-#include "core/console/retry_tag.h"
+#include "core/service/command/retry_tag.h"
 #include "daemon/api/cursor_check.h"
 #include "daemon/api/log_routes.h"
 #include "daemon/api/query_options.h"

@@ -3,7 +3,7 @@
 #include <functional>
 #include <map>
 
-#include "core/console/command.h"
+#include "core/service/console/command.h"
 #include "daemon/logbook/day_clock.h"
 #include "modem/wall_clock.h"
 

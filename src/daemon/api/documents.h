@@ -3,8 +3,8 @@
 
 #include <nlohmann/json_fwd.hpp>
 
-#include "core/console/command.h"
 #include "core/port/config.h"
+#include "core/service/console/command.h"
 #include "core/status.h"
 
 namespace emberline {

@@ -1,9 +1,9 @@
 // Targets as people type and read them: 7, gate-7, zone:north.
 #pragma once
 
-#include "core/console/command.h"
-#include "core/log/entry_search.h"
 #include "core/port/directory.h"
+#include "core/service/console/command.h"
+#include "core/service/read/entry_search.h"
 
 namespace emberline {
 

@@ -5,7 +5,7 @@
 #include <map>
 #include <span>
 
-#include "core/proof/proof_check.h"
+#include "core/service/proof/proof_check.h"
 
 namespace emberline {
 

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "core/console/command.h"
+#include "core/service/console/command.h"
 #include "modem/wall_clock.h"
 
 namespace emberline {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "core/console/command.h"
 #include "core/port/config.h"
+#include "core/service/console/command.h"
 #include "daemon/logbook/entry_record.h"
 #include "store/store.h"
 

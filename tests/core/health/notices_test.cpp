@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "core/health/pulse_request.h"
-#include "core/health/twins.h"
+#include "core/service/roster/duplicate_ids.h"
 
 namespace emberline {
 namespace {
@@ -44,9 +44,9 @@ TEST(PulseRequest, OneFromTheFutureIsRefusedSinceNoPulseCouldAnswerIt) {
     EXPECT_THAT(gossip.notices(), IsEmpty());
 }
 
-TEST(Twins, AlternatingHellosProveTwinsAndRestartsDoNot) {
+TEST(DuplicateIds, AlternatingHellosProveTwinsAndRestartsDoNot) {
     GossipStore gossip;
-    Twins twins{NodeId{1}, BootId{1}, gossip};
+    DuplicateIds twins{NodeId{1}, BootId{1}, gossip};
     for (const int boot : {5, 5, 6, 7, 7}) {
         twins.hear_hello(time_at(0s), NodeId{2}, static_cast<BootId>(boot));
     }
@@ -55,31 +55,31 @@ TEST(Twins, AlternatingHellosProveTwinsAndRestartsDoNot) {
     EXPECT_THAT(twins.ids(), ElementsAre(NodeId{2}));
 }
 
-TEST(Twins, AWholeFieldOfTwinsKeepsTheLowestIdsAndForgetsThemInTime) {
+TEST(DuplicateIds, AWholeFieldOfTwinsKeepsTheLowestIdsAndForgetsThemInTime) {
     GossipStore gossip;
-    Twins twins{NodeId{1}, BootId{1}, gossip};
+    DuplicateIds twins{NodeId{1}, BootId{1}, gossip};
     for (int id = 600; id > 1; --id) {
         for (const int boot : {5, 6, 5}) {
             twins.hear_hello(time_at(0s), static_cast<NodeId>(id), static_cast<BootId>(boot));
         }
         twins.hear_receipts(time_at(0s), static_cast<NodeId>(id), BootTag{1});
     }
-    EXPECT_EQ(gossip.notices().size(), Twins::ids_max);
+    EXPECT_EQ(gossip.notices().size(), DuplicateIds::ids_max);
     EXPECT_EQ(twins.ids().front(), NodeId{2});
 
     const Notice old = gossip.notices().begin()->second;
-    twins.step(time_at(0s) + Twins::lifetime, time_at(0s));
-    twins.hear(time_at(0s) + Twins::lifetime, old);
+    twins.step(time_at(0s) + DuplicateIds::lifetime, time_at(0s));
+    twins.hear(time_at(0s) + DuplicateIds::lifetime, old);
     EXPECT_THAT(gossip.notices(), IsEmpty());
 }
 
-TEST(Twins, AConsoleAsksWhenTwoBootsSendReceiptsAndOnlyTwoAnswersAreProof) {
+TEST(DuplicateIds, AConsoleAsksWhenTwoBootsSendReceiptsAndOnlyTwoAnswersAreProof) {
     const NodeId gate{7};
     std::array<GossipStore, 3> stores;
-    Twins console{NodeId{1}, BootId{1}, stores[0]};
-    Twins first{gate, BootId{2}, stores[1]};
-    Twins second{gate, BootId{3}, stores[2]};
-    const auto pass_on = [&](Duration time, const GossipStore& from, Twins& to) {
+    DuplicateIds console{NodeId{1}, BootId{1}, stores[0]};
+    DuplicateIds first{gate, BootId{2}, stores[1]};
+    DuplicateIds second{gate, BootId{3}, stores[2]};
+    const auto pass_on = [&](Duration time, const GossipStore& from, DuplicateIds& to) {
         to.hear(time_at(time), from.notices().at({Topic::twin, gate}));
         to.step(time_at(time), time_at(0s));
     };

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "core/console/console.h"
+#include "core/service/console/console.h"
 #include "core/support/memory_disk.h"
 
 namespace emberline {

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "core/transport/collect/routes.h"
-#include "core/transport/live/rider.h"
+#include "core/transport/piggyback.h"
 #include "core/transport/transport.h"
 #include "core/wire/receipt_frame.h"
 
@@ -14,7 +14,7 @@ namespace emberline {
 // One that hears of no progress sends it in a frame of its own, and claims to be ever further away. Such
 // frames are rationed, and a receipt leaves the air at a time that it carries, so no load of them can feed
 // itself.
-class ReceiptForwarder final : public Rider {
+class ReceiptForwarder final : public Piggyback {
 public:
     ReceiptForwarder(const TransportContext& context, const Routes& routes)
         : order_(context.order), notices_(context.notices), routes_(routes), self_(context.config.id) {}

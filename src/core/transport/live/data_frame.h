@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/transport/live/rider.h"
+#include "core/transport/piggyback.h"
 #include "core/wire/report.h"
 
 namespace emberline {
@@ -11,7 +11,7 @@ struct DataFrame {
     Origin origin;
     FrameHead head;
     std::optional<std::size_t> demand;  // if its sender is a source
-    const Rider& rider;
+    const Piggyback& rider;
     Report report;
     std::size_t source_indexes = 0;
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/base/bits.h"
-#include "core/order/gossip_store.h"
+#include "core/replica/gossip_store.h"
 
 namespace emberline {
 

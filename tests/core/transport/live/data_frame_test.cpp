@@ -12,7 +12,7 @@ constexpr Generation long_one = 51;
 constexpr Origin origin{NodeId{1}, BootId{5}, first_stamp_of(short_one) + 400, 1};
 
 // As long as a receipt.
-struct FullRider final : Rider {
+struct FullRider final : Piggyback {
     void write(Slot /*slot*/, BitWriter& out) const override { out.bits(0, 44); }
     void on_ridden(Slot /*slot*/) override {}
     void hear(Incoming& /*frame*/) override {}

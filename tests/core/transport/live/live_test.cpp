@@ -56,7 +56,7 @@ TEST(Live, AStuckNodeAsksForALackThatItsBacklogHides) {
     EXPECT_FALSE(asks(false));
 }
 
-struct NoRider final : Rider {
+struct NoRider final : Piggyback {
     void write(Slot /*slot*/, BitWriter& /*out*/) const override {}
     void on_ridden(Slot /*slot*/) override {}
     void hear(Incoming& /*frame*/) override {}

@@ -1,0 +1,29 @@
+#include "core/link/key_ring.h"
+
+namespace emberline {
+
+KeyRing::KeyRing(const TransportContext& context)
+    : of_bundle_(context.keys == nullptr ? std::make_unique<KeyFeed>(context.config) : nullptr),
+      feed_(context.keys == nullptr ? *of_bundle_ : *context.keys) {}
+
+FrameCipher& KeyRing::cipher_of(const MeshKeys::value_type& key) {
+    if (ciphers_.size() > feed_.keys().size()) {
+        ciphers_.clear();
+    }
+    return ciphers_.try_emplace(key.second, key.second).first->second;
+}
+
+bool KeyRing::open(const Reception& reception, const Label& label, Bytes& body) {
+    const auto opening = std::ranges::find_if(feed_.keys(), [&](const MeshKeys::value_type& key) {
+        return cipher_of(key).open(reception.frame, label, body);
+    });
+    if (opening == feed_.keys().end()) {
+        return false;
+    }
+    if (opening != feed_.keys().begin() && !feed_.doubts_keys_of(reception.started, label.origin.view)) {
+        feed_.hear_key(reception.started, opening->first);
+    }
+    return true;
+}
+
+}  // namespace emberline

@@ -1,0 +1,284 @@
+#include "core/replica/log/log.h"
+
+#include <utility>
+
+#include "core/base/require.h"
+#include "core/service/command/command_body.h"
+#include "core/service/command/command_pack.h"
+
+namespace emberline {
+
+Log::Log(LogRecords records, const LogReader& reader, WriteQueue& writes, EntryListener on_entry,
+         const Caps& caps)
+    : writes_(writes),
+      on_entry_(std::move(on_entry)),
+      entry_store_(std::move(records.state), reader, writes, caps.unsaved_entries),
+      filler_(entry_store_, writes, records.copy,
+              [this](LogIndex index, const StoredEntry& entry) { announce(index, entry); }),
+      conditions_(entry_store_, writes, std::move(records.last_named)),
+      blank_(std::move(records.blank)),
+      inherited_(records.inherited),
+      late_start_ordered_(records.late_start_ordered),
+      delivered_(state().judged.index),
+      reported_(delivered_),
+      first_live_(state().tip.index + 1) {
+    entry_store_.reread_damaged();
+}
+
+void Log::append(NodeId console, const Message& message) {
+    require(message.kind != MessageKind::control, "only commands reach the log");
+    spend_late_start_order();
+    for (Draft& command : commands_in(message)) {
+        append_entry({.console = console,
+                      .stamp = message.stamp,
+                      .kind = command.kind,
+                      .body = std::move(command.body)});
+    }
+}
+
+void Log::append_entry(StoredEntry entry) {
+    LogState& log = entry_store_.change();
+    entry.hash = chain(log.tip.hash, entry);
+    log.tip = {log.tip.index + 1, entry.hash};
+    if (entry_store_.has_room()) {
+        entry_store_.put(log.tip.index, entry);
+    } else {
+        log.gaps.add({log.tip.index, log.tip.index});
+        first_live_ = log.tip.index + 1;
+    }
+    announce(log.tip.index, entry);
+}
+
+void Log::jump_to(LogPosition position) {
+    // Nothing shows yet that what a provisional log has fetched leads there.
+    if (is_provisional() && position != tip()) {
+        is_halted() || position.index <= tip().index
+            ? start_over()
+            : filler_.doubt_after(std::max(inherited_, state().base.index));
+    }
+    LogState& log = entry_store_.change();
+    if (position.index > log.tip.index) {
+        log.gaps.add({log.tip.index + 1, position.index});
+        log.tip = position;
+        first_live_ = position.index + 1;
+    } else if (position != log.tip) {
+        // The checkpoint is ahead of our commit point, so in one history its log is not shorter than ours.
+        entry_store_.halt({.index = position.index});
+    }
+    filler_.advance();  // an imported copy may close the gap
+    spend_late_start_order();
+}
+
+bool Log::is_whole() const {
+    return state().gaps.empty() && state().base.index == 0 && !is_halted();
+}
+
+bool Log::is_provisional() const {
+    return !has_seen_order_ && state().judged.index <= std::max(inherited_, state().base.index);
+}
+
+IndexRange Log::readable() const {
+    const LogIndex sure = is_provisional() ? inherited_ : log_index_max;
+    return {std::min(state().base.index, sure) + 1, std::min(delivered_, sure)};
+}
+
+bool Log::keeps_back(LogIndex index) const {
+    return is_provisional() && index > inherited_ && index < first_live_;
+}
+
+void Log::set_has_seen_order(bool has_seen) {
+    if (has_seen && keeps_back(state().judged.index + 1)) {
+        std::ignore = entry_store_.change();  // which brings the next step
+    }
+    has_seen_order_ = has_seen;
+}
+
+void Log::start_over() {
+    LogState& log = entry_store_.change();
+    if (log.base.index > 0) {
+        late_start_ordered_ = true;
+        log = blank_;
+    } else {
+        log.tip = blank_.tip;
+        log.gaps.remove_after(log.tip.index);
+        log.fork.reset();
+    }
+    filler_.doubt_after(log.tip.index);
+    filler_.advance();
+}
+
+bool Log::has_entry(LogIndex index) const {
+    return !is_halted() && (entry_store_.holds(index) || filler_.waiting(index) != nullptr);
+}
+
+std::optional<Bytes> Log::packed_entry(LogIndex index) {
+    if (is_halted()) {
+        return std::nullopt;
+    }
+    if (const StoredEntry* waiting = filler_.waiting(index)) {
+        return pack(*waiting);
+    }
+    const std::optional<StoredEntry> entry = entry_store_.read(index);
+    return entry ? std::optional{pack(*entry)} : std::nullopt;
+}
+
+void Log::hear_tip(NodeId neighbour, LogPosition theirs) {
+    const std::optional<LogHash> ours = entry_store_.hash_at(theirs.index);
+    const std::optional<Fork> fork = state().fork;
+    if (ours && *ours != theirs.hash) {
+        entry_store_.halt({theirs.index, neighbour});
+    } else if (ours && fork && fork->neighbour == neighbour && theirs.index >= fork->index) {
+        // The log that differed has been emptied, and its node has taken this one.
+        entry_store_.change().fork.reset();
+    }
+    highest_tip_heard_ = std::max(highest_tip_heard_, theirs.index);
+}
+
+void Log::start_at_present() {
+    skip_gaps();
+    // A node that has not heard the mesh in this boot does not know where the present is.
+    late_start_ordered_ = !has_heard_mesh_;
+    if (late_start_ordered_) {
+        writes_.put(log_late_start_key, {});
+    }
+}
+
+void Log::spend_late_start_order() {
+    has_heard_mesh_ = true;
+    if (std::exchange(late_start_ordered_, false)) {
+        writes_.erase(log_late_start_key);
+        skip_gaps();
+    }
+}
+
+void Log::skip_gaps() {
+    if (!state().gaps.empty() && !is_halted()) {
+        LogState& log = entry_store_.change();
+        log.base = log.judged = log.tip;
+        log.gaps = {};
+        filler_.advance();
+    }
+}
+
+void Log::step() {
+    for (; !unsaved_.empty() && writes_.is_durable(unsaved_.front().write); unsaved_.pop_front()) {
+        delivered_ = unsaved_.front().judged;
+    }
+    if (rereads_after_ && writes_.is_durable(*rereads_after_)) {
+        rereads_after_.reset();
+        entry_store_.reread_damaged();
+    }
+    filler_.advance();
+    while (judge_next()) {
+    }
+    if (unsaved_.empty()) {
+        conditions_.resume();
+    }
+    if (entry_store_.has_changed()) {
+        const WriteId write = entry_store_.save();
+        if (std::exchange(damage_seen_, entry_store_.entries_damaged()) != entry_store_.entries_damaged()) {
+            rereads_after_ = write;
+        }
+        if (!unsaved_.empty() && unsaved_.back().write == write) {
+            unsaved_.pop_back();
+        }
+        unsaved_.push_back({write, state().judged.index});
+    }
+}
+
+bool Log::judge_next() {
+    const LogPosition judged = state().judged;
+    const LogIndex index = judged.index + 1;
+    // Closing one gap can free millions of entries, so only a few are judged for each write.
+    if (is_halted() || keeps_back(index) || index > delivered_ + entries_read_at_once_max) {
+        return false;
+    }
+    std::optional<StoredEntry> stored = entry_store_.read(index);
+    if (!stored) {
+        return false;
+    }
+    if (chain(judged.hash, *stored) != stored->hash) {
+        entry_store_.mark_damaged(index);
+        return false;
+    }
+    if (lacks_end_of_pack(index, *stored)) {
+        return false;
+    }
+    if (!take_in_order(index, *stored)) {
+        entry_store_.halt({.index = index});
+        return false;
+    }
+    if (may_have_targets(*stored)) {
+        conditions_.judge_next(index, *stored);
+    }
+    entry_store_.change().judged = {index, stored->hash};
+    announce(index, *stored);
+    return true;
+}
+
+// A pack's signature is in its last entry, and nobody can tell what the others are worth without it.
+bool Log::lacks_end_of_pack(LogIndex index, const StoredEntry& entry) const {
+    const std::vector<IndexRange>& gaps = state().gaps.ranges();
+    const auto gap = std::ranges::upper_bound(gaps, index, {}, &IndexRange::first);
+    if (gap == gaps.end() || gap->first - index >= pack_commands_max) {
+        return false;
+    }
+    for (std::optional<StoredEntry> next = entry; next && proof_kind_of(*next) == ProofKind::in_pack;
+         next = entry_store_.peek(index)) {
+        if (++index == gap->first) {
+            return true;
+        }
+    }
+    return false;
+}
+
+// A proof names no index, so only its stamp keeps an old command from being refilled as a new one.
+bool Log::take_in_order(LogIndex index, const StoredEntry& entry) {
+    const auto place_of = [](LogIndex at, const StoredEntry& stored) {
+        const ProofKind proof = proof_kind_of(stored);
+        return Place{
+            at, {stored.stamp, stored.console}, proof == ProofKind::signature || proof == ProofKind::macs};
+    };
+    std::optional<Place> before = std::exchange(last_judged_, place_of(index, entry));
+    if (index - 1 <= std::max(inherited_, state().base.index)) {
+        return true;
+    }
+    if (!before || before->index != index - 1) {
+        const std::optional<StoredEntry> stored = entry_store_.peek(index - 1);
+        before = stored ? std::optional{place_of(index - 1, *stored)} : std::nullopt;
+    }
+    const std::pair order{entry.stamp, entry.console};
+    return !before || (before->ends_message ? order > before->order : order >= before->order);
+}
+
+std::optional<IndexRange> Log::take_delivered() {
+    if (reported_ == delivered_) {
+        return std::nullopt;
+    }
+    const IndexRange fresh{std::max(std::exchange(reported_, delivered_) + 1, first_index()), delivered_};
+    return fresh.first <= fresh.last ? std::optional{fresh} : std::nullopt;
+}
+
+std::optional<Entry> Log::entry(LogIndex index) {
+    std::optional<StoredEntry> stored = index <= delivered_ ? entry_store_.read(index) : std::nullopt;
+    if (!stored) {
+        return std::nullopt;
+    }
+    Entry entry = open_entry(index, *stored);
+    if (entry.if_quiet_since && !stored->verdict) {
+        stored->verdict = conditions_.judge_again(entry);
+        if (!stored->verdict) {
+            return std::nullopt;
+        }
+        entry.verdict = *stored->verdict;
+    }
+    return entry;
+}
+
+void Log::announce(LogIndex index, const StoredEntry& entry) const {
+    if (on_entry_ && !keeps_back(index)) {
+        on_entry_(index, entry);
+    }
+}
+
+}  // namespace emberline

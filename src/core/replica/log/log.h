@@ -1,0 +1,118 @@
+#pragma once
+
+#include <deque>
+
+#include "core/port/caps.h"
+#include "core/replica/log/gap_filler.h"
+#include "core/service/command/conditions.h"
+
+namespace emberline {
+
+// A node's log: ordering appends at its tip, repair fills its gaps, and applications get its saved prefix.
+//
+//     base       delivered    judged                         tip
+//      |------------|-----------|- - - gap - - -|-------------|
+//                     unsaved
+class Log final : public OrderLog, public LogFeed {
+public:
+    // `on_entry` sees each entry as it is stored, and again as it joins the prefix, with its verdict.
+    Log(LogRecords records, const LogReader& reader, WriteQueue& writes, EntryListener on_entry = {},
+        const Caps& caps = {});
+
+    void append(NodeId console, const Message& message) override;
+    void jump_to(LogPosition position) override;
+    [[nodiscard]] LogPosition tip() const override { return state().tip; }
+    [[nodiscard]] bool is_whole() const override;
+    [[nodiscard]] std::optional<LogIndex> first_missing() const override;
+    [[nodiscard]] bool has_given_up_past() const override { return state().base.index > 0 && !is_halted(); }
+    [[nodiscard]] bool is_provisional() const override;
+    void start_over() override;
+    [[nodiscard]] Stamp stamp_before(LogIndex index) override;
+    void rebuild(std::span<const SkippedMessage> messages) override;
+
+    [[nodiscard]] std::optional<IndexRange> first_gap() const override { return filler_.wanted(); }
+    [[nodiscard]] bool has_entry(LogIndex index) const override;
+    [[nodiscard]] std::optional<Bytes> packed_entry(LogIndex index) override;
+    void hear_entry(LogIndex index, ByteView packed) override { filler_.hear(index, packed); }
+    void hear_tip(NodeId neighbour, LogPosition theirs) override;
+
+    void mind(OwnZones own_zones) { conditions_.mind(std::move(own_zones)); }
+
+    // Until this data folder has seen the order work, an empty log keeps back what it fetches.
+    void set_has_seen_order(bool has_seen);
+    // Gives up whatever is missing, now and when the node first learns where the mesh's log ends.
+    void start_at_present();
+    // It has learnt that. An order that stayed armed would skip what a later outage makes it miss.
+    void spend_late_start_order();
+    // The longest log that a neighbour has shown in this boot is as long as this one, and is not blank.
+    [[nodiscard]] bool is_level_with_neighbours() const {
+        return highest_tip_heard_ == tip().index && highest_tip_heard_ > inherited_;
+    }
+
+    // Call step() after a durable write, and before a batch leaves if needs_step().
+    [[nodiscard]] bool needs_step() const { return entry_store_.has_changed(); }
+    void step();
+    // The entries delivered since the last call.
+    [[nodiscard]] std::optional<IndexRange> take_delivered();
+    // Nothing while the entry is being refilled, or judged again after that.
+    [[nodiscard]] std::optional<Entry> entry(LogIndex index);
+    [[nodiscard]] bool is_judging(LogIndex index) const { return conditions_.is_judging(index); }
+
+    [[nodiscard]] const LogState& state() const { return entry_store_.state(); }
+    [[nodiscard]] LogIndex first_index() const { return state().base.index + 1; }
+    [[nodiscard]] LogIndex delivered() const { return delivered_; }
+    // Those two, as applications are told them. A provisional log may yet take a late start back.
+    [[nodiscard]] IndexRange readable() const;
+    [[nodiscard]] bool is_halted() const override { return state().fork.has_value(); }
+    // Entries from this index on were all ordered here, in this boot.
+    [[nodiscard]] LogIndex first_live() const { return first_live_; }
+    [[nodiscard]] LogIndex last_named(NameKey key) const { return conditions_.last_named(key); }
+    [[nodiscard]] std::vector<NodeId> units_named() const { return conditions_.units_named(); }
+    [[nodiscard]] bool has_named_a_zone() const { return conditions_.has_named_a_zone(); }
+    [[nodiscard]] std::vector<NameKey> zones_named() const { return conditions_.zones_named(); }
+    [[nodiscard]] EntryStore& entry_store() { return entry_store_; }
+    [[nodiscard]] const EntryStore& entry_store() const { return entry_store_; }
+    [[nodiscard]] const GapFiller& filler() const { return filler_; }
+
+private:
+    struct Unsaved {
+        WriteId write = 0;
+        LogIndex judged = 0;
+    };
+
+    struct Place {
+        LogIndex index = 0;
+        std::pair<Stamp, NodeId> order;
+        bool ends_message = false;  // as its proof shows
+    };
+
+    void append_entry(StoredEntry entry);
+    [[nodiscard]] std::optional<StoredEntry> entry_before(LogIndex index);
+    void skip_gaps();
+    [[nodiscard]] bool keeps_back(LogIndex index) const;
+    [[nodiscard]] bool judge_next();
+    [[nodiscard]] bool lacks_end_of_pack(LogIndex index, const StoredEntry& entry) const;
+    [[nodiscard]] bool take_in_order(LogIndex index, const StoredEntry& entry);
+    void announce(LogIndex index, const StoredEntry& entry) const;
+
+    WriteQueue& writes_;
+    EntryListener on_entry_;
+    EntryStore entry_store_;
+    GapFiller filler_;
+    Conditions conditions_;
+    LogState blank_;
+    LogIndex inherited_;
+    bool late_start_ordered_;
+    bool has_seen_order_ = true;
+    bool has_heard_mesh_ = false;  // in this boot
+    LogIndex highest_tip_heard_ = 0;
+    std::uint64_t damage_seen_ = 0;
+    std::optional<WriteId> rereads_after_;  // it saves new damage, and shows that the card answers
+    LogIndex delivered_;
+    LogIndex reported_;
+    LogIndex first_live_;
+    std::optional<Place> last_judged_;  // spares reading it again
+    std::deque<Unsaved> unsaved_;       // one for each batch not yet durable
+};
+
+}  // namespace emberline

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+
+#include "core/replica/order/order_host.h"
+
+namespace emberline {
+
+struct IndexRange {
+    LogIndex first = 0;
+    LogIndex last = 0;  // inclusive
+    bool operator==(const IndexRange&) const = default;
+};
+
+// The log, as a transport sees it: entries to refill gaps with.
+class LogFeed {
+public:
+    virtual ~LogFeed() = default;
+
+    // The earliest gap that this node wants filled and has room to take.
+    [[nodiscard]] virtual std::optional<IndexRange> first_gap() const = 0;
+    [[nodiscard]] virtual bool has_entry(LogIndex index) const = 0;
+    // An entry's form on air, the same at every node: its body and at most packed_entry_overhead more.
+    [[nodiscard]] virtual std::optional<Bytes> packed_entry(LogIndex index) = 0;
+    // Takes an entry that lies in a gap, in any order within refill_window of the gap's start.
+    virtual void hear_entry(LogIndex index, ByteView packed) = 0;
+
+    [[nodiscard]] virtual LogPosition tip() const = 0;
+    // Compares a neighbour's tip with our log. A difference is a fork: the node halts and says so,
+    // until that neighbour has this log.
+    virtual void hear_tip(NodeId neighbour, LogPosition theirs) = 0;
+    [[nodiscard]] virtual bool is_halted() const { return false; }
+};
+
+inline constexpr std::size_t packed_entry_overhead = 10;
+inline constexpr LogIndex refill_window = 256;
+
+}  // namespace emberline

@@ -1,0 +1,219 @@
+#include "core/replica/order/codec.h"
+
+#include <limits>
+
+namespace emberline::ordering {
+
+namespace {
+constexpr unsigned name_bits = 32;
+constexpr unsigned count_order = 2;
+constexpr unsigned stamp_order = 10;
+
+// Ends are rare. They stand before a list by source index, and are announced by a length that no such list
+// has, so a record without them keeps the bytes, and a view the name, that it has in every disk format.
+constexpr std::uint64_t ends_follow = consoles_max + 1;
+// Likewise.
+constexpr std::uint64_t goes_on_mark = ends_follow + 1;
+
+bool take_mark(BitReader& in, std::uint64_t mark) {
+    BitReader ahead = in;
+    const bool is_there = ahead.number() == mark;
+    if (is_there) {
+        in = ahead;
+    }
+    return is_there;
+}
+
+void write_ends(BitWriter& out, const std::vector<Stamp>& ends) {
+    if (!ends.empty()) {
+        out.number(ends_follow);
+        write(out, ends);
+    }
+}
+
+void read_ends(BitReader& in, std::vector<Stamp>& ends) {
+    if (take_mark(in, ends_follow)) {
+        read(in, ends);
+    }
+}
+}  // namespace
+
+void write(BitWriter& out, std::uint64_t number) {
+    out.number(number, count_order);
+}
+
+void read(BitReader& in, std::uint64_t& number) {
+    number = in.number_up_to(stamp_max, count_order);
+}
+
+void write(BitWriter& out, Stamp stamp) {
+    out.number(static_cast<std::uint64_t>(stamp), stamp_order);
+}
+
+void read(BitReader& in, Stamp& stamp) {
+    stamp = static_cast<Stamp>(in.number_up_to(stamp_max, stamp_order));
+}
+
+void write(BitWriter& out, ViewNumber number) {
+    out.number(number);
+}
+
+void read(BitReader& in, ViewNumber& number) {
+    number = static_cast<ViewNumber>(in.number_up_to(std::numeric_limits<ViewNumber>::max()));
+}
+
+void write(BitWriter& out, NodeId node) {
+    out.bits(static_cast<std::uint64_t>(node), node_bits);
+}
+
+void read(BitReader& in, NodeId& node) {
+    node = static_cast<NodeId>(in.bits(node_bits));
+}
+
+void write(BitWriter& out, BootId boot) {
+    out.bits(static_cast<std::uint64_t>(boot), boot_bits);
+}
+
+void read(BitReader& in, BootId& boot) {
+    boot = BootId{in.bits(boot_bits)};
+}
+
+void write(BitWriter& out, const CommandId& id) {
+    write_command_id(out, id, stamp_order);
+}
+
+void read(BitReader& in, CommandId& id) {
+    id = read_command_id(in, stamp_order);
+}
+
+void write(BitWriter& out, const Tally& tally) {
+    write_all(out, tally.through, tally.messages);
+}
+
+void read(BitReader& in, Tally& tally) {
+    read_all(in, tally.through, tally.messages);
+}
+
+void write(BitWriter& out, const Message& message) {
+    out.number(message.source_index);
+    write(out, message.stamp);
+    out.number(message.place);
+    out.number(static_cast<std::uint64_t>(message.kind));
+    out.blob(message.body);
+}
+
+void read(BitReader& in, Message& message) {
+    message.source_index = static_cast<SourceIndex>(in.number_up_to(consoles_max - 1));
+    read(in, message.stamp);
+    message.place = static_cast<std::uint16_t>(in.number_up_to(std::numeric_limits<std::uint16_t>::max()));
+    message.kind = static_cast<MessageKind>(in.number_up_to(static_cast<std::uint64_t>(message_kind_max)));
+    const ByteView body = in.blob();
+    message.body.assign(body.begin(), body.end());
+}
+
+void write(BitWriter& out, const Member& member) {
+    write_all(out, member.node, member.boot);
+}
+
+void read(BitReader& in, Member& member) {
+    read_all(in, member.node, member.boot);
+}
+
+void write(BitWriter& out, const Source& source) {
+    write(out, source.member.node);
+    if (source.member.node != no_node) {
+        write_all(out, source.member.boot, source.admitted, source.count, source.head_start_end);
+    }
+}
+
+void read(BitReader& in, Source& source) {
+    read(in, source.member.node);
+    if (source.member.node != no_node) {
+        read_all(in, source.member.boot, source.admitted, source.count, source.head_start_end);
+    }
+}
+
+void write(BitWriter& out, const Resumption& resumption) {
+    write_all(out, resumption.follows, resumption.ended, resumption.view, resumption.ends,
+              resumption.tip.index);
+    out.bits(resumption.tip.hash, hash_bits);
+}
+
+void read(BitReader& in, Resumption& resumption) {
+    read_all(in, resumption.follows, resumption.ended, resumption.view, resumption.ends,
+             resumption.tip.index);
+    resumption.tip.hash = in.bits(hash_bits);
+}
+
+void write(BitWriter& out, const View& view) {
+    out.bits(view.name, name_bits);
+    write_all(out, view.number, view.start);
+    if (!view.resumptions.empty()) {
+        out.number(goes_on_mark);
+        write(out, view.resumptions);
+    }
+    write_ends(out, view.ends);
+    write_all(out, view.sources, view.source_indexes_changed, view.voters);
+}
+
+void read(BitReader& in, View& view) {
+    view.name = static_cast<std::uint32_t>(in.bits(name_bits));
+    read_all(in, view.number, view.start);
+    view.resumptions.clear();
+    if (take_mark(in, goes_on_mark)) {
+        read(in, view.resumptions, resumptions_max);
+    }
+    read_ends(in, view.ends);
+    read_all(in, view.sources, view.source_indexes_changed);
+    read(in, view.voters, view.number == 0 ? founders_max : voters_max);
+    if (view.voters.empty()) {
+        in.fail();
+    }
+}
+
+void write(BitWriter& out, const Seating& seating) {
+    out.number(seating.voter_index);
+    write(out, seating.member);
+}
+
+void read(BitReader& in, Seating& seating) {
+    seating.voter_index = static_cast<VoterIndex>(in.number_up_to(voters_max - 1));
+    read(in, seating.member);
+}
+
+void write(BitWriter& out, const Change& change) {
+    write_all(out, change.dropped, change.joined, change.seated);
+}
+
+void read(BitReader& in, Change& change) {
+    read_all(in, change.dropped, change.joined);
+    read(in, change.seated, voters_max);
+}
+
+void write(BitWriter& out, const Decision& decision) {
+    out.bits(decision.parent, name_bits);
+    write(out, decision.length);
+    if (decision.goes_on) {
+        out.number(goes_on_mark);
+    }
+    write_ends(out, decision.ends);
+    write_all(out, decision.counts, decision.change);
+}
+
+void read(BitReader& in, Decision& decision) {
+    decision.parent = static_cast<std::uint32_t>(in.bits(name_bits));
+    read(in, decision.length);
+    decision.goes_on = take_mark(in, goes_on_mark);
+    read_ends(in, decision.ends);
+    read_all(in, decision.counts, decision.change);
+}
+
+void write(BitWriter& out, const Plan& plan) {
+    write_all(out, plan.view, plan.change);
+}
+
+void read(BitReader& in, Plan& plan) {
+    read_all(in, plan.view, plan.change);
+}
+
+}  // namespace emberline::ordering

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "core/port/credentials.h"
+#include "core/replica/order/order_feed.h"
+#include "core/replica/order/timeline.h"
+#include "core/replica/order/view_change_state.h"
+#include "core/replica/order/voter_watch.h"
+
+namespace emberline::ordering {
+
+// What a node's roles (voter, source, planner, volunteer) all work on.
+struct Common {
+    Member self;
+    RecordKeeper& records;
+    const OrderLog& log;
+    Timeline& timeline;
+    ViewChangeState& view_change;
+    const VoterWatch& voter_watch;
+    const Siting& siting;
+    const std::optional<Credentials>& credentials;
+    Caps caps;
+    Stamp clock_step = 1;
+    bool has_twin = false;  // another unit runs under this id
+    bool is_salvage_full = false;
+    Stamp pulse_asked = 0;  // some node waits for the commit point to reach this
+
+    [[nodiscard]] const View& view() const { return timeline.view(); }
+    // All that it knows of, revoked ones included.
+    [[nodiscard]] std::set<NodeId> consoles() const {
+        std::set<NodeId> nodes = view_change.barred().added_consoles;
+        if (credentials) {
+            for (const auto& [console, key] : credentials->consoles) {
+                nodes.insert(console);
+            }
+        }
+        return nodes;
+    }
+    // Its disk has every command before this view, so replacing voters never thins out the old ones.
+    [[nodiscard]] bool may_vouch() const { return timeline.has_reached_view() && log.is_whole(); }
+};
+
+}  // namespace emberline::ordering

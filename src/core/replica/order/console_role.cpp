@@ -1,0 +1,108 @@
+#include "core/replica/order/console_role.h"
+
+#include "core/replica/order/agenda.h"
+
+namespace emberline::ordering {
+
+namespace {
+constexpr Duration call_time = std::chrono::seconds{5};
+}
+
+ConsoleRole::ConsoleRole(const Common& common, OrderQueue& queue, const Saved& saved, Instant now)
+    : common_(common), queue_(queue), applicant_(common, saved, now), recovery_reporter_(common) {}
+
+void ConsoleRole::start_view(Instant now) {
+    const View& view = common_.view();
+    if (source_ && !source_->stamper.survives_in(view)) {
+        source_->stamper.drop(now, view_);
+        source_.reset();
+        applicant_.on_dropped(now, signed_off_);
+    }
+    const std::optional<SourceIndex> source_index = view.source_index_of(common_.self.node);
+    if (source_) {
+        source_->planner.start_view();
+    } else if (source_index && view.sources[*source_index].member == common_.self) {
+        source_.emplace(common_, queue_, disk_, *source_index, applicant_.keeps_failing());
+        applicant_.on_admitted();
+    }
+    applicant_.start_view();
+    recovery_reporter_.start_view();
+    view_ = view.number;
+    call_ends_.reset();
+}
+
+void ConsoleRole::step(Timers& timers, Stamp mesh_time, std::vector<Message>& released) {
+    disk_.update(timers, common_.view().source_count() > 1 || !source_);
+    if (source_) {
+        has_called_voters_ = false;
+        applicant_.defend(timers);
+        source_->stamper.step(timers, mesh_time, released);
+        source_->planner.step(timers, signed_off_);
+        if (const std::optional<Watermark> last = source_->stamper.closing_watermark()) {
+            recovery_reporter_.step_running(*last);
+        }
+        return;
+    }
+    recovery_reporter_.step_restarted();
+    if (signed_off_) {
+        applicant_.withdraw(timers);
+        call_voters(timers);
+    } else {
+        has_called_voters_ = false;
+        applicant_.ask(timers, queue_.queued() > 0);
+    }
+}
+
+// Whether it may be switched off depends on which other voters run, and an idle mesh is slow to tell.
+bool ConsoleRole::must_call_voters() const {
+    const View& view = common_.view();
+    return !has_called_voters_ && view.number > 0 && view.voters.size() > 1 &&
+           view.voters.size() < voters_max && view.voter_index_of(common_.self.node);
+}
+
+void ConsoleRole::call_voters(Timers& timers) {
+    if (!must_call_voters()) {
+        return;
+    }
+    ViewChangeState& view_change = common_.view_change;
+    if (!call_ends_) {
+        const View& view = common_.view();
+        call_ends_ = timers.now() + call_time;
+        view_change.post(
+            Call{view_change.call().number + 1,
+                 (bit(view.voters.size()) - 1) & ~bit(view.voter_index_of(common_.self.node).value())});
+    }
+    if (silent_voter_indexes(view_change) == 0 || timers.reached(*call_ends_)) {
+        has_called_voters_ = true;
+        call_ends_.reset();
+    }
+}
+
+bool ConsoleRole::can_stamp(Stamp mesh_time) const {
+    return source_ && source_->stamper.has_room() && !recovery_reporter_.is_source_closed() &&
+           !source_->planner.is_leaving() &&
+           (source_->planner.has_control() ||
+            (!signed_off_ && queue_.has_next() && !common_.is_salvage_full &&
+             !source_->stamper.is_order_stalled() && !source_->stamper.is_far_ahead_of(mesh_time)));
+}
+
+void ConsoleRole::stamp_one(Instant now, Stamp mesh_time) {
+    if (!source_ || !can_stamp(mesh_time)) {
+        return;
+    }
+    if (source_->planner.has_control()) {
+        source_->stamper.stamp_control(now, source_->planner.take_control(signed_off_));
+    } else {
+        source_->stamper.stamp_command(now);
+    }
+}
+
+SourceState ConsoleRole::admission() const {
+    if (signed_off_) {
+        return source_ || applicant_.may_yet_be_admitted() || must_call_voters() ? SourceState::signing_off
+                                                                                 : SourceState::signed_off;
+    }
+    return source_ ? SourceState::admitted : SourceState::asking;
+}
+
+}  // namespace emberline::ordering

@@ -1,0 +1,220 @@
+#include "core/replica/order/order.h"
+
+#include "core/replica/order/codec.h"
+#include "core/replica/order/engine.h"
+
+namespace emberline {
+
+using namespace ordering;
+
+Records order_founding_records(const NodeConfig& config) {
+    const auto founder = std::ranges::find(config.founders, config.id, &Founder::node);
+    return founder == config.founders.end() ? Records{} : boot_records({founder->boot});
+}
+
+Order::Order(const OrderContext& context, const Recovered& recovered, Instant now)
+    : engine_(std::make_unique<Engine>(context, recovered, now)) {}
+
+Order::~Order() = default;
+
+void Order::hear_notice(Instant now, const Notice& notice) {
+    if (notice.key == SplitWatch::key) {
+        if (engine_->split_watch_.hear(now, engine_->mesh_time_, notice)) {
+            engine_->wake();
+        }
+    } else if (notice.key.topic != Topic::salvage) {
+        engine_->view_change_.hear(notice);
+    } else if (engine_->salvage_.hear(now, notice)) {
+        engine_->wake();
+    }
+}
+
+// Word of a split passes only to a later history, or the two sides would keep it alive for each other.
+void Order::hear_other_history(Instant now, ViewNumber view, bool knows_of_split) {
+    if (is_left_behind(membership().number, view)) {
+        engine_->split_watch_.on_called(engine_->mesh_time_, watermarks().commit_point.through);
+    } else if (knows_of_split && engine_->split_watch_.tell(now, engine_->mesh_time_, engine_->mesh_time_)) {
+        engine_->wake();
+    }
+}
+
+bool Order::step(Instant now) {
+    if (!engine_->has_work(now)) {
+        return false;
+    }
+    engine_->run(now);
+    return true;
+}
+
+void Order::settle(Instant now, Stamp mesh_time) {
+    engine_->mesh_time_ = std::min(mesh_time, stamp_max / 2);
+    engine_->view_change_.set_mesh_time(engine_->mesh_time_);
+    step(now);
+}
+
+std::optional<Instant> Order::next_deadline() const {
+    return engine_->deadline_ == Instant::max() ? std::nullopt : std::optional{engine_->deadline_};
+}
+
+void Order::sign_off() {
+    set_signed_off(true);
+}
+
+void Order::sign_on() {
+    set_signed_off(false);
+}
+
+void Order::set_signed_off(bool signed_off) {
+    if (engine_->console_) {
+        engine_->console_->set_signed_off(signed_off);
+        engine_->wake();
+    }
+}
+
+void Order::pulse() {
+    if (engine_->console_) {
+        engine_->console_->pulse();
+        engine_->wake();
+    }
+}
+
+void Order::set_has_twin(bool has_twin) {
+    if (std::exchange(engine_->common_.has_twin, has_twin) != has_twin) {
+        engine_->wake();
+    }
+}
+
+void Order::set_barred(const Barred& barred) {
+    engine_->view_change_.set_barred(barred);
+}
+
+void Order::await_pulse(Stamp stamp) {
+    if (stamp > engine_->common_.pulse_asked) {
+        engine_->common_.pulse_asked = std::min(stamp, stamp_max / 2);
+        engine_->wake();
+    }
+}
+
+OrderRoles Order::roles() const {
+    const SourceState state = engine_->console_ ? engine_->console_->admission() : SourceState::not_a_console;
+    return {.voter = std::ranges::count(engine_->common_.view().voters, engine_->common_.self) > 0,
+            .source = engine_->console_ && engine_->console_->is_source(),
+            .applicant = state == SourceState::asking,
+            .outbid = state == SourceState::asking && engine_->console_->has_live_rival()};
+}
+
+Stamp Order::newest_stamp() const {
+    return std::max(engine_->timeline_.newest_clock(), engine_->saved_.vote.held.through);
+}
+
+OrderStatus Order::status(Instant now) const {
+    const std::unique_ptr<ConsoleRole>& console = engine_->console_;
+    OrderStatus status =
+        engine_->diagnosis_.status(now, console ? console->admission() : SourceState::not_a_console);
+    if (console && console->has_live_rival()) {
+        status.alarms.push_back(Alarm::second_copy);
+    }
+    if (engine_->was_damaged_) {
+        status.alarms.push_back(Alarm::records_damaged);
+    }
+    engine_->describe_split(status);
+    return status;
+}
+
+bool Order::is_split() const {
+    return engine_->split_watch_.split_since().has_value();
+}
+
+bool Order::is_stranded() const {
+    return engine_->is_stranded();
+}
+
+bool Order::is_provisional() const {
+    return engine_->is_provisional();
+}
+
+const Membership& Order::membership() const {
+    return engine_->timeline_.membership();
+}
+
+const Watermarks& Order::watermarks() const {
+    return engine_->timeline_.watermarks();
+}
+
+std::optional<std::uint64_t> Order::count_at(SourceIndex source_index, Stamp stamp) const {
+    return engine_->timeline_.count_at(source_index, stamp);
+}
+
+std::uint64_t Order::backlog() const {
+    return engine_->timeline_.backlog();
+}
+
+bool Order::lacks_a_message() const {
+    return engine_->timeline_.lacks_a_message();
+}
+
+void Order::hear_message(Message message) {
+    engine_->timeline_.add_message(std::move(message), false);
+}
+
+void Order::hear_watermark(SourceIndex source_index, Watermark watermark) {
+    engine_->timeline_.hear_watermark(source_index, watermark);
+}
+
+void Order::hear_held(VoterIndex voter_index, Stamp held) {
+    engine_->timeline_.hear_held(voter_index, held);
+}
+
+void Order::hear_commit_point(Tally theirs) {
+    engine_->timeline_.hear_commit_point(theirs);
+}
+
+void Order::set_clock_step(Stamp step) {
+    engine_->common_.clock_step = step;
+}
+
+void Order::hear_tally(Tally tally) {
+    engine_->timeline_.hear_tally(tally);
+}
+
+void Order::set_watermarks_delay(Duration delay) {
+    engine_->lag_watch_.set_delay(delay);
+    engine_->diagnosis_.set_delay(delay);
+}
+
+void Order::set_siting(const Siting& siting) {
+    if (siting != engine_->siting_) {
+        engine_->siting_ = siting;
+        engine_->wake();
+    }
+}
+
+bool Order::can_stamp() const {
+    return engine_->console_ && engine_->console_->can_stamp(engine_->mesh_time_);
+}
+
+std::size_t Order::ready_commands() const {
+    return can_stamp() ? engine_->console_->queued() : 0;
+}
+
+void Order::stamp_one(Instant now) {
+    if (engine_->console_) {
+        engine_->console_->stamp_one(now, engine_->mesh_time_);
+    }
+}
+
+std::vector<Message> Order::take_released() {
+    return std::exchange(engine_->released_, {});
+}
+
+Bytes Order::checkpoint(bool brief) const {
+    return pack(engine_->timeline_.checkpoint(), brief);
+}
+
+void Order::adopt(Instant now, ByteView checkpoint) {
+    if (const auto decoded = unpack_checkpoint(checkpoint, engine_->timeline_.committed_state())) {
+        engine_->adopt(now, *decoded);
+    }
+}
+
+}  // namespace emberline

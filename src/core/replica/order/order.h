@@ -1,0 +1,102 @@
+// One total order from many sources: docs/maintainers/ordering.md.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "core/base/random.h"
+#include "core/disk/write_queue.h"
+#include "core/port/config.h"
+#include "core/replica/gossip_store.h"
+#include "core/replica/order/barred.h"
+#include "core/replica/order/order_feed.h"
+#include "core/replica/order/order_host.h"
+#include "core/replica/order/order_status.h"
+
+namespace emberline {
+
+namespace ordering {
+class Engine;
+}
+
+// The references outlive the Order. Its records' keys start with "order/".
+struct OrderContext {
+    const NodeConfig& config;
+    BootId boot;
+    Seed seed;
+    WriteQueue& writes;
+    GossipStore& gossip_store;
+    OrderLog& log;      // already recovered
+    OrderQueue* queue;  // null at a relay
+    // Gets the first view of a history that an order to go on began, before the log has any entry of it.
+    std::function<void(ViewNumber)> on_history = {};
+};
+
+// Ordering's share of a founder's first data folder; none for other nodes.
+[[nodiscard]] Records order_founding_records(const NodeConfig& config);
+
+class Order final : public OrderFeed {
+public:
+    Order(const OrderContext& context, const Recovered& recovered, Instant now);
+    ~Order() override;
+    Order(const Order&) = delete;
+    Order& operator=(const Order&) = delete;
+
+    // Every topic but receipts and those of health. Its consequences show after settle() or step().
+    void hear_notice(Instant now, const Notice& notice);
+    // A unit of this mesh is in that view, of another history, and under a key that this node lacks.
+    void hear_other_history(Instant now, ViewNumber view, bool knows_of_split);
+    // Call this after every event; with no news it costs a few comparisons. True if something changed
+    // that the transport must hear of through on_change().
+    bool step(Instant now);
+    [[nodiscard]] std::optional<Instant> next_deadline() const;
+
+    // The console stamps no more, and leaves the order without stalling it, until sign_on() or a restart.
+    void sign_off();
+    void sign_on();
+    // If this boot is a source, it stamps a pulse, so that the commit point moves up to the present.
+    void pulse();
+    // While another unit runs under this id, neither seeks a vote, and they give up the one that they share.
+    void set_has_twin(bool has_twin);
+    void set_barred(const Barred& barred);
+    // Some node has asked for a commit point past `stamp`. The voters bring it there if no source does.
+    void await_pulse(Stamp stamp);
+    [[nodiscard]] OrderRoles roles() const;
+    // No message or clock that this node knows of is later.
+    [[nodiscard]] Stamp newest_stamp() const;
+    [[nodiscard]] OrderStatus status(Instant now) const;
+    // An order to go on has split the mesh.
+    [[nodiscard]] bool is_split() const;
+    // It has, and this part has no console.
+    [[nodiscard]] bool is_stranded() const;
+    // It started empty, has delivered nothing, and would still leave its history for a later one.
+    [[nodiscard]] bool is_provisional() const;
+
+    [[nodiscard]] const Membership& membership() const override;
+    [[nodiscard]] const Watermarks& watermarks() const override;
+    [[nodiscard]] std::optional<std::uint64_t> count_at(SourceIndex source_index, Stamp stamp) const override;
+    [[nodiscard]] std::uint64_t backlog() const override;
+    [[nodiscard]] bool lacks_a_message() const override;
+    void hear_message(Message message) override;
+    void hear_watermark(SourceIndex source_index, Watermark watermark) override;
+    void hear_held(VoterIndex voter_index, Stamp held) override;
+    void hear_tally(Tally tally) override;
+    void hear_commit_point(Tally theirs) override;
+    void set_clock_step(Stamp step) override;
+    void set_siting(const Siting& siting) override;
+    void set_watermarks_delay(Duration delay) override;
+    void settle(Instant now, Stamp mesh_time) override;
+    [[nodiscard]] bool can_stamp() const override;
+    void stamp_one(Instant now) override;
+    [[nodiscard]] std::size_t ready_commands() const override;
+    [[nodiscard]] std::vector<Message> take_released() override;
+    [[nodiscard]] Bytes checkpoint(bool brief) const override;
+    void adopt(Instant now, ByteView checkpoint) override;
+
+private:
+    void set_signed_off(bool signed_off);
+
+    std::unique_ptr<ordering::Engine> engine_;
+};
+
+}  // namespace emberline

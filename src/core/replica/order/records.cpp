@@ -1,0 +1,110 @@
+#include "core/replica/order/records.h"
+
+#include <fmt/format.h>
+
+#include "core/base/require.h"
+#include "core/disk/records.h"
+#include "core/replica/order/codec.h"
+
+namespace emberline::ordering {
+
+static_assert(boots_kept <= consoles_max, "lists are read with that bound");
+
+namespace {
+
+constexpr std::string_view message_prefix = "order/parcel/";
+constexpr const char* views_key = "order/views";
+constexpr const char* commit_point_key = "order/frontier";
+constexpr const char* proposal_key = "order/proposal";
+constexpr const char* boots_key = "order/boots";
+constexpr const char* vote_key = "order/vote";
+constexpr const char* probation_key = "order/probation";
+constexpr const char* strikes_key = "order/strikes";
+
+std::string message_key(const Message& message) {
+    return fmt::format("{}{}/{}", message_prefix, message.source_index, message.stamp);
+}
+
+template <class T>
+void load(const Records& records, const std::string& key, T& value) {
+    if (const auto record = records.find(key); record != records.end()) {
+        std::optional<T> decoded = decode<T>(record->second);
+        if (!decoded) {
+            refuse_record(key);
+        }
+        value = std::move(*decoded);
+    }
+}
+
+}  // namespace
+
+void refuse_record(const std::string& key) {
+    throw InputError(fmt::format("the saved record {} is intact, but not in this program's format", key));
+}
+
+Saved read_records(const Records& records, const NodeConfig& config) {
+    Checkpoint views{.committed_state = {.view = founding_view(config)}};
+    load(records, views_key, views);
+    Saved saved{.committed_state = std::move(views.committed_state), .decision = std::move(views.decision)};
+    load(records, commit_point_key, saved.committed_state.commit_point);
+    if (!saved.committed_state.is_consistent()) {
+        refuse_record(commit_point_key);
+    }
+    load(records, proposal_key, saved.proposal);
+    load(records, boots_key, saved.boots);
+    load(records, vote_key, saved.vote);
+    load(records, strikes_key, saved.strikes);
+    saved.on_probation = records.contains(probation_key);
+    for (const auto& [key, value] : records_under(records, message_prefix)) {
+        load(records, key, saved.messages.emplace_back());
+    }
+    return saved;
+}
+
+Records boot_records(const std::vector<BootId>& boots) {
+    return {{boots_key, encode(boots)}};
+}
+
+void RecordKeeper::save_views(const CommittedState& committed_state,
+                              const std::optional<Decision>& decision) {
+    writes_.put(views_key, encode(Checkpoint{.committed_state = committed_state, .decision = decision}));
+    save_commit_point(committed_state.commit_point);
+}
+
+WriteId RecordKeeper::save_proposal(const Proposal& proposal) {
+    return writes_.put(proposal_key, encode(std::optional{proposal}));
+}
+
+void RecordKeeper::save_commit_point(const CommitPoint& commit_point) {
+    writes_.put(commit_point_key, encode(commit_point));
+}
+
+WriteId RecordKeeper::save_message(const Message& message) {
+    return writes_.put(message_key(message), encode(message));
+}
+
+void RecordKeeper::erase_message(const Message& message) {
+    writes_.erase(message_key(message));
+}
+
+void RecordKeeper::save_boots(const std::vector<BootId>& boots) {
+    writes_.put(boots_key, encode(boots));
+}
+
+WriteId RecordKeeper::save_vote(const Vote& vote) {
+    return writes_.put(vote_key, encode(vote));
+}
+
+void RecordKeeper::save_probation(bool on_probation) {
+    if (on_probation) {
+        writes_.put(probation_key, encode(std::uint64_t{1}));
+    } else {
+        writes_.erase(probation_key);
+    }
+}
+
+void RecordKeeper::save_strikes(std::uint64_t strikes) {
+    writes_.put(strikes_key, encode(strikes));
+}
+
+}  // namespace emberline::ordering

@@ -1,0 +1,45 @@
+#include "core/replica/order/roll_call.h"
+
+#include "core/replica/order/agenda.h"
+
+namespace emberline::ordering {
+
+namespace {
+
+using namespace std::chrono_literals;
+
+// Time for a called voter to answer before it is replaced.
+constexpr Duration answer_time = 4s;
+// A voter that answers but stays behind must not cause a stream of calls.
+constexpr Duration call_gap = 30s;
+constexpr Duration call_gap_amid_losses = 5s;
+
+}  // namespace
+
+void RollCall::step(Timers& timers, Duration turn, VoterSet unheard) {
+    ViewChangeState& view_change = common_.view_change;
+    if (std::exchange(call_seen_, view_change.call().number) != view_change.call().number) {
+        call_standing_.reset();
+    }
+    const VoterSet silent = silent_voter_indexes(view_change);
+    is_over_ = call_standing_.lasted(timers, silent != 0, answer_time) || silent == 0;
+
+    VoterSet unfrozen = ~VoterSet{0};
+    for (const auto& [voter_index, promise] : view_change.promises()) {
+        unfrozen &= ~bit(voter_index);
+    }
+    const Watermarks& watermarks = common_.timeline.watermarks();
+    const VoterSet uncalled = (common_.voter_watch.lost(timers, watermarks) | unheard) & unfrozen & ~silent;
+    Duration gap{};
+    if ((uncalled & ~view_change.call().voter_indexes) == 0) {
+        gap = silent == 0 ? call_gap : call_gap_amid_losses;
+    }
+    if (voters_lost_.lasted(timers, uncalled != 0, turn + gap)) {
+        voters_lost_.reset();
+        // Voters burn together, and asking the doubtful ones too costs only their answers.
+        const VoterSet doubtful = common_.voter_watch.late(timers, watermarks) | unheard | silent;
+        view_change.post(Call{view_change.call().number + 1, doubtful & unfrozen});
+    }
+}
+
+}  // namespace emberline::ordering

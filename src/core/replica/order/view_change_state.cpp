@@ -1,0 +1,436 @@
+// A notice's `detail` is the number of its view; a decision's is that of the view that it makes. The rest
+// is written relative to that view, since every notice crosses the whole mesh.
+#include "core/replica/order/view_change_state.h"
+
+#include <ranges>
+
+#include "core/replica/order/codec.h"
+#include "core/service/admin/admin_record.h"
+
+namespace emberline::ordering {
+
+namespace {
+
+constexpr unsigned hops_order = 3;
+// Time for a roll call to end, and for a plan or a round after it.
+constexpr Stamp offer_life = std::chrono::seconds{30} / stamp_tick;
+constexpr Stamp offer_time_step = 256;
+
+void write_ballot(BitWriter& out, const View& view, const Ballot& ballot) {
+    const bool named = ballot.leader == view.voters[leader_voter_index(view, ballot.round)].boot;
+    write(out, named ? std::nullopt : std::optional{ballot.leader});
+}
+
+Ballot read_ballot(BitReader& in, const View& view, std::uint64_t round) {
+    if (round == 0 || round >= stamp_max) {
+        in.fail();
+    }
+    std::optional<BootId> leader;
+    read(in, leader);
+    return {round, leader.value_or(view.voters[leader_voter_index(view, round)].boot)};
+}
+
+void write_memory(BitWriter& out, Memory memory) {
+    out.number(static_cast<std::uint64_t>(memory));
+}
+
+Memory read_memory(BitReader& in) {
+    return static_cast<Memory>(in.number_up_to(static_cast<std::uint64_t>(Memory::blank)));
+}
+
+Promise read_promise(BitReader& in, const View& view, VoterIndex voter_index, Ballot ballot) {
+    Promise promise{.ballot = ballot, .memory = read_memory(in), .boot = view.voters[voter_index].boot};
+    if (promise.memory != Memory::named) {
+        read(in, promise.boot);
+    }
+    read_all(in, promise.held, promise.accepted, promise.laggards);
+    promise.held.through += view.start.through;
+    promise.held.messages += view.start.messages;
+    return promise;
+}
+
+}  // namespace
+
+ViewChangeState::ViewChangeState(GossipStore& gossip_store, View view, std::optional<PublicKey> authority)
+    : gossip_store_(gossip_store), authority_(authority), view_(std::move(view)) {}
+
+void ViewChangeState::start_view(const View& view) {
+    view_ = view;
+    facts_ = {};
+    news_ = true;
+    std::vector<NoticeKey> outdated;
+    for (const auto& [key, notice] : gossip_store_.notices()) {
+        if (is_of_a_view(key.topic) && key.detail < view.number) {
+            outdated.push_back(key);
+        }
+    }
+    for (const NoticeKey& key : outdated) {
+        gossip_store_.retire(key);
+    }
+}
+
+std::vector<std::pair<NodeId, Offer>> ViewChangeState::ranked_volunteers() const {
+    // A revoked unit knows not to offer, so such an offer should be its replacement's: the last resort.
+    const auto is_barred = [&](NodeId node) { return barred_.nodes.contains(node); };
+    const bool takes_any = std::ranges::all_of(view_.voters, is_barred, &Member::node);
+    std::vector<std::pair<NodeId, Offer>> ranked;
+    std::ranges::copy_if(facts_.offers, std::back_inserter(ranked), [&](const auto& offer) {
+        return !view_.voter_index_of(offer.first) && (takes_any || !is_barred(offer.first));
+    });
+    std::ranges::stable_sort(ranked, {}, [](const auto& offer) { return offer.second.drawback; });
+    return ranked;
+}
+
+bool ViewChangeState::is_fresh(const Offer& offer) const {
+    return mesh_time_ <= offer.made_at + offer_life;
+}
+
+std::uint64_t ViewChangeState::latest_round_number() const {
+    std::uint64_t round = 0;
+    for (const auto& [voter_index, promise] : facts_.promises) {
+        round = std::max(round, promise.ballot.round);
+    }
+    return round;
+}
+
+Quorum ViewChangeState::latest_round() const {
+    const std::uint64_t round = latest_round_number();
+    return quorum_of(facts_.promises, [&](VoterIndex /*voter*/, const Promise& promise) {
+        return promise.ballot.round == round;
+    });
+}
+
+std::optional<VoterIndex> ViewChangeState::voter_index_of(NodeId node) const {
+    if (stand_in() == no_node) {
+        return view_.voter_index_of(node);
+    }
+    return node == stand_in() ? std::optional<VoterIndex>{0} : std::nullopt;
+}
+
+bool ViewChangeState::are_all_survivors(VoterSet voter_indexes) const {
+    return facts_.go_on && voter_indexes != 0 &&
+           (voter_indexes | facts_.go_on->gone) == bit(view_.voters.size()) - 1;
+}
+
+void ViewChangeState::say(Topic topic, NodeId author, std::uint64_t version, Bytes body) {
+    hear({{topic, author, view_.number}, version, std::move(body)});
+}
+
+void ViewChangeState::post(const Decision& decision) {
+    hear({{Topic::view, no_node, number_after(view_, decision)}, 0, encode(decision)});
+}
+
+void ViewChangeState::refuse_decision() {
+    const ViewNumber next = number_after(view_, std::exchange(facts_.decision, std::nullopt).value());
+    facts_.views_refused.insert(next);
+    gossip_store_.retire({Topic::view, no_node, next});
+}
+
+void ViewChangeState::post(const Proposal& proposal) {
+    BitWriter out;
+    write_ballot(out, view_, proposal.ballot);
+    write(out, proposal.decision);
+    say(Topic::proposal, no_node, proposal.ballot.round, std::move(out).take());
+}
+
+void ViewChangeState::post(NodeId voter, const Promise& promise) {
+    BitWriter out;
+    write_ballot(out, view_, promise.ballot);
+    write_memory(out, promise.memory);
+    if (promise.memory != Memory::named) {
+        write(out, promise.boot);
+    }
+    const Tally held{promise.held.through - view_.start.through,
+                     promise.held.messages - view_.start.messages};
+    write_all(out, held, promise.accepted, promise.laggards);
+    say(Topic::promise, voter, promise.ballot.round, std::move(out).take());
+}
+
+void ViewChangeState::post(NodeId voter, const Acceptance& acceptance) {
+    BitWriter out;
+    write_ballot(out, view_, acceptance.ballot);
+    write_memory(out, acceptance.memory);
+    say(Topic::acceptance, voter, acceptance.ballot.round, std::move(out).take());
+}
+
+void ViewChangeState::post(NodeId console, const Request& request) {
+    BitWriter out;
+    write(out, request.boot);
+    out.flag(request.can_wait);
+    out.flag(request.is_new);
+    out.flag(request.is_withdrawn);
+    say(Topic::request, console, request.bid, std::move(out).take());
+}
+
+void ViewChangeState::post(NodeId console, const Testimony& testimony) {
+    const Source& source = view_.sources[view_.source_index_of(console).value()];
+    BitWriter out;
+    write(out, testimony.last.clock - view_.start.through);
+    out.flag(testimony.is_running);
+    say(Topic::testimony, console, testimony.last.count - source.count, std::move(out).take());
+}
+
+void ViewChangeState::post(const Call& call) {
+    say(Topic::volunteer, no_node, call.number, encode(call.voter_indexes));
+}
+
+void ViewChangeState::say_life_sign(NodeId voter, std::optional<std::uint64_t> objection) {
+    const auto last = gossip_store_.notices().find({Topic::go_on, voter, view_.number});
+    say(Topic::go_on, voter, last == gossip_store_.notices().end() ? 0 : last->second.version + 1,
+        encode(objection));
+}
+
+void ViewChangeState::post_life_sign(NodeId voter) {
+    const std::optional<VoterIndex> voter_index = view_.voter_index_of(voter);
+    const auto objection = voter_index ? facts_.objections.find(*voter_index) : facts_.objections.end();
+    say_life_sign(voter,
+                  objection == facts_.objections.end() ? std::nullopt : std::optional{objection->second});
+}
+
+void ViewChangeState::post_objection(NodeId voter) {
+    const auto objection = facts_.objections.find(view_.voter_index_of(voter).value());
+    if (objection == facts_.objections.end() || objection->second < go_on_serial()) {
+        say_life_sign(voter, go_on_serial());
+    }
+}
+
+void ViewChangeState::post(NodeId node, const Offer& offer) {
+    BitWriter out;
+    write_all(out, offer.boot, offer.drawback);
+    out.number(static_cast<std::uint64_t>(std::max<Stamp>(mesh_time_, 0) / offer_time_step));
+    out.flag(offer.place.has_value());
+    if (offer.place) {
+        for (const std::uint8_t hops : *offer.place) {
+            out.number(hops, hops_order);
+        }
+    }
+    say(Topic::volunteer, node, offer.call, std::move(out).take());
+}
+
+void ViewChangeState::hear(const Notice& notice) {
+    const NoticeKey& key = notice.key;
+    if (notice.body.size() > notice_bytes_max || notice.version >= stamp_max) {
+        return;
+    }
+    if (key.topic == Topic::view) {
+        hear_decision(notice);
+    } else if (key.topic == Topic::testimony && key.author == no_node) {
+        hear_progress(notice);
+    } else if (key.detail != view_.number || !is_of_a_view(key.topic)) {
+        return;
+    } else if (key.topic == Topic::request) {
+        hear_request(notice);
+    } else if (key.topic == Topic::go_on && key.author == no_node) {
+        hear_go_on(notice);
+    } else if (key.topic == Topic::go_on) {
+        hear_life_sign(notice);
+    } else if (key.topic == Topic::testimony) {
+        hear_testimony(notice);
+    } else if (key.topic != Topic::volunteer) {
+        hear_vote(notice);
+    } else if (key.author == no_node) {
+        hear_call(notice);
+    } else {
+        hear_offer(notice);
+    }
+}
+
+bool ViewChangeState::keep(const Notice& notice, const BitReader& body) {
+    const bool kept = body.ok() && gossip_store_.post(notice);
+    news_ = news_ || kept;
+    return kept;
+}
+
+void ViewChangeState::hear_decision(const Notice& notice) {
+    BitReader body{notice.body};
+    Decision decision;
+    read(body, decision);
+    const bool ends_this_view = notice.key.detail == number_after(view_, decision);
+    if (notice.key.author != no_node || (!ends_this_view && notice.key.detail != view_.number)) {
+        return;
+    }
+    if (!ends_this_view) {
+        // It made this view. Neighbours that are one view behind need it.
+        keep(notice, body);
+    } else if (body.ok() && !next_view(view_, decision)) {
+        conflict_ = true;
+    } else if (!facts_.decision && !facts_.views_refused.contains(notice.key.detail) && keep(notice, body)) {
+        facts_.decision = std::move(decision);
+    }
+}
+
+void ViewChangeState::hear_vote(const Notice& notice) {
+    BitReader body{notice.body};
+    const Ballot ballot = read_ballot(body, view_, notice.version);
+    const std::optional<VoterIndex> voter_index = voter_index_of(notice.key.author);
+    if (notice.key.topic == Topic::proposal && notice.key.author == no_node) {
+        Proposal proposal{.ballot = ballot};
+        read(body, proposal.decision);
+        if (next_view(view_, proposal.decision) && keep(notice, body)) {
+            facts_.proposal = std::move(proposal);
+        }
+    } else if (notice.key.topic == Topic::promise && voter_index) {
+        Promise promise = read_promise(body, view_, *voter_index, ballot);
+        if (keep(notice, body)) {
+            facts_.promises[*voter_index] = std::move(promise);
+            ++facts_.times_heard.at(*voter_index);
+        }
+    } else if (notice.key.topic == Topic::acceptance && notice.key.author == no_node) {
+        if (keep(notice, body)) {
+            facts_.saved_by_console = ballot;
+        }
+    } else if (notice.key.topic == Topic::acceptance && voter_index) {
+        const Acceptance acceptance{ballot, read_memory(body)};
+        if (keep(notice, body)) {
+            facts_.acceptances[*voter_index] = acceptance;
+            ++facts_.times_heard.at(*voter_index);
+        }
+    }
+    learn_decision();
+}
+
+void ViewChangeState::learn_decision() {
+    if (!facts_.proposal || facts_.chosen) {
+        return;
+    }
+    const auto is_proposed = [&](VoterIndex /*voter*/, const Acceptance& acceptance) {
+        return acceptance.ballot == facts_.proposal->ballot;
+    };
+    if (quorum_of(facts_.acceptances, is_proposed).is_reached()) {
+        facts_.chosen = facts_.proposal;
+    }
+}
+
+void ViewChangeState::hear_go_on(const Notice& notice) {
+    const std::optional<GoOnRecord> order = read_order_as<GoOnRecord>(notice.body);
+    if (!authority_ || !order || order->view != view_.number || order->view_name != view_.name ||
+        notice.version != order->serial || !is_order_of(*authority_, notice.body) ||
+        !gossip_store_.post(notice)) {
+        return;
+    }
+    GoOn go_on{.serial = order->serial};
+    for (const NodeId node : order->gone) {
+        const std::optional<VoterIndex> voter_index = view_.voter_index_of(node);
+        go_on.gone |= voter_index ? bit(*voter_index) : 0;
+    }
+    if (const std::optional<VoterIndex> present = view_.voter_index_of(order->stand_in)) {
+        go_on.gone &= ~bit(*present);
+    } else if (go_on.gone == bit(view_.voters.size()) - 1) {
+        go_on.stand_in = order->stand_in;
+    }
+    facts_.newest_go_on = go_on;
+    news_ = true;
+    follow_go_on();
+}
+
+void ViewChangeState::follow_go_on() {
+    const NodeId before = stand_in();
+    const auto objectors = std::ranges::count(facts_.objections | std::views::values, go_on_serial());
+    facts_.go_on = std::cmp_less(objectors, view_.majority()) ? facts_.newest_go_on : std::nullopt;
+    if (stand_in() != before) {
+        // Other nodes' answers count now.
+        facts_.promises.clear();
+        facts_.acceptances.clear();
+        std::vector<Notice> answers;
+        for (const auto& [key, notice] : gossip_store_.notices()) {
+            if ((key.topic == Topic::promise || key.topic == Topic::acceptance) && key.author != no_node) {
+                answers.push_back(notice);
+            }
+        }
+        for (const Notice& answer : answers) {
+            if (voter_index_of(answer.key.author)) {
+                gossip_store_.retire(answer.key);
+                hear_vote(answer);
+            }
+        }
+    }
+    learn_decision();
+}
+
+void ViewChangeState::hear_life_sign(const Notice& notice) {
+    const std::optional<VoterIndex> seat = view_.voter_index_of(notice.key.author);
+    const std::optional<VoterIndex> voter_index = voter_index_of(notice.key.author);
+    BitReader body{notice.body};
+    std::optional<std::uint64_t> objection;
+    read(body, objection);
+    if ((!seat && !voter_index) || !keep(notice, body)) {
+        return;
+    }
+    if (voter_index) {
+        ++facts_.times_heard.at(*voter_index);
+    }
+    if (seat && objection) {
+        facts_.objections[*seat] = *objection;
+        follow_go_on();
+    }
+}
+
+void ViewChangeState::hear_progress(const Notice& notice) {
+    const Progress progress{notice.key.detail, notice.version};
+    if (progress.first >= view_.number && progress > progress_heard_ && notice.body.empty()) {
+        gossip_store_.retire({Topic::testimony, no_node, std::exchange(progress_heard_, progress).first});
+        keep(notice, BitReader{notice.body});
+    }
+}
+
+void ViewChangeState::hear_request(const Notice& notice) {
+    BitReader body{notice.body};
+    Request request{.bid = notice.version};
+    read(body, request.boot);
+    request.can_wait = body.flag();
+    request.is_new = body.flag();
+    request.is_withdrawn = body.flag();
+    if (notice.key.author != no_node && keep(notice, body)) {
+        request.is_put_off =
+            request.is_new && new_boots_.are_too_many_with({notice.key.author, request.boot}, mesh_time_);
+        facts_.requests[notice.key.author] = request;
+    }
+}
+
+void ViewChangeState::hear_testimony(const Notice& notice) {
+    const std::optional<SourceIndex> source_index = view_.source_index_of(notice.key.author);
+    BitReader body{notice.body};
+    Stamp length = 0;
+    read(body, length);
+    const bool is_running = body.flag();
+    if (source_index && keep(notice, body)) {
+        facts_.testimonies[*source_index] = {
+            {view_.start.through + length, view_.sources[*source_index].count + notice.version}, is_running};
+    }
+}
+
+void ViewChangeState::hear_call(const Notice& notice) {
+    BitReader body{notice.body};
+    Call call{.number = notice.version};
+    read(body, call.voter_indexes);
+    if (call.voter_indexes >= bit(view_.voters.size()) || !keep(notice, body)) {
+        return;
+    }
+    facts_.call = call;
+    // Each call must be answered anew.
+    for (auto offer = facts_.offers.begin(); offer != facts_.offers.end();) {
+        if (offer->second.call < call.number) {
+            gossip_store_.retire({Topic::volunteer, offer->first, view_.number});
+            offer = facts_.offers.erase(offer);
+        } else {
+            ++offer;
+        }
+    }
+}
+
+void ViewChangeState::hear_offer(const Notice& notice) {
+    BitReader body{notice.body};
+    Offer offer{.call = notice.version};
+    read_all(body, offer.boot, offer.drawback);
+    offer.made_at = static_cast<Stamp>(body.number_up_to(stamp_max / offer_time_step)) * offer_time_step;
+    if (body.flag()) {
+        for (std::uint8_t& hops : offer.place.emplace()) {
+            hops = static_cast<std::uint8_t>(body.number(hops_order));
+        }
+    }
+    if (offer.call >= facts_.call.number && keep(notice, body)) {
+        facts_.offers[notice.key.author] = offer;
+    }
+}
+
+}  // namespace emberline::ordering

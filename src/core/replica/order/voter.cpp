@@ -1,0 +1,234 @@
+#include "core/replica/order/voter.h"
+
+#include "core/base/require.h"
+#include "core/replica/order/agenda.h"
+#include "core/replica/order/pulse.h"
+
+namespace emberline::ordering {
+
+namespace {
+
+using namespace std::chrono_literals;
+
+// A restarted voter first listens for a newer view, or for a ballot to follow.
+constexpr Duration listen_time_per_voter_index = 1s;
+// How long a due change is left to the sources' plans. With no sources, it only gathers more requests.
+constexpr Duration gather_time = 1s;
+constexpr int plan_awaited_crossings = 8;
+constexpr Duration plan_under_way = 30s;
+// Time for a live source to hear that its source index is contested, and for its answer to come back.
+constexpr int contest_crossings = 4;
+// With no source there is no pulse, and a voter shows that it lives by holding through the present.
+constexpr Duration beat_gap = 15s;
+
+}  // namespace
+
+Voter::Voter(const Common& common, LagWatch& lag, const Silence& silence, VoterIndex voter_index,
+             Memory memory, Vote vote)
+    : common_(common),
+      lag_(lag),
+      silence_(silence),
+      voter_index_(voter_index),
+      memory_(memory),
+      vote_(std::move(vote)),
+      rounds_(common, lag, voter_index, memory),
+      roll_call_(common),
+      frozen_(memory != Memory::named) {}
+
+void Voter::step(Timers& timers, Stamp mesh_time) {
+    if (has_finished_write()) {
+        const Answer answer = std::exchange(unsaid_, std::nullopt)->answer;
+        say(answer);
+        last_said_ = answer == Answer::held ? last_said_ : timers.now();
+    }
+    if (!common_.timeline.has_reached_view() || is_replaced(timers)) {
+        return;
+    }
+    const SourceSet overdue = lag_.update(timers, common_.timeline, common_.pulse_asked);
+    if (!(common_.may_vouch() || makes_up_quorum()) || unsaid_ || common_.view_change.decision() ||
+        common_.view_change.chosen()) {
+        return;
+    }
+    // Of two voters neither can be made up for, and a second copy's blank answer would hide the true one.
+    if (memory_ == Memory::blank && common_.view().voters.size() <= 2 && common_.view().number > 0 &&
+        !common_.view_change.go_on()) {
+        return;
+    }
+    keep_watch(timers, mesh_time);
+    show_life(timers);
+    answer_call();
+    accept();
+    frozen_ = frozen_ || should_freeze(timers, overdue);
+    if (unsaid_) {
+        return;
+    }
+    // Twins would take the vote from each other for ever. With two voters or one, neither can be
+    // spared.
+    const bool leaves_it_to_twin = common_.has_twin && common_.view().voters.size() > 2;
+    if (!frozen_) {
+        confirm();
+    } else if (memory_ == Memory::named || !common_.view_change.promises().empty() ||
+               restarted_.lasted(timers, !leaves_it_to_twin,
+                                 listen_time_per_voter_index * (voter_index_ + 1))) {
+        promise(timers);
+    }
+}
+
+// A node that has given up the log's past can never vouch for it. But a small mesh has nobody to replace it,
+// and needs every answer after a power cut. A blank answer vouches for nothing. After an order to go on it
+// keeps silent, or the next view's majority could rest on a voter that never confirms.
+bool Voter::makes_up_quorum() const {
+    return memory_ == Memory::blank && common_.log.has_given_up_past() &&
+           common_.view_change.is_view_frozen() && !common_.view_change.go_on();
+}
+
+void Voter::keep_watch(Timers& timers, Stamp mesh_time) {
+    if (frozen_ || !common_.view().sources.empty()) {
+        return;
+    }
+    Timeline& timeline = common_.timeline;
+    const Tally holding = timeline.watermarks().holding;
+    if (timers.reached(next_beat_) || common_.pulse_asked > holding.through) {
+        next_beat_ = timers.now() + beat_gap;
+        timers.wake_at(next_beat_);
+        timeline.hear_tally({std::max(mesh_time, common_.pulse_asked), holding.messages});
+    }
+    roll_call_.step(timers, voter_index_ * turn_time, silence_.long_unheard(timers));
+}
+
+// Where many voters are lost, a single one that freezes leaves no majority for a plan to become stable by.
+// The last losses cannot be counted, since they show only against a commit point that moves. It also stands
+// while the transport holds watermarks back, which is no reason to force the view's end.
+bool Voter::is_blocked(Timers& timers) {
+    const Watermarks& watermarks = common_.timeline.watermarks();
+    const bool stands = std::exchange(committed_messages_, watermarks.commit_point.messages) ==
+                        watermarks.commit_point.messages;
+    const bool waits = watermarks.holding.messages > watermarks.commit_point.messages;
+    return blocked_.lasted(timers, !common_.view_change.promises().empty() && stands && waits,
+                           lag_.delay() + lag_.crossing());
+}
+
+bool Voter::should_freeze(Timers& timers, SourceSet overdue) {
+    const View& view = common_.view();
+    const ViewChangeState& view_change = common_.view_change;
+
+    Duration wait = common_.timeline.first_plan() ? plan_under_way : plan_awaited_crossings * lag_.crossing();
+    if (view.sources.empty()) {
+        wait = gather_time;
+    }
+    return overdue != 0 || view_change.is_view_frozen() || is_blocked(timers) ||
+           (change_due_.lasted(timers, is_change_due(view_change), wait) && roll_call_.is_over()) ||
+           source_index_contested_.lasted(timers, contested_source_indexes(view_change) != 0,
+                                          contest_crossings * lag_.crossing());
+}
+
+// Under an order with a stand-in, no voter's answer counts. If the stand-in cannot finish, nobody else could
+// withdraw that order. One that returns waits for testimony first, and so hears that it is void.
+bool Voter::is_replaced(Timers& timers) {
+    ViewChangeState& view_change = common_.view_change;
+    const bool is_replaced = view_change.voter_index_of(common_.self.node) != voter_index_;
+    const std::pair heard{view_change.go_on_serial(), view_change.times_heard(0)};
+    if (std::exchange(stand_in_heard_, heard) != heard) {
+        stand_in_silent_.reset();
+    }
+    const bool is_seated = common_.view().voter_index_of(common_.self.node).has_value();
+    if (stand_in_silent_.lasted(timers, is_replaced && is_seated, life_sign_awaited)) {
+        view_change.post_objection(common_.self.node);
+    }
+    if (is_replaced) {
+        frozen_ = true;
+        promise_said_ = acceptance_said_ = {};  // what it said just now was not heard
+    }
+    return is_replaced;
+}
+
+void Voter::show_life(Timers& timers) {
+    if (last_said_ && timers.reached(*last_said_ + life_sign_gap)) {
+        last_said_ = timers.now();
+        common_.view_change.post_life_sign(common_.self.node);
+    }
+}
+
+void Voter::answer_call() {
+    ViewChangeState& view_change = common_.view_change;
+    const VoterSet silent = silent_voter_indexes(view_change);
+    const bool is_called = (silent & bit(voter_index_)) != 0;
+    if (frozen_ || view_change.promises().contains(voter_index_)) {
+        return;
+    }
+    if (is_called && !common_.has_twin) {
+        view_change.post(common_.self.node, Offer{view_change.call().number, common_.self.boot});
+    } else if (!is_called && common_.has_twin) {
+        view_change.post(
+            Call{view_change.call().number + 1, silent | bit(voter_index_)});  // so that it is replaced
+    }
+}
+
+void Voter::confirm() {
+    const Tally holding = common_.timeline.watermarks().holding;
+    if (holding.through > common_.timeline.watermarks().held[voter_index_]) {
+        save(Answer::held, holding);
+    }
+}
+
+void Voter::promise(Timers& timers) {
+    const Ballot ballot = rounds_.choose_ballot(timers, vote_.promised);
+    if (ballot > promise_said_) {
+        vote_.promised = ballot;
+        save(Answer::promise, common_.timeline.watermarks().commit_point);
+    } else {
+        rounds_.lead(timers, ballot);
+        accept();  // the evidence may have just become complete
+    }
+}
+
+void Voter::accept() {
+    const std::optional<Proposal>& proposal = common_.view_change.proposal();
+    if (!proposal || proposal->ballot < vote_.promised || proposal->ballot <= acceptance_said_) {
+        return;
+    }
+    // It holds the cut first, so that a decided cut can always be filled from a majority's disks.
+    const Decision& decision = proposal->decision;
+    if (common_.timeline.can_fill(decision) && !common_.timeline.has_ordered_past(decision) &&
+        rounds_.may_accept(proposal->ballot)) {
+        frozen_ = true;
+        vote_.promised = proposal->ballot;
+        vote_.accepted = proposal;
+        common_.timeline.save_pool_for(decision);
+        // A cut that voids earlier messages is no tally of this view.
+        save(Answer::acceptance, decision.ends.empty() ? cut_of(common_.view(), decision) : vote_.held);
+    }
+}
+
+void Voter::save(Answer answer, Tally held) {
+    require(vote_.promised >= promise_said_, "a promise never goes back");
+    require(answer != Answer::held || vote_.promised.round == 0,
+            "a voter that has promised confirms no more");
+    if (held.through >= vote_.held.through) {
+        require(held.messages >= vote_.held.messages, "what a voter holds never goes back");
+        vote_.held = held;
+    }
+    common_.timeline.save_pool_through(vote_.held.through);
+    unsaid_ = Unsaid{answer, common_.records.save_vote(vote_)};
+}
+
+void Voter::say(Answer answer) {
+    const NodeId self = common_.self.node;
+    switch (answer) {
+        case Answer::held:
+            common_.timeline.hear_held(voter_index_, vote_.held.through);
+            break;
+        case Answer::promise:
+            promise_said_ = vote_.promised;
+            common_.view_change.post(self, Promise{vote_.promised, memory_, common_.self.boot, vote_.held,
+                                                   vote_.accepted, lag_.laggards()});
+            break;
+        case Answer::acceptance:
+            // An acceptance is a promise too, and a notice that said so would be wasted.
+            acceptance_said_ = promise_said_ = vote_.promised;
+            common_.view_change.post(self, Acceptance{vote_.promised, memory_});
+            break;
+    }
+}
+
+}  // namespace emberline::ordering

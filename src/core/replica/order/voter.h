@@ -1,0 +1,68 @@
+#pragma once
+
+#include "core/replica/order/lag_watch.h"
+#include "core/replica/order/roll_call.h"
+#include "core/replica/order/rounds.h"
+#include "core/replica/order/silence.h"
+
+namespace emberline::ordering {
+
+// A node's voter index in one view. It confirms what it holds until it freezes, and then answers ballots.
+// Whatever it says is on its disk first.
+class Voter {
+public:
+    // `vote` is what this node saved in this view before it restarted, if anything.
+    Voter(const Common& common, LagWatch& lag, const Silence& silence, VoterIndex voter_index, Memory memory,
+          Vote vote);
+
+    void step(Timers& timers, Stamp mesh_time);
+    [[nodiscard]] bool has_finished_write() const {
+        return unsaid_ && common_.records.is_durable(unsaid_->write);
+    }
+
+    [[nodiscard]] int rounds_failed() const { return rounds_.failed(); }
+
+private:
+    enum class Answer : std::uint8_t { held, promise, acceptance };
+    struct Unsaid {
+        Answer answer;
+        WriteId write;
+    };
+
+    [[nodiscard]] bool makes_up_quorum() const;
+    [[nodiscard]] bool is_blocked(Timers& timers);
+    [[nodiscard]] bool should_freeze(Timers& timers, SourceSet overdue);
+    void keep_watch(Timers& timers, Stamp mesh_time);
+    [[nodiscard]] bool is_replaced(Timers& timers);
+    void show_life(Timers& timers);
+    void answer_call();
+    void confirm();
+    void promise(Timers& timers);
+    void accept();
+    void save(Answer answer, Tally held);
+    void say(Answer answer);
+
+    const Common& common_;
+    LagWatch& lag_;
+    const Silence& silence_;
+    VoterIndex voter_index_;
+    Memory memory_;
+    Vote vote_;
+    Rounds rounds_;
+    RollCall roll_call_;
+    bool frozen_;
+    std::optional<Unsaid> unsaid_;  // one at a time, so `vote_` is just what the write holds
+    Ballot promise_said_;
+    Ballot acceptance_said_;
+    std::optional<Instant> last_said_;  // of a ballot, or that it lives
+    ConditionTimer restarted_;
+    ConditionTimer stand_in_silent_;
+    std::pair<std::uint64_t, std::uint64_t> stand_in_heard_;  // under which serial, and how often
+    Instant next_beat_ = Instant::min();
+    ConditionTimer change_due_;
+    ConditionTimer source_index_contested_;
+    ConditionTimer blocked_;
+    std::uint64_t committed_messages_ = 0;  // at the last step
+};
+
+}  // namespace emberline::ordering

@@ -1,0 +1,241 @@
+#include "core/service/admin/admin_issuer.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "core/base/require.h"
+#include "core/service/admin/key_wrap.h"
+#include "core/service/proof/crypto.h"
+
+namespace emberline {
+
+namespace {
+
+PublicKey console_key_of(const Authority& authority, NodeId console) {
+    return public_key_of(authority.console_key(console));
+}
+
+// So a run that is interrupted and repeated signs the same pages, and an old register can work it out.
+MeshKey key_made_by(const Authority& authority, ByteView signed_order) {
+    return derive_key<MeshKey>(authority.secret, "mesh", name_of_admin_record(signed_order));
+}
+
+void note_first_consoles(const Authority& authority, const std::map<NodeId, Role>& roles,
+                         AdminHistory& history) {
+    for (const auto& [node, role] : roles) {
+        if (history.orders.empty() && role == Role::console) {
+            history.first_consoles[node] = console_key_of(authority, node);
+        }
+    }
+}
+
+void set_salt(std::map<NodeId, AdminSalt>& salts, NodeId node, std::optional<AdminSalt> salt) {
+    if (salt) {
+        salts[node] = *salt;
+    } else {
+        salts.erase(node);
+    }
+}
+
+void draw_next_keys(Authority& authority, NodeId node, std::optional<AdminSalt> salt) {
+    ++authority.generations[node];
+    set_salt(authority.node_salts, node, salt);
+}
+
+// A long change takes several orders. Each voids before it grants, so all the voiding comes first.
+void sign_unit_orders(std::vector<NodeId> voided, std::vector<NodeId> consoles, AdminSalt salt,
+                      const Authority& authority, AdminHistory& history) {
+    do {
+        UnitRecord order{
+            .number = static_cast<AdminNumber>(history.orders.size() + 1),
+            .previous = history.orders.empty() ? AdminName{} : name_of_admin_record(history.orders.back()),
+            .salt = salt};
+        for (; !voided.empty() && order.voided.size() < order_voided_max; voided.pop_back()) {
+            order.voided.push_back(voided.back());
+        }
+        for (; voided.empty() && !consoles.empty() && order.consoles.size() < order_consoles_max;
+             consoles.pop_back()) {
+            order.consoles[consoles.back()] = console_key_of(authority, consoles.back());
+        }
+        history.orders.push_back(sign_admin_record(authority.signing_key(), order));
+    } while (!voided.empty() || !consoles.empty());
+}
+
+KeyNumber confirmed_key(const AdminHistory& history) {
+    const auto later = history.keys.upper_bound(history.confirmed);
+    return later == history.keys.begin() ? 0 : std::prev(later)->first;
+}
+
+void sign_key_pages(const Authority& authority, const std::map<NodeId, Role>& roles, AdminHistory& history) {
+    const auto number = static_cast<KeyNumber>(history.orders.size());
+    const MeshKey key = key_made_by(authority, history.orders.back());
+    // An id that was revoked earlier gets a wrap for its next bundle, which this copy may not know of.
+    const std::set<NodeId> leaving = voided_after(history, confirmed_key(history));
+    std::vector<KeyPage> pages(1);
+    std::set<NodeId> nodes = history.strangers;
+    std::ranges::copy(std::views::keys(roles), std::inserter(nodes, nodes.end()));
+    for (const NodeId node : nodes) {
+        if (history.revoked.contains(node) && leaving.contains(node)) {
+            continue;
+        }
+        KeyPage& page = pages.back().wraps.size() < page_wraps_max ? pages.back() : pages.emplace_back();
+        page.wraps[node] = wrap_key(authority.node_key(node), number, key);
+    }
+    history.keys[number] = key;
+    history.pages.clear();
+    for (KeyPage& page : pages) {
+        page = {number, name_of_admin_record(history.orders.back()), history.pages.size(), pages.size(),
+                page.wraps};
+        history.pages.push_back(sign_admin_record(authority.signing_key(), page));
+    }
+}
+
+}  // namespace
+
+void order_change(const UnitChange& change, Authority& authority, std::map<NodeId, Role>& roles,
+                  AdminHistory& history) {
+    note_first_consoles(authority, roles, history);
+    std::set<NodeId> voided{change.revoked.begin(), change.revoked.end()};
+    voided.insert(change.replaced.begin(), change.replaced.end());
+    for (const NodeId node : voided) {
+        history.revoked.insert(node);
+        draw_next_keys(authority, node, change.salt);
+    }
+    std::vector<NodeId> consoles;
+    for (const auto& [node, role] : change.added) {
+        roles[node] = role;
+        history.revoked.erase(node);
+        history.strangers.erase(node);
+        if (role == Role::console) {
+            consoles.push_back(node);
+            authority.console_salts[node] = change.salt;
+        }
+    }
+    const bool changes_key = change.new_key || !voided.empty();
+    if (changes_key || !consoles.empty()) {
+        sign_unit_orders({voided.begin(), voided.end()}, consoles, change.salt, authority, history);
+    }
+    if (changes_key) {
+        sign_key_pages(authority, roles, history);
+    }
+}
+
+std::vector<Bytes> open_orders(const AdminHistory& history) {
+    std::vector<Bytes> open(history.orders.begin() + history.confirmed, history.orders.end());
+    open.insert(open.end(), history.pages.begin(), history.pages.end());
+    return open;
+}
+
+KeyNumber newest_key(const AdminHistory& history) {
+    return history.keys.empty() ? 0 : history.keys.rbegin()->first;
+}
+
+void confirm_orders(AdminHistory& history) {
+    history.confirmed = static_cast<AdminNumber>(history.orders.size());
+    history.keys.erase(history.keys.begin(), history.keys.find(newest_key(history)));
+    history.pages.clear();
+}
+
+void recall_key(KeyNumber number, const Authority& authority, AdminHistory& history) {
+    if (number > 0 && number < newest_key(history)) {
+        history.keys.try_emplace(number, key_made_by(authority, history.orders.at(number - 1)));
+    }
+}
+
+std::set<NodeId> voided_after(const AdminHistory& history, AdminNumber count) {
+    std::set<NodeId> nodes;
+    for (std::size_t place = count; place < history.orders.size(); ++place) {
+        const UnitRecord order = read_order_as<UnitRecord>(history.orders[place]).value();
+        nodes.insert(order.voided.begin(), order.voided.end());
+    }
+    return nodes;
+}
+
+void restore_orders(std::vector<Bytes> orders, KeyNumber key_in_use, Authority& authority,
+                    std::map<NodeId, Role>& roles, AdminHistory& history, AdminSalt salt) {
+    note_first_consoles(authority, roles, history);
+    const auto shared =
+        static_cast<AdminNumber>(std::ranges::mismatch(orders, history.orders).in1 - orders.begin());
+    const std::set<NodeId> untaken = voided_after(history, shared);
+    AdminHistory restored{.first_consoles = history.first_consoles,
+                          .confirmed = static_cast<AdminNumber>(orders.size()),
+                          .strangers = history.strangers};
+    Authority current{.secret = authority.secret, .policy = authority.policy};
+    std::map<NodeId, PublicKey> named = history.first_consoles;
+    bool owes_a_key = newest_key(history) > std::min(shared, key_in_use);
+    for (Bytes& bytes : orders) {
+        const std::optional<UnitRecord> order = read_order_as<UnitRecord>(bytes);
+        if (!order || !is_order_of(authority.public_key(), bytes) ||
+            order->previous !=
+                (restored.orders.empty() ? AdminName{} : name_of_admin_record(restored.orders.back()))) {
+            throw InputError("those are not the orders of this register's authority");
+        }
+        for (const NodeId node : order->voided) {
+            draw_next_keys(current, node, order->salt);
+            owes_a_key = owes_a_key || order->number > key_in_use;
+            restored.revoked.insert(node);
+            roles.try_emplace(node, Role::relay);
+        }
+        for (const auto& [console, key] : order->consoles) {
+            restored.revoked.erase(console);
+            named[console] = key;
+            set_salt(current.console_salts, console, order->salt);
+            // No order shows that a console was made a relay, but this copy may know it.
+            if (order->number > shared || untaken.contains(console)) {
+                roles[console] = Role::console;
+            }
+        }
+        if (order->number == key_in_use) {
+            restored.keys[key_in_use] = key_made_by(authority, bytes);
+        }
+        restored.orders.push_back(std::move(bytes));
+    }
+    // This copy may know that a revoked id has had a new bundle.
+    const std::set<NodeId> voided_since = voided_after(restored, shared);
+    std::erase_if(restored.revoked, [&](NodeId node) {
+        return !voided_since.contains(node) && !history.revoked.contains(node);
+    });
+    // A console that only this copy has named is none, until it is provisioned again.
+    std::erase_if(roles, [&](const auto& unit) {
+        return unit.second == Role::console && !untaken.contains(unit.first) &&
+               !voided_since.contains(unit.first) && !named.contains(unit.first);
+    });
+    std::erase_if(restored.strangers, [&](NodeId node) { return roles.contains(node); });
+    authority = std::move(current);
+    history = std::move(restored);
+    order_change({.revoked = {untaken.begin(), untaken.end()}, .new_key = owes_a_key, .salt = salt},
+                 authority, roles, history);
+}
+
+void apply_history(const AdminHistory& history, NodeConfig& config) {
+    if (history.orders.empty()) {
+        return;
+    }
+    config.credentials.value().consoles = history.first_consoles;
+    config.orders = {.count = static_cast<AdminNumber>(history.orders.size())};
+    for (const Bytes& bytes : history.orders) {
+        if (const UnitRecord order = read_order_as<UnitRecord>(bytes).value();
+            std::ranges::count(order.voided, config.id) > 0) {
+            config.orders.own_since = order.number;
+        }
+    }
+    for (const auto& [number, key] : history.keys) {
+        if (number <= history.confirmed) {
+            config.key = key;
+            config.orders.key_number = number;
+        } else {
+            config.orders.later_keys[number] = key;
+        }
+    }
+    const AdminNumber last = config.role == Role::console ? config.orders.count : config.orders.own_since;
+    config.orders.open.assign(history.orders.begin() + std::min(history.confirmed, last),
+                              history.orders.begin() + last);
+    // While an older mesh gets its authority, its units cannot follow a change of key. Only the operator
+    // knows when all can, so the first change is left to `revoke`.
+    const bool may_change_key = !config.credentials.value().policy.added_later || confirmed_key(history) > 0;
+    if (config.role == Role::console && may_change_key) {
+        config.orders.open = open_orders(history);
+    }
+}
+
+}  // namespace emberline

@@ -1,0 +1,55 @@
+// The authority's side of revocation. It runs where the register is, and never on a unit.
+#pragma once
+
+#include <set>
+
+#include "core/port/config.h"
+#include "core/service/admin/admin_record.h"
+#include "core/service/proof/authority.h"
+
+namespace emberline {
+
+// What the authority has ordered so far.
+struct AdminHistory {
+    std::map<NodeId, PublicKey> first_consoles;  // before any order; every bundle starts from these
+    std::vector<Bytes> orders;                   // signed, by number
+    AdminNumber confirmed = 0;                   // so many are known to have taken effect
+    MeshKeys keys;                               // made by orders: the last confirmed one, and any later
+    std::vector<Bytes> pages;                    // of the newest key, until it is confirmed
+    std::set<NodeId> revoked;                    // and not given a new bundle since
+    std::set<NodeId> strangers;  // the mesh has them and the register had not, and they get every key too
+    bool operator==(const AdminHistory&) const = default;
+};
+
+struct UnitChange {
+    std::vector<NodeId> revoked;   // their bundles are void
+    std::vector<NodeId> replaced;  // likewise, and they get new ones
+    std::map<NodeId, Role> added;  // also replaced or once revoked ids, in the role that they will have
+    bool new_key = false;          // even if it voids nothing
+    AdminSalt salt = 0;            // fresh for each change
+};
+
+// Signs the orders that bring a change about, and applies it to the authority, the roles and the history.
+// If it voids any bundle they come with a new key. Adding relays needs no order. An id that is revoked
+// already is voided again, since another copy of the register may have given it a new bundle.
+void order_change(const UnitChange& change, Authority& authority, std::map<NodeId, Role>& roles,
+                  AdminHistory& history);
+// The orders and pages that are not confirmed, in the order in which to send them.
+[[nodiscard]] std::vector<Bytes> open_orders(const AdminHistory& history);
+// 0 if no order has made one.
+[[nodiscard]] KeyNumber newest_key(const AdminHistory& history);
+// The mesh has been seen with all the orders, and on the newest key.
+void confirm_orders(AdminHistory& history);
+// Works out again a key that was dropped when a later one was confirmed.
+void recall_key(KeyNumber number, const Authority& authority, AdminHistory& history);
+// Brings an old copy of the register up to the mesh's orders. What it had voided in orders that the mesh
+// never took is revoked anew under `salt`, and so is a change of key that was left unfinished signed anew.
+// Relays that were added or given new bundles since show in no order. Throws InputError for another's orders.
+void restore_orders(std::vector<Bytes> orders, KeyNumber key_in_use, Authority& authority,
+                    std::map<NodeId, Role>& roles, AdminHistory& history, AdminSalt salt = 0);
+// By the orders after the first `count`.
+[[nodiscard]] std::set<NodeId> voided_after(const AdminHistory& history, AdminNumber count);
+// Brings a new bundle, which has the mesh's first key and its credentials, up to the history.
+void apply_history(const AdminHistory& history, NodeConfig& config);
+
+}  // namespace emberline

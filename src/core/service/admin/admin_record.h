@@ -1,0 +1,82 @@
+// What the authority signs. All but one travel as the payload of an ordinary command, which any console may
+// send.
+#pragma once
+
+#include <variant>
+
+#include "core/port/credentials.h"
+#include "core/port/mesh_keys.h"
+
+namespace emberline {
+
+using AdminName = std::array<std::uint8_t, 16>;  // a hash of a signed order; all zeros before the first
+
+// As many as fit a command's payload.
+inline constexpr std::size_t order_voided_max = 200;
+inline constexpr std::size_t order_consoles_max = 12;
+inline constexpr std::size_t page_wraps_max = 35;
+inline constexpr std::size_t key_pages_max = 65535 / page_wraps_max + 1;
+
+// A change to who belongs to the mesh. It counts only if it follows the last one that did.
+struct UnitRecord {
+    AdminNumber number = 0;
+    AdminName previous{};
+    std::vector<NodeId> voided;            // the bundles that these have had so far count no more
+    std::map<NodeId, PublicKey> consoles;  // and then these count
+    std::optional<AdminSalt> salt;         // none in an order from before release 2.0.0
+    bool operator==(const UnitRecord&) const = default;
+};
+
+// Part of the key that an order brings, wrapped for each node that remains.
+struct KeyPage {
+    KeyNumber number = 0;
+    AdminName order{};
+    std::size_t page = 0;  // from 0
+    std::size_t pages = 1;
+    std::map<NodeId, KeyWrap> wraps;
+    bool operator==(const KeyPage&) const = default;
+};
+
+// The last resort of a view that has lost its quorum: all its voters but these now make one. It travels as a
+// notice, since the log stands still.
+struct GoOnRecord {
+    ViewNumber view = 0;
+    std::uint32_t view_name = 0;
+    std::uint64_t serial = 0;  // of two for one view, the greater counts
+    std::vector<NodeId> gone;
+    NodeId stand_in{};  // votes alone, if all are gone
+    bool operator==(const GoOnRecord&) const = default;
+};
+inline constexpr std::uint64_t go_on_serial_max = std::uint64_t{1} << 48U;
+
+using AdminRecord = std::variant<UnitRecord, KeyPage, GoOnRecord>;
+
+// Whether a payload starts as orders do. If so, it is for no application, whoever signed it.
+[[nodiscard]] bool has_admin_mark(ByteView payload);
+// Whether the mark is anywhere near the start of a command's body. Far cheaper than opening that.
+[[nodiscard]] bool may_hold_admin_record(ByteView body);
+[[nodiscard]] AdminName name_of_admin_record(ByteView signed_order);
+
+[[nodiscard]] Bytes sign_admin_record(const SigningKey& authority, const AdminRecord& order);
+// Nothing if it is malformed. This does not check the signature, which costs far more.
+[[nodiscard]] std::optional<AdminRecord> read_order(ByteView signed_order);
+[[nodiscard]] bool is_order_of(const PublicKey& authority, ByteView signed_order);
+
+// A console's list of the retry keys that it has cancelled is for no application either.
+[[nodiscard]] Bytes mark_key_list(ByteView list);
+// Empty if the payload is none.
+[[nodiscard]] ByteView key_list_in(ByteView payload);
+
+// What a console sends first in a mesh that got its authority later: the consoles that the authority began
+// with. It has an order's mark, so it is for no application, but only that console's own proof.
+[[nodiscard]] Bytes write_introduction(const std::vector<NodeId>& consoles);
+[[nodiscard]] std::optional<std::vector<NodeId>> read_introduction(ByteView payload);
+
+template <typename Kind>
+[[nodiscard]] std::optional<Kind> read_order_as(ByteView signed_order) {
+    std::optional<AdminRecord> order = read_order(signed_order);
+    Kind* const of_kind = order ? std::get_if<Kind>(&*order) : nullptr;
+    return of_kind != nullptr ? std::optional{std::move(*of_kind)} : std::nullopt;
+}
+
+}  // namespace emberline

@@ -1,0 +1,90 @@
+#include "core/service/admin/courier.h"
+
+#include <ranges>
+
+namespace emberline {
+
+namespace {
+
+// Having an expiry, it is not sent by a later boot, which may know it to be spent.
+constexpr Duration order_expiry = std::chrono::hours{1};
+
+}  // namespace
+
+void Courier::add(std::span<const Bytes> signed_orders) {
+    for (const Bytes& bytes : signed_orders) {
+        const std::optional<AdminRecord> order = read_order(bytes);
+        if (order && !std::holds_alternative<GoOnRecord>(*order) &&
+            std::ranges::count(parcels_, bytes, &Parcel::bytes) == 0) {
+            parcels_.push_back({bytes, *order});
+        }
+    }
+}
+
+bool Courier::is_spent(const Parcel& parcel) const {
+    if (const auto* const order = std::get_if<UnitRecord>(&parcel.order)) {
+        return order->number <=
+               chain_.count();  // its key alone may have come from a history that was given up
+    }
+    const auto& page = std::get<KeyPage>(parcel.order);
+    return page.number <= keys_.number() || !keys_.lacks(page) ||
+           (page.number <= chain_.count() && chain_.name_of(page.number) != page.order);
+}
+
+std::optional<CommandState> Courier::state_of(const Parcel& parcel) const {
+    const std::optional<CommandReport> report =
+        parcel.ticket ? console_.report(*parcel.ticket) : std::nullopt;
+    return report ? std::optional{report->progress.state} : std::nullopt;
+}
+
+// As when the one before it was in doubt, and had to be sent again.
+bool Courier::came_too_early(const Parcel& parcel) const {
+    const auto* const order = std::get_if<UnitRecord>(&parcel.order);
+    if (order == nullptr || !parcel.ticket || chain_.count() == 0 || order->number != chain_.count() + 1) {
+        return false;
+    }
+    const std::optional<CommandReport> report = console_.report(*parcel.ticket);
+    return report && report->progress.index && *report->progress.index < chain_.links().back().index;
+}
+
+void Courier::send(Instant now, Parcel& parcel, bool urgent) {
+    const SubmitResult result = console_.submit(now,
+                                                {.payload = parcel.bytes,
+                                                 .expiry = order_expiry,
+                                                 .urgent = urgent,
+                                                 .demands_proof = &parcel == &introduction_},
+                                                std::nullopt);
+    parcel.ticket = result.refusal ? std::nullopt : std::optional{result.command.ticket};
+}
+
+void Courier::introduce(Instant now, const Credentials& credentials) {
+    if (state_of(introduction_).value_or(CommandState::expired) > CommandState::accepted) {
+        const auto consoles = std::views::keys(credentials.consoles);
+        introduction_.bytes = write_introduction({consoles.begin(), consoles.end()});
+        send(now, introduction_, true);
+    }
+}
+
+void Courier::step(Instant now, bool locked_out) {
+    std::erase_if(parcels_, [&](const Parcel& parcel) { return is_spent(parcel); });
+    for (Parcel& parcel : parcels_) {
+        const auto* const order = std::get_if<UnitRecord>(&parcel.order);
+        if (order == nullptr && std::get<KeyPage>(parcel.order).number > chain_.count()) {
+            continue;
+        }
+        if (state_of(parcel).value_or(CommandState::expired) > CommandState::accepted ||
+            came_too_early(parcel)) {
+            // A new console's own commands count only after the order that names it.
+            send(now, parcel, order != nullptr);
+        }
+        if (order != nullptr && locked_out) {
+            chain_.hand_on(*order, parcel.bytes);
+        }
+        // Admission sets the pace, and a command waits behind one page at most.
+        if (order == nullptr && state_of(parcel) < CommandState::pending) {
+            return;
+        }
+    }
+}
+
+}  // namespace emberline

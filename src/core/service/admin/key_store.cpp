@@ -1,0 +1,214 @@
+#include "core/service/admin/key_store.h"
+
+#include <fmt/core.h>
+
+#include "core/base/bits.h"
+#include "core/disk/records.h"
+#include "core/replica/order/watermarks.h"
+#include "core/service/admin/key_wrap.h"
+
+namespace emberline {
+
+using namespace std::chrono_literals;
+
+namespace {
+
+// By then a node whose key is right has mostly seen its order work, so a needless go-on does not move it.
+constexpr Duration other_history_borne = 30s;
+constexpr Duration other_history_remembered = 3min;
+// The call may have been a replay, and its neighbours' key the only one there is.
+constexpr Duration history_sought_for = 1min;
+
+constexpr const char* key_record = "authority/key";
+constexpr std::string_view page_prefix = "authority/page/";
+
+std::string record_of(KeyNumber number, std::size_t page) {
+    return fmt::format("{}{}/{}", page_prefix, number, page);
+}
+
+NoticeKey notice_key_of(std::size_t page) {
+    return {.topic = Topic::key_page, .detail = page};
+}
+
+}  // namespace
+
+KeyStore::KeyStore(const NodeConfig& config, const Records& records, WriteQueue& writes,
+                   GossipStore& gossip_store)
+    : KeyFeed(config), config_(config), writes_(writes), gossip_store_(gossip_store) {
+    if (!config.credentials) {
+        return;
+    }
+    load_key(records);
+    for (const auto& [key, bytes] : records_under(records, page_prefix)) {
+        const std::optional<KeyPage> page = read_order_as<KeyPage>(bytes);
+        if (!page || !keep(*page, bytes)) {
+            writes_.erase(key);
+        }
+    }
+}
+
+// It is saved wrapped, so a data folder without its bundle gives no key away.
+void KeyStore::load_key(const Records& records) {
+    if (const auto record = records.find(key_record); record != records.end()) {
+        BitReader in{record->second};
+        const auto saved = static_cast<KeyNumber>(in.number_up_to(~KeyNumber{0}));
+        KeyWrap wrap{};
+        std::ranges::copy(in.raw(wrap.size()), wrap.begin());
+        if (unwrap(saved, wrap)) {
+            forget_before(saved);
+        }
+    }
+}
+
+bool KeyStore::unwrap(KeyNumber later, const KeyWrap& wrap) {
+    if (later <= number() || !config_.credentials) {
+        return false;
+    }
+    const std::optional<MeshKey> key = unwrap_key(config_.credentials->own, later, wrap);
+    if (key) {
+        add_key(later, *key);
+    }
+    return key.has_value();
+}
+
+bool KeyStore::lacks(const KeyPage& page) const {
+    const auto held = pages_.find(page.number);
+    return page.number >= number() &&
+           (held == pages_.end() || !held->second.signed_pages.contains(page.page));
+}
+
+bool KeyStore::keep(const KeyPage& page, ByteView signed_page) {
+    if (!lacks(page) || !is_order_of(config_.credentials.value().authority, signed_page)) {
+        return false;
+    }
+    Pages& held = pages_[page.number];
+    const Bytes& kept = held.signed_pages[page.page] = {signed_page.begin(), signed_page.end()};
+    held.wraps.insert(page.wraps.begin(), page.wraps.end());
+    if (page.number == number()) {
+        gossip_store_.post({notice_key_of(page.page), page.number, kept});
+    } else if (held.signed_pages.size() == page.pages) {
+        // No sooner, or part of the mesh could move to a key for which the rest never get their wraps.
+        next_ = std::max(next_.value_or(0), page.number);
+        if (const auto own = held.wraps.find(config_.id); own != held.wraps.end()) {
+            unwrap(page.number, own->second);
+        }
+    }
+    news_ = true;
+    return true;
+}
+
+void KeyStore::add_page(const KeyPage& page, ByteView signed_page) {
+    // Its log may still be filling with what was given up.
+    const bool is_leaving = sought_ && is_left_behind(view_, sought_->view) && page.number > number();
+    if (!(is_leaving && is_provisional_) && keep(page, signed_page)) {
+        writes_.put(record_of(page.number, page.page), {signed_page.begin(), signed_page.end()});
+    }
+}
+
+void KeyStore::hear(const Notice& notice) {
+    const std::optional<KeyPage> page = read_order_as<KeyPage>(notice.body);
+    if (config_.credentials && page && page->number == number() && notice.version == number() &&
+        notice.key == notice_key_of(page->page)) {
+        add_page(*page, notice.body);
+    }
+}
+
+void KeyStore::switch_to_next() {
+    if (next_ && keys().contains(*next_)) {
+        switch_to(*next_);
+    }
+}
+
+void KeyStore::hear_key(Instant /*now*/, KeyNumber later) {
+    switch_to(later);
+}
+
+void KeyStore::hear_wrap(Instant /*now*/, KeyNumber later, const KeyWrap& wrap) {
+    if (unwrap(later, wrap)) {
+        switch_to(later);
+    }
+}
+
+KeyNumber KeyStore::saved_number() const {
+    return writes_.is_durable(key_write_) ? number() : saved_before_;
+}
+
+void KeyStore::switch_to(KeyNumber later) {
+    saved_before_ = saved_number();
+    forget_before(later);
+    BitWriter record;
+    record.number(later);
+    record.raw(wrap_key(config_.credentials.value().own, later, keys().at(later)));
+    key_write_ = writes_.put(key_record, std::move(record).take());
+
+    drop_pages_before(later);
+    for (const auto& [page, bytes] : pages_[later].signed_pages) {
+        gossip_store_.post({notice_key_of(page), later, bytes});
+    }
+    next_ = next_ > later ? next_ : std::nullopt;
+    heard_of_later_key_.reset();
+    other_history_.reset();
+    news_ = true;
+}
+
+void KeyStore::drop_pages_before(KeyNumber limit) {
+    for (; !pages_.empty() && pages_.begin()->first < limit; pages_.erase(pages_.begin())) {
+        for (const auto& [page, bytes] : pages_.begin()->second.signed_pages) {
+            writes_.erase(record_of(pages_.begin()->first, page));
+            gossip_store_.retire(notice_key_of(page));
+        }
+    }
+}
+
+void KeyStore::follow_view(ViewNumber view, bool is_provisional) {
+    if (are_of_two_histories(std::exchange(view_, view), view)) {
+        other_history_.reset();
+    }
+    is_provisional_ = is_provisional;
+}
+
+bool KeyStore::doubts_keys_of(Instant now, ViewNumber view) const {
+    return is_left_behind(view, view_) ||
+           (sought_ && now < sought_->until && is_left_behind(view, sought_->view));
+}
+
+void KeyStore::hear_call(Instant now, const HistoryCall& call) {
+    call_ = call;
+    const bool is_later = is_left_behind(view_, call.view);
+    // The earlier history is given the later one's key, if that has the greater number.
+    if (is_later ? call.key > number() : call.key < number()) {
+        return;
+    }
+    const bool goes_on = other_history_ && now < other_history_->last + other_history_remembered;
+    other_history_ = {goes_on ? other_history_->first : now, now};
+    if (is_later && is_provisional_ && number() > config_.orders.key_number && hears_other_history(now)) {
+        sought_ = {call.view, now + history_sought_for};
+        go_back();
+    }
+}
+
+bool KeyStore::hears_other_history(Instant now) const {
+    return other_history_ && other_history_->last - other_history_->first >= other_history_borne &&
+           now < other_history_->last + other_history_remembered;
+}
+
+// That leaves it as it was when it started empty.
+void KeyStore::go_back() {
+    take_keys_of(config_);
+    saved_before_ = number();
+    writes_.erase(key_record);
+    drop_pages_before(~KeyNumber{0});
+    next_.reset();
+    other_history_.reset();
+    news_ = true;
+}
+
+std::optional<KeyWrap> KeyStore::wrap_for(NodeId node) const {
+    const auto held = pages_.find(number());
+    if (held == pages_.end() || !held->second.wraps.contains(node)) {
+        return std::nullopt;
+    }
+    return held->second.wraps.at(node);
+}
+
+}  // namespace emberline

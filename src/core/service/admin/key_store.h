@@ -1,0 +1,82 @@
+#pragma once
+
+#include "core/link/key_feed.h"
+#include "core/service/admin/admin_chain.h"
+
+namespace emberline {
+
+// The key that a node uses, and every node's wrap of it. The wraps come in the log, and are held as notices
+// once their key is in use, for the nodes that missed them. A key belongs to a history: a node takes none
+// from one that its own has given up, and goes back only while it has no history yet.
+class KeyStore final : public KeyFeed {
+public:
+    KeyStore(const NodeConfig& config, const Records& records, WriteQueue& writes, GossipStore& gossip_store);
+
+    // Takes a page from the log, if its order is in force.
+    void add_page(const KeyPage& page, ByteView signed_page);
+    void hear(const Notice& notice);
+    void follow_view(ViewNumber view, bool is_provisional);
+    void set_knows_of_split(bool knows) { knows_of_split_ = knows; }
+    [[nodiscard]] std::optional<HistoryCall> take_call() { return std::exchange(call_, std::nullopt); }
+    [[nodiscard]] bool lacks(const KeyPage& page) const;
+    // The newest later key of which all pages are here.
+    [[nodiscard]] std::optional<KeyNumber> next() const { return next_; }
+    // Does nothing at a node that was given no wrap.
+    void switch_to_next();
+    // The key that a restart would bring back. A later one is used at once, since a node that cannot write
+    // still forwards, but only this one may be told.
+    [[nodiscard]] KeyNumber saved_number() const;
+    // Neighbours have for some time been of another history, under a key that no answer will bring.
+    [[nodiscard]] bool hears_other_history(Instant now) const;
+    [[nodiscard]] std::optional<Instant> heard_of_later_key() const { return heard_of_later_key_; }
+    [[nodiscard]] bool take_news() { return std::exchange(news_, false); }
+    [[nodiscard]] bool has_news() const { return news_; }
+
+    void hear_key(Instant now, KeyNumber later) override;
+    void hear_of_later_key(Instant now) override { heard_of_later_key_ = now; }
+    void hear_wrap(Instant now, KeyNumber later, const KeyWrap& wrap) override;
+    [[nodiscard]] bool doubts_keys_of(Instant now, ViewNumber view) const override;
+    void hear_call(Instant now, const HistoryCall& call) override;
+    [[nodiscard]] bool knows_of_split() const override { return knows_of_split_; }
+    [[nodiscard]] std::optional<KeyWrap> wrap_for(NodeId node) const override;
+
+private:
+    struct Pages {
+        std::map<std::size_t, Bytes> signed_pages;
+        std::map<NodeId, KeyWrap> wraps;
+    };
+
+    struct Spell {
+        Instant first;
+        Instant last;
+    };
+    struct Sought {
+        ViewNumber view = 0;
+        Instant until;
+    };
+
+    void load_key(const Records& records);
+    [[nodiscard]] bool keep(const KeyPage& page, ByteView signed_page);
+    bool unwrap(KeyNumber later, const KeyWrap& wrap);
+    void switch_to(KeyNumber later);
+    void go_back();
+    void drop_pages_before(KeyNumber limit);
+
+    const NodeConfig& config_;
+    WriteQueue& writes_;
+    GossipStore& gossip_store_;
+    std::map<KeyNumber, Pages> pages_;  // of the key in use, and later ones
+    std::optional<KeyNumber> next_;
+    ViewNumber view_ = 0;
+    bool is_provisional_ = false;
+    bool knows_of_split_ = false;
+    std::optional<HistoryCall> call_;
+    std::optional<Spell> other_history_;
+    std::optional<Sought> sought_;  // the history for which it went back, on the word of a call
+    WriteId key_write_ = 0;
+    KeyNumber saved_before_ = 0;  // until that write is durable
+    std::optional<Instant> heard_of_later_key_;
+    bool news_ = false;
+};
+
+}  // namespace emberline

@@ -1,0 +1,70 @@
+// One node's part in the authority's orders: docs/maintainers/revocation.md.
+#pragma once
+
+#include "core/replica/log/stored_entry.h"
+#include "core/replica/order/order.h"
+#include "core/service/admin/courier.h"
+#include "core/service/admin/revocation_status.h"
+#include "core/service/proof/proofs_seen.h"
+
+namespace emberline {
+
+class Revocation {
+public:
+    // The references outlive it. `console` is null at a relay.
+    Revocation(const NodeConfig& config, const Records& records, WriteQueue& writes,
+               GossipStore& gossip_store, Console* console);
+
+    // Takes each entry as it is appended, and again as it joins the log's gapless prefix.
+    void on_entry(LogIndex index, const StoredEntry& entry, bool is_in_prefix);
+    void hear_notice(const Notice& notice);
+    // What the log has shown so far. With any proof the mesh has an authority, whatever the bundle says.
+    void note_proofs(const ProofsSeen& seen);
+    // This node has caught up on a whole log that has none.
+    void note_no_proofs();
+    // Why this node does not take them, in words; nothing if it does.
+    [[nodiscard]] std::optional<std::string> carry(Instant now, std::span<const Bytes> signed_orders,
+                                                   Order& ordering);
+
+    [[nodiscard]] bool has_news() const {
+        return chain_.has_news() || keys_.has_news() || (lacks_keys_ && !is_disowned_);
+    }
+    // Call this after every change above the transport.
+    void step(Instant now, Order& order);
+    [[nodiscard]] std::optional<Instant> next_deadline() const { return deadline_; }
+
+    [[nodiscard]] const AdminChain& chain() const { return chain_; }
+    [[nodiscard]] AdminChain& chain() { return chain_; }
+    [[nodiscard]] KeyFeed& keys() { return keys_; }
+    [[nodiscard]] bool is_revoked() const { return is_revoked_; }
+    [[nodiscard]] bool is_disowned() const { return is_disowned_; }
+    // What is_revoked() will say after the next step.
+    [[nodiscard]] bool is_void() const;
+    [[nodiscard]] RevocationStatus status(Instant now) const;
+
+private:
+    void follow_news(Instant now, Order& order);
+    [[nodiscard]] bool is_named_by_no_order() const;
+    [[nodiscard]] bool have_all_left(const Order& order) const;
+    void step_key_change(Instant now, Order& order);
+
+    const NodeConfig& config_;
+    WriteQueue& writes_;
+    AdminChain chain_;
+    KeyStore keys_;
+    std::optional<Courier> courier_;
+    std::set<NodeId> leaving_;  // voided by the orders that the next key follows
+    Barred barred_;
+    std::optional<Instant> next_key_since_;
+    std::optional<Instant> deadline_;
+    std::optional<ViewNumber> pulsed_view_;
+    Instant revoked_since_;  // as far as this boot knows
+    bool is_revoked_ = false;
+    bool is_disowned_ = false;
+    bool may_postdate_authority_;       // a register with no authority added this console, who knows when
+    bool lacks_keys_ = false;           // and the mesh had one when it came
+    bool owes_proof_ = false;           // until it has given one, any unit can pass for this console
+    bool is_barred_by_others_ = false;  // it replaces a unit whose id they keep out
+};
+
+}  // namespace emberline

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "core/service/admin/admin_record.h"
+#include "core/service/admin/key_wrap.h"
+
+namespace emberline {
+
+struct RevocationStatus {
+    AdminNumber orders = 0;  // in force
+    AdminName last_order{};
+    KeyNumber key = 0;  // in use
+    KeyName key_name{};
+    std::optional<KeyNumber> next_key;  // it has all its wraps, and waits for the revoked to leave the view
+    bool is_revoked = false;            // this node's own bundle
+    bool is_disowned = false;           // and that is because it came from an old copy of the register
+    Duration revoked_for{};
+    bool is_left_behind = false;       // it has lately heard of a later key, and has been given none
+    bool hears_other_history = false;  // under a key that it will not be given
+    bool is_carrying = false;          // orders to the log
+};
+
+}  // namespace emberline

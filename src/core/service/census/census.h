@@ -1,0 +1,95 @@
+#pragma once
+
+#include <set>
+
+#include "core/service/census/census_round.h"
+#include "core/service/census/census_table.h"
+#include "core/transport/transport.h"
+
+namespace emberline {
+
+// Finds out which units answer, and what has changed at each. A console calls one only while somebody looks,
+// so a mesh that nobody watches pays nothing. docs/maintainers/health.md has the rules.
+class Census final : public HelloFeed {
+public:
+    struct Host {
+        const NodeConfig& config;
+        GossipStore& gossip;
+        std::function<UnitReport()> own_report;
+        std::function<TransportStatus(Instant)> radio;
+        std::function<std::vector<NodeId>(Instant)> necks = [](Instant) { return std::vector<NodeId>{}; };
+    };
+
+    // The references outlive it.
+    Census(Host host, Seed seed) : host_(std::move(host)), random_(seed) {}
+
+    // Calls a census as soon as the air is free of others, unless the last one is recent.
+    void want(Instant now, Stamp mesh_time, bool eager);
+    [[nodiscard]] bool is_wanted() const { return wanted_since_.has_value(); }
+    // Call it about once a second.
+    void look(Instant now, Stamp mesh_time);
+    void hear_notice(Stamp mesh_time, const Notice& notice);
+
+    [[nodiscard]] Bytes rider(Instant now, Stamp mesh_time) override;
+    void hear_rider(Instant now, Stamp mesh_time, NodeId sender, BootId boot, ByteView bytes) override;
+    // The carrier was busy, so the frame that this node last made was not sent.
+    void on_send_skipped(Instant now);
+    [[nodiscard]] std::optional<Instant> hello_due() const override;
+    [[nodiscard]] bool wants_own_slot(Instant now) const override;
+
+    [[nodiscard]] const CensusTable& table() const { return table_; }
+    void forget_reports() { table_.forget_reports(); }
+    // All but its last command.
+    [[nodiscard]] UnitStatus status_of(NodeId unit, Stamp mesh_time) const;
+
+private:
+    // The last that a caller, this console or another, has said of its census.
+    struct Word {
+        CensusCall call;
+        Stamp at = 0;
+        bool is_gathering = false;
+    };
+
+    void join(Instant now, Stamp mesh_time, const CensusCall& call);
+    [[nodiscard]] std::optional<UnitReport> answer_to(const CensusCall& call, bool is_first_answer);
+    void gather(Instant now, const Answers& answers);
+    [[nodiscard]] std::optional<Instant> due() const;
+    [[nodiscard]] Duration quiet_needed() const;
+    [[nodiscard]] bool is_anothers_under_way(Instant now, Stamp mesh_time) const;
+    [[nodiscard]] bool gives_way(Stamp mesh_time, bool is_second_call) const;
+    [[nodiscard]] bool still_holds(Stamp called, Stamp mesh_time) const;
+    [[nodiscard]] bool has_newly_silent() const;
+    void keep_the_air(Instant now, Stamp mesh_time);
+    void finish(Stamp mesh_time);
+    void share(CensusResult result);
+    void note(const CensusResult& result);
+    [[nodiscard]] std::size_t nodes() const;
+
+    Host host_;
+    Random random_;
+    std::optional<CensusRound> round_;
+    Bytes said_;
+    Instant said_at_ = Instant::min();
+    bool must_say_again_ = false;
+    CensusCall latest_;  // that this node has answered
+    std::optional<UnitReport> told_;
+    std::set<Stamp> told_at_;  // the calls at which it stood by that
+    std::optional<Instant> booted_;
+
+    CensusTable table_;
+    Instant looked_at_ = Instant::min();
+    CensusCall own_finished_;
+    Stamp own_ended_at_ = 0;
+    bool misses_units_ = false;          // that census did, which the one before had heard
+    std::optional<Stamp> first_call_;    // if its last call only repeated that one
+    bool is_awaited_ = false;            // somebody waits for the table
+    std::optional<Stamp> wanted_since_;  // a census must be this recent
+    std::optional<Answers> gathered_;    // while its own call is being answered
+    Instant last_answer_;
+    Instant awake_at_;
+    std::optional<Stamp> kept_air_at_;  // when it last said that it was gathering those
+    Word word_;
+    Stamp gives_way_until_ = 0;
+};
+
+}  // namespace emberline

@@ -1,0 +1,34 @@
+#include "core/service/census/unit_status.h"
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include "core/base/short_text.h"
+
+namespace emberline {
+
+std::optional<std::string> state_fault(const UnitState& state) {
+    if (const std::optional<std::string> fault = short_text_fault(state.text)) {
+        return "the state " + *fault;
+    }
+    if (state.battery_percent > battery_percent_max) {
+        return "a battery's level is a percentage, from 0 to 100";
+    }
+    return std::nullopt;
+}
+
+std::string code_of_zones(const UnitLabel& unit) {
+    const std::string zones = fmt::to_string(fmt::join(unit.zones, ";"));
+    const auto code = static_cast<std::uint32_t>(XXH3_64bits(zones.data(), zones.size()));
+    return zones.empty() ? "" : fmt::format("{:08x}", code);
+}
+
+std::vector<NodeId> units_on_roster(const NodeConfig& config) {
+    std::vector<NodeId> named;
+    std::ranges::transform(config.directory.units, std::back_inserter(named), &UnitLabel::id);
+    std::vector<NodeId> units;
+    std::ranges::set_union(config.roster, named, std::back_inserter(units));
+    return units;
+}
+
+}  // namespace emberline

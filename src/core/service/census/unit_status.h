@@ -1,0 +1,51 @@
+// What a console knows of one unit.
+#pragma once
+
+#include "core/port/config.h"
+#include "core/service/console/command.h"
+
+namespace emberline {
+
+inline constexpr std::uint8_t battery_percent_max = 100;
+
+// What a unit's application says of it.
+struct UnitState {
+    std::optional<std::uint8_t> battery_percent;
+    std::string text;  // a short text, such as "closed"
+    bool operator==(const UnitState&) const = default;
+};
+
+// Why it cannot travel, in words; nothing if it can.
+[[nodiscard]] std::optional<std::string> state_fault(const UnitState& state);
+
+// What the register cannot know of a unit: which of its bundles was installed.
+struct BundleFacts {
+    bool has_keys = true;    // from the authority
+    std::string zones_code;  // as code_of_zones() gives it
+    bool operator==(const BundleFacts&) const = default;
+};
+
+// A short hash of the unit's zones; empty if it has none.
+[[nodiscard]] std::string code_of_zones(const UnitLabel& unit);
+
+struct LastCommand {
+    Entry entry;
+    ReceiptState receipt = ReceiptState::unknown;
+    std::string reason;
+};
+
+struct UnitStatus {
+    // Whether it answered a census in the last two minutes. Nothing if none was finished in that time.
+    std::optional<bool> heard;
+    std::optional<Duration> heard_age;  // of its last answer
+    UnitState state;
+    std::optional<Duration> state_age;  // when the unit last stood by that state
+    std::optional<BundleFacts> bundle;  // as of then
+    std::optional<LastCommand> last_command;
+    bool knows_last_command = true;  // false if it may lie in a part of the log that this console lacks
+};
+
+// Rising. Names may have been installed later than the list of ids.
+[[nodiscard]] std::vector<NodeId> units_on_roster(const NodeConfig& config);
+
+}  // namespace emberline

@@ -1,0 +1,166 @@
+#include "core/service/command/address.h"
+
+#include <fmt/core.h>
+#include <xxhash.h>
+
+#include "core/base/short_text.h"
+#include "core/service/command/command_body.h"
+
+namespace emberline {
+
+namespace {
+
+constexpr unsigned code_bits = 8 * sizeof(NameCode);
+constexpr std::uint32_t zone_keys = 1U << code_bits;
+constexpr std::uint32_t subject_keys = 2U << code_bits;
+constexpr unsigned size_order = 4;
+
+std::optional<std::string> zone_fault(const ZoneAddress& zone) {
+    if (const std::optional<std::string> fault = short_text_fault(zone.name)) {
+        return "the zone's name " + *fault;
+    }
+    if (zone.name.empty() || zone.except.size() > targets_max) {
+        return fmt::format("a zone needs a name, and leaves out {} units at most", targets_max);
+    }
+    return std::nullopt;
+}
+
+bool has_marks(const Entry& entry) {
+    return !entry.passed_by.empty() || !entry.overtaken.empty();
+}
+
+template <typename Item>
+void write_items(BitWriter& out, const std::vector<Item>& items, unsigned bits) {
+    for (const Item item : items) {
+        out.bits(static_cast<std::uint64_t>(item), bits);
+    }
+}
+
+template <typename Item>
+std::vector<Item> read_items(BitReader& in, std::uint64_t count, unsigned bits) {
+    std::vector<Item> items(count);
+    std::ranges::generate(items, [&] { return static_cast<Item>(in.bits(bits)); });
+    return items;
+}
+
+// A count that no list can have announces the marks. The list's own count follows them.
+void write_marks(BitWriter& out, const Entry& entry, std::size_t escape) {
+    out.number(escape);
+    out.number(entry.passed_by.size());
+    write_items(out, entry.passed_by, code_bits);
+    out.number(entry.overtaken.size());
+    write_items(out, entry.overtaken, retry_tag_bits_max);
+}
+
+void read_marks(BitReader& in, Entry& entry) {
+    entry.passed_by = read_items<NameCode>(in, in.number_up_to(passed_by_max), code_bits);
+    entry.overtaken = read_items<RetryTag>(in, in.number_up_to(overtaken_max), retry_tag_bits_max);
+    if (!has_marks(entry)) {
+        in.fail();
+    }
+}
+
+// Of a list that has `least` items at least, unless there are marks.
+void write_count(BitWriter& out, const Entry& entry, std::size_t count, std::size_t least, std::size_t most) {
+    if (has_marks(entry)) {
+        write_marks(out, entry, most - least + 1);
+    }
+    out.number(has_marks(entry) ? count : count - least);
+}
+
+std::uint64_t read_count(BitReader& in, Entry& entry, std::size_t least, std::size_t most) {
+    if (const std::uint64_t count = in.number_up_to(most - least + 1) + least; count <= most) {
+        return count;
+    }
+    read_marks(in, entry);
+    return in.number_up_to(most);
+}
+
+}  // namespace
+
+NameKey zone_key(NameCode zone) {
+    return NameKey{zone_keys + zone};
+}
+
+NameKey subject_key(NameCode subject) {
+    return NameKey{subject_keys + subject};
+}
+
+// Codes are in saved logs, and verdicts rest on them, so this must never change.
+NameCode code_of(std::string_view name) {
+    return static_cast<NameCode>(XXH3_64bits(name.data(), name.size()));
+}
+
+std::vector<NameKey> keys_named(const Entry& entry) {
+    std::vector<NameKey> keys;
+    if (entry.zone) {
+        keys.push_back(zone_key(code_of(entry.zone->name)));
+    } else {
+        std::ranges::transform(entry.targets, std::back_inserter(keys), unit_key);
+    }
+    if (!entry.subject.empty()) {
+        keys.push_back(subject_key(code_of(entry.subject)));
+    }
+    return keys;
+}
+
+std::vector<NameKey> keys_watched(const Entry& entry) {
+    if (!entry.subject.empty()) {
+        return {subject_key(code_of(entry.subject))};
+    }
+    std::vector<NameKey> keys = keys_named(entry);
+    std::ranges::transform(entry.quiet_zones, std::back_inserter(keys), zone_key);
+    return keys;
+}
+
+std::vector<NameKey> keys_of(const UnitLabel& unit) {
+    std::vector<NameKey> keys{unit_key(unit.id)};
+    for (const std::string& zone : unit.zones) {
+        keys.push_back(zone_key(code_of(zone)));
+    }
+    return keys;
+}
+
+std::optional<std::string> address_fault(const Entry& entry) {
+    if (const std::optional<std::string> fault = short_text_fault(entry.subject)) {
+        return "the subject " + *fault;
+    }
+    if (entry.if_quiet_since && entry.subject.empty() && (entry.zone || entry.targets.empty())) {
+        return entry.zone ? "a condition on a command to a zone needs a subject"
+                          : "a condition needs a target or a subject";
+    }
+    if (entry.quiet_zones.size() > (entry.zone || entry.targets.empty() ? 0 : quiet_zones_max)) {
+        return "the condition has more zones than its targets can be in";
+    }
+    if (entry.passed_by.size() > passed_by_max || entry.overtaken.size() > overtaken_max ||
+        (has_marks(entry) && !entry.zone && entry.targets.empty()) ||
+        std::ranges::any_of(entry.overtaken, [](RetryTag tag) { return tag >> retry_tag_bits_max != 0; })) {
+        return "it names more commands than it can have passed, or been passed by";
+    }
+    return entry.zone ? zone_fault(*entry.zone) : std::nullopt;
+}
+
+void write_zones(BitWriter& out, const Entry& entry) {
+    if (!entry.zone) {
+        write_count(out, entry, entry.quiet_zones.size(), 1, quiet_zones_max);
+        write_items(out, entry.quiet_zones, code_bits);
+        return;
+    }
+    write_short_text(out, entry.zone->name);
+    out.number(entry.zone->size, size_order);
+    write_count(out, entry, entry.zone->except.size(), 0, targets_max);
+    write_items(out, entry.zone->except, node_bits);
+}
+
+void read_zones(BitReader& in, Entry& entry) {
+    if (!entry.targets.empty()) {
+        entry.quiet_zones = read_items<NameCode>(in, read_count(in, entry, 1, quiet_zones_max), code_bits);
+        return;
+    }
+    ZoneAddress& zone = entry.zone.emplace();
+    zone.name = read_short_text(in);
+    zone.size = static_cast<std::uint16_t>(in.number_up_to(units_max, size_order));
+    zone.except = read_items<NodeId>(in, read_count(in, entry, 0, targets_max), node_bits);
+}
+
+}  // namespace emberline

@@ -1,0 +1,39 @@
+// Whom and what an entry names: units, a zone, a subject. docs/maintainers/disk.md has the layout of those
+// fields.
+#pragma once
+
+#include "core/base/bits.h"
+#include "core/port/directory.h"
+#include "core/service/command/entry.h"
+
+namespace emberline {
+
+// Anything that an entry can name. A unit's key is its id.
+enum class NameKey : std::uint32_t {};
+
+constexpr NameKey unit_key(NodeId unit) {
+    return NameKey{static_cast<std::uint32_t>(unit)};
+}
+[[nodiscard]] NameKey zone_key(NameCode zone);
+[[nodiscard]] NameKey subject_key(NameCode subject);
+[[nodiscard]] NameCode code_of(std::string_view name);
+
+inline constexpr std::size_t quiet_zones_max = targets_max * zones_per_unit_max;
+inline constexpr std::size_t passed_by_max = 220;  // the longest command has room for these
+inline constexpr std::size_t overtaken_max = 64;   // or for these
+inline constexpr std::size_t entry_keys_max = targets_max + 1;
+
+[[nodiscard]] std::vector<NameKey> keys_named(const Entry& entry);
+// Those that no entry may have named since its condition's index.
+[[nodiscard]] std::vector<NameKey> keys_watched(const Entry& entry);
+// Those by which an entry can reach that unit today. ZoneHistory knows about earlier entries.
+[[nodiscard]] std::vector<NameKey> keys_of(const UnitLabel& unit);
+
+// Why its zone, subject or condition cannot travel, in words; nothing if they can.
+[[nodiscard]] std::optional<std::string> address_fault(const Entry& entry);
+
+// The zone of an entry that has no targets, or the quiet zones of one that has, and the marks of either.
+void write_zones(BitWriter& out, const Entry& entry);
+void read_zones(BitReader& in, Entry& entry);
+
+}  // namespace emberline

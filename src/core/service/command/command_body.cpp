@@ -1,0 +1,309 @@
+#include "core/service/command/command_body.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "core/base/short_text.h"
+#include "core/service/command/address.h"
+
+namespace emberline {
+
+namespace {
+
+constexpr unsigned target_count_bits = 3;
+constexpr unsigned target_bits = 16;
+constexpr unsigned waited_bits = 8;
+constexpr unsigned index_order = 11;
+static_assert(targets_max == 1U << target_count_bits);
+
+// The fields of an extended body. The head's last two bits are the kind of proof.
+constexpr unsigned tag_field = 1;
+constexpr unsigned address_field = 2;
+constexpr unsigned expiry_field = 4;
+constexpr unsigned zones_field = 8;
+constexpr unsigned subject_field = 16;
+constexpr unsigned field_bits = 7;
+constexpr unsigned proof_shift = 5;
+
+// The two usual commands are the ones nearest to filling a frame, so each has a brief form: a head of two
+// bits, a short tag, and for the second one target and its wait.
+constexpr unsigned brief_broadcast = tag_field;
+constexpr unsigned brief_targeted =
+    tag_field | address_field | static_cast<unsigned>(ProofKind::macs) << proof_shift;
+constexpr unsigned brief_target_order = 10;
+constexpr unsigned brief_waited_order = 1;
+
+struct Head {
+    unsigned fields = 0;
+    bool is_brief = false;
+
+    [[nodiscard]] ProofKind proof() const { return static_cast<ProofKind>(fields >> proof_shift); }
+};
+
+// An expiry is a binary floating-point number, if that holds it exactly. The last shift is an escape, for any
+// other expiry, a long wait and a lead.
+constexpr unsigned expiry_digit_bits = 7;
+constexpr unsigned expiry_shift_bits = 5;
+constexpr unsigned expiry_escape = (1U << expiry_shift_bits) - 1;
+
+// The address also carries the seconds waited. A command that has those but no target is addressed to
+// no_node.
+bool has_address(const Entry& entry) {
+    return !entry.targets.empty() || entry.waited_s > 0 || entry.zone || !entry.subject.empty();
+}
+
+bool has_zones(const Entry& entry) {
+    return entry.zone || !entry.quiet_zones.empty() || !entry.passed_by.empty() || !entry.overtaken.empty();
+}
+
+bool has_times(const Entry& entry) {
+    return entry.expires_after_s || entry.long_wait_s || entry.lead;
+}
+
+unsigned fields_of(const Entry& entry) {
+    return (entry.retry_tag ? tag_field : 0U) | (has_address(entry) ? address_field : 0U) |
+           (has_times(entry) ? expiry_field : 0U) | (has_zones(entry) ? zones_field : 0U) |
+           (entry.subject.empty() ? 0U : subject_field) |
+           static_cast<unsigned>(entry.proof.kind) << proof_shift;
+}
+
+Head head_of(const Entry& entry) {
+    const unsigned fields = fields_of(entry);
+    const bool is_usual = fields == brief_broadcast ||
+                          (fields == brief_targeted && entry.targets.size() == 1 && !entry.if_quiet_since);
+    return {fields, is_usual && entry.retry_tag.value() >> retry_tag_bits_min == 0};
+}
+
+void write_tag(BitWriter& out, RetryTag tag) {
+    const bool is_long = tag >> retry_tag_bits_min != 0;
+    out.flag(is_long);
+    out.bits(tag, is_long ? retry_tag_bits_max : retry_tag_bits_min);
+}
+
+RetryTag read_tag(BitReader& in) {
+    return in.bits(in.flag() ? retry_tag_bits_max : retry_tag_bits_min);
+}
+
+void write_times(BitWriter& out, const Entry& entry) {
+    const std::uint32_t expiry = entry.expires_after_s.value_or(0);
+    const auto shift = static_cast<unsigned>(std::bit_width(expiry >> expiry_digit_bits));
+    if (!entry.long_wait_s && !entry.lead && lowest_bits(expiry, shift) == 0) {
+        out.bits(shift, expiry_shift_bits);
+        out.bits(expiry >> shift, expiry_digit_bits);
+        return;
+    }
+    out.bits(expiry_escape, expiry_shift_bits);
+    for (const std::optional<std::uint32_t>& seconds : {entry.expires_after_s, entry.long_wait_s}) {
+        out.flag(seconds.has_value());
+        if (seconds) {
+            out.bits(*seconds, carried_seconds_bits);
+        }
+    }
+    out.flag(entry.lead.has_value());
+    if (entry.lead) {
+        out.bits(*entry.lead, carried_lead_bits);
+    }
+}
+
+void read_times(BitReader& in, Entry& entry) {
+    if (const std::uint64_t shift = in.bits(expiry_shift_bits); shift != expiry_escape) {
+        entry.expires_after_s = static_cast<std::uint32_t>(in.bits(expiry_digit_bits) << shift);
+        return;
+    }
+    for (std::optional<std::uint32_t>* seconds : {&entry.expires_after_s, &entry.long_wait_s}) {
+        if (in.flag()) {
+            *seconds = static_cast<std::uint32_t>(in.bits(carried_seconds_bits));
+        }
+    }
+    if (in.flag()) {
+        entry.lead = static_cast<std::uint32_t>(in.bits(carried_lead_bits));
+    }
+}
+
+void write_address(BitWriter& out, const Entry& entry) {
+    const auto targets =
+        entry.targets.empty() || entry.zone ? std::span{&no_node, 1} : std::span{entry.targets};
+    out.bits(targets.size() - 1, target_count_bits);
+    for (const NodeId target : targets) {
+        out.bits(static_cast<std::uint64_t>(target), target_bits);
+    }
+    out.bits(entry.waited_s, waited_bits);
+    out.flag(entry.if_quiet_since.has_value());
+    if (entry.if_quiet_since) {
+        out.number(*entry.if_quiet_since, index_order);
+    }
+}
+
+void read_address(BitReader& in, Entry& entry) {
+    entry.targets.resize(in.bits(target_count_bits) + 1);
+    for (NodeId& target : entry.targets) {
+        target = static_cast<NodeId>(in.bits(target_bits));
+    }
+    std::erase(entry.targets, no_node);
+    entry.waited_s = static_cast<std::uint8_t>(in.bits(waited_bits));
+    if (in.flag()) {
+        entry.if_quiet_since = in.number_up_to(log_index_max, index_order);
+    }
+}
+
+MessageKind write_head(BitWriter& out, Head head) {
+    if (head.fields == 0 || head.fields == address_field) {
+        return head.fields == 0 ? MessageKind::plain : MessageKind::addressed;
+    }
+    out.flag(!head.is_brief);
+    head.is_brief ? out.flag(head.fields == brief_targeted) : out.bits(head.fields, field_bits);
+    return MessageKind::extended;
+}
+
+Head read_head(BitReader& in, MessageKind kind) {
+    if (kind != MessageKind::extended) {
+        return {kind == MessageKind::addressed ? address_field : 0U};
+    }
+    if (!in.flag()) {
+        return {in.flag() ? brief_targeted : brief_broadcast, true};
+    }
+    const std::uint64_t fields = in.bits(field_bits);
+    return {static_cast<unsigned>(fields != 0 ? fields : in.fail())};
+}
+
+void write_brief_fields(BitWriter& out, const Entry& entry) {
+    out.bits(entry.retry_tag.value(), retry_tag_bits_min);
+    if (!entry.targets.empty()) {
+        out.number(static_cast<std::uint64_t>(entry.targets.front()), brief_target_order);
+        out.number(entry.waited_s, brief_waited_order);
+    }
+}
+
+void read_brief_fields(BitReader& in, unsigned fields, Entry& entry) {
+    entry.retry_tag = in.bits(retry_tag_bits_min);
+    if (fields == brief_targeted) {
+        entry.targets = {static_cast<NodeId>(in.number_up_to((1U << target_bits) - 1, brief_target_order))};
+        std::erase(entry.targets, no_node);
+        entry.waited_s = static_cast<std::uint8_t>(in.number_up_to(waited_unknown, brief_waited_order));
+    }
+}
+
+void write_fields(BitWriter& out, const Entry& entry) {
+    if (entry.retry_tag) {
+        write_tag(out, *entry.retry_tag);
+    }
+    if (has_address(entry)) {
+        write_address(out, entry);
+    }
+    if (has_times(entry)) {
+        write_times(out, entry);
+    }
+    if (has_zones(entry)) {
+        write_zones(out, entry);
+    }
+    if (!entry.subject.empty()) {
+        write_short_text(out, entry.subject);
+    }
+}
+
+void read_fields(BitReader& in, unsigned fields, Entry& entry) {
+    if ((fields & tag_field) != 0) {
+        entry.retry_tag = read_tag(in);
+    }
+    if ((fields & address_field) != 0) {
+        read_address(in, entry);
+    }
+    if ((fields & expiry_field) != 0) {
+        read_times(in, entry);
+    }
+    if ((fields & zones_field) != 0) {
+        read_zones(in, entry);
+    }
+    if ((fields & subject_field) != 0) {
+        entry.subject = read_short_text(in);
+    }
+}
+
+}  // namespace
+
+std::size_t proof_bytes(ProofKind kind, std::size_t targets) {
+    if (kind == ProofKind::macs) {
+        return targets * mac_bytes;
+    }
+    return kind == ProofKind::signature ? signature_bytes : 0;
+}
+
+std::optional<std::string> command_body_fault(const Entry& entry) {
+    const std::vector<NodeId>& targets = entry.targets;
+    if (entry.payload.empty()) {
+        return "a command needs at least one byte";
+    }
+    if (targets.size() > targets_max) {
+        return fmt::format("a command may name {} targets at most, and this names {}", targets_max,
+                           targets.size());
+    }
+    if (std::ranges::count(targets, no_node) > 0) {
+        return "a target is a node's id, from 1 to 65535";
+    }
+    if (std::optional<std::string> fault = address_fault(entry)) {
+        return fault;
+    }
+    if (entry.if_quiet_since > log_index_max) {
+        return "the condition's index is past any log";
+    }
+    if (entry.payload.size() > command_bytes_max) {
+        return fmt::format("a command is {} bytes at most, and this is {}", command_bytes_max,
+                           entry.payload.size());
+    }
+    if (entry.retry_tag.value_or(0) >> retry_tag_bits_max != 0) {
+        return "the retry tag is too long";
+    }
+    if (entry.long_wait_s > carried_seconds_max || entry.expires_after_s > carried_seconds_max ||
+        entry.lead > carried_lead_max) {
+        return "the wait, the expiry or the lead is too long";
+    }
+    if (entry.proof.bytes.size() != proof_bytes(entry.proof.kind, targets.size())) {
+        return "the proof has the wrong length";
+    }
+    return std::nullopt;
+}
+
+Draft seal(const Entry& entry) {
+    BitWriter out;
+    const Head head = head_of(entry);
+    const MessageKind kind = write_head(out, head);
+    head.is_brief ? write_brief_fields(out, entry) : write_fields(out, entry);
+    out.raw(entry.payload);
+    out.raw(entry.proof.bytes);
+    return {kind, std::move(out).take()};
+}
+
+Entry open_entry(LogIndex index, const StoredEntry& stored) {
+    Entry empty{.index = index,
+                .console = stored.console,
+                .stamp = stored.stamp,
+                .hash = stored.hash,
+                .verdict = stored.verdict.value_or(Verdict::applies)};
+    Entry entry = empty;
+    BitReader in{stored.body};
+    const Head head = read_head(in, stored.kind);
+    head.is_brief ? read_brief_fields(in, head.fields, entry) : read_fields(in, head.fields, entry);
+    const ByteView rest = in.rest();
+    const std::size_t proof_length = proof_bytes(head.proof(), entry.targets.size());
+    if (!in.ok() || rest.size() <= proof_length) {
+        // No console seals such a body. Were one ordered, every node would hand over the same empty entry.
+        return empty;
+    }
+    const ByteView proof = rest.last(proof_length);
+    entry.payload.assign(rest.begin(), proof.begin());
+    entry.proof = {head.proof(), {proof.begin(), proof.end()}};
+    return entry;
+}
+
+ProofKind proof_kind_of(const StoredEntry& stored) {
+    BitReader in{stored.body};
+    return read_head(in, stored.kind).proof();
+}
+
+bool may_have_targets(const StoredEntry& stored) {
+    BitReader in{stored.body};
+    return (read_head(in, stored.kind).fields & address_field) != 0;
+}
+
+}  // namespace emberline

@@ -1,0 +1,154 @@
+// A command, as its sender sees it.
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <string>
+
+#include "core/service/command/entry.h"
+
+namespace emberline {
+
+// Names a submission at its console, across restarts. Tickets are below 2^53, so JSON keeps them exact.
+// Each boot starts at a random one, so that a restored disk does not issue one twice.
+using Ticket = std::uint64_t;
+
+inline constexpr std::size_t retry_key_bytes_max = 128;
+inline constexpr std::chrono::seconds expiry_default{30};
+inline constexpr std::chrono::hours expiry_max{24 * 365};
+// Over four minutes of the whole mesh's peak load, at one console.
+inline constexpr std::size_t queue_commands_max = 8192;
+inline constexpr std::size_t queue_urgent_room = 256;  // further places, for urgent commands only
+// Settled commands whose tickets and receipts a console remembers. Their keys last longer, in RetryIndex.
+inline constexpr std::size_t history_commands_max = 4096;
+inline constexpr std::size_t commands_known_max =
+    queue_commands_max + queue_urgent_room + history_commands_max;
+
+// A client may have read its condition's index at a node that is a crossing or two ahead of this console.
+inline constexpr std::chrono::seconds condition_patience{5};
+
+// The tickets that an urgent command lists as overtaken. The rest name it all the same.
+inline constexpr std::size_t overtaken_named_max = 64;
+
+struct Submission {
+    Bytes payload;
+    std::string retry_key;                            // empty for none; only its tag goes on air
+    std::optional<Duration> expiry = expiry_default;  // nothing: it never expires
+    bool urgent = false;
+    std::vector<NodeId> targets;
+    std::optional<LogIndex> if_quiet_since;  // applies only if no later entry named one of its targets
+    bool expiry_travels = false;             // readers are told when it has passed
+    bool first_try = false;                  // the client has never submitted this retry key before
+    bool demands_proof = false;         // a long broadcast is signed too, though it then takes two frames
+    std::string zone;                   // in place of targets, which the console then fills with its members
+    std::string subject;                // a condition is then on this alone
+    std::vector<NameCode> quiet_zones;  // the console fills these in
+    bool by_name = false;               // its client gave a target's name
+    Duration waited{};                  // on its way here, at most; its expiry and its age count that too
+    std::uint64_t names_typed =
+        0;                      // a hash of the units' names, which may mean others by the time of a retry
+    std::string address_fault;  // why its targets are not known; only a retry gets past that
+    // As former_name() spells what was typed, if that differs. An earlier try's tag may have hashed these.
+    std::string former_zone;
+    std::string former_subject;
+    // Of the entry that its condition names, as its client read it. It is dropped once the log bears it out.
+    std::optional<LogHash> quiet_hash;
+};
+
+enum class CommandState : std::uint8_t {
+    saving,     // not yet on the console's disk
+    queued,     // on the console's disk only
+    pending,    // stamped
+    accepted,   // on a majority of voters, and in the order for good
+    expired,    // no node will ever deliver it
+    cancelled,  // likewise: an urgent command for its target overtook it
+    in_doubt,   // this console will not send it, and cannot tell whether the log has it
+    unsent,     // it will not send it, and the log lacks it; only another copy of this console might
+};
+inline constexpr std::array<std::string_view, 8> command_state_names{
+    "saving", "queued", "pending", "accepted", "expired", "cancelled", "in_doubt", "unsent"};
+
+constexpr bool is_settled(CommandState state) {
+    return state >= CommandState::accepted;
+}
+
+enum class ReceiptState : std::uint8_t {
+    unknown,
+    delivered,
+    done,
+    failed,
+    cancelled,  // an urgent command for this target overtook it, so it goes to the others only
+    disputed,   // one unit reported it done, and another runs under the same id
+};
+inline constexpr std::array<std::string_view, 6> receipt_state_names{"unknown", "delivered", "done",
+                                                                     "failed",  "cancelled", "disputed"};
+
+struct Receipt {
+    NodeId target{};
+    ReceiptState state = ReceiptState::unknown;
+    bool operator==(const Receipt&) const = default;
+};
+
+// The reason that a target's node gives by itself, if an urgent command to its zone has passed the entry.
+inline constexpr std::string_view passed_reason = "overridden by an urgent command";
+
+// So that a zone's receipts do not all meet at its console, they are spread over this long for each member.
+inline constexpr std::chrono::milliseconds zone_receipt_gap{100};
+
+// All that is known of a command's fate. One is issued whenever any of it changes, so "accepted" may repeat.
+struct CommandUpdate {
+    Ticket ticket = 0;
+    CommandState state = CommandState::saving;
+    std::optional<Stamp> stamp;          // its entry's, which commands packed with it share
+    std::optional<LogIndex> index;       // once this console's log has it
+    std::optional<Verdict> verdict;      // of its condition, if it has one, once this console has judged it
+    std::optional<ProofKind> proof;      // that it was last stamped with
+    std::optional<Ticket> cancelled_by;  // the urgent command that overtook it, at any target
+    std::vector<Receipt> receipts;       // one for each target
+    std::vector<Ticket> overtook;        // if it is urgent
+    std::map<NodeId, std::string> reasons;  // of the targets that failed and gave one
+    bool is_conditional = false;
+    bool operator==(const CommandUpdate&) const = default;
+};
+
+// Never true without a receipt. An application can report "done" of an entry that it should have ignored.
+inline bool is_confirmed(const CommandUpdate& progress) {
+    const bool applies = progress.verdict ? progress.verdict == Verdict::applies : !progress.is_conditional;
+    return applies && !progress.receipts.empty() &&
+           std::ranges::all_of(progress.receipts,
+                               [](const Receipt& receipt) { return receipt.state == ReceiptState::done; });
+}
+
+struct CommandReport {
+    Submission submission;
+    CommandUpdate progress;
+    bool held = false;          // it is queued until this console has searched the log for it
+    bool awaits_index = false;  // or until its log has the condition's entry
+};
+
+enum class Refusal : std::uint8_t {
+    not_a_console,
+    invalid,
+    queue_full,
+    disk_failing,
+    key_reused,
+    halted,
+    signed_off,
+    past_log,  // its condition names an index that this console has not reached
+    revoked,
+};
+inline constexpr std::array<std::string_view, 9> refusal_names{"not_a_console", "invalid",    "queue_full",
+                                                               "disk_failing",  "key_reused", "halted",
+                                                               "signed_off",    "past_log",   "revoked"};
+
+struct SubmitResult {
+    std::optional<Refusal> refusal;
+    std::string reason;     // in words, if refused
+    CommandUpdate command;  // otherwise; a retry gets its first submission's
+    bool repeated = false;  // it was a retry
+};
+
+// What a target's application made of an entry.
+enum class Outcome : std::uint8_t { done, failed };
+
+}  // namespace emberline

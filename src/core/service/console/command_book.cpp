@@ -1,0 +1,256 @@
+#include "core/service/console/command_book.h"
+
+#include <utility>
+
+#include "core/disk/records.h"
+#include "core/service/command/retry_tag.h"
+
+namespace emberline {
+
+namespace {
+// Twelve digits: two boots' tickets overlap about once in a hundred million.
+constexpr Ticket first_ticket_min = 100'000'000'000;
+constexpr Ticket first_ticket_spread = 800'000'000'000;
+
+template <typename Key>
+std::vector<BookedCommand*> all_with(const std::multimap<Key, BookedCommand*>& index, Key key) {
+    std::vector<BookedCommand*> commands;
+    for (auto [found, end] = index.equal_range(key); found != end; ++found) {
+        commands.push_back(found->second);
+    }
+    return commands;
+}
+
+template <typename Key>
+void take_out(std::multimap<Key, BookedCommand*>& index, Key key, const BookedCommand& command) {
+    auto found = index.lower_bound(key);
+    while (found->second != &command) {
+        ++found;
+    }
+    index.erase(found);
+}
+
+std::set<std::uint64_t> stems_of(const BookedCommand& command) {
+    return {stem_of(retry_tag_of(command.submission, command.progress.ticket)),
+            stem_of(former_tag_of(command.submission, command.progress.ticket)),
+            stem_of(former_tag_as_typed(command.submission, command.progress.ticket))};
+}
+
+// Another try may have reached the targets that this one lost. Only the log's entry can rule that out.
+bool may_have_reached_all(const BookedCommand& command) {
+    return !command.submission.retry_key.empty() && !command.submission.first_try && !command.from_format_1 &&
+           command.told != CommandState::accepted && command.told != CommandState::cancelled;
+}
+
+// A restart would take back a receipt that is not saved. But "done" must not stand once it is in dispute.
+ReceiptState told_state(const BookedCommand& command, const Receipt& receipt) {
+    if (receipt.state == ReceiptState::cancelled && command.saved_index) {
+        return receipt.state;  // the log proves it
+    }
+    const auto saved = std::ranges::lower_bound(command.saved_receipts, receipt.target, {}, &Receipt::target);
+    if (saved == command.saved_receipts.end() || saved->target != receipt.target ||
+        (saved->state == ReceiptState::cancelled && receipt.state != saved->state)) {
+        return ReceiptState::unknown;
+    }
+    const bool disputes_done = saved->state == ReceiptState::done && receipt.state == ReceiptState::disputed;
+    return disputes_done ? receipt.state : saved->state;
+}
+}  // namespace
+
+CommandUpdate told_progress(const BookedCommand& command) {
+    CommandUpdate progress = command.progress;
+    progress.state = command.told;
+    progress.index = command.saved_index;
+    if (progress.verdict == Verdict::applies) {
+        progress.verdict = command.saved_verdict;  // any other must keep its sender from hearing of success
+    }
+    if (command.told < CommandState::pending) {
+        progress.stamp.reset();
+    }
+    if (is_settled(command.progress.state) && !is_settled(command.told)) {
+        progress.cancelled_by.reset();
+    }
+    for (Receipt& receipt : progress.receipts) {
+        receipt.state = told_state(command, receipt);
+        if (receipt.state != ReceiptState::failed) {
+            progress.reasons.erase(receipt.target);
+        }
+    }
+    if (may_have_reached_all(command)) {
+        for (Receipt& receipt : progress.receipts) {
+            receipt.state = receipt.state == ReceiptState::cancelled ? ReceiptState::unknown : receipt.state;
+        }
+    }
+    return progress;
+}
+
+CommandBook::CommandBook(const Records& records, WriteQueue& writes, Seed seed)
+    : writes_(writes),
+      other_keys_(records, writes),
+      next_ticket_(first_ticket_min + Random{seed}.below(first_ticket_spread)) {
+    for (const auto& [key, bytes] : records_under(records, command_key_prefix)) {
+        std::optional<CommandRecord> record = decode_command(bytes);
+        if (record && key == command_key(record->progress.ticket) && !commands_.contains(record->sequence)) {
+            const CommandState state = record->progress.state;
+            insert({std::move(*record), state}).has_lookalike = state == CommandState::in_doubt;
+        } else {
+            lost_records_ = true;
+            writes_.erase(key);
+        }
+    }
+    for (auto& [sequence, command] : commands_) {
+        if (is_settled(command.told)) {
+            settled_.push_back(&command);
+        }
+    }
+}
+
+BookedCommand& CommandBook::add(Instant now, Submission submission) {
+    while (settled_.size() > history_commands_max + kept_.size() && is_settled(settled_.front()->told)) {
+        forget_oldest();
+    }
+    while (by_ticket_.contains(next_ticket_)) {
+        ++next_ticket_;
+    }
+    BookedCommand command;
+    command.sequence = next_sequence();
+    command.progress.ticket = next_ticket_++;
+    for (const NodeId target : submission.targets) {
+        command.progress.receipts.push_back({.target = target});
+    }
+    command.submission = std::move(submission);
+    command.submitted = now;
+    return insert(std::move(command));
+}
+
+BookedCommand& CommandBook::insert(BookedCommand command) {
+    const std::uint64_t sequence = command.sequence;
+    BookedCommand& kept = commands_.emplace(sequence, std::move(command)).first->second;
+    kept.saved_receipts = kept.progress.receipts;
+    kept.saved_index = kept.progress.index;
+    kept.saved_verdict = kept.progress.verdict;
+    kept.progress.is_conditional = kept.submission.if_quiet_since.has_value();
+    by_ticket_[kept.progress.ticket] = &kept;
+    for (const std::uint64_t stem : stems_of(kept)) {
+        by_stem_.emplace(stem, &kept);
+    }
+    if (!kept.submission.retry_key.empty()) {
+        BookedCommand*& holder = by_retry_key_[kept.submission.retry_key];
+        holder = holder != nullptr && holder->sequence > sequence ? holder : &kept;
+    }
+    if (kept.id) {
+        by_stamp_.emplace(kept.id->stamp, &kept);
+    }
+    return kept;
+}
+
+// An urgent command can settle before thousands that were submitted earlier.
+void CommandBook::forget_oldest() {
+    BookedCommand& command = *settled_.front();
+    settled_.pop_front();
+    if (std::ranges::count(kept_, command.progress.ticket) > 0 ||
+        command.sequence + history_commands_max >= next_sequence()) {
+        settled_.push_back(&command);
+        return;
+    }
+    other_keys_.add_forgotten(command);
+    writes_.erase(command_key(command.progress.ticket));
+    erase(command);
+}
+
+void CommandBook::withdraw(BookedCommand& command) {
+    updates_.push_back({.ticket = command.progress.ticket});
+    erase(command);
+}
+
+void CommandBook::erase(BookedCommand& command) {
+    set_id(command, std::nullopt);
+    for (const std::uint64_t stem : stems_of(command)) {
+        take_out(by_stem_, stem, command);
+    }
+    if (find_retry(command.submission.retry_key) == &command) {
+        by_retry_key_.erase(command.submission.retry_key);
+    }
+    by_ticket_.erase(command.progress.ticket);
+    commands_.erase(commands_.find(command.sequence));
+}
+
+void CommandBook::set_id(BookedCommand& command, std::optional<CommandId> id) {
+    if (command.id) {
+        take_out(by_stamp_, command.id->stamp, command);
+    }
+    command.id = id;
+    command.progress.stamp = id ? std::optional{id->stamp} : std::nullopt;
+    if (id) {
+        by_stamp_.emplace(id->stamp, &command);
+    }
+}
+
+void CommandBook::set_state(BookedCommand& command, CommandState state) {
+    if (is_settled(state) && !is_settled(command.progress.state)) {
+        settled_.push_back(&command);
+    }
+    command.progress.state = state;
+    const WriteId write = writes_.put(command_key(command.progress.ticket), encode_command(command));
+    // Nothing is told that a restart would take back.
+    const CommandUpdate& progress = command.progress;
+    untold_.push_back({write, progress.ticket, state, progress.receipts, progress.index, progress.verdict});
+}
+
+void CommandBook::save(BookedCommand& command) {
+    set_state(command, command.progress.state);
+}
+
+void CommandBook::on_durable() {
+    for (; !untold_.empty() && writes_.is_durable(untold_.front().write); untold_.pop_front()) {
+        Untold& untold = untold_.front();
+        BookedCommand* const command = find(untold.ticket);
+        if (command == nullptr) {
+            continue;
+        }
+        command->told = untold.state;
+        command->saved_receipts = std::move(untold.receipts);
+        command->saved_index = untold.index;
+        command->saved_verdict = untold.verdict;
+        updates_.push_back(told_progress(*command));
+    }
+}
+
+std::vector<CommandUpdate> CommandBook::take_updates() {
+    return std::exchange(updates_, {});
+}
+
+BookedCommand* CommandBook::find(Ticket ticket) const {
+    const auto command = by_ticket_.find(ticket);
+    return command == by_ticket_.end() ? nullptr : command->second;
+}
+
+const BookedCommand* CommandBook::find_retry(const std::string& retry_key) const {
+    const auto command = by_retry_key_.find(retry_key);
+    return command == by_retry_key_.end() ? nullptr : command->second;
+}
+
+std::vector<BookedCommand*> CommandBook::find_stamped(Stamp stamp) const {
+    return all_with(by_stamp_, stamp);
+}
+
+std::vector<BookedCommand*> CommandBook::find_tagged(RetryTag tag) const {
+    return all_with(by_stem_, stem_of(tag));
+}
+
+// A command that was only found in the log has the id of no boot.
+LogIndex CommandBook::newest_stamped_entry() const {
+    LogIndex newest = 0;
+    for (const auto& [stamp, command] : by_stamp_) {
+        if (command->id.value().boot != BootId{}) {
+            newest = std::max(newest, command->progress.index.value_or(0));
+        }
+    }
+    return newest;
+}
+
+std::uint64_t CommandBook::next_sequence() const {
+    return commands_.empty() ? 0 : commands_.rbegin()->first + 1;
+}
+
+}  // namespace emberline

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "core/base/random.h"
+#include "core/service/command/retry_index.h"
+#include "core/service/console/overtaken_names.h"
+
+namespace emberline {
+
+struct BookedCommand : CommandRecord {
+    CommandState told = CommandState::saving;  // what its sender may know: it trails the disk
+    std::optional<Instant> submitted;          // nothing if that was in an earlier boot
+    std::vector<Receipt> saved_receipts;
+    std::optional<LogIndex> saved_index;
+    std::optional<Verdict> saved_verdict;
+    std::uint64_t taken_in = 0;  // the admission of this boot during which it was submitted, from 1
+    Stamp taken_at = 0;          // this console's clock as a source then
+    // An entry with no tag may be this command's. That is so of any whose doubt is older than this boot.
+    bool has_lookalike = false;
+    // The targets of urgent commands that passed this one to a zone, which by the roster are no members.
+    std::set<NodeId> strangers;
+    Ticket passed_by = 0;              // the last of those commands
+    std::vector<Ticket> countermands;  // urgent commands that overtake it if its stamp proves void
+    OvertakenNames overtaken;          // by this one, which is urgent
+};
+
+// A console's commands, open and lately settled: it finds them, saves them and tells their senders.
+// A reference to a command lasts until it is settled and the next one is added.
+class CommandBook {
+public:
+    CommandBook(const Records& records, WriteQueue& writes, Seed seed);
+
+    BookedCommand& add(Instant now, Submission submission);
+    // For one that was never saved: it was refused after all. Its last update says `saving`.
+    void withdraw(BookedCommand& command);
+    // Somebody waits for these, so they are not forgotten. Each call replaces the last.
+    void keep(std::vector<Ticket> tickets) { kept_ = std::move(tickets); }
+    void set_id(BookedCommand& command, std::optional<CommandId> id);
+    void set_state(BookedCommand& command, CommandState state);
+    // Saves a change to its index, verdict or receipts.
+    void save(BookedCommand& command);
+
+    [[nodiscard]] BookedCommand* find(Ticket ticket) const;
+    [[nodiscard]] const BookedCommand* find_retry(const std::string& retry_key) const;
+    [[nodiscard]] std::vector<BookedCommand*> find_stamped(Stamp stamp) const;
+    // Those whose tag, of now or of format 2, has this one's stem.
+    [[nodiscard]] std::vector<BookedCommand*> find_tagged(RetryTag tag) const;
+    [[nodiscard]] RetryIndex& other_keys() { return other_keys_; }
+    [[nodiscard]] std::map<std::uint64_t, BookedCommand>& by_sequence() { return commands_; }
+    [[nodiscard]] const std::map<std::uint64_t, BookedCommand>& by_sequence() const { return commands_; }
+    [[nodiscard]] std::uint64_t next_sequence() const;
+    // The index of the last entry that this disk has stamped and remembers; 0 for none.
+    [[nodiscard]] LogIndex newest_stamped_entry() const;
+    [[nodiscard]] bool has_lost_records() const { return lost_records_; }
+
+    void on_durable();
+    [[nodiscard]] bool has_updates() const { return !updates_.empty(); }
+    [[nodiscard]] std::vector<CommandUpdate> take_updates();
+
+private:
+    struct Untold {
+        WriteId write = 0;
+        Ticket ticket = 0;
+        CommandState state{};
+        std::vector<Receipt> receipts;
+        std::optional<LogIndex> index;
+        std::optional<Verdict> verdict;
+    };
+
+    BookedCommand& insert(BookedCommand command);
+    void forget_oldest();
+    void erase(BookedCommand& command);
+
+    WriteQueue& writes_;
+    RetryIndex other_keys_;
+    Ticket next_ticket_;
+    std::map<std::uint64_t, BookedCommand> commands_;
+    std::map<Ticket, BookedCommand*> by_ticket_;
+    std::map<std::string, BookedCommand*> by_retry_key_;
+    // A command in doubt may share its stamp with a later one.
+    std::multimap<Stamp, BookedCommand*> by_stamp_;
+    std::multimap<std::uint64_t, BookedCommand*> by_stem_;
+    std::deque<BookedCommand*> settled_;  // oldest first
+    std::vector<Ticket> kept_;
+    std::deque<Untold> untold_;
+    std::vector<CommandUpdate> updates_;
+    bool lost_records_ = false;
+};
+
+[[nodiscard]] CommandUpdate told_progress(const BookedCommand& command);
+
+}  // namespace emberline

@@ -1,0 +1,37 @@
+// A console's records on disk. Each stands alone, so one that is lost spoils no other.
+#pragma once
+
+#include "core/replica/order/order_host.h"
+#include "core/service/console/command.h"
+
+namespace emberline {
+
+inline constexpr std::string_view command_key_prefix = "console/command/";
+inline constexpr unsigned console_stamp_order = 0;  // of a CommandId in these records
+inline constexpr Ticket ticket_max = (Ticket{1} << 53U) - 1;
+
+struct CommandRecord {
+    std::uint64_t sequence = 0;  // its place among this console's submissions
+    Submission submission;
+    CommandUpdate progress;        // its stamp is the id's
+    std::optional<CommandId> id;   // once stamped, unless a cut has proved that stamp void
+    bool from_format_1 = false;    // so the log may have it without its tag
+    std::optional<Stamp> came_at;  // mesh time was no earlier when it came; only if a restart would send it
+};
+
+[[nodiscard]] std::string command_key(Ticket ticket);
+[[nodiscard]] Bytes encode_command(const CommandRecord& record);
+[[nodiscard]] std::optional<CommandRecord> decode_command(ByteView bytes);
+
+// The entry that a submission would become, less what ordering gives it.
+[[nodiscard]] Entry entry_of(const Submission& submission);
+// The same, without the targets that it has lost.
+[[nodiscard]] Entry entry_of(const CommandRecord& record);
+// Those for which no urgent command has overtaken it.
+[[nodiscard]] std::vector<NodeId> remaining_targets(const CommandRecord& record);
+// How many units a command to a zone has room to leave out.
+[[nodiscard]] std::size_t exceptions_max(const Submission& submission);
+// Why this cannot be submitted, in words; nothing if it can.
+[[nodiscard]] std::optional<std::string> submission_fault(const Submission& submission);
+
+}  // namespace emberline

@@ -1,0 +1,85 @@
+#include "core/service/proof/crypto.h"
+
+#include <openssl/err.h>
+#include <openssl/evp.h>
+#include <openssl/hmac.h>
+#include <openssl/kdf.h>
+
+#include <memory>
+
+#include "core/base/require.h"
+
+namespace emberline {
+
+namespace {
+
+using KeyPointer = std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)>;
+using DigestPointer = std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)>;
+
+KeyPointer load(const SigningKey& key) {
+    KeyPointer loaded{EVP_PKEY_new_raw_private_key(EVP_PKEY_ED25519, nullptr, key.data(), key.size()),
+                      EVP_PKEY_free};
+    require(loaded != nullptr, "OpenSSL offers Ed25519");
+    return loaded;
+}
+
+}  // namespace
+
+PublicKey public_key_of(const SigningKey& key) {
+    PublicKey half{};
+    std::size_t length = half.size();
+    require(EVP_PKEY_get_raw_public_key(load(key).get(), half.data(), &length) == 1,
+            "a signing key has a public half");
+    return half;
+}
+
+Signature sign(const SigningKey& key, ByteView text) {
+    const KeyPointer signer = load(key);
+    const DigestPointer context{EVP_MD_CTX_new(), EVP_MD_CTX_free};
+    Signature signature{};
+    std::size_t length = signature.size();
+    require(context && EVP_DigestSignInit(context.get(), nullptr, nullptr, nullptr, signer.get()) == 1 &&
+                EVP_DigestSign(context.get(), signature.data(), &length, text.data(), text.size()) == 1,
+            "signing cannot fail");
+    return signature;
+}
+
+bool is_signed_by(const PublicKey& key, ByteView text, ByteView signature) {
+    const KeyPointer signer{EVP_PKEY_new_raw_public_key(EVP_PKEY_ED25519, nullptr, key.data(), key.size()),
+                            EVP_PKEY_free};
+    const DigestPointer context{EVP_MD_CTX_new(), EVP_MD_CTX_free};
+    require(signer && context &&
+                EVP_DigestVerifyInit(context.get(), nullptr, nullptr, nullptr, signer.get()) == 1,
+            "OpenSSL offers Ed25519");
+    const bool holds =
+        EVP_DigestVerify(context.get(), signature.data(), signature.size(), text.data(), text.size()) == 1;
+    ERR_clear_error();
+    return holds;
+}
+
+std::array<std::uint8_t, 32> hmac_sha256(ByteView key, ByteView text) {
+    std::array<std::uint8_t, 32> mac{};
+    require(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), text.data(), text.size(), mac.data(),
+                 nullptr) != nullptr,
+            "OpenSSL offers HMAC-SHA-256");
+    return mac;
+}
+
+void expand_key(ByteView secret, std::string_view purpose, ByteView detail, std::span<std::uint8_t> key) {
+    Bytes info(purpose.begin(), purpose.end());
+    info.push_back(0);  // so that no purpose is the start of another
+    info.insert(info.end(), detail.begin(), detail.end());
+    const std::unique_ptr<EVP_PKEY_CTX, decltype(&EVP_PKEY_CTX_free)> context{
+        EVP_PKEY_CTX_new_id(EVP_PKEY_HKDF, nullptr), EVP_PKEY_CTX_free};
+    std::size_t length = key.size();
+    require(
+        context && EVP_PKEY_derive_init(context.get()) == 1 &&
+            EVP_PKEY_CTX_set_hkdf_mode(context.get(), EVP_PKEY_HKDEF_MODE_EXPAND_ONLY) == 1 &&
+            EVP_PKEY_CTX_set_hkdf_md(context.get(), EVP_sha256()) == 1 &&
+            EVP_PKEY_CTX_set1_hkdf_key(context.get(), secret.data(), static_cast<int>(secret.size())) == 1 &&
+            EVP_PKEY_CTX_add1_hkdf_info(context.get(), info.data(), static_cast<int>(info.size())) == 1 &&
+            EVP_PKEY_derive(context.get(), key.data(), &length) == 1,
+        "OpenSSL offers HKDF");
+}
+
+}  // namespace emberline

@@ -1,0 +1,52 @@
+#include "core/service/proof/proof.h"
+
+#include "core/base/bits.h"
+#include "core/service/command/command_body.h"
+
+namespace emberline {
+
+namespace {
+
+// Every mix is as long as its longest fragment, so only a MAC may take a frame's last, dearest bytes.
+constexpr std::size_t signed_body_bytes_max = 224;
+constexpr std::size_t unproven_body_bytes_max = 225;
+constexpr std::size_t maced_body_bytes_max = 228;
+static_assert(maced_body_bytes_max <= fragment_bytes);
+
+constexpr std::string_view proof_purpose = "emberline command";
+
+}  // namespace
+
+void set_blank_proof(Entry& entry, ProofKind kind) {
+    entry.proof = {kind, Bytes(proof_bytes(kind, entry.targets.size()))};
+}
+
+ProofKind weakest_proof(const Entry& entry) {
+    auto fits_with = [trial = entry](ProofKind kind, std::size_t bytes_max) mutable {
+        set_blank_proof(trial, kind);
+        return seal(trial).body.size() <= bytes_max;
+    };
+    if (entry.zone || fits_with(ProofKind::signature, signed_body_bytes_max)) {
+        return ProofKind::signature;
+    }
+    if (!entry.targets.empty()) {
+        return fits_with(ProofKind::macs, maced_body_bytes_max) ? ProofKind::macs : ProofKind::signature;
+    }
+    return fits_with(ProofKind::none, unproven_body_bytes_max) ? ProofKind::none : ProofKind::signature;
+}
+
+Bytes proven_text(MeshId mesh, std::span<const Entry> message) {
+    BitWriter text;
+    text.raw(Bytes(proof_purpose.begin(), proof_purpose.end()));
+    text.bits(static_cast<std::uint64_t>(mesh), mesh_bits);
+    text.bits(static_cast<std::uint64_t>(message.front().console), node_bits);
+    text.number(static_cast<std::uint64_t>(message.front().stamp));
+    for (const Entry& entry : message) {
+        const Draft sealed = seal(entry);
+        text.number(static_cast<std::uint64_t>(sealed.kind));
+        text.blob(ByteView{sealed.body}.first(sealed.body.size() - entry.proof.bytes.size()));
+    }
+    return std::move(text).take();
+}
+
+}  // namespace emberline

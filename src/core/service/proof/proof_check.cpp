@@ -1,0 +1,33 @@
+#include "core/service/proof/proof_check.h"
+
+#include <openssl/crypto.h>
+
+#include "core/service/proof/crypto.h"
+
+namespace emberline {
+
+Finding run_check(const ProofCheck& check) {
+    if (const auto* claim = std::get_if<SignatureCheck>(&check)) {
+        return is_signed_by(claim->key, claim->text, claim->signature) ? Finding::authentic
+                                                                       : claim->otherwise;
+    }
+    if (const auto* claim = std::get_if<MacCheck>(&check)) {
+        const auto expected = hmac_sha256(claim->key, claim->text);
+        const bool holds = CRYPTO_memcmp(expected.data(), claim->mac.data(), claim->mac.size()) == 0;
+        return holds ? Finding::authentic : claim->otherwise;
+    }
+    return std::get<Finding>(check);
+}
+
+void apply_finding(Finding finding, Entry& entry) {
+    entry.authenticated = finding == Finding::authentic;
+    if (finding == Finding::forged) {
+        entry.verdict = Verdict::forged;
+    } else if (finding == Finding::order) {
+        entry.verdict = Verdict::order;
+    } else if (finding == Finding::unknown) {
+        entry.verdict = Verdict::unknown;
+    }
+}
+
+}  // namespace emberline

@@ -1,0 +1,58 @@
+#include "core/service/proof/prover.h"
+
+#include "core/service/command/command_body.h"
+#include "core/service/command/command_pack.h"
+#include "core/service/proof/crypto.h"
+#include "core/service/proof/proof.h"
+
+namespace emberline {
+
+std::size_t Prover::pack_proof_bytes() const {
+    return can_sign() ? signature_bytes : 0;
+}
+
+ProofKind Prover::proof_alone(const Entry& command, bool is_demanded) const {
+    // What the console adds about other commands must not cost this one its signature.
+    Entry unmarked = command;
+    unmarked.passed_by.clear();
+    unmarked.overtaken.clear();
+    const ProofKind weakest =
+        weakest_proof(unmarked) == ProofKind::signature ? ProofKind::signature : weakest_proof(command);
+    const auto is_paired = [this](NodeId target) { return trust_.pair_key(target).has_value(); };
+    const bool suffices = !is_demanded && !trust_.signs_all() &&
+                          (weakest == ProofKind::none ? !config_.credentials.value().policy.demands_proof
+                                                      : std::ranges::all_of(command.targets, is_paired));
+    return suffices ? weakest : ProofKind::signature;
+}
+
+void Prover::choose_proofs(std::span<Entry> commands, bool is_demanded) const {
+    if (!can_sign()) {
+        return;
+    }
+    for (Entry& command : commands) {
+        set_blank_proof(command, ProofKind::in_pack);
+    }
+    Entry& last = commands.back();
+    set_blank_proof(last, commands.size() == 1 ? proof_alone(last, is_demanded) : ProofKind::signature);
+}
+
+Draft Prover::prove(std::span<Entry> commands, Stamp stamp) const {
+    for (Entry& command : commands) {
+        command.console = config_.id;
+        command.stamp = stamp;
+    }
+    Entry& last = commands.back();
+    if (last.proof.kind == ProofKind::signature) {
+        const SigningKey& key = config_.credentials.value().signing.value();
+        std::ranges::copy(sign(key, proven_text(config_.mesh, commands)), last.proof.bytes.begin());
+    } else if (last.proof.kind == ProofKind::macs) {
+        const Bytes text = proven_text(config_.mesh, commands);
+        auto place = last.proof.bytes.begin();
+        for (const NodeId target : last.targets) {
+            place = std::copy_n(hmac_sha256(trust_.pair_key(target).value(), text).begin(), mac_bytes, place);
+        }
+    }
+    return seal_message(commands);
+}
+
+}  // namespace emberline

@@ -1,0 +1,306 @@
+#include "core/service/proof/verifier.h"
+
+#include <fmt/format.h>
+
+#include "core/base/bits.h"
+#include "core/disk/records.h"
+#include "core/service/admin/admin_record.h"
+#include "core/service/command/command_body.h"
+#include "core/service/command/command_pack.h"
+#include "core/service/proof/crypto.h"
+#include "core/service/proof/proof.h"
+
+namespace emberline {
+
+namespace {
+
+constexpr std::string_view first_proven_prefix = "proof/first/";
+constexpr std::string_view takeover_prefix = "proof/takeover/";
+constexpr const char* shut_out_key = "proof/shut-out";
+constexpr const char* unchecked_key = "proof/unchecked";  // empty until the node has keys
+
+// A proof covers the fields as a reader sees them, so a body must not hold anything else.
+std::optional<Entry> open_exactly(LogIndex index, const StoredEntry& stored) {
+    Entry entry = open_entry(index, stored);
+    const Draft again = seal(entry);
+    return again.kind == stored.kind && again.body == stored.body ? std::optional{std::move(entry)}
+                                                                  : std::nullopt;
+}
+
+// The entries that one proof covers together with `entry`: none if they are no sound message, and nothing
+// while one of them is missing.
+std::optional<std::vector<Entry>> message_around(const Entry& entry, Log& log, LogIndex floor) {
+    const auto is_alongside = [&](const StoredEntry& other) {
+        return other.stamp == entry.stamp && other.console == entry.console;
+    };
+    LogIndex first = entry.index;
+    for (;
+         first - 1 > floor && entry.proof.kind != ProofKind::macs && entry.index - first < pack_commands_max;
+         --first) {
+        const std::optional<StoredEntry> before = log.entry_store().read(first - 1);
+        if (!before) {
+            return std::nullopt;
+        }
+        if (!is_alongside(*before) || proof_kind_of(*before) != ProofKind::in_pack) {
+            break;
+        }
+    }
+    std::vector<Entry> message;
+    // The log takes a message whole, so none goes on past the tip.
+    for (LogIndex index = first; index <= log.tip().index && message.size() < pack_commands_max; ++index) {
+        const std::optional<StoredEntry> stored = log.entry_store().read(index);
+        if (!stored) {
+            return std::nullopt;
+        }
+        std::optional<Entry> next = is_alongside(*stored) ? open_exactly(index, *stored) : std::nullopt;
+        if (!next) {
+            break;
+        }
+        if (message.emplace_back(std::move(*next)).proof.kind != ProofKind::in_pack) {
+            return message;
+        }
+    }
+    return std::vector<Entry>{};
+}
+
+}  // namespace
+
+Verifier::Verifier(const NodeConfig& config, const Trust& trust, const Records& records, WriteQueue& writes)
+    : config_(config), trust_(trust), writes_(writes) {
+    for (const auto& [key, bytes] : records_under(records, first_proven_prefix)) {
+        BitReader in{bytes};
+        const auto console = static_cast<NodeId>(in.bits(node_bits));
+        first_proven_[console] = in.number_up_to(log_index_max);
+    }
+    for (const auto& [key, bytes] : records_under(records, takeover_prefix)) {
+        BitReader in{bytes};
+        const Takeover takeover{in.number_up_to(~AdminNumber{0}), static_cast<NodeId>(in.bits(node_bits))};
+        takeovers_[takeover] = in.number_up_to(log_index_max);
+    }
+    if (config.credentials && config.credentials->signing) {
+        own_key_ = public_key_of(*config.credentials->signing);
+    }
+    if (const auto record = records.find(shut_out_key); record != records.end() && !config.credentials) {
+        shut_out_at_ = BitReader{record->second}.number_up_to(log_index_max);
+    }
+}
+
+void Verifier::start(const Records& records, Log& log, AdminChain& orders) {
+    const auto record = records.find(unchecked_key);
+    const bool is_saved = record != records.end();
+    if (is_saved && !record->second.empty()) {
+        unchecked_ = BitReader{record->second}.number_up_to(log_index_max);
+        return;
+    }
+    if (!config_.credentials && !is_saved) {
+        writes_.put(unchecked_key, {});
+    }
+    if (!config_.credentials || !config_.credentials->policy.added_later) {
+        return;
+    }
+    const LogIndex last = log.state().judged.index;
+    for (LogIndex index = std::max(log.first_index(), config_.inheritance.entries + 1); index <= last;
+         ++index) {
+        if (const std::optional<StoredEntry> stored = log.entry_store().peek(index)) {
+            const Bytes payload =
+                may_hold_admin_record(stored->body) ? open_entry(index, *stored).payload : Bytes{};
+            if (const auto order = read_order_as<UnitRecord>(payload)) {
+                orders.on_entry(index, *order, payload);
+            }
+            on_prefix(index, *stored, log);
+        }
+    }
+    unchecked_ = is_saved ? last : 0;
+    BitWriter out;
+    out.number(unchecked_);
+    writes_.put(unchecked_key, std::move(out).take());
+}
+
+void Verifier::on_entry(LogIndex index, const StoredEntry& entry) {
+    const bool began_with_proofs = config_.credentials && !config_.credentials->policy.added_later;
+    if (began_with_proofs || index <= config_.inheritance.entries ||
+        proof_kind_of(entry) == ProofKind::none) {
+        return;
+    }
+    if (!config_.credentials && config_.role == Role::console && may_hold_admin_record(entry.body)) {
+        look_for_own_end(index, entry);
+    }
+    if (const auto known = first_proven_.find(entry.console);
+        known == first_proven_.end() || index < known->second) {
+        first_proven_[entry.console] = index;
+        BitWriter out;
+        out.bits(static_cast<std::uint64_t>(entry.console), node_bits);
+        out.number(index);
+        writes_.put(fmt::format("{}{}", first_proven_prefix, fmt::underlying(entry.console)),
+                    std::move(out).take());
+    }
+}
+
+// With no keys it can check neither, and believes them as it does any entry.
+void Verifier::look_for_own_end(LogIndex index, const StoredEntry& entry) {
+    const Bytes payload = open_entry(index, entry).payload;
+    const std::optional<std::vector<NodeId>> consoles = read_introduction(payload);
+    const std::optional<UnitRecord> order = read_order_as<UnitRecord>(payload);
+    if (index < shut_out_at_.value_or(log_index_max) &&
+        ((consoles && std::ranges::count(*consoles, config_.id) == 0) ||
+         (order && std::ranges::count(order->voided, config_.id) > 0))) {
+        shut_out_at_ = index;
+        BitWriter out;
+        out.number(index);
+        writes_.put(shut_out_key, std::move(out).take());
+    }
+}
+
+void Verifier::on_prefix(LogIndex index, const StoredEntry& entry, Log& log) {
+    const AdminChain::Link* const order = trust_.replacement(entry.console, index);
+    const ProofKind kind =
+        awaits_takeover(order, entry.console, index) ? proof_kind_of(entry) : ProofKind::none;
+    if (kind != ProofKind::signature && kind != ProofKind::in_pack) {
+        return;
+    }
+    const std::optional<ProofCheck> check =
+        check_under(order->order.consoles.at(entry.console), open_entry(index, entry), log);
+    if (check && run_check(*check) == Finding::authentic) {
+        takeovers_[{order->order.number, entry.console}] = index;
+        BitWriter out;
+        out.number(order->order.number);
+        out.bits(static_cast<std::uint64_t>(entry.console), node_bits);
+        out.number(index);
+        writes_.put(
+            fmt::format("{}{}/{}", takeover_prefix, order->order.number, fmt::underlying(entry.console)),
+            std::move(out).take());
+    }
+}
+
+void Verifier::look_again(LogIndex order, Log& log) {
+    for (LogIndex index = std::max(log.first_index(), order + 1); index <= log.state().judged.index;
+         ++index) {
+        if (const std::optional<StoredEntry> stored = log.entry_store().peek(index)) {
+            on_prefix(index, *stored, log);
+        }
+    }
+}
+
+bool Verifier::awaits_takeover(const AdminChain::Link* order, NodeId console, LogIndex index) const {
+    if (order == nullptr) {
+        return false;
+    }
+    const auto first = takeovers_.find({order->order.number, console});
+    return first == takeovers_.end() || index < first->second;
+}
+
+bool Verifier::has_taken_over() const {
+    const AdminChain::Link* const order = trust_.replacement(config_.id, log_index_max);
+    return config_.orders.own_since == 0 ||
+           (order != nullptr && order->order.number >= config_.orders.own_since &&
+            !awaits_takeover(order, config_.id, log_index_max));
+}
+
+bool Verifier::needs_check(LogIndex index, bool is_stamped_here) const {
+    if (index <= config_.inheritance.entries) {
+        return std::ranges::binary_search(config_.inherited_forged, index);
+    }
+    return lacks_key_at(index, is_stamped_here) || is_shut_out_at(index) ||
+           awaits_takeover(trust_.replacement(config_.id, index), config_.id, index);
+}
+
+bool Verifier::is_shut_out_at(LogIndex index) const {
+    return config_.credentials ? trust_.is_voided_since_issue(config_.id, index)
+                               : shut_out_at_ && index > *shut_out_at_;
+}
+
+bool Verifier::lacks_key_at(LogIndex index, bool is_stamped_here) const {
+    if (!config_.credentials) {
+        return is_stamped_here && is_shut_out_at(index);
+    }
+    const std::optional<PublicKey> key = trust_.console_key(config_.id, index);
+    return !key || (is_stamped_here && key != own_key_);
+}
+
+// Under an order with no salt, which an earlier release signed, a replacement did not have to sign first. And
+// a node that started after the order has not seen whether it did.
+bool Verifier::is_of_replaced_unit(const Entry& entry, const Log& log) const {
+    const AdminChain::Link* const order = trust_.replacement(entry.console, entry.index);
+    return (entry.proof.kind == ProofKind::none || entry.proof.kind == ProofKind::macs) &&
+           awaits_takeover(order, entry.console, entry.index) && order->order.salt &&
+           order->index >= log.first_index();
+}
+
+// An id that is no console now may have been one, but not since the first console got its keys.
+bool Verifier::predates_proofs(const Entry& entry, bool is_console) const {
+    const auto came_first = [&](const auto& first) {
+        return (first.first == entry.console || !is_console) && first.second <= entry.index;
+    };
+    return config_.credentials.value().policy.added_later && entry.proof.kind == ProofKind::none &&
+           std::ranges::none_of(first_proven_, came_first);
+}
+
+bool Verifier::is_strong_enough(const Entry& entry) const {
+    const ProofKind kind = entry.proof.kind;
+    if (kind == ProofKind::signature || kind == ProofKind::in_pack) {
+        return true;
+    }
+    return kind == weakest_proof(entry) &&
+           (kind == ProofKind::macs || !config_.credentials.value().policy.demands_proof);
+}
+
+std::optional<ProofCheck> Verifier::check_of(const Entry& entry, Log& log) const {
+    if (has_admin_mark(entry.payload)) {
+        return Finding::order;
+    }
+    if (entry.index <= config_.inheritance.entries) {
+        return std::ranges::binary_search(config_.inherited_forged, entry.index) ? Finding::forged
+                                                                                 : Finding::unproven;
+    }
+    if (!config_.credentials) {
+        const bool is_own = entry.console == config_.id && entry.proof.kind == ProofKind::none;
+        return lacks_key_at(entry.index, is_own) ? Finding::forged : Finding::unproven;
+    }
+    const std::optional<PublicKey> console = trust_.console_key(entry.console, entry.index);
+    if (trust_.lacks_orders() || (!console && trust_.may_lack_orders())) {
+        return Finding::unknown;
+    }
+    if (is_of_replaced_unit(entry, log)) {
+        return Finding::forged;
+    }
+    if (predates_proofs(entry, console.has_value())) {
+        return Finding::unproven;
+    }
+    if (!console || !is_strong_enough(entry)) {
+        return Finding::forged;
+    }
+    return entry.index <= unchecked_ ? Finding::unproven : check_under(*console, entry, log);
+}
+
+std::optional<ProofCheck> Verifier::check_under(const PublicKey& console, const Entry& entry,
+                                                Log& log) const {
+    const auto place = std::ranges::find(entry.targets, config_.id);
+    const bool has_macs = entry.proof.kind == ProofKind::macs;
+    if (entry.proof.kind == ProofKind::none || (has_macs && place == entry.targets.end())) {
+        return Finding::unproven;
+    }
+    const std::optional<std::vector<Entry>> message =
+        message_around(entry, log, std::max(log.first_index() - 1, config_.inheritance.entries));
+    if (!message) {
+        return std::nullopt;
+    }
+    if (message->empty() ||
+        message->back().proof.kind != (has_macs ? ProofKind::macs : ProofKind::signature)) {
+        return Finding::forged;
+    }
+    Bytes text = proven_text(config_.mesh, *message);
+    const Bytes& proof = message->back().proof.bytes;
+    const Finding otherwise = trust_.may_lack_orders() ? Finding::unknown : Finding::forged;
+    if (!has_macs) {
+        return SignatureCheck{console, std::move(text), proof, otherwise};
+    }
+    // A console makes MACs for the unit that had this id before, until it has the order that voids that.
+    const bool may_be_for_another = config_.orders.own_since > 0 && otherwise == Finding::forged;
+    const ByteView mac = ByteView{proof}.subspan((place - entry.targets.begin()) * mac_bytes, mac_bytes);
+    return MacCheck{pair_key_of(config_.credentials.value().own, console),
+                    std::move(text),
+                    {mac.begin(), mac.end()},
+                    may_be_for_another ? Finding::unproven : otherwise};
+}
+
+}  // namespace emberline

@@ -1,0 +1,67 @@
+#pragma once
+
+#include "core/replica/log/log.h"
+#include "core/service/proof/proof_check.h"
+#include "core/service/proof/proofs_seen.h"
+#include "core/service/proof/trust.h"
+
+namespace emberline {
+
+// Works out what would prove a delivered entry to this node, and so is the only judge of what is forged. It
+// leaves the slow arithmetic to its caller, but for the few signatures around a console's replacement.
+class Verifier {
+public:
+    Verifier(const NodeConfig& config, const Trust& trust, const Records& records, WriteQueue& writes);
+
+    // Call it once. The first boot with an authority key reads the orders that the log has already.
+    void start(const Records& records, Log& log, AdminChain& orders);
+    // Takes every entry that the log stores, in any order.
+    void on_entry(LogIndex index, const StoredEntry& entry);
+    // Takes each entry again as it joins the gapless prefix, after any order in it.
+    void on_prefix(LogIndex index, const StoredEntry& entry, Log& log);
+    // Call it when the chain has gained an order at that index, which the prefix may have passed.
+    void look_again(LogIndex order, Log& log);
+
+    // Nothing while another entry of its pack is missing.
+    [[nodiscard]] std::optional<ProofCheck> check_of(const Entry& entry, Log& log) const;
+    // False if orders alone show that a console's entry under this node's own id is sound.
+    [[nodiscard]] bool needs_check(LogIndex index, bool is_stamped_here) const;
+    // The orders give this id no key there, or for an entry of this unit's, another than its own.
+    [[nodiscard]] bool lacks_key_at(LogIndex index, bool is_stamped_here) const;
+    // An earlier entry has ended this unit for good.
+    [[nodiscard]] bool is_shut_out_at(LogIndex index) const;
+    // False at a console that replaces another, until the log has a signature of its own.
+    [[nodiscard]] bool has_taken_over() const;
+    [[nodiscard]] bool has_seen_proofs() const { return !first_proven_.empty(); }
+    [[nodiscard]] ProofsSeen proofs_seen() const {
+        return {has_seen_proofs(), first_proven_.contains(config_.id), shut_out_at_.has_value()};
+    }
+
+private:
+    using Takeover = std::pair<AdminNumber, NodeId>;
+
+    void look_for_own_end(LogIndex index, const StoredEntry& entry);
+    [[nodiscard]] bool predates_proofs(const Entry& entry, bool is_console) const;
+    [[nodiscard]] bool is_strong_enough(const Entry& entry) const;
+    [[nodiscard]] bool awaits_takeover(const AdminChain::Link* order, NodeId console, LogIndex index) const;
+    [[nodiscard]] bool is_of_replaced_unit(const Entry& entry, const Log& log) const;
+    [[nodiscard]] std::optional<ProofCheck> check_under(const PublicKey& console, const Entry& entry,
+                                                        Log& log) const;
+
+    const NodeConfig& config_;
+    const Trust& trust_;
+    WriteQueue& writes_;
+    std::optional<PublicKey> own_key_;
+    // In a mesh that began without an authority, each console's first entry with a proof. Its consoles get
+    // their keys one by one, and none goes back. Bounded by the number of node ids.
+    std::map<NodeId, LogIndex> first_proven_;
+    // Each replacement's first signed entry. Until then, the unit before it may have had commands on their
+    // way.
+    std::map<Takeover, LogIndex> takeovers_;
+    // At a console with no keys, the first entry which shows that it is none of the authority's.
+    std::optional<LogIndex> shut_out_at_;
+    // So many were handed over before this node had keys. Applications have passed them over for good.
+    LogIndex unchecked_ = 0;
+};
+
+}  // namespace emberline

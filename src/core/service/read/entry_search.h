@@ -1,0 +1,70 @@
+// Finds the entries that name a unit, a zone or a subject. Each saved entry links to the last before it with
+// the same name, so a search reads little more than what it finds.
+#pragma once
+
+#include <map>
+
+#include "core/service/command/entry.h"
+
+namespace emberline {
+
+class Log;
+class ZoneHistory;
+enum class NameKey : std::uint32_t;
+
+// An entry must match every part that is given.
+struct EntryFilter {
+    std::optional<NodeId> unit;  // by its id, or by a zone that it was in
+    // As former_name() spells them. They match that, and the plain_name() of it.
+    std::string zone;
+    std::string subject;
+
+    [[nodiscard]] bool is_empty() const { return !unit && zone.empty() && subject.empty(); }
+    [[nodiscard]] bool matches(const Entry& entry, const ZoneHistory& zones) const;
+    // This node cannot tell whether the entry matches.
+    [[nodiscard]] bool doubts(const Entry& entry, const ZoneHistory& zones) const;
+    // Why it may doubt some entries, in words; nothing if it doubts none.
+    [[nodiscard]] std::optional<std::string> fault(const ZoneHistory& zones) const;
+};
+
+class EntrySearch {
+public:
+    enum class Progress : std::uint8_t {
+        finished,
+        unfinished,
+        damaged,  // it waits for an entry that is being refilled, or for the date of a zone
+    };
+
+    enum class Doubts : std::uint8_t {
+        found,    // an entry that the filter doubts counts as a match
+        ignored,  // it goes by this node's own roster and dates
+    };
+
+    // Seeks the newest `count_max` entries from `first` to `last`. The filter is not empty.
+    EntrySearch(EntryFilter filter, LogIndex first, LogIndex last, std::uint64_t count_max,
+                Doubts doubts = Doubts::ignored);
+
+    // Reads a few milliseconds' worth.
+    [[nodiscard]] Progress advance(Log& log, const ZoneHistory& zones);
+    [[nodiscard]] const EntryFilter& filter() const { return filter_; }
+    // Newest first. Taking some changes nothing.
+    [[nodiscard]] std::vector<LogIndex>& found() { return found_; }
+    // Once it is finished: whether the oldest `count` that it found include one that the filter doubts.
+    [[nodiscard]] bool has_doubt_within(std::uint64_t count) const { return sure_ && *sure_ < count; }
+
+private:
+    void begin(const Log& log, const ZoneHistory& zones);
+    // False if it must wait for the date of a zone.
+    [[nodiscard]] bool judge(const Entry& entry, const ZoneHistory& zones);
+
+    EntryFilter filter_;
+    LogIndex first_;
+    LogIndex last_;
+    std::uint64_t count_left_;
+    Doubts doubts_;
+    std::optional<std::uint64_t> sure_;  // matches before the oldest doubt
+    std::map<NameKey, LogIndex> next_;   // no later entry with that key is still unread
+    std::vector<LogIndex> found_;
+};
+
+}  // namespace emberline

@@ -1,0 +1,147 @@
+#include "core/service/read/transfer.h"
+
+#include <fmt/core.h>
+
+#include "core/base/require.h"
+#include "core/replica/log/log.h"
+#include "core/replica/log/recovery.h"
+#include "core/service/command/command_body.h"
+#include "core/service/roster/roster_revision.h"
+#include "core/service/roster/zone_history.h"
+
+namespace emberline {
+
+namespace {
+
+StoredEntry stored_form(const Entry& entry) {
+    if (const std::optional<std::string> fault = command_body_fault(entry)) {
+        throw InputError(fmt::format("entry {} is no command: {}", entry.index, *fault));
+    }
+    if (entry.stamp < 0 || entry.stamp >= Stamp{1} << packed_stamp_bits_max) {
+        throw InputError(fmt::format("entry {} has the impossible stamp {}", entry.index, entry.stamp));
+    }
+    Draft draft = seal(entry);
+    return {
+        .console = entry.console, .stamp = entry.stamp, .kind = draft.kind, .body = std::move(draft.body)};
+}
+
+}  // namespace
+
+SavedLog::SavedLog(const NodeConfig& config, const Recovered& recovered, const LogReader& reader)
+    : unsaved_(std::make_unique<WriteQueue>()) {
+    check_identity(config, recovered.records);
+    std::optional<LogRecords> records = decode_log_records(config, recovered.records);
+    if (!records || recovered.damaged) {
+        throw InputError("this data folder's records are damaged: start its node once, and let it catch up");
+    }
+    log_ = std::make_unique<Log>(std::move(*records), reader, *unsaved_);
+    zones_ = std::make_unique<ZoneHistory>(config, recovered, log_->state(), *unsaved_);
+    if (GossipStore gossip;
+        RosterRevision{config.directory, recovered.records, *unsaved_, gossip}.is_outdated()) {
+        zones_->on_roster_outdated();
+    }
+}
+
+SavedLog::~SavedLog() = default;
+
+LogIndex SavedLog::first_index() const {
+    return log_->first_index();
+}
+
+LogIndex SavedLog::delivered() const {
+    return log_->delivered();
+}
+
+LogIndex SavedLog::newest() const {
+    return log_->filler().newest_known();
+}
+
+Entry SavedLog::entry(LogIndex index) {
+    std::optional<Entry> entry = log_->entry(index);
+    for (LogIndex read = 0; !entry && log_->is_judging(index) && read < index;
+         read += entries_read_at_once_max) {
+        entry = log_->entry(index);
+    }
+    if (!entry) {
+        throw InputError(fmt::format("entry {} is missing or damaged here: use another node's log", index));
+    }
+    zones_->list_as_member(*entry);
+    return std::move(*entry);
+}
+
+void SavedLog::finish(EntrySearch& search) {
+    auto progress = EntrySearch::Progress::unfinished;
+    while (progress == EntrySearch::Progress::unfinished) {
+        progress = search.advance(*log_, *zones_);
+    }
+    if (progress == EntrySearch::Progress::damaged) {
+        throw InputError("an entry is missing or damaged here: use another node's log");
+    }
+    if (search.has_doubt_within(search.found().size())) {
+        throw InputError(search.filter().fault(*zones_).value());
+    }
+}
+
+LogChain::LogChain(MeshId source, MeshId heir)
+    : source_hash_(chain_seed(source)), heir_{.hash = chain_seed(heir)} {}
+
+void LogChain::add(const Entry& entry) {
+    if (entry.index != heir_.entries + 1) {
+        throw InputError(fmt::format("entry {} stands where entry {} should: a copy runs from 1 with no gap",
+                                     entry.index, heir_.entries + 1));
+    }
+    const StoredEntry stored = stored_form(entry);
+    if (chain(source_hash_, stored) != entry.hash) {
+        throw InputError(fmt::format(
+            "entry {} does not match its hash: the copy was changed, or is another mesh's", entry.index));
+    }
+    source_hash_ = entry.hash;
+    heir_ = {entry.index, chain(heir_.hash, stored)};
+}
+
+LogImport::LogImport(const NodeConfig& config, const Recovered& recovered, const LogReader& reader,
+                     MeshId source)
+    : config_(config), source_(source), own_(config, recovered, reader), chain_(source, config.mesh) {
+    if (source != config.mesh && config.inheritance.entries == 0) {
+        throw InputError("this copy is of another mesh's log");
+    }
+    if (own_.first_index() > 1 || own_.log_->is_halted()) {
+        throw InputError("this node started late or has halted: empty its data folder, then import");
+    }
+}
+
+void LogImport::add(const Entry& entry, WriteBatch& batch) {
+    if (source_ != config_.mesh && entry.index > config_.inheritance.entries) {
+        return;  // the old mesh went on without its successor
+    }
+    chain_.add(entry);
+    if (entry.index == 1) {
+        batch.records[log_copy_key] = std::nullopt;  // an earlier copy is being overwritten
+    }
+    StoredEntry stored = stored_form(entry);
+    stored.hash = chain_.inheritance().hash;
+    EntryStore& entry_store = own_.log_->entry_store();
+    if (entry_store.hash_at(entry.index).value_or(stored.hash) != stored.hash) {
+        throw InputError(fmt::format("at entry {}, this copy differs from this mesh's log", entry.index));
+    }
+    if (!entry_store.holds(entry.index)) {
+        batch.entries[entry.index] = encode_stored(stored);
+    }
+}
+
+void LogImport::finish(WriteBatch& batch) const {
+    const Inheritance copied = chain_.inheritance();
+    if (source_ != config_.mesh && copied != config_.inheritance) {
+        throw InputError(fmt::format("this copy is not the log of {} entries that this mesh started from",
+                                     config_.inheritance.entries));
+    }
+    batch.records.insert(identity_record(config_));
+    batch.records[log_late_start_key] = std::nullopt;  // the history is wanted after all
+    batch.records[log_copy_key] = encode_position({copied.entries, copied.hash});
+}
+
+WriteBatch late_start_order() {
+    return {.records = {{log_late_start_key, Bytes{}}}};
+}
+
+}  // namespace emberline

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "core/base/bits.h"
+#include "core/service/console/command.h"
+#include "core/service/receipt/target_receipt.h"
+
+namespace emberline {
+
+inline constexpr std::size_t sheet_outcomes_max = 64;  // some 100 bytes
+inline constexpr std::size_t sheet_reasons_max = 16;
+// Past this many a target never posts its oldest, and that command stays "delivered".
+inline constexpr std::size_t outcomes_kept_max = 256;
+
+struct EntryOutcome {
+    LogIndex index = 0;
+    Outcome outcome{};
+    std::string reason;  // a short text, if it failed
+    bool operator==(const EntryOutcome&) const = default;
+};
+
+// One target's receipts, as its notice carries them. "Delivered" is a range, so one sheet serves any number
+// of commands, and a later sheet makes up for a lost one.
+struct ReceiptSheet {
+    LogIndex first = 1;    // the target's first index
+    LogIndex through = 0;  // it has delivered every entry from `first` to here
+    std::vector<EntryOutcome> outcomes;
+    BootTag boot{};  // of its writer, which only a notice carries, and none that release 1.0.0 saved
+    bool minds_zones = false;  // its range has no command to a zone that its writer was not in
+    LogMark mark{};  // at `through`; likewise only in a notice, and in none that an earlier release saved
+    bool operator==(const ReceiptSheet&) const = default;
+};
+
+[[nodiscard]] ReceiptState receipt_for(const ReceiptSheet& sheet, LogIndex index);
+[[nodiscard]] std::string reason_for(const ReceiptSheet& sheet, LogIndex index);
+
+// Indexes are written as distances below `ceiling`, which the notice's version gives.
+void write_sheet(BitWriter& out, const ReceiptSheet& sheet, LogIndex ceiling);
+[[nodiscard]] ReceiptSheet read_sheet(BitReader& in, LogIndex ceiling, std::size_t outcomes_max);
+// Reasons end a notice or a record, and take no byte if there are none. False if they are malformed.
+[[nodiscard]] Bytes encode_reasons(const ReceiptSheet& sheet);
+[[nodiscard]] bool read_reasons(ByteView bytes, ReceiptSheet& sheet);
+
+}  // namespace emberline

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "core/replica/log/log.h"
+#include "core/service/receipt/doubted_reports.h"
+#include "core/service/receipt/flood_pace.h"
+#include "core/service/receipt/receipt_board.h"
+#include "core/service/receipt/target_receipt.h"
+#include "core/service/roster/roster_revision.h"
+#include "core/service/roster/zone_history.h"
+
+namespace emberline {
+
+inline constexpr const char* receipts_key = "receipts";
+
+// A target's side of receipts. News goes by unicast to the consoles that it concerns. It is flooded only
+// where no route is known, when a console asks for it, or to say why a command failed. A report is
+// told only once it is saved.
+class ReceiptWriter {
+public:
+    ReceiptWriter(UnitLabel self, const ZoneHistory& zones, const RosterRevision& roster, Log& log,
+                  const Records& records, WriteQueue& writes, BootTag boot = {});
+
+    // Looks for newly delivered entries that name this node, and for reports that are now saved.
+    void on_log_changed(Instant now);
+    // Gives the outcome that stands: the first one reported.
+    Outcome report(const EntryOutcome& outcome);
+    // The mesh remembers a notice that this node's disk may have forgotten.
+    void hear_own(Instant now, const Notice& notice);
+
+    // `flooded` is the sheet of this node that the mesh holds already.
+    void hear_request(Instant now, const ReceiptRequest& request, const ReceiptSheet& flooded);
+
+    [[nodiscard]] std::optional<Instant> next_deadline() const { return due_; }
+    // False if it has no way to that console.
+    using Unicaster = std::function<bool(NodeId console, const TargetReceipt&)>;
+    // Sends the news that is due, and returns the notice to flood, if there is one.
+    [[nodiscard]] std::optional<Notice> take_notice(Instant now, const Unicaster& unicast = {},
+                                                    const ReceiptBoard* board = nullptr,
+                                                    const FloodPace& pace = {});
+    [[nodiscard]] const ReceiptSheet& known() const { return known_; }
+    [[nodiscard]] LogMark mark_at(LogIndex index) const;  // none while the log lacks that entry
+    // The last flooded notice, which a power cut may have stopped from spreading.
+    [[nodiscard]] const std::optional<Notice>& last_notice() const { return last_; }
+
+private:
+    void recover(ByteView record);
+    WriteId save();
+    void report_if_passed(Entry entry);
+    void take_saved_reports(Instant now);
+    // False if any has no way.
+    bool send_unicasts(const Unicaster& unicast);
+    [[nodiscard]] bool owes_flood() const;
+    [[nodiscard]] Notice flood(const ReceiptBoard* board);
+    // With those of the outcomes that are no later than its end.
+    [[nodiscard]] ReceiptSheet sheet_through(LogIndex through, std::span<const EntryOutcome> outcomes);
+    [[nodiscard]] ReceiptSheet take_next_sheet();
+    [[nodiscard]] ReceiptSheet take_skipped_sheet();
+    // Where a sheet that ends there begins.
+    [[nodiscard]] LogIndex first_vouched(LogIndex through);
+    [[nodiscard]] bool rosters_may_differ() const;
+    [[nodiscard]] bool is_own(const Entry& entry) const;
+    void schedule(Instant soonest);
+    // Gives how long it should wait, as one of a zone.
+    Duration note(const Entry& entry, TargetReceipt::Word word);
+
+    UnitLabel self_;
+    std::vector<NameKey> keys_;
+    BootTag boot_;
+    Random random_;
+    const ZoneHistory& zones_;
+    const RosterRevision& roster_;
+    Log& log_;
+    WriteQueue& writes_;
+    DoubtedReports doubted_;
+    ReceiptSheet known_;        // its outcomes are oldest first, and may be more than one notice carries
+    std::size_t unposted_ = 0;  // the newest outcomes, which no notice has carried yet
+    std::deque<std::pair<WriteId, EntryOutcome>> unsaved_;  // newer than those
+    std::set<LogIndex> reasons_owed_;
+    std::set<LogIndex> asked_early_;  // for an outcome that there was not yet
+    std::set<LogIndex> floods_owed_;  // once the roster is revised, each may need a sheet of its own
+    LogIndex skipped_asked_ = 0;      // its console can check only a sheet that ends there
+    bool has_looked_back_ = false;    // its last sheet was such a one, so one of the present must follow
+    bool has_news_ = false;
+    bool must_flood_ = false;
+    bool may_repeat_ = false;
+    std::map<LogIndex, std::pair<NodeId, TargetReceipt>> unsent_;  // each with its console
+    LogIndex scanned_ = 0;
+    std::uint64_t version_ = 0;
+    std::optional<Notice> last_;
+    std::optional<Instant> quiet_until_;
+    std::optional<Instant> zone_turn_;   // when it may answer the last command to one of its zones
+    std::optional<Instant> flood_turn_;  // when it next looks whether floods have room
+    std::optional<Instant> due_;
+};
+
+}  // namespace emberline

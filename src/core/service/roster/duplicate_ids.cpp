@@ -1,0 +1,122 @@
+#include "core/service/roster/duplicate_ids.h"
+
+#include <utility>
+
+#include "core/base/bits.h"
+
+namespace emberline {
+
+namespace {
+// Two of these and a crossing fit a notice's lifetime.
+constexpr Stamp repeat_gap = std::chrono::seconds{60} / stamp_tick;
+constexpr std::size_t sightings_max = 64;
+// Twins answer a command at about the same time. A unit that restarts in between costs only the
+// question.
+constexpr Stamp sender_memory = std::chrono::seconds{30} / stamp_tick;
+constexpr std::size_t senders_max = 256;
+}  // namespace
+
+void DuplicateIds::hear_hello(Stamp mesh_time, NodeId sender, BootId boot) {
+    auto seen = std::ranges::find(sightings_, sender, &Sighting::node);
+    if (seen == sightings_.end()) {
+        if (sightings_.size() == sightings_max) {
+            sightings_.erase(sightings_.begin());
+        }
+        seen = sightings_.insert(sightings_.end(), {sender, boot});
+    }
+    // The twins renew a proof themselves. A neighbour may see one of them long after the other has gone.
+    const auto said = said_.find(sender);
+    const bool is_proven = said != said_.end() && said->second.kind == Kind::proof &&
+                           mesh_time < said->second.at + repeat_gap * 3 / 2;
+    if ((seen->before == boot && !is_proven) || (sender == self_ && boot != boot_)) {
+        report(mesh_time, sender);
+    }
+    if (seen->boot != boot) {
+        seen->before = std::exchange(seen->boot, boot);
+    }
+}
+
+void DuplicateIds::hear_receipts(Stamp mesh_time, NodeId target, BootTag tag) {
+    if (target == self_) {
+        if (tag != tag_of(boot_)) {
+            post(mesh_time, self_, Kind::answer);
+        }
+        return;
+    }
+    while (!senders_.empty() &&
+           (senders_.size() == senders_max || mesh_time > senders_.front().at + sender_memory)) {
+        senders_.pop_front();
+    }
+    if (std::ranges::any_of(
+            senders_, [&](const Sender& sender) { return sender.node == target && sender.tag != tag; })) {
+        post(mesh_time, target, Kind::question);
+    }
+    senders_.push_back({target, tag, mesh_time});
+}
+
+void DuplicateIds::ask_after_self(Stamp mesh_time) {
+    if (said_.size() < ids_max / 2) {
+        post(mesh_time, self_, Kind::question);
+    }
+}
+
+void DuplicateIds::post(Stamp mesh_time, NodeId node, Kind kind) {
+    if (const auto old = said_.find(node);
+        old != said_.end() && kind <= old->second.kind && mesh_time < old->second.at + repeat_gap) {
+        return;
+    }
+    BitWriter out;
+    out.number(static_cast<std::uint64_t>(kind));
+    out.bits(static_cast<std::uint64_t>(boot_), boot_bits);
+    hear(mesh_time, {{Topic::twin, node}, static_cast<std::uint64_t>(mesh_time), std::move(out).take()});
+}
+
+void DuplicateIds::hear(Stamp mesh_time, const Notice& notice) {
+    const NodeId node = notice.key.author;
+    BitReader in{notice.body};
+    const Said said{static_cast<Stamp>(notice.version),
+                    static_cast<Kind>(in.number_up_to(static_cast<std::uint64_t>(Kind::proof))),
+                    BootId{in.bits(boot_bits)}};
+    const bool is_sound =
+        in.ok() && in.rest().empty() && node != no_node && notice.key == NoticeKey{Topic::twin, node};
+    const bool is_timely =
+        std::cmp_less_equal(notice.version, mesh_time + 1) && mesh_time < said.at + lifetime;
+    if (is_sound && is_timely && gossip_.post(notice)) {
+        said_[node] = said;
+        if (said_.size() > ids_max) {
+            const auto rank = [](const auto& one) {
+                return std::pair{one.second.kind != Kind::proof, one.first};
+            };
+            retire(std::ranges::max_element(said_, {}, rank)->first);
+        }
+    }
+}
+
+void DuplicateIds::retire(NodeId node) {
+    gossip_.retire({Topic::twin, node});
+    said_.erase(node);
+}
+
+void DuplicateIds::step(Stamp mesh_time, std::optional<Stamp> alive_since) {
+    for (auto next = said_.begin(); next != said_.end();) {
+        if (const auto [node, said] = *next++; mesh_time >= said.at + lifetime) {
+            retire(node);
+        }
+    }
+    const auto own = said_.find(self_);
+    if (own != said_.end() && own->second.by != boot_ && own->second.at > alive_since.value_or(mesh_time)) {
+        post(mesh_time, self_, own->second.kind == Kind::question ? Kind::answer : Kind::proof);
+    }
+}
+
+std::vector<NodeId> DuplicateIds::ids() const {
+    std::vector<NodeId> ids;
+    for (const auto& [node, said] : said_) {
+        if (said.kind == Kind::proof) {
+            ids.push_back(node);
+        }
+    }
+    return ids;
+}
+
+}  // namespace emberline

@@ -1,0 +1,269 @@
+// The authority's orders, and what one node makes of them.
+#include <gmock/gmock.h>
+
+#include "core/base/require.h"
+#include "core/service/admin/admin_issuer.h"
+#include "core/service/admin/key_store.h"
+#include "core/service/admin/key_wrap.h"
+#include "core/wire/frame_cipher.h"
+#include "core/wire/key_answer.h"
+
+namespace emberline {
+namespace {
+
+constexpr NodeId console{1};
+constexpr NodeId other_console{2};
+constexpr NodeId relay{3};
+
+class Orders : public testing::Test {
+protected:
+    void change(const UnitChange& what) { order_change(what, authority, roles, history); }
+    void deliver(LogIndex index, const Bytes& order) {
+        chain.on_entry(index, read_order_as<UnitRecord>(order).value(), order);
+    }
+    void deliver_pages() {
+        for (const Bytes& page : history.pages) {
+            keys.add_page(read_order_as<KeyPage>(page).value(), page);
+        }
+    }
+    [[nodiscard]] KeyWrap wrap_for_relay() const {
+        return read_order_as<KeyPage>(history.pages.front()).value().wraps.at(relay);
+    }
+
+    Authority authority{{7}};
+    std::map<NodeId, Role> roles{
+        {console, Role::console}, {other_console, Role::console}, {relay, Role::relay}};
+    AdminHistory history;
+    const NodeConfig config{.id = relay,
+                            .credentials = CredentialIssuer{authority, roles}.credentials_for(relay)};
+    WriteQueue writes;
+    GossipStore notices;
+    AdminChain chain{config.credentials, {}, writes, notices};
+    KeyStore keys{config, {}, writes, notices};
+};
+
+TEST_F(Orders, EachIsInForceFromItsIndex) {
+    change({.revoked = {console}});
+    change({.added = {{console, Role::console}}});
+    deliver(10, history.orders[0]);
+    deliver(20, history.orders[1]);
+    deliver(30, history.orders[0]);  // a repeat
+    EXPECT_EQ(chain.console_key(console, 9), config.credentials.value().consoles.at(console));
+    EXPECT_EQ(chain.console_key(console, 10), std::nullopt);
+    EXPECT_EQ(chain.console_key(console, 19), std::nullopt);
+    EXPECT_EQ(chain.console_key(console, 31),
+              CredentialIssuer(authority, roles).credentials_for(relay).consoles.at(console));
+    EXPECT_TRUE(chain.console_key(other_console, 31));
+    EXPECT_FALSE(chain.console_key(relay, 31));
+}
+
+TEST_F(Orders, OneCountsOnlyAfterTheOneThatItNames) {
+    AdminHistory rival;
+    auto rival_authority = authority;
+    order_change({.revoked = {other_console}}, rival_authority, roles, rival);
+    order_change({.revoked = {relay}}, rival_authority, roles, rival);
+    change({.revoked = {console}});
+    change({.new_key = true});
+
+    deliver(1, history.orders[1]);
+    deliver(2, history.orders[0]);
+    deliver(3, rival.orders[0]);
+    deliver(4, rival.orders[1]);
+    EXPECT_EQ(chain.count(), 1);
+    deliver(5, history.orders[1]);
+    EXPECT_EQ(chain.signed_orders(), history.orders);
+}
+
+TEST_F(Orders, AnotherKeysOrderOrPageCountsForNothing) {
+    authority.secret = {8};
+    change({.revoked = {console}});
+    deliver(1, history.orders[0]);
+    deliver_pages();
+    EXPECT_EQ(chain.count(), 0);
+    EXPECT_EQ(keys.next(), std::nullopt);
+    EXPECT_THAT(notices.notices(), testing::IsEmpty());
+}
+
+TEST_F(Orders, NoBitOfOneCanBeChanged) {
+    change({.replaced = {console}, .added = {{console, Role::console}}});
+    for (Bytes order : open_orders(history)) {
+        ASSERT_TRUE(read_order(order) && is_order_of(authority.public_key(), order));
+        for (std::uint8_t& byte : order) {
+            byte ^= 1U;
+            EXPECT_FALSE(is_order_of(authority.public_key(), order));
+            byte ^= 1U;
+        }
+    }
+}
+
+TEST_F(Orders, ARevokedNodeGetsNoWrapAndAWrapOpensOnlyForItsHolderAndNumber) {
+    change({.revoked = {console}});
+    EXPECT_FALSE(read_order_as<KeyPage>(history.pages.front()).value().wraps.contains(console));
+    const NodeKey own = config.credentials.value().own;
+    EXPECT_EQ(unwrap_key(own, 1, wrap_for_relay()), history.keys.at(1));
+    EXPECT_FALSE(unwrap_key(own, 2, wrap_for_relay()));
+    EXPECT_FALSE(unwrap_key(authority.node_key(other_console), 1, wrap_for_relay()));
+}
+
+TEST_F(Orders, AReplacementsWrapDoesNotOpenForTheOldUnit) {
+    change({.replaced = {relay}, .added = {{relay, Role::relay}}});
+    keys.hear_wrap({}, 1, wrap_for_relay());
+    EXPECT_EQ(keys.number(), 0);
+    EXPECT_TRUE(unwrap_key(authority.node_key(relay), 1, wrap_for_relay()));
+}
+
+TEST_F(Orders, ANodeKeepsOnlyTheNewestKeyAndItsWraps) {
+    change({.revoked = {console}});
+    const KeyWrap old_wrap = wrap_for_relay();
+    deliver_pages();
+    keys.switch_to_next();
+    ASSERT_TRUE(keys.wrap_for(other_console));
+    change({.revoked = {other_console}});
+    deliver_pages();
+    keys.switch_to_next();
+    keys.hear_wrap({}, 1, old_wrap);
+    EXPECT_EQ(keys.keys(), (MeshKeys{{2, history.keys.at(2)}}));
+    EXPECT_FALSE(keys.wrap_for(other_console));
+    EXPECT_THAT(notices.notices(), testing::SizeIs(1));
+}
+
+TEST_F(Orders, AChangeTooLongForOneOrderTakesSeveralAndTheLargestMeshFitsItsPages) {
+    UnitChange what;
+    for (std::uint32_t id = 4; id <= 65535; ++id) {
+        roles[static_cast<NodeId>(id)] = Role::relay;
+    }
+    for (std::uint16_t id = 1; id <= 2 * order_voided_max + 1; ++id) {
+        what.replaced.push_back(NodeId{id});
+        what.added[NodeId{id}] = id <= consoles_max ? Role::console : Role::relay;
+    }
+    change(what);
+    for (std::size_t place = 0; place < history.orders.size(); ++place) {
+        deliver(place + 1, history.orders[place]);
+    }
+    EXPECT_EQ(chain.count(), 5);
+    EXPECT_THAT(chain.voided(0), testing::SizeIs(what.replaced.size()));
+    EXPECT_THAT(chain.former_consoles(), testing::IsEmpty());
+    EXPECT_EQ(read_order_as<KeyPage>(history.pages.back()).value().pages, key_pages_max);
+}
+
+TEST_F(Orders, ARegisterTakesOnlyItsOwnAuthoritysOrdersAndInTheirOrder) {
+    change({.revoked = {console}});
+    change({.revoked = {relay}});
+    AdminHistory old;
+    Authority stranger{{9}};
+    EXPECT_THROW(restore_orders(history.orders, 2, stranger, roles, old), InputError);
+    EXPECT_THROW(restore_orders({history.orders[1]}, 2, authority, roles, old), InputError);
+}
+
+TEST_F(Orders, ARestoredRegisterFinishesAChangeOfKeyThatWasLeftOpen) {
+    Authority old_authority = authority;
+    AdminHistory old;
+    change({.revoked = {console}});
+    restore_orders(history.orders, 0, old_authority, roles, old);
+    EXPECT_EQ(newest_key(old), 2);
+    EXPECT_FALSE(read_order_as<KeyPage>(old.pages.at(0)).value().wraps.contains(console));
+}
+
+TEST_F(Orders, AnIdThatIsRevokedAlreadyIsVoidedAgain) {
+    change({.revoked = {relay}});
+    confirm_orders(history);
+    const NodeKey of_replacement = authority.node_key(relay);
+    change({.revoked = {relay}});
+    EXPECT_THAT(voided_after(history, 1), testing::ElementsAre(relay));
+    EXPECT_NE(authority.node_key(relay), of_replacement);
+}
+
+TEST_F(Orders, TwoCopiesOfARegisterMakeNeitherTheSameOrderNorTheSameKeys) {
+    Authority copy = authority;
+    AdminHistory of_copy;
+    constexpr NodeId spare{9};
+    UnitChange what{
+        .replaced = {console}, .added = {{console, Role::console}, {spare, Role::console}}, .salt = 1};
+    auto roles_of_copy = roles;
+    change(what);
+    what.salt = ~AdminSalt{0};
+    order_change(what, copy, roles_of_copy, of_copy);
+    EXPECT_EQ(read_order_as<UnitRecord>(of_copy.orders.at(0)).value().salt, what.salt);
+    EXPECT_NE(of_copy.keys, history.keys);
+    EXPECT_NE(copy.node_key(console), authority.node_key(console));
+    EXPECT_NE(copy.console_key(console), authority.console_key(console));
+    EXPECT_NE(copy.console_key(spare), authority.console_key(spare));
+}
+
+TEST_F(Orders, ARestoredRegisterRevokesAgainWhatTheMeshNeverTook) {
+    Authority copy = authority;
+    AdminHistory of_copy;
+    auto roles_of_copy = roles;
+    constexpr NodeId spare{9};
+    order_change(
+        {.replaced = {console}, .added = {{console, Role::console}, {spare, Role::console}}, .salt = 1}, copy,
+        roles_of_copy, of_copy);
+    change({.revoked = {relay}, .salt = 2});
+    restore_orders(history.orders, 1, copy, roles_of_copy, of_copy, 3);
+    EXPECT_THAT(voided_after(of_copy, of_copy.confirmed), testing::ElementsAre(console));
+    EXPECT_EQ(newest_key(of_copy), 2);
+    EXPECT_EQ(copy.node_key(relay), authority.node_key(relay));
+    EXPECT_EQ(roles_of_copy, roles);
+}
+
+TEST_F(Orders, AReplacementThatTheRegisterDoesNotKnowOfGetsTheNextKeyAndTheOldUnitDoesNot) {
+    change({.revoked = {relay}});
+    confirm_orders(history);
+    change({.revoked = {console}});
+    EXPECT_EQ(unwrap_key(authority.node_key(relay), 2, wrap_for_relay()), history.keys.at(2));
+    EXPECT_FALSE(unwrap_key(config.credentials.value().own, 2, wrap_for_relay()));
+}
+
+TEST_F(Orders, TheMeshsKeyReplacesTheBundlesOfAnOrderThatWasLost) {
+    NodeConfig misled = config;
+    misled.orders.later_keys[1] = {42};
+    KeyStore store{misled, {}, writes, notices};
+    change({.revoked = {console}});
+    store.hear_wrap({}, 1, wrap_for_relay());
+    EXPECT_EQ(store.keys(), history.keys);
+}
+
+// Its own mesh is paused, so it delivers nothing, and its neighbours answer whenever it lacks their key.
+TEST_F(Orders, NoBundleBringsTheFirstChangeOfKeyToAMeshThatGotItsAuthorityLater) {
+    const auto pages_carried = [&] {
+        change({.replaced = {console}, .added = {{console, Role::console}}});
+        NodeConfig bundle{.id = console,
+                          .role = Role::console,
+                          .credentials = CredentialIssuer{authority, roles}.credentials_for(console)};
+        apply_history(history, bundle);
+        return bundle.orders.open.size() - 1;
+    };
+    authority.policy.added_later = true;
+    EXPECT_EQ(pages_carried(), 0);
+    confirm_orders(history);
+    EXPECT_EQ(pages_carried(), 1);
+}
+
+TEST(HistoryCall, IsReadOnlyInItsMeshAndOnlyUnchanged) {
+    const HistoryCall call{relay, ~AdminNumber{0}, ~ViewNumber{0}, ~KeyNumber{0}, true};
+    const Bytes frame = write_history_call(MeshId{1}, call);
+    EXPECT_EQ(read_history_call(MeshId{1}, frame), call);
+    EXPECT_FALSE(read_history_call(MeshId{2}, frame));
+    EXPECT_FALSE(read_label(frame));
+    EXPECT_FALSE(read_key_answer(frame));
+    for (std::size_t bit = 0; bit < 8 * frame.size(); ++bit) {
+        Bytes changed = frame;
+        changed[bit / 8] ^= 1U << bit % 8;
+        EXPECT_FALSE(read_history_call(MeshId{1}, changed));
+    }
+}
+
+TEST(KeyNumber, CostsAFullLabelNothingAtFirstAndAnyFits) {
+    const auto label_of = [](ViewNumber view, KeyNumber key) {
+        return read_label(FrameCipher{{}}.seal({relay, BootId{1}, 5, view, key}, LabelForm::full, Bytes(1)))
+            .value();
+    };
+    EXPECT_EQ(label_of(200, 0).bytes, 17);
+    EXPECT_EQ(label_of(~ViewNumber{0}, ~KeyNumber{0}).origin.key, ~KeyNumber{0});
+    const KeyAnswer answer{~KeyNumber{0}, {{console, {1}}, {relay, {2}}}, ~ViewNumber{0}};
+    EXPECT_EQ(read_key_answer(write_key_answer(answer)), answer);
+    EXPECT_FALSE(read_label(write_key_answer(answer)));
+}
+
+}  // namespace
+}  // namespace emberline

@@ -1,0 +1,376 @@
+#include "core/service/census/census.h"
+
+#include <gmock/gmock.h>
+#include <rapidcheck/gtest.h>
+
+#include "support/open_bug.h"
+
+namespace emberline {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr NodeId console{1};
+constexpr NodeId gate{7};
+
+UnitReport closed_at(std::uint8_t battery) {
+    return {.state = {battery, "closed"}};
+}
+
+// One node's census, with the test in the place of its neighbours.
+class CensusRig {
+public:
+    CensusRig(NodeId id, Role role) : config{.id = id, .role = role, .nodes_at_founding = 4} {}
+
+    void hear(NodeId sender, const CensusPiggyback& rider) {
+        census.hear_rider(now, time(), sender, {}, encode_rider(rider));
+    }
+
+    // All that it says meanwhile.
+    std::vector<CensusPiggyback> run_for(Duration length) {
+        std::vector<CensusPiggyback> said;
+        for (const Instant end = now + length; now < end; now += 50ms) {
+            census.look(now, time());
+            if (census.wants_own_slot(now)) {
+                said.push_back(decode_rider(census.rider(now, time())).value());
+            }
+        }
+        return said;
+    }
+
+    // Its last word on itself, when nobody acknowledges it.
+    std::optional<UnitReport> answer(Stamp since) {
+        hear(console, {.call = {time(), console, since}});
+        return run_for(100s).back().answers.at(config.id);
+    }
+
+    [[nodiscard]] Stamp time() const { return now.time_since_epoch() / stamp_tick; }
+
+    NodeConfig config;
+    GossipStore gossip;
+    UnitReport own;
+    Instant now{10s};
+    Census census{
+        {config, gossip, [this] { return own; }, [](Instant) { return TransportStatus{.neighbours = 9}; }},
+        Seed{1}};
+};
+
+RC_GTEST_PROP(CensusCodec, EveryFieldComesBack, (std::uint64_t seed)) {
+    Random random{Seed{seed}};
+    CensusPiggyback rider{.call = {90'000, console, random.chance(0.5) ? 0 : 80'000},
+                          .place = {2, census_level_max},
+                          .forwarder = random.chance(0.5),
+                          .wants_result = random.chance(0.5),
+                          .parent = gate,
+                          .serial = static_cast<std::uint8_t>(seed),
+                          .acknowledgements = {{NodeId{65535}, 255}}};
+    const std::array<std::optional<UnitReport>, 4> reports{std::nullopt, closed_at(100),
+                                                           UnitReport{{}, 9, ReceiptState::done},
+                                                           UnitReport{{}, 9, ReceiptState::failed, "jammed"}};
+    for (std::uint64_t left = random.below(40); left > 0; --left) {
+        rider.answers[static_cast<NodeId>(1 + random.below(units_max))] =
+            reports.at(random.below(reports.size()));
+    }
+    RC_ASSERT(decode_rider(encode_rider(rider)) == rider);
+    const CensusResult result{rider.call, true, rider.answers, static_cast<Stamp>(random.below(9000))};
+    RC_ASSERT(read_census_notice(census_notice(result)) == result);
+}
+
+TEST(Census, AUnitReportsOnlyWhatItsCallerLacks) {
+    CensusRig unit{gate, Role::relay};
+    unit.own = closed_at(80);
+    const Stamp first = unit.time();
+    EXPECT_EQ(unit.answer(0), closed_at(80));
+    unit.own = closed_at(76);
+    EXPECT_EQ(unit.answer(first), std::nullopt);
+    unit.own = closed_at(75);
+    const Stamp third = unit.time();
+    EXPECT_EQ(unit.answer(first), closed_at(75));
+    EXPECT_EQ(unit.answer(first), closed_at(75)) << "the last one may have been lost";
+    EXPECT_EQ(unit.answer(third), std::nullopt);
+}
+
+TEST(Census, AUnitThatNobodyAcknowledgesGivesUp) {
+    CensusRig unit{gate, Role::relay};
+    std::ignore = unit.answer(0);
+    EXPECT_THAT(unit.run_for(100s), testing::IsEmpty());
+}
+
+TEST(Census, ACallFromTheFutureOrFromLongAgoIsIgnored) {
+    CensusRig unit{gate, Role::relay};
+    unit.now += 1h;
+    unit.hear(console, {.call = {unit.time() + 1000, console}});
+    unit.hear(console, {.call = {1, console}});
+    EXPECT_THAT(unit.run_for(10s), testing::IsEmpty());
+}
+
+TEST(Census, ASkippedHelloIsSaidAgain) {
+    CensusRig caller{console, Role::console};
+    caller.census.want(caller.now, caller.time(), false);
+    const Bytes call = caller.census.rider(caller.now, caller.time());
+    caller.census.on_send_skipped(caller.now + 1ms);
+    EXPECT_EQ(caller.census.rider(caller.now + 20ms, caller.time()), call);
+}
+
+TEST(Census, NoChangeSaysNothingToAConsoleThatMissedTheChange) {
+    CensusTable table;
+    table.take({100, console, 0}, {{gate, closed_at(80)}});
+    table.take({300, console, 200}, {{gate, std::nullopt}});
+    table.finish({300});
+    EXPECT_EQ(table.rows().at(gate).heard, 300);
+    EXPECT_EQ(table.rows().at(gate).reported, 100);
+    EXPECT_EQ(table.reported(), 100) << "so its own call reaches back that far";
+    table.take({400, console, 100}, {{gate, std::nullopt}});
+    EXPECT_EQ(table.rows().at(gate).reported, 400);
+    table.take({500, console, 0}, {{gate, std::nullopt}});
+    EXPECT_EQ(table.rows().at(gate).report, UnitReport{}) << "it has restarted, and has no state";
+}
+
+TEST(Census, NothingIsKnownBeforeACensusHasEndedNorTwoMinutesAfterItsCall) {
+    CensusRig caller{console, Role::console};
+    const auto heard = [&](NodeId unit) { return caller.census.status_of(unit, caller.time()).heard; };
+    caller.census.want(caller.now, caller.time(), false);
+    caller.hear(
+        gate, {.call = caller.run_for(1s).front().call, .place = {0, 1}, .answers = {{gate, std::nullopt}}});
+    EXPECT_EQ(heard(gate), true);
+    EXPECT_EQ(heard(NodeId{8}), std::nullopt);
+    caller.run_for(118s);
+    EXPECT_EQ(heard(gate), true);
+    EXPECT_EQ(heard(NodeId{8}), false);
+    EXPECT_TRUE(caller.gossip.notices().empty()) << "no other console wanted the result";
+    caller.run_for(2s);
+    EXPECT_EQ(heard(gate), std::nullopt);
+    EXPECT_EQ(heard(NodeId{8}), std::nullopt);
+}
+
+TEST(Census, AResultFromTheOtherSideOfACutCallsNobodySilent) {
+    CensusRig watcher{console, Role::console};
+    CensusResult result{{watcher.time() - 1, NodeId{2}}, true, {{NodeId{2}, std::nullopt}}};
+    watcher.census.hear_notice(watcher.time(), census_notice(result));
+    EXPECT_EQ(watcher.census.status_of(NodeId{2}, watcher.time()).heard, true);
+    EXPECT_EQ(watcher.census.status_of(gate, watcher.time()).heard, std::nullopt);
+    ++result.call.at;
+    result.answers[console] = std::nullopt;
+    watcher.census.hear_notice(watcher.time(), census_notice(result));
+    EXPECT_EQ(watcher.census.status_of(gate, watcher.time()).heard, false);
+}
+
+RC_GTEST_PROP(Census, WhateverItHearsItsRidersFitAHello, (std::uint64_t seed)) {
+    constexpr std::size_t rider_bytes_max = 100;
+    Random random{Seed{seed}};
+    CensusRig unit{gate, random.chance(0.5) ? Role::console : Role::relay};
+    unit.now += 100h;
+    unit.own = {{100, std::string(32, 's')}, 1U << 30U, ReceiptState::failed, std::string(32, 'r')};
+    const Stamp called = unit.time();
+    const auto any_node = [&] { return static_cast<NodeId>(random.chance(0.3) ? 7 : 1 + random.below(40)); };
+    for (int round = 0; round < 30; ++round) {
+        for (std::uint64_t left = random.below(20); left > 0; --left) {
+            unit.hear(any_node(),
+                      {.call = {called, any_node(), 1},
+                       .place = {static_cast<int>(random.below(2)), static_cast<int>(random.below(1024))},
+                       .parent = any_node(),
+                       .serial = static_cast<std::uint8_t>(random.below(3)),
+                       .answers = {{any_node(), unit.own}, {any_node(), std::nullopt}},
+                       .acknowledgements = {{any_node(), random.below(3)}}});
+        }
+        if (unit.config.role == Role::console && random.chance(0.1)) {
+            unit.census.want(unit.now, unit.time(), true);
+        }
+        for (const CensusPiggyback& said : unit.run_for(3s)) {
+            RC_ASSERT(encode_rider(said).size() <= rider_bytes_max);
+        }
+    }
+}
+
+TEST(Census, AResultThatOutgrowsANoticeLosesItsReportsAndThenIsNotShared) {
+    for (const std::size_t units : {20U, 600U, 9000U}) {
+        CensusRig caller{console, Role::console};
+        caller.census.want(caller.now, caller.time(), false);
+        CensusPiggyback rider{.call = caller.run_for(1s).front().call,
+                              .place = {0, 1},
+                              .wants_result = true,
+                              .parent = console};
+        for (std::size_t id = 2; id <= units; ++id) {
+            rider.answers[static_cast<NodeId>(id)] = closed_at(80);
+        }
+        caller.hear(gate, rider);
+        caller.run_for(40s);
+        ASSERT_EQ(caller.gossip.notices().size(), units < 9000 ? 1U : 0U);
+        for (const auto& [key, notice] : caller.gossip.notices()) {
+            const CensusResult result = read_census_notice(notice).value();
+            EXPECT_EQ(result.answers.size(), units);
+            EXPECT_EQ(result.has_reports, units == 20);
+        }
+    }
+}
+
+TEST(Census, AUnitThatRestartsDuringACensusReportsAgainInTheNext) {
+    CensusRig unit{gate, Role::relay};
+    unit.own = closed_at(20);
+    const Stamp before_boot = unit.time() - 100;
+    unit.run_for(1s);
+    unit.hear(console, {.call = {before_boot, console}});
+    unit.run_for(100s);
+    EXPECT_EQ(unit.answer(before_boot), closed_at(20)) << "the caller kept what its last boot had answered";
+}
+
+TEST(Census, AUnitThatMissedItsCallersLastCensusReportsInFull) {
+    CensusRig unit{gate, Role::relay};
+    unit.own = closed_at(20);
+    std::ignore = unit.answer(0);
+    const Stamp missed = unit.time() - 100;
+    EXPECT_EQ(unit.answer(missed), closed_at(20));
+}
+
+TEST(Census, WhoeverWaitsGetsTheStateOfAUnitWhoseLastAnswerWasLost) {
+    CensusRig caller{console, Role::console};
+    const auto answer = [&](Answers answers) {
+        const CensusCall call = caller.run_for(2s).at(0).call;
+        caller.hear(gate, {.call = call, .place = {0, 1}, .parent = console, .answers = std::move(answers)});
+        while (caller.census.table().finished() < call.at) {
+            caller.run_for(50ms);
+        }
+        return call;
+    };
+    const auto ask = [&] {
+        caller.run_for(60s);
+        caller.census.want(caller.now, caller.time(), true);
+    };
+    ask();
+    const CensusCall first = answer({{gate, closed_at(90)}});
+    ask();
+    answer({});
+    answer({});
+    ask();
+    answer({{gate, std::nullopt}});
+    ASSERT_TRUE(caller.census.is_wanted());
+    EXPECT_EQ(answer({{gate, closed_at(20)}}).since, first.at);
+    EXPECT_FALSE(caller.census.is_wanted());
+    EXPECT_EQ(caller.census.status_of(gate, caller.time()).state, closed_at(20).state);
+}
+
+TEST(Census, WhoeverWaitsHearsThatAUnitIsSilentOnlyOnceItHasMissedTwoCalls) {
+    CensusRig caller{console, Role::console};
+    caller.config.roster = {console, gate, NodeId{8}, NodeId{9}};
+    caller.census.want(caller.now, caller.time(), true);
+    for (const NodeId unit : {gate, NodeId{8}}) {
+        ASSERT_TRUE(caller.census.is_wanted());
+        const CensusCall call = caller.run_for(2s).at(0).call;
+        caller.hear(unit, {.call = call, .place = {0, 1}, .answers = {{unit, std::nullopt}}});
+        while (caller.census.table().finished() < call.at) {
+            caller.run_for(50ms);
+        }
+    }
+    EXPECT_EQ(caller.census.status_of(gate, caller.time()).heard, true);
+    EXPECT_EQ(caller.census.status_of(NodeId{8}, caller.time()).heard, true);
+    EXPECT_EQ(caller.census.status_of(NodeId{9}, caller.time()).heard, false);
+}
+
+// Two consoles far apart. The second hears the first's call and its notices, and none of the answers.
+class SlowCensus : public testing::Test {
+protected:
+    SlowCensus() {
+        caller.census.want(caller.now, caller.time(), false);
+        call = caller.run_for(1s).at(0).call;
+        rival.run_for(1s);
+        rival.hear(gate, {.call = call, .place = {0, 5}});
+        rival.census.want(rival.now, rival.time(), true);
+    }
+
+    void run_for(Duration length) {
+        for (; length > 0s; length -= 1s) {
+            caller.run_for(1s);
+            for (const auto& [key, notice] : caller.gossip.notices()) {
+                rival.census.hear_notice(rival.time(), notice);
+            }
+            rival_has_called = rival_calls_within(1s) || rival_has_called;
+        }
+    }
+
+    void trickle_for(Duration length) {
+        for (unsigned id = 10; length > 0s; length -= 5s, ++id) {
+            caller.hear(gate, {.call = call, .place = {0, 1}, .answers = {{static_cast<NodeId>(id), {}}}});
+            run_for(5s);
+        }
+    }
+
+    bool rival_calls_within(Duration length) {
+        return std::ranges::any_of(rival.run_for(length),
+                                   [&](const CensusPiggyback& said) { return said.call != call; });
+    }
+
+    CensusRig caller{console, Role::console};
+    CensusRig rival{NodeId{2}, Role::console};
+    CensusCall call;
+    bool rival_has_called = false;
+};
+
+TEST_F(SlowCensus, ARivalWaitsWhileAnswersComeInAndCallsOnceTheyEnd) {
+    trickle_for(300s);
+    EXPECT_FALSE(rival_has_called);
+    run_for(4s);
+    EXPECT_TRUE(rival_has_called);
+}
+
+TEST_F(SlowCensus, ARivalCallsOnceTheCallerHasDied) {
+    trickle_for(200s);
+    ASSERT_FALSE(rival_has_called);
+    EXPECT_TRUE(rival_calls_within(76s));
+}
+
+TEST_F(SlowCensus, AConsoleThatMissedTheCallWaitsToo) {
+    trickle_for(100s);
+    CensusRig late{NodeId{3}, Role::console};
+    late.now = caller.now;
+    for (const auto& [key, notice] : caller.gossip.notices()) {
+        late.census.hear_notice(late.time(), notice);
+    }
+    late.census.want(late.now, late.time(), true);
+    EXPECT_THAT(late.run_for(30s), testing::IsEmpty());
+}
+
+TEST_F(SlowCensus, ItsCallerLetsOthersGoFirstAfterwards) {
+    trickle_for(100s);
+    run_for(2s);
+    ASSERT_EQ(caller.census.table().finished(), call.at);
+    caller.census.want(caller.now, caller.time(), true);
+    EXPECT_THAT(caller.run_for(8s), testing::IsEmpty());
+    EXPECT_THAT(caller.run_for(13s), testing::Not(testing::IsEmpty()));
+}
+
+TEST_F(SlowCensus, ItsAnswersHoldWhileItLastsAndSomeTimeAfter) {
+    const auto heard = [&](NodeId unit) { return caller.census.status_of(unit, caller.time()).heard; };
+    trickle_for(200s);
+    EXPECT_EQ(heard(NodeId{10}), true);
+    EXPECT_EQ(heard(NodeId{9}), std::nullopt);
+    run_for(30s);
+    EXPECT_EQ(heard(NodeId{10}), true);
+    EXPECT_EQ(heard(NodeId{9}), false);
+    run_for(15s);
+    EXPECT_EQ(heard(NodeId{10}), std::nullopt);
+}
+
+TEST_F(SlowCensus, ItEndsAfterTenMinutesWithWhatItHas) {
+    trickle_for(605s);
+    EXPECT_EQ(caller.census.table().finished(), call.at);
+    EXPECT_FALSE(caller.census.is_wanted());
+}
+
+TEST_F(SlowCensus, ACallerThatWasSuspendedCallsAgainAndTellsNothingOfTheOldCensus) {
+    caller.hear(gate, {.call = call, .place = {0, 1}, .answers = {{gate, {}}}});
+    caller.now += 135s;
+    EXPECT_GT(caller.run_for(1s).at(0).call, call);
+    EXPECT_EQ(caller.census.table().finished(), 0);
+    EXPECT_EQ(caller.census.status_of(gate, caller.time()).heard, std::nullopt);
+}
+
+TEST(Census, AWatcherIsNotToldThatALiveUnitIsSilent) {
+    CensusRig caller{console, Role::console};
+    caller.config.roster = {console, gate};
+    caller.census.want(caller.now, caller.time(), false);
+    caller.run_for(30s);  // the gate's one answer is lost
+    expect_open_bug([&] { EXPECT_NE(caller.census.status_of(gate, caller.time()).heard, false); });
+}
+
+}  // namespace
+}  // namespace emberline

@@ -1,0 +1,134 @@
+#include <gmock/gmock.h>
+#include <rapidcheck/gtest.h>
+
+#include "core/base/random.h"
+#include "core/service/proof/proof.h"
+#include "core/support/log_rig.h"
+
+namespace emberline {
+namespace {
+
+constexpr RetryTag short_tag = (RetryTag{1} << retry_tag_bits_min) - 1;
+constexpr RetryTag long_tag = (RetryTag{1} << retry_tag_bits_max) - 1;
+constexpr std::uint32_t a_year_s = 365 * 24 * 3600;
+
+StoredEntry stored_form(const Entry& entry) {
+    Draft draft = seal(entry);
+    return {
+        .console = entry.console, .stamp = entry.stamp, .kind = draft.kind, .body = std::move(draft.body)};
+}
+
+std::size_t overhead(Entry entry) {
+    entry.payload = {1};
+    return seal(entry).body.size() - 1;
+}
+
+TEST(CommandBody, KeepsToItsByteBudget) {
+    const std::vector<NodeId> gate{NodeId{65535}};
+    EXPECT_EQ(overhead({}), 0U);
+    EXPECT_EQ(overhead({.retry_tag = short_tag}), 4U);
+    EXPECT_EQ(overhead({.retry_tag = long_tag}), 7U);
+    EXPECT_EQ(overhead({.targets = gate}), 4U);
+    EXPECT_EQ(overhead({.targets = gate, .retry_tag = short_tag}), 9U);
+    EXPECT_EQ(
+        overhead(
+            {.targets = gate, .if_quiet_since = 4'000'000, .retry_tag = short_tag, .expires_after_s = 3584}),
+        14U);
+    EXPECT_EQ(overhead({.targets = gate,
+                        .if_quiet_since = 4'000'000,
+                        .retry_tag = short_tag,
+                        .expires_after_s = a_year_s}),
+              17U);
+}
+
+TEST(CommandBody, TheUsualTargetedCommandOf216BytesTakesOneFrameWithItsMac) {
+    Entry entry{.payload = Bytes(216), .targets = {NodeId{1023}}, .waited_s = 5, .retry_tag = short_tag};
+    set_blank_proof(entry, weakest_proof(entry));
+    EXPECT_EQ(entry.proof.kind, ProofKind::macs);
+    EXPECT_EQ(overhead(entry), 6 + mac_bytes);
+    entry.waited_s = 61;
+    EXPECT_LE(seal(entry).body.size(), fragment_bytes);
+}
+
+TEST(CommandBody, TheLongestLeavesRoomForASignature) {
+    const Entry longest{.payload = Bytes(command_bytes_max, 7),
+                        .targets = std::vector(targets_max, NodeId{65535}),
+                        .if_quiet_since = 4'000'000,
+                        .long_wait_s = a_year_s,
+                        .retry_tag = long_tag,
+                        .expires_after_s = a_year_s,
+                        .lead = 1};
+    EXPECT_EQ(command_body_fault(longest), std::nullopt);
+    EXPECT_LE(seal(longest).body.size() + signature_bytes, message_bytes_max);
+}
+
+RC_GTEST_PROP(CommandBody, EveryFieldComesBackFromTheDiskAndTheAir, (std::uint64_t seed)) {
+    Random random{Seed{seed}};
+    Entry entry{.index = 1,
+                .console = NodeId{3},
+                .stamp = static_cast<Stamp>(random.below(std::uint64_t{1} << random.below(50))),
+                .payload = Bytes(1 + random.below(command_bytes_max), static_cast<std::uint8_t>(seed))};
+    if (random.chance(0.5)) {
+        entry.targets.assign(1 + random.below(targets_max), NodeId{9});
+        entry.waited_s = static_cast<std::uint8_t>(random.below(256));
+        entry.if_quiet_since = random.chance(0.5) ? std::optional{random.below(1 << 30)} : std::nullopt;
+    }
+    if (random.chance(0.5)) {
+        entry.retry_tag = random.below(random.chance(0.5) ? short_tag : long_tag);
+    }
+    if (random.chance(0.5)) {
+        entry.expires_after_s = random.below(128);
+    }
+    const ProofKind proof = static_cast<ProofKind>(random.below(proof_kind_names.size()));
+    entry.proof = {proof, Bytes(proof_bytes(proof, entry.targets.size()), 5)};
+    const StoredEntry stored = stored_form(entry);
+    RC_ASSERT(proof_kind_of(stored) == proof);
+    RC_ASSERT(open_entry(1, decode_stored(encode_stored(stored)).value()) == entry);
+    RC_ASSERT(open_entry(1, unpack(pack(stored)).value()) == entry);
+    RC_ASSERT(may_have_targets(stored) == !entry.targets.empty());
+}
+
+TEST(CommandBody, ALongExpiryIsExact) {
+    for (std::uint32_t seconds = 1; seconds <= a_year_s; seconds += 1 + seconds / 50) {
+        const StoredEntry stored = stored_form({.payload = {1}, .expires_after_s = seconds});
+        const Entry entry = open_entry(1, stored);
+        EXPECT_EQ(entry.expires_after_s, seconds);
+        EXPECT_EQ(stored_form(entry), stored);
+    }
+}
+
+TEST(CommandBody, AnExpiryThatWasRoundedKeepsItsBytes) {
+    constexpr std::uint8_t head = 9;
+    EXPECT_EQ(seal({.payload = {7}, .expires_after_s = 2048}).body, (Bytes{head, 5, 8, 7}));
+}
+
+TEST(CommandBody, ALongWaitAndALeadComeBack) {
+    const Entry entry{.index = 1,
+                      .payload = {1},
+                      .targets = {NodeId{7}},
+                      .waited_s = waited_unknown,
+                      .long_wait_s = 300,
+                      .lead = 40};
+    EXPECT_EQ(open_entry(1, stored_form(entry)), entry);
+}
+
+TEST(CommandBody, OneTooShortForItsProofGivesAnEmptyEntry) {
+    StoredEntry stored =
+        stored_form({.payload = {1}, .proof = {ProofKind::signature, Bytes(signature_bytes)}});
+    stored.body.pop_back();
+    EXPECT_EQ(open_entry(1, stored), Entry{.index = 1});
+}
+
+TEST(DiskFormat, AnOlderFolderGetsTheNewNumberAtItsFirstBoot) {
+    LogRig node;
+    node.grow_to(3);
+    const auto [key, identity] = identity_record(node.config);
+    node.disk.records.at(key).front() = 1;
+    node.boot();
+    node.sync();
+    EXPECT_EQ(node.disk.records.at(key), identity);
+    EXPECT_EQ(node.delivered().size(), 3U);
+}
+
+}  // namespace
+}  // namespace emberline

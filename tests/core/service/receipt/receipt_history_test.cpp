@@ -1,0 +1,79 @@
+#include <gtest/gtest.h>
+
+#include "core/service/receipt/receipt_board.h"
+#include "core/service/receipt/receipt_inbox.h"
+#include "core/support/log_rig.h"
+
+namespace emberline {
+namespace {
+
+TEST(ReceiptHistory, ABoardForgetsAndRefusesTheSheetsOfAnotherHistory) {
+    constexpr NodeId gate{7};
+    const Notice old = receipt_notice(gate, 9 * receipt_versions_per_index, {.through = 9});
+    GossipStore gossip;
+    ReceiptBoard board{gossip};
+    ASSERT_TRUE(board.offer(old));
+    board.post_request(NodeId{1}, {{gate, 3}});
+
+    board.enter_history(200'000);
+    EXPECT_FALSE(board.offer(old));
+    EXPECT_EQ(board.sheet_of(gate), std::nullopt);
+    EXPECT_EQ(gossip.notices().size(), 1U);
+
+    EXPECT_TRUE(
+        board.offer(board.in_history(receipt_notice(gate, 3 * receipt_versions_per_index, {.through = 3}))));
+    EXPECT_EQ(board.sheet_of(gate).value().through, 3U);
+}
+
+TEST(ReceiptHistory, AConsoleTakesOnlyReceiptsOfItsOwnEntriesOnceItHasThem) {
+    constexpr NodeId gate{7};
+    LogRig console;
+    LogRig same;
+    LogRig forked;
+    const Entry close{.payload = bytes_of("close"), .targets = {gate}};
+    same.append(close);
+    forked.append({.payload = bytes_of("open"), .targets = {gate}});
+    ReceiptInbox inbox;
+    for (const auto& [target, boot] : {std::pair{&forked, BootTag{1}}, std::pair{&same, BootTag{2}}}) {
+        const LogMark mark = mark_of(target->log->tip().hash);
+        inbox.add({.index = 1, .boot = boot, .mark = mark});
+        inbox.add(gate, {.through = 1, .boot = boot, .mark = mark});
+    }
+    EXPECT_TRUE(inbox.take(*console.log).empty());
+
+    console.append(close);
+    console.sync();
+    const auto taken = inbox.take(*console.log);
+    ASSERT_EQ(taken.size(), 2U);
+    for (const auto& [target, sheet] : taken) {
+        EXPECT_EQ(sheet.boot, BootTag{2});
+    }
+    EXPECT_TRUE(inbox.take(*console.log).empty());
+}
+
+TEST(ReceiptHistory, AfterAStartAtThePresentItTakesOnlyThoseOfTheCommandsInItsBook) {
+    constexpr NodeId gate{7};
+    LogRig console;
+    console.append(sent_to({gate}));
+    const LogMark mark = mark_of(console.log->tip().hash);
+    console.log->jump_to({9, 9});
+    console.log->start_at_present();
+    console.sync();
+    CommandBook book{{}, *console.writes, Seed{1}};
+    const auto taken_with = [&](LogMark theirs) {
+        ReceiptInbox inbox;
+        inbox.add({.index = 1, .mark = theirs});
+        inbox.add(gate, {.through = 1, .mark = theirs});
+        return inbox.take(*console.log, &book).size();
+    };
+    EXPECT_EQ(taken_with(mark), 0U);
+
+    BookedCommand& command = book.add({}, {.payload = bytes_of("close"), .targets = {gate}});
+    book.set_id(command, CommandId{.stamp = 10});
+    command.progress.index = 1;
+    EXPECT_EQ(taken_with(mark), 2U);
+    EXPECT_EQ(taken_with(mark_of(9)), 0U);
+}
+
+}  // namespace
+}  // namespace emberline
