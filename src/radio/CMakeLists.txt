@@ -1,1 +1,1 @@
-emberline_layer(radio emberline_scenario)
+emberline_layer(radio emberline_scenario HEADERS filesystem)

@@ -1,1 +1,1 @@
-emberline_layer(scenario emberline_table tomlplusplus::tomlplusplus PkgConfig::GEOGRAPHIC)
+emberline_layer(scenario emberline_table tomlplusplus::tomlplusplus PkgConfig::GEOGRAPHIC HEADERS filesystem)

@@ -1,4 +1,4 @@
-emberline_layer(sim emberline_radio emberline_record Threads::Threads)
+emberline_layer(sim emberline_radio emberline_record Threads::Threads HEADERS filesystem)
 
 if(TARGET sim_tests)
   # tests/sim/nonce_test.cpp watches what the cipher is given.

@@ -1,1 +1,1 @@
-emberline_layer(store emberline_core SQLite::SQLite3 spdlog::spdlog)
+emberline_layer(store emberline_core SQLite::SQLite3 spdlog::spdlog HEADERS filesystem)

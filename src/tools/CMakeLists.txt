@@ -1,4 +1,4 @@
-emberline_layer(tools emberline_cli emberline_cluster emberline_sim)
+emberline_layer(tools emberline_cli emberline_cluster emberline_sim HEADERS filesystem nlohmann/json.hpp)
 
 # The program with every subcommand.
 add_executable(emberline main.cpp)
