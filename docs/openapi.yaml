@@ -319,7 +319,7 @@ components:
 
     Entry:
       type: object
-      required: [mesh, index, console, text, payload_base64, targets, verdict, age_s, catch_up, before_installation, expired]
+      required: [mesh, index, console, text, payload_base64, targets, verdict, age_s, catch_up, before_installation, expiry, expired]
       properties:
         mesh: {type: string}
         index: {type: integer, format: int64}
@@ -340,7 +340,11 @@ components:
         age_s: {type: number, nullable: true, description: "Its age when this line was written, rounded up; null if unknown."}
         catch_up: {type: boolean, description: "It is not live, so a later entry may supersede it already."}
         before_installation: {type: boolean, description: "It is older than this node's data folder, or may be."}
-        expired: {type: boolean, description: "An expiry that its sender chose has passed, or may have."}
+        age_min_s: {type: number, description: "It is at least this old."}
+        age_max_s: {type: number, nullable: true, description: "It is at most this old; null if there is no bound. Unlike `age_s`, it outlasts a restart."}
+        since_stamp_s: {type: number, nullable: true, description: "The time since its stamp, unrounded and alike at every node. It is negative while the stamp lies ahead, and null if unknown."}
+        expiry: {type: string, enum: [live, expired, unknown], description: "Of an expiry that its sender chose. An entry with none is live."}
+        expired: {type: boolean, description: "`expiry` is not live."}
         expires_after_s: {type: integer, nullable: true, description: "What was left of that expiry at the stamp."}
         stamp: {type: integer, format: int64}
         waited_s: {type: integer}

@@ -33,7 +33,7 @@ protected:
         std::pair<Freshness, bool> reading;
         mesh.call(reader, [&](Node& at, Instant now) {
             const Entry entry = at.entry(index).value();
-            reading = {at.freshness(now, entry), has_expired(entry, at.freshness(now, entry))};
+            reading = {at.freshness(now, entry), at.freshness(now, entry).expiry != Expiry::live};
         });
         return reading;
     }

@@ -241,11 +241,11 @@ TEST_F(CommandStory, AChosenExpiryCountsFromTheSubmissionAndReachesEveryReader) 
     mesh.heal();
     ASSERT_TRUE(all_deliver(2));
     mesh.run_for(sent + 90s - mesh.now());
-    EXPECT_FALSE(has_expired(entry(gate, 2).value(), freshness(gate, 2)));
+    EXPECT_EQ(freshness(gate, 2).expiry, Expiry::live);
     mesh.run_for(10s);
-    EXPECT_TRUE(has_expired(entry(gate, 2).value(), freshness(gate, 2)));
-    EXPECT_FALSE(has_expired(entry(gate, 1).value(), {}));
-    EXPECT_TRUE(has_expired(entry(gate, 2).value(), {}));
+    EXPECT_NE(freshness(gate, 2).expiry, Expiry::live);
+    EXPECT_EQ(without_upper_bound(entry(gate, 1).value()).expiry, Expiry::live);
+    EXPECT_NE(without_upper_bound(entry(gate, 2).value()).expiry, Expiry::live);
 }
 
 TEST_F(CommandStory, AReplacementKnowsWhatWasSentBeforeItWasSwitchedOn) {

@@ -19,9 +19,7 @@ Freshness freshness_at(Mesh& mesh, NodeId reader, LogIndex index) {
 }
 
 bool a_day_may_have_passed(Mesh& mesh, NodeId reader, LogIndex index) {
-    Entry entry;
-    entry.expires_after_s = 86'400;
-    return has_expired(entry, freshness_at(mesh, reader, index));
+    return freshness_at(mesh, reader, index).age_max.value_or(25h) > 24h;
 }
 
 // Whether it would, if the entry had an expiry of a day.
@@ -237,7 +235,7 @@ TEST(AgeStory, AConsoleThatRestartsJustAfterItSignsOnExpiresNoEarlierCommand) {
         bool is_expired = false;
         mesh.call(node(12), [&](Node& relay, Instant now) {
             const Entry entry = relay.entry(1).value();
-            is_expired = has_expired(entry, relay.freshness(now, entry));
+            is_expired = relay.freshness(now, entry).expiry != Expiry::live;
         });
         return is_expired;
     };
@@ -734,7 +732,7 @@ Freshness freshness_beyond_a_disks_hellos(Lag lag) {
 TEST(RestartStory, NorDoesANodeThatCannotHearThatDisk) {
     const Freshness freshness = freshness_beyond_a_disks_hellos(Lag::of_minutes);
     EXPECT_EQ(freshness.age, std::nullopt);
-    EXPECT_GT(freshness.since_stamp, 8min);
+    EXPECT_GT(freshness.age_max, 8min);
 }
 
 // To the gate, that is an idle mesh that has just been given a command.
@@ -770,7 +768,7 @@ Duration since_stamp_after_a_relay_that_missed_a_leap_returns(Leap leap) {
     for (Duration left = 30s; left > 0s; left -= 100ms) {
         for (const NodeId id : mesh.nodes()) {
             if (mesh.status(id).delivered > 0) {
-                least = std::min(least, freshness_at(mesh, id, 1).since_stamp.value_or(1h) + left);
+                least = std::min(least, freshness_at(mesh, id, 1).age_max.value_or(1h) + left);
             }
         }
         mesh.run_for(100ms);

@@ -226,6 +226,7 @@ LogExtent read_saved_log(StoppedNode& folder, const LogRange& range, Output& out
         const auto limit = static_cast<std::int64_t>(std::min(range.limit.value_or(last), last));
         read_checked(proofs, indexes | std::views::take(limit), [&](Entry entry) {
             LogLine line{.mesh = config.mesh, .entry = std::move(entry)};
+            line.freshness = without_upper_bound(line.entry);
             line.freshness.before_installation = line.entry.index <= config.inheritance.entries ||
                                                  installation.is_after(line.entry, config.radio.slowdown);
             if (logbook != nullptr) {

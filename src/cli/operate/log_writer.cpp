@@ -37,8 +37,8 @@ std::string in_words(const LogLine& line) {
     } else if (entry.verdict != Verdict::applies) {
         words += entry.verdict == Verdict::overridden ? " (overridden)" : " (cannot tell if it applies)";
     }
-    if (has_expired(entry, line.freshness)) {
-        words += line.freshness.age ? " (expired)" : " (may have expired)";
+    if (line.freshness.expiry != Expiry::live) {
+        words += line.freshness.expiry == Expiry::expired ? " (expired)" : " (may have expired)";
     }
     return fmt::format("{}: {}\n", words, payload_text(entry.payload));
 }

@@ -45,6 +45,28 @@ void read_address(const nlohmann::json& document, Entry& entry) {
     entry.overtaken = document.value("overtaken", std::vector<RetryTag>{});
 }
 
+std::optional<Duration> duration_in(const nlohmann::json& document, const char* key) {
+    constexpr double seconds_max = 1e12;  // a Duration holds nine times as much
+    std::optional<double> seconds;
+    read_if_given(document, key, seconds);
+    if (!seconds || std::abs(*seconds) > seconds_max) {
+        return std::nullopt;
+    }
+    return std::chrono::round<Duration>(std::chrono::duration<double>{*seconds});
+}
+
+// A line of an earlier release has only `expired`, which also stands for "unknown".
+Freshness freshness_in(const nlohmann::json& document) {
+    return {.age_min = duration_in(document, "age_min_s").value_or(Duration{}),
+            .age_max = duration_in(document, "age_max_s"),
+            .age = duration_in(document, "age_s"),
+            .since_stamp = duration_in(document, "since_stamp_s"),
+            .expiry = from_name<Expiry>(document.value("expiry", ""), expiry_names)
+                          .value_or(document.value("expired", false) ? Expiry::unknown : Expiry::live),
+            .catch_up = document.at("catch_up"),
+            .before_installation = document.value("before_installation", false)};
+}
+
 }  // namespace
 
 LogLine parse_log_line(std::string_view line) {
@@ -58,21 +80,13 @@ LogLine parse_log_line(std::string_view line) {
                                  .hash = from_hex(document.at("hash")),
                                  .targets = document.at("targets").get<std::vector<NodeId>>(),
                                  .waited_s = document.at("waited_s")},
-                       .freshness = {.catch_up = document.at("catch_up"),
-                                     .before_installation = document.value("before_installation", false)}};
+                       .freshness = freshness_in(document)};
         read_address(document, parsed.entry);
         read_if_given(document, "if_quiet_since", parsed.entry.if_quiet_since);
         read_if_given(document, "expires_after_s", parsed.entry.expires_after_s);
         read_if_given(document, "long_wait_s", parsed.entry.long_wait_s);
         read_if_given(document, "lead", parsed.entry.lead);
-        if (!document.value("expired", true)) {
-            parsed.freshness.since_stamp = Duration{};  // a line tells only that it is within the expiry
-        }
         read_if_given(document, "retry_tag", parsed.entry.retry_tag);
-        if (const auto& age = document.at("age_s"); age.is_number()) {
-            parsed.freshness.age =
-                std::chrono::round<Duration>(std::chrono::duration<double>{age.get<double>()});
-        }
         parsed.entry.proof = proof_in(document);
         parsed.entry.authenticated = document.value("authenticated", false);
         parsed.entry.verdict = from_name<Verdict>(document.at("verdict").get<std::string>(), verdict_names)

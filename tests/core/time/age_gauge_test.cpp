@@ -45,8 +45,8 @@ TEST(AgeGauge, CountsTheWaitAtTheConsoleAndMarksWhatWasHeldUp) {
 
 TEST(AgeGauge, AnUnknownWaitDoesNotEndAnExpiry) {
     const Entry entry{.stamp = time_at(1s), .waited_s = waited_unknown, .expires_after_s = 60};
-    EXPECT_FALSE(has_expired(entry, gauge_age(time_at(50s), old_view, entry)));
-    EXPECT_TRUE(has_expired(entry, gauge_age(time_at(61s), old_view, entry)));
+    EXPECT_EQ(gauge_age(time_at(50s), old_view, entry).expiry, Expiry::live);
+    EXPECT_NE(gauge_age(time_at(61s), old_view, entry).expiry, Expiry::live);
 }
 
 TEST(AgeGauge, OnASlowedRadioItTakesTheLeadThatTheEntryTells) {

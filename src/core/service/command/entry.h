@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "core/base/types.h"
+#include "core/time/freshness.h"
 
 namespace emberline {
 
@@ -84,14 +85,6 @@ struct Entry {
     bool operator==(const Entry&) const = default;
 };
 
-// How old an entry is as it is handed over.
-struct Freshness {
-    std::optional<Duration> age;          // rounded up; nothing if unknown
-    std::optional<Duration> since_stamp;  // at most; it can be known where the age is not
-    bool catch_up = true;                 // not live: later entries may supersede it already
-    bool before_installation = true;      // it is older than this node's data folder, or may be
-};
-
 // The mesh time of its submission, at the latest: a command that was sent after a unit's installation must
 // not pass for older. It is too late by no more than a stamp's usual lead, and the second that waits are
 // rounded by.
@@ -102,10 +95,12 @@ struct Freshness {
            std::chrono::seconds{std::max<std::int64_t>(told - 1, 0)} / stamp_tick / slowdown;
 }
 
-// Whether an expiry that its sender chose has passed, or may have.
-[[nodiscard]] inline bool has_expired(const Entry& entry, const Freshness& freshness) {
-    return entry.expires_after_s &&
-           (!freshness.since_stamp || *freshness.since_stamp > std::chrono::seconds{*entry.expires_after_s});
+// What is left of `known` where time may have passed uncounted.
+[[nodiscard]] inline Freshness without_upper_bound(const Entry& entry, const Freshness& known = {}) {
+    const Expiry expiry = known.expiry == Expiry::expired ? Expiry::expired : Expiry::unknown;
+    return {.age_min = known.age_min,
+            .expiry = entry.expires_after_s ? expiry : Expiry::live,
+            .before_installation = known.before_installation};
 }
 
 }  // namespace emberline
