@@ -4,6 +4,7 @@
 #include "core/port/caps.h"
 #include "core/port/credentials.h"
 #include "core/port/directory.h"
+#include "core/port/former_roster.h"
 #include "core/port/mesh_keys.h"
 #include "core/port/radio.h"
 
@@ -31,6 +32,7 @@ inline constexpr std::size_t thrifty_nodes_min = 130;
 struct NodeConfig {
     NodeId id{};
     Role role = Role::relay;
+    Incarnation incarnation;  // its enrolment's; all zeros if it has none
     MeshId mesh{};
     MeshKey key{};
     std::optional<Credentials> credentials;  // none in a bundle of release 1.0.0
@@ -43,6 +45,7 @@ struct NodeConfig {
     Caps caps;
     Directory directory;
     std::vector<NodeId> roster;  // at a console: all that were provisioned when it was, rising; else empty
+    FormerRoster former_roster;
     OrdersAtIssue orders;
 };
 

@@ -10,6 +10,7 @@
 namespace emberline {
 
 inline constexpr std::size_t zones_per_unit_max = 8;
+inline constexpr std::size_t unit_name_bytes_max = 64;
 inline constexpr std::string_view zone_prefix = "zone:";  // where a target may be a unit or a zone
 
 // WGS 84.
@@ -25,6 +26,7 @@ struct UnitLabel {
     std::vector<std::string>
         zones;                     // as plain_name() spells them, or former_name() in an older bundle; rising
     std::optional<Degrees> place;  // for maps; only consoles are told
+    std::string kind;              // a short text, such as "gate"; empty if the roster does not say
     bool operator==(const UnitLabel&) const = default;
 };
 

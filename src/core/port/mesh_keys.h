@@ -12,6 +12,14 @@ using KeyNumber = AdminNumber;      // that of the order which made the key; 0 f
 // Drawn for each change, so that two copies of a register never make the same order or the same keys.
 using AdminSalt = std::uint64_t;
 
+// Tells the units apart that have had one id. Those of the founding roster have generation 0.
+using UnitGeneration = std::uint32_t;
+struct Incarnation {
+    UnitGeneration generation = 0;
+    AdminSalt salt = 0;  // two copies of a register may count the same generation
+    bool operator==(const Incarnation&) const = default;
+};
+
 using MeshKeys = std::map<KeyNumber, MeshKey>;
 using KeyWrap = std::array<std::uint8_t, 24>;  // a mesh key that only one node can read
 

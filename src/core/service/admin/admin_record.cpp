@@ -2,6 +2,7 @@
 
 #include "core/base/bits.h"
 #include "core/base/require.h"
+#include "core/service/admin/label_codec.h"
 #include "core/service/proof/crypto.h"
 
 namespace emberline {
@@ -11,10 +12,14 @@ namespace {
 // Not text in any encoding, and too long to come about by chance.
 constexpr std::array<std::uint8_t, 8> order_mark{0xff, 0x00, 'o', 'r', 'd', 'e', 'r', 0xe7};
 
-// The other kinds are numbered by their place in AdminRecord.
-constexpr std::uint64_t salted_kind = std::variant_size_v<AdminRecord>;
-constexpr std::uint64_t introduction_kind = salted_kind + 1;
-constexpr std::uint64_t key_list_kind = introduction_kind + 1;
+constexpr std::uint64_t unsalted_kind = 0;
+constexpr std::uint64_t page_kind = 1;
+constexpr std::uint64_t go_on_kind = 2;
+constexpr std::uint64_t salted_kind = 3;
+constexpr std::uint64_t introduction_kind = 4;
+constexpr std::uint64_t key_list_kind = 5;
+constexpr std::uint64_t roster_kind = 6;
+constexpr std::uint64_t enrolment_kind = 7;
 constexpr std::size_t introduced_max = (command_bytes_max - 2 * order_mark.size()) / sizeof(NodeId);
 constexpr unsigned salt_bits = std::numeric_limits<AdminSalt>::digits;
 
@@ -65,7 +70,47 @@ AdminNumber read_number(BitReader& in) {
     return static_cast<AdminNumber>(in.number_up_to(~AdminNumber{0} - 1) + 1);
 }
 
+UnitGeneration read_generation(BitReader& in) {
+    return static_cast<UnitGeneration>(in.number_up_to(~UnitGeneration{0}));
+}
+
+void write_roster_fields(BitWriter& out, const UnitRecord& record) {
+    out.flag(record.continues);
+    out.flag(record.restates);
+    out.number(record.retired.size());
+    for (const auto& [node, generation] : record.retired) {
+        write_node(out, node);
+        out.number(generation);
+    }
+    out.number(record.amended.size());
+    for (const auto& [label, loses_name] : record.amended) {
+        write_node(out, label.id);
+        out.flag(loses_name);
+        write_label(out, label);
+    }
+}
+
+void read_roster_fields(BitReader& in, UnitRecord& record) {
+    record.continues = in.flag();
+    record.restates = in.flag();
+    for (std::uint64_t left = in.number_up_to(order_voided_max); left > 0; --left) {
+        const NodeId node = read_node(in);
+        record.retired[node] = read_generation(in);
+    }
+    record.amended.resize(in.number_up_to(command_bytes_max / sizeof(NodeId)));
+    for (Amendment& amendment : record.amended) {
+        const NodeId node = read_node(in);
+        amendment.loses_name = in.flag();
+        amendment.label = read_label(in, node);
+    }
+}
+
 void write_fields(BitWriter& out, const UnitRecord& order) {
+    const bool is_of_roster =
+        !order.retired.empty() || !order.amended.empty() || order.continues || order.restates;
+    require(order.salt || !is_of_roster, "a change to the roster has a salt");
+    const std::uint64_t plain_kind = order.salt ? salted_kind : unsalted_kind;
+    out.number(is_of_roster ? roster_kind : plain_kind);
     out.number(order.number - 1);
     out.raw(order.previous);
     write_nodes(out, order.voided);
@@ -73,20 +118,51 @@ void write_fields(BitWriter& out, const UnitRecord& order) {
     if (order.salt) {
         out.bits(*order.salt, salt_bits);
     }
+    if (is_of_roster) {
+        write_roster_fields(out, order);
+    }
 }
 
-UnitRecord read_unit_order(BitReader& in, bool is_salted) {
+UnitRecord read_unit_order(BitReader& in, std::uint64_t kind) {
     UnitRecord order{.number = read_number(in)};
     read_bytes(in, order.previous);
     order.voided = read_nodes(in, order_voided_max);
     read_keys(in, order.consoles, order_consoles_max);
-    if (is_salted) {
+    if (kind != unsalted_kind) {
         order.salt = in.bits(salt_bits);
+    }
+    if (kind == roster_kind) {
+        read_roster_fields(in, order);
     }
     return order;
 }
 
+void write_fields(BitWriter& out, const Enrolment& enrolment) {
+    out.number(enrolment_kind);
+    write_node(out, enrolment.id);
+    out.flag(enrolment.role == Role::console);
+    out.number(enrolment.incarnation.generation);
+    out.bits(enrolment.incarnation.salt, salt_bits);
+    out.flag(enrolment.label.has_value());
+    if (enrolment.label) {
+        write_label(out, *enrolment.label);
+    }
+    out.raw(enrolment.key);
+}
+
+Enrolment read_enrolment(BitReader& in) {
+    Enrolment enrolment{.id = read_node(in),
+                        .role = in.flag() ? Role::console : Role::relay,
+                        .incarnation = {read_generation(in), in.bits(salt_bits)}};
+    if (in.flag()) {
+        enrolment.label = read_label(in, enrolment.id);
+    }
+    read_bytes(in, enrolment.key);
+    return enrolment;
+}
+
 void write_fields(BitWriter& out, const KeyPage& page) {
+    out.number(page_kind);
     out.number(page.number - 1);
     out.raw(page.order);
     out.number(page.pages - 1);
@@ -104,6 +180,7 @@ KeyPage read_key_page(BitReader& in) {
 }
 
 void write_fields(BitWriter& out, const GoOnRecord& order) {
+    out.number(go_on_kind);
     out.number(order.view);
     out.number(order.view_name);
     out.number(order.serial);
@@ -117,6 +194,13 @@ GoOnRecord read_go_on_order(BitReader& in) {
             .serial = in.number_up_to(go_on_serial_max),
             .gone = read_nodes(in, founders_max),
             .stand_in = read_node(in)};
+}
+
+BitWriter unsigned_part(const AdminRecord& record) {
+    BitWriter out;
+    out.raw(order_mark);
+    std::visit([&](const auto& kind) { write_fields(out, kind); }, record);
+    return out;
 }
 
 }  // namespace
@@ -139,12 +223,12 @@ AdminName name_of_admin_record(ByteView signed_order) {
     return name;
 }
 
+bool fits_a_command(const AdminRecord& record) {
+    return unsigned_part(record).bytes().size() + signature_bytes <= command_bytes_max;
+}
+
 Bytes sign_admin_record(const SigningKey& authority, const AdminRecord& order) {
-    BitWriter out;
-    out.raw(order_mark);
-    const auto* const of_units = std::get_if<UnitRecord>(&order);
-    out.number(of_units != nullptr && of_units->salt ? salted_kind : order.index());
-    std::visit([&](const auto& kind) { write_fields(out, kind); }, order);
+    BitWriter out = unsigned_part(order);
     out.raw(sign(authority, out.bytes()));
     require(out.bytes().size() <= command_bytes_max, "an order fits a command");
     return std::move(out).take();
@@ -156,12 +240,23 @@ std::optional<AdminRecord> read_order(ByteView signed_order) {
     }
     BitReader in{signed_order.subspan(order_mark.size())};
     AdminRecord order;
-    if (const std::uint64_t kind = in.number_up_to(salted_kind); kind == 0 || kind == salted_kind) {
-        order = read_unit_order(in, kind == salted_kind);
-    } else if (kind == 1) {
-        order = read_key_page(in);
-    } else {
-        order = read_go_on_order(in);
+    switch (const std::uint64_t kind = in.number()) {
+        case unsalted_kind:
+        case salted_kind:
+        case roster_kind:
+            order = read_unit_order(in, kind);
+            break;
+        case page_kind:
+            order = read_key_page(in);
+            break;
+        case go_on_kind:
+            order = read_go_on_order(in);
+            break;
+        case enrolment_kind:
+            order = read_enrolment(in);
+            break;
+        default:
+            return std::nullopt;
     }
     in.raw(signature_bytes);
     return in.ok() && in.bits_left() == 0 ? std::optional{std::move(order)} : std::nullopt;

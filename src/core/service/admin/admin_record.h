@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "core/port/credentials.h"
+#include "core/port/directory.h"
 #include "core/port/mesh_keys.h"
 
 namespace emberline {
@@ -17,14 +18,37 @@ inline constexpr std::size_t order_consoles_max = 12;
 inline constexpr std::size_t page_wraps_max = 35;
 inline constexpr std::size_t key_pages_max = 65535 / page_wraps_max + 1;
 
-// A change to who belongs to the mesh. It counts only if it follows the last one that did.
+// A unit's whole new label.
+struct Amendment {
+    UnitLabel label;
+    bool loses_name = false;  // a relay cannot tell, since it lacks the founding roster
+    bool operator==(const Amendment&) const = default;
+};
+
+// A change to the roster. It counts only if it follows the last one that did.
 struct UnitRecord {
     AdminNumber number = 0;
     AdminName previous{};
-    std::vector<NodeId> voided;            // the bundles that these have had so far count no more
-    std::map<NodeId, PublicKey> consoles;  // and then these count
-    std::optional<AdminSalt> salt;         // none in an order from before release 2.0.0
+    std::vector<NodeId> voided;                // the bundles that these have had so far count no more
+    std::map<NodeId, PublicKey> consoles;      // and then these count
+    std::optional<AdminSalt> salt;             // none in an order from before release 2.0.0
+    std::map<NodeId, UnitGeneration> retired;  // that generation counts no more, nor any before it
+    std::vector<Amendment> amended;
+    bool continues = false;  // its amendments take effect with the next record's
+    bool restates = false;   // the founding roster, on which bundles may disagree, counts no more
     bool operator==(const UnitRecord&) const = default;
+};
+
+// Gives an id to a new unit. It is in no chain, so it can wait in a spare's bundle for as long as it likes.
+// It counts only if the id has had no such generation yet, nor a later one.
+struct Enrolment {
+    NodeId id{};
+    Role role = Role::relay;
+    Incarnation incarnation;
+    PublicKey key{};
+    // Only for an id that the founding roster lacks. It counts unless a record has labelled the id already.
+    std::optional<UnitLabel> label;
+    bool operator==(const Enrolment&) const = default;
 };
 
 // Part of the key that an order brings, wrapped for each node that remains.
@@ -49,7 +73,7 @@ struct GoOnRecord {
 };
 inline constexpr std::uint64_t go_on_serial_max = std::uint64_t{1} << 48U;
 
-using AdminRecord = std::variant<UnitRecord, KeyPage, GoOnRecord>;
+using AdminRecord = std::variant<UnitRecord, KeyPage, GoOnRecord, Enrolment>;
 
 // Whether a payload starts as orders do. If so, it is for no application, whoever signed it.
 [[nodiscard]] bool has_admin_mark(ByteView payload);
@@ -57,6 +81,7 @@ using AdminRecord = std::variant<UnitRecord, KeyPage, GoOnRecord>;
 [[nodiscard]] bool may_hold_admin_record(ByteView body);
 [[nodiscard]] AdminName name_of_admin_record(ByteView signed_order);
 
+[[nodiscard]] bool fits_a_command(const AdminRecord& record);
 [[nodiscard]] Bytes sign_admin_record(const SigningKey& authority, const AdminRecord& order);
 // Nothing if it is malformed. This does not check the signature, which costs far more.
 [[nodiscard]] std::optional<AdminRecord> read_order(ByteView signed_order);

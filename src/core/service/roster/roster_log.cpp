@@ -1,0 +1,239 @@
+#include "core/service/roster/roster_log.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace emberline {
+
+namespace {
+
+// Release 2.0.0 changed the roster by carrying bundles around, and nothing says when each arrived.
+LogIndex known_after(const FoundingRoster& founding) {
+    return founding.directory.revision > 0 ? end_of_log
+                                           : std::min(founding.former.known_after, founding.inherited);
+}
+
+}  // namespace
+
+RosterLog::RosterLog(FoundingRoster founding)
+    : directory_(founding.directory),
+      only_of_(founding.only_of),
+      founding_known_after_(known_after(founding)) {
+    for (const NodeId id : founding.ids) {
+        histories_[id].is_listed = true;
+    }
+    const bool has_former = founding.former.known_after < founding.inherited;
+    for (const UnitLabel& unit : directory_.units) {
+        histories_[unit.id].is_listed = true;
+        renew_spells(has_former ? founding.inherited : 0, unit.id);
+    }
+    for (ZoneSpell& spell : founding.former.spells) {
+        std::vector<Spell>& spells = histories_[spell.unit].spells;
+        spells.push_back({std::move(spell)});
+    }
+}
+
+RosterLog::RosterLog(const NodeConfig& config)
+    : RosterLog(FoundingRoster{config.directory, config.roster,
+                               config.role == Role::relay ? std::optional{config.id} : std::nullopt,
+                               config.inheritance.entries, config.former_roster}) {}
+
+bool RosterLog::apply(LogIndex index, const UnitRecord& record) {
+    if (record.number != records_ + 1) {
+        return false;
+    }
+    records_ = record.number;
+    changed_at_ = index;
+    for (const NodeId id : record.voided) {
+        set_holder(id, {.incarnation = {holder(id).incarnation.generation + 1, record.salt.value_or(0)},
+                        .since = index});
+    }
+    for (const auto& [id, key] : record.consoles) {
+        set_holder(id, {holder(id).incarnation, Role::console, key, false, index});
+    }
+    for (const auto& [id, generation] : record.retired) {
+        if (generation >= holder(id).incarnation.generation) {
+            set_holder(id, {.incarnation = {generation}, .is_retired = true, .since = index});
+        }
+    }
+    unfinished_.insert(unfinished_.end(), record.amended.begin(), record.amended.end());
+    if (!record.continues) {
+        end_change(index, record);
+    }
+    return true;
+}
+
+void RosterLog::end_change(LogIndex index, const UnitRecord& last) {
+    number_ = last.number;
+    for (Amendment& amendment : std::exchange(unfinished_, {})) {
+        if (amendment.loses_name) {
+            histories_[amendment.label.id].names_lost.push_back({number_, index});
+        }
+        histories_[amendment.label.id].is_listed = true;
+        set_label(index, std::move(amendment.label));
+    }
+    if (!last.restates) {
+        return;
+    }
+    restatements_.push_back({number_, index});
+    restated_at_ = restated_at_.value_or(index);
+    for (const auto& [id, history] : histories_) {
+        if (!history.labelled_at) {
+            set_label(index, {id});
+        }
+    }
+}
+
+bool RosterLog::would_count(const Enrolment& enrolment) const {
+    return enrolment.incarnation.generation > holder(enrolment.id).incarnation.generation;
+}
+
+bool RosterLog::apply(LogIndex index, const Enrolment& enrolment) {
+    if (!would_count(enrolment)) {
+        return false;
+    }
+    changed_at_ = index;
+    set_holder(enrolment.id, {enrolment.incarnation, enrolment.role, enrolment.key, false, index});
+    if (enrolment.label) {
+        added_.insert(enrolment.id);
+        if (!history_of(enrolment.id).labelled_at) {
+            set_label(index, *enrolment.label);
+        }
+    }
+    return true;
+}
+
+void RosterLog::set_holder(NodeId id, const Holder& holder) {
+    const bool was_retired = this->holder(id).is_retired;
+    histories_[id].holders.push_back(holder);
+    histories_[id].is_listed = true;
+    if (holder.is_retired != was_retired) {
+        renew_spells(holder.since, id);
+    }
+}
+
+void RosterLog::set_label(LogIndex index, UnitLabel label) {
+    const NodeId id = label.id;
+    std::vector<UnitLabel>& units = directory_.units;
+    auto place = std::ranges::lower_bound(units, id, {}, &UnitLabel::id);
+    if (place != units.end() && place->id == id) {
+        place = units.erase(place);
+    }
+    if (label != UnitLabel{id}) {
+        units.insert(place, std::move(label));
+    }
+    UnitHistory& history = histories_[id];
+    history.labelled_at = history.labelled_at.value_or(index);
+    renew_spells(index, id);
+}
+
+void RosterLog::renew_spells(LogIndex index, NodeId id) {
+    UnitHistory& history = histories_[id];
+    for (Spell& spell : history.spells) {
+        spell.through = std::min(spell.through, index);
+    }
+    if (holder(id).is_retired) {
+        return;
+    }
+    for (std::string& zone : zone_spellings(directory_.label_of(id))) {
+        history.spells.push_back({{id, std::move(zone), index}, history.labelled_at.has_value()});
+    }
+}
+
+const RosterLog::UnitHistory& RosterLog::history_of(NodeId id) const {
+    static const UnitHistory none;
+    const auto history = histories_.find(id);
+    return history == histories_.end() ? none : history->second;
+}
+
+bool RosterLog::is_being_amended(NodeId id) const {
+    return std::ranges::any_of(unfinished_, [id](const Amendment& one) { return one.label.id == id; });
+}
+
+Holder RosterLog::holder(NodeId id, LogIndex index) const {
+    const std::vector<Holder>& holders = history_of(id).holders;
+    const auto later = std::ranges::lower_bound(holders, index, {}, &Holder::since);
+    return later == holders.begin() ? Holder{} : *std::prev(later);
+}
+
+std::vector<NodeId> RosterLog::units() const {
+    std::vector<NodeId> ids;
+    for (const auto& [id, history] : histories_) {
+        if (history.is_listed && (history.holders.empty() || !history.holders.back().is_retired)) {
+            ids.push_back(id);
+        }
+    }
+    return ids;
+}
+
+std::vector<NodeId> RosterLog::called(std::string_view name) const {
+    std::vector<NodeId> ids = directory_.called(name);
+    const auto is_retired = [this](NodeId id) { return holder(id).is_retired; };
+    if (!std::ranges::all_of(ids, is_retired)) {
+        std::erase_if(ids, is_retired);
+    }
+    return ids;
+}
+
+std::vector<NodeId> RosterLog::members(std::string_view zone, LogIndex index) const {
+    std::vector<NodeId> ids;
+    for (const auto& [id, history] : histories_) {
+        if (!history.spells.empty() && is_member(id, zone, index)) {
+            ids.push_back(id);
+        }
+    }
+    return ids;
+}
+
+bool RosterLog::is_member(NodeId id, std::string_view zone, LogIndex index) const {
+    return std::ranges::any_of(history_of(id).spells, [&](const Spell& spell) {
+        return spell.lasts_at(index) && spell.zone == zone;
+    });
+}
+
+std::vector<std::string> RosterLog::zones(NodeId id, LogIndex first, LogIndex last) const {
+    return zones_within(id, first, last, false);
+}
+
+std::vector<std::string> RosterLog::recorded_zones(NodeId id, LogIndex first, LogIndex last) const {
+    return zones_within(id, first, last, true);
+}
+
+std::vector<std::string> RosterLog::zones_within(NodeId id, LogIndex first, LogIndex last,
+                                                 bool only_recorded) const {
+    std::set<std::string> zones;
+    for (const Spell& spell : history_of(id).spells) {
+        if (spell.after < last && spell.through >= first && (spell.is_recorded || !only_recorded)) {
+            zones.insert(spell.zone);
+        }
+    }
+    return {zones.begin(), zones.end()};
+}
+
+LogIndex RosterLog::zones_known_after(NodeId id) const {
+    return std::min({only_of_.value_or(id) == id ? founding_known_after_ : end_of_log,
+                     history_of(id).labelled_at.value_or(end_of_log), restated_at_.value_or(end_of_log)});
+}
+
+// Whoever had not seen a restatement may have had any names at all.
+bool RosterLog::has_lost_name(NodeId id, AdminNumber known, LogIndex index) const {
+    const auto was_missed = [&](const Change& change) {
+        return change.number > known && change.index < index;
+    };
+    return std::ranges::any_of(history_of(id).names_lost, was_missed) ||
+           std::ranges::any_of(restatements_, was_missed);
+}
+
+FormerRoster RosterLog::past(LogIndex entries) const {
+    FormerRoster past{.known_after = zones_known_after(no_node)};
+    for (const auto& [id, history] : histories_) {
+        for (const Spell& spell : history.spells) {
+            if (spell.after < std::min(spell.through, entries)) {
+                past.spells.push_back({id, spell.zone, spell.after, std::min(spell.through, entries)});
+            }
+        }
+    }
+    return past;
+}
+
+}  // namespace emberline

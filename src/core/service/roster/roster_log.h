@@ -1,0 +1,112 @@
+// The roster at every index of the log: docs/maintainers/roster.md.
+#pragma once
+
+#include <set>
+
+#include "core/port/config.h"
+#include "core/service/admin/admin_record.h"
+
+namespace emberline {
+
+// The roster before any record. It is in the bundles, so a new mesh spends no air on it.
+struct FoundingRoster {
+    Directory directory;
+    std::vector<NodeId> ids;
+    std::optional<NodeId> only_of;  // a relay is told of no other unit
+    LogIndex inherited = 0;         // so many entries came before it, under `former`
+    FormerRoster former;
+};
+
+// The unit that has an id.
+struct Holder {
+    Incarnation incarnation;
+    std::optional<Role> role;      // if a record says
+    std::optional<PublicKey> key;  // likewise
+    bool is_retired = false;       // so nobody has it
+    LogIndex since = 0;            // the index of that record; 0 if the founding roster still speaks for it
+    bool operator==(const Holder&) const = default;
+};
+
+// It depends on nothing but the founding roster and the records, so all nodes agree on it. A record is in
+// force for the entries after its own.
+class RosterLog {
+public:
+    explicit RosterLog(FoundingRoster founding = {});
+    explicit RosterLog(const NodeConfig& config);
+
+    // Give it the authority's records by rising index. Each says whether that one counted. The caller checks
+    // signatures, and that a UnitRecord names the hash of the one before.
+    bool apply(LogIndex index, const UnitRecord& record);
+    bool apply(LogIndex index, const Enrolment& enrolment);
+    [[nodiscard]] bool would_count(const Enrolment& enrolment) const;
+
+    [[nodiscard]] LogIndex changed_at() const { return changed_at_; }  // by the last record that counted
+    // Of the last UnitRecord whose amendments are in force.
+    [[nodiscard]] AdminNumber number() const { return number_; }
+    // The index at which a change first replaced the founding roster.
+    [[nodiscard]] std::optional<LogIndex> restated_at() const { return restated_at_; }
+    [[nodiscard]] std::size_t units_added() const { return added_.size(); }  // to the founding ones
+    // By a change whose last record has yet to come.
+    [[nodiscard]] bool is_being_amended(NodeId id) const;
+
+    [[nodiscard]] Holder holder(NodeId id, LogIndex index = end_of_log) const;
+
+    // These three speak of the present. A relay knows only itself, and the units that records have labelled.
+    [[nodiscard]] const Directory& directory() const { return directory_; }  // with the retired
+    [[nodiscard]] std::vector<NodeId> units() const;                         // without them; rising
+    // A retired unit answers to its name only while no other does.
+    [[nodiscard]] std::vector<NodeId> called(std::string_view name) const;
+
+    // A retired id is in no zone. A zone is spelled as in an entry.
+    [[nodiscard]] std::vector<NodeId> members(std::string_view zone, LogIndex index = end_of_log) const;
+    [[nodiscard]] bool is_member(NodeId id, std::string_view zone, LogIndex index) const;
+    // Those that the unit was in at any of these indexes.
+    [[nodiscard]] std::vector<std::string> zones(NodeId id, LogIndex first, LogIndex last) const;
+    // Only those of them that a record gave it, which every node knows.
+    [[nodiscard]] std::vector<std::string> recorded_zones(NodeId id, LogIndex first, LogIndex last) const;
+    // Up to that index, the unit may have been in other zones than this roster says.
+    [[nodiscard]] LogIndex zones_known_after(NodeId id) const;
+    // By a change that is later than number `known`, and in force at that index.
+    [[nodiscard]] bool has_lost_name(NodeId id, AdminNumber known, LogIndex index) const;
+
+    // For a successor that inherits so many entries, but for its list of the overridden.
+    [[nodiscard]] FormerRoster past(LogIndex entries) const;
+
+private:
+    struct Spell : ZoneSpell {
+        bool is_recorded = false;
+    };
+    struct Change {
+        AdminNumber number = 0;
+        LogIndex index = 0;
+    };
+    struct UnitHistory {
+        std::vector<Holder> holders;  // by rising index
+        std::vector<Spell> spells;
+        std::vector<Change> names_lost;
+        std::optional<LogIndex> labelled_at;  // first, by a record
+        bool is_listed = false;               // it is on the roster, or was until it retired
+    };
+
+    [[nodiscard]] const UnitHistory& history_of(NodeId id) const;
+    [[nodiscard]] std::vector<std::string> zones_within(NodeId id, LogIndex first, LogIndex last,
+                                                        bool only_recorded) const;
+    void set_holder(NodeId id, const Holder& holder);
+    void set_label(LogIndex index, UnitLabel label);
+    void renew_spells(LogIndex index, NodeId id);
+    void end_change(LogIndex index, const UnitRecord& last);
+
+    Directory directory_;
+    std::map<NodeId, UnitHistory> histories_;
+    std::optional<NodeId> only_of_;
+    LogIndex founding_known_after_;
+    std::vector<Amendment> unfinished_;
+    std::vector<Change> restatements_;
+    std::optional<LogIndex> restated_at_;
+    std::set<NodeId> added_;
+    AdminNumber records_ = 0;
+    AdminNumber number_ = 0;
+    LogIndex changed_at_ = 0;
+};
+
+}  // namespace emberline
