@@ -100,7 +100,7 @@ private:
     void tell_noise(Station station, const News& news);
     [[nodiscard]] TrueTime hearing_since(const Radio& radio, TrueTime time) const;
 
-    const Scenario scenario_;
+    Scenario scenario_;
     MediumListener& listener_;
     Propagation propagation_;
     LinkLoss link_loss_;

@@ -131,6 +131,13 @@ TrueTime Medium::time_at(Station station) const {
     return air_->time_at(station);
 }
 
+void Medium::adopt(const Scenario& scenario) {
+    air_->scenario_.nodes = scenario.nodes;
+    for (const Fault& fault : scenario.faults) {
+        add_fault(fault);
+    }
+}
+
 void Medium::add_fault(Fault fault) {
     air_->barriers_.add(std::move(fault));
 }

@@ -90,6 +90,8 @@ public:
     // now(), or earlier while the station is held or being released.
     [[nodiscard]] TrueTime time_at(Station station) const;
 
+    // Takes on the moves and faults of another scenario on the same field. None of them may have begun.
+    void adopt(const Scenario& scenario);
     // A partition, jam or mute beyond the scenario's.
     void add_fault(Fault fault);
     // Ends every partition, jam and mute now in force.

@@ -50,6 +50,7 @@ struct ListedLink {
     NodeId from{};
     NodeId to{};
     double loss = 0;
+    bool operator==(const ListedLink&) const = default;
 };
 
 inline constexpr double standard_range_m = 520;  // 12 neighbours each, with 600 nodes on 40 km²
@@ -67,6 +68,7 @@ struct RadioSpec {
     // A worse radio than the standard one, to measure what it would cost. Never a better one.
     Duration turnaround = radio_turnaround;
     Duration timing_error = timestamp_error_max;
+    bool operator==(const RadioSpec&) const = default;
 };
 
 struct OfferedCommand {
