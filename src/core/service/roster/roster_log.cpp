@@ -93,7 +93,7 @@ bool RosterLog::apply(LogIndex index, const Enrolment& enrolment) {
         return false;
     }
     changed_at_ = index;
-    set_holder(enrolment.id, {enrolment.incarnation, enrolment.role, enrolment.key, false, index});
+    set_holder(enrolment.id, {enrolment.incarnation, enrolment.role, enrolment.key, false, index, true});
     if (enrolment.label) {
         added_.insert(enrolment.id);
         if (!history_of(enrolment.id).labelled_at) {
@@ -210,9 +210,13 @@ std::vector<std::string> RosterLog::zones_within(NodeId id, LogIndex first, LogI
     return {zones.begin(), zones.end()};
 }
 
+LogIndex RosterLog::zones_recorded_after(NodeId id) const {
+    return std::min(history_of(id).labelled_at.value_or(end_of_log), restated_at_.value_or(end_of_log));
+}
+
 LogIndex RosterLog::zones_known_after(NodeId id) const {
-    return std::min({only_of_.value_or(id) == id ? founding_known_after_ : end_of_log,
-                     history_of(id).labelled_at.value_or(end_of_log), restated_at_.value_or(end_of_log)});
+    return std::min(only_of_.value_or(id) == id ? founding_known_after_ : end_of_log,
+                    zones_recorded_after(id));
 }
 
 // Whoever had not seen a restatement may have had any names at all.

@@ -24,6 +24,7 @@ struct Holder {
     std::optional<PublicKey> key;  // likewise
     bool is_retired = false;       // so nobody has it
     LogIndex since = 0;            // the index of that record; 0 if the founding roster still speaks for it
+    bool is_enrolled = false;      // that record is an Enrolment
     bool operator==(const Holder&) const = default;
 };
 
@@ -64,6 +65,8 @@ public:
     [[nodiscard]] std::vector<std::string> zones(NodeId id, LogIndex first, LogIndex last) const;
     // Only those of them that a record gave it, which every node knows.
     [[nodiscard]] std::vector<std::string> recorded_zones(NodeId id, LogIndex first, LogIndex last) const;
+    // Past that index the founding roster no longer speaks for the unit.
+    [[nodiscard]] LogIndex zones_recorded_after(NodeId id) const;
     // Up to that index, the unit may have been in other zones than this roster says.
     [[nodiscard]] LogIndex zones_known_after(NodeId id) const;
     // By a change that is later than number `known`, and in force at that index.

@@ -111,7 +111,7 @@ TEST_F(RosterInLog, AnEnrolmentCountsOnceAndNeverGoesBack) {
     EXPECT_FALSE(roster.apply(12, Enrolment{.id = gate, .incarnation = {2, 23}}));
     EXPECT_FALSE(roster.apply(13, Enrolment{.id = gate, .incarnation = {1, 11}}));
     EXPECT_EQ(roster.holder(gate, 10), Holder{});
-    EXPECT_EQ(roster.holder(gate), (Holder{{2, 22}, Role::relay, PublicKey{2}, false, 10}));
+    EXPECT_EQ(roster.holder(gate), (Holder{{2, 22}, Role::relay, PublicKey{2}, false, 10, true}));
     EXPECT_THAT(roster.called("gate-4"), ElementsAre(gate));
     EXPECT_THAT(roster.members("south"), ElementsAre(gate, siren));
 }
