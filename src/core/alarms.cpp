@@ -1,12 +1,21 @@
 #include "core/alarms.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 namespace emberline {
 
 namespace {
 
 constexpr Duration gap_alarm_min = std::chrono::minutes{2};  // salvage has had its turn by then
+
+std::string describe_strays(const std::vector<NodeId>& nodes) {
+    std::vector<unsigned> ids;
+    std::ranges::transform(nodes, std::back_inserter(ids), fmt::underlying<NodeId>);
+    return fmt::format(
+        "This node takes nothing from {} {}, whose history differs from its own, as after a drill or from an "
+        "old disk. Empty the data folders on the wrong side, which is the one that halts.",
+        ids.size() == 1 ? "node" : "nodes", fmt::join(ids, ", "));
+}
 
 }  // namespace
 
@@ -50,6 +59,9 @@ std::vector<std::string> find_alarms(const NodeFacts& facts, const NodeStatus& s
     }
     if (log.state().fork) {
         alarms.push_back(describe_fork(*log.state().fork));
+    }
+    if (!status.transport.shunned.empty() && !log.is_halted()) {
+        alarms.push_back(describe_strays(status.transport.shunned));
     }
     if (troubles.disk) {
         alarms.push_back(describe_disk(*troubles.disk));

@@ -55,7 +55,7 @@ TEST(FrameCipher, AFlippedBitOrAMissingByteIsNoticed) {
 
 TEST(FrameCipher, ABriefFrameOpensOnlyForItsOwnKeyBootSlotAndView) {
     const Bytes frame = FrameCipher{key}.seal(usual_origin, LabelForm::brief, Bytes(10));
-    const auto [node, boot, slot, view, key_number] = usual_origin;
+    const auto [node, boot, slot, view, key_number, lineage] = usual_origin;
     EXPECT_TRUE(open(frame, {node, boot, slot, view + 5}));
     EXPECT_FALSE(open(frame, usual_origin, MeshKey{4}));
     EXPECT_FALSE(open(frame, {node, BootId{100}, slot, view}));

@@ -2,7 +2,6 @@
 #include <fmt/core.h>
 
 #include "sim/stories.h"
-#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -90,6 +89,27 @@ TEST_F(ForkByOldDisks, NoReceiptCrossesIt) {
     });
 }
 
+class ForkAndAReturningUnit : public ForkByOldDisks, public testing::WithParamInterface<Sides> {
+protected:
+    void SetUp() override {
+        sides = GetParam();
+        ForkByOldDisks::SetUp();
+    }
+};
+
+TEST_P(ForkAndAReturningUnit, OnlyThatUnitHalts) {
+    const std::vector<NodeId> sound = mesh.running();
+    mesh.boot(gate);
+    const LogIndex forgotten = mesh.delivered_count(gate);
+    EXPECT_TRUE(mesh.run_until([&] { return mesh.status(gate).halted; }, 90s));
+    EXPECT_EQ(demand_progress(mesh, sound, 90s, {}), std::nullopt);
+    EXPECT_EQ(mesh.delivered_count(gate), forgotten);
+}
+
+INSTANTIATE_TEST_SUITE_P(ForkByOldDisks, ForkAndAReturningUnit,
+                         testing::Values(Sides{}, Sides{.more_forgotten = 5}, Sides{.more_kept = 5},
+                                         Sides{.views_forgotten = 1}, Sides{.views_forgotten = 5}));
+
 // No view marks the two sides, and neither does one after an order to go on of an earlier release.
 class ForkAndAnEmptiedUnit : public ForkByOldDisks, public testing::WithParamInterface<Sides> {
 protected:
@@ -123,12 +143,14 @@ INSTANTIATE_TEST_SUITE_P(ForkByOldDisks, ForkAndAnEmptiedUnit,
 
 class ForkAndALaterView : public ForkAndAnEmptiedUnit {};
 
-// It would have to go back to an earlier view.
-TEST_P(ForkAndALaterView, OpenBugAnEmptiedUnitThatFirstHearsTheOtherSideEndsInTheMesh) {
+// It has to go back to an earlier view.
+TEST_P(ForkAndALaterView, AnEmptiedUnitThatFirstHearsTheOtherSideEndsInTheMesh) {
     ASSERT_GT(mesh.status(emptied).view, mesh.status(node(1)).view);
     const LogPosition kept = mesh.status(node(1)).tip;
     mesh.run_for(90s);
-    expect_open_bug([&] { EXPECT_EQ(mesh.status(emptied).tip, kept); });
+    EXPECT_EQ(mesh.status(emptied).tip, kept);
+    EXPECT_EQ(demand_progress(mesh, mesh.running(), 90s, {}), std::nullopt);
+    EXPECT_EQ(mesh.delivered(emptied), mesh.delivered(node(1)));
 }
 
 INSTANTIATE_TEST_SUITE_P(ForkByOldDisks, ForkAndALaterView, testing::Values(Sides{.views_forgotten = 5}));

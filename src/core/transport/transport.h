@@ -84,6 +84,8 @@ struct TransportStatus {
     std::uint64_t frames_foreign = 0;       // those rejected that are surely not under our key
     std::optional<Duration> lateness;       // of the neighbours' frames lately, on the node's clock
     bool forwarder = false;
+    std::vector<NodeId> late;     // neighbours whose frames keep missing their slots
+    std::vector<NodeId> shunned;  // neighbours with another history
 };
 
 class Transport {

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "core/base/lineage.h"
 #include "core/port/mesh_keys.h"
 #include "core/wire/cipher.h"
 
@@ -19,7 +20,8 @@ struct Origin {
     BootId boot{};
     Slot slot = 0;
     ViewNumber view = 0;
-    KeyNumber key = 0;  // only a full label shows it
+    KeyNumber key = 0;               // only a full label shows it
+    std::optional<Lineage> lineage;  // likewise
 };
 
 // A brief label holds only the node and the view's low bits. A tiny one, for data frames, is one byte: a

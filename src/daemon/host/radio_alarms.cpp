@@ -26,6 +26,11 @@ std::vector<std::string> radio_alarms(const ModemReport& modem, const TransportS
             "baud "
             "that were stated, or provision the mesh with a greater slow-down.");
     }
+    for (const NodeId node : heard.late) {
+        alarms.push_back(fmt::format(
+            "Node {}'s frames all miss their slots. Its link is too slow for this mesh, or it hears nobody.",
+            static_cast<unsigned>(node)));
+    }
     if (heard.lateness && *heard.lateness < -earliness_max) {
         alarms.emplace_back(
             "Frames come early, so the mesh's time runs fast. A radio is faster than the bit rate, key-up or "

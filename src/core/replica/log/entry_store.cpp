@@ -90,8 +90,9 @@ void EntryStore::reread_damaged() {
     }
 }
 
+// A halt on a neighbour's word may end. One for the log's own contradiction must not.
 void EntryStore::halt(Fork fork) {
-    if (!state_.fork) {
+    if (!state_.fork || (state_.fork->neighbour != no_node && fork.neighbour == no_node)) {
         change().fork = fork;
     }
 }

@@ -103,6 +103,7 @@ void Log::start_over() {
         log.gaps.remove_after(log.tip.index);
         log.fork.reset();
     }
+    first_live_ = log.tip.index + 1;
     filler_.doubt_after(log.tip.index);
     filler_.advance();
 }
@@ -122,16 +123,22 @@ std::optional<Bytes> Log::packed_entry(LogIndex index) {
     return entry ? std::optional{pack(*entry)} : std::nullopt;
 }
 
-void Log::hear_tip(NodeId neighbour, LogPosition theirs) {
-    const std::optional<LogHash> ours = entry_store_.hash_at(theirs.index);
-    const std::optional<Fork> fork = state().fork;
+Match Log::hear_tip(NodeId neighbour, LogPosition theirs) {
+    const std::optional<LogHash> ours = hash_at(theirs.index);
     if (ours && *ours != theirs.hash) {
-        entry_store_.halt({theirs.index, neighbour});
-    } else if (ours && fork && fork->neighbour == neighbour && theirs.index >= fork->index) {
-        // The log that differed has been emptied, and its node has taken this one.
-        entry_store_.change().fork.reset();
+        return Match::different;
+    }
+    if (ours && is_halted() && state().fork->neighbour == neighbour && theirs.index > inherited_) {
+        stand_by(theirs.index);  // the log that differed has been emptied, and its node has taken this one
     }
     highest_tip_heard_ = std::max(highest_tip_heard_, theirs.index);
+    return ours ? Match::same : Match::unknown;
+}
+
+void Log::stand_by(LogIndex index) {
+    if (is_halted() && state().fork->neighbour != no_node && index >= state().fork->index) {
+        entry_store_.change().fork.reset();
+    }
 }
 
 void Log::start_at_present() {

@@ -34,7 +34,12 @@ public:
     [[nodiscard]] bool has_entry(LogIndex index) const override;
     [[nodiscard]] std::optional<Bytes> packed_entry(LogIndex index) override;
     void hear_entry(LogIndex index, ByteView packed) override { filler_.hear(index, packed); }
-    void hear_tip(NodeId neighbour, LogPosition theirs) override;
+    [[nodiscard]] std::optional<LogHash> hash_at(LogIndex index) override {
+        return entry_store_.hash_at(index);
+    }
+    Match hear_tip(NodeId neighbour, LogPosition theirs) override;
+    void halt_for(NodeId neighbour, LogIndex index) override { entry_store_.halt({index, neighbour}); }
+    void stand_by(LogIndex index) override;
 
     void mind(OwnZones own_zones) { conditions_.mind(std::move(own_zones)); }
 

@@ -12,6 +12,8 @@ struct IndexRange {
     bool operator==(const IndexRange&) const = default;
 };
 
+enum class Match : std::uint8_t { unknown, same, different };
+
 // The log, as a transport sees it: entries to refill gaps with.
 class LogFeed {
 public:
@@ -26,9 +28,14 @@ public:
     virtual void hear_entry(LogIndex index, ByteView packed) = 0;
 
     [[nodiscard]] virtual LogPosition tip() const = 0;
-    // Compares a neighbour's tip with our log. A difference is a fork: the node halts and says so,
-    // until that neighbour has this log.
-    virtual void hear_tip(NodeId neighbour, LogPosition theirs) = 0;
+    [[nodiscard]] virtual std::optional<LogHash> hash_at(LogIndex /*index*/) { return std::nullopt; }
+    // Compares a neighbour's tip with our log.
+    virtual Match hear_tip(NodeId neighbour, LogPosition theirs) = 0;
+    // That neighbour's log is the mesh's, and differs by that index. This one halts, until the neighbour has
+    // it too, or stand_by() reaches the index.
+    virtual void halt_for(NodeId /*neighbour*/, LogIndex /*index*/) {}
+    // A working order shares this log through that index.
+    virtual void stand_by(LogIndex /*index*/) {}
     [[nodiscard]] virtual bool is_halted() const { return false; }
 };
 

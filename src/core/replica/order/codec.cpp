@@ -14,6 +14,7 @@ constexpr unsigned stamp_order = 10;
 constexpr std::uint64_t ends_follow = consoles_max + 1;
 // Likewise.
 constexpr std::uint64_t goes_on_mark = ends_follow + 1;
+constexpr std::uint64_t founding_follows = goes_on_mark + 1;
 
 bool take_mark(BitReader& in, std::uint64_t mark) {
     BitReader ahead = in;
@@ -148,6 +149,10 @@ void read(BitReader& in, Resumption& resumption) {
 void write(BitWriter& out, const View& view) {
     out.bits(view.name, name_bits);
     write_all(out, view.number, view.start);
+    if (view.founding != 0) {
+        out.number(founding_follows);
+        out.bits(view.founding, name_bits);
+    }
     if (!view.resumptions.empty()) {
         out.number(goes_on_mark);
         write(out, view.resumptions);
@@ -159,6 +164,7 @@ void write(BitWriter& out, const View& view) {
 void read(BitReader& in, View& view) {
     view.name = static_cast<std::uint32_t>(in.bits(name_bits));
     read_all(in, view.number, view.start);
+    view.founding = take_mark(in, founding_follows) ? static_cast<std::uint32_t>(in.bits(name_bits)) : 0;
     view.resumptions.clear();
     if (take_mark(in, goes_on_mark)) {
         read(in, view.resumptions, resumptions_max);

@@ -49,6 +49,19 @@ std::optional<CommandId> CommittedState::last_command(NodeId console) const {
     return past == past_last.end() ? std::nullopt : std::optional{past->id};
 }
 
+// A sound view may start before our commit point, but never before a command of ours. And each console's last
+// command there is our last of it, or a later one.
+bool CommittedState::may_precede(const CommittedState& later) const {
+    const auto is_kept = [&](NodeId console) {
+        const std::optional<CommandId> ours = last_command(console);
+        const std::optional<CommandId> theirs = later.last_command(console);
+        return !ours || (theirs && ours->stamp <= std::min(theirs->stamp, later.view.start.through));
+    };
+    return std::ranges::all_of(past_last, is_kept, &LastCommand::console) &&
+           std::ranges::all_of(view.sources,
+                               [&](const Source& source) { return is_kept(source.member.node); });
+}
+
 bool CommittedState::is_consistent() const {
     if (commit_point.source_indexes.size() != view.sources.size() ||
         commit_point.tally.through < view.start.through) {

@@ -33,6 +33,8 @@ struct CommittedState {
     // The commit point must be at the start of `next`.
     void enter(View next);
     [[nodiscard]] std::optional<CommandId> last_command(NodeId console) const;
+    // False if the log of that state, which lies in a later view, cannot begin with ours.
+    [[nodiscard]] bool may_precede(const CommittedState& later) const;
     [[nodiscard]] bool is_consistent() const;
 };
 

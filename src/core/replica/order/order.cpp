@@ -13,7 +13,7 @@ Records order_founding_records(const NodeConfig& config) {
 }
 
 Order::Order(const OrderContext& context, const Recovered& recovered, Instant now)
-    : engine_(std::make_unique<Engine>(context, recovered, now)) {}
+    : config_(context.config), engine_(std::make_unique<Engine>(context, recovered, now)) {}
 
 Order::~Order() = default;
 
@@ -209,6 +209,19 @@ std::vector<Message> Order::take_released() {
 
 Bytes Order::checkpoint(bool brief) const {
     return pack(engine_->timeline_.checkpoint(), brief);
+}
+
+bool Order::start_over(Instant now) {
+    Engine& engine = *engine_;
+    const bool has_part = (engine.console_ && engine.console_->is_source()) ||
+                          std::ranges::count(engine.timeline_.view().voters, engine.common_.self) > 0;
+    if (!engine.is_provisional() || has_part) {
+        return false;
+    }
+    engine.timeline_.start_over(founding_view(config_));
+    engine.start_view(now, 0);
+    engine.run(now);
+    return true;
 }
 
 void Order::adopt(Instant now, ByteView checkpoint) {

@@ -92,10 +92,12 @@ public:
     [[nodiscard]] std::vector<Message> take_released() override;
     [[nodiscard]] Bytes checkpoint(bool brief) const override;
     void adopt(Instant now, ByteView checkpoint) override;
+    bool start_over(Instant now) override;
 
 private:
     void set_signed_off(bool signed_off);
 
+    const NodeConfig& config_;
     std::unique_ptr<ordering::Engine> engine_;
 };
 

@@ -63,6 +63,9 @@ public:
     // A brief one fits a frame, but serves only nodes whose commit point lies in the same view.
     [[nodiscard]] virtual Bytes checkpoint(bool brief) const = 0;
     virtual void adopt(Instant now, ByteView checkpoint) = 0;
+    // Forgets the history that it has followed, as if the disk were empty. False if it has delivered any of
+    // that, or takes part in it.
+    virtual bool start_over(Instant now) = 0;
 };
 
 }  // namespace emberline

@@ -101,6 +101,8 @@ public:
     [[nodiscard]] Checkpoint checkpoint() const { return {committed_state_, log_.tip(), decision_}; }
     // Returns the pooled commands that are in the order, and that it leapt over.
     std::vector<SkippedMessage> adopt(const Checkpoint& checkpoint);
+    // Forgets its history, of which the log has delivered nothing.
+    void start_over(const View& founding_view);
 
 private:
     struct SourceProof {
@@ -127,6 +129,7 @@ private:
     [[nodiscard]] bool is_ahead(const Checkpoint& checkpoint) const;
     void order_up_to(Tally stable);
     [[nodiscard]] std::vector<SkippedMessage> ordered_in(const CommittedState& theirs) const;
+    void forget_history();
     void start_over_at(const Checkpoint& checkpoint);
     void jump_to(const Checkpoint& checkpoint);
 

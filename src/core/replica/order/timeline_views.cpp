@@ -41,7 +41,8 @@ void Timeline::start_view(SourceSet source_indexes_new) {
     }
     membership_ = {.number = newest.number,
                    .start = newest.start.through,
-                   .source_indexes_changed = newest.source_indexes_changed};
+                   .source_indexes_changed = newest.source_indexes_changed,
+                   .lineage = newest.lineage()};
     for (const Member& voter : std::span{newest.voters}.first(std::min(newest.voters.size(), voters_max))) {
         membership_.voter_indexes.push_back(voter.node);
         membership_.voter_boots.push_back(voter.boot);
@@ -212,19 +213,33 @@ void Timeline::order_up_to(Tally stable) {
 bool Timeline::is_of_other_history(const Checkpoint& checkpoint) const {
     const CommittedState& theirs = checkpoint.committed_state;
     const bool may_differ = log_.tip().index > checkpoint.position.index ||
+                            are_two_foundings(theirs.view.founding, view().founding) ||
+                            !committed_state_.may_precede(theirs) ||
                             (history_of(theirs.view) != history_of(committed_state_.view) &&
                              !leads_to(checkpoint, committed_state_, log_.tip()));
     return theirs.view.number > view().number &&
            (may_differ || watermarks_.commit_point.messages > theirs.commit_point.tally.messages);
 }
 
-void Timeline::start_over_at(const Checkpoint& checkpoint) {
+void Timeline::forget_history() {
     log_.start_over();
     pool_.discard_through(stamp_max);
     committed_state_ = {};
     next_.reset();
-    watermarks_.commit_point = {};
+    decision_.reset();
+    watermarks_.holding = watermarks_.commit_point = {};
     forked_ = has_seen_other_history_ = false;
+}
+
+void Timeline::start_over(const View& founding_view) {
+    forget_history();
+    committed_state_.view = founding_view;
+    start_view(all_source_indexes);
+    records_.save_views(committed_state_, decision_);
+}
+
+void Timeline::start_over_at(const Checkpoint& checkpoint) {
+    forget_history();
     jump_to(checkpoint);
 }
 

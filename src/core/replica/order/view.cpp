@@ -71,6 +71,12 @@ bool has_fitting_ends(const View& view, const Decision& decision) {
 
 }  // namespace
 
+Lineage View::lineage() const {
+    constexpr std::uint32_t foundings = std::numeric_limits<std::uint8_t>::max();
+    return {static_cast<std::uint8_t>(founding == 0 ? 0 : 1 + founding % foundings),
+            static_cast<std::uint8_t>(number == 0 ? 0 : name)};
+}
+
 SourceSet View::source_indexes_in_use() const {
     SourceSet source_indexes = 0;
     for (std::size_t source_index = 0; source_index < sources.size(); ++source_index) {
@@ -132,6 +138,7 @@ std::optional<View> next_view(const View& view, const Decision& decision) {
     View next = view;
     next.number = number_after(view, decision);
     next.name = hash(encode(decision), 0);
+    next.founding = view.number == 0 ? next.name : view.founding;
     next.start = cut_of(view, decision);
     next.ends = decision.ends;
     for (Stamp& end : next.ends) {

@@ -72,6 +72,8 @@ struct View {
     SourceSet source_indexes_changed = 0;
     std::vector<Stamp> ends;              // as in the decision that made it, but not relative
     std::vector<Resumption> resumptions;  // oldest first; each is added when its view is reached
+    // The name of the first view that was decided. 0 before that, and in a mesh founded before disk format 4.
+    std::uint32_t founding = 0;
 
     [[nodiscard]] bool has_source(std::size_t source_index) const {
         return source_index < sources.size() && sources[source_index].member.node != no_node;
@@ -80,6 +82,7 @@ struct View {
         return has_source(source_index) && earlier.has_source(source_index) &&
                sources[source_index].is(earlier.sources[source_index]);
     }
+    [[nodiscard]] Lineage lineage() const;
     [[nodiscard]] SourceSet source_indexes_in_use() const;
     [[nodiscard]] std::size_t source_count() const {
         return static_cast<std::size_t>(std::popcount(source_indexes_in_use()));

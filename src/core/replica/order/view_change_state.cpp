@@ -55,12 +55,13 @@ ViewChangeState::ViewChangeState(GossipStore& gossip_store, View view, std::opti
     : gossip_store_(gossip_store), authority_(authority), view_(std::move(view)) {}
 
 void ViewChangeState::start_view(const View& view) {
+    const bool starts_over = view.number < view_.number;
     view_ = view;
     facts_ = {};
     news_ = true;
     std::vector<NoticeKey> outdated;
     for (const auto& [key, notice] : gossip_store_.notices()) {
-        if (is_of_a_view(key.topic) && key.detail < view.number) {
+        if (is_of_a_view(key.topic) && (key.detail < view.number || starts_over)) {
             outdated.push_back(key);
         }
     }

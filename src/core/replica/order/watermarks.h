@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "core/base/lineage.h"
 #include "core/base/types.h"
 
 namespace emberline {
@@ -38,7 +39,7 @@ constexpr bool is_left_behind(ViewNumber theirs, ViewNumber ours) {
     return theirs < ours && ours - theirs > go_on_view_step / 2;
 }
 
-// The logs of two such nodes may differ, so neither halts for the other's or refills from it.
+// The logs of two such nodes may differ, so neither shuns the other for that, or refills from it.
 constexpr bool are_of_two_histories(ViewNumber one, ViewNumber other) {
     return is_left_behind(std::min(one, other), std::max(one, other));
 }
@@ -52,6 +53,7 @@ struct Membership {
     std::uint32_t source_indexes_changed =
         0;                            // a bit for each source index that lost or gained a source at `start`
     std::vector<BootId> voter_boots;  // by voter index
+    Lineage lineage;
 
     [[nodiscard]] std::optional<SourceIndex> source_index_of(NodeId node) const {
         return place_in<SourceIndex>(source_indexes, node);

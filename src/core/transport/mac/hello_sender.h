@@ -4,6 +4,7 @@
 #include "core/transport/frame_writer.h"
 #include "core/transport/mac/saved_schedule.h"
 #include "core/transport/sender.h"
+#include "core/transport/sync/fork_watch.h"
 
 namespace emberline {
 
@@ -11,7 +12,7 @@ namespace emberline {
 class HelloSender final : public Sender {
 public:
     HelloSender(const TransportContext& context, FrameWriter& frames, Presence& presence,
-                SavedSchedule& saved_schedule, Live& live, Routes& routes, Seed seed);
+                SavedSchedule& saved_schedule, Live& live, Routes& routes, ForkWatch& forks, Seed seed);
 
     [[nodiscard]] std::optional<Slot> borrows_at(Instant now, Slot first) const override;
     [[nodiscard]] std::optional<Bid> offer(const Turn& turn) override;
@@ -20,13 +21,13 @@ public:
     // A hello at a random time in its slot, which makes it less likely to meet the owner's frame head on.
     [[nodiscard]] Send stray(const Turn& turn);
     // Reads up to the live news. False if it is malformed.
-    [[nodiscard]] bool hear(Instant now, Incoming& frame, bool same_view);
+    [[nodiscard]] bool hear(Instant now, Incoming& frame);
     void on_discord(Instant now, Discord discord);
 
 private:
     [[nodiscard]] Send write(const Turn& turn, unsigned delay_steps);
 
-    LogFeed& log_;
+    ForkWatch& forks_;
     HelloFeed& riders_;
     FrameWriter& frames_;
     Neighbours& neighbours_;

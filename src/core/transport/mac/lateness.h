@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 #include <optional>
 
 #include "core/base/types.h"
@@ -35,6 +36,50 @@ private:
 
     std::array<Duration, 15> recent_{};
     std::uint64_t count_ = 0;
+};
+
+// The neighbours whose frames all miss their slots, however far. One that has just started takes the time
+// from the first hello that it hears. One that stays behind is on a slow link, or hears nobody.
+class LateNeighbours {
+public:
+    void note_timely(NodeId node) { spells_.erase(node); }
+
+    // `slot` is the frame's own, so a replay does not count.
+    void note_late(Instant now, NodeId node, BootId boot, Stamp slot) {
+        std::erase_if(spells_, [&](const auto& each) { return now - each.second.last > memory; });
+        Spell& spell = spells_[node];
+        if (spell.frames == 0 || spell.boot != boot) {
+            spell = {boot, now, now, slot, 1};
+        } else if (slot > spell.slot) {
+            spell = {boot, spell.first, now, slot, spell.frames + 1};
+        }
+    }
+
+    [[nodiscard]] std::vector<NodeId> list(Instant now) const {
+        std::vector<NodeId> nodes;
+        for (const auto& [node, spell] : spells_) {
+            if (spell.frames >= frames_min && spell.last - spell.first >= span_min &&
+                now - spell.last <= memory) {
+                nodes.push_back(node);
+            }
+        }
+        return nodes;
+    }
+
+private:
+    struct Spell {
+        BootId boot{};
+        Instant first;
+        Instant last;
+        Stamp slot = 0;
+        std::uint64_t frames = 0;
+    };
+
+    static constexpr std::uint64_t frames_min = 5;
+    static constexpr Duration span_min = std::chrono::seconds{15};
+    static constexpr Duration memory = std::chrono::minutes{3};  // five of its hellos
+
+    std::map<NodeId, Spell> spells_;
 };
 
 }  // namespace emberline

@@ -32,7 +32,7 @@ public:
     [[nodiscard]] std::optional<Bytes> packed_entry(LogIndex index) override;
     void hear_entry(LogIndex index, ByteView packed) override;
     [[nodiscard]] LogPosition tip() const override { return log_.tip(); }
-    void hear_tip(NodeId neighbour, LogPosition theirs) override { log_.hear_tip(neighbour, theirs); }
+    Match hear_tip(NodeId neighbour, LogPosition theirs) override { return log_.hear_tip(neighbour, theirs); }
 
 private:
     struct Stuck {

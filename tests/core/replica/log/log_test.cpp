@@ -102,17 +102,18 @@ TEST(Log, HaltsWhenARefillDoesNotChainOntoItsPrefix) {
     EXPECT_EQ(node.log->delivered(), 4U);
 }
 
-TEST(Log, HaltsThroughARestartWhenANeighboursTipDiffers) {
+TEST(Log, TellsWhetherANeighboursTipDiffersAndStaysHaltedThroughARestart) {
     LogRig neighbour;
     LogRig node;
     neighbour.grow_to(2);
     node.grow_to(6);
-    node.log->hear_tip(NodeId{9}, neighbour.log->tip());
-    node.log->hear_tip(NodeId{9}, {.index = 50, .hash = 1});
+    EXPECT_EQ(node.log->hear_tip(NodeId{9}, neighbour.log->tip()), Match::same);
+    EXPECT_EQ(node.log->hear_tip(NodeId{9}, {.index = 50, .hash = 1}), Match::unknown);
     EXPECT_FALSE(node.log->is_halted());
 
     neighbour.grow_to(4, "forked");
-    node.log->hear_tip(NodeId{9}, neighbour.log->tip());
+    EXPECT_EQ(node.log->hear_tip(NodeId{9}, neighbour.log->tip()), Match::different);
+    node.log->halt_for(NodeId{9}, 4);
     node.grow_to(8);
     node.boot();
     node.grow_to(10);
@@ -122,12 +123,25 @@ TEST(Log, HaltsThroughARestartWhenANeighboursTipDiffers) {
     EXPECT_EQ(node.log->packed_entry(1), std::nullopt);
 }
 
-TEST(Log, GoesOnOnceTheNeighbourThatDifferedHasThisLog) {
-    LogRig neighbour;
+TEST(Log, AWorkingOrderEndsAHaltOnANeighboursWordButNoOther) {
     LogRig node;
-    neighbour.grow_to(4, "forked");
     node.grow_to(6);
-    node.log->hear_tip(NodeId{9}, neighbour.log->tip());
+    node.log->halt_for(NodeId{9}, 4);
+    node.log->stand_by(3);
+    EXPECT_TRUE(node.log->is_halted());
+    node.log->stand_by(4);
+    EXPECT_FALSE(node.log->is_halted());
+
+    node.log->halt_for(NodeId{9}, 4);
+    node.log->jump_to({6, ~node.log->tip().hash});
+    node.log->stand_by(6);
+    EXPECT_TRUE(node.log->is_halted());
+}
+
+TEST(Log, GoesOnOnceTheNeighbourThatDifferedHasThisLog) {
+    LogRig node;
+    node.grow_to(6);
+    node.log->halt_for(NodeId{9}, 4);
     node.log->hear_tip(NodeId{9}, {});
     node.log->hear_tip(NodeId{8}, node.log->tip());
     node.grow_to(8);

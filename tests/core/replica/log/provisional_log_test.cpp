@@ -67,7 +67,7 @@ TEST_F(ProvisionalLog, AndIsNotFetchedAgainIfItDoes) {
 
 TEST_F(ProvisionalLog, ALeapEndsItsHalt) {
     follow(given_up);
-    node.log->hear_tip(NodeId{9}, mesh.log->tip());
+    node.log->halt_for(NodeId{9}, mesh.log->tip().index);
     ASSERT_TRUE(node.log->is_halted());
     mesh.grow_to(30);
     follow(mesh);

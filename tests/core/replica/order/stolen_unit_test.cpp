@@ -50,8 +50,7 @@ TEST_F(OrderWithAStolenRelay, OpenBugItCannotSplitTheLog) {
     expect_open_bug([&] { EXPECT_NO_THROW(tell_the_gate(lie)); });
 }
 
-// The node cannot tell that from a true fork.
-TEST(LogWithAStolenRelay, OpenBugItCannotStopANodeWithAFalseHash) {
+TEST(LogWithAStolenRelay, ItCannotStopANodeWithAFalseHash) {
     constexpr NodeId stolen{9};
     LogRig gate;
     gate.grow_to(5);
@@ -59,7 +58,7 @@ TEST(LogWithAStolenRelay, OpenBugItCannotStopANodeWithAFalseHash) {
     gate.log->hear_tip(stolen, tip);
     ASSERT_FALSE(gate.log->is_halted());
     gate.log->hear_tip(stolen, {tip.index, ~tip.hash});
-    expect_open_bug([&] { EXPECT_FALSE(gate.log->is_halted()); });
+    EXPECT_FALSE(gate.log->is_halted());
 }
 
 }  // namespace

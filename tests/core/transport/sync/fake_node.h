@@ -122,7 +122,11 @@ public:
     [[nodiscard]] LogPosition tip() const override {
         return {known.commit_point.messages, ~known.commit_point.messages};
     }
-    void hear_tip(NodeId /*neighbour*/, LogPosition theirs) override { tips_heard.push_back(theirs); }
+    bool start_over(Instant /*now*/) override { return false; }
+    Match hear_tip(NodeId /*neighbour*/, LogPosition theirs) override {
+        tips_heard.push_back(theirs);
+        return Match::unknown;
+    }
 
     [[nodiscard]] const GossipStore& gossip_store() const override { return notices; }
     void hear_notice(Instant /*now*/, const Notice& notice) override {

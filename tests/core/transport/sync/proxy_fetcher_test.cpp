@@ -97,7 +97,7 @@ TEST_F(ErrandsTest, ALateStartersOwnGapComesBeforeANeighboursHistory) {
 }
 
 TEST_F(ErrandsTest, AHaltedNodeRunsNone) {
-    relay.log->hear_tip(NodeId{8}, {2000, 0});
+    relay.log->halt_for(NodeId{8}, 2000);
     gate_asks_for({1991, 2000}, 5s);
     EXPECT_EQ(errands.first_gap(), std::nullopt);
 }
