@@ -36,5 +36,23 @@ TEST(CensusStory, ConsolesThatWatchDoNotEndASlowCensus) {
     });
 }
 
+TEST(CensusStory, EveryAnswerCrossesAFieldThatIsFarLongerThanItIsWide) {
+    Mesh mesh{field(ribbon_of(150), 1)};
+    warm_up(mesh);
+    for (const NodeId unit : mesh.nodes()) {
+        mesh.call(unit, [&](Node& at, Instant) { at.report_state(long_state_of(unit)); });
+    }
+    // One that only watches gets no second call.
+    mesh.call(waiter, [](Node& at, Instant now) { at.want_census(now, false); });
+    for (bool waits = true; waits && mesh.now() < TrueTime{11min}; mesh.run_for(2s)) {
+        mesh.call(waiter, [&](Node& at, Instant) { waits = at.awaits_census(); });
+    }
+    mesh.call(waiter, [&](Node& at, Instant now) {
+        EXPECT_EQ(std::ranges::count_if(mesh.nodes(),
+                                        [&](NodeId unit) { return at.unit(now, unit).heard != true; }),
+                  0);
+    });
+}
+
 }  // namespace
 }  // namespace emberline

@@ -19,8 +19,10 @@ constexpr Duration window_per_neighbour = 40ms;
 constexpr Duration retry_gap = 300ms;
 constexpr int tries_per_parent = 3;
 constexpr int turns_before_detour = 3;
-constexpr int tries_max = 40;
-constexpr int detours_max = 16;
+// After these it waits ever longer. A caller that is gone must not keep its neighbourhood busy.
+constexpr int quick_tries = 40;
+constexpr int quick_circles = 8;
+constexpr int doublings_max = 6;
 // At a neck, one lost call would leave all beyond it unasked.
 constexpr int neck_calls_max = 8;
 constexpr int recall_hops = 3;
@@ -36,6 +38,10 @@ Duration window_for(const CensusRound::Setting& setting) {
     const std::size_t rivals = std::max(
         {setting.neighbours, rivals_min, setting.neighbours >= neighbours_max ? setting.nodes / 2 : 0});
     return window_per_neighbour * static_cast<int>(rivals);
+}
+
+Duration pause_after(int setbacks) {
+    return setbacks > 0 ? retry_gap * (1 << std::min(setbacks, doublings_max)) : Duration{};
 }
 
 // Moves over as many as fit, and one at least.
@@ -91,12 +97,7 @@ void CensusRound::hear(Instant now, NodeId sender, const CensusPiggyback& rider)
     follow(now, sender, rider);
     if (const auto mine = rider.acknowledgements.find(self_);
         mine != rider.acknowledgements.end() && mine->second == serial_ && !batch_.empty()) {
-        batch_.clear();
-        peers_.at(sender).failures = 0;
-        // Answers that have no way out would be handed back and forth.
-        detours_ += rider.place.is_nearer_than(place_) ? 0 : 1;
-        tries_ = detours_ < detours_max ? 0 : tries_max;
-        batch_due_ = tries_ == 0 ? std::optional{now} : std::nullopt;
+        hear_acknowledgement(now, sender);
     }
     if (!is_caller()) {
         hear_answers(sender, rider);
@@ -111,10 +112,35 @@ void CensusRound::hear(Instant now, NodeId sender, const CensusPiggyback& rider)
     plan_batch(now);
 }
 
+// A detour may be the only way out, for any number of batches. Only an answer that comes back shows that it
+// is none, and then the nearer neighbours deserve another try.
+void CensusRound::hear_acknowledgement(Instant now, NodeId sender) {
+    const Answers handed = std::exchange(batch_, {});
+    Peer& taker = peers_.at(sender);
+    taker.failures = 0;
+    tries_ = 0;
+    bool has_circled = false;
+    if (taker.place.is_nearer_than(place_)) {
+        circles_ = 0;
+    } else {
+        for (const auto& [id, report] : handed) {
+            has_circled = !detoured_.insert(id).second || has_circled;
+        }
+    }
+    if (has_circled) {
+        rests_until_ = now + pause_after(++circles_ - quick_circles);
+        for (auto& [id, peer] : peers_) {
+            peer.failures = peer.place.is_nearer_than(place_) ? 0 : peer.failures;
+        }
+        taker.failures = tries_per_parent;
+    }
+    batch_due_ = std::max(now, rests_until_);
+}
+
 // A place is fixed once it has been announced, so that no answer goes round in a circle.
 void CensusRound::follow(Instant now, NodeId sender, const CensusPiggyback& rider) {
     if (Peer& peer = peers_[sender]; peer.place != rider.place || peer.forwarder != rider.forwarder) {
-        peer = {.place = rider.place, .forwarder = rider.forwarder, .serial = peer.serial};
+        peer = {.place = rider.place, .forwarder = rider.forwarder, .batch = std::move(peer.batch)};
     }
     if (std::erase(necks_, sender) > 0 && necks_.empty() && has_called_) {
         call_due_.reset();
@@ -136,11 +162,13 @@ void CensusRound::follow(Instant now, NodeId sender, const CensusPiggyback& ride
 void CensusRound::hear_answers(NodeId sender, const CensusPiggyback& rider) {
     if (rider.parent == self_) {
         Peer& child = peers_.at(sender);
-        if (std::exchange(child.serial, rider.serial) != rider.serial) {
+        // A serial alone would not do, since it starts again when the child does.
+        if (std::pair batch{rider.serial, rider.answers}; batch != child.batch) {
+            child.batch = std::move(batch);
             waiting_.insert(rider.answers.begin(), rider.answers.end());
         }
         // It could reach no nearer node, so it is no way on.
-        child.failures = place_.is_nearer_than(rider.place) ? child.failures : tries_max;
+        child.failures = place_.is_nearer_than(rider.place) ? child.failures : quick_tries;
     }
     for (const auto& [id, report] : rider.answers) {
         if (id != sender || rider.parent != no_node) {
@@ -151,11 +179,17 @@ void CensusRound::hear_answers(NodeId sender, const CensusPiggyback& rider) {
     }
 }
 
+// A unit that nobody hears is silent, so only its own answer may be given up.
+bool CensusRound::has_given_up() const {
+    return tries_ >= quick_tries && waiting_.empty() && batch_.size() == batch_.count(self_);
+}
+
 void CensusRound::plan_batch(Instant now) {
-    if (spare_.empty() && waiting_.empty() && batch_.empty()) {
+    if ((spare_.empty() && waiting_.empty() && batch_.empty()) || has_given_up()) {
         batch_due_.reset();
-    } else if (!batch_due_ && has_called_ && tries_ < tries_max) {
-        batch_due_ = std::max(now, moves_ ? now : turn_of(place_.level)) + random_.between({}, window_ / 2);
+    } else if (!batch_due_ && has_called_) {
+        batch_due_ = std::max({now, rests_until_, moves_ ? now : turn_of(place_.level)}) +
+                     random_.between({}, window_ / 2);
     }
 }
 
@@ -210,7 +244,8 @@ void CensusRound::send_batch(Instant now, CensusPiggyback& rider) {
     rider.answers = batch_;
     rider.serial = serial_;
     batch_due_ = now + retry_gap + random_.between({}, window_ * std::min(tries_, 2 * tries_per_parent) / 4);
-    if (++tries_ >= tries_max) {
+    *batch_due_ += pause_after(++tries_ - quick_tries);
+    if (has_given_up()) {
         batch_due_.reset();
     }
 }

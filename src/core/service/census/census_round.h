@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "core/base/random.h"
 #include "core/service/census/census_codec.h"
 
@@ -10,7 +12,7 @@ namespace emberline {
 // The call spreads as every node repeats it once, which gives each a level: its hops from the caller. A node
 // with nothing to report has answered by that, if a forwarder takes its id on. Then the levels speak in turn
 // from the outside in, as in TAG (Madden et al., 2002). Each node hands what it has to one nearer neighbour,
-// by stop-and-wait.
+// by stop-and-wait. What it has acknowledged is its to carry: it may slow down, but never gives that up.
 // A caller may drive off meanwhile, so it calls again, and that goes a few hops.
 class CensusRound {
 public:
@@ -52,17 +54,19 @@ private:
         CensusPlace place;
         bool forwarder = false;
         int failures = 0;
-        std::optional<std::uint8_t> serial;  // of the last batch that it sent here
+        std::pair<std::uint8_t, Answers> batch;  // the last that it sent here, with its serial
     };
 
     [[nodiscard]] bool is_caller() const { return call_.caller == self_; }
     void follow(Instant now, NodeId sender, const CensusPiggyback& rider);
+    void hear_acknowledgement(Instant now, NodeId sender);
     void hear_answers(NodeId sender, const CensusPiggyback& rider);
     void repeat_call(Instant now, CensusPiggyback& rider);
     void send_batch(Instant now, CensusPiggyback& rider);
     [[nodiscard]] NodeId choose_parent() const;
     [[nodiscard]] Instant turn_of(int level) const;
     void plan_batch(Instant now);
+    [[nodiscard]] bool has_given_up() const;
 
     CensusCall call_;
     NodeId self_;
@@ -84,9 +88,11 @@ private:
     bool has_called_ = false;
     int calls_ = 0;
     int tries_ = 0;
-    int detours_ = 0;
+    std::set<NodeId> detoured_;  // whose answers it has handed to a neighbour that is no nearer
+    int circles_ = 0;            // batches in a row that such an answer had come back for
     std::map<NodeId, std::uint8_t> acknowledgements_;
 
+    Instant rests_until_ = Instant::min();
     std::optional<Instant> call_due_;
     std::optional<Instant> batch_due_;
     std::optional<Instant> acknowledgement_due_;

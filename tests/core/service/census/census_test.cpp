@@ -96,6 +96,88 @@ TEST(Census, AUnitThatNobodyAcknowledgesGivesUp) {
     EXPECT_THAT(unit.run_for(100s), testing::IsEmpty());
 }
 
+// A relay at level 2. Its child is at level 3, and its peer at its own.
+class CensusRelay : public testing::Test {
+protected:
+    static constexpr NodeId parent{2};
+    static constexpr NodeId peer{3};
+    static constexpr NodeId child{4};
+
+    CensusRelay() {
+        relay.hear(parent, {.call = call, .place = {0, 1}});
+        relay.hear(peer, {.call = call, .place = {0, 2}});
+        relay.run_for(1s);
+    }
+
+    void hand_over(NodeId sender, std::uint8_t serial, const Answers& answers) {
+        relay.hear(sender, {.call = call,
+                            .place = {0, sender == child ? 3 : 2},
+                            .parent = gate,
+                            .serial = serial,
+                            .answers = answers});
+    }
+
+    // All that this neighbour is handed meanwhile. No other acknowledges.
+    Answers taken_by(NodeId taker, Duration length) {
+        Answers taken;
+        for (; length > 0s; length -= 50ms) {
+            for (CensusPiggyback& said : relay.run_for(50ms)) {
+                if (said.parent == taker) {
+                    taken.merge(said.answers);
+                    relay.hear(taker, {.call = call,
+                                       .place = {0, taker == parent ? 1 : 2},
+                                       .acknowledgements = {{gate, said.serial}}});
+                }
+            }
+        }
+        return taken;
+    }
+
+    CensusRig relay{gate, Role::relay};
+    CensusCall call{relay.time(), console};
+};
+
+TEST_F(CensusRelay, ADetourCarriesAnyNumberOfBatches) {
+    taken_by(peer, 20s);
+    for (std::uint8_t id = 100; id < 200; ++id) {
+        hand_over(child, id, {{NodeId{id}, std::nullopt}});
+        ASSERT_TRUE(taken_by(peer, 2s).contains(NodeId{id}));
+    }
+}
+
+TEST_F(CensusRelay, WhatItHasAcknowledgedOutlastsALongJam) {
+    hand_over(child, 1, {{child, closed_at(9)}});
+    relay.run_for(2min);
+    EXPECT_LE(relay.run_for(3min).size(), 9U);
+    EXPECT_EQ(taken_by(parent, 4min)[child], closed_at(9));
+}
+
+TEST_F(CensusRelay, HavingGivenUpItsOwnAnswerItStillCarriesOthers) {
+    relay.run_for(2min);
+    hand_over(child, 1, {{child, closed_at(9)}});
+    EXPECT_EQ(taken_by(parent, 4min)[child], closed_at(9));
+}
+
+TEST_F(CensusRelay, AChildThatRestartsMayUseASerialAgain) {
+    hand_over(child, 1, {{NodeId{100}, std::nullopt}});
+    hand_over(child, 1, {{NodeId{101}, std::nullopt}});
+    EXPECT_TRUE(taken_by(parent, 20s).contains(NodeId{101}));
+}
+
+TEST_F(CensusRelay, AnswersWithNoWayOutCircleEverMoreSlowlyAndAreNotLost) {
+    hand_over(child, 1, {{child, closed_at(9)}});
+    std::uint8_t circles = 0;
+    for (int second = 0; second < 400; ++second) {
+        for (const NodeId neighbour : {peer, child}) {
+            if (const Answers back = taken_by(neighbour, 500ms); !back.empty()) {
+                hand_over(neighbour, ++circles + 1, back);
+            }
+        }
+    }
+    EXPECT_LT(circles, 30);
+    EXPECT_EQ(taken_by(parent, 2min)[child], closed_at(9));
+}
+
 TEST(Census, ACallFromTheFutureOrFromLongAgoIsIgnored) {
     CensusRig unit{gate, Role::relay};
     unit.now += 1h;
