@@ -40,7 +40,7 @@ function commandCell({ last_command: last, last_command_known: isKnown }) {
   const receipt = last.receipt === "unknown" ? "no word" : last.receipt;
   return [
     element("div", "payload", last.text),
-    last.verdict === "applies" ? element("span", `state ${RECEIPT_TONES[last.receipt]}`, receipt)
+    ["applies", "unproven"].includes(last.verdict) ? element("span", `state ${RECEIPT_TONES[last.receipt]}`, receipt)
       : element("span", "state bad", last.verdict === "unknown" ? "not judged" : last.verdict),
     element("div", "facts", ...factsOf([last.reason, `index ${last.index}`, `from ${nameOf(last.console)}`])),
   ];

@@ -17,9 +17,11 @@ enum class Verdict : std::uint8_t {
     unknown,     // this node started late, and lacks the history to tell
     forged,      // its proof is wrong or missing: nobody may act on it. Only a check of the proof gives this
     order,       // it is for the mesh itself, and no application; likewise
+    unproven,    // it would apply, but has no proof that this node can check; likewise
+    repeat,      // an earlier entry is the same command: nobody may act on it
 };
-inline constexpr std::array<std::string_view, 5> verdict_names{"applies", "overridden", "unknown", "forged",
-                                                               "order"};
+inline constexpr std::array<std::string_view, 7> verdict_names{"applies", "overridden", "unknown", "forged",
+                                                               "order",   "unproven",   "repeat"};
 
 // How a command shows that its console gave it.
 enum class ProofKind : std::uint8_t {
@@ -79,8 +81,9 @@ struct Entry {
     // Of its stamp over mesh time, at most. Only if it is unusual, or the radio is slowed.
     std::optional<std::uint32_t> lead;
     Proof proof;
-    // The hash covers every field but these two.
+    // The hash covers every field but these three.
     Verdict verdict = Verdict::applies;
+    std::optional<LogIndex> repeat_of;
     bool authenticated = false;  // this node has checked the proof, and it holds
     bool operator==(const Entry&) const = default;
 };
