@@ -55,8 +55,8 @@ void update_bundle(const std::filesystem::path& folder, const Bundle& bundle) {
     if (!bundle.config.roster.empty()) {
         document["roster"] = bundle.config.roster;
     }
-    if (bundle.config.credentials) {
-        document["credentials"] = credentials_to_json(*bundle.config.credentials);
+    if (!bundle.config.credentials.empty()) {
+        document["credentials"] = credentials_to_json(bundle.config.credentials);
     }
     if (bundle.config.orders != OrdersAtIssue{}) {
         document["orders"] = orders_to_json(bundle.config.orders);

@@ -14,6 +14,7 @@
 #include "core/base/require.h"
 #include "core/service/admin/admin_record.h"
 #include "core/service/proof/crypto.h"
+#include "store/store.h"
 
 namespace emberline {
 namespace {
@@ -61,11 +62,10 @@ bool has_untaken_orders(const OrdersAtIssue& before, const OrdersAtIssue& next) 
 }
 
 void require_no_older_keys(const NodeConfig& next, const NodeConfig& before, const fs::path& folder) {
-    if (next.mesh != before.mesh || !before.credentials) {
+    if (next.mesh != before.mesh || before.credentials.empty()) {
         return;
     }
-    const bool lacks_authority =
-        !next.credentials || next.credentials->authority != before.credentials->authority;
+    const bool lacks_authority = next.credentials.authority != before.credentials.authority;
     const bool is_void = next.id == before.id && next.orders.own_since < before.orders.own_since &&
                          !has_untaken_orders(before.orders, next.orders);
     if (lacks_authority || is_void) {
@@ -178,9 +178,32 @@ void require_whole_bundle(const fs::path& source) {
     }
 }
 
-bool holds_predecessor(const fs::path& folder, const Bundle& next) {
-    const std::optional<NodeConfig> before = config_in(folder);
-    return before && before->mesh == next.predecessor;
+std::optional<NodeConfig> owner_of_data(const fs::path& data, const fs::path& folder) {
+    if (!exists(data) || std::none_of(fs::directory_iterator{data}, {}, is_store_file)) {
+        return std::nullopt;
+    }
+    std::optional<NodeConfig> installed = config_in(folder);
+    if (const std::optional<Seal> seal = read_seal_copy(data)) {
+        const NodeConfig sealed{.id = seal->node, .mesh = seal->mesh};
+        return installed && is_same_node(*installed, sealed) ? installed : sealed;
+    }
+    if (!installed) {
+        throw InputError("neither its data folder nor its bundle says whose they are");
+    }
+    return installed;
+}
+
+std::optional<fs::path> keep_other_data(const fs::path& data, const NodeConfig& owner) {
+    fs::path kept = kept_folder(data, owner);
+    std::error_code error;
+    fs::rename(data, kept, error);
+    if (error) {
+        return std::nullopt;
+    }
+    const Handover handover{data, kept};
+    create_private_folder(data);
+    handover.finish();
+    return kept;
 }
 
 std::optional<fs::path> keep_other_bundle(const fs::path& source, const fs::path& folder) {

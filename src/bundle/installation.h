@@ -13,7 +13,14 @@ void require_whole_bundle(const std::filesystem::path& source);
 std::optional<std::filesystem::path> keep_other_bundle(const std::filesystem::path& source,
                                                        const std::filesystem::path& folder);
 
-// Whether the bundle in `folder` is of the mesh that `next` succeeds.
-[[nodiscard]] bool holds_predecessor(const std::filesystem::path& folder, const Bundle& next);
+// Whose log is in `data`. That folder says so itself; the bundle in `folder` is asked only if its seal is
+// lost. Nothing if it has no log. Throws InputError if neither can tell.
+[[nodiscard]] std::optional<NodeConfig> owner_of_data(const std::filesystem::path& data,
+                                                      const std::filesystem::path& folder);
+
+// Moves a stopped node's data to a folder beside, and gives that. Nothing if it cannot, as with a mount
+// point.
+std::optional<std::filesystem::path> keep_other_data(const std::filesystem::path& data,
+                                                     const NodeConfig& owner);
 
 }  // namespace emberline

@@ -28,8 +28,7 @@ json orders_to_json(const OrdersAtIssue& orders) {
             {"own_since", orders.own_since},
             {"key_number", orders.key_number},
             {"later_keys", keys_to_json(orders.later_keys)},
-            {"open", signed_to_json(orders.open)},
-            {"is_keyless_addition", orders.is_keyless_addition}};
+            {"open", signed_to_json(orders.open)}};
 }
 
 OrdersAtIssue orders_from_json(const json& document) {
@@ -37,8 +36,7 @@ OrdersAtIssue orders_from_json(const json& document) {
             .own_since = document.at("own_since"),
             .key_number = document.at("key_number"),
             .later_keys = keys_from_json<MeshKey, KeyNumber>(document.at("later_keys")),
-            .open = signed_from_json(document.at("open")),
-            .is_keyless_addition = document.value("is_keyless_addition", false)};
+            .open = signed_from_json(document.at("open"))};
 }
 
 json history_to_json(const AdminHistory& history) {

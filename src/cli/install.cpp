@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "bundle/handover.h"
 #include "bundle/installation.h"
 #include "cli/commands.h"
 #include "cli/operate/log_file.h"
@@ -19,18 +20,21 @@ struct InstallOptions {
 };
 
 // `successor` sees one unit's log. Every other survivor's passes through here.
-void require_no_lost_entries(const InstallOptions& options, Output& output) {
+// Gives the owner of the unit's data, if that is of the mesh which the bundle's succeeds.
+std::optional<NodeConfig> require_no_lost_entries(const InstallOptions& options,
+                                                  const std::filesystem::path& data, Output& output) {
     const Bundle next = read_bundle(options.source);
-    const auto data = weakly_canonical(absolute(options.folder) / ".." / "data");
-    if (!holds_predecessor(options.folder, next) || !exists(data)) {
-        return;
-    }
+    std::optional<NodeConfig> owner;
     const LogIndex inherited = next.config.inheritance.entries;
     LogIndex last = 0;
     std::optional<LogIndex> differs_at;
     try {
-        StoppedNode folder{options.folder, data};
-        SavedLog log{folder.bundle.config, folder.store.recover(), folder.store};
+        owner = next.predecessor ? owner_of_data(data, options.folder) : std::nullopt;
+        if (!owner || owner->mesh != next.predecessor) {
+            return std::nullopt;
+        }
+        const Store store{data, owner->mesh, owner->id};
+        SavedLog log{*owner, store.recover(), store};
         last = log.delivered();
         if (const LogIndex shared = std::min(last, inherited); shared >= log.first_index()) {
             const auto copy = weakly_canonical(absolute(options.source) / ".." / inherited_log_file);
@@ -61,18 +65,26 @@ void require_no_lost_entries(const InstallOptions& options, Output& output) {
                         "{} aside, and run this again",
                         inherited + 1, last, printable(data.string())));
     }
+    return owner;
 }
 
 ExitCode run_install(const InstallOptions& options, Output& output) {
     require_whole_bundle(options.source);
-    require_no_lost_entries(options, output);
+    const auto data = weakly_canonical((absolute(options.folder) / ".." / "data").lexically_normal());
+    const std::optional<NodeConfig> predecessor = require_no_lost_entries(options, data, output);
+    const auto kept_data = predecessor ? keep_other_data(data, *predecessor) : std::nullopt;
     const std::optional<std::filesystem::path> kept = keep_other_bundle(options.source, options.folder);
     if (kept) {
         const NodeConfig before = read_bundle_config(*kept).config;
         output.note(fmt::format(
-            "This unit was node {} of mesh {}. Move that node's data folder aside, or the new one "
-            "will refuse to start. To export its log, give --bundle {}",
-            fmt::underlying(before.id), hex_name(before.mesh), printable(kept->string())));
+            "This unit was node {} of mesh {}. {}To export its log, give --bundle {}",
+            fmt::underlying(before.id), hex_name(before.mesh),
+            kept_data ? "" : "Move that node's data folder aside, or the new one will refuse to start. ",
+            printable(kept->string())));
+    }
+    if (kept_data) {
+        output.note(fmt::format("The successor has all of this unit's entries. Its old data folder is now {}",
+                                printable(kept_data->string())));
     }
     const Bundle bundle = install_bundle(options.source, options.folder);
     if (const Bundle offered = read_bundle(options.source);

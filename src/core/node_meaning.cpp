@@ -66,9 +66,7 @@ CommandUpdate Node::Parts::as_told(CommandUpdate progress) const {
     if (progress.state != CommandState::accepted || progress.index || !progress.stamp) {
         return progress;
     }
-    const bool knows_of_no_authority = !config_.credentials && !verifier_.has_seen_proofs();
-    if (log_.first_index() > 1 && (knows_of_no_authority || !admin_watch_.may_lack_some()) &&
-        !revocation_.is_void()) {
+    if (log_.first_index() > 1 && !admin_watch_.may_lack_some() && !revocation_.is_void()) {
         const std::optional<StoredEntry> first = log_.entry_store().peek(log_.first_index());
         if (first ? *progress.stamp < first->stamp
                   : log_.tip().index < log_.first_index() &&
@@ -164,8 +162,7 @@ void Node::Parts::on_entry(LogIndex index, const StoredEntry& entry) {
     if (!is_stamped_here && !is_in_prefix && config_.orders.own_since > 0) {
         return;  // it may be the replaced unit's, and must answer no retry until that is known
     }
-    const bool may_be_void =
-        !admin_count_.knows_all_through(index) || (!config_.credentials && verifier_.has_seen_proofs());
+    const bool may_be_void = !admin_count_.knows_all_through(index);
     if (verifier_.needs_check(index, is_stamped_here) || (is_stamped_here && may_be_void)) {
         own_unchecked_[index] = entry;
     } else {
@@ -189,7 +186,7 @@ void Node::Parts::hear_authority(const Notice& notice) {
     if (const auto changed = std::ranges::mismatch(before, after).in2; changed != after.end()) {
         verifier_.look_again(*changed, log_);
     }
-    admin_count_.answer(verifier_.has_seen_proofs());
+    admin_count_.answer();
     if (console_) {
         check_own_entries();
     }
@@ -225,16 +222,13 @@ void Node::Parts::recall_own_unchecked() {
 
 // A console tells of its own entries what any reader of its log is told.
 void Node::Parts::check_own_entries() {
-    revocation_.note_proofs(verifier_.proofs_seen());
+    revocation_.set_owes_introduction(verifier_.awaits_introduction());
     trust_.set_signs_all(!verifier_.has_taken_over());
     std::erase_if(own_unchecked_, [this](const auto& own) {
         const LogIndex index = own.first;
         if (!admin_count_.knows_all_through(index)) {
             admin_count_.ask();
             return false;
-        }
-        if (!config_.credentials && revocation_.is_void() && !verifier_.proofs_seen().shuts_out) {
-            return false;  // it may be from an old register, and nothing says whether it is
         }
         StoredEntry stored = own.second;
         const bool is_stamped_here = !console_->book().find_stamped(stored.stamp).empty();
@@ -299,10 +293,10 @@ void Node::Parts::look_at_meaning(Instant now, Stamp mesh_time) {
             }
         }
     }
-    if (config_.credentials && admin_watch_.may_lack_some()) {
+    if (admin_watch_.may_lack_some()) {
         admin_watch_.look(now, health_.is_caught_up() && transport_->status(now).neighbours > 0);
     }
-    admin_count_.answer(verifier_.has_seen_proofs());
+    admin_count_.answer();
     if (!own_unchecked_.empty()) {
         check_own_entries();
     }

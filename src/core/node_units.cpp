@@ -64,7 +64,7 @@ UnitReport Node::Parts::own_report() const {
             known.through,
             std::max(receipt_for(known, known.through), ReceiptState::delivered),
             reason_for(known, known.through),
-            {config_.credentials.has_value(), code_of_zones(config_.directory.label_of(config_.id))},
+            {true, code_of_zones(config_.directory.label_of(config_.id))},
             known.through > 0 ? receipt_writer_.mark_at(known.through) : LogMark::none};
 }
 

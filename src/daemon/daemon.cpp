@@ -58,6 +58,7 @@ void run_daemon(const DaemonOptions& options, const ListeningHandler& on_listeni
     // All that a wrong option can fail comes before a founder's entry is spent.
     DataFolder folder{options.bundle, options.data};
     const NodeConfig& config = folder.bundle.config;
+    require_authority(config.credentials);
     const HostPort place = parse_url(options.listen);
     HttpServer server{loop, place};
     const std::unique_ptr<RadioPort> radio = open_radio(loop, config, options);

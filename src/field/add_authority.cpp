@@ -15,10 +15,12 @@ namespace emberline {
 void add_authority(const std::filesystem::path& folder, bool demands_proof, const BundleProgress& progress,
                    const std::function<void(const std::set<NodeId>&)>& tell) {
     const RegisterLock lock{folder};
-    Register known = lock.read();
+    const Authority fresh{.secret = fresh_key<AuthoritySecret>(), .policy = {demands_proof, true}};
+    const Register known = read_register(folder, fresh);
+    const bool had_one = known.authority != fresh;
     const UnfinishedNote unfinished{folder, "add-authority"};
     const nlohmann::json note = unfinished.read();
-    if (known.authority && note.empty()) {
+    if (had_one && note.empty()) {
         throw InputError(fmt::format("the mesh in {} has its authority key already", folder.string()));
     }
     std::set<NodeId> missing = note.value("missing", std::set<NodeId>{});
@@ -30,15 +32,14 @@ void add_authority(const std::filesystem::path& folder, bool demands_proof, cons
         const std::optional<Bundle>& old = bundles[id] = find_bundle(bundle_folder(folder, id));
         if (!old) {
             missing.insert(id);
-        } else if (old->config.credentials && !known.authority) {
+        } else if (!old->config.credentials.empty() && !had_one) {
             throw InputError(fmt::format(
                 "{} has an authority key already, so this {} is a copy from before: use a later one",
                 bundle_folder(folder, id).string(), register_file));
         }
     }
     unfinished.write({{"missing", missing}});
-    if (!known.authority) {
-        known.authority = {.secret = fresh_key<AuthoritySecret>(), .policy = {demands_proof, true}};
+    if (!had_one) {
         lock.write(known);
     }
     const BundleMaker maker{known};

@@ -26,11 +26,7 @@ AdminNumber last_order_about(const AdminHistory& history, NodeId id) {
 
 }  // namespace
 
-BundleMaker::BundleMaker(const Register& known) : known_(known) {
-    if (known.authority) {
-        issuer_.emplace(*known.authority, known.roles);
-    }
-}
+BundleMaker::BundleMaker(const Register& known) : known_(known), issuer_(known.authority, known.roles) {}
 
 Bundle BundleMaker::new_bundle(NodeId id) const {
     Bundle bundle = known_.mesh;
@@ -38,9 +34,7 @@ Bundle BundleMaker::new_bundle(NodeId id) const {
     bundle.config.role = known_.roles.at(id);
     bundle.api_token = fresh_token();
     bundle.read_token = fresh_token();
-    if (issuer_) {
-        bundle.config.credentials = issuer_->credentials_for(id);
-    }
+    bundle.config.credentials = issuer_.credentials_for(id);
     apply_history(known_.history, bundle.config);
     // An old copy's key would leave out the units that it lacks. `revoke` asks the mesh for those first.
     if (known_.may_lack_revisions) {
@@ -60,16 +54,15 @@ Bundle BundleMaker::stand_in_bundle(NodeId id) const {
     std::erase_if(orders.open, [&](const Bytes& order) { return number_of(order) > orders.count; });
     // The register has only their next keys. A console signs what it sends to those.
     for (const NodeId voided : voided_after(known_.history, orders.count)) {
-        bundle.config.credentials.value().pair_keys.erase(voided);
+        bundle.config.credentials.pair_keys.erase(voided);
     }
     return bundle;
 }
 
 bool BundleMaker::has_present_keys(const NodeConfig& config) const {
-    const std::optional<Credentials>& held = config.credentials;
-    return known_.authority && held && held->own == known_.authority->node_key(config.id) &&
-           config.role == known_.roles.at(config.id) &&
-           (config.role == Role::relay || held->signing == known_.authority->console_key(config.id));
+    const Credentials& held = config.credentials;
+    return held.own == known_.authority.node_key(config.id) && config.role == known_.roles.at(config.id) &&
+           (config.role == Role::relay || held.signing == known_.authority.console_key(config.id));
 }
 
 void BundleMaker::bring_up_to_date(NodeConfig& config) const {

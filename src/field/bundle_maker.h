@@ -20,7 +20,7 @@ public:
 
 private:
     const Register& known_;
-    std::optional<CredentialIssuer> issuer_;
+    CredentialIssuer issuer_;
 };
 
 }  // namespace emberline

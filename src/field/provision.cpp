@@ -76,9 +76,7 @@ void require_founders_left(const Register& known, std::span<const NodeId> replac
 Provisioned enrol(Register& known, std::span<const Unit> units) {
     Provisioned result{.mesh = known.mesh.config.mesh, .founders = founders_of(known.mesh.config)};
     const UnitChange change = change_for(known, units);
-    if (known.authority) {
-        result.voided = change.replaced;
-    }
+    result.voided = change.replaced;
     if (std::ranges::count(units, Role::console, &Unit::role) > 0 || !result.voided.empty()) {
         std::ranges::copy_if(voided_after(known.history, known.history.confirmed),
                              std::back_inserter(result.voided_earlier),
@@ -91,8 +89,8 @@ Provisioned enrol(Register& known, std::span<const Unit> units) {
             result.still_valid.push_back(unit.id);
         }
     }
-    if (known.authority && !known.roles.empty()) {
-        order_change(change, *known.authority, known.roles, known.history);
+    if (!known.roles.empty()) {
+        order_change(change, known.authority, known.roles, known.history);
     }
     for (const Unit& unit : units) {
         known.roles[unit.id] = unit.role;
@@ -376,7 +374,6 @@ Provisioned extend_mesh(const Roster& roster, std::span<const NodeId> replace, c
     std::size_t written = 0;
     for (const Unit& unit : wanted) {
         Bundle bundle = maker.new_bundle(unit.id);
-        bundle.config.orders.is_keyless_addition = !known.authority && unit.role == Role::console;
         result.changes_key =
             result.changes_key || std::ranges::any_of(bundle.config.orders.open, [](const Bytes& order) {
                 return read_order_as<KeyPage>(order).has_value();

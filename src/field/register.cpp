@@ -35,7 +35,18 @@ bool was_copied(const nlohmann::json& document, const std::filesystem::path& pat
 }  // namespace
 
 Register read_register(const std::filesystem::path& folder) {
-    Register result;
+    Register known = read_register(folder, {});
+    if (known.authority == Authority{}) {
+        throw InputError(fmt::format(
+            "the register in {} has no authority key. If the mesh has one, this is a copy from before that: "
+            "use a later copy. If it has none, stop its nodes, and run `provision --add-authority`",
+            folder.string()));
+    }
+    return known;
+}
+
+Register read_register(const std::filesystem::path& folder, const Authority& if_none) {
+    Register result{.authority = if_none};
     std::optional<Directory> names;
     read_document(folder / register_file, [&](const nlohmann::json& document) {
         result.mesh = mesh_from_json(document);
@@ -110,13 +121,11 @@ void RegisterLock::write(const Register& known, std::string_view file) const {
     for (const auto& [id, role] : known.roles) {
         document["nodes"][std::string{role_name(role)}].push_back(id);
     }
-    if (known.authority) {
-        document["authority"] = {{"secret", key_to_hex(known.authority->secret)},
-                                 {"policy", policy_to_json(known.authority->policy)},
-                                 {"generations", known.authority->generations},
-                                 {"node_salts", known.authority->node_salts},
-                                 {"console_salts", known.authority->console_salts}};
-    }
+    document["authority"] = {{"secret", key_to_hex(known.authority.secret)},
+                             {"policy", policy_to_json(known.authority.policy)},
+                             {"generations", known.authority.generations},
+                             {"node_salts", known.authority.node_salts},
+                             {"console_salts", known.authority.console_salts}};
     if (!known.history.orders.empty()) {
         document["orders"] = history_to_json(known.history);
     }

@@ -12,7 +12,7 @@ inline constexpr std::string_view register_file = "mesh.json";
 struct Register {
     Bundle mesh;  // for no node
     std::map<NodeId, Role> roles;
-    std::optional<Authority> authority;  // a mesh of release 1.0.0 has none until it is given one
+    Authority authority;
     AdminHistory history;
     Directory names;
     // The roster has contradicted `names` since this revision, so consoles' bundles claim no later one.
@@ -26,8 +26,10 @@ struct Register {
     std::set<NodeId> may_have_moved;
 };
 
-// To look at it. Throws InputError if it is missing or damaged.
+// To look at it. Throws InputError if it is missing or damaged, or has no authority.
 [[nodiscard]] Register read_register(const std::filesystem::path& folder);
+// The same, but a register of release 1.0.0 is taken to have that authority.
+[[nodiscard]] Register read_register(const std::filesystem::path& folder, const Authority& if_none);
 
 // The only way to write a register. It keeps every other writer out of the folder for as long as it lives.
 class RegisterLock {

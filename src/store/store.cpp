@@ -114,6 +114,10 @@ bool is_store_file(const fs::path& path) {
            name == journal_name || name == probe_name;
 }
 
+std::optional<Seal> read_seal_copy(const fs::path& folder) {
+    return SealFile{folder / seal_name}.newest();
+}
+
 Store::Store(const fs::path& folder, MeshId mesh, NodeId node, std::chrono::milliseconds patience)
     : folder_(usable_folder(folder)),
       lock_(folder, O_RDONLY | O_DIRECTORY),

@@ -18,6 +18,9 @@ class Database;
 // Whether a store makes files of that name.
 [[nodiscard]] bool is_store_file(const std::filesystem::path& path);
 
+// It says whose the folder is, without opening the database. Nothing if it is missing or damaged.
+[[nodiscard]] std::optional<Seal> read_seal_copy(const std::filesystem::path& folder);
+
 // One thread may write while another reads entries; reads do not wait for a sync.
 //
 // After a failure, neither SQLite's picture of the files nor the page cache's need match the card. So a write

@@ -58,28 +58,6 @@ std::set<NodeId> relays_in_doubt(const FieldCensus& census, const Register& know
     return relays;
 }
 
-std::vector<NodeId> units_without_keys(const FieldCensus& census, const Register& known,
-                                       const nlohmann::json& status) {
-    if (!known.authority.value().policy.added_later || status.at("orders").at("key") != 0) {
-        return {};
-    }
-    const std::set<NodeId> leaving = voided_after(known.history, 0);
-    std::set<NodeId> units;
-    for (const auto& [id, facts] : census.facts) {
-        if (!facts.has_keys && !leaving.contains(id)) {
-            units.insert(id);
-        }
-    }
-    auto silent = status.at("voters").get<std::set<NodeId>>();
-    std::erase_if(silent, [&](NodeId id) { return leaving.contains(id); });
-    const std::size_t staying = silent.size();
-    std::erase_if(silent, [&](NodeId id) { return census.facts.contains(id); });
-    if (2 * silent.size() >= staying) {
-        units.merge(silent);
-    }
-    return {units.begin(), units.end()};
-}
-
 bool read_whole_log(const OrderDeskOptions& options, OrderDesk& desk, Output& output) {
     constexpr LogIndex entries_at_once = 1024;
     const auto last = desk.status().at("delivered").get<LogIndex>();

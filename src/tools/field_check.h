@@ -19,10 +19,6 @@ struct FieldCensus {
 std::vector<NodeId> note_strangers(const FieldCensus& census, Register& known);
 // The relays that have not shown the zones which the register has for them.
 [[nodiscard]] std::set<NodeId> relays_in_doubt(const FieldCensus& census, const Register& known);
-// Those that could not follow the first change of key in a mesh that got its authority later. They are the
-// units that say so, and the voters that say nothing unless a majority has its keys.
-[[nodiscard]] std::vector<NodeId> units_without_keys(const FieldCensus& census, const Register& known,
-                                                     const nlohmann::json& status);
 // Reads every entry at the console, which thereby finds and refills the damaged ones. False if time runs
 // out.
 [[nodiscard]] bool read_whole_log(const OrderDeskOptions& options, OrderDesk& desk, Output& output);

@@ -166,9 +166,8 @@ ExitCode go_on(const GoOnOptions& options, Output& output) {
         // view.
         if (const auto now = std::chrono::steady_clock::now(); now >= resend_at) {
             resend_at = now + resend_gap;
-            desk.hand_over(
-                orders.try_emplace(view, sign_for_view(options, desk.known().authority.value(), status))
-                    .first->second);
+            desk.hand_over(orders.try_emplace(view, sign_for_view(options, desk.known().authority, status))
+                               .first->second);
         }
         return false;
     };

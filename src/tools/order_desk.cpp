@@ -30,21 +30,6 @@ OrderDesk::OrderDesk(const OrderDeskOptions& options) : options_(options) {
     if (status_.at("mesh") != hex_name(known_.mesh.config.mesh)) {
         throw InputError(fmt::format("node {} is not of the mesh in {}", status_.at("node").dump(), folder));
     }
-    if (!status_.contains("orders")) {
-        throw InputError(
-            fmt::format("node {} runs a release that takes no orders", status_.at("node").dump()));
-    }
-    if (!known_.authority && status_.value("checks_proofs", false)) {
-        throw InputError(
-            fmt::format("the mesh has its authority key already, and the register in {} is a copy from "
-                        "before that. Use a "
-                        "later copy. If none is left, only a successor mesh can revoke again",
-                        folder));
-    }
-    if (!known_.authority) {
-        throw InputError(fmt::format(
-            "the mesh in {} has no authority key yet; `provision --add-authority` gives it one", folder));
-    }
 }
 
 void OrderDesk::hand_over(const Bytes& signed_order) {

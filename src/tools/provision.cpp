@@ -135,9 +135,8 @@ void tell_of_authority(const ProvisionOptions& options, const std::vector<NodeId
     const std::string folder = printable(options.folder.string());
     std::string words = fmt::format(
         "The mesh in {0} has an authority key now, and each bundle there has its node's keys.\n"
-        "On each unit, consoles first: sudo emberline install {0}/ID, and restart it. Its data folder "
-        "stays.\n"
-        "Then send one command from every console, and back up {0}/{1} again.\n",
+        "On each unit: sudo emberline install {0}/ID, and restart it. Its data folder stays.\n"
+        "Back up {0}/{1} again.\n",
         folder, register_file);
     if (!missing.empty()) {
         words += describe_new_tokens(missing);
@@ -157,8 +156,7 @@ void require_same_settings(const ProvisionOptions& options, const std::string& f
         throw InputError(
             fmt::format("the mesh in {} has its slow-down; for another, give a new folder as --out", folder));
     }
-    if (options.demands_proof && !options.adds_authority &&
-        !(known.authority && known.authority->policy.demands_proof)) {
+    if (options.demands_proof && !known.authority.policy.demands_proof) {
         throw InputError("--require-proof goes with a new mesh, or with --add-authority");
     }
 }
@@ -182,7 +180,7 @@ ExitCode run_provision(const ProvisionOptions& options, Output& output) {
         throw InputError(fmt::format("--add-authority needs the mesh's own folder as --out, and {} has no {}",
                                      folder, register_file));
     }
-    if (!founding) {
+    if (!founding && !options.adds_authority) {
         require_same_settings(options, folder);
     }
     if (founding && roster.units.size() > voters_max && !can_spread_founders(roster.units)) {

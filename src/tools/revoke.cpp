@@ -83,13 +83,12 @@ bool has_order(const AdminHistory& history, const std::string& name) {
         history.orders, [&](const Bytes& order) { return key_to_hex(name_of_admin_record(order)) == name; });
 }
 
-// After `go-on`, a key of that number or a greater one may be of an order that was given up. An earlier
-// release gives no name.
+// After `go-on`, a key of that number or a greater one may be of an order that was given up.
 bool uses_newest_key(const AdminHistory& history, const nlohmann::json& orders) {
     if (orders.at("key") != newest_key(history)) {
         return false;
     }
-    return history.keys.empty() || !orders.contains("key_name") ||
+    return history.keys.empty() ||
            orders.at("key_name") == key_to_hex(name_of_key(history.keys.rbegin()->second));
 }
 
@@ -128,9 +127,9 @@ Register sign(const RevokeOptions& options, const OrderDesk& desk, const std::ve
     change.new_key = (options.new_key && !has_begun_key) || has_lost_key(known.history, desk.status()) ||
                      is_newest_key_too_low(known.history, orders);
     if (change.new_key || !change.revoked.empty()) {
-        order_change(change, known.authority.value(), known.roles, known.history);
+        order_change(change, known.authority, known.roles, known.history);
         while (is_newest_key_too_low(known.history, orders)) {
-            order_change({.new_key = true, .salt = fresh_number()}, known.authority.value(), known.roles,
+            order_change({.new_key = true, .salt = fresh_number()}, known.authority, known.roles,
                          known.history);
         }
         std::erase_if(known.may_be_replaced,
@@ -219,8 +218,7 @@ ExitCode update_register(const RevokeOptions& options, Output& output) {
     if (std::ranges::mismatch(orders, known.history.orders).in1 != orders.end()) {
         const bool had_untaken =
             std::ranges::mismatch(orders, known.history.orders).in2 != known.history.orders.end();
-        restore_orders(std::move(orders), key, known.authority.value(), known.roles, known.history,
-                       fresh_number());
+        restore_orders(std::move(orders), key, known.authority, known.roles, known.history, fresh_number());
         words = had_untaken ? "\nConsoles that got their bundles from this copy need new ones, from "
                               "`provision --replace`."
                             : "";
@@ -244,7 +242,7 @@ ExitCode update_register(const RevokeOptions& options, Output& output) {
     });
     // A new unit must get the key that the mesh has, though `go-on` has given up a later one.
     known.history.confirmed = std::min(known.history.confirmed, count);
-    recall_key(key, known.authority.value(), known.history);
+    recall_key(key, known.authority, known.history);
     lock.write(known);
     // A new console may have brought it more.
     known.history.confirmed = count;
@@ -282,24 +280,10 @@ bool see_through(const RevokeOptions& options, OrderDesk& desk, AdminHistory& hi
     return desk.wait_until(has_taken_effect, output);
 }
 
-// A console gives its last census if that is recent, and a unit may have got its keys since.
-std::optional<FieldCensus> census_for_key(const RevokeOptions& options, OrderDesk& desk, Output& output) {
-    std::optional<FieldCensus> census = take_census(options.desk, desk, output);
-    if (!census || units_without_keys(*census, read_register(options.desk.folder), desk.status()).empty()) {
-        return census;
-    }
-    const auto has_a_later_one = [&] {
-        const std::optional<FieldCensus> next = take_census(options.desk, desk, output);
-        return !next || next->age_s < std::exchange(census, next).value_or(FieldCensus{}).age_s;
-    };
-    std::ignore = desk.wait_until(has_a_later_one, output);
-    return census;
-}
-
 // The change of key silences whoever has no wrap, and takes their copies of the log with them. Gives what is
 // in its way, in words, or nothing.
 std::string prepare_key(const RevokeOptions& options, OrderDesk& desk, Output& output) {
-    const std::optional<FieldCensus> census = census_for_key(options, desk, output);
+    const std::optional<FieldCensus> census = take_census(options.desk, desk, output);
     if (!census) {
         return "The census of the units has not ended, and needs a longer --timeout.";
     }
@@ -308,7 +292,7 @@ std::string prepare_key(const RevokeOptions& options, OrderDesk& desk, Output& o
         const RegisterLock lock{options.desk.folder};
         known = lock.read();
         if (const std::vector<NodeId> strangers = note_strangers(*census, known); !strangers.empty()) {
-            order_change({.new_key = true, .salt = fresh_number()}, known.authority.value(), known.roles,
+            order_change({.new_key = true, .salt = fresh_number()}, known.authority, known.roles,
                          known.history);
             lock.write(known);
             output.note(
@@ -316,13 +300,6 @@ std::string prepare_key(const RevokeOptions& options, OrderDesk& desk, Output& o
                             "Afterwards, run `revoke --update-register`.",
                             listed(strangers)));
         }
-    }
-    if (const std::vector<NodeId> keyless = units_without_keys(*census, known, desk.status());
-        !keyless.empty()) {
-        return fmt::format(
-            "It would shut out {}, which have not shown their bundles from `--add-authority`. "
-            "Install those and wait a minute, or revoke those units too.",
-            listed(keyless));
     }
     if (!options.despite_gap && !voided_after(known.history, desk.status().at("orders").at("key")).empty() &&
         !read_whole_log(options.desk, desk, output)) {

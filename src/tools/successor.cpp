@@ -62,7 +62,7 @@ Settings settings_of(const NodeTarget& node) {
                 status.at("demands_proof")};
     }
     const NodeConfig config = read_bundle(*node.bundle()).config;
-    return {config.radio.slowdown, config.credentials && config.credentials->policy.demands_proof};
+    return {config.radio.slowdown, config.credentials.policy.demands_proof};
 }
 
 // Copies the chosen node's log, checking it, and makes it `mesh`'s inheritance, hashed for mesh `heir`.
@@ -117,8 +117,7 @@ std::optional<Bundle> made_already(const fs::path& folder, const Bundle& wanted,
         std::ranges::equal(known.roles, roster.units, is_same_unit) &&
         name_units({}, roster, {}).directory.units == known.names.units &&
         std::ranges::find_first_of(not_founders, founders_of(known.mesh.config)) == not_founders.end() &&
-        known.authority && known.authority->policy.demands_proof == policy.demands_proof &&
-        exists(folder / inherited_log_file);
+        known.authority.policy.demands_proof == policy.demands_proof && exists(folder / inherited_log_file);
     return is_same ? std::optional{known.mesh} : std::nullopt;
 }
 

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "core/service/proof/authority.h"
 #include "core/service/read/transfer.h"
 #include "core/support/console_rig.h"
 
@@ -79,7 +80,11 @@ protected:
     CommandState state(Ticket ticket) { return node->command(ticket).value().progress.state; }
 
     NodeConfig config{
-        .id = NodeId{1}, .role = Role::console, .mesh = MeshId{1}, .founders = {{NodeId{1}, BootId{9}}}};
+        .id = NodeId{1},
+        .role = Role::console,
+        .mesh = MeshId{1},
+        .credentials = CredentialIssuer{{}, {{NodeId{1}, Role::console}}}.credentials_for(NodeId{1}),
+        .founders = {{NodeId{1}, BootId{9}}}};
     MemoryDisk disk;
     bool disk_full = false;
     int writes = 0;

@@ -13,6 +13,7 @@ from pathlib import Path
 
 import pytest
 from live_mesh import LiveMesh, eventually
+from test_proofs import write_first_register
 
 KEPT = Path(__file__).parent / "kept_folders"
 ALL = sorted(KEPT.iterdir())
@@ -39,18 +40,23 @@ def exported(kept):
 
 
 @pytest.fixture
-def console(kept, make_mesh):
+def console(kept, make_mesh, cli):
     node = make_mesh(consoles=1, relays=0).consoles[0]
     shutil.rmtree(node.bundle)
     shutil.copytree(kept / "bundle", node.bundle)
     shutil.copytree(kept / "data", node.data)
+    if kept not in WITH_REGISTER:
+        write_first_register(node.bundle)
+        cli("provision", "nodes.csv", "--add-authority")
     node.start()
+    # A console of the first release adds an entry, from which on every command needs its proof.
+    eventually(lambda: node.status()["delivered"] == len(exported(kept)) + (kept not in WITH_REGISTER))
     return node
 
 
 @pytest.mark.parametrize("kept", ALL, ids=lambda path: path.name)
 def test_a_kept_folder_opens_with_its_log_retry_keys_and_vote(kept, console):
-    texts = [entry["text"] for entry in exported(kept)]
+    texts = [entry["text"] for entry in exported(kept)] + [r"\xff\x00order\xe7,"] * (kept not in WITH_REGISTER)
     assert (console.status()["delivered"], console.status()["alarms"]) == (len(texts), [])
     assert [command["index"] for command in send_history(console)] == [1, 2]
     console.send(b"new")
@@ -59,9 +65,12 @@ def test_a_kept_folder_opens_with_its_log_retry_keys_and_vote(kept, console):
 
 @pytest.mark.parametrize("kept", ALL, ids=lambda path: path.name)
 def test_a_kept_folder_exports_all_that_it_did_then(kept, console, cli, tmp_path):
+    stopped = shutil.copytree(kept, tmp_path / "stopped", ignore=shutil.ignore_patterns("log.jsonl"))
+    cli("log", "export", stopped / "log.jsonl", "--bundle", stopped / "bundle", "--data", stopped / "data")
     cli("log", "export", "log.jsonl", "--data", console.data)
-    for then, now in zip(exported(kept), exported(tmp_path), strict=True):
-        assert {name: now[name] for name in then} == then
+    for log in exported(stopped), exported(tmp_path)[:len(exported(kept))]:
+        for then, now in zip(exported(kept), log, strict=True):
+            assert {name: now[name] for name in then} == then
 
 
 @pytest.mark.parametrize("kept", ALL, ids=lambda path: path.name)

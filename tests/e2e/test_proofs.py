@@ -13,6 +13,15 @@ from test_gate import Gate
 RELEASED = Path(__file__).parent / "kept_folders" / "format-1"
 
 
+def write_first_register(bundle):
+    """As release 1.0.0 wrote it beside that bundle, of a lone console."""
+    def into_its_register(document):
+        del document["node"], document["role"]
+        document["nodes"] = {"console": [1], "relay": []}
+
+    edit_document(shutil.copy(bundle / "node.json", bundle.parent / "mesh.json"), into_its_register)
+
+
 def edit_document(path, edit):
     """The checksum finds accidents, and stops nobody who holds the file."""
     document = json.loads(path.read_text())
@@ -142,20 +151,9 @@ def test_one_step_gives_a_released_mesh_its_authority(make_mesh, cli, is_bundle_
     shutil.rmtree(bundles)
     shutil.copytree(RELEASED / "bundle", console.bundle)
     shutil.copytree(RELEASED / "data", console.data)
-    shutil.copy(console.bundle / "node.json", bundles / "mesh.json")
-
-    def into_its_register(document):
-        del document["node"], document["role"]
-        document["nodes"] = {"console": [1], "relay": []}
-
-    edit_document(bundles / "mesh.json", into_its_register)
+    write_first_register(console.bundle)
     token = console.token
-    start(mesh)
-    assert not console.status()["checks_proofs"]
-    assert console.call("GET", "/v1/status", headers={"Authorization": "Bearer  "}).status == 401
-    assert console.submit(b"before", require_proof="true").refusal == (400, "invalid")
-    console.send(b"before")
-    console.stop()
+    assert "--add-authority" in cli(*console.arguments(), code=2).stderr
 
     step = ("provision", mesh.folder / "nodes.csv", "--out", bundles, "--add-authority")
     if not is_bundle_kept:
@@ -165,7 +163,7 @@ def test_one_step_gives_a_released_mesh_its_authority(make_mesh, cli, is_bundle_
     console.bundle = mesh.folder / "installed"
     console.start()
     console.send(b"after")
-    assert findings(console, 5) == [("applies", False)] * 3 + [("order", False), ("applies", True)]
+    assert findings(console, 4) == [("applies", False)] * 2 + [("order", False), ("applies", True)]
     assert (console.status()["alarms"], console.status()["orders"]["count"]) == ([], 0)
     assert (console.token == token) == is_bundle_kept
     assert (console.bundle / "read-token").exists()

@@ -401,8 +401,9 @@ def test_a_successor_gives_up_no_entry_unasked_that_its_node_knows_of(mesh: Live
     assert cli(*words, "--lose-through", 2, "--json")["entries"] == 1
 
 
-def test_a_successor_is_not_installed_unasked_on_a_unit_with_a_longer_log(mesh: LiveMesh, cli: Cli,
-                                                                          tmp_path: Path) -> None:
+@pytest.mark.parametrize("config", ["sound", "damaged", "missing"])
+def test_a_successor_is_not_installed_unasked_on_a_unit_with_a_longer_log(mesh: LiveMesh, cli: Cli, tmp_path: Path,
+                                                                          config: str) -> None:
     console, relay = mesh.consoles[0], mesh.relays[0]
     relay.log(1, console.send(b"heard", wait="delivered")["index"])
     old_mesh = relay.status()["mesh"]
@@ -413,11 +414,16 @@ def test_a_successor_is_not_installed_unasked_on_a_unit_with_a_longer_log(mesh: 
     for node in (console, relay):
         shutil.copytree(node.bundle, tmp_path / f"unit-{node.id}/bundle")
         (tmp_path / f"unit-{node.id}/data").symlink_to(node.data)
+        if config == "damaged":
+            (tmp_path / f"unit-{node.id}/bundle/node.json").write_text("{")
+        elif config == "missing":
+            shutil.rmtree(tmp_path / f"unit-{node.id}/bundle")
 
     def install(node: LiveNode, code: int = 0) -> str:
         return cli("install", f"heirs/{node.id}", "--to", f"unit-{node.id}/bundle", code=code).stderr
 
     install(relay)
+    assert not list(relay.data.iterdir()) and Path(f"{relay.data}-{old_mesh}-{relay.id}/node.db").exists()
     assert "cannot tell" in install(console, code=2)
     console.stop()
     assert "ENTRIES 2 TO 2 WOULD BE LOST" in install(console, code=1)
@@ -448,30 +454,6 @@ def test_nor_on_one_with_a_shorter_log_of_another_history(lone_console: LiveNode
     assert "cannot tell" in cli(*words, code=2).stderr
     (tmp_path / "heirs/inherited-log.jsonl").unlink()
     assert "cannot tell" in cli(*words, code=2).stderr
-
-
-def test_the_key_does_not_change_while_a_unit_lacks_its_authority(make_mesh: Callable[..., LiveMesh], cli: Cli,
-                                                                  tmp_path: Path) -> None:
-    mesh = make_mesh(consoles=1, relays=5)
-    [console], (*late, stolen) = mesh.consoles, mesh.relays
-    edit_document(tmp_path / "bundles/mesh.json", lambda document: document.pop("authority"))
-    for node in mesh.nodes:
-        edit_document(node.bundle / "node.json", lambda document: document.pop("credentials"))
-    for relay in mesh.relays:
-        cli("install", relay.bundle, "--to", f"unit-{relay.id}")
-        relay.bundle = tmp_path / f"unit-{relay.id}"
-    cli("provision", "nodes.csv", "--add-authority")
-    mesh.start()
-    words = ("revoke", stolen.id, "--data", console.data, "--timeout", PATIENCE_S)
-    assert "have not shown their bundles" in cli(*words, code=4).stdout
-    console.send(b"the order goes on", targets=late[0].id, wait="delivered")
-
-    for relay in late:
-        relay.stop()
-        cli("install", f"bundles/{relay.id}", "--to", relay.bundle)
-        relay.start()
-    assert cli(*words, "--json")["orders"] == 1
-    eventually(lambda: all(relay.status()["orders"]["key"] == 1 for relay in late))
 
 
 def test_a_new_key_reaches_the_relays_that_an_old_register_lacks(make_mesh: Callable[..., LiveMesh], cli: Cli,

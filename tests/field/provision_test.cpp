@@ -49,11 +49,11 @@ TEST_F(Provisioning, NodesShareTheMeshButNotTheirTokensAndOnlyFoundersHaveAnEntr
 
 TEST_F(Provisioning, EachBundleHasItsOwnCredentialsAndOnlyTheRegisterHasTheAuthority) {
     const Register known = read_register(folder);
-    const CredentialIssuer issuer{known.authority.value(), known.roles};
+    const CredentialIssuer issuer{known.authority, known.roles};
     for (const Unit& unit : roster.units) {
         EXPECT_EQ(bundle_of(unit.id).config.credentials, issuer.credentials_for(unit.id));
         EXPECT_THAT(read_small_file(bundle_folder(folder, unit.id) / bundle_config_file),
-                    testing::Not(testing::HasSubstr(key_to_hex(known.authority.value().secret))));
+                    testing::Not(testing::HasSubstr(key_to_hex(known.authority.secret))));
     }
 }
 

@@ -6,6 +6,7 @@
 #include "core/base/bits.h"
 #include "core/base/require.h"
 #include "core/node.h"
+#include "core/service/proof/authority.h"
 #include "core/support/memory_disk.h"
 #include "core/wire/frame_cipher.h"
 
@@ -36,10 +37,13 @@ class SpoiltMesh {
 public:
     explicit SpoiltMesh(ByteView input) : input_(input), spared_(input_.bits(9)) {
         for (std::uint16_t id = 1; id <= nodes; ++id) {
-            hosts_.emplace_back(NodeConfig{.id = NodeId{id},
-                                           .role = id == 1 ? Role::console : Role::relay,
-                                           .key = key,
-                                           .founders = {{NodeId{1}, BootId{1}}}});
+            hosts_.emplace_back(NodeConfig{
+                .id = NodeId{id},
+                .role = id == 1 ? Role::console : Role::relay,
+                .key = key,
+                .credentials = CredentialIssuer{{}, {{NodeId{1}, Role::console}, {NodeId{id}, Role::relay}}}
+                                   .credentials_for(NodeId{id}),
+                .founders = {{NodeId{1}, BootId{1}}}});
         }
     }
 

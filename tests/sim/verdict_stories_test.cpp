@@ -64,22 +64,10 @@ public:
         mesh.boot(unit);
     }
 
-    void boot_keyless_console(NodeId unit, Duration then = 30s) {
-        NodeConfig keyless = mesh.host(unit).config();
-        keyless.role = Role::console;
-        keyless.credentials.reset();
-        keyless.orders.is_keyless_addition = true;
-        mesh.crash(unit);
-        mesh.host(unit).install(keyless);
-        mesh.act(ActionKind::wipe_disk, unit);
-        mesh.boot(unit);
-        mesh.run_for(then);
-    }
-
     // As `provision --add-authority` writes it.
     void boot_upgraded(NodeId unit) {
         NodeConfig upgraded = mesh.host(unit).config();
-        upgraded.credentials.value().policy.added_later = true;
+        upgraded.credentials.policy.added_later = true;
         mesh.crash(unit);
         mesh.host(unit).install(upgraded);
         mesh.boot(unit);
@@ -376,7 +364,7 @@ TEST_F(VerdictStory, ANodeThatStartedLateHoldsBackAWrongProofForAMinuteAndThenCa
     mesh.run_for(20s);
     outcome_of(send(node(2), {}, 20));
     NodeConfig misled = mesh.host(gate).config();
-    misled.credentials.value().consoles.at(node(2)) = misled.credentials.value().consoles.at(node(1));
+    misled.credentials.consoles.at(node(2)) = misled.credentials.consoles.at(node(1));
     mesh.crash(gate);
     mesh.host(gate).install(misled);
     mesh.boot(gate);
@@ -384,89 +372,6 @@ TEST_F(VerdictStory, ANodeThatStartedLateHoldsBackAWrongProofForAMinuteAndThenCa
     EXPECT_THAT(log_at(gate), IsEmpty());
     mesh.run_for(60s);
     EXPECT_THAT(log_at(gate), ElementsAre(testing::Field(&Entry::verdict, Verdict::forged)));
-}
-
-TEST_F(VerdictStory, AUnitThatGetsItsKeysLateReadsTheOrdersAndChangesNoEarlierReading) {
-    NodeConfig keyed = mesh.host(gate).config();
-    keyed.credentials.value().policy.added_later = true;
-    NodeConfig keyless = keyed;
-    keyless.credentials.reset();
-    mesh.crash(gate);
-    mesh.host(gate).install(keyless);
-    mesh.boot(gate);
-    mesh.crash(node(8));
-    office.sign({.added = {{node(8), Role::console}}});
-    mesh.host(node(8)).install(office.bundle_for(node(8)));
-    mesh.boot(node(8));
-    outcome_of(send(node(8), {gate}));
-    outcome_of(send(node(1), {gate}));
-    const std::vector<Entry> before = log_at(gate);
-
-    mesh.crash(gate);
-    mesh.host(gate).install(keyed);
-    mesh.boot(gate);
-    EXPECT_EQ(log_at(gate), before);
-    mesh.run_for(20s);
-    outcome_of(send(node(8), {gate}));
-    EXPECT_TRUE(log_at(gate).back().authenticated);
-}
-
-TEST_F(VerdictStory, AConsoleFromARegisterWithNoAuthorityTakesNoCommandOnceItSeesAProof) {
-    outcome_of(send(node(1), {gate}));
-    boot_keyless_console(node(8));
-    EXPECT_TRUE(mesh.status(node(8)).revocation.is_disowned);
-    EXPECT_EQ(mesh.submitted().at(send(node(8))).refusal, Refusal::revoked);
-}
-
-TEST_F(VerdictStory, AKeylessConsoleThatCameBeforeTheFirstProofIsNotDisowned) {
-    boot_keyless_console(node(2));
-    mesh.crash(node(2));
-    outcome_of(send(node(1), {gate}));
-    mesh.boot(node(2));
-    mesh.run_for(30s);
-    ASSERT_EQ(log_at(node(2)).size(), log_at(gate).size());
-    EXPECT_FALSE(mesh.status(node(2)).revocation.is_revoked);
-}
-
-TEST_F(VerdictStory, AConsoleFromAnOldRegisterIsDisownedEvenIfItCameBeforeTheFirstProof) {
-    boot_keyless_console(node(8));
-    boot_keyless_console(node(2));
-    boot_upgraded(node(1));
-    EXPECT_TRUE(mesh.status(node(8)).revocation.is_disowned);
-    EXPECT_FALSE(mesh.status(node(2)).revocation.is_disowned);
-    mesh.crash(node(8));
-    mesh.boot(node(8));
-    EXPECT_EQ(mesh.submitted().at(send(node(8))).refusal, Refusal::revoked);
-}
-
-TEST_F(VerdictStory, AConsoleFromAnOldRegisterCallsNoForgedCommandAcceptedWhileItFetchesTheLog) {
-    for (int count = 0; count < 400; ++count) {
-        send(node(1));
-    }
-    outcome_of(send(node(1), {gate}));
-    boot_keyless_console(node(8), 0s);
-    const Mesh::Label label = send(node(8), {}, 20);
-    EXPECT_FALSE(mesh.run_until([&] { return progress_of(label).state == CommandState::accepted; }, 60s));
-    EXPECT_EQ(log_at(gate).back().verdict, Verdict::forged);
-}
-
-TEST_F(VerdictStory, AConsoleInAMeshWithNoAuthorityNeedsNoRefillToCallItsCommandAccepted) {
-    for (int id = 1; id <= 8; ++id) {
-        NodeConfig keyless = mesh.host(node(id)).config();
-        keyless.credentials.reset();
-        mesh.crash(node(id));
-        mesh.host(node(id)).install(keyless);
-        mesh.boot(node(id));
-        mesh.run_for(20s);
-    }
-    for (int count = 0; count < 1500; ++count) {
-        send(node(1));
-    }
-    ASSERT_TRUE(mesh.run_until([&] { return mesh.delivered_count(gate) == 1500; }, 10min));
-    boot_keyless_console(node(2), 0s);
-    const Mesh::Label label = send(node(2), {gate});
-    ASSERT_TRUE(mesh.run_until([&] { return progress_of(label).state == CommandState::accepted; }, 60s));
-    EXPECT_GT(mesh.status(node(2)).entries_missing, 0);
 }
 
 class VerdictAtPresent : public VerdictStory {
@@ -486,12 +391,8 @@ protected:
     }
 
     // That console skips all that the log has so far.
-    void start_at_present(bool is_addition = false, NodeId console = node(2)) {
-        NodeConfig keyless = mesh.host(console).config();
-        keyless.role = Role::console;
-        keyless.credentials.reset();
-        keyless.orders.is_keyless_addition = is_addition;
-        mesh.host(console).install(keyless);
+    void start_at_present() {
+        const NodeId console = node(2);
         lengthen_log();
         mesh.act(ActionKind::wipe_disk, console);
         mesh.boot(console);
@@ -507,8 +408,6 @@ protected:
     bool is_accepted_soon(Mesh::Label label) {
         return mesh.run_until([&] { return progress_of(label).state == CommandState::accepted; }, 90s);
     }
-
-    NodeConfig keyed = mesh.host(node(2)).config();
 };
 
 TEST_F(VerdictAtPresent, AConsoleThatSkippedNoOrderCallsItsCommandAccepted) {
@@ -522,17 +421,18 @@ TEST_F(VerdictAtPresent, AConsoleThatSkippedNoOrderCallsItsCommandAccepted) {
     EXPECT_EQ(log_at(gate).back().verdict, Verdict::applies);
 }
 
-TEST_F(VerdictAtPresent, AConsoleThatSkippedItsRevocationCallsNoCommandAccepted) {
+TEST_F(VerdictAtPresent, AConsoleThatMissedItsRevocationCallsNoCommandAccepted) {
     office.sign(new_console);
     // Without the pages of a key, nobody keeps the old unit out of the view.
     const std::vector<Bytes> order{office.bundle_for(node(2)).orders.open.front()};
     mesh.call(node(1), [&](Node& one, Instant now) { EXPECT_FALSE(one.carry_orders(now, order)); });
     mesh.run_for(10s);
-    start_at_present();
-    const Mesh::Label label = send(node(2), {gate});
-    EXPECT_FALSE(is_accepted_soon(label));
-    EXPECT_EQ(progress_of(label).state, CommandState::pending);
-    EXPECT_EQ(log_at(gate).back().verdict, Verdict::forged);
+    lengthen_log();
+    mesh.act(ActionKind::wipe_disk, node(2));
+    mesh.boot(node(2));
+    EXPECT_FALSE(is_accepted_soon(send(node(2), {gate})));
+    EXPECT_EQ(mesh.submitted().at(send(node(2), {gate})).refusal, Refusal::revoked);
+    EXPECT_EQ(log_at(gate).back().console, node(1));
 }
 
 TEST_F(VerdictAtPresent, AConsoleThatSkippedAnothersOrderCallsItsCommandAccepted) {
@@ -547,53 +447,6 @@ TEST_F(VerdictAtPresent, AConsoleThatSkippedAnothersOrderCallsItsCommandAccepted
     EXPECT_EQ(log_at(gate).back().verdict, Verdict::applies);
 }
 
-// Release 1.0.0 leaves no mark on a console that it adds from an old register.
-TEST_F(VerdictAtPresent, AConsoleThatTheAuthorityLacksCallsNoCommandAccepted) {
-    mesh.crash(node(8));
-    for (const int id : {3, 4, 5, 6, 7, 1}) {
-        boot_upgraded(node(id));
-    }
-    start_at_present(false, node(8));
-    const Mesh::Label label = send(node(8), {}, 20);
-    EXPECT_FALSE(is_accepted_soon(label));
-    mesh.run_for(10s);
-    EXPECT_EQ(log_at(gate).back().verdict, Verdict::forged);
-}
-
-TEST_F(VerdictAtPresent, ACommandThatWasHeldBeforeARestartIsAcceptedAfterIt) {
-    boot_upgraded(gate);
-    boot_upgraded(node(1));
-    start_at_present(true);
-    const Mesh::Label label = send(node(2), {gate});
-    ASSERT_FALSE(is_accepted_soon(label));
-    const Entry sent_entry = log_at(gate).back();
-    ASSERT_EQ(sent_entry.console, node(2));
-    outcome_of(send(node(1)));
-
-    keyed.credentials.value().policy.added_later = true;
-    mesh.crash(node(2));
-    mesh.host(node(2)).install(keyed);
-    mesh.boot(node(2));
-    ASSERT_TRUE(is_accepted_soon(label));
-    mesh.run_for(60s);
-    EXPECT_EQ(progress_of(label).index, sent_entry.index);
-    EXPECT_THAT(progress_of(label).receipts,
-                ElementsAre(testing::Field(&Receipt::state, testing::Ge(ReceiptState::delivered))));
-}
-
-TEST_F(VerdictStory, ARevokedConsoleWithNoKeysKnowsWhichOfItsCommandsAreForged) {
-    boot_keyless_console(node(2));
-    boot_upgraded(gate);
-    const std::vector<Mesh::Label> labels = send_while_replaced({.revoked = {node(2)}}, {gate});
-    ASSERT_THAT(verdicts_after_order(gate, node(2)), testing::AllOf(Not(IsEmpty()), Each(Verdict::forged)));
-    const std::vector<Entry> log = log_at(gate);
-    for (const Mesh::Label label : labels) {
-        if (const CommandUpdate told = progress_of(label); told.index) {
-            EXPECT_EQ(told.verdict.value_or(Verdict::applies), log.at(*told.index - 1).verdict);
-        }
-    }
-}
-
 TEST_F(VerdictStory, NobodyCanPassForAConsoleThatHasItsKeysAndHasSentNothing) {
     boot_upgraded(gate);
     boot_upgraded(node(2));
@@ -602,8 +455,8 @@ TEST_F(VerdictStory, NobodyCanPassForAConsoleThatHasItsKeysAndHasSentNothing) {
     mesh.call(gate, [](Node& reader, Instant) {
         Entry made_up{.index = 2, .console = node(2), .payload = Bytes(4), .targets = {gate}};
         EXPECT_EQ(run_check(reader.proof_check(made_up).value()), Finding::forged);
-        made_up.console = node(1);  // which has yet to get its keys
-        EXPECT_EQ(run_check(reader.proof_check(made_up).value()), Finding::unproven);
+        made_up.console = node(1);  // which has sent no introduction
+        EXPECT_EQ(run_check(reader.proof_check(made_up).value()), Finding::forged);
     });
 }
 

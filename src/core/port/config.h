@@ -35,7 +35,7 @@ struct NodeConfig {
     Incarnation incarnation;  // its enrolment's; all zeros if it has none
     MeshId mesh{};
     MeshKey key{};
-    std::optional<Credentials> credentials;  // none in a bundle of release 1.0.0
+    Credentials credentials;
     std::vector<Founder> founders;
     Inheritance inheritance;
     std::vector<LogIndex> inherited_forged;  // those that were forged in the old mesh, rising

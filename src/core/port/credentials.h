@@ -28,7 +28,13 @@ struct Credentials {
     std::optional<SigningKey> signing;     // at a console
     std::map<NodeId, PairKey> pair_keys;   // at a console, by target
     ProofPolicy policy;
+
+    // As in a bundle of release 1.0.0. Such a bundle opens its data folder, but runs no node.
+    [[nodiscard]] bool empty() const { return authority == PublicKey{}; }
     bool operator==(const Credentials&) const = default;
 };
+
+// Throws InputError, which gives the remedy, if they are empty.
+void require_authority(const Credentials& credentials);
 
 }  // namespace emberline

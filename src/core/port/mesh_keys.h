@@ -30,8 +30,6 @@ struct OrdersAtIssue {
     KeyNumber key_number = 0;   // of the bundle's key, which the mesh is known to have reached
     MeshKeys later_keys;        // that it may have reached too
     std::vector<Bytes> open;    // orders that may not be in the log yet; at a relay, up to `own_since`
-    // A console from a register with no authority. If the mesh has one, that register is an old copy.
-    bool is_keyless_addition = false;
     bool operator==(const OrdersAtIssue&) const = default;
 };
 

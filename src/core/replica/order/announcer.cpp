@@ -29,7 +29,7 @@ void Announcer::save_proposal() {
 // that order for long, so it leaves this to the others.
 bool Announcer::are_orders_settled(Timers& timers, const Decision& decision) const {
     return std::ranges::all_of(decision.change.joined, [&](const Member& joined) {
-        if (!common_.credentials || common_.credentials->consoles.contains(joined.node)) {
+        if (common_.credentials.consoles.contains(joined.node)) {
             return true;
         }
         const auto added = added_at_.find(joined.node);

@@ -17,7 +17,7 @@ struct Common {
     ViewChangeState& view_change;
     const VoterWatch& voter_watch;
     const Siting& siting;
-    const std::optional<Credentials>& credentials;
+    const Credentials& credentials;
     Caps caps;
     Stamp clock_step = 1;
     bool has_twin = false;  // another unit runs under this id
@@ -28,10 +28,8 @@ struct Common {
     // All that it knows of, revoked ones included.
     [[nodiscard]] std::set<NodeId> consoles() const {
         std::set<NodeId> nodes = view_change.barred().added_consoles;
-        if (credentials) {
-            for (const auto& [console, key] : credentials->consoles) {
-                nodes.insert(console);
-            }
+        for (const auto& [console, key] : credentials.consoles) {
+            nodes.insert(console);
         }
         return nodes;
     }

@@ -34,7 +34,7 @@ bool Evidence::has_every_console_spoken() const {
         return common_.view().source_index_of(console) || view_change.requests().contains(console) ||
                view_change.barred().nodes.contains(console);
     };
-    return view_change.testimonies().size() == common_.view().source_count() && common_.credentials &&
+    return view_change.testimonies().size() == common_.view().source_count() &&
            std::ranges::all_of(common_.consoles(), has_spoken);
 }
 

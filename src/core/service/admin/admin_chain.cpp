@@ -30,12 +30,9 @@ std::string record_of(AdminNumber number) {
 
 }  // namespace
 
-AdminChain::AdminChain(const std::optional<Credentials>& credentials, const Records& records,
-                       WriteQueue& writes, GossipStore& gossip_store)
+AdminChain::AdminChain(const Credentials& credentials, const Records& records, WriteQueue& writes,
+                       GossipStore& gossip_store)
     : credentials_(credentials), writes_(writes), gossip_store_(gossip_store) {
-    if (!credentials) {
-        return;
-    }
     if (const auto record = records.find(history_record); record != records.end()) {
         history_ = static_cast<ViewNumber>(BitReader{record->second}.number_up_to(~ViewNumber{0}));
     }
@@ -44,7 +41,7 @@ AdminChain::AdminChain(const std::optional<Credentials>& credentials, const Reco
         const std::uint64_t version = in.number_up_to(log_index_max);
         const ByteView body = in.rest();
         if (const auto order = read_order_as<UnitRecord>(body);
-            order && is_order_of(credentials->authority, body)) {
+            order && is_order_of(credentials.authority, body)) {
             gossip_store_.post({key_of(order->number), version, {body.begin(), body.end()}});
         }
     }
@@ -56,7 +53,7 @@ NoticeKey AdminChain::key_of(AdminNumber number) const {
 }
 
 void AdminChain::enter_history(ViewNumber history, LogIndex tip) {
-    if (!credentials_ || history == history_) {
+    if (history == history_) {
         return;
     }
     const auto& notices = gossip_store_.notices();
@@ -94,7 +91,7 @@ void AdminChain::hand_on(const UnitRecord& order, ByteView signed_order) {
 void AdminChain::hear(const Notice& notice) {
     const std::optional<UnitRecord> order = read_order_as<UnitRecord>(notice.body);
     const auto history = static_cast<ViewNumber>(notice.key.detail >> history_shift);
-    if (!credentials_ || !order || notice.key != key_in(history, order->number) || history > history_ ||
+    if (!order || notice.key != key_in(history, order->number) || history > history_ ||
         notice.version > log_index_max) {
         return;
     }
@@ -103,7 +100,7 @@ void AdminChain::hear(const Notice& notice) {
 
 void AdminChain::keep(AdminNumber number, const Notice& notice) {
     const Notice* const held = find(number);
-    if ((held != nullptr && *held >= notice) || !is_order_of(credentials_.value().authority, notice.body)) {
+    if ((held != nullptr && *held >= notice) || !is_order_of(credentials_.authority, notice.body)) {
         return;
     }
     gossip_store_.post(notice);
@@ -170,10 +167,10 @@ std::optional<PublicKey> AdminChain::console_key(NodeId console, LogIndex index)
             return std::nullopt;
         }
     }
-    if (!credentials_ || !credentials_->consoles.contains(console)) {
+    if (!credentials_.consoles.contains(console)) {
         return std::nullopt;
     }
-    return credentials_->consoles.at(console);
+    return credentials_.consoles.at(console);
 }
 
 const AdminChain::Link* AdminChain::replacement(NodeId console, LogIndex index) const {

@@ -19,8 +19,7 @@ public:
         LogIndex index = 0;
     };
 
-    // Without credentials it stays empty.
-    AdminChain(const std::optional<Credentials>& credentials, const Records& records, WriteQueue& writes,
+    AdminChain(const Credentials& credentials, const Records& records, WriteQueue& writes,
                GossipStore& gossip_store);
 
     // Takes the orders of the log. It passes over one that does not follow those that it has.
@@ -60,7 +59,7 @@ private:
     void keep(AdminNumber number, const Notice& notice);
     void link_up();
 
-    const std::optional<Credentials>& credentials_;
+    const Credentials& credentials_;
     WriteQueue& writes_;
     GossipStore& gossip_store_;
     std::vector<Link> links_;

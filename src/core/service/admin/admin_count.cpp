@@ -5,10 +5,6 @@
 
 namespace emberline {
 
-namespace {
-constexpr std::size_t listed_max = notice_bytes_max / sizeof(NodeId) - 8;
-}  // namespace
-
 void AdminCount::note_possible_order(LogIndex index) {
     if (!knows_all_through(index)) {
         passed_over_ = index;
@@ -34,55 +30,25 @@ void AdminCount::ask() {
 void AdminCount::hear(const Notice& notice) {
     BitReader in{notice.body};
     const auto count = static_cast<AdminNumber>(notice.body.empty() ? 0 : in.number_up_to(~AdminNumber{0}));
-    const bool has_proofs = !notice.body.empty() && in.flag();
-    bool is_listed = false;
-    for (std::uint64_t left = has_proofs ? in.number_up_to(listed_max) : 0; left > 0; --left) {
-        is_listed = static_cast<NodeId>(in.bits(node_bits)) == config_.id || is_listed;
-    }
     if (!in.ok() || notice.version > log_index_max || !gossip_store_.post(notice) || notice.body.empty()) {
         return;
     }
-    if (config_.credentials || !has_proofs || (is_listed && !config_.orders.is_keyless_addition)) {
-        counted_through_ = notice.version;
-        count_ = config_.credentials ? count : 0;
-    }
+    counted_through_ = notice.version;
+    count_ = count;
 }
 
-std::vector<NodeId> AdminCount::consoles_that_need_no_keys(LogIndex through) const {
-    std::vector<NodeId> consoles;
-    const Credentials& credentials = config_.credentials.value();
-    for (const auto& [console, first_key] : credentials.consoles) {
-        if (credentials.policy.added_later && consoles.size() < listed_max &&
-            orders_.console_key(console, through) == first_key) {
-            consoles.push_back(console);
-        }
-    }
-    return consoles;
-}
-
-void AdminCount::answer(bool has_seen_proofs) {
+void AdminCount::answer() {
     const auto held = gossip_store_.notices().find(key);
     if (held == gossip_store_.notices().end() || !held->second.body.empty()) {
         return;
     }
     const LogIndex through = held->second.version;
-    if (log_.first_index() > 1 || log_.is_halted() || log_.state().judged.index < through ||
-        (has_seen_proofs && !config_.credentials)) {
+    if (log_.first_index() > 1 || log_.is_halted() || log_.state().judged.index < through) {
         return;
     }
     BitWriter out;
     out.number(static_cast<std::uint64_t>(std::ranges::count_if(
         orders_.links(), [&](const AdminChain::Link& link) { return link.index <= through; })));
-    const bool has_proofs =
-        has_seen_proofs || (config_.credentials && !config_.credentials->policy.added_later);
-    out.flag(has_proofs);
-    if (has_proofs) {
-        const std::vector<NodeId> consoles = consoles_that_need_no_keys(through);
-        out.number(consoles.size());
-        for (const NodeId console : consoles) {
-            out.bits(static_cast<std::uint64_t>(console), node_bits);
-        }
-    }
     hear({key, through, std::move(out).take()});
 }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "core/port/config.h"
 #include "core/service/admin/admin_watch.h"
 
 namespace emberline {
@@ -8,15 +7,13 @@ namespace emberline {
 // Tells a console whether it knows every order before an entry of its own. One that has leapt over part of
 // the log gets that part's orders as notices, and nothing says when the last has come. So it asks how many
 // there are, and any node with the whole log answers. The mesh has one such notice, for the furthest index.
-// A console with no keys cannot count orders, and is content only to hear that the log has no proof at all,
-// or that the authority began with this console, and no order has voided it.
 class AdminCount {
 public:
     static constexpr NoticeKey key{.topic = Topic::unit_order};
 
-    AdminCount(const NodeConfig& config, const Log& log, const AdminChain& orders, const AdminWatch& watch,
-               GossipStore& gossip_store)
-        : config_(config), log_(log), orders_(orders), watch_(watch), gossip_store_(gossip_store) {}
+    AdminCount(const NodeConfig& /*config*/, const Log& log, const AdminChain& orders,
+               const AdminWatch& watch, GossipStore& gossip_store)
+        : log_(log), orders_(orders), watch_(watch), gossip_store_(gossip_store) {}
 
     // The log's new tip may be an order, which the chain passes over unless it has all those before.
     void note_possible_order(LogIndex index);
@@ -24,14 +21,12 @@ public:
     void ask();
     void hear(const Notice& notice);
     // Call it now and then.
-    void answer(bool has_seen_proofs);
+    void answer();
 
 private:
     // No order after this index has passed unread.
     [[nodiscard]] LogIndex last_unread() const;
-    [[nodiscard]] std::vector<NodeId> consoles_that_need_no_keys(LogIndex through) const;
 
-    const NodeConfig& config_;
     const Log& log_;
     const AdminChain& orders_;
     const AdminWatch& watch_;

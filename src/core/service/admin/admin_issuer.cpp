@@ -211,7 +211,7 @@ void apply_history(const AdminHistory& history, NodeConfig& config) {
     if (history.orders.empty()) {
         return;
     }
-    config.credentials.value().consoles = history.first_consoles;
+    config.credentials.consoles = history.first_consoles;
     config.orders = {.count = static_cast<AdminNumber>(history.orders.size())};
     for (const Bytes& bytes : history.orders) {
         if (const UnitRecord order = read_order_as<UnitRecord>(bytes).value();
@@ -230,10 +230,7 @@ void apply_history(const AdminHistory& history, NodeConfig& config) {
     const AdminNumber last = config.role == Role::console ? config.orders.count : config.orders.own_since;
     config.orders.open.assign(history.orders.begin() + std::min(history.confirmed, last),
                               history.orders.begin() + last);
-    // While an older mesh gets its authority, its units cannot follow a change of key. Only the operator
-    // knows when all can, so the first change is left to `revoke`.
-    const bool may_change_key = !config.credentials.value().policy.added_later || confirmed_key(history) > 0;
-    if (config.role == Role::console && may_change_key) {
+    if (config.role == Role::console) {
         config.orders.open = open_orders(history);
     }
 }

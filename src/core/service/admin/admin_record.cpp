@@ -20,7 +20,6 @@ constexpr std::uint64_t introduction_kind = 4;
 constexpr std::uint64_t key_list_kind = 5;
 constexpr std::uint64_t roster_kind = 6;
 constexpr std::uint64_t enrolment_kind = 7;
-constexpr std::size_t introduced_max = (command_bytes_max - 2 * order_mark.size()) / sizeof(NodeId);
 constexpr unsigned salt_bits = std::numeric_limits<AdminSalt>::digits;
 
 template <std::size_t size>
@@ -147,6 +146,7 @@ void write_fields(BitWriter& out, const Enrolment& enrolment) {
     if (enrolment.label) {
         write_label(out, *enrolment.label);
     }
+    out.number(enrolment.own_since);
     out.raw(enrolment.key);
 }
 
@@ -157,6 +157,7 @@ Enrolment read_enrolment(BitReader& in) {
     if (in.flag()) {
         enrolment.label = read_label(in, enrolment.id);
     }
+    enrolment.own_since = static_cast<AdminNumber>(in.number_up_to(~AdminNumber{0}));
     read_bytes(in, enrolment.key);
     return enrolment;
 }
@@ -262,23 +263,13 @@ std::optional<AdminRecord> read_order(ByteView signed_order) {
     return in.ok() && in.bits_left() == 0 ? std::optional{std::move(order)} : std::nullopt;
 }
 
-// A list that does not fit is left empty.
-Bytes write_introduction(const std::vector<NodeId>& consoles) {
+// Release 2.0.0 listed consoles here, and spoke only for the sender.
+Bytes introduction() {
     BitWriter out;
     out.raw(order_mark);
     out.number(introduction_kind);
-    write_nodes(out, consoles.size() <= introduced_max ? consoles : std::vector<NodeId>{});
+    write_nodes(out, {});
     return std::move(out).take();
-}
-
-std::optional<std::vector<NodeId>> read_introduction(ByteView payload) {
-    if (!has_admin_mark(payload)) {
-        return std::nullopt;
-    }
-    BitReader in{payload.subspan(order_mark.size())};
-    const bool is_one = in.number() == introduction_kind;
-    std::vector<NodeId> consoles = read_nodes(in, introduced_max);
-    return is_one && in.ok() && !consoles.empty() ? std::optional{std::move(consoles)} : std::nullopt;
 }
 
 Bytes mark_key_list(ByteView list) {

@@ -48,6 +48,7 @@ struct Enrolment {
     PublicKey key{};
     // Only for an id that the founding roster lacks. It counts unless a record has labelled the id already.
     std::optional<UnitLabel> label;
+    AdminNumber own_since = 0;  // the last record that had voided the id
     bool operator==(const Enrolment&) const = default;
 };
 
@@ -92,10 +93,9 @@ using AdminRecord = std::variant<UnitRecord, KeyPage, GoOnRecord, Enrolment>;
 // Empty if the payload is none.
 [[nodiscard]] ByteView key_list_in(ByteView payload);
 
-// What a console sends first in a mesh that got its authority later: the consoles that the authority began
-// with. It has an order's mark, so it is for no application, but only that console's own proof.
-[[nodiscard]] Bytes write_introduction(const std::vector<NodeId>& consoles);
-[[nodiscard]] std::optional<std::vector<NodeId>> read_introduction(ByteView payload);
+// In a mesh that got its authority later, every command after the first introduction needs its proof. It has
+// a record's mark, so it is for no application, and needs no signature, since it only makes nodes stricter.
+[[nodiscard]] Bytes introduction();
 
 template <typename Kind>
 [[nodiscard]] std::optional<Kind> read_order_as(ByteView signed_order) {

@@ -1,7 +1,5 @@
 #include "core/service/admin/courier.h"
 
-#include <ranges>
-
 namespace emberline {
 
 namespace {
@@ -57,10 +55,9 @@ void Courier::send(Instant now, Parcel& parcel, bool urgent) {
     parcel.ticket = result.refusal ? std::nullopt : std::optional{result.command.ticket};
 }
 
-void Courier::introduce(Instant now, const Credentials& credentials) {
+void Courier::introduce(Instant now) {
     if (state_of(introduction_).value_or(CommandState::expired) > CommandState::accepted) {
-        const auto consoles = std::views::keys(credentials.consoles);
-        introduction_.bytes = write_introduction({consoles.begin(), consoles.end()});
+        introduction_.bytes = introduction();
         send(now, introduction_, true);
     }
 }

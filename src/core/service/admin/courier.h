@@ -18,8 +18,8 @@ public:
     // A console that is `locked_out` of the view, as by a rival with its id, leaves the unit orders to the
     // others.
     void step(Instant now, bool locked_out);
-    // Call it until the log has a proof of this console's.
-    void introduce(Instant now, const Credentials& credentials);
+    // Call it until the log has an introduction.
+    void introduce(Instant now);
     void give_up() { parcels_.clear(); }
 
 private:

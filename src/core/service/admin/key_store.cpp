@@ -35,9 +35,6 @@ NoticeKey notice_key_of(std::size_t page) {
 KeyStore::KeyStore(const NodeConfig& config, const Records& records, WriteQueue& writes,
                    GossipStore& gossip_store)
     : KeyFeed(config), config_(config), writes_(writes), gossip_store_(gossip_store) {
-    if (!config.credentials) {
-        return;
-    }
     load_key(records);
     for (const auto& [key, bytes] : records_under(records, page_prefix)) {
         const std::optional<KeyPage> page = read_order_as<KeyPage>(bytes);
@@ -61,10 +58,10 @@ void KeyStore::load_key(const Records& records) {
 }
 
 bool KeyStore::unwrap(KeyNumber later, const KeyWrap& wrap) {
-    if (later <= number() || !config_.credentials) {
+    if (later <= number()) {
         return false;
     }
-    const std::optional<MeshKey> key = unwrap_key(config_.credentials->own, later, wrap);
+    const std::optional<MeshKey> key = unwrap_key(config_.credentials.own, later, wrap);
     if (key) {
         add_key(later, *key);
     }
@@ -78,7 +75,7 @@ bool KeyStore::lacks(const KeyPage& page) const {
 }
 
 bool KeyStore::keep(const KeyPage& page, ByteView signed_page) {
-    if (!lacks(page) || !is_order_of(config_.credentials.value().authority, signed_page)) {
+    if (!lacks(page) || !is_order_of(config_.credentials.authority, signed_page)) {
         return false;
     }
     Pages& held = pages_[page.number];
@@ -107,7 +104,7 @@ void KeyStore::add_page(const KeyPage& page, ByteView signed_page) {
 
 void KeyStore::hear(const Notice& notice) {
     const std::optional<KeyPage> page = read_order_as<KeyPage>(notice.body);
-    if (config_.credentials && page && page->number == number() && notice.version == number() &&
+    if (page && page->number == number() && notice.version == number() &&
         notice.key == notice_key_of(page->page)) {
         add_page(*page, notice.body);
     }
@@ -138,7 +135,7 @@ void KeyStore::switch_to(KeyNumber later) {
     forget_before(later);
     BitWriter record;
     record.number(later);
-    record.raw(wrap_key(config_.credentials.value().own, later, keys().at(later)));
+    record.raw(wrap_key(config_.credentials.own, later, keys().at(later)));
     key_write_ = writes_.put(key_record, std::move(record).take());
 
     drop_pages_before(later);

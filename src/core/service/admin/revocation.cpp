@@ -15,18 +15,14 @@ constexpr Duration switch_delay = 5s;
 constexpr Duration volunteers_awaited = 10s;
 constexpr Duration look_gap = 1s;
 constexpr Duration later_key_remembered = 2min;
-constexpr const char* before_proofs_record = "authority/before-proofs";
 
 }  // namespace
 
 Revocation::Revocation(const NodeConfig& config, const Records& records, WriteQueue& writes,
                        GossipStore& gossip_store, Console* console)
     : config_(config),
-      writes_(writes),
       chain_(config.credentials, records, writes, gossip_store),
-      keys_(config, records, writes, gossip_store),
-      may_postdate_authority_(config.orders.is_keyless_addition && !config.credentials &&
-                              !records.contains(before_proofs_record)) {
+      keys_(config, records, writes, gossip_store) {
     if (console != nullptr) {
         courier_.emplace(*console, chain_, keys_).add(config.orders.open);
         return;
@@ -42,7 +38,7 @@ Revocation::Revocation(const NodeConfig& config, const Records& records, WriteQu
 // An order counts at once, even past a gap, so that a console that is still fetching the log knows of its
 // end.
 void Revocation::on_entry(LogIndex index, const StoredEntry& entry, bool is_in_prefix) {
-    if (!config_.credentials || index <= config_.inheritance.entries || !may_hold_admin_record(entry.body)) {
+    if (index <= config_.inheritance.entries || !may_hold_admin_record(entry.body)) {
         return;
     }
     const Bytes payload = open_entry(index, entry).payload;
@@ -54,30 +50,15 @@ void Revocation::on_entry(LogIndex index, const StoredEntry& entry, bool is_in_p
     }
 }
 
-void Revocation::note_proofs(const ProofsSeen& seen) {
-    lacks_keys_ = (seen.any && may_postdate_authority_) || seen.shuts_out;
-    owes_proof_ = !seen.own && config_.credentials && config_.credentials->policy.added_later;
-}
-
-// So it was in the register that got the authority, and counts like any console whose keys are yet to come.
-void Revocation::note_no_proofs() {
-    if (std::exchange(may_postdate_authority_, false)) {
-        writes_.put(before_proofs_record, {});
-    }
-}
-
 void Revocation::hear_notice(const Notice& notice) {
     notice.key.topic == Topic::unit_order ? chain_.hear(notice) : keys_.hear(notice);
 }
 
 std::optional<std::string> Revocation::carry(Instant now, std::span<const Bytes> signed_orders,
                                              Order& ordering) {
-    if (!config_.credentials) {
-        return "this node's bundle has no authority key";
-    }
     for (const Bytes& bytes : signed_orders) {
         const std::optional<AdminRecord> order = read_order(bytes);
-        if (!order || !is_order_of(config_.credentials->authority, bytes)) {
+        if (!order || !is_order_of(config_.credentials.authority, bytes)) {
             return "that is no order of this mesh's authority";
         }
         if (const auto* const go_on = std::get_if<GoOnRecord>(&*order)) {
@@ -114,8 +95,8 @@ void Revocation::step(Instant now, Order& order) {
     if (changes_key) {
         step_key_change(now, order);
     }
-    if (owes_proof_ && courier_ && !is_revoked_ && order.roles().source) {
-        courier_->introduce(now, config_.credentials.value());
+    if (owes_introduction_ && courier_ && !is_revoked_ && order.roles().source) {
+        courier_->introduce(now);
     }
     const bool carries = courier_ && courier_->is_busy();
     if (carries) {
@@ -130,7 +111,7 @@ void Revocation::follow_news(Instant now, Order& order) {
     std::ignore = chain_.take_news();
     std::ignore = keys_.take_news();
     revoked_since_ = is_revoked_ ? revoked_since_ : now;
-    is_disowned_ = lacks_keys_ || is_named_by_no_order();
+    is_disowned_ = is_named_by_no_order();
     is_revoked_ = is_void();
     if (courier_ && is_revoked_) {
         courier_->give_up();
@@ -154,8 +135,8 @@ void Revocation::follow_news(Instant now, Order& order) {
 
 // An old copy of the register signs an order whose number the mesh has given to another, so it never counts.
 bool Revocation::is_named_by_no_order() const {
-    return chain_.supersedes(config_.orders.open) && config_.credentials && config_.credentials->signing &&
-           chain_.console_key(config_.id, log_index_max) != public_key_of(*config_.credentials->signing);
+    return chain_.supersedes(config_.orders.open) && config_.credentials.signing &&
+           chain_.console_key(config_.id, log_index_max) != public_key_of(*config_.credentials.signing);
 }
 
 // Only a replacement can tell that a member with its id is not the old unit.
@@ -194,7 +175,7 @@ void Revocation::step_key_change(Instant now, Order& order) {
 }
 
 bool Revocation::is_void() const {
-    return lacks_keys_ || is_named_by_no_order() || chain_.voided(config_.orders.count).contains(config_.id);
+    return is_named_by_no_order() || chain_.voided(config_.orders.count).contains(config_.id);
 }
 
 RevocationStatus Revocation::status(Instant now) const {

@@ -5,7 +5,6 @@
 #include "core/replica/order/order.h"
 #include "core/service/admin/courier.h"
 #include "core/service/admin/revocation_status.h"
-#include "core/service/proof/proofs_seen.h"
 
 namespace emberline {
 
@@ -18,17 +17,12 @@ public:
     // Takes each entry as it is appended, and again as it joins the log's gapless prefix.
     void on_entry(LogIndex index, const StoredEntry& entry, bool is_in_prefix);
     void hear_notice(const Notice& notice);
-    // What the log has shown so far. With any proof the mesh has an authority, whatever the bundle says.
-    void note_proofs(const ProofsSeen& seen);
-    // This node has caught up on a whole log that has none.
-    void note_no_proofs();
+    void set_owes_introduction(bool owes) { owes_introduction_ = owes; }
     // Why this node does not take them, in words; nothing if it does.
     [[nodiscard]] std::optional<std::string> carry(Instant now, std::span<const Bytes> signed_orders,
                                                    Order& ordering);
 
-    [[nodiscard]] bool has_news() const {
-        return chain_.has_news() || keys_.has_news() || (lacks_keys_ && !is_disowned_);
-    }
+    [[nodiscard]] bool has_news() const { return chain_.has_news() || keys_.has_news(); }
     // Call this after every change above the transport.
     void step(Instant now, Order& order);
     [[nodiscard]] std::optional<Instant> next_deadline() const { return deadline_; }
@@ -49,7 +43,6 @@ private:
     void step_key_change(Instant now, Order& order);
 
     const NodeConfig& config_;
-    WriteQueue& writes_;
     AdminChain chain_;
     KeyStore keys_;
     std::optional<Courier> courier_;
@@ -61,9 +54,7 @@ private:
     Instant revoked_since_;  // as far as this boot knows
     bool is_revoked_ = false;
     bool is_disowned_ = false;
-    bool may_postdate_authority_;       // a register with no authority added this console, who knows when
-    bool lacks_keys_ = false;           // and the mesh had one when it came
-    bool owes_proof_ = false;           // until it has given one, any unit can pass for this console
+    bool owes_introduction_ = false;
     bool is_barred_by_others_ = false;  // it replaces a unit whose id they keep out
 };
 

@@ -10,10 +10,10 @@ constexpr const char* own_key_record = "proof/own-key";
 }  // namespace
 
 void disown_leftovers(const NodeConfig& config, Records& records, WriteQueue& writes) {
-    if (!config.credentials || !config.credentials->signing) {
+    if (!config.credentials.signing) {
         return;
     }
-    const PublicKey key = public_key_of(*config.credentials->signing);
+    const PublicKey key = public_key_of(*config.credentials.signing);
     const auto saved = records.find(own_key_record);
     if (saved != records.end() && std::ranges::equal(saved->second, key)) {
         return;

@@ -20,7 +20,7 @@ ProofKind Prover::proof_alone(const Entry& command, bool is_demanded) const {
         weakest_proof(unmarked) == ProofKind::signature ? ProofKind::signature : weakest_proof(command);
     const auto is_paired = [this](NodeId target) { return trust_.pair_key(target).has_value(); };
     const bool suffices = !is_demanded && !trust_.signs_all() &&
-                          (weakest == ProofKind::none ? !config_.credentials.value().policy.demands_proof
+                          (weakest == ProofKind::none ? !config_.credentials.policy.demands_proof
                                                       : std::ranges::all_of(command.targets, is_paired));
     return suffices ? weakest : ProofKind::signature;
 }
@@ -43,7 +43,7 @@ Draft Prover::prove(std::span<Entry> commands, Stamp stamp) const {
     }
     Entry& last = commands.back();
     if (last.proof.kind == ProofKind::signature) {
-        const SigningKey& key = config_.credentials.value().signing.value();
+        const SigningKey& key = config_.credentials.signing.value();
         std::ranges::copy(sign(key, proven_text(config_.mesh, commands)), last.proof.bytes.begin());
     } else if (last.proof.kind == ProofKind::macs) {
         const Bytes text = proven_text(config_.mesh, commands);

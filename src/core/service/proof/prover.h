@@ -11,7 +11,7 @@ class Prover {
 public:
     Prover(const NodeConfig& config, const Trust& trust) : config_(config), trust_(trust) {}
 
-    [[nodiscard]] bool can_sign() const { return config_.credentials && config_.credentials->signing; }
+    [[nodiscard]] bool can_sign() const { return config_.credentials.signing.has_value(); }
     // What the proof adds to a pack.
     [[nodiscard]] std::size_t pack_proof_bytes() const;
     // Gives the commands of one message blank proofs, so that it has its final length.

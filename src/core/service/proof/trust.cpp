@@ -1,6 +1,7 @@
 #include "core/service/proof/trust.h"
 
 #include "core/service/admin/admin_watch.h"
+#include "core/service/proof/crypto.h"
 
 namespace emberline {
 
@@ -18,7 +19,7 @@ std::optional<PublicKey> Trust::console_key(NodeId console, LogIndex index) cons
     if (orders_ != nullptr) {
         return orders_->console_key(console, index);
     }
-    return credentials_ ? find(credentials_->consoles, console) : std::nullopt;
+    return find(credentials_.consoles, console);
 }
 
 const AdminChain::Link* Trust::replacement(NodeId console, LogIndex index) const {
@@ -48,7 +49,12 @@ std::optional<PairKey> Trust::pair_key(NodeId target) const {
         (orders_->voided(at_issue_.count).contains(target) || orders_->supersedes(at_issue_.open))) {
         return std::nullopt;
     }
-    return credentials_ ? find(credentials_->pair_keys, target) : std::nullopt;
+    return find(credentials_.pair_keys, target);
+}
+
+std::optional<PairKey> Trust::key_with(NodeId console, LogIndex index) const {
+    const std::optional<PublicKey> key = console_key(console, index);
+    return key ? std::optional{pair_key_of(credentials_.own, *key)} : std::nullopt;
 }
 
 }  // namespace emberline

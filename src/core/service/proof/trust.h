@@ -30,12 +30,14 @@ public:
 
     // At a console. Nothing if the target may have a key that this console's bundle does not know.
     [[nodiscard]] std::optional<PairKey> pair_key(NodeId target) const;
+    // The same key at the other end: this unit's, with whoever was that console at that index.
+    [[nodiscard]] std::optional<PairKey> key_with(NodeId console, LogIndex index) const;
     // A console that replaces another signs all that it sends, until the log shows that it has taken over.
     [[nodiscard]] bool signs_all() const { return signs_all_; }
     void set_signs_all(bool signs_all) { signs_all_ = signs_all; }
 
 private:
-    const std::optional<Credentials>& credentials_;
+    const Credentials& credentials_;
     const OrdersAtIssue& at_issue_;
     const AdminChain* orders_ = nullptr;
     const AdminWatch* watch_ = nullptr;

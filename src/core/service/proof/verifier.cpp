@@ -16,8 +16,7 @@ namespace {
 
 constexpr std::string_view first_proven_prefix = "proof/first/";
 constexpr std::string_view takeover_prefix = "proof/takeover/";
-constexpr const char* shut_out_key = "proof/shut-out";
-constexpr const char* unchecked_key = "proof/unchecked";  // empty until the node has keys
+constexpr const char* unchecked_key = "proof/unchecked";  // empty if the node ran without keys
 
 // A proof covers the fields as a reader sees them, so a body must not hold anything else.
 std::optional<Entry> open_exactly(LogIndex index, const StoredEntry& stored) {
@@ -77,11 +76,8 @@ Verifier::Verifier(const NodeConfig& config, const Trust& trust, const Records& 
         const Takeover takeover{in.number_up_to(~AdminNumber{0}), static_cast<NodeId>(in.bits(node_bits))};
         takeovers_[takeover] = in.number_up_to(log_index_max);
     }
-    if (config.credentials && config.credentials->signing) {
-        own_key_ = public_key_of(*config.credentials->signing);
-    }
-    if (const auto record = records.find(shut_out_key); record != records.end() && !config.credentials) {
-        shut_out_at_ = BitReader{record->second}.number_up_to(log_index_max);
+    if (config.credentials.signing) {
+        own_key_ = public_key_of(*config.credentials.signing);
     }
 }
 
@@ -92,10 +88,7 @@ void Verifier::start(const Records& records, Log& log, AdminChain& orders) {
         unchecked_ = BitReader{record->second}.number_up_to(log_index_max);
         return;
     }
-    if (!config_.credentials && !is_saved) {
-        writes_.put(unchecked_key, {});
-    }
-    if (!config_.credentials || !config_.credentials->policy.added_later) {
+    if (!config_.credentials.policy.added_later) {
         return;
     }
     const LogIndex last = log.state().judged.index;
@@ -117,37 +110,25 @@ void Verifier::start(const Records& records, Log& log, AdminChain& orders) {
 }
 
 void Verifier::on_entry(LogIndex index, const StoredEntry& entry) {
-    const bool began_with_proofs = config_.credentials && !config_.credentials->policy.added_later;
-    if (began_with_proofs || index <= config_.inheritance.entries ||
+    if (!config_.credentials.policy.added_later || index <= config_.inheritance.entries ||
         proof_kind_of(entry) == ProofKind::none) {
         return;
     }
-    if (!config_.credentials && config_.role == Role::console && may_hold_admin_record(entry.body)) {
-        look_for_own_end(index, entry);
-    }
-    if (const auto known = first_proven_.find(entry.console);
-        known == first_proven_.end() || index < known->second) {
-        first_proven_[entry.console] = index;
-        BitWriter out;
-        out.bits(static_cast<std::uint64_t>(entry.console), node_bits);
-        out.number(index);
-        writes_.put(fmt::format("{}{}", first_proven_prefix, fmt::underlying(entry.console)),
-                    std::move(out).take());
+    note_proof(entry.console, index);
+    if (may_hold_admin_record(entry.body) && open_entry(index, entry).payload == introduction()) {
+        note_proof(no_node, index);
     }
 }
 
-// With no keys it can check neither, and believes them as it does any entry.
-void Verifier::look_for_own_end(LogIndex index, const StoredEntry& entry) {
-    const Bytes payload = open_entry(index, entry).payload;
-    const std::optional<std::vector<NodeId>> consoles = read_introduction(payload);
-    const std::optional<UnitRecord> order = read_order_as<UnitRecord>(payload);
-    if (index < shut_out_at_.value_or(log_index_max) &&
-        ((consoles && std::ranges::count(*consoles, config_.id) == 0) ||
-         (order && std::ranges::count(order->voided, config_.id) > 0))) {
-        shut_out_at_ = index;
+void Verifier::note_proof(NodeId console, LogIndex index) {
+    if (const auto known = first_proven_.find(console);
+        known == first_proven_.end() || index < known->second) {
+        first_proven_[console] = index;
         BitWriter out;
+        out.bits(static_cast<std::uint64_t>(console), node_bits);
         out.number(index);
-        writes_.put(shut_out_key, std::move(out).take());
+        writes_.put(fmt::format("{}{}", first_proven_prefix, fmt::underlying(console)),
+                    std::move(out).take());
     }
 }
 
@@ -205,14 +186,10 @@ bool Verifier::needs_check(LogIndex index, bool is_stamped_here) const {
 }
 
 bool Verifier::is_shut_out_at(LogIndex index) const {
-    return config_.credentials ? trust_.is_voided_since_issue(config_.id, index)
-                               : shut_out_at_ && index > *shut_out_at_;
+    return trust_.is_voided_since_issue(config_.id, index);
 }
 
 bool Verifier::lacks_key_at(LogIndex index, bool is_stamped_here) const {
-    if (!config_.credentials) {
-        return is_stamped_here && is_shut_out_at(index);
-    }
     const std::optional<PublicKey> key = trust_.console_key(config_.id, index);
     return !key || (is_stamped_here && key != own_key_);
 }
@@ -229,9 +206,10 @@ bool Verifier::is_of_replaced_unit(const Entry& entry, const Log& log) const {
 // An id that is no console now may have been one, but not since the first console got its keys.
 bool Verifier::predates_proofs(const Entry& entry, bool is_console) const {
     const auto came_first = [&](const auto& first) {
-        return (first.first == entry.console || !is_console) && first.second <= entry.index;
+        return (first.first == entry.console || first.first == no_node || !is_console) &&
+               first.second <= entry.index;
     };
-    return config_.credentials.value().policy.added_later && entry.proof.kind == ProofKind::none &&
+    return config_.credentials.policy.added_later && entry.proof.kind == ProofKind::none &&
            std::ranges::none_of(first_proven_, came_first);
 }
 
@@ -241,7 +219,7 @@ bool Verifier::is_strong_enough(const Entry& entry) const {
         return true;
     }
     return kind == weakest_proof(entry) &&
-           (kind == ProofKind::macs || !config_.credentials.value().policy.demands_proof);
+           (kind == ProofKind::macs || !config_.credentials.policy.demands_proof);
 }
 
 std::optional<ProofCheck> Verifier::check_of(const Entry& entry, Log& log) const {
@@ -252,9 +230,8 @@ std::optional<ProofCheck> Verifier::check_of(const Entry& entry, Log& log) const
         return std::ranges::binary_search(config_.inherited_forged, entry.index) ? Finding::forged
                                                                                  : Finding::unproven;
     }
-    if (!config_.credentials) {
-        const bool is_own = entry.console == config_.id && entry.proof.kind == ProofKind::none;
-        return lacks_key_at(entry.index, is_own) ? Finding::forged : Finding::unproven;
+    if (config_.credentials.empty()) {
+        return Finding::unproven;  // the export of a folder that has not been upgraded
     }
     const std::optional<PublicKey> console = trust_.console_key(entry.console, entry.index);
     if (trust_.lacks_orders() || (!console && trust_.may_lack_orders())) {
@@ -297,7 +274,7 @@ std::optional<ProofCheck> Verifier::check_under(const PublicKey& console, const 
     // A console makes MACs for the unit that had this id before, until it has the order that voids that.
     const bool may_be_for_another = config_.orders.own_since > 0 && otherwise == Finding::forged;
     const ByteView mac = ByteView{proof}.subspan((place - entry.targets.begin()) * mac_bytes, mac_bytes);
-    return MacCheck{pair_key_of(config_.credentials.value().own, console),
+    return MacCheck{pair_key_of(config_.credentials.own, console),
                     std::move(text),
                     {mac.begin(), mac.end()},
                     may_be_for_another ? Finding::unproven : otherwise};

@@ -2,7 +2,6 @@
 
 #include "core/replica/log/log.h"
 #include "core/service/proof/proof_check.h"
-#include "core/service/proof/proofs_seen.h"
 #include "core/service/proof/trust.h"
 
 namespace emberline {
@@ -32,15 +31,15 @@ public:
     [[nodiscard]] bool is_shut_out_at(LogIndex index) const;
     // False at a console that replaces another, until the log has a signature of its own.
     [[nodiscard]] bool has_taken_over() const;
-    [[nodiscard]] bool has_seen_proofs() const { return !first_proven_.empty(); }
-    [[nodiscard]] ProofsSeen proofs_seen() const {
-        return {has_seen_proofs(), first_proven_.contains(config_.id), shut_out_at_.has_value()};
+    // The mesh began without an authority, and its log does not yet say that every command needs a proof.
+    [[nodiscard]] bool awaits_introduction() const {
+        return config_.credentials.policy.added_later && !first_proven_.contains(no_node);
     }
 
 private:
     using Takeover = std::pair<AdminNumber, NodeId>;
 
-    void look_for_own_end(LogIndex index, const StoredEntry& entry);
+    void note_proof(NodeId console, LogIndex index);
     [[nodiscard]] bool predates_proofs(const Entry& entry, bool is_console) const;
     [[nodiscard]] bool is_strong_enough(const Entry& entry) const;
     [[nodiscard]] bool awaits_takeover(const AdminChain::Link* order, NodeId console, LogIndex index) const;
@@ -52,14 +51,13 @@ private:
     const Trust& trust_;
     WriteQueue& writes_;
     std::optional<PublicKey> own_key_;
-    // In a mesh that began without an authority, each console's first entry with a proof. Its consoles get
-    // their keys one by one, and none goes back. Bounded by the number of node ids.
+    // In a mesh that began without an authority, each console's first entry with a proof. Earlier releases
+    // gave consoles their keys one by one. Under no_node is the first introduction. Bounded by the number of
+    // node ids.
     std::map<NodeId, LogIndex> first_proven_;
     // Each replacement's first signed entry. Until then, the unit before it may have had commands on their
     // way.
     std::map<Takeover, LogIndex> takeovers_;
-    // At a console with no keys, the first entry which shows that it is none of the authority's.
-    std::optional<LogIndex> shut_out_at_;
     // So many were handed over before this node had keys. Applications have passed them over for good.
     LogIndex unchecked_ = 0;
 };

@@ -15,9 +15,9 @@ Mesh::Mesh(Shape shape, Seed seed) : random_(seed) {
     for (std::size_t node = shape.nodes - shape.founders; node < shape.nodes; ++node) {
         config.founders.push_back({id(node), BootId{random_.next()}});
     }
-    config.credentials.emplace().authority = public_key_of(authority);
+    config.credentials.authority = public_key_of(authority);
     for (std::size_t console = 0; console < shape.consoles; ++console) {
-        config.credentials->consoles[id(console)] = {};
+        config.credentials.consoles[id(console)] = {};
     }
     for (std::size_t node = 0; node < shape.nodes; ++node) {
         config.id = id(node);
@@ -36,7 +36,7 @@ void Mesh::boot(std::size_t node) {
 void Mesh::add_console_by_order(std::size_t console) {
     barred_.added_consoles.insert(id(console));
     for (std::size_t node = 0; node < size(); ++node) {
-        units_[node].config.credentials.value().consoles.erase(id(console));
+        units_[node].config.credentials.consoles.erase(id(console));
         boot(node);
     }
 }

@@ -211,7 +211,7 @@ TEST_F(OrderPowerCuts, FoundersWhoseCardsLoseTheFoundingWaitAsLong) {
 TEST_F(OrderPowerCuts, AConsoleThatWasJustAddedIsAdmittedOnceTheCardsHaveHadItsOrderForTenSeconds) {
     const Barred order{.added_consoles = {Mesh::id(truck)}};
     for (std::size_t node = 0; node < end; ++node) {
-        mesh[node].config.credentials.value().consoles.erase(Mesh::id(truck));
+        mesh[node].config.credentials.consoles.erase(Mesh::id(truck));
         mesh.boot(node);
     }
     ASSERT_TRUE(mesh.run_until_admitted());
@@ -334,7 +334,7 @@ TEST_F(OrderPowerCuts, OpenBugAConsoleThatNoVoterKnowsOfGetsOnlyTheShortWait) {
     mesh.crash(post);
     lose_a_command_of(truck);
     for (std::size_t node = 0; node < end; ++node) {
-        mesh[node].config.credentials.value().consoles.erase(Mesh::id(truck));
+        mesh[node].config.credentials.consoles.erase(Mesh::id(truck));
     }
     mesh.boot(post);
     switch_on(first_voter, end);

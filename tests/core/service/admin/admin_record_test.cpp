@@ -48,7 +48,7 @@ TEST_F(Orders, EachIsInForceFromItsIndex) {
     deliver(10, history.orders[0]);
     deliver(20, history.orders[1]);
     deliver(30, history.orders[0]);  // a repeat
-    EXPECT_EQ(chain.console_key(console, 9), config.credentials.value().consoles.at(console));
+    EXPECT_EQ(chain.console_key(console, 9), config.credentials.consoles.at(console));
     EXPECT_EQ(chain.console_key(console, 10), std::nullopt);
     EXPECT_EQ(chain.console_key(console, 19), std::nullopt);
     EXPECT_EQ(chain.console_key(console, 31),
@@ -99,7 +99,7 @@ TEST_F(Orders, NoBitOfOneCanBeChanged) {
 TEST_F(Orders, ARevokedNodeGetsNoWrapAndAWrapOpensOnlyForItsHolderAndNumber) {
     change({.revoked = {console}});
     EXPECT_FALSE(read_order_as<KeyPage>(history.pages.front()).value().wraps.contains(console));
-    const NodeKey own = config.credentials.value().own;
+    const NodeKey own = config.credentials.own;
     EXPECT_EQ(unwrap_key(own, 1, wrap_for_relay()), history.keys.at(1));
     EXPECT_FALSE(unwrap_key(own, 2, wrap_for_relay()));
     EXPECT_FALSE(unwrap_key(authority.node_key(other_console), 1, wrap_for_relay()));
@@ -211,7 +211,7 @@ TEST_F(Orders, AReplacementThatTheRegisterDoesNotKnowOfGetsTheNextKeyAndTheOldUn
     confirm_orders(history);
     change({.revoked = {console}});
     EXPECT_EQ(unwrap_key(authority.node_key(relay), 2, wrap_for_relay()), history.keys.at(2));
-    EXPECT_FALSE(unwrap_key(config.credentials.value().own, 2, wrap_for_relay()));
+    EXPECT_FALSE(unwrap_key(config.credentials.own, 2, wrap_for_relay()));
 }
 
 TEST_F(Orders, TheMeshsKeyReplacesTheBundlesOfAnOrderThatWasLost) {
@@ -221,22 +221,6 @@ TEST_F(Orders, TheMeshsKeyReplacesTheBundlesOfAnOrderThatWasLost) {
     change({.revoked = {console}});
     store.hear_wrap({}, 1, wrap_for_relay());
     EXPECT_EQ(store.keys(), history.keys);
-}
-
-// Its own mesh is paused, so it delivers nothing, and its neighbours answer whenever it lacks their key.
-TEST_F(Orders, NoBundleBringsTheFirstChangeOfKeyToAMeshThatGotItsAuthorityLater) {
-    const auto pages_carried = [&] {
-        change({.replaced = {console}, .added = {{console, Role::console}}});
-        NodeConfig bundle{.id = console,
-                          .role = Role::console,
-                          .credentials = CredentialIssuer{authority, roles}.credentials_for(console)};
-        apply_history(history, bundle);
-        return bundle.orders.open.size() - 1;
-    };
-    authority.policy.added_later = true;
-    EXPECT_EQ(pages_carried(), 0);
-    confirm_orders(history);
-    EXPECT_EQ(pages_carried(), 1);
 }
 
 TEST(HistoryCall, IsReadOnlyInItsMeshAndOnlyUnchanged) {

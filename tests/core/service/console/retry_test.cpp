@@ -652,7 +652,7 @@ TEST_F(Retry, ANewBundlePutsNoCommandInDoubtThatHasItsIndex) {
     ASSERT_EQ(original.state(sent), pending);
 
     NodeConfig renewed;
-    renewed.credentials.emplace().signing.emplace();
+    renewed.credentials.signing.emplace();
     renewed.orders.own_since = 1;
     disown_leftovers(renewed, original.disk.records, *original.writes);
     original.boot();

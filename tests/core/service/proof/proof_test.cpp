@@ -82,6 +82,18 @@ protected:
 
     std::vector<Finding> findings_at(NodeId id) { return findings_at(config_of(id)); }
 
+    std::vector<Finding> findings_after_upgrade() {
+        NodeConfig upgraded = config_of(gate);
+        upgraded.credentials.policy.added_later = true;
+        const Trust trust{upgraded};
+        Verifier earlier_boot{upgraded, trust, {}, *node.writes};
+        for (LogIndex index = node.log->delivered(); index > 0; --index) {
+            earlier_boot.on_entry(index, node.log->entry_store().read(index).value());
+        }
+        node.sync();
+        return findings_at(upgraded);
+    }
+
     ConsoleRig console;
     LogRig node;
     Ticket ticket = 0;
@@ -129,11 +141,11 @@ TEST_F(Proofs, ASenderOrAMeshCanDemandOne) {
     demanding.demands_proof = true;
     order(stamp({demanding}));
     order(stamp({of_length(200)}));
-    console.config.credentials.value().policy.demands_proof = true;
+    console.config.credentials.policy.demands_proof = true;
     order(stamp({of_length(200)}));
 
     NodeConfig strict = config_of(gate);
-    strict.credentials.value().policy.demands_proof = true;
+    strict.credentials.policy.demands_proof = true;
     EXPECT_THAT(findings_at(strict), ElementsAre(authentic, forged, authentic));
     EXPECT_EQ(ConsoleRig{}.offer(demanding).refusal, Refusal::invalid);
 }
@@ -200,7 +212,7 @@ TEST_F(Proofs, OneThatIsMissingOrTooWeakIsForgedEverywhere) {
 }
 
 TEST_F(Proofs, OneTargetCannotMakeAnothersMac) {
-    console.config.credentials.value().pair_keys[gate] = console.config.credentials->pair_keys.at(siren);
+    console.config.credentials.pair_keys[gate] = console.config.credentials.pair_keys.at(siren);
     order(stamp({of_length(190, {gate, siren})}));
     EXPECT_THAT(findings_at(gate), ElementsAre(forged));
     EXPECT_THAT(findings_at(siren), ElementsAre(authentic));
@@ -286,7 +298,7 @@ TEST_F(Proofs, AnInheritedEntryThatWasForgedStaysSo) {
 TEST_F(Proofs, WhatAFormerConsoleSentBeforeThereWereAnyIsNotForged) {
     inject({.payload = bytes_of("open"), .targets = {gate}}, siren);
     NodeConfig upgraded = config_of(gate);
-    upgraded.credentials.value().policy.added_later = true;
+    upgraded.credentials.policy.added_later = true;
     EXPECT_THAT(findings_at(upgraded), ElementsAre(unproven));
 }
 
@@ -295,11 +307,12 @@ TEST_F(Proofs, OpenBugALongBroadcastThatARelayMakesUpIsForged) {
     expect_open_bug([&] { EXPECT_THAT(findings_at(gate), ElementsAre(forged)); });
 }
 
-TEST_F(Proofs, OpenBugNobodyCanPassForAConsoleThatHasNeverRunWithItsKeys) {
-    inject({.payload = bytes_of("open"), .targets = {gate}});
-    NodeConfig upgraded = config_of(gate);
-    upgraded.credentials.value().policy.added_later = true;
-    expect_open_bug([&] { EXPECT_THAT(findings_at(upgraded), ElementsAre(forged)); });
+TEST_F(Proofs, NobodyCanPassForAConsoleThatHasNeverRunWithItsKeys) {
+    const Entry open{.payload = bytes_of("open"), .targets = {gate}};
+    inject(open, other_console);
+    order(stamp({{.payload = introduction(), .demands_proof = true}}));
+    inject(open, other_console);
+    EXPECT_THAT(findings_after_upgrade(), ElementsAre(unproven, Finding::order, forged));
 }
 
 // All that the node has is its bundle, and the revoked unit has the key in that too.
@@ -321,17 +334,7 @@ TEST_F(Proofs, InAMeshThatBeganWithoutThemEachConsoleNeedsThemFromItsFirst) {
     inject(open, other_console);
     inject(open, siren);
 
-    const NodeConfig without_keys{.id = gate};
-    const Trust trust{without_keys};
-    Verifier before_upgrade{without_keys, trust, {}, *node.writes};
-    for (LogIndex index = node.log->delivered(); index > 0; --index) {
-        before_upgrade.on_entry(index, node.log->entry_store().read(index).value());
-    }
-    node.sync();
-
-    NodeConfig upgraded = config_of(gate);
-    upgraded.credentials.value().policy.added_later = true;
-    EXPECT_THAT(findings_at(upgraded), ElementsAre(unproven, authentic, forged, unproven, forged));
+    EXPECT_THAT(findings_after_upgrade(), ElementsAre(unproven, authentic, forged, unproven, forged));
 }
 
 }  // namespace
