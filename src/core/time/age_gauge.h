@@ -1,11 +1,9 @@
 #pragma once
 
 #include "core/service/command/entry.h"
+#include "core/time/clock_name.h"
 
 namespace emberline {
-
-// Added to every age, since nodes' mesh times differ and drift. With a stamp's usual lead it makes a second.
-inline constexpr Stamp clock_margin = 16;
 
 // Turns a stamp into an age that is never too small, given a mesh time that has not stood still since.
 // `view_start` is that of the entry's view, or of any later one. The age is in real time.

@@ -1,6 +1,7 @@
 #include "core/replica/order/committed_state.h"
 
 #include "core/replica/order/codec.h"
+#include "core/replica/order/pulse.h"
 
 namespace emberline::ordering {
 
@@ -14,6 +15,9 @@ void CommittedState::count(const Message& message) {
     ++commit_point.tally.messages;
     if (message.kind != MessageKind::control) {
         end.last_command = message.stamp;
+        commit_point.clocks.count_command(message.source_index, message.stamp);
+    } else if (const std::optional<ClockAnnouncement> announcement = announcement_in(message.body)) {
+        commit_point.clocks.announce(message.source_index, *announcement, end.last_command);
     }
 }
 
@@ -21,6 +25,9 @@ void CommittedState::enter(View next) {
     for (std::size_t source_index = 0; source_index < view.sources.size(); ++source_index) {
         const Source& source = view.sources[source_index];
         CommitPoint::SourceEnd& end = commit_point.source_indexes[source_index];
+        if ((next.source_indexes_changed & bit(source_index)) != 0) {
+            commit_point.clocks.drop(static_cast<SourceIndex>(source_index), end.last_command);
+        }
         if (end.last_command == 0) {
             continue;
         }
@@ -132,6 +139,7 @@ Bytes pack(const Checkpoint& checkpoint, bool brief) {
     } else {
         write(out, checkpoint);
     }
+    state.commit_point.clocks.write(out);
     return std::move(out).take();
 }
 
@@ -148,6 +156,7 @@ std::optional<Checkpoint> unpack_checkpoint(ByteView packed, const CommittedStat
     } else {
         return std::nullopt;
     }
+    checkpoint.committed_state.commit_point.clocks.read(in);
     return in.ok() && checkpoint.committed_state.is_consistent() ? std::optional{std::move(checkpoint)}
                                                                  : std::nullopt;
 }

@@ -2,6 +2,7 @@
 
 #include "core/replica/order/order_host.h"
 #include "core/replica/order/view.h"
+#include "core/time/clock_ledger.h"
 
 namespace emberline::ordering {
 
@@ -15,6 +16,7 @@ struct CommitPoint {
     Tally tally;
 
     std::vector<SourceEnd> source_indexes;
+    ClockLedger clocks;  // write() leaves it out, since the stored views of every format have none
 };
 
 struct LastCommand {

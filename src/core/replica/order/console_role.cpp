@@ -1,6 +1,7 @@
 #include "core/replica/order/console_role.h"
 
 #include "core/replica/order/agenda.h"
+#include "core/replica/order/pulse.h"
 
 namespace emberline::ordering {
 
@@ -10,6 +11,12 @@ constexpr Duration call_time = std::chrono::seconds{5};
 
 ConsoleRole::ConsoleRole(const Common& common, OrderQueue& queue, const Saved& saved, Instant now)
     : common_(common), queue_(queue), applicant_(common, saved, now), recovery_reporter_(common) {}
+
+void ConsoleRole::observe_clock(Instant now, Stamp mesh_time) {
+    if (clock_ != nullptr) {
+        clock_->observe(now, mesh_time);
+    }
+}
 
 void ConsoleRole::start_view(Instant now) {
     const View& view = common_.view();
@@ -36,6 +43,7 @@ void ConsoleRole::step(Timers& timers, Stamp mesh_time, std::vector<Message>& re
     if (source_) {
         has_called_voters_ = false;
         applicant_.defend(timers);
+        announce_step();
         source_->stamper.step(timers, mesh_time, released);
         source_->planner.step(timers, signed_off_);
         if (const std::optional<Watermark> last = source_->stamper.closing_watermark()) {
@@ -78,21 +86,53 @@ void ConsoleRole::call_voters(Timers& timers) {
     }
 }
 
+bool ConsoleRole::is_open() const {
+    return source_ && !recovery_reporter_.is_source_closed() && !source_->planner.is_leaving();
+}
+
+bool ConsoleRole::owes_announcement() const {
+    return clock_ != nullptr && clock_->is_settled() && source_->announced != clock_->name();
+}
+
+ClockAnnouncement ConsoleRole::take_announcement() {
+    clock_->coin();
+    source_->announced = clock_->name();
+    source_->steps = clock_->steps();
+    return clock_->announcement();
+}
+
+// It cannot wait for room. The watermark is about to follow the step, and would pass for the old clock's.
+void ConsoleRole::announce_step() {
+    if (source_->announced && source_->steps != clock_->steps() && is_open()) {
+        source_->stamper.announce(take_announcement());
+    }
+}
+
+bool ConsoleRole::has_command(Stamp mesh_time) const {
+    return !signed_off_ && queue_.has_next() && !common_.is_salvage_full &&
+           (clock_ == nullptr || clock_->is_settled()) && !source_->stamper.is_order_stalled() &&
+           !source_->stamper.is_far_ahead_of(mesh_time);
+}
+
+// A stamp in its head start would put every clock ahead, so an announcement waits unless a command does that.
 bool ConsoleRole::can_stamp(Stamp mesh_time) const {
-    return source_ && source_->stamper.has_room() && !recovery_reporter_.is_source_closed() &&
-           !source_->planner.is_leaving() &&
-           (source_->planner.has_control() ||
-            (!signed_off_ && queue_.has_next() && !common_.is_salvage_full &&
-             !source_->stamper.is_order_stalled() && !source_->stamper.is_far_ahead_of(mesh_time)));
+    return is_open() && source_->stamper.has_room() &&
+           (source_->planner.has_control() || has_command(mesh_time) ||
+            (owes_announcement() && !source_->stamper.is_in_head_start(mesh_time)));
 }
 
 void ConsoleRole::stamp_one(Instant now, Stamp mesh_time) {
-    if (!source_ || !can_stamp(mesh_time)) {
+    if (!can_stamp(mesh_time)) {
         return;
     }
     if (source_->planner.has_control()) {
         source_->stamper.stamp_control(now, source_->planner.take_control(signed_off_));
-    } else {
+        return;
+    }
+    if (owes_announcement()) {
+        source_->stamper.stamp_control(now, announcing_pulse(take_announcement()));
+    }
+    if (source_->stamper.has_room() && has_command(mesh_time)) {
         source_->stamper.stamp_command(now);
     }
 }

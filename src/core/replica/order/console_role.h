@@ -5,6 +5,7 @@
 #include "core/replica/order/planner.h"
 #include "core/replica/order/recovery_reporter.h"
 #include "core/replica/order/stamper.h"
+#include "core/time/own_clock.h"
 
 namespace emberline::ordering {
 
@@ -13,6 +14,8 @@ class ConsoleRole {
 public:
     ConsoleRole(const Common& common, OrderQueue& queue, const Saved& saved, Instant now);
 
+    void stamp_by(OwnClock& clock) { clock_ = &clock; }
+    void observe_clock(Instant now, Stamp mesh_time);
     void start_view(Instant now);
     void step(Timers& timers, Stamp mesh_time, std::vector<Message>& released);
     [[nodiscard]] bool has_news(Stamp mesh_time) const {
@@ -46,13 +49,21 @@ private:
             : stamper(common, queue, disk, source_index, starts_slowly), planner(common, source_index) {}
         Stamper stamper;
         Planner planner;
+        std::optional<ClockName> announced;
+        std::uint64_t steps = 0;  // of the clock, by then
     };
 
+    [[nodiscard]] bool is_open() const;
+    [[nodiscard]] bool has_command(Stamp mesh_time) const;
+    [[nodiscard]] bool owes_announcement() const;
+    [[nodiscard]] ClockAnnouncement take_announcement();
+    void announce_step();
     [[nodiscard]] bool must_call_voters() const;
     void call_voters(Timers& timers);
 
     const Common& common_;
     OrderQueue& queue_;
+    OwnClock* clock_ = nullptr;
     Applicant applicant_;
     RecoveryReporter recovery_reporter_;
     WriteTimer disk_{common_.records};

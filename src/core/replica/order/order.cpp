@@ -49,6 +49,9 @@ bool Order::step(Instant now) {
 void Order::settle(Instant now, Stamp mesh_time) {
     engine_->mesh_time_ = std::min(mesh_time, stamp_max / 2);
     engine_->view_change_.set_mesh_time(engine_->mesh_time_);
+    if (engine_->console_) {
+        engine_->console_->observe_clock(now, mesh_time);
+    }
     step(now);
 }
 
@@ -95,11 +98,30 @@ void Order::await_pulse(Stamp stamp) {
     }
 }
 
+void Order::stamp_by(OwnClock& clock) {
+    if (engine_->console_) {
+        engine_->console_->stamp_by(clock);
+    }
+}
+
+const ClockLedger& Order::clocks() const {
+    return engine_->timeline_.committed_state().commit_point.clocks;
+}
+
+std::vector<ClockLedger::Clock> Order::makers_of(NodeId console, Stamp stamp) const {
+    return clocks().makers_of(stamp, engine_->timeline_.committed_state().view.source_index_of(console));
+}
+
+bool Order::has_reached_view() const {
+    return engine_->timeline_.has_reached_view();
+}
+
 OrderRoles Order::roles() const {
     const SourceState state = engine_->console_ ? engine_->console_->admission() : SourceState::not_a_console;
     return {.voter = std::ranges::count(engine_->common_.view().voters, engine_->common_.self) > 0,
             .source = engine_->console_ && engine_->console_->is_source(),
             .applicant = state == SourceState::asking,
+            .confirms = engine_->voter_ && !engine_->voter_->is_frozen(),
             .outbid = state == SourceState::asking && engine_->console_->has_live_rival()};
 }
 

@@ -12,6 +12,8 @@
 #include "core/replica/order/order_feed.h"
 #include "core/replica/order/order_host.h"
 #include "core/replica/order/order_status.h"
+#include "core/time/clock_ledger.h"
+#include "core/time/own_clock.h"
 
 namespace emberline {
 
@@ -61,6 +63,12 @@ public:
     void set_barred(const Barred& barred);
     // Some node has asked for a commit point past `stamp`. The voters bring it there if no source does.
     void await_pulse(Stamp stamp);
+    // A console then says in the order which clock makes its stamps.
+    void stamp_by(OwnClock& clock);
+    [[nodiscard]] const ClockLedger& clocks() const;
+    // One of these made that stamp of a command that is in order here. Empty if there is no telling.
+    [[nodiscard]] std::vector<ClockLedger::Clock> makers_of(NodeId console, Stamp stamp) const;
+    [[nodiscard]] bool has_reached_view() const;  // its commit point lies in the newest
     [[nodiscard]] OrderRoles roles() const;
     // No message or clock that this node knows of is later.
     [[nodiscard]] Stamp newest_stamp() const;

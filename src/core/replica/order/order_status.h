@@ -33,6 +33,7 @@ struct OrderRoles {
     bool voter = false;
     bool source = false;
     bool applicant = false;  // a console that wants to be a source
+    bool confirms = false;   // a voter that has not frozen
     bool outbid = false;     // by another live boot of itself
 };
 

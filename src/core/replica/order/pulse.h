@@ -2,6 +2,7 @@
 #pragma once
 
 #include "core/replica/order/view.h"
+#include "core/time/clock_ledger.h"
 
 namespace emberline::ordering {
 
@@ -15,6 +16,24 @@ inline constexpr int turns_max = 12;
 [[nodiscard]] inline Duration turn_of_source(const View& view, std::size_t source_index) {
     const SourceSet earlier = source_index < consoles_max ? bit(source_index) - 1 : ~SourceSet{0};
     return std::min(std::popcount(view.source_indexes_in_use() & earlier), turns_max) * turn_time;
+}
+
+// A control message with no plan may name its source's clock.
+[[nodiscard]] inline Bytes announcing_pulse(const ClockAnnouncement& announcement) {
+    BitWriter out;
+    out.flag(false);
+    out.flag(true);
+    write_announcement(out, announcement);
+    return std::move(out).take();
+}
+
+[[nodiscard]] inline std::optional<ClockAnnouncement> announcement_in(ByteView control) {
+    BitReader in{control};
+    if (in.flag() || !in.flag()) {
+        return std::nullopt;
+    }
+    ClockAnnouncement announcement = read_announcement(in);
+    return in.ok() ? std::optional{std::move(announcement)} : std::nullopt;
 }
 
 }  // namespace emberline::ordering

@@ -25,6 +25,18 @@ std::string message_key(const Message& message) {
     return fmt::format("{}{}/{}", message_prefix, message.source_index, message.stamp);
 }
 
+struct SavedCommitPoint {
+    CommitPoint commit_point;
+};
+
+// A record of format 3 or earlier ends before the clocks.
+void read(BitReader& in, SavedCommitPoint& saved) {
+    ordering::read(in, saved.commit_point);
+    if (in.bits_left() > 0 && in.flag()) {
+        saved.commit_point.clocks.read(in);
+    }
+}
+
 template <class T>
 void load(const Records& records, const std::string& key, T& value) {
     if (const auto record = records.find(key); record != records.end()) {
@@ -46,7 +58,9 @@ Saved read_records(const Records& records, const NodeConfig& config) {
     Checkpoint views{.committed_state = {.view = founding_view(config)}};
     load(records, views_key, views);
     Saved saved{.committed_state = std::move(views.committed_state), .decision = std::move(views.decision)};
-    load(records, commit_point_key, saved.committed_state.commit_point);
+    SavedCommitPoint frontier{saved.committed_state.commit_point};
+    load(records, commit_point_key, frontier);
+    saved.committed_state.commit_point = std::move(frontier.commit_point);
     if (!saved.committed_state.is_consistent()) {
         refuse_record(commit_point_key);
     }
@@ -76,7 +90,11 @@ WriteId RecordKeeper::save_proposal(const Proposal& proposal) {
 }
 
 void RecordKeeper::save_commit_point(const CommitPoint& commit_point) {
-    writes_.put(commit_point_key, encode(commit_point));
+    BitWriter out;
+    write(out, commit_point);
+    out.flag(true);
+    commit_point.clocks.write(out);
+    writes_.put(commit_point_key, std::move(out).take());
 }
 
 WriteId RecordKeeper::save_message(const Message& message) {

@@ -1,6 +1,7 @@
 #include "core/replica/order/stamper.h"
 
 #include "core/base/require.h"
+#include "core/replica/order/pulse.h"
 
 namespace emberline::ordering {
 
@@ -125,6 +126,10 @@ void Stamper::stamp_command(Instant now) {
                                next == next_stamp() ? Duration{} : (next - mesh_time_) * stamp_tick})) {
         stamp(next, std::move(*draft));
     }
+}
+
+void Stamper::announce(const ClockAnnouncement& announcement) {
+    stamp(std::max(next_stamp(), last_stamp_ + 1), {MessageKind::control, announcing_pulse(announcement)});
 }
 
 void Stamper::stamp_control(Instant now, Bytes body) {

@@ -4,6 +4,7 @@
 
 #include "core/replica/order/common.h"
 #include "core/replica/order/write_timer.h"
+#include "core/time/clock_name.h"
 
 namespace emberline::ordering {
 
@@ -37,6 +38,10 @@ public:
     [[nodiscard]] bool is_order_stalled() const;
     [[nodiscard]] bool is_far_ahead_of(Stamp mesh_time) const;
     void stamp_command(Instant now);
+    // Its later stamps are by that clock. It takes the next stamp, so call it before step() follows the
+    // clock.
+    void announce(const ClockAnnouncement& announcement);
+    [[nodiscard]] bool is_in_head_start(Stamp mesh_time) const { return mesh_time < source_.head_start_end; }
     void stamp_control(Instant now, Bytes body);
 
 private:

@@ -20,6 +20,7 @@ public:
         return unsaid_ && common_.records.is_durable(unsaid_->write);
     }
 
+    [[nodiscard]] bool is_frozen() const { return frozen_; }
     [[nodiscard]] int rounds_failed() const { return rounds_.failed(); }
 
 private:

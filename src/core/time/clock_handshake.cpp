@@ -1,0 +1,141 @@
+#include "core/time/clock_handshake.h"
+
+#include <boost/container/static_vector.hpp>
+#include <utility>
+
+namespace emberline {
+
+namespace {
+
+using namespace std::chrono_literals;
+using Rank = OwnClock::Rank;
+
+constexpr unsigned coined_order = 10;
+constexpr std::size_t echoes_max = 4;  // in one hello; more leave it no room for its links
+constexpr std::size_t waiters_max = 32;
+constexpr Duration waiter_memory = 60s;
+constexpr int echoes_enough = 2;
+
+constexpr Duration delay_per_neighbour = 100ms;
+// Hellos that do not help, as to a neighbour that cannot hear, grow this rare.
+constexpr Duration gap_min = 500ms;
+constexpr Duration gap_max = 10s;
+
+using Echoes = boost::container::static_vector<ClockName, echoes_max>;
+
+bool outranks(const std::optional<Rank>& one, const std::optional<Rank>& other) {
+    return one && (!other || *one < *other);
+}
+
+}  // namespace
+
+bool ClockHandshake::can_serve(const Waiter& waiter) const {
+    return outranks(clock_.rank(), waiter.rank);
+}
+
+void ClockHandshake::add(Waiter waiter) {
+    std::erase_if(waiters_, [&](const Waiter& earlier) { return earlier.name == waiter.name; });
+    waiters_.resize(std::min(waiters_.size(), waiters_max - 1));
+    waiters_.insert(waiters_.begin(), waiter);
+}
+
+// A neighbour that was heard before this node's clock stepped may still lag, so it must ask again.
+void ClockHandshake::drop_outdated(Instant now) {
+    if (std::exchange(steps_, clock_.steps()) != clock_.steps()) {
+        waiters_.clear();
+        gap_ = {};
+    }
+    std::erase_if(waiters_, [&](const Waiter& waiter) { return now > waiter.heard + waiter_memory; });
+}
+
+void ClockHandshake::write(Instant now, BitWriter& out) {
+    drop_outdated(now);
+    const std::optional<Rank> rank = clock_.rank();
+    out.flag(rank.has_value());
+    if (rank) {
+        write_name(out, rank->name);
+        out.number(rank->coined, coined_order);
+        Echoes echoes;
+        for (const Waiter& waiter : waiters_) {
+            if (can_serve(waiter) && echoes.size() < echoes_max) {
+                echoes.push_back(waiter.name);
+            }
+        }
+        out.number(echoes.size());
+        std::ranges::for_each(echoes, [&](ClockName name) { write_name(out, name); });
+        std::erase_if(waiters_,
+                      [&](const Waiter& waiter) { return std::ranges::count(echoes, waiter.name); });
+    } else {
+        out.number(clock_.steps());
+    }
+    is_asking_ = false;
+    if (std::exchange(due_, std::nullopt)) {
+        gap_ = now > said_ + waiter_memory ? gap_min : std::clamp(2 * gap_, gap_min, gap_max);
+        said_ = now;
+    }
+}
+
+// Others that have its old name need no handshake of their own, so it echoes that name too.
+void ClockHandshake::adopt(Instant now, Rank rank) {
+    if (const std::optional<Rank> old = clock_.rank()) {
+        add({.name = old->name, .rank = old, .heard = now});
+    }
+    clock_.adopt(rank);
+    is_asking_ = awaits_echo_ = false;
+    gap_ = {};
+    due_.reset();
+}
+
+void ClockHandshake::hear(Instant now, BootId sender, BitReader& in, std::size_t neighbours) {
+    Waiter theirs{.sender = sender, .heard = now};
+    Echoes echoes;
+    if (in.flag()) {
+        theirs.name = read_name(in);
+        theirs.rank = Rank{in.number_up_to(clock_offset_max, coined_order), theirs.name};
+        echoes.resize(in.number_up_to(echoes_max));
+        std::ranges::generate(echoes, [&] { return read_name(in); });
+    } else {
+        theirs.name = OwnClock::private_name(sender, in.number());
+    }
+    if (!in.ok()) {
+        return;
+    }
+    has_heard_anyone_ = true;
+    drop_outdated(now);
+    for (Waiter& waiter : waiters_) {
+        waiter.echoes += static_cast<int>(std::ranges::count(echoes, waiter.name));
+    }
+    std::erase_if(waiters_, [&](const Waiter& waiter) {
+        return waiter.sender == sender || waiter.echoes >= echoes_enough;
+    });
+    if (outranks(theirs.rank, clock_.rank())) {
+        is_asking_ = awaits_echo_ = true;
+        if (std::ranges::count(echoes, clock_.name()) > 0) {
+            adopt(now, *theirs.rank);
+        }
+    } else if (theirs.name != clock_.name()) {
+        add(theirs);
+    } else if (!awaits_echo_) {
+        clock_.settle();  // its name has won here
+    }
+    if (is_asking_ ||
+        std::ranges::any_of(waiters_, [&](const Waiter& waiter) { return can_serve(waiter); })) {
+        plan_hello(now, neighbours);
+    } else {
+        due_.reset();
+    }
+}
+
+void ClockHandshake::ask(Instant now, std::size_t neighbours) {
+    is_asking_ = true;
+    plan_hello(now, neighbours);
+}
+
+void ClockHandshake::plan_hello(Instant now, std::size_t neighbours) {
+    if (!due_) {
+        const Duration delay_max = delay_per_neighbour * static_cast<Duration::rep>(neighbours);
+        due_ = std::max(now, said_ + gap_) + random_.between({}, delay_max);
+    }
+}
+
+}  // namespace emberline
