@@ -29,6 +29,10 @@ bool has_marks(const Entry& entry) {
     return !entry.passed_by.empty() || !entry.overtaken.empty();
 }
 
+bool names_roster(const Entry& entry) {
+    return entry.by_name || entry.roster_number > 0;
+}
+
 template <typename Item>
 void write_items(BitWriter& out, const std::vector<Item>& items, unsigned bits) {
     for (const Item item : items) {
@@ -43,9 +47,7 @@ std::vector<Item> read_items(BitReader& in, std::uint64_t count, unsigned bits) 
     return items;
 }
 
-// A count that no list can have announces the marks. The list's own count follows them.
-void write_marks(BitWriter& out, const Entry& entry, std::size_t escape) {
-    out.number(escape);
+void write_marks(BitWriter& out, const Entry& entry) {
     out.number(entry.passed_by.size());
     write_items(out, entry.passed_by, code_bits);
     out.number(entry.overtaken.size());
@@ -60,19 +62,40 @@ void read_marks(BitReader& in, Entry& entry) {
     }
 }
 
-// Of a list that has `least` items at least, unless there are marks.
+// Of a list that has `least` items at least. Two counts that no list can have announce the marks, or the
+// roster's number and any marks. The list's own count then follows.
 void write_count(BitWriter& out, const Entry& entry, std::size_t count, std::size_t least, std::size_t most) {
-    if (has_marks(entry)) {
-        write_marks(out, entry, most - least + 1);
+    if (!names_roster(entry) && !has_marks(entry)) {
+        out.number(count - least);
+        return;
     }
-    out.number(has_marks(entry) ? count : count - least);
+    out.number(most - least + (names_roster(entry) ? 2 : 1));
+    if (names_roster(entry)) {
+        out.flag(entry.by_name);
+        out.number(entry.roster_number);
+        out.flag(has_marks(entry));
+    }
+    if (has_marks(entry)) {
+        write_marks(out, entry);
+    }
+    out.number(count);
 }
 
 std::uint64_t read_count(BitReader& in, Entry& entry, std::size_t least, std::size_t most) {
-    if (const std::uint64_t count = in.number_up_to(most - least + 1) + least; count <= most) {
+    const std::uint64_t count = in.number_up_to(most - least + 2) + least;
+    if (count <= most) {
         return count;
     }
-    read_marks(in, entry);
+    if (count == most + 2) {
+        entry.by_name = in.flag();
+        entry.roster_number = static_cast<AdminNumber>(in.number_up_to(~AdminNumber{0}));
+        if (!entry.by_name && entry.roster_number == 0) {
+            in.fail();
+        }
+    }
+    if (count == most + 1 || in.flag()) {
+        read_marks(in, entry);
+    }
     return in.number_up_to(most);
 }
 
@@ -136,6 +159,9 @@ std::optional<std::string> address_fault(const Entry& entry) {
         (has_marks(entry) && !entry.zone && entry.targets.empty()) ||
         std::ranges::any_of(entry.overtaken, [](RetryTag tag) { return tag >> retry_tag_bits_max != 0; })) {
         return "it names more commands than it can have passed, or been passed by";
+    }
+    if (names_roster(entry) && !entry.zone && entry.targets.empty()) {
+        return "only a command with targets depends on the roster";
     }
     return entry.zone ? zone_fault(*entry.zone) : std::nullopt;
 }

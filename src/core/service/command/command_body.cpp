@@ -54,7 +54,8 @@ bool has_address(const Entry& entry) {
 }
 
 bool has_zones(const Entry& entry) {
-    return entry.zone || !entry.quiet_zones.empty() || !entry.passed_by.empty() || !entry.overtaken.empty();
+    return entry.zone || !entry.quiet_zones.empty() || !entry.passed_by.empty() || !entry.overtaken.empty() ||
+           entry.by_name || entry.roster_number > 0;
 }
 
 bool has_times(const Entry& entry) {

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "core/base/types.h"
+#include "core/port/mesh_keys.h"
 #include "core/time/freshness.h"
 
 namespace emberline {
@@ -68,7 +69,11 @@ struct Entry {
     std::optional<LogIndex> if_quiet_since;
     std::vector<NameCode> quiet_zones;  // its targets' zones, which a condition on them also covers
     std::vector<NameCode> passed_by;    // the zones of later, urgent commands that went before it
-    std::vector<RetryTag> overtaken;    // of the commands that this urgent one took targets from
+    // The last change of the roster that its console knew. It travels only if a name or `passed_by` depends
+    // on it.
+    AdminNumber roster_number = 0;
+    bool by_name = false;             // its client gave a target's name
+    std::vector<RetryTag> overtaken;  // of the commands that this urgent one took targets from
     // Seconds at its console before it was stamped, or waited_unknown. A broadcast leaves out a wait that
     // its stamp's usual lead covers.
     std::uint8_t waited_s = 0;

@@ -44,6 +44,7 @@ struct Submission {
     std::string subject;                // a condition is then on this alone
     std::vector<NameCode> quiet_zones;  // the console fills these in
     bool by_name = false;               // its client gave a target's name
+    AdminNumber roster_number = 0;      // of the last change to the roster that the console knew then
     Duration waited{};                  // on its way here, at most; its expiry and its age count that too
     std::uint64_t names_typed =
         0;                      // a hash of the units' names, which may mean others by the time of a retry
