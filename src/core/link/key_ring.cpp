@@ -1,10 +1,18 @@
 #include "core/link/key_ring.h"
 
+#include "core/base/require.h"
+
 namespace emberline {
 
-KeyRing::KeyRing(const TransportContext& context)
-    : of_bundle_(context.keys == nullptr ? std::make_unique<KeyFeed>(context.config) : nullptr),
-      feed_(context.keys == nullptr ? *of_bundle_ : *context.keys) {}
+KeyRing::KeyRing(const NodeConfig& config, KeyFeed* feed)
+    : of_bundle_(feed == nullptr ? std::make_unique<KeyFeed>(config) : nullptr),
+      feed_(feed == nullptr ? *of_bundle_ : *feed) {}
+
+Bytes KeyRing::seal(const Origin& origin, LabelForm form, ByteView body) {
+    require(origin.slot > sealed_slot_, "a nonce is used once");
+    sealed_slot_ = origin.slot;
+    return cipher_of(*feed_.keys().begin()).seal(origin, form, body);
+}
 
 FrameCipher& KeyRing::cipher_of(const MeshKeys::value_type& key) {
     if (ciphers_.size() > feed_.keys().size()) {

@@ -2,7 +2,8 @@
 
 #include <memory>
 
-#include "core/transport/transport.h"
+#include "core/link/key_feed.h"
+#include "core/port/radio.h"
 #include "core/wire/frame_cipher.h"
 
 namespace emberline {
@@ -10,13 +11,13 @@ namespace emberline {
 // A frame cipher for each key that a node holds. Nearly always there is one.
 class KeyRing {
 public:
-    explicit KeyRing(const TransportContext& context);
+    // With no `feed`, it has only the bundle's key.
+    KeyRing(const NodeConfig& config, KeyFeed* feed);
 
     [[nodiscard]] KeyFeed& feed() { return feed_; }
     [[nodiscard]] KeyNumber number() const { return feed_.number(); }
-    [[nodiscard]] Bytes seal(const Origin& origin, LabelForm form, ByteView body) {
-        return cipher_of(*feed_.keys().begin()).seal(origin, form, body);
-    }
+    // The boot and the slot make the nonce, so each call must name a later slot than the last.
+    [[nodiscard]] Bytes seal(const Origin& origin, LabelForm form, ByteView body);
     // As FrameCipher's. A frame that opens under a later key ends the use of those before it, unless
     // its sender may have that key from a history that was given up.
     [[nodiscard]] bool open(const Reception& reception, const Label& label, Bytes& body);
@@ -27,6 +28,7 @@ private:
     std::unique_ptr<KeyFeed> of_bundle_;
     KeyFeed& feed_;
     std::map<MeshKey, FrameCipher> ciphers_;
+    Slot sealed_slot_ = -1;
 };
 
 }  // namespace emberline

@@ -1,5 +1,7 @@
 #include "core/replica/order/evidence.h"
 
+#include "core/base/backoff.h"
+
 namespace emberline::ordering {
 
 namespace {
@@ -20,12 +22,11 @@ constexpr Duration checkpoint_awaited = 90s;
 // Time for a longer log, or a later view, to show.
 constexpr int standing_crossings = 2;
 // A quorum that takes longer over a round was cut apart meanwhile, or else the mesh is slow: so this doubles.
-constexpr Duration first_quorum_gap_max = 8s;
-constexpr Duration last_quorum_gap_max = 5min;
+constexpr Backoff quorum_gap_max{.first = 8s, .longest = 5min};
 
 }  // namespace
 
-Evidence::Evidence(const Common& common) : common_(common), quorum_gap_max_(first_quorum_gap_max) {}
+Evidence::Evidence(const Common& common) : common_(common) {}
 
 // A console that speaks in this view knows of no later one.
 bool Evidence::has_every_console_spoken() const {
@@ -55,8 +56,9 @@ void Evidence::follow_quorum(Timers& timers, Duration crossing) {
     const ViewChangeState& view_change = common_.view_change;
     const Quorum frozen = view_change.latest_round();
     const std::uint64_t round = view_change.latest_round_number();
-    if (wait_ && wait_->no_quorum.lasted(timers, !frozen.is_reached(), quorum_gap_max_)) {
-        quorum_gap_max_ = std::min(2 * quorum_gap_max_, last_quorum_gap_max);
+    if (wait_ &&
+        wait_->no_quorum.lasted(timers, !frozen.is_reached(), quorum_gap_max.least_after(quorum_gaps_))) {
+        ++quorum_gaps_;
         wait_.reset();
     }
     if (frozen.has_named_majority() ||

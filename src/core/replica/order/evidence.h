@@ -49,7 +49,7 @@ private:
 
     const Common& common_;
     std::optional<Wait> wait_;
-    Duration quorum_gap_max_;
+    unsigned quorum_gaps_ = 0;
     std::optional<Instant> console_heard_;
     Instant moved_ = Instant::min();  // the commit point, or else this voter's first step
     std::optional<std::uint64_t> messages_;

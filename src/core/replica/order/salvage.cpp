@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "core/base/backoff.h"
 #include "core/disk/records.h"
 #include "core/replica/order/codec.h"
 
@@ -19,8 +20,7 @@ constexpr Duration offer_patience = 30s;
 constexpr Duration hearing_patience = offer_patience / 2;
 constexpr Duration try_interval = 1s;
 // Nodes add up the pages, so what one misses it gets the next time round. Each round is slower than the last.
-constexpr Duration first_page_time = 4s;
-constexpr Duration page_time_max = 64s;
+constexpr Backoff page_time{.first = 4s, .longest = 64s};
 
 constexpr std::string_view kept_prefix = "order/skipped/";
 
@@ -113,11 +113,11 @@ bool Salvage::post(const Notice& notice) {
 }
 
 void Salvage::turn_page(Instant now) {
-    if (page_time_ == Duration{}) {
-        page_time_ = first_page_time;
+    if (!turns_) {
+        turns_ = 0;
         is_worth_a_try_ = true;
     }
-    next_turn_ = now + page_time_;
+    next_turn_ = now + page_time.least_after(*turns_);
     NoticeKey key{Topic::salvage, self_, 0};
     for (auto kept = kept_.lower_bound(std::max(next_page_, Rank{gap_from_, no_node})); kept != kept_.end();
          ++kept) {
@@ -137,7 +137,7 @@ void Salvage::turn_page(Instant now) {
         }
     }
     next_page_ = {};
-    page_time_ = std::min(2 * page_time_, page_time_max);
+    turns_ = turns_.value_or(0) + 1;
 }
 
 void Salvage::retire() {
@@ -146,7 +146,7 @@ void Salvage::retire() {
     }
     heard_ = {};
     next_page_ = {};
-    page_time_ = {};
+    turns_.reset();
 }
 
 std::vector<SkippedMessage> Salvage::known_messages() const {

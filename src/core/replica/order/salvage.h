@@ -60,7 +60,7 @@ private:
     Stamp gap_from_ = 0;  // no entry in it has an earlier stamp
     Rank next_page_;
     Instant next_turn_;
-    Duration page_time_{};  // zero until it has offered
+    std::optional<unsigned> turns_;  // none until it has offered
     bool is_worth_a_try_ = false;
 };
 

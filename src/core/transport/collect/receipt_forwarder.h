@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "core/transport/collect/routes.h"
-#include "core/transport/piggyback.h"
+#include "core/transport/mac/piggyback.h"
 #include "core/transport/transport.h"
 #include "core/wire/receipt_frame.h"
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/transport/piggyback.h"
+#include "core/transport/mac/piggyback.h"
 #include "core/wire/report.h"
 
 namespace emberline {

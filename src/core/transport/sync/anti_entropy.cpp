@@ -2,8 +2,8 @@
 
 #include <set>
 
+#include "core/base/backoff.h"
 #include "core/base/deadline.h"
-#include "core/transport/backoff.h"
 #include "core/transport/sync/packet_kind.h"
 
 namespace emberline {

@@ -1,23 +1,29 @@
 #pragma once
 
-#include "core/transport/frame_writer.h"
-#include "core/transport/mac/presence.h"
-#include "core/transport/sender.h"
+#include "core/base/random.h"
+#include "core/link/key_feed.h"
 #include "core/wire/key_answer.h"
 
 namespace emberline {
 
 // Brings a node that missed a change of key back. Its hellos show the old number, and a neighbour answers
 // with its wrap. All that it goes by is in the clear, so whatever it sends is held to a falling rate.
-class KeyAnswerer final : public Sender {
+class KeyAnswerer {
 public:
-    KeyAnswerer(const TransportContext& context, FrameWriter& frames, Presence& presence);
+    // Why this node should say hello at once.
+    enum class News : std::uint8_t { none, missed_a_key, rejoined };
 
-    void hear_unopened(Instant now, ByteView frame);
+    KeyAnswerer(Instant now, const NodeConfig& config, BootId boot, KeyFeed& keys);
+
+    [[nodiscard]] News hear_unopened(Instant now, ByteView frame);
     void hear_opened(Instant now, NodeId sender);
 
-    [[nodiscard]] std::optional<Slot> borrows_at(Instant now, Slot first) const override;
-    [[nodiscard]] std::optional<Bid> offer(const Turn& turn) override;
+    [[nodiscard]] std::optional<Instant> call_due(Instant now) const;
+    [[nodiscard]] Bytes call(Instant now, ViewNumber view);
+    // An answer that is due must still wait for `quiet_until`.
+    [[nodiscard]] std::optional<Instant> answer_due(Instant now) const;
+    [[nodiscard]] Instant quiet_until() const { return next_answer_; }
+    [[nodiscard]] Bytes answer(Instant now, ViewNumber view);
 
 private:
     // Lets something happen at once, and then ever more rarely.
@@ -28,7 +34,7 @@ private:
 
     private:
         Instant next_ = Instant::min();
-        int times_ = 0;
+        unsigned times_ = 0;
     };
 
     struct Asker {
@@ -40,18 +46,11 @@ private:
 
     void hear_older(Instant now, NodeId sender);
     void hear_call(Instant now, const HistoryCall& call);
-    void hear_answer(Instant now, const KeyAnswer& answer);
+    [[nodiscard]] News hear_answer(Instant now, const KeyAnswer& answer);
     [[nodiscard]] bool is_owed(Instant now, const std::pair<const NodeId, Asker>& asker) const;
-    [[nodiscard]] Send answer(const Turn& turn);
-    [[nodiscard]] std::optional<Instant> call_due(Instant now) const;
-    [[nodiscard]] Send call(const Turn& turn);
 
     const NodeConfig& config_;
-    NodeId self_;
-    FrameWriter& frames_;
-    LinkLayer& link_;
     KeyFeed& keys_;
-    Presence& presence_;
     Random random_;
     std::map<NodeId, Asker> askers_;
     Instant next_answer_ = Instant::min();

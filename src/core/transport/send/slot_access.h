@@ -2,7 +2,7 @@
 
 #include "core/transport/mac/link_layer.h"
 #include "core/transport/mac/presence.h"
-#include "core/transport/sender.h"
+#include "core/transport/send/sender.h"
 
 namespace emberline {
 

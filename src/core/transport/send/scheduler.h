@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "core/transport/sender.h"
+#include "core/transport/send/sender.h"
 
 namespace emberline {
 

@@ -1,4 +1,4 @@
-#include "core/transport/mac/hello_sender.h"
+#include "core/transport/send/hello_sender.h"
 
 namespace emberline {
 

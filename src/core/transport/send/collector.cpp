@@ -1,4 +1,4 @@
-#include "core/transport/collect/collector.h"
+#include "core/transport/send/collector.h"
 
 namespace emberline {
 

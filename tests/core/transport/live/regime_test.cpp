@@ -1,4 +1,4 @@
-#include "core/transport/regime.h"
+#include "core/transport/live/regime.h"
 
 #include <gtest/gtest.h>
 

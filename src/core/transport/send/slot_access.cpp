@@ -1,4 +1,4 @@
-#include "core/transport/mac/slot_access.h"
+#include "core/transport/send/slot_access.h"
 
 #include "core/transport/live/live.h"
 

@@ -1,4 +1,4 @@
-#include "core/transport/live/live_sender.h"
+#include "core/transport/send/live_sender.h"
 
 #include "core/base/deadline.h"
 

@@ -1,4 +1,4 @@
-#include "core/transport/scheduler.h"
+#include "core/transport/send/scheduler.h"
 
 #include <algorithm>
 

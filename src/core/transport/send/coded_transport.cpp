@@ -1,13 +1,12 @@
 // The shipped transport. It joins the parts, hands each frame to the one that reads it, and keeps their time.
 #include "core/base/deadline.h"
-#include "core/transport/collect/collector.h"
-#include "core/transport/live/live_sender.h"
-#include "core/transport/mac/hello_sender.h"
-#include "core/transport/mac/history_caller.h"
-#include "core/transport/mac/key_answerer.h"
-#include "core/transport/mac/slot_access.h"
-#include "core/transport/scheduler.h"
-#include "core/transport/sync/repair_sender.h"
+#include "core/transport/send/collector.h"
+#include "core/transport/send/hello_sender.h"
+#include "core/transport/send/key_sender.h"
+#include "core/transport/send/live_sender.h"
+#include "core/transport/send/repair_sender.h"
+#include "core/transport/send/scheduler.h"
+#include "core/transport/send/slot_access.h"
 
 namespace emberline {
 
@@ -45,11 +44,9 @@ public:
           live_sender_(frames_, live_, presence_, repair_, random_.split()),
           collector_(context, frames_, live_, presence_, routes_, live_sender_, random_.split()),
           repair_sender_(frames_, repair_, collector_.anypath_forwarder()),
-          key_answerer_(context, frames_, presence_),
-          history_caller_(context, frames_),
+          key_sender_(context, link_, presence_),
           // Repair is asked before unicasts, which a booking clears away.
-          scheduler_{&live_sender_, &repair_sender_, &collector_,
-                     &hellos_,      &key_answerer_,  &history_caller_} {
+          scheduler_{&live_sender_, &repair_sender_, &collector_, &hellos_, &key_sender_} {
         link_.remember(context.now, saved_schedule_);
         on_change(context.now);
     }
@@ -57,8 +54,7 @@ public:
     void on_frame(Instant now, const Reception& reception) override {
         if (auto frame = link_.receive(now, reception); !frame) {
             presence_.on_unopened();
-            key_answerer_.hear_unopened(now, reception.frame);
-            history_caller_.hear_unopened(now, reception.frame);
+            key_sender_.hear_unopened(now, reception.frame);
         } else if (!hear(now, *frame)) {
             link_.reject();
         }
@@ -184,8 +180,7 @@ private:
         if (forks_.shuns(sender)) {
             return frame.head.kind != FrameKind::hello || hellos_.hear(now, frame);
         }
-        key_answerer_.hear_opened(now, sender);
-        history_caller_.hear_opened(sender);
+        key_sender_.hear_opened(now, sender);
         live_.note_frame(frame.heard);
         collector_.note_frame(frame);
         // Unicasts are short, and several share a slot.
@@ -264,8 +259,7 @@ private:
     LiveSender live_sender_;
     Collector collector_;
     RepairSender repair_sender_;
-    KeyAnswerer key_answerer_;
-    HistoryCaller history_caller_;
+    KeySender key_sender_;
     Scheduler scheduler_;
     Slot last_slot_ = 0;
     Slot next_slot_ = 0;

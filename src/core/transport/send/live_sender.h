@@ -1,7 +1,7 @@
 #pragma once
 
-#include "core/transport/frame_writer.h"
-#include "core/transport/sender.h"
+#include "core/transport/send/frame_writer.h"
+#include "core/transport/send/sender.h"
 
 namespace emberline {
 

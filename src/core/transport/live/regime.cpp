@@ -1,4 +1,4 @@
-#include "core/transport/regime.h"
+#include "core/transport/live/regime.h"
 
 #include "core/transport/mac/reserved_slots.h"
 

@@ -1,4 +1,4 @@
-#include "core/transport/sync/repair_sender.h"
+#include "core/transport/send/repair_sender.h"
 
 #include "core/base/deadline.h"
 

@@ -3,7 +3,7 @@
 #include "core/transport/collect/asker.h"
 #include "core/transport/collect/convergecast.h"
 #include "core/transport/collect/receipt_forwarder.h"
-#include "core/transport/live/live_sender.h"
+#include "core/transport/send/live_sender.h"
 
 namespace emberline {
 

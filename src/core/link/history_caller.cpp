@@ -1,4 +1,4 @@
-#include "core/transport/mac/history_caller.h"
+#include "core/link/history_caller.h"
 
 #include "core/base/formats.h"
 
@@ -15,11 +15,8 @@ constexpr Duration stranger_remembered = 2min;  // three of its hellos
 
 }  // namespace
 
-HistoryCaller::HistoryCaller(const TransportContext& context, FrameWriter& frames)
-    : config_(context.config),
-      order_(context.order),
-      link_(frames.link()),
-      random_(Seed{~static_cast<std::uint64_t>(context.boot)}) {}
+HistoryCaller::HistoryCaller(const NodeConfig& config, BootId boot, const OrderFeed& order, KeyFeed& keys)
+    : config_(config), order_(order), keys_(keys), random_(Seed{~static_cast<std::uint64_t>(boot)}) {}
 
 bool HistoryCaller::is_apart_from(ViewNumber view) const {
     return are_of_two_histories(view, order_.membership().number);
@@ -43,7 +40,7 @@ void HistoryCaller::hear_unopened(Instant now, ByteView frame) {
             stranger_ = {label->origin, now};
         }
     } else if (const std::optional<HistoryCall> heard = read_history_call(config_.mesh, frame)) {
-        is_apart_from(heard->view) ? link_.keys().hear_call(now, *heard) : wait(now);
+        is_apart_from(heard->view) ? keys_.hear_call(now, *heard) : wait(now);
     }
 }
 
@@ -53,24 +50,14 @@ void HistoryCaller::hear_opened(NodeId sender) {
     }
 }
 
-std::optional<Slot> HistoryCaller::borrows_at(Instant now, Slot /*first*/) const {
-    return has_reason(now) ? std::optional{link_.clock().slot_at(due_) + cycle_slots + 2} : std::nullopt;
+std::optional<Instant> HistoryCaller::call_due(Instant now) const {
+    return has_reason(now) ? std::optional{due_} : std::nullopt;
 }
 
-// Another's slot does only for a node that has waited a whole cycle for one of its own.
-std::optional<Bid> HistoryCaller::offer(const Turn& turn) {
-    if (!has_reason(turn.now) || turn.now < due_ + (turn.is_own() ? 0 : cycle_slots) * stamp_tick) {
-        return std::nullopt;
-    }
-    return Bid{priority::hello, [this, &turn] { return call(turn); }};
-}
-
-Send HistoryCaller::call(const Turn& turn) {
-    wait(turn.now);
-    const HistoryCall call{config_.id, config_.orders.own_since, order_.membership().number,
-                           link_.keys().number(), link_.keys().knows_of_split()};
-    return sensing({link_.in_the_clear(turn.slot, write_history_call(config_.mesh, call)), Purpose::hello},
-                   !turn.is_own());
+Bytes HistoryCaller::call(Instant now) {
+    wait(now);
+    return write_history_call(config_.mesh, {config_.id, config_.orders.own_since, order_.membership().number,
+                                             keys_.number(), keys_.knows_of_split()});
 }
 
 }  // namespace emberline

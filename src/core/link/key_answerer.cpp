@@ -1,7 +1,10 @@
-#include "core/transport/mac/key_answerer.h"
+#include "core/link/key_answerer.h"
 
+#include "core/base/backoff.h"
 #include "core/base/deadline.h"
 #include "core/base/formats.h"
+#include "core/wire/frame_cipher.h"
+#include "core/wire/hello.h"
 
 namespace emberline {
 
@@ -20,27 +23,18 @@ constexpr Duration ask_lifetime = 30s;
 // Its hellos have by then used up its neighbours' answers.
 constexpr Duration deafness = 40s;
 
-constexpr Duration pace_gap = 500ms;
-constexpr int times_per_doubling = 4;
-constexpr int doublings_max = 7;
+constexpr Backoff pace_gap{.first = 500ms, .longest = 64s, .tries_per_doubling = 4};
 constexpr Duration pace_memory = 5min;
 
 }  // namespace
 
 void KeyAnswerer::Pace::spend(Instant now) {
-    times_ = now > next_ + pace_memory ? 0 : std::min(times_ + 1, times_per_doubling * doublings_max);
-    next_ = now + pace_gap * (1 << (times_ / times_per_doubling));
+    times_ = now > next_ + pace_memory ? 0 : times_ + 1;
+    next_ = now + pace_gap.least_after(times_);
 }
 
-KeyAnswerer::KeyAnswerer(const TransportContext& context, FrameWriter& frames, Presence& presence)
-    : config_(context.config),
-      self_(context.config.id),
-      frames_(frames),
-      link_(frames.link()),
-      keys_(link_.keys()),
-      presence_(presence),
-      random_(Seed{static_cast<std::uint64_t>(context.boot)}),
-      opened_(context.now) {}
+KeyAnswerer::KeyAnswerer(Instant now, const NodeConfig& config, BootId boot, KeyFeed& keys)
+    : config_(config), keys_(keys), random_(Seed{static_cast<std::uint64_t>(boot)}), opened_(now) {}
 
 void KeyAnswerer::hear_opened(Instant now, NodeId sender) {
     askers_.erase(sender);
@@ -48,18 +42,18 @@ void KeyAnswerer::hear_opened(Instant now, NodeId sender) {
     calls_until_.reset();
 }
 
-void KeyAnswerer::hear_unopened(Instant now, ByteView frame) {
+KeyAnswerer::News KeyAnswerer::hear_unopened(Instant now, ByteView frame) {
     const std::optional<Label> label = read_label(frame);
     if (!label) {
         if (const std::optional<KeyAnswer> answer = read_key_answer(frame)) {
-            hear_answer(now, *answer);
+            return hear_answer(now, *answer);
         } else if (const std::optional<HistoryCall> call = read_history_call(config_.mesh, frame)) {
             hear_call(now, *call);
         }
-        return;
+        return News::none;
     }
     if (label->form != LabelForm::full || label->version != wire_format_version) {
-        return;
+        return News::none;
     }
     if (label->origin.key < keys_.number()) {
         hear_older(now, label->origin.node);
@@ -70,9 +64,10 @@ void KeyAnswerer::hear_unopened(Instant now, ByteView frame) {
         }
         if (now >= asking_.next()) {
             asking_.spend(now);
-            presence_.hurry_hello(now);
+            return News::missed_a_key;
         }
     }
+    return News::none;
 }
 
 void KeyAnswerer::hear_older(Instant now, NodeId sender) {
@@ -97,18 +92,16 @@ void KeyAnswerer::hear_call(Instant now, const HistoryCall& call) {
     }
 }
 
-void KeyAnswerer::hear_answer(Instant now, const KeyAnswer& answer) {
+KeyAnswerer::News KeyAnswerer::hear_answer(Instant now, const KeyAnswer& answer) {
     if (keys_.doubts_keys_of(now, answer.view)) {
-        return;
+        return News::none;
     }
+    News news = News::none;
     for (const auto& [node, wrap] : answer.wraps) {
-        if (const KeyNumber before = keys_.number(); node == self_) {
+        if (const KeyNumber before = keys_.number(); node == config_.id) {
             keys_.hear_wrap(now, answer.number, wrap);
             if (keys_.number() > before) {
-                // Those under the new key must learn its boot, and those under the old one that there is
-                // news.
-                presence_.on_discord(now, Discord::leap);
-                presence_.hurry_hello(now);
+                news = News::rejoined;
                 asking_ = {};
                 calling_ = {};
                 calls_until_.reset();
@@ -120,6 +113,7 @@ void KeyAnswerer::hear_answer(Instant now, const KeyAnswer& answer) {
             asker->second.pace.spend(now);
         }
     }
+    return news;
 }
 
 bool KeyAnswerer::is_owed(Instant now, const std::pair<const NodeId, Asker>& asker) const {
@@ -130,54 +124,32 @@ std::optional<Instant> KeyAnswerer::call_due(Instant now) const {
     return now < calls_until_ ? std::optional{std::max(now, calling_.next())} : std::nullopt;
 }
 
-std::optional<Slot> KeyAnswerer::borrows_at(Instant now, Slot /*first*/) const {
-    std::optional<Instant> due = call_due(now);
+std::optional<Instant> KeyAnswerer::answer_due(Instant now) const {
+    std::optional<Instant> due;
     for (const auto& asker : askers_) {
         due = earliest({due, is_owed(now, asker) ? asker.second.answer_at : std::nullopt});
     }
-    return due ? std::optional{link_.clock().slot_at(std::max(*due, next_answer_)) + 2} : std::nullopt;
+    return due;
 }
 
-std::optional<Bid> KeyAnswerer::offer(const Turn& turn) {
-    if (is_due(turn.now, call_due(turn.now))) {
-        return Bid{priority::hello, [this, &turn] { return call(turn); }};
-    }
-    const auto is_ripe = [&](const auto& asker) {
-        return is_due(turn.now, asker.second.answer_at) && is_owed(turn.now, asker);
-    };
-    // Another's slot does only for a node that has waited a whole cycle for one of its own.
-    const auto has_waited = [&](const auto& asker) {
-        return is_ripe(asker) && turn.now > *asker.second.answer_at + cycle_slots * stamp_tick;
-    };
-    if (turn.now < next_answer_ ||
-        !(turn.is_own() ? std::ranges::any_of(askers_, is_ripe) : std::ranges::any_of(askers_, has_waited))) {
-        return std::nullopt;
-    }
-    return Bid{priority::hello, [this, &turn] { return answer(turn); }};
+Bytes KeyAnswerer::call(Instant now, ViewNumber view) {
+    calling_.spend(now);
+    return write_history_call(config_.mesh, {config_.id, config_.orders.own_since, view, keys_.number()});
 }
 
-Send KeyAnswerer::call(const Turn& turn) {
-    calling_.spend(turn.now);
-    const HistoryCall call{self_, config_.orders.own_since, frames_.origin_at(turn.slot).view,
-                           keys_.number()};
-    return sensing({link_.in_the_clear(turn.slot, write_history_call(config_.mesh, call)), Purpose::hello});
-}
-
-Send KeyAnswerer::answer(const Turn& turn) {
-    KeyAnswer answer{.number = keys_.number(), .view = frames_.origin_at(turn.slot).view};
+Bytes KeyAnswerer::answer(Instant now, ViewNumber view) {
+    KeyAnswer answer{.number = keys_.number(), .view = view};
     for (auto& asker : askers_) {
-        if (answer.wraps.size() < key_answer_wraps_max && is_owed(turn.now, asker)) {
+        if (answer.wraps.size() < key_answer_wraps_max && is_owed(now, asker)) {
             answer.wraps[asker.first] = keys_.wrap_for(asker.first).value();
-            asker.second.pace.spend(turn.now);
+            asker.second.pace.spend(now);
             const Instant again = asker.second.pace.next();
             asker.second.answer_at =
                 again < asker.second.heard + repeat_time ? std::optional{again} : std::nullopt;
         }
     }
-    next_answer_ = turn.now + answer_gap;
-    Send send{link_.in_the_clear(turn.slot, write_key_answer(answer)), Purpose::hello};
-    send.transmission.only_if_clear = !turn.is_own();
-    return send;
+    next_answer_ = now + answer_gap;
+    return write_key_answer(answer);
 }
 
 }  // namespace emberline

@@ -1,9 +1,9 @@
 #pragma once
 
 #include "core/transport/collect/routes.h"
-#include "core/transport/frame_writer.h"
 #include "core/transport/mac/saved_schedule.h"
-#include "core/transport/sender.h"
+#include "core/transport/send/frame_writer.h"
+#include "core/transport/send/sender.h"
 #include "core/transport/sync/fork_watch.h"
 
 namespace emberline {

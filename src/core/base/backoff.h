@@ -12,10 +12,12 @@ struct Backoff {
     Duration first{};
     unsigned quick_tries = 0;
     Duration longest{};
+    unsigned tries_per_doubling = 1;
 
     [[nodiscard]] Duration least_after(unsigned tries) const {
         Duration wait = first;
-        for (unsigned i = quick_tries; i < tries && wait < longest; ++i) {
+        for (unsigned i = quick_tries + tries_per_doubling; i <= tries && wait < longest;
+             i += tries_per_doubling) {
             wait = std::min(2 * wait, longest);
         }
         return wait;

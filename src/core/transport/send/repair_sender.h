@@ -1,8 +1,8 @@
 #pragma once
 
 #include "core/transport/collect/anypath_forwarder.h"
-#include "core/transport/frame_writer.h"
-#include "core/transport/sender.h"
+#include "core/transport/send/frame_writer.h"
+#include "core/transport/send/sender.h"
 
 namespace emberline {
 

@@ -1,0 +1,20 @@
+"""The folders of the core depend on each other only as docs/maintainers/architecture.md says."""
+
+import re
+
+import pytest
+
+TRANSPORT = ["transport/mac", "transport/live", "transport/collect", "transport/sync", "transport/send"]
+MUST_NOT_INCLUDE = {
+    "link/**/*": ["transport", "service", "health"],
+    "transport/*": TRANSPORT,
+    **{f"{folder}/**/*": TRANSPORT[place + 1:] for place, folder in enumerate(TRANSPORT[:-1])},
+}
+
+
+@pytest.mark.parametrize("files", MUST_NOT_INCLUDE)
+def test_no_folder_includes_one_that_builds_on_it(repository, files):
+    includes = [(path.name, header) for path in (repository / "src/core").glob(files) if path.is_file()
+                for header in re.findall(r'#include "core/(.*)"', path.read_text())]
+    barred = tuple(f"{folder}/" for folder in MUST_NOT_INCLUDE[files])
+    assert includes and [(name, header) for name, header in includes if header.startswith(barred)] == []
