@@ -29,16 +29,18 @@ LabelColumns::LabelColumns(const CsvReader& table, Roster& roster)
     : roster_(roster),
       name_(table.find_column("name|unit name|node name")),
       zones_(table.find_column("zones|zone")),
+      kind_(table.find_column("kind|type")),
       may_be_utm_(table.find_column(easting_names) && !table.find_column("zones")) {
     if (table.find_column("zone") && table.find_column("zones") && !table.find_column(easting_names)) {
         roster.doubt_of_labels = "it has a column zone and a column zones; keep one";
     }
     roster.has_names = name_.has_value();
     roster.has_zones = zones_.has_value();
+    roster.has_kinds = kind_.has_value();
 }
 
 UnitLabel LabelColumns::read(const CsvReader& table, NodeId id) const {
-    UnitLabel label{.id = id, .zones = read_zones(table)};
+    UnitLabel label{.id = id, .zones = read_zones(table), .kind = read_kind(table)};
     const std::string name{name_ ? table.text(*name_) : ""};
     const auto doubt = [&](std::string_view cell, std::string_view why) {
         if (roster_.doubt_of_labels.empty()) {
@@ -59,6 +61,19 @@ UnitLabel LabelColumns::read(const CsvReader& table, NodeId id) const {
         label.name = name;
     }
     return label;
+}
+
+// The same column may give the roles. One of types may also hold descriptions, which are no kinds.
+std::string LabelColumns::read_kind(const CsvReader& table) const {
+    if (!kind_) {
+        return {};
+    }
+    const std::string kind = plain_name(table.text(*kind_));
+    const std::optional<std::string> fault = short_text_fault(kind);
+    if (fault && table.find_column("kind")) {
+        table.fail(*kind_, *fault);
+    }
+    return fault || kind == "relay" || kind == "console" ? "" : kind;
 }
 
 std::vector<std::string> LabelColumns::read_zones(const CsvReader& table) const {

@@ -4,7 +4,7 @@
 
 namespace emberline {
 
-// A roster's columns of names and zones. Both may be left out.
+// A roster's columns of names, zones and kinds. All may be left out.
 class LabelColumns {
 public:
     LabelColumns(const CsvReader& table, Roster& roster);
@@ -13,10 +13,12 @@ public:
 
 private:
     [[nodiscard]] std::vector<std::string> read_zones(const CsvReader& table) const;
+    [[nodiscard]] std::string read_kind(const CsvReader& table) const;
 
     Roster& roster_;
     std::optional<CsvColumn> name_;
     std::optional<CsvColumn> zones_;
+    std::optional<CsvColumn> kind_;
     bool may_be_utm_;
 };
 

@@ -94,8 +94,9 @@ Roster read_roster(const std::filesystem::path& path) {
         if (const auto [first, is_new] = lines.emplace(unit.id, unit.line); !is_new) {
             roster.fail(unit, fmt::format("is already on line {}", first->second));
         }
-        if (unit.role == Role::console && ++consoles > consoles_max) {
-            roster.fail(unit, fmt::format("is one console too many: a mesh has at most {}", consoles_max));
+        if (unit.role == Role::console && ++consoles > roster_consoles_max) {
+            roster.fail(unit,
+                        fmt::format("is one console too many: a mesh has at most {}", roster_consoles_max));
         }
         roster.units.push_back(unit);
     }

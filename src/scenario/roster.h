@@ -11,6 +11,8 @@
 namespace emberline {
 
 inline constexpr std::int64_t node_id_max = std::numeric_limits<std::underlying_type_t<NodeId>>::max();
+// Only consoles_max of them can be signed on at once.
+inline constexpr std::size_t roster_consoles_max = 200;
 // Enough for any map projection's eastings and northings.
 inline constexpr double scenario_metres_max = 1e8;
 
@@ -34,6 +36,7 @@ struct Roster {
     bool names_unit = true;  // of its places. Only a scenario's are metres by definition
     bool has_names = false;  // a column of them
     bool has_zones = false;
+    bool has_kinds = false;
     std::vector<std::size_t> lines_of_unfit_names;
 
     [[nodiscard]] const Unit* find(NodeId id) const;
@@ -46,8 +49,8 @@ struct Roster {
 
 [[nodiscard]] NodeId node_id_in(const CsvReader& table, CsvColumn column);
 
-// Columns: id and role; and, if you like, name, zone, and x_m and y_m, or latitude and longitude. Throws
-// InputError.
+// Columns: id and role; and, if you like, name, zone, kind, and x_m and y_m, or latitude and longitude.
+// Throws InputError.
 [[nodiscard]] Roster read_roster(const std::filesystem::path& path);
 // Every unit needs a place.
 void write_site_plan(const Roster& roster);

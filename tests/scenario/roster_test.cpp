@@ -126,11 +126,21 @@ TEST(Roster, ABadRowIsNamedByLine) {
 
 TEST(Roster, TheConsolePastTheLimitIsNamed) {
     std::string content = "id,role\n";
-    for (std::size_t id = 1; id <= consoles_max; ++id) {
+    for (std::size_t id = 1; id <= roster_consoles_max; ++id) {
         content += fmt::format("{},Console\n", id);
     }
-    EXPECT_EQ(read(content).units.size(), consoles_max);
-    EXPECT_THAT(reading(content + "99,console\n"), is_refused_with("node 99 is one console too many"));
+    EXPECT_EQ(read(content).units.size(), 200);
+    EXPECT_THAT(reading(content + "999,console\n"), is_refused_with("node 999 is one console too many"));
+}
+
+TEST(Roster, AKindIsAShortWordThatIsNoRole) {
+    const Roster roster = read("id,type\n1,Console\n2,Swing Gate\n3," + std::string(40, 'x') + "\n");
+    EXPECT_EQ(roster.units[0].label.kind, "");
+    EXPECT_EQ(roster.units[1].label.kind, "swing-gate");
+    EXPECT_EQ(roster.units[2].label.kind, "");
+    EXPECT_EQ(read("id,role,type,kind\n1,console,laptop,Truck\n").units[0].label.kind, "truck");
+    EXPECT_THAT(reading("id,role,kind\n1,relay," + std::string(40, 'x') + "\n"),
+                is_refused_with("line 2: kind"));
 }
 
 TEST(Roster, NamesAndZonesAreReadHoweverTheyAreListed) {

@@ -25,7 +25,7 @@ struct Credentials {
     PublicKey authority{};
     NodeKey own{};
     std::map<NodeId, PublicKey> consoles;  // the valid ones, before any order
-    std::optional<SigningKey> signing;     // at a console
+    std::optional<SigningKey> signing;     // at a console, and at an enrolled relay
     std::map<NodeId, PairKey> pair_keys;   // at a console, by target
     ProofPolicy policy;
 

@@ -23,7 +23,7 @@ MeshKey key_made_by(const Authority& authority, ByteView signed_order) {
 void note_first_consoles(const Authority& authority, const std::map<NodeId, Role>& roles,
                          AdminHistory& history) {
     for (const auto& [node, role] : roles) {
-        if (history.orders.empty() && role == Role::console) {
+        if (history.orders.empty() && history.enrolments.empty() && role == Role::console) {
             history.first_consoles[node] = console_key_of(authority, node);
         }
     }
@@ -42,14 +42,26 @@ void draw_next_keys(Authority& authority, NodeId node, std::optional<AdminSalt> 
     set_salt(authority.node_salts, node, salt);
 }
 
+UnitRecord next_record(const AdminHistory& history, AdminSalt salt) {
+    return {.number = static_cast<AdminNumber>(history.orders.size() + 1),
+            .previous = history.orders.empty() ? AdminName{} : name_of_admin_record(history.orders.back()),
+            .salt = salt};
+}
+
+AdminNumber last_voiding(const AdminHistory& history, NodeId id) {
+    AdminNumber last = 0;
+    for (const Bytes& bytes : history.orders) {
+        const UnitRecord order = read_order_as<UnitRecord>(bytes).value();
+        last = std::ranges::count(order.voided, id) > 0 ? order.number : last;
+    }
+    return last;
+}
+
 // A long change takes several orders. Each voids before it grants, so all the voiding comes first.
 void sign_unit_orders(std::vector<NodeId> voided, std::vector<NodeId> consoles, AdminSalt salt,
                       const Authority& authority, AdminHistory& history) {
     do {
-        UnitRecord order{
-            .number = static_cast<AdminNumber>(history.orders.size() + 1),
-            .previous = history.orders.empty() ? AdminName{} : name_of_admin_record(history.orders.back()),
-            .salt = salt};
+        UnitRecord order = next_record(history, salt);
         for (; !voided.empty() && order.voided.size() < order_voided_max; voided.pop_back()) {
             order.voided.push_back(voided.back());
         }
@@ -117,6 +129,34 @@ void order_change(const UnitChange& change, Authority& authority, std::map<NodeI
     }
     if (changes_key) {
         sign_key_pages(authority, roles, history);
+    }
+}
+
+void enrol(NodeId id, Role role, const std::optional<UnitLabel>& label, AdminSalt salt, Authority& authority,
+           std::map<NodeId, Role>& roles, AdminHistory& history) {
+    note_first_consoles(authority, roles, history);
+    Incarnation& incarnation = authority.incarnations[id];
+    incarnation = {incarnation.generation + 1, salt};
+    roles[id] = role;
+    history.revoked.erase(id);
+    history.strangers.erase(id);
+    history.enrolments[id] = sign_admin_record(
+        authority.signing_key(),
+        Enrolment{id, role, incarnation, console_key_of(authority, id), label, last_voiding(history, id)});
+}
+
+void order_retirement(std::span<const NodeId> ids, AdminSalt salt, const Authority& authority,
+                      const std::map<NodeId, Role>& roles, AdminHistory& history) {
+    constexpr std::size_t retired_max = 100;  // so many fit a command, whatever their generations
+    note_first_consoles(authority, roles, history);
+    while (!ids.empty()) {
+        UnitRecord order = next_record(history, salt);
+        for (; !ids.empty() && order.retired.size() < retired_max; ids = ids.subspan(1)) {
+            const auto latest = authority.incarnations.find(ids.front());
+            order.retired[ids.front()] =
+                latest == authority.incarnations.end() ? 0 : latest->second.generation;
+        }
+        history.orders.push_back(sign_admin_record(authority.signing_key(), order));
     }
 }
 
@@ -208,17 +248,12 @@ void restore_orders(std::vector<Bytes> orders, KeyNumber key_in_use, Authority& 
 }
 
 void apply_history(const AdminHistory& history, NodeConfig& config) {
-    if (history.orders.empty()) {
+    if (history.orders.empty() && history.enrolments.empty()) {
         return;
     }
     config.credentials.consoles = history.first_consoles;
-    config.orders = {.count = static_cast<AdminNumber>(history.orders.size())};
-    for (const Bytes& bytes : history.orders) {
-        if (const UnitRecord order = read_order_as<UnitRecord>(bytes).value();
-            std::ranges::count(order.voided, config.id) > 0) {
-            config.orders.own_since = order.number;
-        }
-    }
+    config.orders = {.count = static_cast<AdminNumber>(history.orders.size()),
+                     .own_since = last_voiding(history, config.id)};
     for (const auto& [number, key] : history.keys) {
         if (number <= history.confirmed) {
             config.key = key;
@@ -232,6 +267,10 @@ void apply_history(const AdminHistory& history, NodeConfig& config) {
                               history.orders.begin() + last);
     if (config.role == Role::console) {
         config.orders.open = open_orders(history);
+    }
+    if (const auto own = history.enrolments.find(config.id); own != history.enrolments.end()) {
+        config.incarnation = read_order_as<Enrolment>(own->second).value().incarnation;
+        config.orders.open.push_back(own->second);
     }
 }
 

@@ -18,6 +18,7 @@ struct AdminHistory {
     std::vector<Bytes> pages;                    // of the newest key, until it is confirmed
     std::set<NodeId> revoked;                    // and not given a new bundle since
     std::set<NodeId> strangers;  // the mesh has them and the register had not, and they get every key too
+    std::map<NodeId, Bytes> enrolments;  // signed, of each id's latest incarnation
     bool operator==(const AdminHistory&) const = default;
 };
 
@@ -34,6 +35,13 @@ struct UnitChange {
 // already is voided again, since another copy of the register may have given it a new bundle.
 void order_change(const UnitChange& change, Authority& authority, std::map<NodeId, Role>& roles,
                   AdminHistory& history);
+// Gives the id to a new unit, from when that is switched on. `label` is for an id that the founding roster
+// lacks.
+void enrol(NodeId id, Role role, const std::optional<UnitLabel>& label, AdminSalt salt, Authority& authority,
+           std::map<NodeId, Role>& roles, AdminHistory& history);
+// Signs the orders that take these ids off the roster, with all their spares. The mesh's key stays.
+void order_retirement(std::span<const NodeId> ids, AdminSalt salt, const Authority& authority,
+                      const std::map<NodeId, Role>& roles, AdminHistory& history);
 // The orders and pages that are not confirmed, in the order in which to send them.
 [[nodiscard]] std::vector<Bytes> open_orders(const AdminHistory& history);
 // 0 if no order has made one.

@@ -9,15 +9,19 @@ namespace {
 
 constexpr unsigned generation_bits = 32;
 
-Bytes name_of_holder(const Authority& authority, NodeId id, const std::map<NodeId, AdminSalt>& salts) {
-    const auto generation = authority.generations.find(id);
+Bytes name_of_holder(NodeId id, std::uint32_t generation, std::optional<AdminSalt> salt) {
     BitWriter name;
     name.bits(static_cast<std::uint64_t>(id), node_bits);
-    name.bits(generation == authority.generations.end() ? 0 : generation->second, generation_bits);
-    if (const auto salt = salts.find(id); salt != salts.end()) {
-        name.bits(salt->second, std::numeric_limits<AdminSalt>::digits);
+    name.bits(generation, generation_bits);
+    if (salt) {
+        name.bits(*salt, std::numeric_limits<AdminSalt>::digits);
     }
     return std::move(name).take();
+}
+
+Bytes name_of_holder(const Authority& authority, NodeId id, const std::map<NodeId, AdminSalt>& salts) {
+    return name_of_holder(id, authority.generations.contains(id) ? authority.generations.at(id) : 0,
+                          salts.contains(id) ? std::optional{salts.at(id)} : std::nullopt);
 }
 
 }  // namespace
@@ -35,6 +39,10 @@ NodeKey Authority::node_key(NodeId id) const {
 }
 
 SigningKey Authority::console_key(NodeId id) const {
+    if (const auto unit = incarnations.find(id); unit != incarnations.end()) {
+        return derive_key<SigningKey>(secret, "enrolled",
+                                      name_of_holder(id, unit->second.generation, unit->second.salt));
+    }
     return derive_key<SigningKey>(secret, "console", name_of_holder(*this, id, console_salts));
 }
 
@@ -52,8 +60,10 @@ CredentialIssuer::CredentialIssuer(Authority authority, const std::map<NodeId, R
 Credentials CredentialIssuer::credentials_for(NodeId id) const {
     Credentials credentials = shared_;
     credentials.own = node_keys_.at(id);
-    if (const auto console = shared_.consoles.find(id); console != shared_.consoles.end()) {
+    if (shared_.consoles.contains(id) || authority_.incarnations.contains(id)) {
         credentials.signing = authority_.console_key(id);
+    }
+    if (const auto console = shared_.consoles.find(id); console != shared_.consoles.end()) {
         for (const auto& [target, key] : node_keys_) {
             credentials.pair_keys[target] = pair_key_of(key, console->second);
         }

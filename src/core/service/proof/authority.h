@@ -18,10 +18,14 @@ struct Authority {
     // that last voided the id, and a console's on that of the order that named it.
     std::map<NodeId, AdminSalt> node_salts;
     std::map<NodeId, AdminSalt> console_salts;
+    std::map<NodeId, Incarnation> incarnations;  // the latest of each id that has had an enrolment
 
     [[nodiscard]] SigningKey signing_key() const;  // for orders
     [[nodiscard]] PublicKey public_key() const;
+    // It opens the wraps of mesh keys. Only a revocation changes it, so a spare can open those that it
+    // missed.
     [[nodiscard]] NodeKey node_key(NodeId id) const;
+    // An enrolled relay has one too. Each incarnation has another.
     [[nodiscard]] SigningKey console_key(NodeId id) const;
     bool operator==(const Authority&) const = default;
 };

@@ -14,6 +14,11 @@ using Signature = std::array<std::uint8_t, signature_bytes>;
 [[nodiscard]] Signature sign(const SigningKey& key, ByteView text);
 [[nodiscard]] bool is_signed_by(const PublicKey& key, ByteView text, ByteView signature);
 
+// X25519 (RFC 7748) between two Ed25519 keys, so that a unit needs only one. Nothing if `other` is of low
+// order.
+using SharedSecret = std::array<std::uint8_t, 32>;
+[[nodiscard]] std::optional<SharedSecret> shared_secret(const SigningKey& own, const PublicKey& other);
+
 [[nodiscard]] std::array<std::uint8_t, 32> hmac_sha256(ByteView key, ByteView text);
 
 // HKDF-Expand with SHA-256 (RFC 5869). `secret` must be a key already. Each purpose gives

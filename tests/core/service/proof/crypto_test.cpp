@@ -4,7 +4,8 @@
 
 #include <boost/algorithm/hex.hpp>
 
-#include "core/service/proof/authority.h"
+#include "core/service/admin/admin_issuer.h"
+#include "core/service/proof/pair_keyring.h"
 
 namespace emberline {
 namespace {
@@ -37,6 +38,16 @@ TEST(Crypto, ADerivedKeyIsRfc5869sFirstBlock) {
               hmac_sha256(secret, Bytes{'p', 'a', 'i', 'r', 0, 8, 9, 1}));
 }
 
+// The value is from libsodium's crypto_sign_ed25519_*_to_curve25519 and crypto_scalarmult.
+TEST(Crypto, TwoSigningKeysShareTheSecretThatLibsodiumGivesThem) {
+    const auto secret =
+        from_hex<SharedSecret>("610bd735680ed0c589b03062d56a08d544747115fae60184ba46092297aa713f");
+    EXPECT_EQ(shared_secret({1}, public_key_of({2})), secret);
+    EXPECT_EQ(shared_secret({2}, public_key_of({1})), secret);
+    EXPECT_FALSE(shared_secret({1}, PublicKey{}));
+    EXPECT_FALSE(shared_secret({1}, PublicKey{1}));
+}
+
 constexpr NodeId console{1};
 constexpr NodeId gate{7};
 constexpr NodeId relay{8};
@@ -52,6 +63,27 @@ TEST(Authority, GivesARelayNoSecretButItsOwn) {
     EXPECT_EQ(of_gate.consoles,
               (std::map<NodeId, PublicKey>{{console, public_key_of(of_console.signing.value())}}));
     EXPECT_EQ(of_console.pair_keys.at(gate), pair_key_of(of_gate.own, of_gate.consoles.at(console)));
+}
+
+TEST(PairKeyring, AConsoleSharesAKeyWithEachLaterUnitThatNoEarlierOneHas) {
+    Authority authority{.secret = {1}};
+    std::map<NodeId, Role> units = roles;
+    AdminHistory history;
+    RosterLog roster;
+    const auto bundle_of = [&](NodeId id) {
+        return NodeConfig{.id = id, .credentials = CredentialIssuer{authority, units}.credentials_for(id)};
+    };
+    const NodeConfig sender = bundle_of(console);
+    const PublicKey sender_key = sender.credentials.consoles.at(console);
+    for (LogIndex index = 1; index <= 2; ++index) {
+        const NodeConfig replaced = bundle_of(gate);
+        enrol(gate, Role::relay, std::nullopt, index, authority, units, history);
+        ASSERT_TRUE(roster.apply(index, read_order_as<Enrolment>(history.enrolments.at(gate)).value()));
+        const Holder holder = roster.holder(gate);
+        const PairKey key = PairKeyring{sender}.toward(gate, holder).value();
+        EXPECT_EQ(PairKeyring{bundle_of(gate)}.with(sender_key, holder), key);
+        EXPECT_NE(PairKeyring{replaced}.with(sender_key, holder), key);
+    }
 }
 
 TEST(Authority, ChangesTheKeysOfOneIdWithItsGeneration) {
