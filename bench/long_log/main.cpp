@@ -118,7 +118,8 @@ ExitCode restart(const Options& options, Output& output) {
     Random random{Seed{1}};
     const Clock::time_point reading = Clock::now();
     for (int read = 0; read < reads; ++read) {
-        require(node.entry(1 + random.below(entries)).has_value(), "every entry can be read");
+        require(std::holds_alternative<service::Delivery>(node.read({}, 1 + random.below(entries))),
+                "every entry can be read");
     }
     const double read_ms = milliseconds_since(reading) / reads;
 

@@ -12,6 +12,7 @@ void add_status_command(Command program);
 void add_nodes_command(Command program);
 void add_log_command(Command program);
 void add_sign_off_command(Command program);
+void add_act_command(Command program);
 void add_bridge_command(Command program);
 
 // All of the above, in the order in which --help lists them.
@@ -23,6 +24,7 @@ inline void add_unit_commands(Command program) {
     add_nodes_command(program);
     add_log_command(program);
     add_sign_off_command(program);
+    add_act_command(program);
     add_bridge_command(program);
 }
 

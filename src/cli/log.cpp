@@ -6,6 +6,8 @@
 #include "cli/commands.h"
 #include "cli/operate/log_file.h"
 #include "cli/operate/log_source.h"
+#include "core/base/names.h"
+#include "core/service/read/cursor.h"
 #include "core/service/read/transfer.h"
 
 namespace emberline {
@@ -14,6 +16,7 @@ namespace {
 struct ShowOptions {
     NodeTarget node;
     LogRange range;
+    std::optional<std::string> after;
     std::string format = "text";
 };
 
@@ -39,20 +42,39 @@ void add_stale_flag(Command& command, LogRange& range) {
                  "Read a node that has not caught up, though its log may end too soon");
 }
 
+void begin_after(LogRange& range, const std::string& text) {
+    const std::optional<Cursor> cursor = parse_cursor(text);
+    if (!cursor) {
+        throw InputError(in_quotes(text) + " is not a cursor; --json shows that of each entry");
+    }
+    range.mesh = hex_name(cursor->mesh);
+    range.from = cursor->index + 1;
+    range.after_hash = cursor->index > 0 ? std::optional{cursor->hash} : std::nullopt;
+}
+
 void add_show(Command& command) {
     auto& options = command.state<ShowOptions>();
-    command.option("--from", options.range.from, "The first index to show").value_name("INDEX");
+    const Option from =
+        command.option("--from", options.range.from, "The first index to show").value_name("INDEX");
     command.option("--limit", options.range.limit, "Stop after this many entries");
     command.option("--tail", options.range.tail, "Begin with the last so many");
     command.option("--to", options.range.target, "Only commands to this unit, or to this zone")
         .value_name("UNIT|zone:NAME");
     command.option("--subject", options.range.subject, "Only commands about this").value_name("NAME");
     command.flag("-f,--follow", options.range.follow, "Wait for more, across the node's restarts");
-    command.option("--mesh", options.range.mesh, "Refuse any other mesh's log").value_name("ID");
+    const Option mesh =
+        command.option("--mesh", options.range.mesh, "Refuse any other mesh's log").value_name("ID");
+    command.option("--after", options.after, "Begin after the entry with this cursor")
+        .value_name("CURSOR")
+        .excludes(from)
+        .excludes(mesh);
     add_stale_flag(command, options.range);
     command.option("--format", options.format, "--json means jsonl").one_of({"text", "csv", "jsonl"});
     options.node.add_options_for_stopped_too(command);
     command.on_run([&options](Output& output) {
+        if (options.after) {
+            begin_after(options.range, *options.after);
+        }
         options.range.with_record = options.format == "csv";
         LogWriter writer{std::cout, output.wants_json() ? "jsonl" : options.format,
                          options.range.with_record ? read_directory(options.node) : Directory{}};

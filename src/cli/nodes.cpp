@@ -47,7 +47,9 @@ std::string command_words(const json& unit) {
     if (last.is_null()) {
         return unit.at("last_command_known") == true ? "none" : "unknown";
     }
-    std::string fate = text_in(last.at("verdict") == "applies" ? last.at("receipt") : last.at("verdict"));
+    // Only the unit itself can check a MAC.
+    const bool may_apply = last.at("verdict") == "applies" || last.at("verdict") == "unproven";
+    std::string fate = text_in(may_apply ? last.at("receipt") : last.at("verdict"));
     fate = fate == "unknown" ? "outcome unknown" : fate;
     if (!last.at("reason").is_null()) {
         fate += " " + in_quotes(last.at("reason").get<std::string>());

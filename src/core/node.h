@@ -7,8 +7,7 @@
 #include "core/port/disk.h"
 #include "core/service/census/unit_status.h"
 #include "core/service/console/command.h"
-#include "core/service/proof/proof_check.h"
-#include "core/service/read/entry_search.h"
+#include "core/service/read/delivery.h"
 #include "core/status.h"
 #include "core/transport/transport.h"
 
@@ -18,7 +17,7 @@ struct Effects {
     std::optional<Send> send;
     std::optional<WriteBatch> write;
     std::vector<CommandUpdate> updates;
-    // Entries that just joined the saved, gapless prefix. Read them with Node::entry().
+    // Entries that just joined the saved, gapless prefix. Read them with Node::read().
     std::optional<IndexRange> delivered;
 };
 
@@ -85,7 +84,7 @@ public:
     void on_durable(Instant now, WriteId write);
     void on_write_failed(Instant now, WriteId write, std::string cause);
 
-    // Call these after every event, and after entry() has found nothing.
+    // Call these after every event, and after read() has found nothing.
     [[nodiscard]] Effects take_effects();
     [[nodiscard]] std::optional<Instant> next_deadline() const;
     [[nodiscard]] RadioSettings radio_settings() const;
@@ -97,18 +96,17 @@ public:
     // the end of its log, and a ticket that it does not know, prove nothing.
     [[nodiscard]] bool is_caught_up() const;
     [[nodiscard]] LogIndex first_index() const;  // above 1 after a late start
-    // A delivered entry. If the disk has lost it, nothing, and the node starts to refill it. Nothing, too,
-    // while this node cannot tell whether it had joined the entry's zone; a durable write ends that.
+    // All that an entry means here. If the disk has lost it, the node starts to refill it.
+    [[nodiscard]] service::Reading read(Instant now, LogIndex index, const service::Interest& interest = {});
+    // The same with its proof checked, for a host that has time for that between frames.
     [[nodiscard]] std::optional<Entry> entry(LogIndex index);
+    // False past the point of an order to go on, where it takes a Cursor.
+    [[nodiscard]] bool names_one_entry(LogIndex index) const;
     // Of a delivered entry, or of the one before the first. Nothing if the disk has lost it, as above.
     [[nodiscard]] std::optional<LogHash> hash_at(LogIndex index);
-    // What proves that entry here. Until its host runs this, an entry is neither authenticated nor forged.
-    // Nothing while this node lacks another entry of its pack, or an order that it may depend on.
-    [[nodiscard]] std::optional<ProofCheck> proof_check(const Entry& entry);
+    [[nodiscard]] std::optional<ProofCheck> proof_check(const Entry& entry);  // as in its Delivery
     [[nodiscard]] bool has_damaged_entries() const;  // among those that it has delivered
     [[nodiscard]] EntrySearch::Progress advance(EntrySearch& search);
-    [[nodiscard]] bool matches(const EntryFilter& filter, const Entry& entry) const;
-    [[nodiscard]] bool doubts(const EntryFilter& filter, const Entry& entry) const;
     [[nodiscard]] std::optional<std::string> filter_fault(const EntryFilter& filter) const;
     [[nodiscard]] Freshness freshness(Instant now, const Entry& entry) const;
     // It would read as expired only for want of a time that this node may yet be given, so a reader should

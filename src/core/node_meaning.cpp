@@ -9,17 +9,26 @@
 
 namespace emberline {
 
+service::Reading Node::read(Instant now, LogIndex index, const service::Interest& interest) {
+    return parts_->judge_.read(now, index, interest);
+}
+
 std::optional<Entry> Node::entry(LogIndex index) {
-    std::optional<Entry> entry = parts_->log_.entry(index);
-    if (!entry || !parts_->zones_.can_tell(*entry, parts_->config_.id)) {
-        return std::nullopt;
-    }
-    parts_->zones_.list_as_member(*entry);
-    return entry;
+    service::Reading reading = read(parts_->latest_, index);
+    auto* const delivery = std::get_if<service::Delivery>(&reading);
+    return delivery != nullptr ? std::optional{std::move(*delivery).settle()} : std::nullopt;
 }
 
 std::optional<ProofCheck> Node::proof_check(const Entry& entry) {
-    return parts_->proof_check(entry);
+    return parts_->judge_.proof_check(entry);
+}
+
+Freshness Node::freshness(Instant now, const Entry& entry) const {
+    return parts_->judge_.freshness(now, entry);
+}
+
+bool Node::names_one_entry(LogIndex index) const {
+    return parts_->shared_past_.includes(index);
 }
 
 bool Node::has_damaged_entries() const {
@@ -29,14 +38,6 @@ bool Node::has_damaged_entries() const {
 
 EntrySearch::Progress Node::advance(EntrySearch& search) {
     return search.advance(parts_->log_, parts_->zones_);
-}
-
-bool Node::matches(const EntryFilter& filter, const Entry& entry) const {
-    return filter.matches(entry, parts_->zones_);
-}
-
-bool Node::doubts(const EntryFilter& filter, const Entry& entry) const {
-    return filter.doubts(entry, parts_->zones_);
 }
 
 std::optional<std::string> Node::filter_fault(const EntryFilter& filter) const {
@@ -115,22 +116,11 @@ std::optional<std::string> Node::Parts::address(Submission& submission) const {
     return roster_fault(submission, roster_revision_);
 }
 
-// An application passes over for good what is not authenticated, so a proof that fails while an order may be
-// missing must hold its reader up. Only in that spell is the arithmetic done here.
-std::optional<ProofCheck> Node::Parts::proof_check(const Entry& entry) {
-    std::optional<ProofCheck> check = verifier_.check_of(entry, log_);
-    if (!check || !admin_watch_.may_lack_some()) {
-        return check;
-    }
-    const Finding finding = run_check(*check);
-    return finding == Finding::unknown ? std::nullopt : std::optional<ProofCheck>{finding};
-}
-
 Console::OwnLog Node::Parts::own_log() {
     const auto read = [this](LogIndex index) {
         std::ignore = log_.entry(index);  // judges it again after a refill
         std::optional<StoredEntry> entry = log_.entry_store().read(index);
-        if (const auto check = entry ? proof_check(open_entry(index, *entry)) : std::nullopt;
+        if (const auto check = entry ? judge_.proof_check(open_entry(index, *entry)) : std::nullopt;
             check && run_check(*check) == Finding::forged) {
             entry->verdict = Verdict::forged;
         }
@@ -237,7 +227,7 @@ void Node::Parts::check_own_entries() {
                                (index <= log_.state().judged.index || revocation_.is_void() ||
                                 verifier_.lacks_key_at(index, is_stamped_here));
         const std::optional<ProofCheck> check =
-            can_judge ? proof_check(open_entry(index, stored)) : Finding::unproven;
+            can_judge ? judge_.proof_check(open_entry(index, stored)) : Finding::unproven;
         if (!check) {
             return false;
         }

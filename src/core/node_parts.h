@@ -9,7 +9,8 @@
 #include "core/service/census/census.h"
 #include "core/service/console/console.h"
 #include "core/service/console/open_at_sign_off.h"
-#include "core/service/proof/verifier.h"
+#include "core/service/read/judge.h"
+#include "core/service/read/shared_past.h"
 #include "core/service/receipt/receipt_inbox.h"
 #include "core/service/receipt/receipt_request.h"
 #include "core/service/receipt/receipt_writer.h"
@@ -55,7 +56,6 @@ private:
 
     // These are in node_meaning.cpp.
     [[nodiscard]] std::optional<std::string> address(Submission& submission) const;
-    [[nodiscard]] std::optional<ProofCheck> proof_check(const Entry& entry);
     [[nodiscard]] Console::OwnLog own_log();
     void on_entry(LogIndex index, const StoredEntry& entry);
     void hear_authority(const Notice& notice);
@@ -102,6 +102,7 @@ private:
     // Every event touches these, so they lie together: a simulator meets each node with a cold cache.
     std::unique_ptr<Console> console_;  // null at a relay
     Revocation revocation_;
+    SharedPast shared_past_;
     Order order_;
     Health health_;
     std::unique_ptr<Transport> transport_;
@@ -113,6 +114,7 @@ private:
     Troubles troubles_;
     Installation installation_;
     AdminWatch admin_watch_;
+    service::Judge judge_;
     AdminCount admin_count_{config_, log_, revocation_.chain(), admin_watch_, gossip_store_};
     std::map<LogIndex, StoredEntry> own_unchecked_;  // the console has not been told of these yet
     std::set<Ticket> told_pending_;  // they are in the order, and their last updates did not say so

@@ -50,7 +50,8 @@ UnitStatus Node::unit(Instant now, NodeId id) {
     const bool is_finished = advance(search) == EntrySearch::Progress::finished;
     if (search.found().empty()) {
         status.knows_last_command = is_finished && first_index() == 1;
-    } else if (std::optional<Entry> last = entry(search.found().front())) {
+    } else if (auto last =
+                   service::unchecked_entry(read(now, search.found().front(), {.proves_all = false}))) {
         status.last_command = parts.fate_of(std::move(*last), id);
     } else {
         status.knows_last_command = false;

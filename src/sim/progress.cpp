@@ -38,9 +38,10 @@ Problem gap_in_log_of(Mesh& mesh, NodeId node) {
     std::size_t missing = 0;
     mesh.call(node, [&](Node& reader, Instant now) {
         for (LogIndex index = reader.status(now).first_index; index <= agreement.log().size(); ++index) {
-            if (const std::optional<Entry> entry = reader.entry(index)) {
-                agreement.delivered(*entry, digest_of(entry->payload), node);
-                agreement.aged(*entry, reader.freshness(now, *entry), mesh.now());
+            const service::Reading reading = reader.read(now, index, {.proves_all = false});
+            if (const auto* const judged = std::get_if<service::Delivery>(&reading)) {
+                agreement.delivered(judged->entry, digest_of(judged->entry.payload), node);
+                agreement.aged(judged->entry, judged->freshness, mesh.now());
             } else {
                 ++missing;
             }

@@ -9,7 +9,7 @@
 namespace emberline {
 namespace {
 
-UncheckedEntry signed_entry(LogIndex index, bool is_sound) {
+service::Delivery signed_entry(LogIndex index, bool is_sound) {
     const SigningKey key{1};
     const Bytes text{static_cast<std::uint8_t>(index), static_cast<std::uint8_t>(index >> 8U)};
     const Signature signature = sign(is_sound ? key : SigningKey{2}, text);
@@ -29,7 +29,7 @@ TEST(ProofChecker, AnswersAtOnceOnlyIfThereIsNoArithmetic) {
 TEST(ProofChecker, FindsTheSamePastTheCapOfWhatItRemembers) {
     constexpr LogIndex count = BatchVerifier::remembered_max + 10;
     constexpr LogIndex forged_every = 100;
-    std::vector<UncheckedEntry> entries;
+    std::vector<service::Delivery> entries;
     for (LogIndex index = 1; index <= count; ++index) {
         entries.insert(entries.end(), 2, signed_entry(index, index % forged_every != 0));
     }

@@ -7,8 +7,9 @@
 #include "bundle/names_file.h"
 #include "cli/operate/stopped_node.h"
 #include "core/base/names.h"
-#include "core/service/proof/saved_proofs.h"
-#include "core/service/roster/installation.h"
+#include "core/service/read/cursor.h"
+#include "core/service/read/saved_reader.h"
+#include "core/service/read/shared_past.h"
 #include "daemon/api/target_words.h"
 #include "daemon/host/batch_verifier.h"
 #include "daemon/http/url.h"
@@ -20,7 +21,6 @@ constexpr std::chrono::milliseconds reconnect_interval{500};
 // A node that has just started in a working mesh, and has little to fetch, needs less.
 constexpr std::chrono::seconds catch_up_patience{15};
 constexpr std::chrono::milliseconds saving_interval{50};
-constexpr std::chrono::seconds expiry_doubt_max{30};  // times the slow-down
 constexpr std::size_t entries_per_check = 1024;
 
 // Moves `range` past each entry that it hands over. To one who `can_wait`, a node that still fetches what was
@@ -37,12 +37,11 @@ void read_once(const NodeTarget& node, LogRange& range, bool can_wait,
     target += range.tail ? fmt::format("&tail={}", *range.tail) : "";
     target += range.target ? "&target=" + url_encoded(*range.target) : "";
     target += range.subject ? "&subject=" + url_encoded(*range.subject) : "";
-    // Such an answer begins with its first entry, which may take a scan of the whole log, or wait for its
-    // expiry to be judged.
+    // Such an answer begins with its first entry, which may take a scan of the whole log.
     const bool may_scan = !range.follow && (range.target || range.subject);
     std::optional<std::chrono::seconds> patience;
     if (!may_scan) {
-        patience = answer_patience + expiry_doubt_max * (range.follow ? 0 : range.slowdown);
+        patience = answer_patience;
     }
     const ApiReply reply =
         call_node(node.address(), {.target = target, .patience = patience}, [&](std::string_view text) {
@@ -63,7 +62,7 @@ void read_once(const NodeTarget& node, LogRange& range, bool can_wait,
     if (can_wait && (reply.is_refusal("catching_up") || reply.is_refusal("refilling"))) {
         throw CommandFailure(ExitCode::unreachable, reply.problem());
     }
-    if (reply.is_refusal("catching_up") || reply.is_refusal("no_time")) {
+    if (reply.is_refusal("catching_up")) {
         throw CommandFailure(ExitCode::negative, reply.problem() + ", or add --stale to read what it has");
     }
     if (!reply.ok()) {
@@ -95,11 +94,11 @@ void pin_tail(const NodeTarget& node, LogRange& range, const LogExtent& extent) 
 }
 
 // A follower that begins at the end has no line of its own to know its history by.
-void begin_at_end(const NodeTarget& node, LogRange& range, const LogExtent& extent) {
-    LogRange last{.from = extent.delivered, .limit = 1, .mesh = range.mesh, .stale = true};
-    read_once(node, last, true, [](const LogLine&) {});
-    range.from = extent.delivered + 1;
-    range.after_hash = last.after_hash;
+void begin_at_end(LogRange& range, const nlohmann::json& status) {
+    const nlohmann::json& text = status.at("cursor");
+    const std::optional<Cursor> end = text.is_string() ? parse_cursor(text.get<std::string>()) : std::nullopt;
+    range.from = status.at("delivered").get<LogIndex>() + 1;
+    range.after_hash = end ? std::optional{end->hash} : std::nullopt;
     range.tail.reset();
 }
 
@@ -179,22 +178,21 @@ LogExtent await_saving(const NodeTarget& node, nlohmann::json status) {
 }
 
 // The entries before a damaged one are still handed over.
-void read_checked(SavedProofs& proofs, auto indexes, const std::function<void(Entry)>& on_entry) {
+void read_checked(SavedReader& reader, auto indexes, const std::function<void(service::Delivery)>& on_entry) {
     BatchVerifier verifier;
     std::exception_ptr damage;
     for (auto next = indexes.begin(); next != indexes.end() && !damage;) {
-        std::vector<UncheckedEntry> batch;
+        std::vector<service::Delivery> batch;
         try {
             for (; next != indexes.end() && batch.size() < entries_per_check; ++next) {
-                batch.push_back(proofs.with_check(*next));
+                batch.push_back(reader.read(*next));
             }
         } catch (const InputError&) {
             damage = std::current_exception();
         }
         verifier.settle(batch);
-        for (auto& [entry, check] : batch) {
-            apply_finding(std::get<Finding>(check), entry);
-            on_entry(std::move(entry));
+        for (service::Delivery& delivery : batch) {
+            on_entry(std::move(delivery));
         }
     }
     if (damage) {
@@ -211,7 +209,7 @@ LogExtent read_saved_log(StoppedNode& folder, const LogRange& range, Output& out
     }
     const Recovered recovered = folder.store.recover();
     SavedLog log{config, recovered, folder.store};
-    SavedProofs proofs{config, recovered.records, log};
+    SavedReader reader{config, recovered.records, log};
     const LogIndex first = range.from.value_or(log.first_index());
     if (first < log.first_index()) {
         throw InputError(
@@ -221,14 +219,16 @@ LogExtent read_saved_log(StoppedNode& folder, const LogRange& range, Output& out
     const Logbook* const logbook = range.with_record ? &folder.logbook() : nullptr;
     const LogIndex last = log.delivered();
     WriteQueue unsaved;
-    const Installation installation{recovered.records, unsaved};
+    if (range.after_hash ? first - 1 > last || log.entry(first - 1).hash != range.after_hash
+                         : !SharedPast{recovered.records, unsaved}.includes(first - 1)) {
+        throw CommandFailure(ExitCode::negative,
+                             fmt::format("that node may have another entry {} than was shown", first - 1));
+    }
     const auto hand_over = [&](const auto& indexes) {
         const auto limit = static_cast<std::int64_t>(std::min(range.limit.value_or(last), last));
-        read_checked(proofs, indexes | std::views::take(limit), [&](Entry entry) {
-            LogLine line{.mesh = config.mesh, .entry = std::move(entry)};
-            line.freshness = without_upper_bound(line.entry);
-            line.freshness.before_installation = line.entry.index <= config.inheritance.entries ||
-                                                 installation.is_after(line.entry, config.radio.slowdown);
+        read_checked(reader, indexes | std::views::take(limit), [&](service::Delivery delivery) {
+            LogLine line{.mesh = config.mesh, .freshness = delivery.freshness};
+            line.entry = std::move(delivery).settle();
             if (logbook != nullptr) {
                 line.record = logbook->record_of(line.entry);
             }
@@ -293,12 +293,11 @@ LogExtent read_log(const NodeTarget& node, LogRange range, Output& output, const
         range.follow && !extent.is_refilling ? extent.delivered : extent.known;  // the rest follows
     note_what_is_missing(extent, range, output);
     range.mesh = range.mesh.value_or(status.at("mesh").get<std::string>());
-    range.slowdown = status.at("radio").at("slowdown");
     for (bool told = false, is_again = false;; std::this_thread::sleep_for(reconnect_interval)) {
         try {
             const bool has_tried = std::exchange(is_again, true);
             if (range.follow && range.tail == 0U && range.from.value_or(extent.first) <= extent.delivered) {
-                begin_at_end(node, range, extent);
+                begin_at_end(range, status);
             } else if (range.tail && has_tried) {
                 pin_tail(node, range, extent);
             }

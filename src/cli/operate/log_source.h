@@ -16,7 +16,6 @@ struct LogRange {
     std::optional<std::uint64_t> tail;  // begin with the last so many that match
     std::optional<std::string> target;
     std::optional<std::string> subject;
-    int slowdown = 1;  // of the node's radio, which read_log() fills in
 };
 
 // How much of the log a node has.

@@ -34,6 +34,8 @@ std::string in_words(const LogLine& line) {
     }
     if (entry.verdict == Verdict::forged) {
         words += " (FORGED)";
+    } else if (entry.verdict == Verdict::unproven) {
+        words += " (unproven)";
     } else if (entry.verdict != Verdict::applies) {
         words += entry.verdict == Verdict::overridden ? " (overridden)" : " (cannot tell if it applies)";
     }

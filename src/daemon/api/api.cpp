@@ -14,17 +14,20 @@
 namespace emberline {
 namespace {
 
-// If `path` fits `pattern`, the number that stands for its #, or 0 if it has none.
-std::optional<std::uint64_t> match(std::string_view pattern, std::string_view path) {
+// If `path` fits `pattern`, the number or cursor that stands for its #, if it has one.
+std::optional<std::string> match(std::string_view pattern, std::string_view path) {
     const std::size_t hole = pattern.find('#');
     if (hole == std::string_view::npos) {
-        return pattern == path ? std::optional<std::uint64_t>{0} : std::nullopt;
+        return pattern == path ? std::optional<std::string>{""} : std::nullopt;
     }
     if (path.size() < pattern.size() || !path.starts_with(pattern.substr(0, hole)) ||
         !path.ends_with(pattern.substr(hole + 1))) {
         return std::nullopt;
     }
-    return parse_number<std::uint64_t>(path.substr(hole, path.size() - pattern.size() + 1));
+    const std::string name{path.substr(hole, path.size() - pattern.size() + 1)};
+    const bool fits =
+        parse_number<std::uint64_t>(name) || (pattern.starts_with("/v1/log/") && parse_cursor(name));
+    return fits ? std::optional{name} : std::nullopt;
 }
 
 }  // namespace
@@ -35,14 +38,14 @@ Api::Api(NodeHost& host, LogbookKeeper& keeper, ApiTokens tokens, std::vector<st
       tokens_(std::move(tokens)),
       host_names_(std::move(host_names)),
       commands_(host, keeper.logbook()),
-      log_(host, keeper.logbook()),
+      log_(host, keeper.logbook(), [this](const std::string& text) { units_.set_text(text); }),
       units_(host),
       routes_(make_routes()) {}
 
 std::vector<Api::Route> Api::make_routes() {
     const auto report = [this](Outcome outcome) {
         return [this, outcome](const Call& call) {
-            log_.report(call.request, call.number, outcome, call.exchange);
+            log_.report(call.request, call.name, outcome, call.exchange);
         };
     };
     const auto status_after = [this](void (Node::*order)(Instant)) {
@@ -52,8 +55,11 @@ std::vector<Api::Route> Api::make_routes() {
         {"POST", "/v1/commands", [this](const Call& call) { commands_.submit(call.request, call.exchange); }},
         {"GET", "/v1/commands", [this](const Call& call) { commands_.list(call.request, call.exchange); }},
         {"GET", "/v1/commands/#",
-         [this](const Call& call) { commands_.show(call.request, call.number, call.exchange); }},
+         [this](const Call& call) {
+             commands_.show(call.request, parse_number<Ticket>(call.name).value(), call.exchange);
+         }},
         {"GET", "/v1/log", [this](const Call& call) { log_.read(call.request, call.exchange); }},
+        {"GET", "/v1/inbox", [this](const Call& call) { log_.read_inbox(call.request, call.exchange); }},
         {"POST", "/v1/log/#/done", report(Outcome::done)},
         {"POST", "/v1/log/#/failed", report(Outcome::failed)},
         {"GET", "/v1/nodes", [this](const Call& call) { units_.list_nodes(call.request, call.exchange); }},
@@ -82,9 +88,9 @@ void Api::handle(const HttpRequest& request, const ExchangePointer& exchange) {
 void Api::route(const HttpRequest& request, const ExchangePointer& exchange) {
     std::vector<std::string_view> methods;
     for (const Route& candidate : routes_) {
-        if (const std::optional<std::uint64_t> number = match(candidate.path, request.path)) {
+        if (const std::optional<std::string> name = match(candidate.path, request.path)) {
             if (candidate.method == request.method) {
-                candidate.action({request, exchange, *number});
+                candidate.action({request, exchange, *name});
                 return;
             }
             methods.push_back(candidate.method);
@@ -112,6 +118,9 @@ void Api::answer_status(const Call& call, void (Node::*order)(Instant)) {
             std::invoke(order, node, now);
         }
         Document status = status_document(host_.config(), host_.status(now), now);
+        const std::optional<Cursor> cursor =
+            host_.cursor_at(std::max(host_.delivered(), node.first_index() - 1));
+        status["cursor"] = text_or_null(cursor ? cursor_text(*cursor) : "");
         status["read_only"] = read_only;
         exchange->reply({.body = to_line(status)});
     });

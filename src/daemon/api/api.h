@@ -25,14 +25,14 @@ public:
         keeper_.read_clocks(now);
         commands_.on_log_changed();
         log_.on_log_changed(now);
-        proof_watch_.on_log_changed();
+        proof_watch_.on_log_changed(now);
     }
 
 private:
     struct Call {
         const HttpRequest& request;
         const ExchangePointer& exchange;
-        std::uint64_t number = 0;  // what stands in the path where the route has a #
+        std::string name;  // what stands in the path where the route has a #
     };
     struct Route {
         std::string_view method;

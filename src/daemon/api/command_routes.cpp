@@ -7,7 +7,6 @@
 #include "core/base/names.h"
 #include "core/base/require.h"
 #include "core/service/command/retry_tag.h"
-#include "daemon/api/cursor_check.h"
 #include "daemon/api/log_routes.h"
 #include "daemon/api/query_options.h"
 #include "daemon/api/target_words.h"
@@ -25,6 +24,14 @@ static_assert(2 * awake_period <= stall_min);
 // A follower further behind has missed commands that the console has forgotten, and is cut off.
 constexpr std::size_t changes_max = commands_known_max;
 
+std::optional<EntryName> read_condition(const QueryOptions& options) {
+    const std::optional<std::string> since = options.text("if_quiet_since");
+    if (!since && !options.text("if_quiet_hash")) {
+        return std::nullopt;
+    }
+    return read_entry_name("if_quiet_since", since.value_or("0"), options, "if_quiet_hash");
+}
+
 Submission read_submission(const QueryOptions& options, const std::string& body, const Directory& directory) {
     const std::optional<std::string> list = options.text("targets");
     Targets targets;
@@ -38,7 +45,6 @@ Submission read_submission(const QueryOptions& options, const std::string& body,
                           .retry_key = options.text("retry_key").value_or(""),
                           .urgent = options.flag("urgent"),
                           .targets = targets.units,
-                          .if_quiet_since = options.whole_number("if_quiet_since", 0),
                           .expiry_travels = options.text("expiry_s").has_value(),
                           .first_try = options.flag("first_try"),
                           .demands_proof = options.flag("require_proof"),
@@ -50,7 +56,10 @@ Submission read_submission(const QueryOptions& options, const std::string& body,
         submission.zone = parse_filter(list, std::nullopt, directory).zone;  // not yet folded
     }
     submission.address_fault = std::move(address_fault);
-    submission.quiet_hash = read_hash(options, "if_quiet_hash", submission.if_quiet_since.value_or(0));
+    if (const std::optional<EntryName> condition = read_condition(options)) {
+        submission.if_quiet_since = condition->index;
+        submission.quiet_hash = condition->hash;
+    }
     submission.names_typed = list && targets.zone.empty() ? hash_of_names(*list) : 0;
     if (options.text("subject") == "") {
         throw InputError("the subject is empty; give one, or leave it out");
@@ -105,19 +114,14 @@ HttpResponse unknown_ticket(Ticket ticket) {
                           fmt::format("this node remembers no command {}", ticket));
 }
 
-HttpResponse refusal_of_condition(NodeHost& host, LogIndex condition, std::optional<LogHash> hash) {
-    if (hash && condition + 1 < host.node().first_index()) {
-        return error_response(
-            HttpStatus::gone, "before_first_index",
-            fmt::format("this console has given up entry {}, so it cannot check that hash", condition));
-    }
-    if (auto refusal = hash ? refusal_of_hash(host, condition, *hash) : std::nullopt) {
+HttpResponse refusal_of_condition(NodeHost& host, const EntryName& condition) {
+    if (auto refusal = refusal_of_name(host, condition)) {
         return std::move(*refusal);
     }
     return refusal_response(
         Refusal::past_log,
         fmt::format("the condition's index, {}, is past the end of this console's log, at index {}",
-                    condition, host.delivered()));
+                    condition.index, host.delivered()));
 }
 
 }  // namespace
@@ -155,13 +159,15 @@ Document CommandRoutes::document_of(const CommandReport& report) const {
     std::optional<DayTime> time = stats_.submitted(progress.ticket);
     if (!time && progress.index && progress.stamp) {
         // Only the entry tells how far its stamp lay ahead, and a late start may have skipped it.
-        const Entry entry =
-            host_.entry(*progress.index).value_or(Entry{.index = *progress.index, .stamp = *progress.stamp});
+        const Entry entry = host_.unchecked_entry(*progress.index)
+                                .value_or(Entry{.index = *progress.index, .stamp = *progress.stamp});
         const std::optional<DayClock::Date> date = logbook_.date_of(entry);
         time = date && !date->estimated ? std::optional{date->time} : std::nullopt;
     }
     const std::optional<Duration> expiry = report.submission.expiry;
+    const std::optional<Cursor> cursor = progress.index ? host_.cursor_at(*progress.index) : std::nullopt;
     Document document = command_document(host_.config(), report);
+    document["cursor"] = text_or_null(cursor ? cursor_text(*cursor) : "");
     document["time"] = time ? Document(utc_text(*time)) : Document{};
     document["expiry_s"] = expiry ? Document(std::chrono::duration<double>{*expiry}.count()) : Document{};
     return document;
@@ -184,13 +190,18 @@ void CommandRoutes::submit(const HttpRequest& request, const ExchangePointer& ex
     if (wanted.goal == Goal::confirmed && !options.text("targets")) {
         throw InputError("only a command with targets can be confirmed");
     }
+    wanted.condition = read_condition(options);
+    if (const std::optional<EntryName>& name = wanted.condition) {  // the queue checks a hash, when it can
+        if (auto refusal = refusal_of_name(host_, {name->hash ? 0 : name->index, name->mesh})) {
+            exchange->reply(std::move(*refusal));
+            return;
+        }
+    }
     // The place is taken first, so that a refusal for want of one means that nothing was submitted.
     const auto waiter = waiters_.add(std::move(wanted), submission.urgent ? urgent_waiters_room : 0);
     if (!waiter) {
         return;
     }
-    waiter->condition = submission.if_quiet_since;
-    waiter->condition_hash = submission.quiet_hash;
     arrivals_.emplace(WallClock::now() - request.unread_for, Arrival{waiter, std::move(submission)});
     if (request.unread_for >= stall_min || WallClock::now() - awake_at_ >= stall_min) {
         gathering_until_ = WallClock::now() + stall_gathering;
@@ -276,9 +287,8 @@ bool CommandRoutes::answer(const Waiter& waiter, bool out_of_time) {
     const std::optional<CommandReport> report = host_.node().command(ticket);
     if (!report) {
         // A command that somebody waits for is never forgotten, so it was withdrawn.
-        waiter.exchange->reply(waiter.condition
-                                   ? refusal_of_condition(host_, *waiter.condition, waiter.condition_hash)
-                                   : unknown_ticket(ticket));
+        waiter.exchange->reply(waiter.condition ? refusal_of_condition(host_, *waiter.condition)
+                                                : unknown_ticket(ticket));
         return true;
     }
     const GoalReach reach = reach_of(*report, waiter.goal, host_.delivered(), out_of_time);

@@ -6,6 +6,7 @@
 
 #include "daemon/api/command_goal.h"
 #include "daemon/api/command_stats.h"
+#include "daemon/api/cursor_check.h"
 #include "daemon/api/documents.h"
 #include "daemon/api/held_requests.h"
 #include "daemon/host/node_host.h"
@@ -32,8 +33,7 @@ private:
         ExchangePointer exchange;
         Goal goal = Goal::accepted;
         Duration patience{};
-        std::optional<LogIndex> condition;  // of the command that it submitted
-        std::optional<LogHash> condition_hash;
+        std::optional<EntryName> condition;  // of the command that it submitted
         std::optional<Ticket> ticket;
     };
     struct Arrival {

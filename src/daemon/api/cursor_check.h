@@ -1,5 +1,4 @@
-// An index names an entry only within one history. A unit that is emptied after a split refills another under
-// the same mesh id, so a cursor also carries its entry's hash, which covers all before it.
+// How a client names an entry, and whether that is this node's entry.
 #pragma once
 
 #include "daemon/api/query_options.h"
@@ -7,15 +6,20 @@
 
 namespace emberline {
 
-// It throws unless that option is absent, or is a hash beside an index.
-[[nodiscard]] std::optional<LogHash> read_hash(const QueryOptions& options, const std::string& hash_option,
-                                               LogIndex index);
-[[nodiscard]] std::optional<HttpResponse> refusal_of_hash(NodeHost& host, LogIndex index, LogHash theirs);
+// A cursor, or an index with as much of one as the client gave beside it.
+struct EntryName {
+    LogIndex index = 0;
+    std::optional<std::string> mesh;
+    std::optional<LogHash> hash;
+};
 
-// Nothing if that option is not given, or is the hash of this node's entry `index`. The finding holds for as
-// long as the node runs, since what it has delivered is final.
-[[nodiscard]] std::optional<HttpResponse> refusal_of_cursor(NodeHost& host, LogIndex index,
-                                                            const QueryOptions& options,
-                                                            const std::string& hash_option);
+// `text` is a cursor or an index, which the options `mesh` and `hash_option` may complete. Throws InputError,
+// which calls it `what`.
+[[nodiscard]] EntryName read_entry_name(std::string_view what, const std::string& text,
+                                        const QueryOptions& options, const std::string& hash_option);
+
+// Nothing if it names this node's entry. That holds for as long as the node runs, since what it has delivered
+// is final. But a bare index past that must be checked again when the log gets there.
+[[nodiscard]] std::optional<HttpResponse> refusal_of_name(NodeHost& host, const EntryName& name);
 
 }  // namespace emberline

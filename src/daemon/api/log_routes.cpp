@@ -2,13 +2,12 @@
 
 #include <fmt/format.h>
 
-#include <boost/algorithm/string/predicate.hpp>
 #include <nlohmann/json.hpp>
 
 #include "core/base/names.h"
 #include "core/base/require.h"
 #include "core/base/short_text.h"
-#include "daemon/api/cursor_check.h"
+#include "core/service/read/cursor.h"
 #include "daemon/api/documents.h"
 #include "daemon/api/target_words.h"
 #include "table/text.h"
@@ -22,8 +21,9 @@ constexpr std::chrono::milliseconds clock_reuse_max{100};
 
 constexpr std::size_t line_bytes_min = 400;  // roughly, beside the payload in its two forms
 constexpr int reads_at_once_max = 256;       // of which a filter may pass none
+constexpr LogIndex live_looks_max = 32;
 
-// For the rest of a pack, an order or the date of a zone, which take seconds while the mesh is heard.
+// For the rest of a pack or an admin record, which take seconds while the mesh is heard.
 constexpr std::chrono::seconds meaning_patience{5};
 
 // Longer than a busy memory card takes for a write.
@@ -34,13 +34,26 @@ HttpResponse report_not_saved() {
                           "this node cannot save the report; repeat it later");
 }
 
-HttpResponse cannot_judge(const Node& node, LogIndex index, bool lacks_time) {
-    if (lacks_time && node.is_caught_up()) {
-        return error_response(HttpStatus::unavailable, "no_time",
-                              fmt::format("this node has lost the mesh's time, and cannot tell whether entry "
-                                          "{} has expired; ask again shortly",
-                                          index));
+// What the client has read, and the first index that it wants.
+std::pair<EntryName, std::optional<LogIndex>> read_start(const QueryOptions& options) {
+    const std::optional<std::string> after = options.text("after");
+    const std::optional<std::string> from = options.text("from");
+    if (after && from) {
+        throw InputError("give either after or from");
     }
+    if (after || (from && parse_cursor(*from))) {
+        const EntryName name = read_entry_name("after", after ? *after : *from, options, "after_hash");
+        return {name, std::max<LogIndex>(std::min(name.index, no_limit - 1) + (after ? 1 : 0), 1)};
+    }
+    const std::optional<LogIndex> first = options.whole_number("from", 1);
+    return {read_entry_name("from", std::to_string(first.value_or(1) - 1), options, "after_hash"), first};
+}
+
+Document index_or_null(std::optional<LogIndex> index) {
+    return index ? Document(*index) : Document{};
+}
+
+HttpResponse cannot_judge(LogIndex index) {
     return error_response(
         HttpStatus::unavailable, "catching_up",
         fmt::format("this node is still fetching what it needs to judge entry {}; ask again shortly", index));
@@ -58,24 +71,28 @@ std::optional<HttpResponse> refusal_until_caught_up(const Node& node, const Quer
 }
 
 void LogRoutes::read(const HttpRequest& request, const ExchangePointer& exchange) {
-    const QueryOptions options{
-        request,
-        {"from", "after_hash", "mesh", "limit", "follow", "stale", "record", "tail", "target", "subject"}};
+    const QueryOptions options{request,
+                               {"after", "from", "after_hash", "mesh", "limit", "follow", "stale", "record",
+                                "tail", "target", "subject"}};
+    begin({.exchange = exchange,
+           .with_record = options.flag("record"),
+           .filter = parse_filter(options.text("target"), options.text("subject"), host_.config().directory)},
+          options);
+}
+
+void LogRoutes::read_inbox(const HttpRequest& request, const ExchangePointer& exchange) {
+    begin({.exchange = exchange, .is_inbox = true, .filter = {.unit = host_.config().id}},
+          QueryOptions{request, {"after", "follow"}});
+}
+
+void LogRoutes::begin(Reader wanted, const QueryOptions& options) {
+    const ExchangePointer exchange = wanted.exchange;
     const std::optional<std::uint64_t> tail = options.whole_number("tail", 0);
-    const bool follows = options.flag("follow");
-    Reader wanted{
-        .exchange = exchange,
-        .next = options.whole_number("from", 1),
-        .last = follows ? no_limit : host_.delivered(),
-        .entries_left = options.whole_number("limit", 1).value_or(no_limit),
-        .follows = follows,
-        .awaits_time = !options.flag("stale"),
-        .with_record = options.flag("record"),
-        .filter = parse_filter(options.text("target"), options.text("subject"), host_.config().directory)};
-    if (refuse_other_mesh(options.text("mesh"), *exchange)) {
-        return;
-    }
-    if (auto refusal = refusal_of_cursor(host_, wanted.next.value_or(1) - 1, options, "after_hash")) {
+    const bool follows = wanted.follows = options.flag("follow");
+    wanted.last = follows ? no_limit : host_.delivered();
+    wanted.entries_left = options.whole_number("limit", 1).value_or(no_limit);
+    std::tie(wanted.start, wanted.next) = read_start(options);
+    if (auto refusal = refusal_of_name(host_, wanted.start)) {
         exchange->reply(std::move(*refusal));
         return;
     }
@@ -132,27 +149,32 @@ bool LogRoutes::skip_to_match(Reader& reader) {
     return true;
 }
 
-void LogRoutes::report(const HttpRequest& request, LogIndex index, Outcome outcome,
+void LogRoutes::report(const HttpRequest& request, const std::string& entry, Outcome outcome,
                        const ExchangePointer& exchange) {
     const QueryOptions options = outcome == Outcome::failed
-                                     ? QueryOptions{request, {"mesh", "hash", "stale", "reason"}}
-                                     : QueryOptions{request, {"mesh", "hash", "stale"}};
+                                     ? QueryOptions{request, {"mesh", "hash", "stale", "state", "reason"}}
+                                     : QueryOptions{request, {"mesh", "hash", "stale", "state"}};
     const std::string reason = options.text("reason").value_or("");
     if (const std::optional<std::string> fault = short_text_fault(reason)) {
         throw InputError("the reason " + *fault);
     }
-    if (refuse_other_mesh(options.text("mesh"), *exchange)) {
+    const EntryName name = read_entry_name("the entry", entry, options, "hash");
+    if (auto refusal = refusal_of_name(host_, {.mesh = name.mesh})) {
+        exchange->reply(std::move(*refusal));
         return;
     }
     if (auto refusal = refusal_until_caught_up(host_.node(), options); refusal || host_.is_disk_failing()) {
         exchange->reply(refusal.value_or(report_not_saved()));
         return;
     }
-    if (auto refusal = refusal_of_cursor(host_, index, options, "hash")) {
+    if (auto refusal = refusal_of_name(host_, name)) {
         exchange->reply(std::move(*refusal));
         return;
     }
-    const auto reporter = reporters_.add({exchange, index, outcome, reason});
+    if (const std::optional<std::string> state = options.text("state")) {
+        set_state_(*state);  // first, so that the receipt carries it
+    }
+    const auto reporter = reporters_.add({exchange, name.index, outcome, reason});
     if (!reporter) {
         return;
     }
@@ -162,7 +184,7 @@ void LogRoutes::report(const HttpRequest& request, LogIndex index, Outcome outco
         if (reporter->taken) {
             answer_once_saved(*reporter);
         } else if (reporter->index >= node.first_index() && reporter->index <= host_.delivered() &&
-                   !node.entry(reporter->index)) {
+                   std::holds_alternative<service::NotYet>(node.read(now, reporter->index))) {
             reporter->exchange->reply(
                 error_response(HttpStatus::unavailable, "refilling",
                                fmt::format("this node cannot read entry {} just now; repeat the report later",
@@ -193,17 +215,6 @@ void LogRoutes::answer_once_saved(const Reporter& reporter) const {
     }
 }
 
-bool LogRoutes::refuse_other_mesh(const std::optional<std::string>& mesh, Exchange& exchange) const {
-    const std::string ours = hex_name(host_.config().mesh);
-    if (!mesh || boost::iequals(*mesh, ours)) {
-        return false;
-    }
-    exchange.reply(error_response(
-        HttpStatus::conflict, "other_mesh",
-        fmt::format("that cursor is for mesh {}, and this node is in mesh {}", in_quotes(*mesh), ours)));
-    return true;
-}
-
 void LogRoutes::on_log_changed(Instant now) {
     for (const auto& reporter : reporters_) {
         answer_once_saved(*reporter);
@@ -230,7 +241,12 @@ void LogRoutes::advance(const ReaderPointer& reader, Instant now) {
 }
 
 void LogRoutes::send_part(const ReaderPointer& reader, Instant now) {
-    std::vector<UncheckedEntry> entries = take_entries(*reader, now);
+    // A node that was behind may since have learnt of an order to go on.
+    if (auto refusal = reader->start.hash ? std::nullopt : refusal_of_name(host_, reader->start)) {
+        reader->exchange->reply(std::move(*refusal));
+        return;
+    }
+    std::vector<service::Delivery> entries = take_entries(*reader, now);
     const bool stuck = entries.empty() && reader->stuck;
     if (const std::optional<HttpResponse> refusal = stuck ? obstacle(*reader) : std::nullopt) {
         reader->exchange->reply(*refusal);
@@ -243,15 +259,8 @@ void LogRoutes::send_part(const ReaderPointer& reader, Instant now) {
         advance_soon(reader);
         return;
     }
-    // A node that has the time settles its doubt within 30 s, so that answer may begin.
-    const bool will_go_on = reader->lacks_time && host_.knows_time();
-    if (stuck && !reader->follows && !reader->begun && !will_go_on) {
+    if (stuck && !reader->follows && !reader->begun) {
         wait_before_beginning(reader);
-        return;
-    }
-    if (stuck && !reader->follows && reader->awaits_time && !host_.knows_time()) {
-        reader->exchange->reply(
-            cannot_judge(host_.node(), reader->next.value_or(1), true));  // it may never hear the mesh
         return;
     }
     reader->begun = true;
@@ -272,7 +281,7 @@ void LogRoutes::wait_before_beginning(const ReaderPointer& reader) {
     reader->exchange->after(meaning_patience, [this, reader] {
         if (!reader->begun) {
             reader->busy = true;
-            reader->exchange->reply(cannot_judge(host_.node(), reader->next.value_or(1), reader->lacks_time));
+            reader->exchange->reply(cannot_judge(reader->next.value_or(1)));
         }
     });
 }
@@ -292,7 +301,7 @@ void LogRoutes::with_clock(const ReaderPointer& reader, Instant last_read,
 void LogRoutes::stream_part(const ReaderPointer& reader, std::string lines, bool stuck, Instant now) {
     reader->exchange->stream(std::move(lines), [this, reader, stuck, now] {
         if (reader->entries_left == 0 || reader->next.value_or(1) > reader->last) {
-            reader->exchange->end_stream();
+            finish(reader, now);
         } else if ((stuck && !reader->has_news) || !is_behind(*reader)) {
             reader->busy = false;
         } else {
@@ -301,61 +310,81 @@ void LogRoutes::stream_part(const ReaderPointer& reader, std::string lines, bool
     });
 }
 
-std::vector<UncheckedEntry> LogRoutes::take_entries(Reader& reader, Instant now) {
+std::vector<service::Delivery> LogRoutes::take_entries(Reader& reader, Instant now) {
     if (!reader.next && is_behind(reader)) {
         reader.next = host_.node().first_index();
     }
-    std::vector<UncheckedEntry> entries;
+    std::vector<service::Delivery> entries;
     std::size_t bytes = 0;
-    reader.stuck = reader.lacks_time = reader.has_news = false;
+    reader.stuck = reader.has_news = false;
     for (int reads = 0; reads < reads_at_once_max && bytes < stream_part_bytes && skip_to_match(reader) &&
                         reader.next && is_behind(reader);
          ++reads) {
-        std::optional<Entry> entry = host_.entry(*reader.next);
-        if (entry && host_.node().doubts(reader.filter, *entry)) {
-            reader.stuck = reader.is_unsure = true;
-            break;
-        }
-        if (!entry || host_.node().matches(reader.filter, *entry)) {
-            reader.lacks_time = entry && must_await_time(reader, *entry, now);
-            std::optional<UncheckedEntry> next =
-                entry && !reader.lacks_time ? host_.with_check(std::move(*entry)) : std::nullopt;
-            if (!next) {
-                reader.stuck = true;
-                break;
-            }
-            bytes += line_bytes_min + 2 * next->entry.payload.size();
-            entries.push_back(std::move(*next));
+        service::Reading reading = host_.read(now, *reader.next, {reader.filter});
+        if (auto* const delivery = std::get_if<service::Delivery>(&reading)) {
+            bytes += line_bytes_min + 2 * delivery->entry.payload.size();
+            entries.push_back(std::move(*delivery));
             --reader.entries_left;
+        } else if (const auto* const filtered = std::get_if<service::Filtered>(&reading);
+                   filtered == nullptr || *filtered == service::Filtered::cannot_tell) {
+            reader.stuck = true;
+            reader.is_unsure = filtered != nullptr;
+            break;
         }
         ++*reader.next;
     }
     return entries;
 }
 
-// Without the time, any expiry may have passed, and a reader acts on what it is told first.
-bool LogRoutes::must_await_time(Reader& reader, const Entry& entry, Instant now) const {
-    return reader.awaits_time && host_.doubts_expiry(now, entry, reader.follows ? &reader.spell : nullptr);
-}
-
 std::string LogRoutes::lines_of(Reader& reader, const std::vector<Entry>& entries, Instant now) const {
     std::string lines;
-    std::size_t left = entries.size();
     for (const Entry& entry : entries) {
-        Document document = entry_document(host_.config().mesh, entry, host_.freshness(now, entry));
-        if (must_await_time(reader, entry, now)) {  // it was lost while the proofs were checked
-            reader.next = entry.index;
-            reader.entries_left += left;
-            reader.search.reset();
-            break;
+        if (reader.is_inbox && (entry.verdict != Verdict::applies || !entry.authenticated)) {
+            if (entry.verdict == Verdict::applies || entry.verdict == Verdict::unproven ||
+                entry.verdict == Verdict::unknown) {
+                reader.newest_unjudged = entry.index;
+            }
+            continue;
         }
-        --left;
+        // It has aged while its proof was checked.
+        Document document = entry_document(host_.config().mesh, entry, host_.freshness(now, entry));
         if (reader.with_record) {
             add_record(document, logbook_.record_of(entry));
         }
         lines += to_line(document);
     }
     return lines;
+}
+
+// An inbox ends with a line of its own, so that a cut shows, and its reader gets past what was not for it.
+void LogRoutes::finish(const ReaderPointer& reader, Instant now) {
+    if (!reader->is_inbox) {
+        reader->exchange->end_stream();
+        return;
+    }
+    const std::optional<Cursor> cursor =
+        host_.cursor_at(std::max(reader->last, host_.node().first_index() - 1));
+    if (!cursor) {
+        reader->exchange->abort();
+        return;
+    }
+    const Document end{{"end", true},
+                       {"cursor", cursor_text(*cursor)},
+                       {"newest_live", index_or_null(newest_live(now, reader->last))},
+                       {"newest_unjudged", index_or_null(reader->newest_unjudged)}};
+    reader->exchange->stream(to_line(end), [reader] { reader->exchange->end_stream(); });
+}
+
+std::optional<LogIndex> LogRoutes::newest_live(Instant now, LogIndex last) const {
+    for (LogIndex index = last; index >= host_.node().first_index() && last - index < live_looks_max;
+         --index) {
+        const service::Reading reading = host_.read(now, index, {.proves_all = false});
+        if (const auto* const delivery = std::get_if<service::Delivery>(&reading);
+            delivery != nullptr && !delivery->freshness.catch_up) {
+            return index;
+        }
+    }
+    return std::nullopt;
 }
 
 // Why the next entry cannot be read; nothing if the reader should wait for it. It is never skipped.

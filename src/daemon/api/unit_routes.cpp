@@ -108,7 +108,7 @@ std::vector<NodeId> UnitRoutes::units_in(const EntryFilter& filter) const {
 // A forged command must not pass for a unit's last true one, so proofs are checked first.
 void UnitRoutes::send_part(const ReaderPointer& reader, Instant now) {
     std::vector<Row> rows;
-    std::vector<UncheckedEntry> entries;
+    std::vector<service::Delivery> entries;
     for (; !reader->units.empty() && rows.size() < rows_at_once_max; reader->units.pop_back()) {
         Row& row = rows.emplace_back(Row{reader->units.back()});
         if (!reader->labels_only) {
@@ -118,8 +118,9 @@ void UnitRoutes::send_part(const ReaderPointer& reader, Instant now) {
         if (!last) {
             continue;
         }
-        if (std::optional<UncheckedEntry> entry = host_.with_check(last->entry)) {
-            entries.push_back(std::move(*entry));
+        service::Reading reading = host_.read(now, last->entry.index);
+        if (auto* const delivery = std::get_if<service::Delivery>(&reading)) {
+            entries.push_back(std::move(*delivery));
         } else {
             last.reset();
             row.status.knows_last_command = false;
@@ -163,14 +164,16 @@ void UnitRoutes::report_state(const HttpRequest& request, const ExchangePointer&
     if (!request.body.empty()) {
         throw InputError("give battery and state as options, and no body");
     }
+    set_state(state);
+    host_.soon([exchange](Node&, Instant) { exchange->reply({.body = to_line({{"reported", true}})}); });
+}
+
+void UnitRoutes::set_state(const UnitState& state) {
     if (const std::optional<std::string> fault = state_fault(state)) {
         throw InputError(*fault);
     }
     state_ = state;
-    host_.soon([exchange, state](Node& node, Instant) {
-        node.report_state(state);
-        exchange->reply({.body = to_line({{"reported", true}})});
-    });
+    host_.soon([state](Node& node, Instant) { node.report_state(state); });
 }
 
 }  // namespace emberline

@@ -14,6 +14,7 @@ public:
     void list_nodes(const HttpRequest& request, const ExchangePointer& exchange);
     void list_roster(const HttpRequest& request, const ExchangePointer& exchange);
     void report_state(const HttpRequest& request, const ExchangePointer& exchange);
+    void set_text(const std::string& text) { set_state({state_.battery_percent, text}); }
 
 private:
     struct Reader {
@@ -25,6 +26,7 @@ private:
     };
     using ReaderPointer = std::shared_ptr<Reader>;
 
+    void set_state(const UnitState& state);  // throws InputError
     void begin_after_census(const ReaderPointer& reader);
     void send_part(const ReaderPointer& reader, Instant now);
     void stream_part(const ReaderPointer& reader, std::string lines);

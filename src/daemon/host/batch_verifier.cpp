@@ -15,9 +15,9 @@ constexpr unsigned threads_max = 8;  // with more, reading and writing the entri
 
 }  // namespace
 
-void BatchVerifier::settle(std::span<UncheckedEntry> entries) {
+void BatchVerifier::settle(std::span<service::Delivery> entries) {
     std::vector<Findings::iterator> fresh;
-    for (const UncheckedEntry& one : entries) {
+    for (const service::Delivery& one : entries) {
         if (const auto* const signature = std::get_if<SignatureCheck>(&one.check)) {
             if (const auto [place, is_new] = remembered_.try_emplace(*signature, Finding::forged); is_new) {
                 fresh.push_back(place);
@@ -25,7 +25,7 @@ void BatchVerifier::settle(std::span<UncheckedEntry> entries) {
         }
     }
     verify_in_parallel(fresh);
-    for (UncheckedEntry& one : entries) {
+    for (service::Delivery& one : entries) {
         const auto* const signature = std::get_if<SignatureCheck>(&one.check);
         one.check = signature != nullptr ? remembered_.at(*signature) : run_check(one.check);
     }

@@ -5,7 +5,7 @@
 #include <map>
 #include <span>
 
-#include "core/service/proof/proof_check.h"
+#include "core/service/read/delivery.h"
 
 namespace emberline {
 
@@ -15,7 +15,7 @@ public:
     static constexpr std::size_t remembered_max = 1024;
 
     // Replaces each entry's check with its Finding, and returns when all are done.
-    void settle(std::span<UncheckedEntry> entries);
+    void settle(std::span<service::Delivery> entries);
 
 private:
     using Findings = std::map<SignatureCheck, Finding>;

@@ -5,7 +5,7 @@
 
 #include "bundle/data_folder.h"
 #include "core/node.h"
-#include "daemon/host/doubt_limit.h"
+#include "core/service/read/cursor.h"
 #include "daemon/host/pause_clock.h"
 #include "daemon/host/proof_checker.h"
 #include "daemon/host/submit_times.h"
@@ -52,19 +52,14 @@ public:
     [[nodiscard]] const NodeConfig& config() const { return config_; }
     [[nodiscard]] LogIndex delivered() const { return delivered_; }
     [[nodiscard]] bool is_disk_failing() const { return disk_failing_; }
-    // Nothing if the disk has lost it; the node then refills it.
-    [[nodiscard]] std::optional<Entry> entry(LogIndex index);
-    [[nodiscard]] std::optional<LogHash> hash_at(LogIndex index);
-    [[nodiscard]] EntrySearch::Progress advance(EntrySearch& search);     // likewise
-    [[nodiscard]] std::optional<UncheckedEntry> with_check(Entry entry);  // likewise
-    [[nodiscard]] UnitStatus unit(Instant now, NodeId id);                // only from a task
+    // If one of these four finds that the disk has lost an entry, the node refills it.
+    [[nodiscard]] service::Reading read(Instant now, LogIndex index, const service::Interest& interest = {});
+    [[nodiscard]] std::optional<Entry> unchecked_entry(LogIndex index);
+    [[nodiscard]] std::optional<Cursor> cursor_at(LogIndex index);
+    [[nodiscard]] EntrySearch::Progress advance(EntrySearch& search);
+    [[nodiscard]] UnitStatus unit(Instant now, NodeId id);  // only from a task
     [[nodiscard]] ProofChecker& checker() { return checker_; }
-    // Not before it has heard the mesh, nor while its clock stands.
-    [[nodiscard]] bool knows_time() const;
-    // These three are the node's own, and what only its host knows. After a doubt, the observer soon hears
-    // that the log has changed.
-    [[nodiscard]] bool doubts_expiry(Instant now, const Entry& entry,
-                                     std::optional<DoubtLimit::Spell>* followers);
+    // These are the node's own, and what only its host knows.
     [[nodiscard]] Freshness freshness(Instant now, const Entry& entry) const;
     [[nodiscard]] NodeStatus status(Instant now) const;
     [[nodiscard]] std::optional<UnbrokenTime> unbroken_time(Instant now) const;
@@ -98,8 +93,6 @@ private:
     SubmitTimes submit_times_;
     mutable PauseClock pause_clock_;  // StatusLog reads the status every few seconds
     bool disk_failing_ = false;
-    std::optional<Instant> doubted_at_;
-    DoubtLimit doubt_limit_{radio_.now(), delivered_};
     std::vector<std::pair<WriteId, std::function<void(bool)>>> awaiting_writes_;
     HostCounters counters_;
     ProofChecker checker_{loop_};

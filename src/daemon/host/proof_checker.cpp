@@ -5,8 +5,8 @@
 
 namespace emberline {
 
-void ProofChecker::check(std::vector<UncheckedEntry> entries, Done done) {
-    const auto is_settled = [](const UncheckedEntry& one) {
+void ProofChecker::check(std::vector<service::Delivery> entries, Done done) {
+    const auto is_settled = [](const service::Delivery& one) {
         return std::holds_alternative<Finding>(one.check);
     };
     if (std::ranges::all_of(entries, is_settled)) {
@@ -25,11 +25,11 @@ void ProofChecker::check(std::vector<UncheckedEntry> entries, Done done) {
     });
 }
 
-void ProofChecker::finish(std::vector<UncheckedEntry> settled, const Done& done) {
+void ProofChecker::finish(std::vector<service::Delivery> settled, const Done& done) {
     std::vector<Entry> entries;
     entries.reserve(settled.size());
-    for (auto& [entry, check] : settled) {
-        apply_finding(std::get<Finding>(check), entry);
+    for (service::Delivery& delivery : settled) {
+        Entry entry = std::move(delivery).settle();
         if (entry.verdict == Verdict::forged && (!newest_forged_ || entry.index > newest_forged_->index)) {
             newest_forged_ = entry;
         }

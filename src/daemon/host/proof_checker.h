@@ -15,12 +15,12 @@ public:
     explicit ProofChecker(boost::asio::io_context& loop) : loop_(loop) {}
 
     // `done` runs on the loop's thread, and at once if no entry needs any arithmetic.
-    void check(std::vector<UncheckedEntry> entries, Done done);
+    void check(std::vector<service::Delivery> entries, Done done);
     // Of those checked in this boot.
     [[nodiscard]] const std::optional<Entry>& newest_forged() const { return newest_forged_; }
 
 private:
-    void finish(std::vector<UncheckedEntry> settled, const Done& done);
+    void finish(std::vector<service::Delivery> settled, const Done& done);
 
     boost::asio::io_context& loop_;
     std::optional<Entry> newest_forged_;

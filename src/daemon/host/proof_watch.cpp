@@ -7,30 +7,27 @@ constexpr LogIndex entries_per_step = 256;  // about a millisecond of the radio'
 
 }  // namespace
 
-void ProofWatch::on_log_changed() {
+void ProofWatch::on_log_changed(Instant now) {
     next_ = std::max(next_, host_.node().first_index());
     if (is_busy_ || next_ > host_.delivered()) {
         return;
     }
-    const NodeConfig& config = host_.config();
+    const bool is_console = host_.config().role == Role::console;
     const LogIndex last = std::min(host_.delivered(), next_ + entries_per_step - 1);
-    std::vector<UncheckedEntry> watched;
+    std::vector<service::Delivery> watched;
     for (; next_ <= last; ++next_) {
-        std::optional<Entry> entry = host_.entry(next_);
-        if (entry && config.role != Role::console && std::ranges::count(entry->targets, config.id) == 0) {
-            continue;
-        }
-        std::optional<UncheckedEntry> unchecked = entry ? host_.with_check(std::move(*entry)) : std::nullopt;
-        if (!unchecked) {
+        service::Reading reading = host_.read(now, next_, {.proves_all = is_console});
+        auto* const delivery = std::get_if<service::Delivery>(&reading);
+        if (delivery == nullptr) {
             break;  // its refill brings the next call
         }
-        watched.push_back(std::move(*unchecked));
+        watched.push_back(std::move(*delivery));
     }
     is_busy_ = true;
     host_.checker().check(std::move(watched), [this, is_stuck = next_ <= last](const std::vector<Entry>&) {
         is_busy_ = false;
         if (!is_stuck && next_ <= host_.delivered()) {
-            host_.soon([this](Node&, Instant) { on_log_changed(); });
+            host_.soon([this](Node&, Instant later) { on_log_changed(later); });
         }
     });
 }

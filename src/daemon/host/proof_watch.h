@@ -10,7 +10,7 @@ class ProofWatch {
 public:
     explicit ProofWatch(NodeHost& host) : host_(host), next_(host.delivered() + 1) {}
 
-    void on_log_changed();
+    void on_log_changed(Instant now);
 
 private:
     NodeHost& host_;

@@ -50,6 +50,12 @@ Records::value_type identity_record(const NodeConfig& config) {
     return {identity_key, std::move(out).take()};
 }
 
+unsigned format_of_records(const Records& records) {
+    const auto identity = records.find(identity_key);
+    return identity == records.end() ? disk_format_version
+                                     : static_cast<unsigned>(BitReader{identity->second}.bits(version_bits));
+}
+
 void check_identity(const NodeConfig& config, const Records& records) {
     const auto identity = records.find(identity_key);
     if (identity == records.end()) {

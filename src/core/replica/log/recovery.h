@@ -9,6 +9,7 @@ namespace emberline {
 
 // Says which disk format, mesh and node a data folder belongs to.
 [[nodiscard]] Records::value_type identity_record(const NodeConfig& config);
+[[nodiscard]] unsigned format_of_records(const Records& records);  // the present one if they are blank
 // Throws InputError if the records are of another disk format, mesh or node.
 void check_identity(const NodeConfig& config, const Records& records);
 

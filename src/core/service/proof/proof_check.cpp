@@ -27,6 +27,8 @@ void apply_finding(Finding finding, Entry& entry) {
         entry.verdict = Verdict::order;
     } else if (finding == Finding::unknown) {
         entry.verdict = Verdict::unknown;
+    } else if (finding == Finding::unproven && entry.verdict == Verdict::applies) {
+        entry.verdict = Verdict::unproven;
     }
 }
 

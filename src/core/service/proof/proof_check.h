@@ -11,8 +11,9 @@ enum class Finding : std::uint8_t {
     unproven,  // it needs no proof, or has one that is not for this node to check
     authentic,
     forged,
-    order,    // the authority's own signature decides whether it counts
-    unknown,  // this node started late, and may lack an order that decides it
+    order,           // the authority's own signature decides whether it counts
+    unknown,         // this node started late, and may lack an order that decides it
+    judged_earlier,  // unproven, but an earlier release delivered it here, and it keeps its verdict
 };
 
 struct SignatureCheck {
@@ -33,13 +34,8 @@ struct MacCheck {
 // All that it takes to judge one entry's proof. It refers to nothing, so any thread can do the arithmetic.
 using ProofCheck = std::variant<Finding, SignatureCheck, MacCheck>;
 
-struct UncheckedEntry {
-    Entry entry;
-    ProofCheck check;
-};
-
 [[nodiscard]] Finding run_check(const ProofCheck& check);
-// Sets `authenticated`, and the verdict if it is forged, an order or unknown.
+// Sets `authenticated`, and the verdict unless it is authentic.
 void apply_finding(Finding finding, Entry& entry);
 
 }  // namespace emberline

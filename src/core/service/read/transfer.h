@@ -29,7 +29,7 @@ public:
 
 private:
     friend class LogImport;
-    friend class SavedProofs;
+    friend class SavedReader;
     std::unique_ptr<WriteQueue> unsaved_;
     std::unique_ptr<Log> log_;
     std::unique_ptr<ZoneHistory> zones_;

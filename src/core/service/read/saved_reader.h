@@ -1,18 +1,17 @@
 #pragma once
 
-#include "core/service/admin/admin_watch.h"
-#include "core/service/proof/verifier.h"
+#include "core/service/read/judge.h"
 #include "core/service/read/transfer.h"
 
 namespace emberline {
 
-// Works out what would prove the entries of a stopped node's log, as that node would.
-class SavedProofs {
+// Judges the entries of a stopped node's log, as that node would.
+class SavedReader {
 public:
-    SavedProofs(const NodeConfig& config, const Records& records, SavedLog& log);
+    SavedReader(const NodeConfig& config, const Records& records, SavedLog& log);
 
     // Throws InputError if the entry, or another that its proof covers, is damaged.
-    [[nodiscard]] UncheckedEntry with_check(LogIndex index);
+    [[nodiscard]] service::Delivery read(LogIndex index);
 
 private:
     SavedLog& log_;
@@ -22,6 +21,8 @@ private:
     AdminWatch watch_;
     Trust trust_;
     Verifier verifier_;
+    Installation installation_;
+    service::Judge judge_;
 };
 
 }  // namespace emberline

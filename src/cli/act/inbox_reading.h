@@ -1,0 +1,37 @@
+// What `emberline act` learns from its node in one look.
+#pragma once
+
+#include "cli/act/choice.h"
+#include "daemon/client/api_client.h"
+
+namespace emberline::act {
+
+using NodeCall = std::function<ApiReply(const std::string& method, const std::string& target)>;
+
+struct NodeView {
+    NodeId id{};
+    std::vector<std::string> names;
+    int slowdown = 1;
+    bool is_caught_up = false;
+    LogIndex delivered = 0;
+    LogIndex newest = 0;  // that it knows of
+    bool is_refilling = false;
+    bool lacks_nothing = false;  // it hears a working mesh, and knows of nothing that is on its way
+    double stamp_s = 0;
+};
+
+struct InboxReading {
+    std::vector<Pending> commands;  // of the topic, oldest first
+    std::string end;                // the cursor of the log's last entry
+    LogIndex live = 0;              // the newest entry that shows the log to be recent
+};
+
+// Both throw CommandFailure if the node gives no answer for now.
+[[nodiscard]] NodeView view_node(const NodeCall& node);
+// Nothing if the node has given up the history, or the mesh, of that cursor. An empty one is the log's start.
+// A command that names this unit alone, and none of its topics, counts as the topic's, and is not understood.
+[[nodiscard]] std::optional<InboxReading> read_inbox(const NodeCall& node, const NodeView& view,
+                                                     const std::string& after, const Topic& topic,
+                                                     std::span<const Topic> others);
+
+}  // namespace emberline::act

@@ -1,0 +1,157 @@
+#include "cli/act/topic.h"
+
+#include <algorithm>
+#include <boost/algorithm/string.hpp>
+#include <nlohmann/json.hpp>
+
+#include "core/base/require.h"
+#include "core/base/short_text.h"
+#include "table/text.h"
+
+namespace emberline::act {
+namespace {
+
+using namespace std::string_view_literals;
+
+constexpr std::string_view blanks = " \t\r\n\0"sv;
+constexpr std::string_view word_ends = " \t\r\n\0.,:;!"sv;
+constexpr std::string_view any_unit = "*";
+
+struct Turn {
+    std::string unit;
+    double start_s = 0;
+};
+using Schedule = std::vector<Turn>;
+
+// Removes and gives the letters before `end`.
+std::string_view take(std::string_view& text, std::size_t end) {
+    const std::string_view taken = text.substr(0, end);
+    text.remove_prefix(taken.size());
+    return taken;
+}
+
+std::string take_word(std::string_view& text) {
+    take(text, text.find_first_not_of(blanks));
+    // Only a colon may join it to the next, so that "open.gate-9" is no "open".
+    const std::string_view word = take(text, std::min(text.find_first_of(blanks), text.find(':')));
+    take(text, text.find_first_not_of(word_ends));
+    return plain_name(word.substr(0, word.find_last_not_of(word_ends) + 1));
+}
+
+std::string checked_word(std::string_view typed) {
+    std::string word = plain_name(typed);
+    if (word.empty() || short_text_fault(word) ||
+        trimmed(typed).find_first_of(word_ends) != std::string::npos ||
+        word.find_first_of("/{") != std::string::npos) {
+        throw InputError("a topic or an action is one word of up to 32 bytes, unlike " + in_quotes(typed));
+    }
+    return word;
+}
+
+// Empty unless all of it is understood. A name runs from the last time to its "=".
+Schedule schedule_in(std::string_view text) {
+    Schedule schedule;
+    while (!text.empty()) {
+        const std::string unit = plain_name(take(text, text.find('=')));
+        take(text, text.find_first_not_of(blanks, 1));
+        const auto start_s = parse_number<double>(take(text, text.find_first_not_of("0123456789.")));
+        const std::string_view gap = take(text, text.find_first_not_of(" \t\r\n\0,;"sv));
+        const bool may_be_decimal = gap == "," && text.find_first_of("0123456789") == 0;
+        if (unit.empty() || !start_s || may_be_decimal || (gap.empty() && !text.empty())) {
+            return {};
+        }
+        schedule.push_back({unit, *start_s});
+    }
+    return schedule;
+}
+
+Schedule schedule_of(const nlohmann::json& start) {
+    const nlohmann::json turns = start.is_object() ? start : nlohmann::json::object({{any_unit, start}});
+    Schedule schedule;
+    for (const auto& [unit, start_s] : turns.items()) {
+        if (!start_s.is_number() || start_s < 0) {
+            return {};
+        }
+        schedule.push_back({plain_name(unit), start_s});
+    }
+    return schedule;
+}
+
+// A unit never takes another's time, nor one of two.
+void take_turn(Request& request, const Schedule& schedule, const std::vector<std::string>& unit_names) {
+    std::vector<double> own;
+    std::vector<double> shared;
+    for (const Turn& turn : schedule) {
+        if (std::ranges::count(unit_names, turn.unit, plain_name) > 0) {
+            own.push_back(turn.start_s);
+        } else if (turn.unit == any_unit) {
+            shared.push_back(turn.start_s);
+        }
+    }
+    if (const std::vector<double>& times = own.empty() ? shared : own; times.size() == 1) {
+        request.start_s = times.front();
+    } else {
+        request.fault = "no time for this unit";
+    }
+}
+
+Request request_for(std::string action, bool names_topic, const Topic& topic) {
+    const bool is_listed = std::ranges::count(topic.actions, action) > 0;
+    if (!is_listed && !names_topic) {
+        return {};
+    }
+    const bool is_known = is_listed || (topic.actions.empty() && !short_text_fault(action));
+    return {.claim = Request::Claim::own,
+            .action = std::move(action),
+            .fault = std::string{is_known ? "" : not_understood}};
+}
+
+Request read_json(const nlohmann::json& object, const Topic& topic,
+                  const std::vector<std::string>& unit_names) {
+    const nlohmann::json named = object.value("topic", nlohmann::json(""));
+    const nlohmann::json action = object.value("action", nlohmann::json(""));
+    if (!named.is_string() || !action.is_string()) {
+        return {};
+    }
+    const std::string name = plain_name(named.get<std::string>());
+    if (!name.empty() && name != topic.name) {
+        return {.claim = Request::Claim::other};
+    }
+    Request request = request_for(plain_name(action.get<std::string>()), !name.empty(), topic);
+    if (const nlohmann::json start = object.value("start_s", nlohmann::json{}); !start.is_null()) {
+        take_turn(request, schedule_of(start), unit_names);
+    }
+    return request;
+}
+
+}  // namespace
+
+Topic Topic::declare(std::string_view name, std::string_view actions, std::string_view safe) {
+    Topic topic{.name = checked_word(name), .safe = safe.empty() ? "" : checked_word(safe)};
+    if (!actions.empty()) {
+        boost::split(topic.actions, actions, boost::is_any_of(","));
+        std::ranges::transform(topic.actions, topic.actions.begin(), checked_word);
+    }
+    if (!topic.safe.empty() && std::ranges::count(topic.actions, topic.safe) == 0) {
+        throw InputError("the safe action, " + in_quotes(safe) + ", must be one of --actions");
+    }
+    return topic;
+}
+
+Request read_request(std::string_view payload, const Topic& topic,
+                     const std::vector<std::string>& unit_names) {
+    if (const auto object = nlohmann::json::parse(payload, nullptr, false); object.is_object()) {
+        return read_json(object, topic, unit_names);
+    }
+    const std::string spaced = boost::replace_all_copy(std::string{payload}, "\u00a0", " ");
+    std::string_view rest = spaced;
+    std::string action = take_word(rest);
+    const bool names_topic = action == topic.name && std::ranges::count(topic.actions, action) == 0;
+    Request request = request_for(names_topic ? take_word(rest) : std::move(action), names_topic, topic);
+    if (topic.once && request.action != topic.safe && request.fault.empty() && !rest.empty()) {
+        take_turn(request, schedule_in(rest), unit_names);
+    }
+    return request;
+}
+
+}  // namespace emberline::act

@@ -1,0 +1,50 @@
+// What a reader gets for an index of the log.
+#pragma once
+
+#include <variant>
+
+#include "core/service/proof/proof_check.h"
+#include "core/service/read/entry_search.h"
+
+namespace emberline::service {
+
+// Which entries a reader wants.
+struct Interest {
+    EntryFilter filter;
+    bool proves_all =
+        true;  // otherwise it is spared the proofs of those that are neither from nor to this node
+};
+
+// A signature can take a small board longer than its radio waits, so the host runs the check, on any thread.
+struct Delivery {
+    Entry entry;  // its verdict is not final until settle()
+    ProofCheck check;
+    Freshness freshness;
+
+    // Runs the check, unless the host has put its Finding in its place.
+    [[nodiscard]] Entry settle() && {
+        apply_finding(run_check(check), entry);
+        return std::move(entry);
+    }
+};
+
+// The reader must not go past it. A durable write ends each of these.
+enum class NotYet : std::uint8_t {
+    missing,        // it is not delivered, or the disk has lost it and the node refills it
+    lacks_context,  // the rest of its pack, or a record of the roster that it may depend on
+};
+
+enum class Filtered : std::uint8_t {
+    out,
+    cannot_tell,  // EntryFilter::fault() says why
+};
+
+using Reading = std::variant<Delivery, NotYet, Filtered>;
+
+// For one who has no use for the verdict.
+[[nodiscard]] inline std::optional<Entry> unchecked_entry(Reading reading) {
+    auto* const delivery = std::get_if<Delivery>(&reading);
+    return delivery != nullptr ? std::optional{std::move(delivery->entry)} : std::nullopt;
+}
+
+}  // namespace emberline::service

@@ -1,0 +1,85 @@
+#include "core/service/read/judge.h"
+
+#include "core/base/bits.h"
+#include "core/replica/log/recovery.h"
+#include "core/service/command/command_body.h"
+
+namespace emberline::service {
+namespace {
+
+constexpr const char* judged_earlier_key = "read/judged-earlier";
+constexpr unsigned first_format_with_unproven = 4;
+
+LogIndex judged_earlier(const Records& records, const Log& log, WriteQueue& writes) {
+    if (const auto record = records.find(judged_earlier_key); record != records.end()) {
+        return BitReader{record->second}.number_up_to(log_index_max);
+    }
+    if (format_of_records(records) >= first_format_with_unproven) {
+        return 0;
+    }
+    BitWriter out;
+    out.number(log.delivered());
+    writes.put(judged_earlier_key, std::move(out).take());
+    return log.delivered();
+}
+
+}  // namespace
+
+Judge::Judge(Sources sources, const Records& records, WriteQueue& writes)
+    : from_(std::move(sources)), judged_earlier_(judged_earlier(records, from_.log, writes)) {}
+
+Reading Judge::read(Instant now, LogIndex index, const Interest& interest) const {
+    const NodeId self = from_.config.id;
+    std::optional<Entry> entry = from_.log.entry(index);
+    if (!entry) {
+        return NotYet::missing;
+    }
+    if (is_running() && !from_.zones.can_tell(*entry, self)) {
+        return NotYet::lacks_context;
+    }
+    from_.zones.list_as_member(*entry);
+    if (interest.filter.doubts(*entry, from_.zones)) {
+        return Filtered::cannot_tell;
+    }
+    if (!interest.filter.matches(*entry, from_.zones)) {
+        return Filtered::out;
+    }
+    const bool wants_proof =
+        interest.proves_all || entry->console == self || std::ranges::count(entry->targets, self) > 0;
+    std::optional<ProofCheck> check = wants_proof ? proof_check(*entry) : Finding::unproven;
+    if (!check) {
+        return NotYet::lacks_context;
+    }
+    const Freshness age = freshness(now, *entry);
+    return Delivery{std::move(*entry), std::move(*check), age};
+}
+
+Freshness Judge::freshness(Instant now, const Entry& entry) const {
+    if (entry.index <= from_.config.inheritance.entries) {
+        return without_upper_bound(entry);  // its stamp is in another mesh's time
+    }
+    Freshness freshness = is_running() ? from_.gauge_age(now, entry) : without_upper_bound(entry);
+    // An ordinary repair may refill the newest entry at once, and nothing supersedes that one.
+    const LogIndex first_live = std::min(from_.log.first_live(), from_.log.tip().index);
+    freshness.catch_up = freshness.catch_up || entry.index < first_live;
+    freshness.before_installation = from_.installation.is_after(entry, from_.config.radio.slowdown);
+    return freshness;
+}
+
+// An application passes over for good what is not authenticated, so a proof that fails while an admin record
+// may be missing must hold its reader up. Only in that spell is the arithmetic done here.
+std::optional<ProofCheck> Judge::proof_check(const Entry& entry) const {
+    std::optional<ProofCheck> check = from_.verifier.check_of(entry, from_.log);
+    if (check && is_running() && from_.admin_watch.may_lack_some()) {
+        check = run_check(*check);
+        if (std::get<Finding>(*check) == Finding::unknown) {
+            return std::nullopt;
+        }
+    }
+    const Finding* const finding = check ? std::get_if<Finding>(&*check) : nullptr;
+    const bool was_judged =
+        finding != nullptr && *finding == Finding::unproven && entry.index <= judged_earlier_;
+    return was_judged ? Finding::judged_earlier : check;
+}
+
+}  // namespace emberline::service

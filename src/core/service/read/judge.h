@@ -1,0 +1,42 @@
+#pragma once
+
+#include <functional>
+
+#include "core/service/admin/admin_watch.h"
+#include "core/service/proof/verifier.h"
+#include "core/service/read/delivery.h"
+#include "core/service/roster/installation.h"
+#include "core/service/roster/zone_history.h"
+
+namespace emberline::service {
+
+// The only judge of an entry's targets, verdict, age and proof, for the daemon, the simulator and exports.
+class Judge {
+public:
+    struct Sources {
+        const NodeConfig& config;
+        Log& log;
+        const ZoneHistory& zones;
+        const Verifier& verifier;
+        const AdminWatch& admin_watch;
+        const Installation& installation;
+        // Empty at a stopped node. That has no time, and says `unknown` where a running one would wait.
+        std::function<Freshness(Instant, const Entry&)> gauge_age;
+    };
+
+    Judge(Sources sources, const Records& records, WriteQueue& writes);
+
+    [[nodiscard]] Reading read(Instant now, LogIndex index, const Interest& interest = {}) const;
+
+    // Two steps of that, for one who has the entry already.
+    [[nodiscard]] Freshness freshness(Instant now, const Entry& entry) const;
+    [[nodiscard]] std::optional<ProofCheck> proof_check(const Entry& entry) const;
+
+private:
+    [[nodiscard]] bool is_running() const { return static_cast<bool>(from_.gauge_age); }
+
+    Sources from_;
+    LogIndex judged_earlier_;  // by a release that had no verdict `unproven`
+};
+
+}  // namespace emberline::service

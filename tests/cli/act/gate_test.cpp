@@ -1,0 +1,412 @@
+#include "cli/act/unit_rig.h"
+#include "cli/frame/command.h"
+
+namespace emberline::act {
+namespace {
+
+using testing::Contains;
+using testing::IsEmpty;
+
+const Json to_others{{"targets", Json::array()}};
+const Json catch_up{{"catch_up", true}};
+const Json expired{{"expiry", "expired"}};
+const Json unproven{{"verdict", "unproven"}, {"authenticated", false}};
+const Json unjudged{{"verdict", "unknown"}};
+const Json no_age{{"age_s", nullptr}, {"age_max_s", nullptr}};
+const Json may_have_expired{{"expiry", "unknown"}, {"age_s", nullptr}, {"age_max_s", nullptr}};
+
+Json aged(double age_s, double waited_s = 0) {
+    return {{"age_min_s", age_s - 1}, {"age_max_s", age_s}, {"waited_s", waited_s}};
+}
+
+Json both(Json fields, const Json& more) {
+    fields.update(more);
+    return fields;
+}
+
+struct Sent {
+    std::string text;
+    Json fields = Json::object();
+};
+
+// Of a running gate that gets these at once.
+Words reports_on(const std::vector<Sent>& commands) {
+    UnitRig gate;
+    for (const Sent& sent : commands) {
+        gate.add(sent.text, sent.fields);
+    }
+    gate.step();
+    EXPECT_EQ(std::ssize(gate.moves), std::ranges::count_if(gate.reports, [](const auto& report) {
+                  return report.ends_with("done");
+              }));
+    return gate.reports;
+}
+
+TEST(Gate, ObeysOnlyTheNewestCommandAndAnswersAll) {
+    EXPECT_EQ(reports_on({{"close"}, {"open"}, {"Close gate 4\r\n"}}),
+              (Words{"3 done", "2 superseded", "1 superseded"}));
+}
+
+TEST(Gate, IgnoresWhatIsOverriddenOrForged) {
+    EXPECT_EQ(reports_on({{"open"},
+                          {"close", {{"verdict", "overridden"}}},
+                          {"close", {{"verdict", "forged"}, {"authenticated", false}}},
+                          {"open", unproven}}),
+              (Words{"1 done", "4 not authenticated"}));
+}
+
+TEST(Gate, NeverObeysLaterWhatItHasPassedOver) {
+    UnitRig gate;
+    gate.add("close", unproven);
+    gate.step();
+    gate.log[0].update({{"verdict", "applies"}, {"authenticated", true}});
+    gate.restart();
+    gate.step();
+    EXPECT_EQ(gate.reports, Words{"1 not authenticated"});
+}
+
+TEST(Gate, DoesNotReadTheLogAgain) {
+    UnitRig gate;
+    for (int count = 0; count < 1000; ++count) {
+        gate.add("other", to_others);
+    }
+    gate.step_at({0, 1, 2});
+    EXPECT_EQ(gate.entries_read, 1000U);
+}
+
+TEST(Gate, ALaterCommandThatMayMeanCloseBarsAnOpenButNoClose) {
+    for (const auto& [later, reason] : {std::pair{Sent{"evacuate north"}, "2 not understood"},
+                                        {Sent{"gate shut"}, "2 not understood"},
+                                        {Sent{"close", unjudged}, "2 cannot tell if it applies"},
+                                        {Sent{"close", unproven}, "2 not authenticated"},
+                                        {Sent{"close", expired}, "2 too old"}}) {
+        EXPECT_EQ(reports_on({{"close"}, later}), (Words{"1 done", reason}));
+        EXPECT_EQ(reports_on({{"open"}, later}), (Words{reason, "1 superseded"}));
+    }
+}
+
+TEST(Gate, AnOpenThatIsNotObeyedStillSupersedes) {
+    for (const char* const first : {"open", "close"}) {
+        EXPECT_EQ(reports_on({{first}, {"open", expired}}), (Words{"2 too old", "1 superseded"}));
+        EXPECT_EQ(reports_on({{first}, {"open", unjudged}}),
+                  (Words{"2 cannot tell if it applies", "1 superseded"}));
+    }
+}
+
+TEST(Gate, AStaleOpenDoesNotSupersedeACloseThatWasGivenAfterIt) {
+    EXPECT_EQ(reports_on({{"close", aged(25)}, {"open", aged(91, 66)}}), (Words{"1 done", "2 superseded"}));
+    EXPECT_EQ(reports_on({{"close", aged(91)}, {"open", aged(92, 1)}}), (Words{"2 too old", "1 superseded"}));
+    EXPECT_EQ(reports_on({{"close", aged(25)}, {"open", aged(50, 25)}}), (Words{"2 done", "1 superseded"}));
+    const Json unknown_wait = both(no_age, {{"waited_s", 255}});
+    EXPECT_EQ(reports_on({{"close", aged(25)}, {"open", unknown_wait}}),
+              (Words{"2 too old", "1 superseded"}));
+    EXPECT_THAT(reports_on({{"close", aged(25)}, {"open", both(unknown_wait, {{"long_wait_s", 300}})}}),
+                Contains("1 done"));
+}
+
+TEST(Gate, NorIfItsConsoleMadeMeshTimeLeap) {
+    EXPECT_THAT(reports_on({{"close", aged(13)}, {"open", both(aged(81, 80), {{"stamp", 1012}})}}),
+                Contains("1 done"));
+    EXPECT_THAT(reports_on({{"close", aged(91)}, {"open", both(aged(81, 80), {{"stamp", 1090}})}}),
+                Contains("1 superseded"));
+}
+
+TEST(Gate, NorAtAGateThatKnowsNoAges) {
+    const auto closes = [](const Json& close, const Json& open) {
+        return reports_on({{"close", both(no_age, close)}, {"open", both(no_age, open)}}) ==
+               Words{"1 done", "2 superseded"};
+    };
+    const Json plain = Json::object();
+    EXPECT_TRUE(closes(plain, {{"stamp", 12}, {"waited_s", 80}}));
+    EXPECT_FALSE(closes(plain, {{"stamp", 90}, {"waited_s", 80}}));
+    EXPECT_FALSE(closes(plain, {{"stamp", 1}}));
+    EXPECT_FALSE(closes({{"waited_s", 70}}, {{"stamp", 12}, {"waited_s", 80}}));
+    EXPECT_FALSE(closes({{"lead", 90}}, {{"stamp", 1}, {"waited_s", 80}}));
+    EXPECT_FALSE(closes({{"waited_s", 255}}, {{"stamp", 1}, {"waited_s", 255}, {"long_wait_s", 300}}));
+}
+
+TEST(Gate, ASwappedGateTakesItsLastPositionAndSaysNothingOfTheOldUnitsMoves) {
+    for (const std::string last : {"open", "close"}) {
+        UnitRig gate;
+        gate.add("close");
+        gate.add("open");
+        gate.add(last, aged(86400));
+        gate.swap();
+        gate.step_at({0, 4});
+        EXPECT_THAT(gate.moves, IsEmpty()) << "a later command may be on its way";
+        gate.step_at({6, 7});
+        EXPECT_EQ(gate.moves, Words{last});
+        EXPECT_EQ(gate.reports, Words{"3 done"});
+    }
+}
+
+TEST(Gate, ButNoOpenThatMayHaveExpiredOrWasStaleWhenItCame) {
+    for (const Json& fields : {expired, may_have_expired, aged(500, 80)}) {
+        UnitRig gate;
+        gate.add("open", fields);
+        gate.swap();
+        gate.step_at({0, 6, 30, 60});
+        EXPECT_THAT(gate.moves, IsEmpty());
+        EXPECT_THAT(gate.reports, IsEmpty()) << "the old unit may have done it";
+    }
+}
+
+TEST(Gate, ARestartedGateTakesThePositionThatItMissedAndRepeatsNothing) {
+    for (const auto restart : {&UnitRig::restart, &UnitRig::restart_node}) {
+        UnitRig gate;
+        gate.add("close");
+        gate.step();
+        std::invoke(restart, gate);
+        gate.step();
+        gate.add("open", aged(3600));
+        std::invoke(restart, gate);
+        gate.step();
+        EXPECT_EQ(gate.moves, (Words{"close", "open"}));
+    }
+}
+
+TEST(Gate, ARunningGateRefusesAnOpenThatComesLateAndARestartDoesNotUndoThat) {
+    UnitRig gate;
+    gate.add("open", aged(61));
+    gate.step();
+    gate.restart();
+    gate.step();
+    EXPECT_EQ(gate.reports, Words{"1 too old"});
+}
+
+TEST(Gate, OnASlowRadioAnOpenMayBeAsMuchOlder) {
+    UnitRig gate;
+    gate.status["radio"]["slowdown"] = 4;
+    gate.add("open", aged(200));
+    gate.step();
+    EXPECT_EQ(gate.reports, Words{"1 done"});
+}
+
+TEST(Gate, OnlyALiveEntryAtOrAfterACommandShowsThatNothingSupersedesIt) {
+    const Json old_map = both(to_others, catch_up);
+    EXPECT_EQ(reports_on({{"close"}, {"map", old_map}, {"map", old_map}}), Words{"1 done"});
+    EXPECT_EQ(reports_on({{"close", catch_up}, {"map", to_others}, {"map", old_map}}), Words{"1 done"});
+    EXPECT_THAT(reports_on({{"map", to_others}, {"open", catch_up}}), IsEmpty());
+}
+
+TEST(Gate, ACloseThatIsRepeatedWaitsNoLonger) {
+    UnitRig gate;
+    gate.status["backlog"] = 9;
+    for (const double time_s : {0, 12}) {
+        gate.add("close", catch_up);
+        gate.step_at({time_s});
+    }
+    EXPECT_THAT(gate.reports, IsEmpty());
+    gate.step_at({21});
+    EXPECT_THAT(gate.reports, Contains("2 done"));
+}
+
+TEST(Gate, ALateOpenWaitsForWhatTheNodeCannotSave) {
+    UnitRig gate;
+    gate.add("open", catch_up);
+    gate.status["newest_index"] = 2;
+    gate.step_at({0, 30});
+    EXPECT_THAT(gate.reports, IsEmpty());
+}
+
+TEST(Gate, APauseHoldsACloseOnlyForAWhile) {
+    for (const auto& [text, missing, moves] :
+         {std::tuple{"close", 0, 1U}, {"close", 1, 0U}, {"open", 0, 0U}}) {
+        UnitRig gate;
+        gate.add(text, catch_up);
+        gate.status.update({{"pause", "voters"}, {"entries_missing", missing}});
+        gate.step_at({0, 19});
+        EXPECT_THAT(gate.moves, IsEmpty());
+        gate.step_at({21});
+        EXPECT_EQ(gate.moves.size(), moves);
+    }
+}
+
+TEST(Gate, OnUnknownExpiryOrAgeItClosesAtOnce) {
+    EXPECT_EQ(reports_on({{"close", may_have_expired}}), Words{"1 done"});
+    EXPECT_EQ(reports_on({{"close", no_age}}), Words{"1 done"});
+    EXPECT_EQ(reports_on({{"open", may_have_expired}, {"close"}}), (Words{"2 done", "1 superseded"}));
+}
+
+TEST(Gate, AndDoesNotOpenButTellsTheSenderSoon) {
+    for (const auto& [fields, report] :
+         {std::pair{may_have_expired, "1 may have expired"}, {no_age, "1 age unknown"}}) {
+        UnitRig gate;
+        gate.add("open", fields);
+        gate.step_at({0, 19});
+        EXPECT_THAT(gate.reports, IsEmpty());
+        gate.step_at({21});
+        EXPECT_EQ(gate.reports, Words{report});
+        EXPECT_THAT(gate.moves, IsEmpty());
+    }
+}
+
+TEST(Gate, AnOpenWhoseAgeComesLateWaitsForWhatItsNodeMayHaveMissed) {
+    UnitRig gate;
+    gate.add("close", both(catch_up, no_age));
+    gate.add("open", both(catch_up, may_have_expired));
+    gate.step_at({0, 6, 7});
+    gate.log[1].update({{"expiry", "live"}, {"age_max_s", 9}});
+    gate.step_at({8, 12});
+    EXPECT_THAT(gate.reports, IsEmpty());
+    gate.step_at({14});
+    EXPECT_EQ(gate.reports, (Words{"2 done", "1 superseded"}));
+}
+
+// Lets the event happen once, as the first move begins.
+void as_move_begins(UnitRig& gate, std::function<void()> event) {
+    gate.add("close");
+    gate.step();
+    gate.reports.clear();
+    gate.before = [event = std::move(event)](const std::string& target) mutable {
+        if (event && target == "/v1/state?state=unknown") {
+            std::exchange(event, nullptr)();
+        }
+    };
+}
+
+TEST(Gate, AnOpenYieldsToACloseThatCameMeanwhileButNotTheOtherWayRound) {
+    for (const auto& [first, later, reports] : {std::tuple{"open", "close", Words{"3 done", "2 superseded"}},
+                                                {"close", "open", Words{"2 done", "3 done"}}}) {
+        UnitRig gate;
+        as_move_begins(gate, [&gate, text = later] { gate.add(text); });
+        gate.add(first);
+        gate.step_at({0, 0});
+        EXPECT_EQ(gate.reports, reports);
+    }
+}
+
+TEST(Gate, ACommandThatGrowsTooOldWhileItsNodeIsSlowIsNotObeyed) {
+    for (const Sent& sent : {Sent{"open", aged(61)}, {"open", expired}, {"close", expired}}) {
+        UnitRig gate;
+        as_move_begins(gate, [&] { gate.log[1].update(sent.fields); });
+        gate.add(sent.text);
+        gate.step_at({0, 0});
+        EXPECT_EQ(gate.reports, Words{"2 too old"});
+        EXPECT_EQ(gate.state, "close");
+    }
+}
+
+TEST(Gate, AfterALongAbsenceTheNewestReportGoesFirstAndAllFitOneFlood) {
+    const Words reports = reports_on(std::vector<Sent>(300, {"close"}));
+    EXPECT_EQ(reports.front(), "300 done");
+    EXPECT_EQ(reports.size(), 64U);
+    EXPECT_THAT(std::ranges::count_if(reports, [](const auto& one) { return one.ends_with("superseded"); }),
+                testing::AllOf(testing::Gt(0), testing::Le(16)));
+}
+
+TEST(Gate, ACloseDoesNotWaitForOldReportsOnASlowCard) {
+    UnitRig gate;
+    gate.before = [&](const std::string& target) { gate.now_s += target.starts_with("/v1/log/") ? 1 : 0; };
+    for (int count = 0; count < 64; ++count) {
+        gate.add("open");
+    }
+    gate.step();
+    gate.add("close");
+    for (int count = 0; count < 64; ++count) {
+        gate.step();
+    }
+    EXPECT_LT(std::ranges::find(gate.reports, "65 done") - gate.reports.begin(), 5);
+    EXPECT_EQ(gate.reports.size(), 65U);
+}
+
+TEST(Gate, AReportCarriesTheNewPosition) {
+    UnitRig gate;
+    gate.add("open");
+    gate.step();
+    EXPECT_EQ(gate.state_reported, "open");
+    gate.program_failure = "stuck";
+    gate.add("close");
+    gate.step();
+    EXPECT_EQ(gate.reports, (Words{"1 done", "2 stuck"}));
+    EXPECT_EQ(gate.state_reported, "unknown");
+}
+
+void kill_at(UnitRig& unit, const std::string& event) {
+    const auto before = std::exchange(unit.before, [&](const std::string& what) {
+        if (what.starts_with(event)) {
+            throw std::logic_error("killed");
+        }
+    });
+    EXPECT_THROW(unit.step(), std::logic_error);
+    unit.before = before;
+    unit.restart();
+}
+
+TEST(Gate, AKillLosesNoReport) {
+    UnitRig gate;
+    gate.add("open");
+    kill_at(gate, "/v1/log/");
+    gate.step();
+    EXPECT_EQ(gate.moves, Words{"open"});
+    EXPECT_EQ(gate.reports, Words{"1 done"});
+}
+
+TEST(Gate, AMoveThatWasCutShortAndIsNotRepeatedLeavesThePositionUnknown) {
+    UnitRig gate;
+    gate.add("close");
+    gate.step();
+    gate.add("open");
+    kill_at(gate, "run");
+    gate.log[1].update(expired);
+    gate.step();
+    EXPECT_EQ(gate.reports, (Words{"1 done", "2 too old"}));
+    EXPECT_EQ(gate.state, "unknown");
+}
+
+TEST(Gate, AFullCardStopsNoMoveAndRepeatsNone) {
+    UnitRig gate;
+    gate.can_save = false;
+    gate.add("close");
+    gate.step_at({0, 1});
+    EXPECT_EQ(gate.moves, Words{"close"});
+}
+
+TEST(Gate, AnAnswerWithoutItsLastLineIsNotTakenForTheWhole) {
+    UnitRig gate;
+    gate.add("open");
+    gate.cuts_answers = true;
+    EXPECT_THROW(gate.step(), CommandFailure);
+    EXPECT_THAT(gate.moves, IsEmpty());
+}
+
+TEST(Gate, GoesBackOnlyAsFarAsTheHistoriesDifferAndRestoresNoOpenThere) {
+    for (const auto& [missed, reports] :
+         {std::pair{"close", Words{"2 done"}}, {"open", Words{"2 too old"}}}) {
+        UnitRig gate;
+        for (const char* const text : {"open", "open", "close"}) {
+            gate.add(text);
+            gate.step();
+        }
+        gate.reports.clear();
+        gate.log.resize(1);
+        gate.history = "b";
+        gate.add(missed, aged(600));
+        gate.restart();
+        gate.step();
+        EXPECT_EQ(gate.reports, reports);
+    }
+}
+
+TEST(Gate, LeavesAnotherTopicsCommandsAlone) {
+    UnitRig gate;
+    gate.others.push_back({.topic = siren_topic()});
+    gate.add("open");
+    gate.add("sound");
+    gate.add(R"({"topic": "pump", "action": "close"})");
+    gate.add("flash", {{"zone", "west"}});
+    gate.step();
+    EXPECT_EQ(gate.reports, Words{"1 done"});
+    EXPECT_EQ(gate.state, "open");
+}
+
+TEST(Gate, SharesTheUnitsStateWithAnotherTopicThatHasAPosition) {
+    UnitRig gate;
+    gate.others.push_back({.topic = Topic::declare("pump", "", ""), .position = "on"});
+    gate.add("open");
+    gate.step();
+    EXPECT_EQ(gate.state, "gate open%2C pump on");
+}
+
+}  // namespace
+}  // namespace emberline::act

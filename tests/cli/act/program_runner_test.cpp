@@ -1,0 +1,62 @@
+#include "cli/act/program_runner.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "bundle/private_files.h"
+#include "support/scratch_folder.h"
+
+namespace emberline::act {
+namespace {
+
+class Program : public testing::Test {
+protected:
+    // In the scratch folder.
+    std::string run(const std::string& script, double limit_s = 600, std::string_view payload = "close") {
+        const ProgramRunner runner{{"sh", "-c", fmt::format("cd '{}'; {}", folder.string(), script)},
+                                   std::chrono::duration<double>{limit_s},
+                                   folder.string()};
+        return runner.run("close", payload);
+    }
+
+    ScratchFolder scratch;
+    std::filesystem::path folder = scratch.path();
+};
+
+TEST_F(Program, GetsTheActionAndTheWholeCommand) {
+    const std::string payload{"{\"a\": \"$(b)\"}\0\xff", 15};
+    EXPECT_EQ(run("echo $0 > got; cat >> got", 600, payload), "");
+    EXPECT_EQ(read_small_file(folder / "got"), "close\n" + payload);
+}
+
+TEST_F(Program, AMoveInTheBackgroundIsAwaited) {
+    for (const char* const wrapper : {"", "setsid", "env -i", "env -i setsid -f"}) {
+        EXPECT_EQ(run(fmt::format("{} sh -c '(sleep 1; touch moved) &' &", wrapper)), "");
+        EXPECT_TRUE(std::filesystem::remove(folder / "moved")) << wrapper;
+    }
+}
+
+TEST_F(Program, AFailedMoveLeavesNothingRunningHoweverItDetached) {
+    for (const auto& [then, limit_s, reason] :
+         {std::tuple{"exit 3", 600, "program ended with 3"}, {"exit 0", 5, "stuck"}}) {
+        EXPECT_EQ(run(fmt::format("rm -f pid; env -i setsid -f sh -c 'echo $$ > pid; exec sleep 60'; "
+                                  "until [ -s pid ]; do sleep 0.1; done; {}",
+                                  then),
+                      limit_s),
+                  reason);
+        EXPECT_FALSE(std::filesystem::exists("/proc/" + read_one_line(folder / "pid")));
+    }
+}
+
+TEST_F(Program, AMoveWhoseKeeperIsKilledHasFailed) {
+    EXPECT_EQ(run("kill -KILL $PPID"), "move was cut short");
+}
+
+TEST_F(Program, OneThatIsMissingOrCrashesSaysSo) {
+    const ProgramRunner missing{{folder / "absent"}, std::chrono::minutes{10}, folder.string()};
+    EXPECT_EQ(missing.run("close", "close"), "program does not start");
+    EXPECT_EQ(run("kill -TERM $$"), "program got signal 15");
+}
+
+}  // namespace
+}  // namespace emberline::act

@@ -1,0 +1,146 @@
+#include "cli/act/unit_rig.h"
+
+namespace emberline::act {
+namespace {
+
+using testing::IsEmpty;
+
+class Siren : public testing::Test, public UnitRig {
+protected:
+    Siren() : UnitRig(siren_topic()) {}
+
+    void step_when(Stamp mesh_time) {
+        status["mesh_time"] = mesh_time;
+        step();
+    }
+};
+
+TEST_F(Siren, TakesOnlyItsOwnTimeHoweverItsNameIsSpelled) {
+    for (const char* const text : {"sound ridge-4=10 North Ridge 4=99", "Sound 5=99, RIDGE_4=9.5\n",
+                                   "sound 4=10", "sound: 5=1; * = 10", "siren sound *=99 4=10", "sound",
+                                   R"({"action": "sound", "start_s": {"Ridge 4": 10, "*": 99}})",
+                                   R"({"topic": "siren", "action": "sound", "start_s": 10})"}) {
+        add(text);
+        step();
+        EXPECT_EQ(reports.back(), std::to_string(log.size()) + " done") << text;
+    }
+    for (const char* const text :
+         {"sound North Ridge 4=10", "sound Ridge 4=10,5 5=99", "sound Ridge 4=10 ridge-4=10", "sound siren 3",
+          "sound 4=10s", "sound 4=-1", R"({"action": "sound", "start_s": "10"})"}) {
+        add(text);
+        step();
+        EXPECT_EQ(reports.back(), std::to_string(log.size()) + " no time for this unit") << text;
+    }
+}
+
+TEST_F(Siren, WaitsForItsTurnAcrossAKillAndMayOutlastItsExpiry) {
+    add("sound Ridge 4=25");
+    step_when(24);
+    EXPECT_THAT(moves, IsEmpty());
+    log[0]["expiry"] = "expired";
+    restart();
+    step_when(25);
+    EXPECT_EQ(reports, Words{"1 done"});
+}
+
+TEST_F(Siren, ThatASlowCardMakesLateStaysSilent) {
+    add("sound Ridge 4=10");
+    before = [&](const std::string& event) {
+        status["mesh_time"] = event == "save" ? Json(14) : status["mesh_time"];
+    };
+    step_at({0, 0});
+    EXPECT_EQ(reports, Words{"1 too late"});
+    EXPECT_THAT(moves, IsEmpty());
+}
+
+TEST_F(Siren, IsSilentWhileItsNodeLacksOrCannotSaveWhatMayCallItOff) {
+    add("sound Ridge 4=10");
+    status["entries_missing"] = 300;
+    step();
+    status.update({{"entries_missing", 0}, {"newest_index", 2}});
+    step();
+    EXPECT_THAT(moves, IsEmpty());
+}
+
+TEST_F(Siren, SoundsInAMeshSoBusyThatAnEntryIsAlwaysUnsaved) {
+    add("sound Ridge 4=10");
+    before = [&](const std::string&) {
+        const int newest = status["newest_index"];
+        status.update({{"delivered", newest}, {"newest_index", newest + 1}});
+    };
+    step();
+    EXPECT_EQ(reports, Words{"1 done"});
+}
+
+TEST_F(Siren, ThatCannotTellTheTimeSaysSo) {
+    add("sound Ridge 4=10", {{"age_s", nullptr}, {"age_max_s", nullptr}});
+    step_at({0, 21});
+    EXPECT_EQ(reports, Words{"1 time unknown"});
+}
+
+TEST_F(Siren, WaitsOnlyForTheExpiryOfItsNewestCommandToBeJudged) {
+    add("sound Ridge 4=10", {{"expiry", "unknown"}});
+    step();
+    EXPECT_THAT(moves, IsEmpty());
+    add("sound Ridge 4=10");
+    step();
+    EXPECT_EQ(reports, (Words{"2 done", "1 called off"}));
+}
+
+TEST_F(Siren, ThatIsCalledOffSaysSoAtOnce) {
+    add("sound 4=25");
+    add("sound 4=35");
+    step();
+    EXPECT_EQ(reports, Words{"1 called off"});
+    add("stop now");
+    step();
+    step_when(35);
+    EXPECT_EQ(reports, (Words{"1 called off", "3 done", "2 called off"}));
+    EXPECT_EQ(moves, Words{"stop"});
+}
+
+TEST_F(Siren, StopsAtOnceThoughALaterSequenceWaits) {
+    add("stop");
+    add("sound 4=25");
+    step();
+    EXPECT_EQ(moves, Words{"stop"});
+    step_when(25);
+    EXPECT_EQ(reports, (Words{"1 done", "2 done"}));
+}
+
+TEST_F(Siren, IsNotCalledOffByAGatesCommand) {
+    others.push_back({.topic = Topic::declare("pump", "on,off", "")});
+    add("sound 4=25", {{"zone", "sirens"}});
+    step();
+    add("close", {{"zone", "west"}});
+    add("off");
+    step_when(25);
+    EXPECT_EQ(reports, Words{"1 done"});
+}
+
+TEST_F(Siren, NeverSoundsTwice) {
+    add("sound");
+    before = [](const std::string& event) {
+        if (event == "run") {
+            throw std::logic_error("killed");
+        }
+    };
+    EXPECT_THROW(step(), std::logic_error);
+    restart();
+    step();
+    can_save = false;
+    add("sound");
+    step();
+    EXPECT_EQ(moves, Words{"sound"});
+    EXPECT_EQ(reports, (Words{"1 interrupted", "2 cannot save its state"}));
+}
+
+TEST_F(Siren, DoesNotSoundForWhatItMissed) {
+    add("sound", {{"age_min_s", 600}, {"age_max_s", 601}});
+    restart();
+    step();
+    EXPECT_EQ(reports, Words{"1 too old"});
+}
+
+}  // namespace
+}  // namespace emberline::act

@@ -1,0 +1,192 @@
+// An actuator and a stand-in for its node's API, for scenes that a mesh gives only by chance.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/act/actuator.h"
+#include "daemon/api/documents.h"
+
+namespace emberline::act {
+
+using Json = nlohmann::json;
+using Words = std::vector<std::string>;
+
+inline Topic gate_topic() {
+    return Topic::declare("gate", "open,close", "close");
+}
+
+inline Topic siren_topic() {
+    Topic topic = Topic::declare("siren", "sound,stop", "stop");
+    topic.once = true;
+    return topic;
+}
+
+// Node 4, "Ridge 4". A stamp is a second, mesh time is 10, and a cursor is "HISTORY-INDEX".
+class UnitRig {
+public:
+    // It has looked at its empty log, so what comes now is news.
+    explicit UnitRig(Topic own = gate_topic()) : topic(std::move(own)) {
+        restart();
+        step();
+    }
+
+    void restart() {
+        actuator_.emplace(topic, 2, parse_topic_state(saved).value_or(TopicState{}),
+                          Surroundings{.node = std::bind_front(&UnitRig::call, this),
+                                       .run = std::bind_front(&UnitRig::run, this),
+                                       .save = std::bind_front(&UnitRig::save, this),
+                                       .other_topics = [this] { return others; },
+                                       .now_s = [this] { return now_s; },
+                                       .sleep = [this](double seconds) { now_s += seconds; },
+                                       .note = [](const std::string&) {}});
+    }
+
+    // A new unit, with the same id.
+    void swap() {
+        saved.clear();
+        for (Json& entry : log) {
+            entry.update({{"before_installation", true}, {"catch_up", true}, {"age_max_s", nullptr}});
+        }
+        restart();
+    }
+
+    void add(const std::string& text, const Json& fields = Json::object()) {
+        const Entry entry{.index = log.size() + 1,
+                          .payload = {text.begin(), text.end()},
+                          .targets = {NodeId{4}},
+                          .authenticated = true};
+        Json& line = log.emplace_back(entry_document(MeshId{}, entry, {}));
+        line.update({{"cursor", history + "-" + std::to_string(entry.index)},
+                     {"expiry", "live"},
+                     {"age_s", 1},
+                     {"age_min_s", 0},
+                     {"age_max_s", 1},
+                     {"catch_up", false},
+                     {"before_installation", false}});
+        line.update(fields);
+        status["delivered"] = status["newest_index"] = entry.index;
+    }
+
+    void step() { std::ignore = actuator_->step(); }
+    void step_at(std::initializer_list<double> times_s) {
+        for (const double time_s : times_s) {
+            now_s = time_s;
+            step();
+        }
+    }
+    void restart_node() { actuator_->on_outage(); }
+
+    Topic topic;
+    std::vector<TopicState> others;
+    Json status = Json::parse(R"({"node": 4, "name": "Ridge 4", "mesh_time": 10, "stamp_s": 1, "delivered": 0,
+        "newest_index": 0, "entries_missing": 0, "caught_up": true, "pause": null, "backlog": 0, "cut_off": false,
+        "voters": [1, 2, 3], "radio": {"neighbours": 3, "slowdown": 1}})");
+    std::vector<Json> log;
+    std::string history = "a";
+    double now_s = 0;
+    std::string saved;
+    bool can_save = true;
+    bool cuts_answers = false;
+    std::string program_failure;
+    std::function<void(const std::string&)> before = [](const std::string&) {
+    };  // each request, "save" and "run"
+
+    Words moves;
+    Words reports;  // as "3 done" or "2 superseded"
+    std::string state;
+    std::string state_reported;  // with the last report
+    std::size_t entries_read = 0;
+
+private:
+    static std::string option(const std::string& target, const std::string& name) {
+        const std::size_t place = target.find(name + "=");
+        std::string value = place == std::string::npos ? "" : target.substr(place + name.size() + 1);
+        for (std::size_t space = 0; (space = value.find("%20")) != std::string::npos;) {
+            value.replace(space, 3, " ");
+        }
+        return value.substr(0, value.find('&'));
+    }
+
+    static ApiReply other_history() { return {.status = 409, .body = R"({"error": "other_history"})"}; }
+
+    [[nodiscard]] std::optional<std::size_t> index_of(const std::string& cursor) const {
+        for (const Json& entry : log) {
+            if (entry["cursor"] == cursor) {
+                return entry["index"];
+            }
+        }
+        return cursor.empty() || cursor == "start" ? std::optional<std::size_t>{0} : std::nullopt;
+    }
+
+    ApiReply call(const std::string& method, const std::string& target) {
+        before(target);
+        if (target == "/v1/status") {
+            return {.status = 200, .body = status.dump()};
+        }
+        if (target.starts_with("/v1/state")) {
+            state = option(target, "state");
+            return {.status = 200};
+        }
+        return method == "POST" ? report(target) : read(target);
+    }
+
+    ApiReply report(const std::string& target) {
+        const std::string rest = target.substr(std::string_view{"/v1/log/"}.size());
+        const std::optional<std::size_t> index = index_of(rest.substr(0, rest.find('/')));
+        if (!index) {
+            return other_history();
+        }
+        const bool is_done = rest.find("/done") != std::string::npos;
+        reports.push_back(std::to_string(*index) + " " + (is_done ? "done" : option(target, "reason")));
+        state_reported = option(target, "state");
+        return {.status = 200};
+    }
+
+    ApiReply read(const std::string& target) {
+        const std::optional<std::size_t> after = index_of(option(target, "after"));
+        if (!after) {
+            return other_history();
+        }
+        const bool is_inbox = target.starts_with("/v1/inbox");
+        Json end{{"end", true},
+                 {"cursor", log.empty() ? Json("start") : log.back()["cursor"]},
+                 {"newest_live", nullptr},
+                 {"newest_unjudged", nullptr}};
+        ApiReply reply{.status = 200};
+        for (Json entry : std::span{log}.subspan(*after)) {
+            entry["since_stamp_s"] = entry["age_s"].is_null() ? Json{} : status["mesh_time"];
+            ++entries_read;
+            if (entry["catch_up"] == false) {
+                end["newest_live"] = entry["index"];
+            }
+            if (entry["targets"].empty()) {
+                continue;
+            }
+            if (!is_inbox || entry["verdict"] == "applies") {
+                reply.body += entry.dump() + '\n';
+            } else if (entry["verdict"] == "unknown" || entry["verdict"] == "unproven") {
+                end["newest_unjudged"] = entry["index"];
+            }
+        }
+        reply.body += is_inbox && !cuts_answers ? end.dump() + '\n' : "";
+        return reply;
+    }
+
+    std::string run(const Pending& command) {
+        moves.push_back(command.request.action);
+        before("run");
+        return program_failure;
+    }
+
+    bool save(const TopicState& topic_state) {
+        before("save");
+        saved = can_save ? to_text(topic_state) : saved;
+        return can_save;
+    }
+
+    std::optional<Actuator> actuator_;
+};
+
+}  // namespace emberline::act
