@@ -34,3 +34,25 @@ most never need their own; the answer stays exact, and a property test compares 
 | 65,535 nodes, `hex` | 5.7 s |
 | a ring of 10,000, where the bounds rule nothing out | 1.0 s |
 | 2,000 in one yard, at the limit on links | 3.9 s |
+
+## Build time
+
+CI took 35 minutes, and a full build about 3,900 s of CPU, most of it in library headers that every file reads again.
+
+| build | CPU time |
+| --- | --- |
+| `-O3` | 3,900 s |
+| precompiled headers and `-O1`, not measured apart | 2,100 s |
+| the same with Clang 19 | no better |
+| the core in a second checkout, from ccache | 3 s on the clock |
+
+Unity builds were not tried: nearly every file has an unnamed namespace, and their constants share names. Releases stay at `-O3`.
+
+## Overlapping the steps
+
+The C++ tests take 1,900 s of CPU and never wait. The process tests mostly wait, but suffer when they get no core at once. So they run side by side, and all else runs under `nice`.
+The two presets' process tests still take turns. The quick check leaves out a list of slow tests rather than naming quick ones, so that a new test is in it unless someone says otherwise.
+
+## One warm-up for many cases
+
+`emberline-cases` forks the simulator after the warm-up. Five cases took 385 s of CPU in place of 523, and their records were the same byte for byte.
