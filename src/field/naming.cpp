@@ -6,6 +6,7 @@
 
 #include "bundle/secrets.h"
 #include "core/base/short_text.h"
+#include "field/look_alikes.h"
 
 namespace emberline {
 namespace {
@@ -28,9 +29,7 @@ std::vector<std::string> zones_as_before(const std::vector<std::string>& zones, 
     return std::ranges::equal(zones, folded) ? old.zones : zones;
 }
 
-}  // namespace
-
-Naming name_units(const Directory& before, const Roster& roster, std::span<const NodeId> fixed) {
+Naming merged(const Directory& before, const Roster& roster, std::span<const NodeId> fixed) {
     Naming naming;
     std::map<NodeId, UnitLabel> labels;
     for (const UnitLabel& unit : before.units) {
@@ -53,6 +52,14 @@ Naming name_units(const Directory& before, const Roster& roster, std::span<const
         naming.directory.add(std::move(label));
     }
     naming.shared = shared_names(naming.directory);
+    return naming;
+}
+
+}  // namespace
+
+Naming name_units(const Directory& before, const Roster& roster, std::span<const NodeId> fixed) {
+    Naming naming = merged(before, roster, fixed);
+    refuse_look_alikes(naming.directory, before);
     return naming;
 }
 
@@ -83,7 +90,7 @@ void revise(Directory& directory, const Directory& before, bool outdates_all, bo
 }
 
 bool contradicts(const Roster& roster, const Directory& directory) {
-    Directory wanted = name_units(directory, roster, {}).directory;
+    Directory wanted = merged(directory, roster, {}).directory;
     wanted.revise_from(directory);
     return wanted.revision != directory.revision;
 }

@@ -12,7 +12,7 @@ struct Naming {
 };
 
 // The `fixed` units, which are rising, stay as they are. A column that the roster lacks changes nothing, and
-// neither does a name that is unfit.
+// neither does a name that is unfit. Throws as refuse_look_alikes() does.
 [[nodiscard]] Naming name_units(const Directory& before, const Roster& roster, std::span<const NodeId> fixed);
 
 // Sets the revisions of a directory that replaces `before` in a mesh that may be running.

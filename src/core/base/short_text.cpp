@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <utf8proc.h>
 
+#include <boost/locale/encoding_utf.hpp>
 #include <boost/locale/utf.hpp>
 #include <cstdlib>
 #include <memory>
@@ -16,11 +17,11 @@ constexpr unsigned length_order = 3;
 constexpr unsigned letter_bits = 8;
 
 // Bytes that are not UTF-8 stay as they are, for short_text_fault() to refuse.
-std::string folded(std::string_view text) {
+std::string folded(std::string_view text, utf8proc_option_t form = UTF8PROC_COMPOSE) {
     const Bytes bytes(text.begin(), text.end());
     utf8proc_uint8_t* result = nullptr;
     // NOLINTNEXTLINE(clang-analyzer-optin.core.EnumCastOutOfRange): the options are flags
-    const auto options = static_cast<utf8proc_option_t>(UTF8PROC_STABLE | UTF8PROC_COMPOSE | UTF8PROC_COMPAT |
+    const auto options = static_cast<utf8proc_option_t>(UTF8PROC_STABLE | form | UTF8PROC_COMPAT |
                                                         UTF8PROC_CASEFOLD | UTF8PROC_IGNORE);
     const utf8proc_ssize_t length = utf8proc_map(bytes.data(), std::ssize(bytes), &result, options);
     const std::unique_ptr<utf8proc_uint8_t, decltype(&std::free)> owner{result, std::free};
@@ -47,6 +48,31 @@ std::string plain_name(std::string_view name) {
     const std::string plain = former_name(folded(name));
     const std::string former = former_name(name);
     return plain.size() > short_text_bytes_max && former.size() <= short_text_bytes_max ? former : plain;
+}
+
+std::string name_skeleton(std::string_view name) {
+    using boost::locale::conv::utf_to_utf;
+    constexpr char32_t dotless_i = U'\u0131';
+    constexpr char32_t dot_above = U'\u0307';
+    constexpr char32_t minus = U'\u2212';
+    constexpr std::u32string_view apostrophes = U"\u2018\u2019\u02bb\u02bc";
+    std::u32string skeleton;
+    for (const char32_t letter : utf_to_utf<char32_t>(folded(name, UTF8PROC_DECOMPOSE))) {
+        const char32_t last = skeleton.empty() ? U' ' : skeleton.back();
+        const utf8proc_category_t category = utf8proc_category(static_cast<utf8proc_int32_t>(letter));
+        // Turkish and Lithuanian move the dot of an i with its case, and Greek capitals have no accents.
+        const bool is_on_greek = category == UTF8PROC_CATEGORY_MN && last >= U'\u03b1' && last <= U'\u03c9';
+        if (letter == dotless_i) {
+            skeleton += U'i';
+        } else if (category == UTF8PROC_CATEGORY_PD || letter == minus) {
+            skeleton += U'-';
+        } else if (apostrophes.find(letter) != std::u32string_view::npos) {
+            skeleton += U'\'';
+        } else if (!is_on_greek && (letter != dot_above || last != U'i')) {
+            skeleton += letter;
+        }
+    }
+    return former_name(utf_to_utf<char>(skeleton));
 }
 
 std::string former_name(std::string_view name) {
