@@ -13,6 +13,11 @@ namespace {
 // A node sends once a slot, and an echo that is older than this many is dropped for its age.
 constexpr std::size_t own_frames_kept = 16;
 
+// They share a word with the age.
+constexpr std::uint32_t copy_bit = 1U << 31U;
+constexpr std::uint32_t held_bit = 1U << 30U;
+constexpr std::uint32_t age_bits = held_bit - 1;
+
 }  // namespace
 
 Bytes Datagrams::tag_of(const MeshKey& key, ByteView rest) {
@@ -30,7 +35,9 @@ Bytes Datagrams::write(const MeshKeys& keys, const AgedFrame& aged) {
         own_frames_.resize(std::min(own_frames_.size(), own_frames_kept));
     }
     Bytes datagram(head_bytes + aged.frame.size());
-    boost::endian::store_big_u32(&datagram[tag_bytes], static_cast<std::uint32_t>(aged.age.count()));
+    const auto age = static_cast<std::uint32_t>(std::clamp<Duration::rep>(aged.age.count(), 0, age_bits));
+    boost::endian::store_big_u32(
+        &datagram[tag_bytes], age | (aged.is_copy ? copy_bit : 0) | (aged.finds_group_held ? held_bit : 0));
     std::ranges::copy(aged.frame, datagram.begin() + head_bytes);
     if (!keys.empty()) {
         std::ranges::copy(tag_of(keys.begin()->second, ByteView{datagram}.subspan(tag_bytes)),
@@ -51,10 +58,16 @@ std::optional<AgedFrame> Datagrams::read(const MeshKeys& keys, ByteView datagram
         const Bytes tag = tag_of(key.second, datagram.subspan(tag_bytes));
         return CRYPTO_memcmp(tag.data(), datagram.data(), tag_bytes) == 0;
     });
-    // No datagram leaves before its frame would have ended.
-    return AgedFrame{is_vouched_for ? Duration{boost::endian::load_big_u32(&datagram[tag_bytes])}
-                                    : air_time(frame.size()) * slowdown_,
-                     frame};
+    if (!is_vouched_for) {
+        // No datagram leaves before its frame would have ended.
+        return AgedFrame{air_time(frame.size()) * slowdown_, frame};
+    }
+    const std::uint32_t word = boost::endian::load_big_u32(&datagram[tag_bytes]);
+    return AgedFrame{.age = Duration{word & age_bits},
+                     .frame = frame,
+                     .is_copy = (word & copy_bit) != 0,
+                     .finds_group_held = (word & held_bit) != 0,
+                     .is_vouched_for = true};
 }
 
 }  // namespace emberline

@@ -11,6 +11,9 @@ namespace emberline {
 struct AgedFrame {
     Duration age;  // since its start, in real time
     ByteView frame;
+    bool is_copy = false;           // of one that went to a group: see DirectCopies
+    bool finds_group_held = false;  // its sender does
+    bool is_vouched_for = false;    // when read: a holder of the key wrote all this
 };
 
 // One node's frames over UDP. A frame that seemed early would push mesh time on, so its age is believed only

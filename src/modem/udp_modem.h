@@ -5,7 +5,7 @@
 
 namespace emberline {
 
-// `place` is ADDRESS:PORT, or ADDRESS,ADDRESS:PORT. With no `interface`, the routing table chooses.
+// `place` is HOST:PORT, or HOST,HOST:PORT. With no `interface`, the routing table chooses.
 [[nodiscard]] std::unique_ptr<Modem> open_udp_modem(boost::asio::io_context& loop, const std::string& place,
                                                     const std::string& interface, int slowdown);
 

@@ -152,6 +152,8 @@ def test_the_status_names_the_slowdown_that_a_slow_radio_needs(trio, tmp_path):
     ([], "--radio or --medium"),
     (["--radio", "lora:/dev/null"], "is not a radio"),
     (["--radio", "udp:127.0.0.1"], "is not an address"),
+    (["--radio", "udp:127.0.0.1,127.0.0.256:7400"], "needs IPv4 addresses"),
+    (["--radio", "udp:[::1]:7400"], "needs IPv4 addresses"),
     (["--radio", "udp:127.0.0.1:7400", "--baud", 9600], "for KISS"),
     (["--radio", "kiss:./modem"], "needs --bit-rate"),
     (["--radio", "kiss:ttyUSB0", "--bit-rate", 9600], "neither a device"),

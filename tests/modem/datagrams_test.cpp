@@ -31,6 +31,17 @@ TEST(Datagrams, NobodyWithoutTheKeyMakesAFrameSeemEarly) {
     }
 }
 
+TEST(Datagrams, OnlyAHolderOfTheKeySetsTheirFlags) {
+    for (const bool is_copy : {false, true}) {
+        const Bytes datagram = Datagrams{slowdown}.write(keys, {9ms, frame, is_copy, !is_copy});
+        const AgedFrame heard = Datagrams{slowdown}.read(keys, datagram).value();
+        EXPECT_EQ(std::tuple(heard.age, heard.is_copy, heard.finds_group_held, heard.is_vouched_for),
+                  std::tuple(9ms, is_copy, !is_copy, true));
+        const AgedFrame foreign = Datagrams{slowdown}.read({{1, MeshKey{9}}}, datagram).value();
+        EXPECT_FALSE(foreign.is_copy || foreign.finds_group_held || foreign.is_vouched_for);
+    }
+}
+
 TEST(Datagrams, ANodeIgnoresItsOwnEchoAndWhatHoldsNoFrame) {
     Datagrams own{slowdown};
     const Bytes datagram = own.write(keys, {9ms, frame});
