@@ -237,6 +237,7 @@ void Engine::recognise_decision(const View& theirs) {
 
 void Engine::watch_for_split(const View& theirs) {
     if (theirs.number > timeline_.view().number &&
+        !are_two_foundings(theirs.founding, timeline_.view().founding) &&
         history_of(theirs) != history_of(timeline_.committed_state().view)) {
         split_watch_.on_refused(mesh_time_);
     }
