@@ -3,7 +3,7 @@
 #include <fcntl.h>
 
 #include <charconv>
-#include <set>
+#include <optional>
 
 #include "bundle/secrets.h"
 #include "core/base/names.h"
@@ -18,42 +18,55 @@ namespace fs = std::filesystem;
 // An empty file, whose name says all: a full card has room for it, and it may have any owner.
 constexpr std::string_view mark_prefix = "installation-";
 
-std::optional<std::uint64_t> marked_in(const fs::path& folder) {
-    std::set<std::uint64_t> marks;
-    for (const fs::path& file : std::vector<fs::path>{fs::directory_iterator{folder}, {}}) {
-        const std::string name = file.filename().string();
-        std::uint64_t drawn = 0;
-        if (name.starts_with(mark_prefix) &&
-            std::from_chars(name.data() + mark_prefix.size(), name.data() + name.size(), drawn, 16).ec ==
-                std::errc{}) {
-            marks.insert(drawn);
-        }
-    }
-    return marks.empty() ? std::nullopt : std::optional{*marks.begin()};
+std::string mark_name(std::uint64_t number) {
+    return std::string{mark_prefix} + hex_name(number);
 }
 
-// False if that folder cannot be written.
-bool mark(const fs::path& folder, std::uint64_t drawn) {
-    try {
-        if (!marked_in(folder)) {
-            const File file{folder / (std::string{mark_prefix} + hex_name(drawn)), O_WRONLY | O_CREAT};
-            sync_folder(folder);
+std::optional<std::uint64_t> marked_in(const fs::path& folder) {
+    std::error_code unreadable;
+    for (const fs::path& file : std::vector<fs::path>{fs::directory_iterator{folder, unreadable}, {}}) {
+        const std::string name = file.filename().string();
+        std::uint64_t number = 0;
+        if (name.starts_with(mark_prefix) &&
+            std::from_chars(name.data() + mark_prefix.size(), name.data() + name.size(), number, 16).ec ==
+                std::errc{} &&
+            name == mark_name(number)) {
+            return number;
         }
-    } catch (const std::system_error&) {
-        return marked_in(folder).has_value();
     }
-    return true;
+    return std::nullopt;
+}
+
+void try_to_mark(const fs::path& folder, std::uint64_t number) {
+    const std::optional<std::uint64_t> old = marked_in(folder);
+    if (old == number) {
+        return;
+    }
+    try {
+        if (old) {
+            fs::rename(folder / mark_name(*old), folder / mark_name(number));
+        } else {
+            const File mark{folder / mark_name(number), O_WRONLY | O_CREAT};
+        }
+        sync_folder(folder);
+    } catch (const std::system_error&) {
+        return;  // a bundle may be read-only, and the other folder will do
+    }
 }
 
 }  // namespace
 
 InstallationNonce installation_nonce(const fs::path& bundle, const fs::path& data) {
-    const std::optional<std::uint64_t> kept = marked_in(bundle) ? marked_in(bundle) : marked_in(data);
-    std::uint64_t drawn = kept ? *kept : fresh_number();
-    if (!mark(bundle, drawn) && !kept) {
-        drawn = Random{Seed{birth_of_file(bundle)}}.next();  // all that tells a read-only bundle from a copy
+    const std::uint64_t birth = Random{Seed{birth_of_file(bundle)}}.next();
+    if (const std::optional<std::uint64_t> kept = marked_in(data)) {
+        try_to_mark(bundle, *kept ^ birth);
+        return static_cast<InstallationNonce>(*kept);
     }
-    mark(data, drawn);
+    if (!marked_in(bundle)) {
+        try_to_mark(bundle, fresh_number());
+    }
+    const std::uint64_t drawn = marked_in(bundle).value_or(0) ^ birth;
+    try_to_mark(data, drawn);
     return static_cast<InstallationNonce>(drawn);
 }
 

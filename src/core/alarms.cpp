@@ -85,6 +85,12 @@ std::vector<std::string> find_alarms(const NodeFacts& facts, const NodeStatus& s
                         "off, and give it a bundle of its own.",
                         static_cast<unsigned>(twin)));
     }
+    for (const NodeId id : status.disputed) {
+        alarms.push_back(fmt::format(
+            "The bundle of node {0} has been installed twice, so nothing that it reports counts as done. Run "
+            "`emberline provision ROSTER --replace {0}`, and install the new bundle on the right unit.",
+            static_cast<unsigned>(id)));
+    }
     if (troubles.commands_lost) {
         alarms.emplace_back(
             "Records on this console's disk were damaged, so it may have forgotten commands "

@@ -159,7 +159,7 @@ void Node::Parts::on_entry(LogIndex index, const StoredEntry& entry) {
         own_unchecked_.erase(index);
         console_->on_own_entry(index, entry);
     }
-    receipt_requests_.watch(latest_);
+    receipts_.watch(latest_);
 }
 
 // A node that started late passes over the orders in its log until notices have brought the earlier ones.
@@ -238,33 +238,10 @@ void Node::Parts::check_own_entries() {
         // can, and the entry may be a lost disk's.
         if (stored.verdict != Verdict::forged || is_stamped_here || verifier_.is_shut_out_at(index)) {
             console_->on_own_entry(index, stored);
-            receipt_requests_.watch(latest_);
+            receipts_.watch(latest_);
         }
         return true;
     });
-}
-
-// A unit may get its bundle long after the console, so the console asks again, ever more rarely.
-void Node::Parts::look_at_bundles(Instant now, Stamp mesh_time) {
-    constexpr std::chrono::minutes census_gap_min{1};
-    if (!console_ || !zones_.is_revised() || !health_.is_caught_up()) {
-        return;
-    }
-    std::map<NodeId, bool> is_current;
-    for (const auto& [unit, row] : census_.table().rows()) {
-        if (row.reported > 0 && !zones_.knows(unit)) {
-            is_current[unit] =
-                row.report.bundle.zones_code == code_of_zones(config_.directory.label_of(unit));
-        }
-    }
-    zones_.note_bundles(is_current, mesh_time);
-    if (now >= bundles_census_due_) {
-        bundles_census_due_ = now + std::max<Duration>(census_gap_min, now - troubles_.booted);
-        if (std::ranges::any_of(units_on_roster(config_),
-                                [&](NodeId unit) { return zones_.awaits_census(unit); })) {
-            census_.want(now, mesh_time, false);
-        }
-    }
 }
 
 void Node::Parts::look_at_meaning(Instant now, Stamp mesh_time) {
@@ -291,7 +268,6 @@ void Node::Parts::look_at_meaning(Instant now, Stamp mesh_time) {
         check_own_entries();
     }
     tell_of_skipped_commands();
-    look_at_bundles(now, mesh_time);
 }
 
 }  // namespace emberline

@@ -6,14 +6,12 @@
 #include "core/replica/order/order.h"
 #include "core/service/admin/admin_count.h"
 #include "core/service/admin/revocation.h"
-#include "core/service/census/census.h"
+#include "core/service/census/unit_watch.h"
 #include "core/service/console/console.h"
 #include "core/service/console/open_at_sign_off.h"
 #include "core/service/read/judge.h"
 #include "core/service/read/shared_past.h"
-#include "core/service/receipt/receipt_inbox.h"
-#include "core/service/receipt/receipt_request.h"
-#include "core/service/receipt/receipt_writer.h"
+#include "core/service/receipt/receipts.h"
 #include "core/service/roster/installation.h"
 #include "core/service/roster/roster_revision.h"
 #include "core/service/roster/zone_history.h"
@@ -28,7 +26,7 @@ public:
 
     [[nodiscard]] const GossipStore& gossip_store() const override { return gossip_store_; }
     void hear_notice(Instant now, const Notice& notice) override;
-    void hear_receipt(const TargetReceipt& receipt) override;
+    void hear_receipt(const TargetReceipt& receipt) override { receipts_.hear(receipt); }
 
 private:
     friend class Node;
@@ -69,16 +67,15 @@ private:
                                    order_.watermarks().commit_point.through);
     }
     void look_at_meaning(Instant now, Stamp mesh_time);
-    void look_at_bundles(Instant now, Stamp mesh_time);
 
     void enter_history(ViewNumber history);
-    void offer_receipts(Instant now, const Notice& notice);
-    void take_receipts(NodeId target, const ReceiptSheet& sheet);
-    void tend_receipts(Instant now);
-    void hear_receipt_notice(Instant now, const Notice& notice);
-    void empty_receipt_inbox();
-    [[nodiscard]] UnitReport own_report() const;
+    // These are in node_units.cpp.
+    [[nodiscard]] Receipts::Host receipts_host();
+    [[nodiscard]] std::optional<ReceiptDesk::Host> desk_host();
+    [[nodiscard]] UnitWatch::Host unit_watch_host();
+    void hear_boot(NodeId target, const ReceiptSheet& sheet);
     [[nodiscard]] LastCommand fate_of(Entry entry, NodeId unit) const;
+
     void on_durable(Instant now, WriteId write);
     void on_write_failed(Instant now, WriteId write, std::string cause);
     [[nodiscard]] std::optional<SubmitResult> obstacle_to_commands() const;
@@ -90,15 +87,10 @@ private:
     Verifier verifier_;
     Log log_;
     GossipStore gossip_store_;
-    ReceiptBoard receipt_board_;
-    FloodPace flood_pace_;
     RosterRevision roster_revision_;
     ZoneHistory zones_;
-    ReceiptWriter receipt_writer_;
-    ReceiptRequests receipt_requests_;
-    ReceiptInbox receipt_inbox_;
-    UnitState state_;
-    Census census_;
+    Receipts receipts_;
+    UnitWatch unit_watch_;
     // Every event touches these, so they lie together: a simulator meets each node with a cold cache.
     std::unique_ptr<Console> console_;  // null at a relay
     Revocation revocation_;

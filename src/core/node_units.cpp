@@ -1,4 +1,5 @@
-// What a node says of itself in a census, and what a console makes of all that it knows of a unit.
+// What a node says of itself in receipts and a census, and what a console makes of all that it knows of a
+// unit.
 #include <set>
 
 #include "core/base/require.h"
@@ -10,18 +11,21 @@ void Node::report_state(UnitState state) {
     if (const std::optional<std::string> fault = state_fault(state)) {
         throw InputError(*fault);
     }
-    parts_->state_ = std::move(state);
+    if (state.text != parts_->unit_watch_.state().text) {
+        parts_->receipts_.writer().on_state_changed(parts_->latest_);
+    }
+    parts_->unit_watch_.set_state(std::move(state));
 }
 
 void Node::want_census(Instant now, bool eager) {
     if (parts_->console_) {
-        parts_->census_.want(now, parts_->transport_->mesh_time(now), eager);
+        parts_->unit_watch_.census().want(now, parts_->transport_->mesh_time(now), eager);
         parts_->follow_up_change(now);
     }
 }
 
 bool Node::awaits_census() const {
-    return parts_->census_.is_wanted();
+    return parts_->unit_watch_.census().is_wanted();
 }
 
 std::vector<NodeId> Node::units() const {
@@ -30,11 +34,11 @@ std::vector<NodeId> Node::units() const {
     // An id that a whole roster lacks is a slip of the keyboard, until something answers to it.
     const bool may_lack_units = parts_->config_.roster.empty() || parts_->roster_revision_.is_outdated();
     for (const NodeId unit : parts_->log_.units_named()) {
-        if (may_lack_units || parts_->receipt_board_.sheet_of(unit)) {
+        if (may_lack_units || parts_->receipts_.board().sheet_of(unit)) {
             units.insert(unit);
         }
     }
-    for (const auto& [unit, row] : parts_->census_.table().rows()) {
+    for (const auto& [unit, row] : parts_->unit_watch_.census().table().rows()) {
         units.insert(unit);
     }
     return {units.begin(), units.end()};
@@ -42,10 +46,7 @@ std::vector<NodeId> Node::units() const {
 
 UnitStatus Node::unit(Instant now, NodeId id) {
     Parts& parts = *parts_;
-    UnitStatus status = parts.census_.status_of(id, parts.transport_->mesh_time(now));
-    if (status.state_age) {
-        status.bundle = parts.census_.table().rows().at(id).report.bundle;
-    }
+    UnitStatus status = parts.unit_watch_.census().status_of(id, parts.transport_->mesh_time(now));
     EntrySearch search{{.unit = id}, 1, parts.log_.delivered(), 1};
     const bool is_finished = advance(search) == EntrySearch::Progress::finished;
     if (search.found().empty()) {
@@ -59,14 +60,57 @@ UnitStatus Node::unit(Instant now, NodeId id) {
     return status;
 }
 
-UnitReport Node::Parts::own_report() const {
-    const ReceiptSheet& known = receipt_writer_.known();
-    return {state_,
-            known.through,
-            std::max(receipt_for(known, known.through), ReceiptState::delivered),
-            reason_for(known, known.through),
-            {true, code_of_zones(config_.directory.label_of(config_.id))},
-            known.through > 0 ? receipt_writer_.mark_at(known.through) : LogMark::none};
+Receipts::Host Node::Parts::receipts_host() {
+    return {{.self = config_.id,
+             .installation = config_.installation,
+             .boot = tag_of(boot_),
+             .zones = zones_,
+             .log = log_,
+             .writes = writes_,
+             .keys = [this](NodeId console) { return trust_.key_with(console, end_of_log); },
+             .state =
+                 [this](Instant now) {
+                     return DatedState{unit_watch_.state().text, transport_->mesh_time(now)};
+                 },
+             .is_holder = [this] { return !revocation_.is_void(); }},
+            gossip_store_,
+            [this](Instant now, NodeId console, const TargetReceipt& receipt) {
+                return transport_->unicast(now, console, receipt);
+            },
+            [this](const ReceiptSheet& sheet) { hear_boot(config_.id, sheet); }};
+}
+
+std::optional<ReceiptDesk::Host> Node::Parts::desk_host() {
+    if (!console_) {
+        return std::nullopt;
+    }
+    return ReceiptDesk::Host{.self = config_.id,
+                             .book = console_->book(),
+                             .log = log_,
+                             .board = receipts_.board(),
+                             .keys = [this](NodeId target) { return trust_.pair_key(target); },
+                             .on_proven =
+                                 [this](NodeId target, const ReceiptSheet& sheet) {
+                                     hear_boot(target, sheet);
+                                     unit_watch_.hear_receipt(transport_->mesh_time(latest_), target, sheet);
+                                 },
+                             .disputed = [this] { return unit_watch_.distrusted(); }};
+}
+
+UnitWatch::Host Node::Parts::unit_watch_host() {
+    return {.config = config_,
+            .gossip = gossip_store_,
+            .writes = writes_,
+            .receipts = receipts_.writer(),
+            .generation_of = [](NodeId) { return 0; },
+            .is_holder = [this] { return !revocation_.is_void(); },
+            .twins = [this] { return health_.twins(); },
+            .radio = [this](Instant at) { return transport_->status(at); },
+            .necks = [this](Instant at) { return transport_->necks(at); }};
+}
+
+void Node::Parts::hear_boot(NodeId target, const ReceiptSheet& sheet) {
+    health_.hear_receipts(transport_->mesh_time(latest_), target, sheet.boot, sheet.through);
 }
 
 // As at the command's sender, a receipt only moves forward and the first outcome stands.
@@ -81,15 +125,17 @@ LastCommand Node::Parts::fate_of(Entry entry, NodeId unit) const {
         const auto [receipt, reason] = console_->receipt_of(last.entry, unit);
         learn(receipt, reason);
     }
-    if (const std::optional<ReceiptSheet> sheet = receipt_board_.sheet_of(unit)) {
+    const ReceiptState proven = last.receipt;
+    if (const std::optional<ReceiptSheet> sheet = receipts_.board().sheet_of(unit)) {
         learn(receipt_for(*sheet, index), reason_for(*sheet, index));
     }
-    const auto& rows = census_.table().rows();
+    const auto& rows = unit_watch_.census().table().rows();
     if (const auto row = rows.find(unit); row != rows.end() && row->second.report.index == index &&
                                           row->second.report.mark == mark_of(last.entry.hash)) {
         learn(row->second.report.receipt, row->second.report.reason);
     }
-    if (last.receipt == ReceiptState::done && std::ranges::count(health_.twins(), unit) > 0) {
+    last.is_receipt_proven = proven != ReceiptState::unknown && last.receipt == proven;
+    if (last.receipt == ReceiptState::done && std::ranges::count(unit_watch_.distrusted(), unit) > 0) {
         last.receipt = ReceiptState::disputed;
     }
     return last;

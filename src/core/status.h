@@ -64,6 +64,7 @@ struct NodeStatus {
     int voters_to_spare = 0;             // how many more may be lost; negative without a majority
     std::optional<Duration> voters_age;  // of the evidence for that count
     std::vector<NodeId> twins;           // ids that two running units have
+    std::vector<NodeId> disputed;        // ids whose bundle has been installed twice
     std::vector<NodeId> sources;         // the consoles that may stamp
 
     std::uint64_t roster_revision = 0;  // the highest in any bundle that this node has heard of

@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "bundle/data_folder.h"
+#include "bundle/installation_nonce.h"
 #include "bundle/secrets.h"
 #include "daemon/api/api.h"
 #include "daemon/host/address_keeper.h"
@@ -57,6 +58,7 @@ void run_daemon(const DaemonOptions& options, const ListeningHandler& on_listeni
 
     // All that a wrong option can fail comes before a founder's entry is spent.
     DataFolder folder{options.bundle, options.data};
+    folder.bundle.config.installation = installation_nonce(options.bundle, options.data);
     const NodeConfig& config = folder.bundle.config;
     require_authority(config.credentials);
     const HostPort place = parse_url(options.listen);

@@ -25,6 +25,9 @@ SimulationOptions provisioned(const Scenario& scenario, MeshOptions options) {
     }
     for (const Spare& spare : options.spares) {
         configs.push_back(configs[scenario.index_of(spare.copy_of)]);
+        if (!spare.is_copied_card) {
+            configs.back().installation = static_cast<InstallationNonce>(configs.size());
+        }
     }
     return std::move(options.simulation);
 }

@@ -6,7 +6,7 @@
 #include "core/service/proof/authority.h"
 #include "core/service/proof/verifier.h"
 #include "core/service/read/entry_search.h"
-#include "core/service/receipt/receipt_writer.h"
+#include "core/service/receipt/receipts.h"
 #include "core/service/roster/zone_history.h"
 #include "core/support/console_rig.h"
 #include "core/support/log_rig.h"
@@ -73,10 +73,16 @@ void fuzz_log(const std::string& key, LogIndex index, const Bytes& bytes) {
     const ZoneHistory zones{{.id = gate}, {{{"zones", bytes}}}, node.log->state(), *node.writes};
     EntrySearch search{{.unit = gate}, 1, entries, entries};
     std::ignore = search.advance(*node.log, zones);
-    const Directory directory;
-    GossipStore gossip;
-    const RosterRevision roster{directory, {}, *node.writes, gossip};
-    ReceiptWriter writer{{gate}, zones, roster, *node.log, node.disk.records, *node.writes};
+    ReceiptWriter writer{{gate,
+                          {},
+                          {},
+                          zones,
+                          *node.log,
+                          *node.writes,
+                          [](NodeId) { return PairKey{}; },
+                          [](Instant) { return DatedState{}; }},
+                         node.disk.records,
+                         Seed{1}};
     writer.report({1, Outcome::done});
     node.sync();
     writer.on_log_changed({});
@@ -97,7 +103,7 @@ void fuzz_console(std::uint64_t version, const Bytes& bytes) {
     while (console.stamp()) {
     }
     if (const auto sheet = console.board.offer({{Topic::receipt, gate}, version, bytes})) {
-        console.console->on_receipts(gate, *sheet);
+        enter_receipts(console.console->book(), gate, *sheet);
     }
 }
 

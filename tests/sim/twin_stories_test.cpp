@@ -1,6 +1,5 @@
 // One bundle runs on two units, as when a replaced unit was left on.
 #include "sim/stories.h"
-#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -59,7 +58,36 @@ TEST(TwinStory, TheAlarmNamesTwinsThatStandTogetherForAsLongAsBothRun) {
 
     mesh.crash(twin);
     EXPECT_TRUE(mesh.run_until([&] { return all_know_twins(mesh, {}); }, 4min));
+    EXPECT_THAT(mesh.status(node(1)).alarms, ElementsAre(HasSubstr("has been installed twice")));
+}
+
+TEST(TwinStory, ADistantCopyOfAWholeCardIsFoundAndItsAlarmEndsWithIt) {
+    const NodeId gate = furthest_relay(false);
+    Mesh mesh{twin_field(), {.spares = {{gate, place_of(node(2)), true}}}};
+    mesh.run_for(3min);
+    mesh.boot_twin(twin, true);
+    ASSERT_TRUE(mesh.run_until([&] { return all_know_twins(mesh, {gate}); }, 40s));
+    mesh.crash(twin);
+    EXPECT_TRUE(mesh.run_until([&] { return all_know_twins(mesh, {}); }, 4min));
     EXPECT_THAT(mesh.status(node(1)).alarms, IsEmpty());
+}
+
+TEST(TwinStory, TwinsThatNeverRunAtOnceAreDisputedAlsoAtAConsoleThatWasEmptied) {
+    const NodeId gate = furthest_relay(false);
+    Mesh mesh{twin_field(), {.spares = {{gate, place_of(node(2))}}}};
+    mesh.run_for(3min);
+    mesh.crash(gate);
+    mesh.boot_twin(twin, false);
+    mesh.run_for(3min);
+    mesh.crash(node(1));
+    mesh.act(ActionKind::wipe_disk, node(1));
+    mesh.run_for(20min);
+    mesh.boot(node(1));
+    const Mesh::Label close = mesh.submit(node(1), Submission{.payload = {'c'}, .targets = {gate}});
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(twin).delivered == 1; }, 30s));
+    report(mesh, twin, 1, Outcome::done);
+    mesh.run_for(30s);
+    EXPECT_EQ(receipt_of(mesh, close), ReceiptState::disputed);
 }
 
 TEST(TwinStory, TwinsThatStandFarApartCannotConfirmACommand) {
@@ -109,6 +137,8 @@ TEST(TwinStory, AUnitThatRestartsOrIsReplacedBetweenItsReceiptsIsNoTwin) {
         ASSERT_FALSE(mesh.run_until([&] { return !all_know_twins(mesh, {}); }, 20s));
         EXPECT_EQ(receipt_of(mesh, label), ReceiptState::done);
     }
+    mesh.run_for(3min);
+    EXPECT_THAT(mesh.status(node(1)).disputed, IsEmpty());
 }
 
 TEST(TwinStory, TwinsOfAVoterLoseItsPlaceAndThenLeaveTheViewAlone) {
@@ -165,6 +195,20 @@ TEST(TwinStory, DistantTwinsThatStartWithTheFieldNeverConfirmACommand) {
     EXPECT_EQ(receipt_of(mesh, close), ReceiptState::disputed);
 }
 
+TEST(TwinStory, CopiesOfOneCardThatStartWithTheFieldShowWhenBothAnswer) {
+    const NodeId gate = furthest_relay(false);
+    Mesh mesh{twin_field(), {.spares = {{gate, place_of(node(2)), true}}}};
+    mesh.run_for(20s);
+    mesh.boot_twin(twin, false);
+    mesh.run_for(3min);
+    const Mesh::Label close = mesh.submit(node(1), Submission{.payload = {'c'}, .targets = {gate}});
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(twin).delivered == 1; }, 10s));
+    report(mesh, twin, 1, Outcome::done);
+    mesh.run_for(20s);
+    EXPECT_THAT(mesh.status(node(1)).twins, ElementsAre(gate));
+    EXPECT_EQ(receipt_of(mesh, close), ReceiptState::disputed);
+}
+
 // What the console is told of a command that the twin has done, while `hide` keeps the gate from answering.
 ReceiptState receipt_beside_a_hidden_gate(const std::function<void(Mesh&, NodeId)>& hide,
                                           LogIndex gate_gets) {
@@ -182,22 +226,22 @@ ReceiptState receipt_beside_a_hidden_gate(const std::function<void(Mesh&, NodeId
     return receipt_of(mesh, close);
 }
 
-TEST(TwinStory, OpenBugATwinThatIsCutOffKeepsItsOtherFromConfirmingACommand) {
+TEST(TwinStory, ATwinThatIsCutOffKeepsItsOtherFromConfirmingACommand) {
     const ReceiptState receipt = receipt_beside_a_hidden_gate(
         [](Mesh& mesh, NodeId gate) { mesh.cut(FaultKind::partition, {gate}); }, 0);
-    expect_open_bug([&] { EXPECT_NE(receipt, ReceiptState::done); });
+    EXPECT_EQ(receipt, ReceiptState::disputed);
 }
 
-TEST(TwinStory, OpenBugSoDoesOneThatIsFarBehind) {
+TEST(TwinStory, SoDoesOneThatIsFarBehind) {
     const ReceiptState receipt = receipt_beside_a_hidden_gate(
         [](Mesh& mesh, NodeId gate) { mesh.act(ActionKind::fill_disk, gate); }, 0);
-    expect_open_bug([&] { EXPECT_NE(receipt, ReceiptState::done); });
+    EXPECT_EQ(receipt, ReceiptState::disputed);
 }
 
-TEST(TwinStory, OpenBugSoDoesOneWhoseReceiptIsLost) {
+TEST(TwinStory, SoDoesOneWhoseReceiptIsLost) {
     const ReceiptState receipt =
         receipt_beside_a_hidden_gate([](Mesh& mesh, NodeId gate) { mesh.cut(FaultKind::mute, {gate}); }, 1);
-    expect_open_bug([&] { EXPECT_NE(receipt, ReceiptState::done); });
+    EXPECT_EQ(receipt, ReceiptState::disputed);
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include "core/port/credentials.h"
 #include "core/port/directory.h"
 #include "core/port/former_roster.h"
+#include "core/port/installation_nonce.h"
 #include "core/port/mesh_keys.h"
 #include "core/port/radio.h"
 
@@ -47,6 +48,7 @@ struct NodeConfig {
     std::vector<NodeId> roster;  // at a console: all that were provisioned when it was, rising; else empty
     FormerRoster former_roster;
     OrdersAtIssue orders;
+    InstallationNonce installation{};  // in no bundle: the host draws and keeps it
 };
 
 }  // namespace emberline

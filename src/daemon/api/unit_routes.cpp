@@ -39,6 +39,7 @@ Document last_command_document(const LastCommand& last) {
     document["zone"] = entry.zone ? Document(entry.zone->name) : Document{};
     document["verdict"] = name_of(entry.verdict, verdict_names);
     document["receipt"] = name_of(last.receipt, receipt_state_names);
+    document["receipt_proven"] = last.is_receipt_proven;
     document["reason"] = text_or_null(printable(last.reason));
     return document;
 }
@@ -48,6 +49,7 @@ void add_status(Document& document, const UnitStatus& status) {
     document["heard"] = status.heard ? Document(*status.heard) : Document{};
     document["heard_age_s"] = seconds_or_null(status.heard_age);
     document["battery"] = battery ? Document(*battery) : Document{};
+    document["battery_age_s"] = seconds_or_null(status.battery_age);
     document["state"] = text_or_null(printable(status.state.text));
     document["state_age_s"] = seconds_or_null(status.state_age);
     document["checks_proofs"] = status.bundle ? Document(status.bundle->has_keys) : Document{};

@@ -67,6 +67,24 @@ void Census::want(Instant now, Stamp mesh_time, bool eager) {
     look(now, mesh_time);
 }
 
+void Census::fetch_identities(Instant now, Stamp mesh_time) {
+    if (mesh_time > latest_.at) {
+        join(now, mesh_time, {.at = mesh_time, .caller = host_.config.id, .only_identities = true});
+    }
+}
+
+bool Census::is_under_way(Instant now, Stamp mesh_time) const {
+    return gathered_ || is_anothers_under_way(now, mesh_time) ||
+           (round_ && now < round_->planned_end() + long_quiet_end);
+}
+
+void Census::hear_state(Stamp mesh_time, NodeId unit, const DatedState& state) {
+    DatedState& known = receipted_[unit];
+    if (const Stamp at = std::min(state.at, mesh_time); at >= known.at) {
+        known = {state.text, at};
+    }
+}
+
 void Census::look(Instant now, Stamp mesh_time) {
     booted_ = booted_.value_or(now);
     // A caller that was suspended has missed answers, and those that it has are old.
@@ -78,14 +96,17 @@ void Census::look(Instant now, Stamp mesh_time) {
     if (round_ && gathered_) {
         if (is_over || now > std::max(round_->planned_end(), last_answer_) + quiet_needed()) {
             finish(mesh_time);
-        } else {
+        } else if (!latest_.only_identities) {
             keep_the_air(now, mesh_time);
         }
     }
     if (is_over) {
         round_.reset();
     }
-    if (!wanted_since_ || gathered_) {
+    if (telling_ && round_ && round_->has_answered()) {
+        host_.on_told(*std::exchange(telling_, std::nullopt));
+    }
+    if (!wanted_since_ || (gathered_ && !latest_.only_identities)) {
         return;
     }
     const Stamp reported = table_.reported();
@@ -99,7 +120,9 @@ void Census::look(Instant now, Stamp mesh_time) {
     } else if (!is_anothers_under_way(now, mesh_time) && !gives_way(mesh_time, may_learn_more) &&
                mesh_time > latest_.at) {
         first_call_ = may_learn_more ? first_call_.value_or(own_finished_.at) : std::optional<Stamp>{};
-        join(now, mesh_time, {mesh_time, host_.config.id, reported});
+        // A call that ends a census of identities must fetch them itself.
+        const bool ends_one = latest_.only_identities && is_under_way(now, mesh_time);
+        join(now, mesh_time, {mesh_time, host_.config.id, ends_one ? 0 : reported});
     }
 }
 
@@ -109,7 +132,7 @@ bool Census::is_anothers_under_way(Instant now, Stamp mesh_time) const {
         mesh_time < word_.at + word_life) {
         return true;
     }
-    if (!round_ || table_.finished() >= latest_.at) {
+    if (!round_ || latest_.only_identities || table_.finished() >= latest_.at) {
         return false;
     }
     const Duration for_each = round_->is_result_wanted() && latest_.since == 0 ? report_time : answer_time;
@@ -148,10 +171,11 @@ void Census::join(Instant now, Stamp mesh_time, const CensusCall& call) {
         .call = call,
         .called = called,
         .self = self,
-        .report = answer_to(call, is_first_answer),
+        .own = answer_to(call, is_first_answer),
         .forwarder = radio.forwarder,
         .moves = host_.config.role == Role::console,
-        .wants_result = call.caller != self && (is_wanted() || now < looked_at_ + watch_gap * stamp_tick),
+        .wants_result = call.caller != self && !call.only_identities &&
+                        (is_wanted() || now < looked_at_ + watch_gap * stamp_tick),
         .nodes = nodes(),
         .neighbours = radio.neighbours,
         .necks = host_.necks(now)};
@@ -160,12 +184,21 @@ void Census::join(Instant now, Stamp mesh_time, const CensusCall& call) {
     if (call.caller == self) {
         gathered_.emplace();
         kept_air_at_.reset();
-        gather(now, {{self, setting.report}});
+        gather(now, setting.own);
     }
 }
 
-std::optional<UnitReport> Census::answer_to(const CensusCall& call, bool is_first_answer) {
-    if (UnitReport present = host_.own_report(); !told_ || is_news(*told_, present)) {
+Answers Census::answer_to(const CensusCall& call, bool is_first_answer) {
+    std::optional<UnitReport> present = host_.own_report();
+    // Any other call leaves out those who have told before, so its caller may not know of a twin.
+    telling_ = present && call.since == 0 ? present->identity : std::nullopt;
+    if (!present) {
+        return {};
+    }
+    if (call.only_identities) {
+        return {{host_.config.id, UnitReport{.identity = present->identity}}};
+    }
+    if (!told_ || is_news(*told_, *present)) {
         told_ = std::move(present);
         told_at_.clear();
     }
@@ -177,7 +210,14 @@ std::optional<UnitReport> Census::answer_to(const CensusCall& call, bool is_firs
     if (told_at_.size() > calls_remembered) {
         told_at_.erase(told_at_.begin());
     }
-    return is_known ? std::nullopt : told_;
+    return {{host_.config.id, is_known ? std::nullopt : told_}};
+}
+
+void Census::drop_replaced(Answers& answers) const {
+    std::erase_if(answers, [this](const auto& answer) {
+        const auto& [id, report] = answer;
+        return report && report->identity && !host_.check_identity(id, *report->identity);
+    });
 }
 
 void Census::gather(Instant now, const Answers& answers) {
@@ -209,6 +249,13 @@ bool Census::has_newly_silent() const {
 
 void Census::finish(Stamp mesh_time) {
     round_->stop_calling();
+    if (telling_) {
+        host_.on_told(*std::exchange(telling_, std::nullopt));
+    }
+    if (latest_.only_identities) {
+        gathered_.reset();
+        return;
+    }
     misses_units_ = !first_call_ && has_newly_silent();
     table_.finish(latest_, first_call_);
     own_finished_ = latest_;
@@ -222,6 +269,14 @@ void Census::finish(Stamp mesh_time) {
 
 void Census::share(CensusResult result) {
     note(result);
+    for (auto& [id, report] : result.answers) {
+        if (report) {
+            report->identity.reset();
+        }
+        if (result.call.since == 0 && report == UnitReport{}) {
+            report.reset();
+        }
+    }
     if (census_notice(result).body.size() > notice_bytes_max) {
         result.has_reports = false;
         for (auto& [id, report] : result.answers) {
@@ -288,10 +343,11 @@ void Census::on_send_skipped(Instant now) {
 }
 
 void Census::hear_rider(Instant now, Stamp mesh_time, NodeId sender, BootId /*boot*/, ByteView bytes) {
-    const std::optional<CensusPiggyback> heard = bytes.empty() ? std::nullopt : decode_rider(bytes);
+    std::optional<CensusPiggyback> heard = bytes.empty() ? std::nullopt : decode_rider(bytes);
     if (!heard || heard->call.at > mesh_time + lead_max || heard->call.at + round_life < mesh_time) {
         return;
     }
+    drop_replaced(heard->answers);
     // A call under its own id is an earlier boot's, or a twin's.
     if (heard->call > latest_ && heard->call.caller != host_.config.id) {
         join(now, mesh_time, heard->call);
@@ -319,8 +375,15 @@ UnitStatus Census::status_of(NodeId unit, Stamp mesh_time) const {
         const Duration age = std::max<Stamp>(mesh_time - then, 0) * stamp_tick * host_.config.radio.slowdown;
         return then > 0 ? std::optional{age} : std::nullopt;
     };
-    UnitStatus status{
-        .heard_age = age_of(row.heard), .state = row.report.state, .state_age = age_of(row.reported)};
+    UnitStatus status{.heard_age = age_of(row.heard),
+                      .state = row.report.state,
+                      .state_age = age_of(row.reported),
+                      .battery_age = age_of(row.reported)};
+    if (const auto newer = receipted_.find(unit);
+        newer != receipted_.end() && newer->second.at >= row.reported) {
+        status.state.text = newer->second.text;
+        status.state_age = age_of(std::max(newer->second.at - state_delay_step, Stamp{1}));
+    }
     if (const Stamp latest = std::max(row.heard, table_.finished());
         latest > 0 && still_holds(latest, mesh_time)) {
         status.heard = table_.has_answered(unit);

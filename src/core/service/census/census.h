@@ -15,9 +15,13 @@ public:
     struct Host {
         const NodeConfig& config;
         GossipStore& gossip;
-        std::function<UnitReport()> own_report;
+        std::function<std::optional<UnitReport>()> own_report;  // nothing if another unit has its id
         std::function<TransportStatus(Instant)> radio;
         std::function<std::vector<NodeId>(Instant)> necks = [](Instant) { return std::vector<NodeId>{}; };
+        // Of every answer that passes. False if that unit has been replaced or retired.
+        std::function<bool(NodeId, UnitIdentity)> check_identity = [](NodeId, UnitIdentity) { return true; };
+        // A census has taken this unit's identity, or its own has fetched them all.
+        std::function<void(UnitIdentity)> on_told = [](UnitIdentity) {};
     };
 
     // The references outlive it.
@@ -26,6 +30,11 @@ public:
     // Calls a census as soon as the air is free of others, unless the last one is recent.
     void want(Instant now, Stamp mesh_time, bool eager);
     [[nodiscard]] bool is_wanted() const { return wanted_since_.has_value(); }
+    // Calls one that any other may end.
+    void fetch_identities(Instant now, Stamp mesh_time);
+    [[nodiscard]] bool is_under_way(Instant now, Stamp mesh_time) const;
+    // A receipt brought it.
+    void hear_state(Stamp mesh_time, NodeId unit, const DatedState& state);
     // Call it about once a second.
     void look(Instant now, Stamp mesh_time);
     void hear_notice(Stamp mesh_time, const Notice& notice);
@@ -51,7 +60,8 @@ private:
     };
 
     void join(Instant now, Stamp mesh_time, const CensusCall& call);
-    [[nodiscard]] std::optional<UnitReport> answer_to(const CensusCall& call, bool is_first_answer);
+    [[nodiscard]] Answers answer_to(const CensusCall& call, bool is_first_answer);
+    void drop_replaced(Answers& answers) const;
     void gather(Instant now, const Answers& answers);
     [[nodiscard]] std::optional<Instant> due() const;
     [[nodiscard]] Duration quiet_needed() const;
@@ -75,8 +85,10 @@ private:
     std::optional<UnitReport> told_;
     std::set<Stamp> told_at_;  // the calls at which it stood by that
     std::optional<Instant> booted_;
+    std::optional<UnitIdentity> telling_;  // in its latest answer, until that is on its way
 
     CensusTable table_;
+    std::map<NodeId, DatedState> receipted_;
     Instant looked_at_ = Instant::min();
     CensusCall own_finished_;
     Stamp own_ended_at_ = 0;

@@ -25,12 +25,13 @@ void write_call(BitWriter& out, const CensusCall& call) {
     if (call.since > 0) {
         out.number(static_cast<std::uint64_t>(call.at - call.since), since_order);
     }
+    out.flag(call.only_identities);
 }
 
 CensusCall read_call(BitReader& in) {
     const std::uint64_t at = in.number_up_to(stamp_max, stamp_order);
     return {static_cast<Stamp>(at), static_cast<NodeId>(in.bits(node_bits)),
-            static_cast<Stamp>(in.flag() ? at - in.number_up_to(at, since_order) : 0)};
+            static_cast<Stamp>(in.flag() ? at - in.number_up_to(at, since_order) : 0), in.flag()};
 }
 
 // Units mostly say the same few words, so a list spells each out once.
@@ -54,13 +55,18 @@ std::string read_text(BitReader& in, Texts& spelled) {
 }
 
 void write_report(BitWriter& out, const UnitReport& report, Texts& spelled) {
+    out.flag(report.identity.has_value());
+    if (report.identity) {
+        write_identity(out, *report.identity);
+    }
     out.flag(report.state.battery_percent.has_value());
     if (report.state.battery_percent) {
         out.bits(*report.state.battery_percent, battery_bits);
     }
     write_text(out, report.state.text, spelled);
-    out.number(report.index, index_order);
+    out.flag(report.index > 0);
     if (report.index > 0) {
+        out.number(report.index - 1, index_order);
         out.bits(static_cast<std::uint64_t>(report.mark), log_mark_bits);
     }
     out.flag(report.receipt != ReceiptState::delivered);
@@ -80,12 +86,15 @@ void write_report(BitWriter& out, const UnitReport& report, Texts& spelled) {
 UnitReport read_report(BitReader& in, Texts& spelled) {
     UnitReport report;
     if (in.flag()) {
+        report.identity = read_identity(in);
+    }
+    if (in.flag()) {
         const std::uint64_t percent = in.bits(battery_bits);
         report.state.battery_percent = percent <= battery_percent_max ? percent : in.fail();
     }
     report.state.text = read_text(in, spelled);
-    report.index = in.number_up_to(log_index_max, index_order);
-    if (report.index > 0) {
+    if (in.flag()) {
+        report.index = in.number_up_to(log_index_max - 1, index_order) + 1;
         report.mark = static_cast<LogMark>(in.bits(log_mark_bits));
     }
     if (in.flag()) {

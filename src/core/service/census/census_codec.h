@@ -7,6 +7,7 @@
 #include "core/replica/gossip_store.h"
 #include "core/service/census/unit_status.h"
 #include "core/service/receipt/target_receipt.h"
+#include "core/service/roster/unit_identity.h"
 
 namespace emberline {
 
@@ -15,6 +16,7 @@ struct CensusCall {
     Stamp at = 0;
     NodeId caller{};
     Stamp since = 0;  // the caller has all reports as they stood at the call of this time; 0 if it has none
+    bool only_identities = false;  // nobody looks at the table, which stays as it is
     auto operator<=>(const CensusCall&) const = default;
 };
 
@@ -24,7 +26,8 @@ struct UnitReport {
     ReceiptState receipt = ReceiptState::delivered;
     std::string reason;
     BundleFacts bundle;
-    LogMark mark{};  // at `index`
+    LogMark mark{};                        // at `index`
+    std::optional<UnitIdentity> identity;  // a shared result has no room for these
     bool operator==(const UnitReport&) const = default;
 };
 

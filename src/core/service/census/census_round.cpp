@@ -72,9 +72,14 @@ CensusRound::CensusRound(Instant now, const Setting& setting, Seed seed)
       inward_(setting.called + depth_ * outward_hop),
       place_{.level = is_caller() ? 0 : census_level_max},
       call_due_(is_caller() ? now : now + random_.between({}, window_)) {
-    if (!is_caller()) {
-        (setting.report || result_wanted_ ? waiting_ : spare_)[self_] = setting.report;
+    for (const auto& [id, report] : is_caller() ? Answers{} : setting.own) {
+        const bool is_short = !report || report == UnitReport{.identity = report->identity};
+        (is_short && !result_wanted_ ? spare_ : waiting_)[id] = report;
     }
+}
+
+bool CensusRound::has_answered() const {
+    return !is_caller() && !spare_.contains(self_) && !waiting_.contains(self_) && !batch_.contains(self_);
 }
 
 Instant CensusRound::turn_of(int level) const {

@@ -10,7 +10,7 @@ namespace emberline {
 // One node's part in one census: a convergecast that rides on hellos.
 //
 // The call spreads as every node repeats it once, which gives each a level: its hops from the caller. A node
-// with nothing to report has answered by that, if a forwarder takes its id on. Then the levels speak in turn
+// with no state to report has answered by that, if a forwarder takes its id on. Then the levels speak in turn
 // from the outside in, as in TAG (Madden et al., 2002). Each node hands what it has to one nearer neighbour,
 // by stop-and-wait. What it has acknowledged is its to carry: it may slow down, but never gives that up.
 // A caller may drive off meanwhile, so it calls again, and that goes a few hops.
@@ -20,7 +20,7 @@ public:
         CensusCall call;
         Instant called;
         NodeId self{};
-        std::optional<UnitReport> report;
+        Answers own;  // empty if another unit has its id
         bool forwarder = false;
         bool moves = false;
         bool wants_result = false;
@@ -46,6 +46,8 @@ public:
     [[nodiscard]] Instant callers_turn() const { return turn_of(0); }
     // By then the nearest level has had its turn.
     [[nodiscard]] Instant planned_end() const;
+    // A neighbour has taken its own answer on.
+    [[nodiscard]] bool has_answered() const;
     // By this node, or by one whose answer has come through it.
     [[nodiscard]] bool is_result_wanted() const { return result_wanted_; }
 

@@ -3,6 +3,9 @@
 namespace emberline {
 
 void CensusTable::take(const CensusCall& call, const Answers& answers, bool has_reports) {
+    if (call.only_identities) {
+        return;
+    }
     for (const auto& [id, report] : answers) {
         Row& row = rows_[id];
         row.heard = std::max(row.heard, call.at);

@@ -32,6 +32,7 @@ struct LastCommand {
     Entry entry;
     ReceiptState receipt = ReceiptState::unknown;
     std::string reason;
+    bool is_receipt_proven = false;  // to this console. Otherwise any unit could have made it up
 };
 
 struct UnitStatus {
@@ -39,8 +40,9 @@ struct UnitStatus {
     std::optional<bool> heard;
     std::optional<Duration> heard_age;  // of its last answer
     UnitState state;
-    std::optional<Duration> state_age;  // when the unit last stood by that state
-    std::optional<BundleFacts> bundle;  // as of then
+    std::optional<Duration> state_age;    // when the unit last stood by that text
+    std::optional<Duration> battery_age;  // older if a receipt brought the text
+    std::optional<BundleFacts> bundle;    // as of then
     std::optional<LastCommand> last_command;
     bool knows_last_command = true;  // false if it may lie in a part of the log that this console lacks
 };

@@ -13,7 +13,6 @@ NoticeKey request_key_of(NodeId console) {
 }
 
 constexpr unsigned age_order = 8;
-constexpr unsigned boot_tag_bits = 8 * sizeof(BootTag);
 constexpr unsigned skipped_flags_bits = request_receipts_max;  // they end a request, if any is set
 
 std::optional<ReceiptRequest> read_request(const Notice& notice) {
@@ -46,9 +45,11 @@ bool is_receipt_request(const NoticeKey& key) {
 std::optional<ReceiptSheet> read_receipt_notice(const Notice& notice) {
     const LogIndex ceiling = notice.version / receipt_versions_per_index;
     BitReader in{notice.body};
-    ReceiptSheet sheet = read_sheet(in, ceiling, sheet_outcomes_max);
-    sheet.boot = static_cast<BootTag>(in.bits_left() < boot_tag_bits ? 0 : in.bits(boot_tag_bits));
-    sheet.mark = static_cast<LogMark>(in.bits_left() < log_mark_bits ? 0 : in.bits(log_mark_bits));
+    ReceiptSheet sheet = read_statement(in, ceiling);
+    for (std::uint64_t left = in.number_up_to(sheet_macs_max); left > 0; --left) {
+        const auto console = static_cast<NodeId>(in.bits(node_bits));
+        sheet.macs[console] = static_cast<ReceiptMac>(in.bits(receipt_mac_bits));
+    }
     if (!read_reasons(in.rest(), sheet) || !in.ok() || ceiling > log_index_max ||
         notice.key.topic != Topic::receipt || is_receipt_request(notice.key)) {
         return std::nullopt;
@@ -58,9 +59,12 @@ std::optional<ReceiptSheet> read_receipt_notice(const Notice& notice) {
 
 Notice receipt_notice(NodeId target, std::uint64_t version, const ReceiptSheet& sheet) {
     BitWriter out;
-    write_sheet(out, sheet, version / receipt_versions_per_index);
-    out.bits(static_cast<std::uint64_t>(sheet.boot), boot_tag_bits);
-    out.bits(static_cast<std::uint64_t>(sheet.mark), log_mark_bits);
+    write_statement(out, sheet, version / receipt_versions_per_index);
+    out.number(sheet.macs.size());
+    for (const auto& [console, mac] : sheet.macs) {
+        out.bits(static_cast<std::uint64_t>(console), node_bits);
+        out.bits(static_cast<std::uint64_t>(mac), receipt_mac_bits);
+    }
     out.raw(encode_reasons(sheet));
     return {{Topic::receipt, target}, version, std::move(out).take()};
 }

@@ -26,6 +26,9 @@ bool is_of_log(const ReceiptSheet& sheet, Log& log) {
 }
 
 void ReceiptInbox::add(NodeId target, ReceiptSheet sheet) {
+    if (!sheet.macs.contains(console_)) {
+        return;
+    }
     if (sheets_.size() == waiting_max) {
         sheets_.pop_front();
     }
@@ -40,30 +43,49 @@ void ReceiptInbox::add(const TargetReceipt& receipt) {
 }
 
 std::vector<std::pair<NodeId, ReceiptSheet>> ReceiptInbox::take(Log& log, const CommandBook* book) {
-    using enum TargetReceipt::Word;
-    std::vector<std::pair<NodeId, ReceiptSheet>> sheets;
-    for (auto& flooded : std::exchange(sheets_, {})) {
-        const LogIndex through = flooded.second.through;
-        const std::optional<Entry> skipped = skipped_entry(through, log, book);
-        if (skipped ? mark_of(skipped->hash) == flooded.second.mark : is_of_log(flooded.second, log)) {
-            sheets.push_back(std::move(flooded));
-        } else if (through >= log.first_index() && !log.entry_store().holds(through)) {
-            sheets_.push_back(std::move(flooded));
+    std::vector<std::pair<NodeId, ReceiptSheet>> proven;
+    for (auto& [target, sheet] : std::exchange(sheets_, {})) {
+        const std::optional<Entry> skipped = skipped_entry(sheet.through, log, book);
+        const std::optional<LogHash> hash =
+            skipped ? skipped->hash : log.entry_store().hash_at(sheet.through);
+        if (is_proven_to(console_, keys_(target), hash, sheet)) {
+            proven.emplace_back(target, std::move(sheet));
+        } else if (sheet.through >= log.first_index() && !log.entry_store().holds(sheet.through)) {
+            sheets_.emplace_back(target, std::move(sheet));
         }
     }
-    for (const auto& [index, place, word, boot, mark] : waiting_) {
+    for (const TargetReceipt& receipt : waiting_) {
+        const LogIndex index = receipt.index;
         const bool is_delivered = index >= log.first_index() && index <= log.delivered();
         const std::optional<Entry> entry = is_delivered ? log.entry(index) : skipped_entry(index, log, book);
-        if (entry && mark == mark_of(entry->hash) && (entry->zone || place < entry->targets.size())) {
-            ReceiptSheet sheet{.first = index, .through = index, .boot = boot, .minds_zones = true};
-            if (word != delivered) {
-                sheet.outcomes = {{index, word == done ? Outcome::done : Outcome::failed}};
-            }
-            sheets.emplace_back(entry->zone ? NodeId{place} : entry->targets[place], std::move(sheet));
+        if (auto opened = entry ? open(receipt, *entry) : std::nullopt) {
+            proven.push_back(std::move(*opened));
         }
     }
     std::erase_if(waiting_, [&](const TargetReceipt& receipt) { return receipt.index <= log.delivered(); });
-    return sheets;
+    return proven;
+}
+
+std::optional<std::pair<NodeId, ReceiptSheet>> ReceiptInbox::open(const TargetReceipt& receipt,
+                                                                  const Entry& entry) const {
+    using enum TargetReceipt::Word;
+    if (!entry.zone && receipt.place >= entry.targets.size()) {
+        return std::nullopt;
+    }
+    const NodeId target = entry.zone ? NodeId{receipt.place} : entry.targets[receipt.place];
+    if (const std::optional<PairKey> key = keys_(target);
+        !key || receipt.mac != mac_of(*key, entry.hash, receipt)) {
+        return std::nullopt;
+    }
+    ReceiptSheet sheet{.first = entry.index,
+                       .through = entry.index,
+                       .installation = receipt.installation,
+                       .boot = receipt.boot};
+    if (receipt.word != delivered) {
+        sheet.outcomes = {{entry.index, receipt.word == done ? Outcome::done : Outcome::failed}};
+        sheet.state = unpack_state(receipt.state, entry);
+    }
+    return std::pair{target, std::move(sheet)};
 }
 
 }  // namespace emberline

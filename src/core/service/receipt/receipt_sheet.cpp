@@ -7,8 +7,8 @@ namespace emberline {
 
 namespace {
 constexpr unsigned distance_order = 3;  // a target acts within a few entries of the tip
-// Added to the count of outcomes, so that saved sheets read as before.
-constexpr std::size_t minding_count_min = outcomes_kept_max + 1;
+constexpr unsigned stamp_order = 20;
+constexpr std::uint64_t stamp_max = (std::uint64_t{1} << packed_stamp_bits_max) - 1;
 }  // namespace
 
 ReceiptState receipt_for(const ReceiptSheet& sheet, LogIndex index) {
@@ -27,7 +27,7 @@ std::string reason_for(const ReceiptSheet& sheet, LogIndex index) {
 void write_sheet(BitWriter& out, const ReceiptSheet& sheet, LogIndex ceiling) {
     out.number(sheet.first - 1);
     out.number(ceiling - sheet.through, distance_order);
-    out.number(sheet.outcomes.size() + (sheet.minds_zones ? minding_count_min : 0));
+    out.number(sheet.outcomes.size());
     for (const EntryOutcome& reported : sheet.outcomes) {
         out.number(sheet.through - reported.index, distance_order);
         out.flag(reported.outcome == Outcome::failed);
@@ -37,13 +37,33 @@ void write_sheet(BitWriter& out, const ReceiptSheet& sheet, LogIndex ceiling) {
 ReceiptSheet read_sheet(BitReader& in, LogIndex ceiling, std::size_t outcomes_max) {
     ReceiptSheet sheet{.first = in.number_up_to(log_index_max) + 1,
                        .through = ceiling - in.number_up_to(ceiling, distance_order)};
-    std::size_t count = in.number_up_to(minding_count_min + outcomes_max);
-    sheet.minds_zones = count >= minding_count_min;
-    count -= sheet.minds_zones ? minding_count_min : 0;
-    sheet.outcomes.resize(count <= outcomes_max ? count : in.fail());
+    sheet.outcomes.resize(in.number_up_to(outcomes_max));
     for (EntryOutcome& reported : sheet.outcomes) {
         reported.index = sheet.through - in.number_up_to(sheet.through, distance_order);
         reported.outcome = in.flag() ? Outcome::failed : Outcome::done;
+    }
+    return sheet;
+}
+
+void write_statement(BitWriter& out, const ReceiptSheet& sheet, LogIndex ceiling) {
+    write_sheet(out, sheet, ceiling);
+    out.bits(static_cast<std::uint64_t>(sheet.installation), installation_nonce_bits);
+    out.bits(static_cast<std::uint64_t>(sheet.boot), boot_tag_bits);
+    out.bits(static_cast<std::uint64_t>(sheet.mark), log_mark_bits);
+    out.flag(sheet.state.has_value());
+    if (sheet.state) {
+        write_short_text(out, sheet.state->text);
+        out.number(static_cast<std::uint64_t>(sheet.state->at), stamp_order);
+    }
+}
+
+ReceiptSheet read_statement(BitReader& in, LogIndex ceiling) {
+    ReceiptSheet sheet = read_sheet(in, ceiling, sheet_outcomes_max);
+    sheet.installation = static_cast<InstallationNonce>(in.bits(installation_nonce_bits));
+    sheet.boot = static_cast<BootTag>(in.bits(boot_tag_bits));
+    sheet.mark = static_cast<LogMark>(in.bits(log_mark_bits));
+    if (in.flag()) {
+        sheet.state = {read_short_text(in), static_cast<Stamp>(in.number_up_to(stamp_max, stamp_order))};
     }
     return sheet;
 }

@@ -8,6 +8,7 @@ namespace emberline {
 
 inline constexpr std::size_t sheet_outcomes_max = 64;  // some 100 bytes
 inline constexpr std::size_t sheet_reasons_max = 16;
+inline constexpr std::size_t sheet_macs_max = 12;
 // Past this many a target never posts its oldest, and that command stays "delivered".
 inline constexpr std::size_t outcomes_kept_max = 256;
 
@@ -24,9 +25,13 @@ struct ReceiptSheet {
     LogIndex first = 1;    // the target's first index
     LogIndex through = 0;  // it has delivered every entry from `first` to here
     std::vector<EntryOutcome> outcomes;
-    BootTag boot{};  // of its writer, which only a notice carries, and none that release 1.0.0 saved
-    bool minds_zones = false;  // its range has no command to a zone that its writer was not in
-    LogMark mark{};  // at `through`; likewise only in a notice, and in none that an earlier release saved
+    LogMark mark{};  // at `through`; none if an earlier release saved it
+    // Only a notice carries these.
+    InstallationNonce installation{};
+    BootTag boot{};
+    std::optional<DatedState> state;    // if it has outcomes
+    std::map<NodeId, ReceiptMac> macs;  // for the consoles that lately needed it. To all others it is hearsay
+    bool minds_zones = true;
     bool operator==(const ReceiptSheet&) const = default;
 };
 
@@ -36,6 +41,9 @@ struct ReceiptSheet {
 // Indexes are written as distances below `ceiling`, which the notice's version gives.
 void write_sheet(BitWriter& out, const ReceiptSheet& sheet, LogIndex ceiling);
 [[nodiscard]] ReceiptSheet read_sheet(BitReader& in, LogIndex ceiling, std::size_t outcomes_max);
+// The same with all else that a notice has, but for its MACs and reasons.
+void write_statement(BitWriter& out, const ReceiptSheet& sheet, LogIndex ceiling);
+[[nodiscard]] ReceiptSheet read_statement(BitReader& in, LogIndex ceiling);
 // Reasons end a notice or a record, and take no byte if there are none. False if they are malformed.
 [[nodiscard]] Bytes encode_reasons(const ReceiptSheet& sheet);
 [[nodiscard]] bool read_reasons(ByteView bytes, ReceiptSheet& sheet);

@@ -20,6 +20,10 @@ constexpr std::chrono::milliseconds unicast_interval{500};
 constexpr LogIndex scan_entries_max = 256;
 // A reason is a flood. When a whole zone fails, so many say why.
 constexpr std::size_t reasons_flooded_max = 16;
+// A console that missed a sheet finds its MAC on those that replace it for so long.
+constexpr std::chrono::seconds proof_life{30};
+// A state that changes later than this after an outcome is left to the census.
+constexpr std::chrono::seconds state_wait{10};
 constexpr std::uint64_t version_max = log_index_max * receipt_versions_per_index;
 
 void add(ReceiptSheet& sheet, EntryOutcome outcome) {
@@ -28,13 +32,6 @@ void add(ReceiptSheet& sheet, EntryOutcome outcome) {
     }
     sheet.through = std::max(sheet.through, outcome.index);
     sheet.outcomes.push_back(std::move(outcome));
-}
-
-void add_newest(std::set<LogIndex>& indexes, LogIndex index) {
-    indexes.insert(index);
-    if (indexes.size() > request_receipts_max) {
-        indexes.erase(indexes.begin());
-    }
 }
 
 // What the console has, or will get from the sheet that the mesh holds.
@@ -60,17 +57,8 @@ std::size_t fitting(auto&& outcomes) {
 
 }  // namespace
 
-ReceiptWriter::ReceiptWriter(UnitLabel self, const ZoneHistory& zones, const RosterRevision& roster, Log& log,
-                             const Records& records, WriteQueue& writes, BootTag boot)
-    : self_(std::move(self)),
-      keys_(keys_of(self_)),
-      boot_(boot),
-      random_(Seed{static_cast<std::uint64_t>(self_.id) << 16U | static_cast<unsigned>(boot)}),
-      zones_(zones),
-      roster_(roster),
-      log_(log),
-      writes_(writes),
-      doubted_(records, writes) {
+ReceiptWriter::ReceiptWriter(Host host, const Records& records, Seed seed)
+    : host_(std::move(host)), random_(seed), doubted_(records, host_.writes) {
     if (const auto record = records.find(receipts_key); record != records.end()) {
         recover(record->second);
     }
@@ -91,17 +79,19 @@ void ReceiptWriter::recover(ByteView record) {
     if (!read_reasons(in.rest(), known) || !in.ok()) {
         return;  // a lost receipt reads as unknown, which is safe
     }
-    if (through > log_.delivered()) {
+    if (through > host_.log.delivered()) {
         doubted_.add(std::move(known));
-        writes_.erase(receipts_key);
+        host_.writes.erase(receipts_key);
         return;
     }
     known_ = std::move(known);
     unposted_ = unposted;
     has_news_ = must_flood_ = has_news;  // whom it was for is not saved
     version_ = version;
-    if (!body.empty()) {
-        last_ = Notice{{Topic::receipt, self_.id}, version, {body.begin(), body.end()}};
+    Notice last{{Topic::receipt, host_.self}, version, {body.begin(), body.end()}};
+    // An earlier format's is not sent again. Its console asks.
+    if (const auto sheet = read_receipt_notice(last); sheet && sheet->installation == host_.installation) {
+        last_ = std::move(last);
     }
 }
 
@@ -122,26 +112,27 @@ WriteId ReceiptWriter::save() {
     out.number(last_ ? last_->version : 0);
     out.blob(last_ ? ByteView{last_->body} : ByteView{});
     out.raw(encode_reasons(all));
-    return writes_.put(receipts_key, std::move(out).take());
+    return host_.writes.put(receipts_key, std::move(out).take());
 }
 
 LogMark ReceiptWriter::mark_at(LogIndex index) const {
-    const std::optional<LogHash> hash = log_.entry_store().hash_at(index);
+    const std::optional<LogHash> hash = host_.log.entry_store().hash_at(index);
     return hash ? mark_of(*hash) : LogMark::none;
 }
 
-bool ReceiptWriter::rosters_may_differ() const {
-    return zones_.is_revised() || roster_.is_outdated();
+bool ReceiptWriter::is_own(const Entry& entry) const {
+    return host_.zones.can_tell(entry, host_.self) && host_.zones.is_target(entry, host_.self);
 }
 
-bool ReceiptWriter::is_own(const Entry& entry) const {
-    return zones_.can_tell(entry, self_.id) && zones_.is_target(entry, self_.id);
+// A retry has led that console to the entry, and no unicast goes there.
+bool ReceiptWriter::is_anothers(LogIndex index, NodeId console) const {
+    const std::optional<Entry> entry = index <= host_.log.delivered() ? host_.log.entry(index) : std::nullopt;
+    return entry && entry->console != console;
 }
 
 Duration ReceiptWriter::note(const Entry& entry, TargetReceipt::Word word) {
-    const auto id = static_cast<std::uint16_t>(self_.id);
-    const std::uint16_t place = entry.zone ? id : place_in<std::uint16_t>(entry.targets, self_.id).value();
-    unsent_[entry.index] = {entry.console, {entry.index, place, word, boot_, mark_of(entry.hash)}};
+    const auto id = static_cast<std::uint16_t>(host_.self);
+    unsent_[entry.index] = word;
     if (unsent_.size() > scan_entries_max) {
         unsent_.erase(unsent_.begin());
     }
@@ -151,32 +142,32 @@ Duration ReceiptWriter::note(const Entry& entry, TargetReceipt::Word word) {
 
 void ReceiptWriter::on_log_changed(Instant now) {
     take_saved_reports(now);
-    for (const EntryOutcome& outcome : doubted_.take(log_)) {
+    for (const EntryOutcome& outcome : doubted_.take(host_.log)) {
         report(outcome);
     }
     LogIndex named = 0;
-    for (const NameKey key : keys_) {
-        named = std::max(named, log_.last_named(key));
+    for (const NameKey key : keys_of({.id = host_.self, .zones = host_.zones.zones_of(host_.self)})) {
+        named = std::max(named, host_.log.last_named(key));
     }
     Duration turn{};
     const LogIndex before = known_.through;
-    if (named <= log_.delivered()) {
+    if (named <= host_.log.delivered()) {
         scanned_ = std::max({scanned_, before, named - std::min(named, scan_entries_max)});
         for (; scanned_ < named; ++scanned_) {
-            const std::optional<Entry> entry = log_.entry(scanned_ + 1);
-            if (entry && !zones_.can_tell(*entry, self_.id)) {
+            const std::optional<Entry> entry = host_.log.entry(scanned_ + 1);
+            if (entry && !host_.zones.can_tell(*entry, host_.self)) {
                 break;
             }
             if (entry && is_own(*entry)) {
                 turn = note(*entry, TargetReceipt::Word::delivered);
                 known_.through = entry->index;
                 report_if_passed(*entry);
-            } else if (scanned_ + 1 == named && !rosters_may_differ()) {
+            } else if (scanned_ + 1 == named) {
                 turn = {};  // it is unreadable, or leaves this unit out, which its console knows
                 known_.through = named;
             }
         }
-        scanned_ = scanned_ < named ? scanned_ : log_.delivered();
+        scanned_ = scanned_ < named ? scanned_ : host_.log.delivered();
     }
     const bool is_named = known_.through > before;
     if (is_named) {
@@ -196,7 +187,7 @@ void ReceiptWriter::report_if_passed(Entry entry) {
     if (entry.passed_by.empty() || entry.verdict == Verdict::overridden) {
         return;
     }
-    zones_.list_as_member(entry);
+    host_.zones.list_as_member(entry);
     if (entry.verdict == Verdict::overridden) {
         report({entry.index, Outcome::failed, std::string{passed_reason}});
     }
@@ -221,22 +212,38 @@ Outcome ReceiptWriter::report(const EntryOutcome& outcome) {
 }
 
 void ReceiptWriter::take_saved_reports(Instant now) {
-    for (; !unsaved_.empty() && writes_.is_durable(unsaved_.front().first); unsaved_.pop_front()) {
+    for (; !unsaved_.empty() && host_.writes.is_durable(unsaved_.front().first); unsaved_.pop_front()) {
         const EntryOutcome& outcome = unsaved_.front().second;
-        const std::optional<Entry> entry = log_.entry(outcome.index);
-        const auto word =
-            outcome.outcome == Outcome::done ? TargetReceipt::Word::done : TargetReceipt::Word::failed;
-        const Duration turn = entry && is_own(*entry) ? note(*entry, word) : Duration{};
-        if (!outcome.reason.empty()) {
-            reasons_owed_.insert(outcome.index);
+        if (const std::optional<Entry> entry = host_.log.entry(outcome.index);
+            entry && !outcome.reason.empty()) {
+            reasons_owed_[outcome.index] = entry->console;
         }
         // Its console asks ever more rarely now, and only a flood outlasts a cut.
-        must_flood_ = asked_early_.erase(outcome.index) > 0 || must_flood_;
+        for (auto asked = asked_early_.lower_bound({outcome.index, no_node});
+             asked != asked_early_.end() && asked->first == outcome.index;
+             asked = asked_early_.erase(asked)) {
+            owe_flood(asked->second);
+        }
         add(known_, outcome);
         unposted_ = std::min(unposted_ + 1, known_.outcomes.size());
-        has_news_ = true;
-        // Members that take equally long to act would all report at once.
-        schedule(turn > Duration{} && zone_turn_ > now ? *zone_turn_ : now + turn);
+        awaits_state_until_ = now + state_wait;
+        tell(now, outcome);
+    }
+}
+
+void ReceiptWriter::tell(Instant now, const EntryOutcome& outcome) {
+    const std::optional<Entry> entry = host_.log.entry(outcome.index);
+    const auto word =
+        outcome.outcome == Outcome::done ? TargetReceipt::Word::done : TargetReceipt::Word::failed;
+    const Duration turn = entry && is_own(*entry) ? note(*entry, word) : Duration{};
+    has_news_ = true;
+    // Members that take equally long to act would all report at once.
+    schedule(turn > Duration{} && zone_turn_ > now ? *zone_turn_ : now + turn);
+}
+
+void ReceiptWriter::on_state_changed(Instant now) {
+    if (now < std::exchange(awaits_state_until_, Instant::min())) {
+        tell(now, known_.outcomes.back());
     }
 }
 
@@ -249,27 +256,26 @@ void ReceiptWriter::hear_own(Instant now, const Notice& notice) {
     }
 }
 
-void ReceiptWriter::hear_request(Instant now, const ReceiptRequest& request, const ReceiptSheet& flooded) {
-    known_.first = log_.first_index();
+void ReceiptWriter::hear_request(Instant now, NodeId console, const ReceiptRequest& request,
+                                 const ReceiptSheet& flooded) {
+    if (std::ranges::count(request, host_.self, &OpenReceipt::target) == 0) {
+        return;
+    }
+    known_.first = host_.log.first_index();
     const std::vector<EntryOutcome>& outcomes = known_.outcomes;
-    const bool is_trusted = flooded.minds_zones || !rosters_may_differ();
+    const bool is_proven =
+        is_proven_to(console, host_.keys(console), host_.log.entry_store().hash_at(flooded.through), flooded);
     for (const OpenReceipt& open : request) {
-        const ReceiptState told = receipt_told(open, is_trusted ? &flooded : nullptr);
-        if (open.target != self_.id) {
+        const ReceiptState told = receipt_told(open, is_proven ? &flooded : nullptr);
+        if (open.target != host_.self) {
             continue;
         }
         const auto asked = std::ranges::find(outcomes, open.index, &EntryOutcome::index);
-        if (asked == outcomes.end() && open.delivered) {
-            add_newest(asked_early_, open.index);
+        if (asked == outcomes.end() && (open.delivered || is_anothers(open.index, console))) {
+            asked_early_.emplace(open.index, console);
         }
-        if (asked == outcomes.end() && told == ReceiptState::unknown && rosters_may_differ()) {
-            const std::optional<Entry> entry =
-                open.index <= log_.delivered() ? log_.entry(open.index) : std::nullopt;
-            if (!entry || !is_own(*entry)) {
-                continue;
-            }
-            known_.through = std::max(known_.through, open.index);
-            add_newest(floods_owed_, open.index);
+        if (asked_early_.size() > request_receipts_max) {
+            asked_early_.erase(asked_early_.begin());
         }
         if (receipt_for(known_, open.index) <= told) {
             continue;
@@ -279,71 +285,104 @@ void ReceiptWriter::hear_request(Instant now, const ReceiptRequest& request, con
         } else {
             unposted_ = std::max(unposted_, static_cast<std::size_t>(outcomes.end() - asked));
         }
-        has_news_ = must_flood_ = true;
+        has_news_ = true;
+        owe_flood(console);
         schedule(now);
     }
 }
 
 void ReceiptWriter::schedule(Instant soonest) {
     // A node that is refilling would post for every old entry that names it. One notice at the end does.
-    if (log_.state().judged == log_.tip()) {
+    if (host_.log.state().judged == host_.log.tip()) {
         const Instant allowed = std::max(soonest, quiet_until_.value_or(soonest));
         due_ = std::min(due_.value_or(allowed), allowed);
     }
 }
 
-bool ReceiptWriter::send_unicasts(const Unicaster& unicast) {
-    return std::ranges::all_of(unsent_, [&](const auto& unsent) {
-        return unicast && unicast(unsent.second.first, unsent.second.second);
-    });
-}
-
-// A console takes each entry of the range as delivered to the targets that its own roster gave it.
-LogIndex ReceiptWriter::first_vouched(LogIndex through) {
-    if (!rosters_may_differ() || !log_.has_named_a_zone()) {
-        return log_.first_index();
-    }
-    LogIndex first = through + 1;
-    for (; first > log_.first_index() && first + scan_entries_max > through; --first) {
-        const std::optional<Entry> entry = log_.entry(first - 1);
-        if (!entry || (entry->zone && !is_own(*entry))) {
-            break;
+void ReceiptWriter::send_unicasts(Instant now, const Unicaster& unicast) {
+    const auto id = static_cast<std::uint16_t>(host_.self);
+    for (const auto& [index, word] : std::exchange(unsent_, {})) {
+        const std::optional<Entry> entry = host_.log.entry(index);
+        const std::optional<PairKey> key = entry ? host_.keys(entry->console) : std::nullopt;
+        if (!key) {
+            continue;
+        }
+        TargetReceipt receipt{index, place_in<std::uint16_t>(entry->targets, host_.self).value_or(id), word,
+                              host_.installation, host_.boot};
+        if (word != TargetReceipt::Word::delivered) {
+            receipt.state = pack_state(host_.state(now), *entry);
+        }
+        receipt.mac = mac_of(*key, entry->hash, receipt);
+        if (!unicast || !unicast(entry->console, receipt)) {
+            owe_flood(entry->console);
         }
     }
-    return first;
+}
+
+void ReceiptWriter::owe_flood(NodeId console) {
+    must_flood_ = true;
+    served_[console] = Instant::max();
+}
+
+void ReceiptWriter::prove(Instant now, ReceiptSheet& sheet) {
+    // Whom news was for is not saved.
+    if (served_.empty()) {
+        for (const LogIndex index :
+             {sheet.through, sheet.outcomes.empty() ? sheet.through : sheet.outcomes.back().index}) {
+            if (const std::optional<Entry> entry = host_.log.entry(index)) {
+                served_[entry->console] = now;
+            }
+        }
+    }
+    Instant latest = Instant::min();
+    for (auto& [console, since] : served_) {
+        since = std::min(since, now);
+        latest = std::max(latest, since);
+    }
+    std::erase_if(served_, [&](const auto& one) { return one.second + proof_life < latest; });
+    while (served_.size() > sheet_macs_max) {
+        served_.erase(std::ranges::min_element(served_, {}, [](const auto& one) { return one.second; }));
+    }
+    const std::optional<LogHash> hash = host_.log.entry_store().hash_at(sheet.through);
+    for (const auto& [console, since] : served_) {
+        if (const std::optional<PairKey> key = host_.keys(console); key && hash) {
+            sheet.macs[console] = mac_of(console, *key, *hash, sheet);
+        }
+    }
 }
 
 bool ReceiptWriter::owes_flood() const {
-    return unposted_ > 0 || !floods_owed_.empty() || has_looked_back_;
+    return unposted_ > 0 || has_looked_back_;
 }
 
-Notice ReceiptWriter::flood(const ReceiptBoard* board) {
+Notice ReceiptWriter::flood(Instant now, const ReceiptBoard* board) {
     has_looked_back_ = skipped_asked_ > 0;
-    const ReceiptSheet sheet = has_looked_back_ ? take_skipped_sheet() : take_next_sheet();
+    ReceiptSheet sheet = has_looked_back_ ? take_skipped_sheet() : take_next_sheet();
+    if (!sheet.outcomes.empty()) {
+        sheet.state = host_.state(now);
+    }
+    prove(now, sheet);
     const std::uint64_t version_min = board != nullptr ? board->version_min() : 0;
-    version_ = std::max(
-        {version_ + 1, version_min, std::max(log_.tip().index, sheet.through) * receipt_versions_per_index});
-    return receipt_notice(self_.id, version_, sheet);
+    version_ = std::max({version_ + 1, version_min,
+                         std::max(host_.log.tip().index, sheet.through) * receipt_versions_per_index});
+    return receipt_notice(host_.self, version_, sheet);
 }
 
 ReceiptSheet ReceiptWriter::sheet_through(LogIndex through, std::span<const EntryOutcome> outcomes) {
-    ReceiptSheet sheet{first_vouched(through), through,         {outcomes.begin(), outcomes.end()}, boot_,
-                       rosters_may_differ(),   mark_at(through)};
+    ReceiptSheet sheet{
+        host_.log.first_index(), through,   {outcomes.begin(), outcomes.end()}, mark_at(through),
+        host_.installation,      host_.boot};
     std::erase_if(sheet.outcomes, [&](const EntryOutcome& outcome) { return outcome.index > through; });
     return sheet;
 }
 
 ReceiptSheet ReceiptWriter::take_next_sheet() {
-    const LogIndex through =
-        unposted_ == 0 && !floods_owed_.empty() ? *floods_owed_.rbegin() : known_.through;
     const std::span all{known_.outcomes};
     // Room that new outcomes leave goes to recent ones, for a console that missed their notice.
     const auto waiting = all.last(std::max(unposted_, fitting(all | std::views::reverse)));
     const auto carried = waiting.first(fitting(waiting));
     unposted_ = waiting.size() - carried.size();
-    ReceiptSheet sheet = sheet_through(through, carried);
-    floods_owed_.erase(floods_owed_.lower_bound(std::min(sheet.first, through)), floods_owed_.end());
-    return sheet;
+    return sheet_through(known_.through, carried);
 }
 
 ReceiptSheet ReceiptWriter::take_skipped_sheet() {
@@ -358,21 +397,18 @@ std::optional<Notice> ReceiptWriter::take_notice(Instant now, const Unicaster& u
     if (!due_ || *due_ > now) {
         return std::nullopt;
     }
-    std::erase_if(reasons_owed_, [&](LogIndex index) {
-        return reason_for(known_, index).empty() ||
-               (board != nullptr && board->reasons_for(index) >= reasons_flooded_max);
+    due_.reset();
+    if (!host_.is_holder()) {
+        return std::nullopt;
+    }
+    std::erase_if(reasons_owed_, [&](const auto& owed) {
+        return reason_for(known_, owed.first).empty() ||
+               (board != nullptr && board->reasons_for(owed.first) >= reasons_flooded_max);
     });
     const bool has_turn = now >= flood_turn_.value_or(now);
     const bool has_room = has_turn && pace.excess(now) == Duration{};
-    if (!has_room || (!must_flood_ && reasons_owed_.empty())) {
-        must_flood_ = !send_unicasts(unicast) || must_flood_;
-    }
+    send_unicasts(now, has_room && (must_flood_ || !reasons_owed_.empty()) ? Unicaster{} : unicast);
     const bool needs_flood = must_flood_ || !reasons_owed_.empty();
-    if (needs_flood && !unsent_.empty() && rosters_may_differ()) {
-        add_newest(floods_owed_, unsent_.rbegin()->first);
-    }
-    unsent_.clear();
-    due_.reset();
     const bool floods = needs_flood && has_room;
     quiet_until_ = now + (floods ? flood_interval : unicast_interval);
     if (needs_flood && !floods) {
@@ -381,8 +417,10 @@ std::optional<Notice> ReceiptWriter::take_notice(Instant now, const Unicaster& u
         return std::nullopt;
     }
     if (floods) {
-        last_ = flood(board);
-        reasons_owed_.clear();
+        for (const auto& [index, console] : std::exchange(reasons_owed_, {})) {
+            owe_flood(console);
+        }
+        last_ = flood(now, board);
     } else {
         unposted_ = 0;
     }

@@ -7,8 +7,7 @@
 #include "core/service/receipt/doubted_reports.h"
 #include "core/service/receipt/flood_pace.h"
 #include "core/service/receipt/receipt_board.h"
-#include "core/service/receipt/target_receipt.h"
-#include "core/service/roster/roster_revision.h"
+#include "core/service/receipt/receipt_mac.h"
 #include "core/service/roster/zone_history.h"
 
 namespace emberline {
@@ -20,18 +19,33 @@ inline constexpr const char* receipts_key = "receipts";
 // told only once it is saved.
 class ReceiptWriter {
 public:
-    ReceiptWriter(UnitLabel self, const ZoneHistory& zones, const RosterRevision& roster, Log& log,
-                  const Records& records, WriteQueue& writes, BootTag boot = {});
+    struct Host {
+        NodeId self{};
+        InstallationNonce installation{};
+        BootTag boot{};
+        const ZoneHistory& zones;
+        Log& log;
+        WriteQueue& writes;
+        PairKeys keys;
+        std::function<DatedState(Instant)> state;
+        // The roster has this unit under its id. Any other would only crowd that one's sheet out.
+        std::function<bool()> is_holder = [] { return true; };
+    };
+
+    ReceiptWriter(Host host, const Records& records, Seed seed);
 
     // Looks for newly delivered entries that name this node, and for reports that are now saved.
     void on_log_changed(Instant now);
     // Gives the outcome that stands: the first one reported.
     Outcome report(const EntryOutcome& outcome);
+    // An application may tell the state just after the outcome. That receipt then goes once more.
+    void on_state_changed(Instant now);
     // The mesh remembers a notice that this node's disk may have forgotten.
     void hear_own(Instant now, const Notice& notice);
 
     // `flooded` is the sheet of this node that the mesh holds already.
-    void hear_request(Instant now, const ReceiptRequest& request, const ReceiptSheet& flooded);
+    void hear_request(Instant now, NodeId console, const ReceiptRequest& request,
+                      const ReceiptSheet& flooded);
 
     [[nodiscard]] std::optional<Instant> next_deadline() const { return due_; }
     // False if it has no way to that console.
@@ -50,43 +64,40 @@ private:
     WriteId save();
     void report_if_passed(Entry entry);
     void take_saved_reports(Instant now);
-    // False if any has no way.
-    bool send_unicasts(const Unicaster& unicast);
+    void tell(Instant now, const EntryOutcome& outcome);
+    // What has no way is owed a flood.
+    void send_unicasts(Instant now, const Unicaster& unicast);
     [[nodiscard]] bool owes_flood() const;
-    [[nodiscard]] Notice flood(const ReceiptBoard* board);
+    void owe_flood(NodeId console);
+    void prove(Instant now, ReceiptSheet& sheet);
+    [[nodiscard]] Notice flood(Instant now, const ReceiptBoard* board);
     // With those of the outcomes that are no later than its end.
     [[nodiscard]] ReceiptSheet sheet_through(LogIndex through, std::span<const EntryOutcome> outcomes);
     [[nodiscard]] ReceiptSheet take_next_sheet();
     [[nodiscard]] ReceiptSheet take_skipped_sheet();
-    // Where a sheet that ends there begins.
-    [[nodiscard]] LogIndex first_vouched(LogIndex through);
-    [[nodiscard]] bool rosters_may_differ() const;
     [[nodiscard]] bool is_own(const Entry& entry) const;
+    [[nodiscard]] bool is_anothers(LogIndex index, NodeId console) const;
     void schedule(Instant soonest);
     // Gives how long it should wait, as one of a zone.
     Duration note(const Entry& entry, TargetReceipt::Word word);
 
-    UnitLabel self_;
-    std::vector<NameKey> keys_;
-    BootTag boot_;
+    Host host_;
     Random random_;
-    const ZoneHistory& zones_;
-    const RosterRevision& roster_;
-    Log& log_;
-    WriteQueue& writes_;
     DoubtedReports doubted_;
     ReceiptSheet known_;        // its outcomes are oldest first, and may be more than one notice carries
     std::size_t unposted_ = 0;  // the newest outcomes, which no notice has carried yet
     std::deque<std::pair<WriteId, EntryOutcome>> unsaved_;  // newer than those
-    std::set<LogIndex> reasons_owed_;
-    std::set<LogIndex> asked_early_;  // for an outcome that there was not yet
-    std::set<LogIndex> floods_owed_;  // once the roster is revised, each may need a sheet of its own
-    LogIndex skipped_asked_ = 0;      // its console can check only a sheet that ends there
-    bool has_looked_back_ = false;    // its last sheet was such a one, so one of the present must follow
+    std::map<LogIndex, NodeId> reasons_owed_;               // each to its console
+    std::set<std::pair<LogIndex, NodeId>> asked_early_;     // for an outcome that there was not yet
+    LogIndex skipped_asked_ = 0;    // its console can check only a sheet that ends there
+    bool has_looked_back_ = false;  // its last sheet was such a one, so one of the present must follow
     bool has_news_ = false;
     bool must_flood_ = false;
     bool may_repeat_ = false;
-    std::map<LogIndex, std::pair<NodeId, TargetReceipt>> unsent_;  // each with its console
+    // The consoles that sheets are proven to, each with the time of its first since it last needed one.
+    std::map<NodeId, Instant> served_;
+    std::map<LogIndex, TargetReceipt::Word> unsent_;
+    Instant awaits_state_until_ = Instant::min();
     LogIndex scanned_ = 0;
     std::uint64_t version_ = 0;
     std::optional<Notice> last_;

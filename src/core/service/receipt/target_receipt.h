@@ -1,11 +1,13 @@
 // One target's word on one entry, as a transport takes it to that entry's console.
 #pragma once
 
+#include "core/base/bits.h"
+#include "core/port/installation_nonce.h"
 #include "core/service/command/entry.h"
 
 namespace emberline {
 
-// A receipt names an entry by its index, and in a log that has forked an index may mean another command. So
+// A report names an entry by its index, and in a log that has forked an index may mean another command. So
 // it also carries a little of that entry's hash, which covers all before it.
 enum class LogMark : std::uint16_t { none };
 inline constexpr unsigned log_mark_bits = 8 * sizeof(LogMark);
@@ -13,15 +15,47 @@ constexpr LogMark mark_of(LogHash hash) {
     return static_cast<LogMark>(hash % 0xffff + 1);
 }
 
+inline constexpr unsigned boot_tag_bits = 8 * sizeof(BootTag);
+
+enum class ReceiptMac : std::uint32_t {};
+inline constexpr unsigned receipt_mac_bits = 8 * sizeof(ReceiptMac);
+
+// What a unit's application had said of it, at a mesh time.
+struct DatedState {
+    std::string text;
+    Stamp at = 0;
+    bool operator==(const DatedState&) const = default;
+};
+
+inline constexpr Stamp state_delay_step = 16;  // about a seventh of a second
+
+// The same, as told to somebody who has the entry. A state mostly echoes its command, as "closed" does.
+struct PackedState {
+    std::uint8_t shared = 0;  // bytes at the start of the payload
+    std::string rest;
+    std::uint32_t delay = 0;  // in steps since the entry's stamp, rounded up; 0 for an empty state
+    bool operator==(const PackedState&) const = default;
+};
+
+[[nodiscard]] PackedState pack_state(const DatedState& state, const Entry& entry);
+// Nothing if that makes no short text.
+[[nodiscard]] std::optional<DatedState> unpack_state(const PackedState& state, const Entry& entry);
+
 struct TargetReceipt {
     enum class Word : std::uint8_t { done, delivered, failed };
 
     LogIndex index = 0;
     std::uint16_t place = 0;  // of its writer among the entry's targets; in a zone, its id
     Word word{};
-    BootTag boot{};  // of its writer, so that twins show
-    LogMark mark{};
+    InstallationNonce installation{};
+    BootTag boot{};     // shows two copies of one card, which have one nonce
+    PackedState state;  // with an outcome
+    ReceiptMac mac{};
     bool operator==(const TargetReceipt&) const = default;
 };
+
+// All but its index and its MAC.
+void write_statement(BitWriter& out, const TargetReceipt& receipt);
+void read_statement(BitReader& in, TargetReceipt& receipt);
 
 }  // namespace emberline

@@ -57,16 +57,17 @@ public:
 
 RC_GTEST_PROP(CensusCodec, EveryFieldComesBack, (std::uint64_t seed)) {
     Random random{Seed{seed}};
-    CensusPiggyback rider{.call = {90'000, console, random.chance(0.5) ? 0 : 80'000},
+    CensusPiggyback rider{.call = {90'000, console, random.chance(0.5) ? 0 : 80'000, random.chance(0.5)},
                           .place = {2, census_level_max},
                           .forwarder = random.chance(0.5),
                           .wants_result = random.chance(0.5),
                           .parent = gate,
                           .serial = static_cast<std::uint8_t>(seed),
                           .acknowledgements = {{NodeId{65535}, 255}}};
-    const std::array<std::optional<UnitReport>, 4> reports{std::nullopt, closed_at(100),
-                                                           UnitReport{{}, 9, ReceiptState::done},
-                                                           UnitReport{{}, 9, ReceiptState::failed, "jammed"}};
+    const std::array<std::optional<UnitReport>, 4> reports{
+        std::nullopt, closed_at(100),
+        UnitReport{.index = 9, .receipt = ReceiptState::done, .identity = {{3, InstallationNonce{65535}}}},
+        UnitReport{{}, 9, ReceiptState::failed, "jammed"}};
     for (std::uint64_t left = random.below(40); left > 0; --left) {
         rider.answers[static_cast<NodeId>(1 + random.below(units_max))] =
             reports.at(random.below(reports.size()));
@@ -176,6 +177,29 @@ TEST_F(CensusRelay, AnswersWithNoWayOutCircleEverMoreSlowlyAndAreNotLost) {
     }
     EXPECT_LT(circles, 30);
     EXPECT_EQ(taken_by(parent, 2min)[child], closed_at(9));
+}
+
+TEST(Census, TheLaterOfAReceiptsStateAndACensussIsShown) {
+    CensusRig caller{console, Role::console};
+    const auto shown_after_census = [&](Stamp called) {
+        caller.census.hear_notice(caller.time(),
+                                  census_notice({{called, NodeId{2}}, true, {{gate, closed_at(80)}}}));
+        return caller.census.status_of(gate, caller.time()).state;
+    };
+    caller.census.hear_state(caller.time(), gate, {"open", 200});
+    caller.census.hear_state(caller.time(), gate, {"overtaken on its way", 150});
+    EXPECT_EQ(shown_after_census(100), (UnitState{80, "open"}));
+    EXPECT_EQ(shown_after_census(300), closed_at(80).state);
+}
+
+TEST(Census, OneForIdentitiesTellsAReaderNothingAndGivesWay) {
+    CensusRig caller{console, Role::console};
+    caller.census.fetch_identities(caller.now, caller.time());
+    caller.hear(gate,
+                {.call = caller.run_for(1s).at(0).call, .place = {0, 1}, .answers = {{gate, UnitReport{}}}});
+    EXPECT_EQ(caller.census.status_of(gate, caller.time()).heard, std::nullopt);
+    caller.census.want(caller.now, caller.time(), false);
+    EXPECT_FALSE(caller.run_for(1s).at(0).call.only_identities);
 }
 
 TEST(Census, ACallFromTheFutureOrFromLongAgoIsIgnored) {

@@ -7,6 +7,23 @@
 namespace emberline {
 namespace {
 
+constexpr NodeId sender{1};
+constexpr PairKey pair_key{5};
+
+// With a unicast and a sheet of node 7, for each of these hashes of entry 1. Its place is its installation.
+ReceiptInbox inbox_with(const std::vector<LogHash>& hashes) {
+    ReceiptInbox inbox{sender, [](NodeId) { return pair_key; }};
+    for (std::uint16_t place = 0; place < hashes.size(); ++place) {
+        TargetReceipt receipt{.index = 1, .installation = InstallationNonce{place}};
+        receipt.mac = mac_of(pair_key, hashes[place], receipt);
+        inbox.add(receipt);
+        ReceiptSheet sheet{.through = 1, .installation = receipt.installation};
+        sheet.macs[sender] = mac_of(sender, pair_key, hashes[place], sheet);
+        inbox.add(NodeId{7}, sheet);
+    }
+    return inbox;
+}
+
 TEST(ReceiptHistory, ABoardForgetsAndRefusesTheSheetsOfAnotherHistory) {
     constexpr NodeId gate{7};
     const Notice old = receipt_notice(gate, 9 * receipt_versions_per_index, {.through = 9});
@@ -33,12 +50,7 @@ TEST(ReceiptHistory, AConsoleTakesOnlyReceiptsOfItsOwnEntriesOnceItHasThem) {
     const Entry close{.payload = bytes_of("close"), .targets = {gate}};
     same.append(close);
     forked.append({.payload = bytes_of("open"), .targets = {gate}});
-    ReceiptInbox inbox;
-    for (const auto& [target, boot] : {std::pair{&forked, BootTag{1}}, std::pair{&same, BootTag{2}}}) {
-        const LogMark mark = mark_of(target->log->tip().hash);
-        inbox.add({.index = 1, .boot = boot, .mark = mark});
-        inbox.add(gate, {.through = 1, .boot = boot, .mark = mark});
-    }
+    ReceiptInbox inbox = inbox_with({forked.log->tip().hash, same.log->tip().hash});
     EXPECT_TRUE(inbox.take(*console.log).empty());
 
     console.append(close);
@@ -46,7 +58,7 @@ TEST(ReceiptHistory, AConsoleTakesOnlyReceiptsOfItsOwnEntriesOnceItHasThem) {
     const auto taken = inbox.take(*console.log);
     ASSERT_EQ(taken.size(), 2U);
     for (const auto& [target, sheet] : taken) {
-        EXPECT_EQ(sheet.boot, BootTag{2});
+        EXPECT_EQ(sheet.installation, InstallationNonce{1});
     }
     EXPECT_TRUE(inbox.take(*console.log).empty());
 }
@@ -55,24 +67,21 @@ TEST(ReceiptHistory, AfterAStartAtThePresentItTakesOnlyThoseOfTheCommandsInItsBo
     constexpr NodeId gate{7};
     LogRig console;
     console.append(sent_to({gate}));
-    const LogMark mark = mark_of(console.log->tip().hash);
+    const LogHash hash = console.log->tip().hash;
     console.log->jump_to({9, 9});
     console.log->start_at_present();
     console.sync();
     CommandBook book{{}, *console.writes, Seed{1}};
-    const auto taken_with = [&](LogMark theirs) {
-        ReceiptInbox inbox;
-        inbox.add({.index = 1, .mark = theirs});
-        inbox.add(gate, {.through = 1, .mark = theirs});
-        return inbox.take(*console.log, &book).size();
+    const auto taken_with = [&](LogHash theirs) {
+        return inbox_with({theirs}).take(*console.log, &book).size();
     };
-    EXPECT_EQ(taken_with(mark), 0U);
+    EXPECT_EQ(taken_with(hash), 0U);
 
     BookedCommand& command = book.add({}, {.payload = bytes_of("close"), .targets = {gate}});
     book.set_id(command, CommandId{.stamp = 10});
     command.progress.index = 1;
-    EXPECT_EQ(taken_with(mark), 2U);
-    EXPECT_EQ(taken_with(mark_of(9)), 0U);
+    EXPECT_EQ(taken_with(hash), 2U);
+    EXPECT_EQ(taken_with(9), 0U);
 }
 
 }  // namespace

@@ -1,11 +1,11 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
-#include "core/service/receipt/receipt_inbox.h"
-#include "core/service/receipt/receipt_request.h"
+#include "core/service/receipt/receipt_desk.h"
 #include "core/service/receipt/receipt_writer.h"
 #include "core/support/console_rig.h"
 #include "core/support/log_rig.h"
+#include "core/wire/unicast.h"
 
 namespace emberline {
 namespace {
@@ -14,15 +14,25 @@ using namespace std::chrono_literals;
 using enum ReceiptState;
 
 constexpr NodeId gate{7};
+constexpr NodeId sender{1};
+constexpr InstallationNonce installation{9};
+
+PairKey key_with(NodeId console) {
+    return {static_cast<std::uint8_t>(console)};
+}
+
+ReceiptInbox inbox_at(NodeId console) {
+    return {console, [console](NodeId) { return key_with(console); }};
+}
 
 // The gate's node.
 struct Target {
     LogRig log;
     Instant now;
     NodeConfig config{.id = gate};
-    GossipStore gossip;
+    DatedState state;
+    bool is_holder = true;
     std::unique_ptr<ZoneHistory> zones;
-    std::unique_ptr<RosterRevision> roster;
     std::unique_ptr<ReceiptWriter> writer;
 
     Target() { boot(); }
@@ -31,9 +41,10 @@ struct Target {
         log.boot(damaged);
         zones =
             std::make_unique<ZoneHistory>(config, Recovered{log.disk.records}, log.log->state(), *log.writes);
-        roster = std::make_unique<RosterRevision>(config.directory, log.disk.records, *log.writes, gossip);
-        writer = std::make_unique<ReceiptWriter>(config.directory.label_of(gate), *zones, *roster, *log.log,
-                                                 log.disk.records, *log.writes);
+        writer = std::make_unique<ReceiptWriter>(
+            ReceiptWriter::Host{gate, installation, BootTag{}, *zones, *log.log, *log.writes, key_with,
+                                [this](Instant) { return state; }, [this] { return is_holder; }},
+            log.disk.records, Seed{1});
         writer->on_log_changed(now);
     }
 
@@ -87,63 +98,6 @@ TEST(Receipts, AfterDamageAReportCountsOnlyOnceTheLogHasTheSameEntryAgain) {
     }
 }
 
-TEST(Receipts, AUnitThatHasNotHeardOfALaterRosterVouchesForNoZoneOfThatRoster) {
-    Target target;
-    const Entry by_id{.payload = bytes_of("open"), .targets = {gate}};
-    target.log.append({.payload = bytes_of("close"), .zone = ZoneAddress{"north", 1}});
-    target.deliver(by_id);
-    const ReceiptSheet unaware = read_receipt_notice(target.notices().at(0)).value();
-
-    ConsoleRig rig;
-    rig.console->on_roster_revised();
-    rig.admit();
-    const Ticket to_zone = rig.submit({.payload = bytes_of("close"), .targets = {gate}, .zone = "north"});
-    const Ticket to_unit = rig.submit(lasting("open", {gate}));
-    rig.deliver(rig.stamp_entry());
-    rig.deliver(rig.stamp_entry());
-    rig.console->on_receipts(gate, unaware);
-    rig.sync();
-    EXPECT_EQ(rig.progress(to_zone).receipts.at(0).state, ReceiptState::unknown);
-    EXPECT_EQ(rig.progress(to_unit).receipts.at(0).state, ReceiptState::delivered);
-}
-
-TEST(Receipts, AMemberAnswersAgainOnceItHasHeardOfALaterRoster) {
-    Target target;
-    target.config.directory.add({gate, "", {"north"}});
-    target.log.disk.records.erase("zones");
-    target.boot();
-    target.deliver({.payload = bytes_of("close"), .zone = ZoneAddress{"north", 1}});
-    const ReceiptSheet unaware = read_receipt_notice(target.notices().at(0)).value();
-    target.roster->hear({{.topic = Topic::roster}, 1});
-    target.writer->hear_request(target.now, {{gate, 1}}, unaware);
-    const ReceiptSheet aware = read_receipt_notice(target.notices().at(0)).value();
-    EXPECT_TRUE(aware.minds_zones);
-    EXPECT_EQ(receipt_for(aware, 1), ReceiptState::delivered);
-}
-
-TEST(Receipts, NoSheetCoversACommandToAZoneThatAConsoleMayWronglyThinkItsWriterIsIn) {
-    Target target;
-    target.config.directory.revision = 1;
-    target.boot();
-    const Entry by_id{.payload = bytes_of("open"), .targets = {gate}};
-    target.log.append(by_id);
-    target.log.append({.payload = bytes_of("close"), .zone = ZoneAddress{"north", 2}});
-    target.deliver(by_id);
-    std::vector<Notice> notices = target.notices();
-    ASSERT_EQ(notices.size(), 1U);
-    target.writer->hear_request(target.now, {{gate, 1}, {gate, 2}}, read_receipt_notice(notices[0]).value());
-    std::ranges::copy(target.notices(), std::back_inserter(notices));
-
-    std::vector<ReceiptState> heard(3, unknown);
-    for (const Notice& notice : notices) {
-        for (LogIndex index = 1; index <= heard.size(); ++index) {
-            heard[index - 1] =
-                std::max(heard[index - 1], receipt_for(read_receipt_notice(notice).value(), index));
-        }
-    }
-    EXPECT_EQ(heard, (std::vector{delivered, unknown, delivered}));
-}
-
 TEST(Receipts, OnlyATargetPostsAndAQuickOutcomeSharesItsOneTinyNotice) {
     Target target;
     target.deliver({.payload = bytes_of("for everyone")});
@@ -155,7 +109,8 @@ TEST(Receipts, OnlyATargetPostsAndAQuickOutcomeSharesItsOneTinyNotice) {
     target.report({3, Outcome::done});
     const std::vector<Notice> notices = target.notices();
     ASSERT_EQ(notices.size(), 1U);
-    EXPECT_LE(notices[0].body.size(), 2 + sizeof(BootTag) + sizeof(LogMark));
+    EXPECT_LE(notices[0].body.size(), 18U)
+        << "two bytes, a nonce, a boot, a mark, an empty state and one console's MAC";
     EXPECT_EQ(receipt_in(notices[0], 3), done);
     EXPECT_EQ(receipt_in(notices[0], 4), unknown);
 }
@@ -232,15 +187,15 @@ TEST(Receipts, AConsoleNeverTakesOneBack) {
     console.admit();
     const Ticket ticket = console.submit(lasting("close", {gate, NodeId{8}}));
     const Draft draft = console.stamp().value();
-    console.board.offer(receipt_notice(gate, 5 * receipt_versions_per_index, {.through = 5}));
     console.console->on_own_entry(5, {.stamp = console.source.stamp, .kind = draft.kind, .body = draft.body});
+    enter_receipts(console.console->book(), gate, {.through = 5});
     EXPECT_EQ(console.progress(ticket).receipts.front().state, unknown) << "a restart would lose it";
     console.sync();
     EXPECT_EQ(console.progress(ticket).receipts,
               (std::vector<Receipt>{{gate, delivered}, {NodeId{8}, unknown}}));
 
-    console.console->on_receipts(gate, {.through = 5, .outcomes = {{5, Outcome::failed}}});
-    console.console->on_receipts(gate, {.through = 9});
+    enter_receipts(console.console->book(), gate, {.through = 5, .outcomes = {{5, Outcome::failed}}});
+    enter_receipts(console.console->book(), gate, {.through = 9});
     console.sync();
     console.boot();
     EXPECT_EQ(console.progress(ticket).receipts,
@@ -271,18 +226,20 @@ TEST(Receipts, EachConsoleThatNamedTheTargetGetsAUnicastAndNothingIsFlooded) {
     target.log.append(from_console(NodeId{1}));
     target.log.append({.console = NodeId{3}, .payload = bytes_of("for everyone")});
     target.deliver(from_console(NodeId{2}));
+    const auto proven = [&](NodeId console, LogIndex index, TargetReceipt::Word word) {
+        TargetReceipt receipt{index, 0, word, installation};
+        receipt.mac = mac_of(key_with(console), target.log.log->entry(index).value().hash, receipt);
+        return receipt;
+    };
     const auto first = unicasts_of(target);
     ASSERT_EQ(first.size(), 2U);
-    EXPECT_EQ(first.find(NodeId{1})->second,
-              (TargetReceipt{1, 0, TargetReceipt::Word::delivered, {}, target.writer->mark_at(1)}));
-    EXPECT_EQ(first.find(NodeId{2})->second,
-              (TargetReceipt{3, 0, TargetReceipt::Word::delivered, {}, target.writer->mark_at(3)}));
+    EXPECT_EQ(first.find(NodeId{1})->second, proven(NodeId{1}, 1, TargetReceipt::Word::delivered));
+    EXPECT_EQ(first.find(NodeId{2})->second, proven(NodeId{2}, 3, TargetReceipt::Word::delivered));
 
     target.report({1, Outcome::done});
     const auto second = unicasts_of(target);
     ASSERT_EQ(second.count(NodeId{1}), second.size());
-    EXPECT_EQ(second.find(NodeId{1})->second,
-              (TargetReceipt{1, 0, TargetReceipt::Word::done, {}, target.writer->mark_at(1)}));
+    EXPECT_EQ(second.find(NodeId{1})->second, proven(NodeId{1}, 1, TargetReceipt::Word::done));
 }
 
 TEST(Receipts, WithNoRouteTheyAreFlooded) {
@@ -324,10 +281,12 @@ TEST(Receipts, ARequestBringsAnOldOutcomeBackByFloodUnlessTheConsoleOrTheMeshHas
     target.log.sync();
     target.boot();
 
-    target.writer->hear_request(target.now, {{NodeId{8}, 2}, {gate, 161, true}, {gate, 162}}, {});
-    target.writer->hear_request(target.now, {{gate, 2}}, {.through = 2, .outcomes = {{2, Outcome::done}}});
+    target.writer->hear_request(target.now, sender, {{NodeId{8}, 2}, {gate, 161, true}, {gate, 162}}, {});
+    ReceiptSheet flooded{.through = 2, .outcomes = {{2, Outcome::done}}};
+    flooded.macs[sender] = mac_of(sender, key_with(sender), target.log.log->entry(2).value().hash, flooded);
+    target.writer->hear_request(target.now, sender, {{gate, 2}}, flooded);
     EXPECT_FALSE(target.writer->next_deadline());
-    target.writer->hear_request(target.now, {{gate, 2, true}}, {});
+    target.writer->hear_request(target.now, sender, {{gate, 2, true}}, {});
     const auto notice =
         target.writer->take_notice(target.now, [](NodeId, const TargetReceipt&) { return true; });
     EXPECT_EQ(receipt_in(notice.value(), 2), done);
@@ -337,12 +296,13 @@ TEST(Receipts, OneThatOutrunsTheConsolesOwnLogWaitsThereForItsEntry) {
     LogRig console;
     LogRig same;
     same.append(sent_to({gate, NodeId{8}}));
-    const LogMark mark = mark_of(same.log->tip().hash);
-    ReceiptInbox inbox;
+    ReceiptInbox inbox = inbox_at(sender);
     for (std::size_t stale = 0; stale < ReceiptInbox::waiting_max; ++stale) {
-        inbox.add({.index = 1, .place = 2, .mark = mark});
+        inbox.add({.index = 1, .place = 2});
     }
-    inbox.add({1, 1, TargetReceipt::Word::failed, BootTag{9}, mark});
+    TargetReceipt receipt{1, 1, TargetReceipt::Word::failed, installation};
+    receipt.mac = mac_of(key_with(sender), same.log->tip().hash, receipt);
+    inbox.add(receipt);
     EXPECT_TRUE(inbox.take(*console.log).empty());
 
     console.append(sent_to({gate, NodeId{8}}));
@@ -350,10 +310,102 @@ TEST(Receipts, OneThatOutrunsTheConsolesOwnLogWaitsThereForItsEntry) {
     const auto sheets = inbox.take(*console.log);
     ASSERT_EQ(sheets.size(), 1U);
     const auto& [target, sheet] = sheets.front();
-    EXPECT_EQ(std::tuple(target, sheet.boot), std::tuple(NodeId{8}, BootTag{9}));
+    EXPECT_EQ(std::tuple(target, sheet.installation), std::tuple(NodeId{8}, installation));
     EXPECT_EQ(receipt_for(sheet, 1), failed);
     EXPECT_EQ(receipt_for(sheet, 2), unknown);
     EXPECT_TRUE(inbox.take(*console.log).empty());
+}
+
+TEST(Receipts, AChangeToAnyPartOfAUnicastVoidsIt) {
+    Target target;
+    target.state = {"closed", 500};
+    target.deliver(sent_to({gate, NodeId{8}}));
+    target.deliver(sent_to({gate, NodeId{8}}));
+    target.report({1, Outcome::failed});
+    const TargetReceipt sound = unicasts_of(target).begin()->second;
+    std::vector<TargetReceipt> changed(6, sound);
+    changed[0].index = 2;
+    changed[1].place = 1;
+    changed[2].word = TargetReceipt::Word::done;
+    changed[3].installation = {};
+    changed[4].state.rest = "t";
+    ++changed[5].state.delay;
+    ReceiptInbox inbox = inbox_at(sender);
+    for (const TargetReceipt& receipt : changed) {
+        inbox.add(receipt);
+    }
+    EXPECT_TRUE(inbox.take(*target.log.log).empty());
+    inbox.add(sound);
+    EXPECT_EQ(inbox.take(*target.log.log).size(), 1U);
+}
+
+TEST(Receipts, AChangeToAnyPartOfASheetVoidsIt) {
+    Target target;
+    target.deliver(sent_to({gate}));
+    target.report({1, Outcome::failed, "iced"});
+    const ReceiptSheet sound = read_receipt_notice(target.notices().at(0)).value();
+    target.deliver(sent_to({gate}));
+    std::vector<ReceiptSheet> changed(6, sound);
+    changed[0].through = 2;
+    changed[1].first = 2;
+    changed[2].outcomes = {{1, Outcome::done}};
+    changed[3].outcomes[0].reason = "fine";
+    changed[4].installation = {};
+    changed[5].state.value().text = "closed";
+    ReceiptInbox inbox = inbox_at(sender);
+    for (const ReceiptSheet& sheet : changed) {
+        inbox.add(gate, sheet);
+    }
+    EXPECT_TRUE(inbox.take(*target.log.log).empty());
+    inbox.add(gate, sound);
+    EXPECT_EQ(inbox.take(*target.log.log).size(), 1U);
+}
+
+TEST(Receipts, AnotherConsoleThatAsksGetsItsOwnProofAndLaterTheOutcome) {
+    constexpr NodeId second{2};
+    Target target;
+    target.deliver(sent_to({gate}));
+    ReceiptInbox inbox = inbox_at(second);
+    ReceiptSheet flooded;
+    const auto learnt = [&] {
+        inbox.add(gate, flooded = read_receipt_notice(target.notices().at(0)).value());
+        const auto proven = inbox.take(*target.log.log);
+        return proven.empty() ? unknown : receipt_for(proven[0].second, 1);
+    };
+    EXPECT_EQ(learnt(), unknown);
+    target.writer->hear_request(target.now, second, {{gate, 1}}, flooded);
+    EXPECT_EQ(learnt(), delivered);
+    target.now += 5min;
+    target.report({1, Outcome::done});
+    EXPECT_EQ(learnt(), done);
+}
+
+TEST(Receipts, AnOutcomeBringsTheStateWhateverItSharesWithTheCommand) {
+    for (const std::string text :
+         {"", "clos", "close", "closed", "ferm\u00e9", "the longest state that can go out"}) {
+        Target target;
+        target.state = {text.substr(0, 32), 500};
+        target.deliver(sent_to({gate}));
+        target.report({1, Outcome::done});
+        BitWriter out;
+        write_receipt(out, {}, unicasts_of(target).begin()->second);
+        BitReader in{out.bytes()};
+        ReceiptInbox inbox = inbox_at(sender);
+        inbox.add(read_receipt(in, {}));
+        const DatedState told = inbox.take(*target.log.log).at(0).second.state.value();
+        EXPECT_EQ(told.text, target.state.text);
+        EXPECT_EQ(told.at, text.empty() ? 10 : 506);
+    }
+}
+
+TEST(Receipts, AUnitAnswersOnlyWhileTheRosterHasIt) {
+    Target target;
+    target.is_holder = false;
+    target.deliver(sent_to({gate}));
+    EXPECT_TRUE(unicasts_of(target).empty());
+    target.is_holder = true;
+    target.writer->on_log_changed(target.now);
+    EXPECT_EQ(unicasts_of(target).size(), 1U);
 }
 
 // The seconds at which a console with these receipts open asks, within an hour.

@@ -1,0 +1,92 @@
+#include "core/service/census/unit_watch.h"
+
+namespace emberline {
+
+namespace {
+// An order that runs has a pulse within this time.
+constexpr Stamp idle_max = std::chrono::seconds{90} / stamp_tick;
+}  // namespace
+
+UnitWatch::UnitWatch(Host host, const Records& records, Random random)
+    : host_(std::move(host)),
+      disputes_(host_.generation_of, host_.gossip, records,
+                host_.config.role == Role::console ? &host_.writes : nullptr),
+      introduction_(host_.config.id, host_.config.role, disputes_, host_.gossip, records, host_.writes,
+                    random.split()),
+      census_({host_.config, host_.gossip, [this] { return own_report(); }, host_.radio, host_.necks,
+               [this](NodeId id, UnitIdentity identity) { return check_identity(id, identity); },
+               [this](UnitIdentity identity) { introduction_.on_told(identity); }},
+              random.split()) {}
+
+void UnitWatch::look(Instant now, Stamp mesh_time, bool is_caught_up, const OrderFeed& order) {
+    census_.look(now, mesh_time);
+    const auto& committed = order.watermarks().commit_point;
+    const bool is_in_touch = is_caught_up && !order.membership().source_indexes.empty() &&
+                             mesh_time < committed.through + idle_max;
+    if (introduction_.look(
+            now, mesh_time,
+            {own_identity(), is_in_touch, census_.is_under_way(now, mesh_time), committed.messages})) {
+        census_.fetch_identities(now, mesh_time);
+    }
+}
+
+bool UnitWatch::hear_notice(Stamp mesh_time, const Notice& notice) {
+    if (notice.key.topic == Topic::census) {
+        census_.hear_notice(mesh_time, notice);
+    } else if (Disputes::is_its(notice.key)) {
+        disputes_.hear(notice);
+    } else if (Introduction::is_its(notice.key)) {
+        introduction_.hear(mesh_time, notice);
+    } else {
+        return false;
+    }
+    return true;
+}
+
+void UnitWatch::hear_receipt(Stamp mesh_time, NodeId target, const ReceiptSheet& sheet) {
+    if (const std::optional<std::uint32_t> generation = host_.generation_of(target)) {
+        disputes_.note(target, {*generation, sheet.installation});
+    }
+    if (sheet.state) {
+        census_.hear_state(mesh_time, target, *sheet.state);
+    }
+}
+
+std::vector<NodeId> UnitWatch::distrusted() const {
+    std::vector<NodeId> ids;
+    std::ranges::set_union(disputed(), host_.twins(), std::back_inserter(ids));
+    return ids;
+}
+
+std::optional<UnitIdentity> UnitWatch::own_identity() const {
+    const std::optional<std::uint32_t> generation = host_.generation_of(host_.config.id);
+    return generation && host_.is_holder()
+               ? std::optional{UnitIdentity{*generation, host_.config.installation}}
+               : std::nullopt;
+}
+
+std::optional<UnitReport> UnitWatch::own_report() const {
+    const std::optional<UnitIdentity> identity = own_identity();
+    if (!identity) {
+        return std::nullopt;
+    }
+    const ReceiptSheet& known = host_.receipts.known();
+    return UnitReport{.state = state_,
+                      .index = known.through,
+                      .receipt = std::max(receipt_for(known, known.through), ReceiptState::delivered),
+                      .reason = reason_for(known, known.through),
+                      .mark = known.through > 0 ? host_.receipts.mark_at(known.through) : LogMark::none,
+                      .identity = identity};
+}
+
+// This node's roster may lag, so a higher generation passes.
+bool UnitWatch::check_identity(NodeId id, UnitIdentity identity) {
+    const std::optional<std::uint32_t> generation = host_.generation_of(id);
+    if (!generation || identity.generation < *generation) {
+        return false;
+    }
+    disputes_.note(id, identity);
+    return true;
+}
+
+}  // namespace emberline

@@ -1,0 +1,123 @@
+#include "core/service/receipt/receipt_desk.h"
+
+#include <utility>
+
+#include "core/base/deadline.h"
+
+namespace emberline {
+
+namespace {
+
+// A receipt only moves forward, so that a target that was wiped cannot take back its "done". False if the
+// sheet is no news.
+bool raise(CommandUpdate& progress, Receipt& receipt, const ReceiptSheet& sheet, bool is_disputed) {
+    const ReceiptState heard = receipt_for(sheet, progress.index.value());
+    const bool moves = receipt.state < ReceiptState::done && heard > receipt.state;
+    if (moves) {
+        receipt.state = heard == ReceiptState::done && is_disputed ? ReceiptState::disputed : heard;
+    }
+    // A reason can come after its failure.
+    std::string reason = receipt.state == ReceiptState::failed ? reason_for(sheet, *progress.index) : "";
+    return (!reason.empty() && progress.reasons.try_emplace(receipt.target, std::move(reason)).second) ||
+           moves;
+}
+
+}  // namespace
+
+void ReceiptDesk::hear(const TargetReceipt& receipt) {
+    inbox_.add(receipt);
+    on_log_changed();
+}
+
+void ReceiptDesk::hear(NodeId target, ReceiptSheet sheet) {
+    inbox_.add(target, std::move(sheet));
+    on_log_changed();
+}
+
+void ReceiptDesk::on_log_changed() {
+    for (const auto& [target, sheet] : inbox_.take(host_.log, &host_.book)) {
+        host_.on_proven(target, sheet);
+        enter(target, sheet);
+    }
+}
+
+void ReceiptDesk::enter(NodeId target, const ReceiptSheet& sheet) {
+    enter_receipts(host_.book, target, sheet, std::ranges::count(host_.disputed(), target) > 0);
+}
+
+// A sheet may have come before its command had an index, and its target will not flood it again.
+void ReceiptDesk::watch(Instant now) {
+    requests_.watch(now);
+    std::map<NodeId, std::optional<ReceiptSheet>> untried;
+    for (const OpenReceipt& open : open_receipts(host_.book)) {
+        const auto [place, is_new] = untried.try_emplace(open.target);
+        std::optional<ReceiptSheet>& sheet = place->second;
+        if (is_new) {
+            sheet = host_.board.sheet_of(open.target);
+        }
+        if (!sheet || receipt_for(*sheet, open.index) <=
+                          (open.delivered ? ReceiptState::delivered : ReceiptState::unknown)) {
+            continue;
+        }
+        if (is_proven_to(host_.self, host_.keys(open.target), host_.log.entry_store().hash_at(sheet->through),
+                         *sheet)) {
+            enter(open.target, *sheet);
+        }
+        sheet.reset();
+    }
+}
+
+void enter_receipts(CommandBook& book, NodeId target, const ReceiptSheet& sheet, bool is_disputed) {
+    for (auto& [sequence, command] : book.by_sequence()) {
+        CommandUpdate& progress = command.progress;
+        const auto receipt = std::ranges::lower_bound(progress.receipts, target, {}, &Receipt::target);
+        if (progress.index && receipt != progress.receipts.end() && receipt->target == target &&
+            raise(progress, *receipt, sheet, is_disputed)) {
+            book.save(command);
+        }
+    }
+}
+
+void ReceiptDesk::follow_disputes(Stamp since) {
+    if (std::exchange(disputed_, host_.disputed()) == disputed_) {
+        return;
+    }
+    for (auto& [sequence, command] : host_.book.by_sequence()) {
+        for (Receipt& receipt : command.progress.receipts) {
+            if (receipt.state == ReceiptState::done && command.progress.stamp > since &&
+                std::ranges::count(disputed_, receipt.target) > 0) {
+                receipt.state = ReceiptState::disputed;
+                host_.book.save(command);
+            }
+        }
+    }
+}
+
+ReceiptRequest open_receipts(const CommandBook& book, LogIndex skipped) {
+    ReceiptRequest open;
+    for (const auto& [sequence, command] : book.by_sequence()) {
+        const CommandUpdate& progress = command.progress;
+        const auto spread =
+            zone_receipt_gap * (command.submission.zone.empty() ? 0 : progress.receipts.size());
+        for (const Receipt& receipt : progress.receipts) {
+            // Nobody acts on an overridden command, so nobody reports on it.
+            const ReceiptState last =
+                progress.verdict == Verdict::overridden ? ReceiptState::delivered : ReceiptState::done;
+            if (progress.index && receipt.state < last && receipt.target != no_node) {
+                open.push_back({receipt.target, *progress.index, receipt.state == ReceiptState::delivered,
+                                spread, *progress.index <= skipped});
+            }
+        }
+    }
+    return open;
+}
+
+ReceiptRequest ReceiptDesk::take_request(Instant now, Duration excess) {
+    if (!is_due(now, requests_.next_deadline())) {
+        return {};
+    }
+    return requests_.look(now, open_receipts(host_.book, host_.log.state().base.index), host_.log.tip().index,
+                          excess);
+}
+
+}  // namespace emberline

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "core/service/receipt/receipt_inbox.h"
+#include "core/service/receipt/receipt_request.h"
+
+namespace emberline {
+
+// Raises the target's receipts to what a proven sheet says.
+void enter_receipts(CommandBook& book, NodeId target, const ReceiptSheet& sheet, bool is_disputed = false);
+// Those that may still change, oldest first. The console's log lacks the entries through `skipped`.
+[[nodiscard]] ReceiptRequest open_receipts(const CommandBook& book, LogIndex skipped = 0);
+
+// A console's side of receipts. It enters the proven ones in its book, and says which to ask for.
+class ReceiptDesk {
+public:
+    struct Host {
+        NodeId self{};
+        CommandBook& book;
+        Log& log;
+        const ReceiptBoard& board;
+        PairKeys keys;
+        // It learns who has answered, and in what state, before the answer counts.
+        std::function<void(NodeId, const ReceiptSheet&)> on_proven;
+        // The ids that two units have. Their "done" proves nothing.
+        std::function<std::vector<NodeId>()> disputed;
+    };
+
+    explicit ReceiptDesk(Host host) : host_(std::move(host)), inbox_(host_.self, host_.keys) {}
+
+    void hear(const TargetReceipt& receipt);
+    void hear(NodeId target, ReceiptSheet sheet);
+    void on_log_changed();
+    // A new dispute also reaches back to the commands that were stamped after `since`.
+    void follow_disputes(Stamp since);
+
+    // A command of this console may now be waiting for a receipt.
+    void watch(Instant now);
+    [[nodiscard]] std::optional<Instant> next_deadline() const { return requests_.next_deadline(); }
+    // `excess` is that of the FloodPace.
+    [[nodiscard]] ReceiptRequest take_request(Instant now, Duration excess);
+
+private:
+    void enter(NodeId target, const ReceiptSheet& sheet);
+
+    Host host_;
+    ReceiptInbox inbox_;
+    ReceiptRequests requests_;
+    std::vector<NodeId> disputed_;
+};
+
+}  // namespace emberline

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "core/service/receipt/receipt_desk.h"
+#include "core/service/receipt/receipt_writer.h"
+
+namespace emberline {
+
+// One node's whole part in receipts: it writes its own, passes the flooded ones on, and at a console takes
+// them in. docs/maintainers/receipts.md has the rules.
+class Receipts {
+public:
+    struct Host {
+        ReceiptWriter::Host unit;
+        GossipStore& gossip;
+        std::function<bool(Instant, NodeId console, const TargetReceipt&)> unicast;
+        std::function<void(const ReceiptSheet&)> on_sheet_of_own_id;  // it may be a twin's
+    };
+
+    Receipts(Host host, const Records& records, Seed seed);
+    Receipts(const Receipts&) = delete;
+    Receipts& operator=(const Receipts&) = delete;
+
+    // Once the host can answer. Only a console has a desk.
+    void start(Instant now, std::optional<ReceiptDesk::Host> desk);
+
+    void on_log_changed(Instant now);
+    void enter_history(ViewNumber history) { board_.enter_history(history); }
+    void hear(Instant now, const Notice& notice);
+    void hear(const TargetReceipt& receipt);
+    void on_timer(Instant now);
+    [[nodiscard]] std::optional<Instant> next_deadline() const;
+    // A command of this console may now be waiting for a receipt.
+    void watch(Instant now);
+    void follow_disputes(Stamp since);
+
+    [[nodiscard]] ReceiptWriter& writer() { return writer_; }
+    [[nodiscard]] const ReceiptWriter& writer() const { return writer_; }
+    [[nodiscard]] const ReceiptBoard& board() const { return board_; }
+
+private:
+    void hear_request(Instant now, const Notice& notice);
+    void offer(Instant now, const Notice& notice);
+
+    Host host_;
+    ReceiptBoard board_;
+    FloodPace pace_;
+    ReceiptWriter writer_;
+    std::optional<ReceiptDesk> desk_;
+};
+
+}  // namespace emberline

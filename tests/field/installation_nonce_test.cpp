@@ -1,0 +1,45 @@
+#include "bundle/installation_nonce.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+#include <thread>
+
+#include "support/scratch_folder.h"
+
+namespace emberline {
+namespace {
+
+namespace fs = std::filesystem;
+
+fs::path emptied(const fs::path& folder) {
+    fs::remove_all(folder);
+    fs::create_directory(folder);
+    return folder;
+}
+
+TEST(InstallationNonce, ItOutlastsTheLossOfEitherFolder) {
+    const ScratchFolder unit;
+    const fs::path bundle = emptied(unit / "bundle");
+    const fs::path data = emptied(unit / "data");
+    const InstallationNonce first = installation_nonce(bundle, data);
+    EXPECT_EQ(installation_nonce(bundle, data), first);
+    for (const fs::path& lost : {data, bundle, data}) {
+        emptied(lost);
+        EXPECT_EQ(installation_nonce(bundle, data), first);
+    }
+}
+
+TEST(InstallationNonce, CopiesOfAUsedBundleDiffer) {
+    const ScratchFolder units;
+    std::set nonces{installation_nonce(emptied(units / "bundle"), emptied(units / "data"))};
+    for (const char* copy : {"a", "b", "c"}) {
+        std::this_thread::sleep_for(std::chrono::milliseconds{20});  // a time of birth is coarse
+        fs::copy(units / "bundle", units / copy);
+        nonces.insert(installation_nonce(units / copy, emptied(units / "data")));
+    }
+    EXPECT_GE(nonces.size(), 3U) << "two may be the same by chance";
+}
+
+}  // namespace
+}  // namespace emberline
