@@ -58,6 +58,9 @@ void update_bundle(const std::filesystem::path& folder, const Bundle& bundle) {
     if (!bundle.config.credentials.empty()) {
         document["credentials"] = credentials_to_json(bundle.config.credentials);
     }
+    if (bundle.config.incarnation != Incarnation{}) {
+        document["incarnation"] = incarnation_to_json(bundle.config.incarnation);
+    }
     if (bundle.config.orders != OrdersAtIssue{}) {
         document["orders"] = orders_to_json(bundle.config.orders);
     }
@@ -71,6 +74,9 @@ Bundle read_bundle_config(const std::filesystem::path& folder) {
         bundle.config.id = node_from_json(document.at("node"));
         bundle.config.role = role_from_json(document.at("role"));
         bundle.config.roster = document.value("roster", std::vector<NodeId>{});
+        if (document.contains("incarnation")) {
+            bundle.config.incarnation = incarnation_from_json(document.at("incarnation"));
+        }
         if (document.contains("orders")) {
             bundle.config.orders = orders_from_json(document.at("orders"));
         }

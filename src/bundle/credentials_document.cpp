@@ -14,6 +14,14 @@ ProofPolicy policy_from_json(const json& document) {
     return {document.at("demands_proof"), document.at("added_later")};
 }
 
+json incarnation_to_json(Incarnation incarnation) {
+    return {{"generation", incarnation.generation}, {"salt", incarnation.salt}};
+}
+
+Incarnation incarnation_from_json(const json& document) {
+    return {document.at("generation"), document.at("salt")};
+}
+
 json credentials_to_json(const Credentials& credentials) {
     json document{{"authority", key_to_hex(credentials.authority)},
                   {"policy", policy_to_json(credentials.policy)},
@@ -22,6 +30,9 @@ json credentials_to_json(const Credentials& credentials) {
     if (credentials.signing) {
         document["signing"] = key_to_hex(*credentials.signing);
         document["pairs"] = keys_to_json(credentials.pair_keys);
+    }
+    for (const NodeKey& key : credentials.generation_keys) {
+        document["generation_keys"].push_back(key_to_hex(key));
     }
     return document;
 }
@@ -34,6 +45,9 @@ Credentials credentials_from_json(const json& document) {
     if (document.contains("signing")) {
         credentials.signing = key_from_json<SigningKey>(document.at("signing"));
         credentials.pair_keys = keys_from_json<PairKey>(document.at("pairs"));
+    }
+    for (const json& key : document.value("generation_keys", json::array())) {
+        credentials.generation_keys.push_back(key_from_json<NodeKey>(key));
     }
     return credentials;
 }

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <xxhash.h>
 
+#include "bundle/names_file.h"
 #include "bundle/private_files.h"
 #include "bundle/secrets.h"
 #include "core/base/names.h"
@@ -14,7 +15,7 @@ namespace {
 using nlohmann::json;
 
 // A program drops the fields that it does not know when it writes a file back, so it must refuse a later one.
-constexpr int document_format = 2;
+constexpr int document_format = 3;
 
 template <typename Number>
 Number from_hex(const json& value) {
@@ -44,7 +45,8 @@ json mesh_to_json(const Bundle& bundle) {
         document["predecessor"] = {{"mesh", hex_name(*bundle.predecessor)},
                                    {"entries", bundle.config.inheritance.entries},
                                    {"hash", hex_name(bundle.config.inheritance.hash)},
-                                   {"forged", bundle.config.inherited_forged}};
+                                   {"forged", bundle.config.inherited_forged},
+                                   {"roster", former_roster_to_json(bundle.config.former_roster)}};
     }
     return document;
 }
@@ -65,6 +67,9 @@ Bundle mesh_from_json(const json& document) {
         bundle.config.inheritance = {before->at("entries").get<LogIndex>(),
                                      from_hex<LogHash>(before->at("hash"))};
         bundle.config.inherited_forged = before->value("forged", std::vector<LogIndex>{});
+        if (before->contains("roster")) {
+            bundle.config.former_roster = former_roster_from_json(before->at("roster"));
+        }
     }
     return bundle;
 }

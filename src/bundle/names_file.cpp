@@ -14,6 +14,9 @@ nlohmann::json labels_to_json(const std::vector<UnitLabel>& labels) {
     nlohmann::json units = nlohmann::json::array();
     for (const UnitLabel& unit : labels) {
         units.push_back({{"node", unit.id}, {"name", unit.name}, {"zones", unit.zones}});
+        if (!unit.kind.empty()) {
+            units.back()["kind"] = unit.kind;
+        }
         if (unit.place) {
             units.back()["latitude"] = unit.place->latitude;
             units.back()["longitude"] = unit.place->longitude;
@@ -45,6 +48,24 @@ Directory directory_from_json(const nlohmann::json& document) {
     return directory;
 }
 
+nlohmann::json former_roster_to_json(const FormerRoster& roster) {
+    nlohmann::json spells = nlohmann::json::array();
+    for (const ZoneSpell& spell : roster.spells) {
+        spells.push_back(
+            {{"node", spell.unit}, {"zone", spell.zone}, {"after", spell.after}, {"through", spell.through}});
+    }
+    return {{"spells", spells}, {"known_after", roster.known_after}, {"overridden", roster.overridden}};
+}
+
+FormerRoster former_roster_from_json(const nlohmann::json& document) {
+    FormerRoster roster{.known_after = document.at("known_after"), .overridden = document.at("overridden")};
+    for (const nlohmann::json& spell : document.at("spells")) {
+        roster.spells.push_back(
+            {node_from_json(spell.at("node")), spell.at("zone"), spell.at("after"), spell.at("through")});
+    }
+    return roster;
+}
+
 void write_names(const std::filesystem::path& folder, MeshId mesh, const Directory& directory) {
     nlohmann::json document = directory_to_json(directory);
     document["mesh"] = hex_name(mesh);
@@ -55,6 +76,9 @@ UnitLabel label_from_json(const nlohmann::json& unit) {
     UnitLabel label{.id = node_from_json(unit.at("node")), .zones = unit.at("zones")};
     if (!unit.at("name").is_null()) {
         label.name = unit.at("name");
+    }
+    if (unit.contains("kind") && !unit.at("kind").is_null()) {
+        label.kind = unit.at("kind");
     }
     if (unit.contains("latitude") && !unit.at("latitude").is_null()) {
         label.place = {unit.at("latitude"), unit.at("longitude")};

@@ -5,6 +5,7 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "core/port/directory.h"
+#include "core/port/former_roster.h"
 
 namespace emberline {
 
@@ -16,6 +17,8 @@ void write_names(const std::filesystem::path& folder, MeshId mesh, const Directo
 // The register holds the same.
 [[nodiscard]] nlohmann::json directory_to_json(const Directory& directory);
 [[nodiscard]] Directory directory_from_json(const nlohmann::json& document);
+[[nodiscard]] nlohmann::json former_roster_to_json(const FormerRoster& roster);
+[[nodiscard]] FormerRoster former_roster_from_json(const nlohmann::json& document);
 // As that file or the API gives a unit.
 [[nodiscard]] UnitLabel label_from_json(const nlohmann::json& unit);
 

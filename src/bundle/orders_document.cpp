@@ -1,5 +1,7 @@
 #include "bundle/orders_document.h"
 
+#include <ranges>
+
 #include "bundle/keys_document.h"
 
 namespace emberline {
@@ -40,21 +42,32 @@ OrdersAtIssue orders_from_json(const json& document) {
 }
 
 json history_to_json(const AdminHistory& history) {
+    const auto enrolments = std::views::values(history.enrolments);
     return {{"first_consoles", keys_to_json(history.first_consoles)},
             {"signed", signed_to_json(history.orders)},
             {"confirmed", history.confirmed},
             {"keys", keys_to_json(history.keys)},
             {"pages", signed_to_json(history.pages)},
-            {"revoked", history.revoked}};
+            {"revoked", history.revoked},
+            {"enrolments", signed_to_json({enrolments.begin(), enrolments.end()})},
+            {"readers", history.readers},
+            {"displaced", history.displaced}};
 }
 
 AdminHistory history_from_json(const json& document) {
+    std::map<NodeId, Bytes> enrolments;
+    for (const Bytes& bytes : signed_from_json(document.value("enrolments", json::array()))) {
+        enrolments[read_order_as<Enrolment>(bytes).value().id] = bytes;
+    }
     return {.first_consoles = keys_from_json<PublicKey>(document.at("first_consoles")),
             .orders = signed_from_json(document.at("signed")),
             .confirmed = document.at("confirmed"),
             .keys = keys_from_json<MeshKey, KeyNumber>(document.at("keys")),
             .pages = signed_from_json(document.at("pages")),
-            .revoked = document.at("revoked").get<std::set<NodeId>>()};
+            .revoked = document.at("revoked").get<std::set<NodeId>>(),
+            .enrolments = std::move(enrolments),
+            .readers = document.value("readers", std::map<NodeId, UnitGeneration>{}),
+            .displaced = document.value("displaced", std::set<NodeId>{})};
 }
 
 }  // namespace emberline

@@ -14,7 +14,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::uintmax_t small_file_bytes_max = std::uintmax_t{1} << 24U;  // a register of 65,535 nodes fits
+constexpr std::uintmax_t small_file_bytes_max = std::uintmax_t{1} << 27U;  // a register of 65,535 nodes fits
 
 void sync_folder_of(const fs::path& path) {
     sync_folder(fs::weakly_canonical(fs::absolute(path)).parent_path());

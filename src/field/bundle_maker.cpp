@@ -13,17 +13,6 @@ AdminNumber number_of(const Bytes& order) {
     return page ? page->number : read_order_as<UnitRecord>(order).value().number;
 }
 
-AdminNumber last_order_about(const AdminHistory& history, NodeId id) {
-    AdminNumber last = 0;
-    for (const Bytes& bytes : history.orders) {
-        const UnitRecord order = read_order_as<UnitRecord>(bytes).value();
-        if (order.consoles.contains(id) || std::ranges::count(order.voided, id) > 0) {
-            last = order.number;
-        }
-    }
-    return last;
-}
-
 }  // namespace
 
 BundleMaker::BundleMaker(const Register& known) : known_(known), issuer_(known.authority, known.roles) {}

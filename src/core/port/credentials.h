@@ -28,6 +28,9 @@ struct Credentials {
     std::optional<SigningKey> signing;     // at a console, and at an enrolled relay
     std::map<NodeId, PairKey> pair_keys;   // at a console, by target
     ProofPolicy policy;
+    // At an enrolled unit, those of generation 1 up to its own. A mesh key is wrapped under the holder's,
+    // which its spares have too, and the units that it replaced have not.
+    std::vector<NodeKey> generation_keys;
 
     // As in a bundle of release 1.0.0. Such a bundle opens its data folder, but runs no node.
     [[nodiscard]] bool empty() const { return authority == PublicKey{}; }

@@ -78,6 +78,19 @@ KeyNumber confirmed_key(const AdminHistory& history) {
     return later == history.keys.begin() ? 0 : std::prev(later)->first;
 }
 
+UnitGeneration first_reader(const AdminHistory& history, NodeId id) {
+    return history.readers.contains(id) ? history.readers.at(id) : 0;
+}
+
+void note_retirements(const UnitRecord& order, AdminHistory& history) {
+    for (const auto& [id, generation] : order.retired) {
+        if (generation >= first_reader(history, id)) {
+            history.readers[id] = generation + 1;
+            history.displaced.insert(id);
+        }
+    }
+}
+
 void sign_key_pages(const Authority& authority, const std::map<NodeId, Role>& roles, AdminHistory& history) {
     const auto number = static_cast<KeyNumber>(history.orders.size());
     const MeshKey key = key_made_by(authority, history.orders.back());
@@ -91,9 +104,10 @@ void sign_key_pages(const Authority& authority, const std::map<NodeId, Role>& ro
             continue;
         }
         KeyPage& page = pages.back().wraps.size() < page_wraps_max ? pages.back() : pages.emplace_back();
-        page.wraps[node] = wrap_key(authority.node_key(node), number, key);
+        page.wraps[node] = wrap_key(authority.node_key(node, first_reader(history, node)), number, key);
     }
     history.keys[number] = key;
+    history.displaced.clear();
     history.pages.clear();
     for (KeyPage& page : pages) {
         page = {number, name_of_admin_record(history.orders.back()), history.pages.size(), pages.size(),
@@ -157,7 +171,43 @@ void order_retirement(std::span<const NodeId> ids, AdminSalt salt, const Authori
                 latest == authority.incarnations.end() ? 0 : latest->second.generation;
         }
         history.orders.push_back(sign_admin_record(authority.signing_key(), order));
+        note_retirements(order, history);
     }
+}
+
+void note_enrolment(const Bytes& signed_enrolment, Authority& authority, std::map<NodeId, Role>& roles,
+                    AdminHistory& history) {
+    const std::optional<Enrolment> taken = read_order_as<Enrolment>(signed_enrolment);
+    if (!taken || !is_order_of(authority.public_key(), signed_enrolment)) {
+        throw InputError("that is no enrolment of this register's authority");
+    }
+    const NodeId id = taken->id;
+    const UnitGeneration generation = taken->incarnation.generation;
+    note_first_consoles(authority, roles, history);
+    history.strangers.erase(id);
+    if (generation > first_reader(history, id)) {
+        if (generation > 1 || !taken->label) {
+            history.displaced.insert(id);
+        }
+        history.readers[id] = generation;
+    }
+    if (taken->own_since == last_voiding(history, id)) {
+        history.revoked.erase(id);
+    }
+    if (Incarnation& latest = authority.incarnations[id]; generation >= latest.generation) {
+        latest = taken->incarnation;
+        roles[id] = taken->role;
+        history.enrolments[id] = signed_enrolment;
+    }
+}
+
+AdminNumber last_order_about(const AdminHistory& history, NodeId id) {
+    AdminNumber last = last_voiding(history, id);
+    for (const Bytes& bytes : history.orders | std::views::drop(last)) {
+        const UnitRecord order = read_order_as<UnitRecord>(bytes).value();
+        last = order.consoles.contains(id) ? order.number : last;
+    }
+    return last;
 }
 
 std::vector<Bytes> open_orders(const AdminHistory& history) {
@@ -199,8 +249,17 @@ void restore_orders(std::vector<Bytes> orders, KeyNumber key_in_use, Authority& 
     const std::set<NodeId> untaken = voided_after(history, shared);
     AdminHistory restored{.first_consoles = history.first_consoles,
                           .confirmed = static_cast<AdminNumber>(orders.size()),
-                          .strangers = history.strangers};
-    Authority current{.secret = authority.secret, .policy = authority.policy};
+                          .strangers = history.strangers,
+                          .enrolments = history.enrolments,
+                          .readers = history.readers,
+                          .displaced = history.displaced};
+    Authority current{
+        .secret = authority.secret, .policy = authority.policy, .incarnations = authority.incarnations};
+    // A retirement that the mesh has not taken ends nobody. Its enrolments will show the holder again.
+    for (const Bytes& bytes : history.orders | std::views::drop(shared)) {
+        const UnitRecord order = read_order_as<UnitRecord>(bytes).value();
+        std::erase_if(restored.readers, [&](const auto& unit) { return order.retired.contains(unit.first); });
+    }
     std::map<NodeId, PublicKey> named = history.first_consoles;
     bool owes_a_key = newest_key(history) > std::min(shared, key_in_use);
     for (Bytes& bytes : orders) {
@@ -221,10 +280,18 @@ void restore_orders(std::vector<Bytes> orders, KeyNumber key_in_use, Authority& 
             named[console] = key;
             set_salt(current.console_salts, console, order->salt);
             // No order shows that a console was made a relay, but this copy may know it.
-            if (order->number > shared || untaken.contains(console)) {
+            if ((order->number > shared || untaken.contains(console)) &&
+                !current.incarnations.contains(console)) {
                 roles[console] = Role::console;
             }
         }
+        for (const auto& [id, generation] : order->retired) {
+            roles.try_emplace(id, Role::relay);
+            if (generation > 0 && generation > current.incarnations[id].generation) {
+                current.incarnations[id] = {generation};
+            }
+        }
+        note_retirements(*order, restored);
         if (order->number == key_in_use) {
             restored.keys[key_in_use] = key_made_by(authority, bytes);
         }
@@ -238,7 +305,8 @@ void restore_orders(std::vector<Bytes> orders, KeyNumber key_in_use, Authority& 
     // A console that only this copy has named is none, until it is provisioned again.
     std::erase_if(roles, [&](const auto& unit) {
         return unit.second == Role::console && !untaken.contains(unit.first) &&
-               !voided_since.contains(unit.first) && !named.contains(unit.first);
+               !voided_since.contains(unit.first) && !named.contains(unit.first) &&
+               !current.incarnations.contains(unit.first);
     });
     std::erase_if(restored.strangers, [&](NodeId node) { return roles.contains(node); });
     authority = std::move(current);

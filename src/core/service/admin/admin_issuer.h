@@ -19,6 +19,9 @@ struct AdminHistory {
     std::set<NodeId> revoked;                    // and not given a new bundle since
     std::set<NodeId> strangers;  // the mesh has them and the register had not, and they get every key too
     std::map<NodeId, Bytes> enrolments;  // signed, of each id's latest incarnation
+    std::map<NodeId, UnitGeneration>
+        readers;                 // the earliest generation that is to get the next key, if not 0
+    std::set<NodeId> displaced;  // a replaced or retired unit with this id has the newest key
     bool operator==(const AdminHistory&) const = default;
 };
 
@@ -39,6 +42,12 @@ void order_change(const UnitChange& change, Authority& authority, std::map<NodeI
 // lacks.
 void enrol(NodeId id, Role role, const std::optional<UnitLabel>& label, AdminSalt salt, Authority& authority,
            std::map<NodeId, Role>& roles, AdminHistory& history);
+// The mesh has taken this enrolment, which another copy of the register may have signed. Throws InputError
+// for another authority's.
+void note_enrolment(const Bytes& signed_enrolment, Authority& authority, std::map<NodeId, Role>& roles,
+                    AdminHistory& history);
+// The orders that void or name the id end with this one. 0 if there are none.
+[[nodiscard]] AdminNumber last_order_about(const AdminHistory& history, NodeId id);
 // Signs the orders that take these ids off the roster, with all their spares. The mesh's key stays.
 void order_retirement(std::span<const NodeId> ids, AdminSalt salt, const Authority& authority,
                       const std::map<NodeId, Role>& roles, AdminHistory& history);

@@ -61,7 +61,10 @@ bool KeyStore::unwrap(KeyNumber later, const KeyWrap& wrap) {
     if (later <= number()) {
         return false;
     }
-    const std::optional<MeshKey> key = unwrap_key(config_.credentials.own, later, wrap);
+    std::optional<MeshKey> key = unwrap_key(config_.credentials.own, later, wrap);
+    for (const NodeKey& own : config_.credentials.generation_keys) {
+        key = key ? key : unwrap_key(own, later, wrap);
+    }
     if (key) {
         add_key(later, *key);
     }

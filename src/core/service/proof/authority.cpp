@@ -34,8 +34,13 @@ PublicKey Authority::public_key() const {
     return public_key_of(signing_key());
 }
 
-NodeKey Authority::node_key(NodeId id) const {
-    return derive_key<NodeKey>(secret, "node", name_of_holder(*this, id, node_salts));
+NodeKey Authority::node_key(NodeId id, UnitGeneration generation) const {
+    Bytes name = name_of_holder(*this, id, node_salts);
+    if (generation == 0) {
+        return derive_key<NodeKey>(secret, "node", name);
+    }
+    std::ranges::copy(name_of_holder(id, generation, std::nullopt), std::back_inserter(name));
+    return derive_key<NodeKey>(secret, "generation", name);
 }
 
 SigningKey Authority::console_key(NodeId id) const {
@@ -60,6 +65,11 @@ CredentialIssuer::CredentialIssuer(Authority authority, const std::map<NodeId, R
 Credentials CredentialIssuer::credentials_for(NodeId id) const {
     Credentials credentials = shared_;
     credentials.own = node_keys_.at(id);
+    if (const auto unit = authority_.incarnations.find(id); unit != authority_.incarnations.end()) {
+        for (UnitGeneration generation = 1; generation <= unit->second.generation; ++generation) {
+            credentials.generation_keys.push_back(authority_.node_key(id, generation));
+        }
+    }
     if (shared_.consoles.contains(id) || authority_.incarnations.contains(id)) {
         credentials.signing = authority_.console_key(id);
     }

@@ -11,7 +11,7 @@ using AuthoritySecret = std::array<std::uint8_t, 32>;
 // it, so a bundle can be written again at any time.
 struct Authority {
     AuthoritySecret secret{};
-    // How often each id has been revoked, if ever. Each generation of an id has keys of its own.
+    // How often each id has been revoked, if ever.
     std::map<NodeId, std::uint32_t> generations;
     ProofPolicy policy;
     // An old copy of the register counts a generation again, so keys also depend on the salt of the order
@@ -22,9 +22,8 @@ struct Authority {
 
     [[nodiscard]] SigningKey signing_key() const;  // for orders
     [[nodiscard]] PublicKey public_key() const;
-    // It opens the wraps of mesh keys. Only a revocation changes it, so a spare can open those that it
-    // missed.
-    [[nodiscard]] NodeKey node_key(NodeId id) const;
+    // It opens the wraps of mesh keys. A revocation changes those of all generations.
+    [[nodiscard]] NodeKey node_key(NodeId id, UnitGeneration generation = 0) const;
     // An enrolled relay has one too. Each incarnation has another.
     [[nodiscard]] SigningKey console_key(NodeId id) const;
     bool operator==(const Authority&) const = default;

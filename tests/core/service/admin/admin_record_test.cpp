@@ -223,6 +223,33 @@ TEST_F(Orders, TheMeshsKeyReplacesTheBundlesOfAnOrderThatWasLost) {
     EXPECT_EQ(store.keys(), history.keys);
 }
 
+TEST_F(Orders, AKeyIsForTheHolderAndItsSparesAndNotForTheUnitsThatItReplaced) {
+    std::vector<NodeConfig> units{config};
+    for (AdminSalt salt = 1; salt <= 3; ++salt) {
+        enrol(relay, Role::relay, std::nullopt, salt, authority, roles, history);
+        units.push_back(
+            {.id = relay, .credentials = CredentialIssuer{authority, roles}.credentials_for(relay)});
+        apply_history(history, units.back());
+    }
+    const auto readers_of_new_key = [&] {
+        change({.new_key = true});
+        std::string marks;
+        for (const NodeConfig& unit : units) {
+            KeyStore store{unit, {}, writes, notices};
+            store.hear_wrap({}, newest_key(history), wrap_for_relay());
+            marks += store.number() > 0 ? '+' : '-';
+        }
+        return marks;
+    };
+    EXPECT_EQ(readers_of_new_key(), "++++");
+    note_enrolment(units[2].orders.open.back(), authority, roles, history);
+    EXPECT_EQ(history.displaced, std::set{relay});
+    EXPECT_EQ(readers_of_new_key(), "--++");
+    EXPECT_TRUE(history.displaced.empty());
+    order_retirement(std::array{relay}, 4, authority, roles, history);
+    EXPECT_EQ(readers_of_new_key(), "----");
+}
+
 TEST(HistoryCall, IsReadOnlyInItsMeshAndOnlyUnchanged) {
     const HistoryCall call{relay, ~AdminNumber{0}, ~ViewNumber{0}, ~KeyNumber{0}, true};
     const Bytes frame = write_history_call(MeshId{1}, call);
