@@ -64,7 +64,7 @@ std::vector<CommandReport> Node::commands(std::size_t count_max) const {
 // An order that voids this console may come before a command that is in the order already. Its sender hears
 // of that place only with the index, which comes with the verdict, unless this console has skipped the entry.
 CommandUpdate Node::Parts::as_told(CommandUpdate progress) const {
-    if (progress.state != CommandState::accepted || progress.index || !progress.stamp) {
+    if (progress.state != CommandState::accepted || progress.is_in_log || !progress.stamp) {
         return progress;
     }
     if (log_.first_index() > 1 && !admin_watch_.may_lack_some() && !revocation_.is_void()) {
@@ -116,7 +116,7 @@ std::optional<std::string> Node::Parts::address(Submission& submission) const {
     return roster_fault(submission, roster_revision_);
 }
 
-Console::OwnLog Node::Parts::own_log() {
+OwnLog Node::Parts::own_log() {
     const auto read = [this](LogIndex index) {
         std::ignore = log_.entry(index);  // judges it again after a refill
         std::optional<StoredEntry> entry = log_.entry_store().read(index);
@@ -129,8 +129,13 @@ Console::OwnLog Node::Parts::own_log() {
     const auto hash_at = [this](LogIndex index) {
         return index <= log_.delivered() ? log_.entry_store().hash_at(index) : std::nullopt;
     };
-    return {log_.state(), read, config_.inheritance.entries, hash_at,
-            [this] { return !own_unchecked_.empty(); }};
+    const auto submitted_by = [this](const Entry& entry) {
+        return latest_ - Pace{config_.radio}.on_clock(judge_.freshness(latest_, entry).age_min);
+    };
+    return {log_.state(), log_.repeats(),
+            read,         config_.inheritance.entries,
+            hash_at,      [this] { return !own_unchecked_.empty(); },
+            submitted_by};
 }
 
 void Node::Parts::on_entry(LogIndex index, const StoredEntry& entry) {

@@ -54,7 +54,7 @@ private:
 
     // These are in node_meaning.cpp.
     [[nodiscard]] std::optional<std::string> address(Submission& submission) const;
-    [[nodiscard]] Console::OwnLog own_log();
+    [[nodiscard]] OwnLog own_log();
     void on_entry(LogIndex index, const StoredEntry& entry);
     void hear_authority(const Notice& notice);
     void recall_own_unchecked();

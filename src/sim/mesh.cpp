@@ -97,7 +97,6 @@ Mesh::Label Mesh::submit(NodeId console, Submission submission) {
                          submission.expiry || !submission.targets.empty()};
     if (!submission.retry_key.empty()) {
         keyed_[label] = submission;
-        keyed_[label].first_try = false;
     }
     simulation_.submit(station_of(console), std::move(submission), label);
     return label;

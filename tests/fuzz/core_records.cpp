@@ -2,6 +2,7 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "core/base/require.h"
+#include "core/service/admin/admin_record.h"
 #include "core/service/command/command_pack.h"
 #include "core/service/proof/authority.h"
 #include "core/service/proof/verifier.h"
@@ -93,10 +94,18 @@ void fuzz_console(std::uint64_t version, const Bytes& bytes) {
     ConsoleRig console;
     const std::optional<CommandRecord> command = decode_command(bytes);
     console.disk.records[command ? command_key(command->progress.ticket) : last_id_key] = bytes;
-    console.disk.records[hole_key] = bytes;
-    console.disk.records[std::string{retry_index_key_prefix} + "1"] = bytes;
-    console.disk.records[std::string{retry_page_key_prefix} + "0"] = bytes;
+    for (const char* key : {"console/logged/1", "console/keys/0", "log/tries/0000000000"}) {
+        console.disk.records[key] = bytes;
+    }
     console.boot();
+    for (const StoredEntry& entry : {StoredEntry{.kind = MessageKind::extended, .body = bytes},
+                                     StoredEntry{.body = mark_key_list(bytes)}}) {
+        if (!bytes.empty() && entry.body.size() <= message_bytes_max) {
+            require(console.deliver(entry).verdict != Verdict::repeat, "a first entry is no repeat");
+            console.deliver(entry);
+        }
+    }
+    console.submit({.payload = {1}, .retry_key = "a", .targets = {gate}});
     console.submit(urgent("close", {gate}));
     BitReader in{bytes};
     console.admit(read_command_id(in, console_stamp_order));

@@ -4,7 +4,6 @@
 #include "core/support/console_rig.h"
 #include "sim/layouts.h"
 #include "sim/mesh.h"
-#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -19,6 +18,7 @@ constexpr NodeId truck{2};
 constexpr NodeId gate{12};  // relays
 constexpr NodeId siren{11};
 constexpr Duration patience = 90s;
+constexpr const char* uuid = "9f1c2d3e-aaaa-4bbb-8ccc-0123456789ab";
 
 class CommandStory : public testing::Test {
 protected:
@@ -306,13 +306,14 @@ TEST_F(CommandStory, AConsoleWithAnOldDiskFindsWhatItHasSentAndRepeatsNothing) {
     EXPECT_THAT(log_of(gate), ElementsAre("close gate 7", "sound siren"));
 }
 
-TEST_F(CommandStory, OpenBugARetryAtAnotherConsoleMakesNoSecondCommand) {
-    const Submission submission{.payload = bytes_of("open"), .retry_key = "a"};
+TEST_F(CommandStory, ARetryAtAnotherConsoleMakesNoSecondCommand) {
+    const Submission submission{.payload = bytes_of("open"), .retry_key = uuid};
     send(post, submission);
     ASSERT_TRUE(all_deliver(1));
-    send(truck, submission);
+    const Ticket retry = send(truck, submission);
     mesh.run_for(30s);
-    expect_open_bug([&] { EXPECT_EQ(mesh.status(gate).delivered, 1U); });
+    EXPECT_EQ(mesh.status(gate).delivered, 1U);
+    EXPECT_EQ(progress(truck, retry).index, 1U);
 }
 
 TEST_F(CommandStory, AKeyHoldsThoughAWipedConsoleIsToldToStartAtThePresent) {
@@ -335,13 +336,15 @@ TEST_F(CommandStory, AKeyHoldsThoughAWipedConsoleIsToldToStartAtThePresent) {
     EXPECT_EQ(progress(truck, retry).index, 1U);
 }
 
-TEST_F(CommandStory, ARetryGivenUpOutOfReachIsInDoubtUntilTheVotersHearItsConsoleAgain) {
+TEST_F(CommandStory, ATryThatExpiresOutOfReachStaysExpired) {
     mesh.cut(FaultKind::partition, {truck});
     const Ticket ticket = send(truck, {.payload = bytes_of("open"), .retry_key = "a", .expiry = 1us});
     mesh.run_for(5s);
-    EXPECT_EQ(progress(truck, ticket).state, CommandState::in_doubt);
+    EXPECT_EQ(progress(truck, ticket).state, CommandState::expired);
     mesh.heal();
-    EXPECT_TRUE(reaches(truck, ticket, CommandState::unsent));
+    mesh.run_for(patience);
+    EXPECT_EQ(progress(truck, ticket).state, CommandState::expired);
+    EXPECT_EQ(mesh.status(gate).delivered, 0U);
 }
 
 TEST_F(CommandStory, AConsoleWithAFullDiskSaysSoAndRecovers) {

@@ -18,9 +18,8 @@ namespace {
 constexpr std::size_t posts_open_max = 32;
 
 ApiRequest post_of(const Submission& submission) {
-    std::string target =
-        fmt::format("/v1/commands?wait=queued&expiry_s=never&retry_key={}&first_try={}&urgent={}",
-                    submission.retry_key, submission.first_try, submission.urgent);
+    std::string target = fmt::format("/v1/commands?wait=queued&expiry_s=never&retry_key={}&urgent={}",
+                                     submission.retry_key, submission.urgent);
     if (!submission.targets.empty()) {
         std::string ids = spaced_ids(submission.targets);
         std::ranges::replace(ids, ' ', ',');

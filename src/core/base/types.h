@@ -48,8 +48,8 @@ inline constexpr std::size_t voters_max = 9;
 inline constexpr std::size_t founders_max = 31;
 inline constexpr std::size_t signature_bytes = 64;
 inline constexpr std::size_t command_bytes_max = 1024;   // its payload
-inline constexpr std::size_t unmarked_bytes_max = 1125;  // with its fields and its signature
+inline constexpr std::size_t unmarked_bytes_max = 1126;  // with its fields and its signature
 // The rest is for the marks that say which commands it has passed, or been passed by.
-inline constexpr std::size_t message_bytes_max = 1575;
+inline constexpr std::size_t message_bytes_max = 1576;
 
 }  // namespace emberline

@@ -42,6 +42,8 @@ void read_address(const nlohmann::json& document, Entry& entry) {
     entry.subject = subject.value_or("");
     entry.quiet_zones = document.value("quiet_zones", std::vector<NameCode>{});
     entry.passed_by = document.value("passed_by", std::vector<NameCode>{});
+    entry.by_name = document.value("by_name", false);
+    entry.roster_number = document.value("roster_number", AdminNumber{0});
     entry.overtaken = document.value("overtaken", std::vector<RetryTag>{});
 }
 

@@ -2,7 +2,10 @@
 
 #include <memory>
 
+#include "core/base/require.h"
+#include "core/service/command/command_body.h"
 #include "core/service/console/console.h"
+#include "core/service/receipt/receipt_desk.h"
 #include "core/support/memory_disk.h"
 
 namespace emberline {
@@ -11,7 +14,9 @@ namespace emberline {
 class ConsoleRig {
 public:
     // Rigs that stand for copies of one console need different numbers.
-    explicit ConsoleRig(std::uint64_t machine = 0) : boots(machine << 32U) { boot(); }
+    explicit ConsoleRig(std::uint64_t machine = 0, NodeId id = {}) : config{.id = id}, boots(machine << 32U) {
+        boot();
+    }
 
     // Whatever was not synced is lost.
     void boot(bool damaged = false) {
@@ -31,10 +36,16 @@ public:
             const std::optional<StoredEntry> entry = read(index);
             return entry ? std::optional{entry->hash} : std::nullopt;
         };
-        console = std::make_unique<Console>(
-            Recovered{disk.records, damaged},
-            Console::OwnLog{log, read, inherited, hash_at, [this] { return withholds_entries; }}, *writes,
-            board, Prover{config, trust}, Seed{boots});
+        if (damaged) {
+            std::erase_if(disk.records,
+                          [](const auto& record) { return record.first.starts_with(try_page_prefix); });
+        }
+        repeats = std::make_unique<Repeats>(log, read, TryIndex{disk.records, *writes});
+        const auto submitted_by = [this](const Entry&) { return logged_by.value_or(now); };
+        console = std::make_unique<Console>(config.id, Recovered{disk.records, damaged},
+                                            OwnLog{log, *repeats, read, inherited, hash_at,
+                                                   [this] { return withholds_entries; }, submitted_by},
+                                            *writes, Prover{config, trust}, Seed{boots});
     }
 
     void sync() {
@@ -70,19 +81,27 @@ public:
         return draft;
     }
 
-    // The next entry joins this console's log.
-    void deliver(const StoredEntry& entry) {
-        const LogIndex index = ++log.judged.index;
+    // The next entry joins this console's log. It is given back with its verdict.
+    Entry deliver(StoredEntry entry) {
+        const LogIndex index = log.judged.index + 1;
+        const std::optional<Verdict> given = entry.verdict;
+        require(repeats->judge_next(open_entry(index, entry), entry), "the log has no gap");
+        entry.verdict = given ? given : entry.verdict;
+        log.judged.index = index;
         log.tip.index = std::max(log.tip.index, index);
         writes->put_entry(index, encode_stored(entry));
-        console->on_own_entry(index, entry);
+        if (entry.console == config.id) {
+            console->on_own_entry(index, entry);
+        }
         queue().on_log_changed();
+        return open_entry(index, entry);
     }
 
     // Stamps the next command, and gives the entry that it would become.
     StoredEntry stamp_entry(StampingRoom room = {}) {
         Draft draft = stamp(room).value();
-        return {.stamp = source.stamp, .kind = draft.kind, .body = std::move(draft.body)};
+        return {
+            .console = config.id, .stamp = source.stamp, .kind = draft.kind, .body = std::move(draft.body)};
     }
 
     [[nodiscard]] CommandQueue& queue() const { return console->queue(); }
@@ -104,9 +123,11 @@ public:
     LogState log;
     LogIndex inherited = 0;
     bool withholds_entries = false;
+    std::optional<Instant> logged_by;  // when the commands in its log were submitted, at the latest
     GossipStore gossip_store;
     ReceiptBoard board{gossip_store};
     std::unique_ptr<WriteQueue> writes;
+    std::unique_ptr<Repeats> repeats;
     std::unique_ptr<Console> console;
 };
 

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "core/base/require.h"
+#include "core/service/admin/admin_record.h"
 #include "core/service/command/command_body.h"
 #include "core/service/command/command_pack.h"
 
@@ -15,7 +16,12 @@ Log::Log(LogRecords records, const LogReader& reader, WriteQueue& writes, EntryL
       entry_store_(std::move(records.state), reader, writes, caps.unsaved_entries),
       filler_(entry_store_, writes, records.copy,
               [this](LogIndex index, const StoredEntry& entry) { announce(index, entry); }),
-      conditions_(entry_store_, writes, std::move(records.last_named)),
+      repeats_(state(),
+               [this](LogIndex index) {
+                   return index < first_index() ? entry_store_.peek(index) : entry_store_.read(index);
+               },
+               {records.tries, writes}),
+      conditions_(entry_store_, writes, repeats_, std::move(records.last_named)),
       blank_(std::move(records.blank)),
       inherited_(records.inherited),
       late_start_ordered_(records.late_start_ordered),
@@ -215,8 +221,9 @@ bool Log::judge_next() {
         entry_store_.halt({.index = index});
         return false;
     }
-    if (may_have_targets(*stored)) {
-        conditions_.judge_next(index, *stored);
+    if ((has_tag_or_address(*stored) || may_hold_admin_record(stored->body)) &&
+        !conditions_.judge_next(index, *stored)) {
+        return false;
     }
     entry_store_.change().judged = {index, stored->hash};
     announce(index, *stored);
@@ -272,14 +279,10 @@ std::optional<Entry> Log::entry(LogIndex index) {
         return std::nullopt;
     }
     Entry entry = open_entry(index, *stored);
-    if (entry.if_quiet_since && !stored->verdict) {
-        stored->verdict = conditions_.judge_again(entry);
-        if (!stored->verdict) {
-            return std::nullopt;
-        }
-        entry.verdict = *stored->verdict;
+    if (stored->verdict || (!entry.if_quiet_since && !try_tag_of(entry))) {
+        return entry;
     }
-    return entry;
+    return conditions_.judge_again(index, *stored) ? std::optional{open_entry(index, *stored)} : std::nullopt;
 }
 
 void Log::announce(LogIndex index, const StoredEntry& entry) const {

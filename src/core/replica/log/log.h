@@ -41,7 +41,7 @@ public:
     void halt_for(NodeId neighbour, LogIndex index) override { entry_store_.halt({index, neighbour}); }
     void stand_by(LogIndex index) override;
 
-    void mind(OwnZones own_zones) { conditions_.mind(std::move(own_zones)); }
+    [[nodiscard]] Repeats& repeats() { return repeats_; }
 
     // Until this data folder has seen the order work, an empty log keeps back what it fetches.
     void set_has_seen_order(bool has_seen);
@@ -104,6 +104,7 @@ private:
     EntryListener on_entry_;
     EntryStore entry_store_;
     GapFiller filler_;
+    Repeats repeats_;
     Conditions conditions_;
     LogState blank_;
     LogIndex inherited_;

@@ -4,6 +4,7 @@
 
 #include "core/base/bits.h"
 #include "core/service/command/command_body.h"
+#include "core/service/command/try_index.h"
 
 namespace emberline {
 
@@ -96,6 +97,8 @@ std::optional<LogRecords> decode_log_records(const NodeConfig& config, const Rec
             log.state = read_state(in);
         } else if (key == log_copy_key) {
             log.copy = read_position(in);
+        } else if (key.starts_with(try_page_prefix)) {
+            log.tries.emplace(key, bytes);
         } else if (key.starts_with(log_target_prefix) || key.starts_with(log_name_prefix)) {
             const auto named =
                 static_cast<NameKey>(in.bits(key.starts_with(log_name_prefix) ? name_key_bits : node_bits));

@@ -36,6 +36,7 @@ struct LogState {
 struct LogRecords {
     LogState state;
     std::map<NameKey, LogIndex> last_named;  // each key's last entry in the judged prefix
+    Records tries;
     std::optional<LogPosition> copy;
     bool late_start_ordered = false;
     LogState blank;          // as in an empty folder

@@ -18,6 +18,7 @@ static_assert(node_bits + kind_bits + stamp_width_bits + packed_stamp_bits_max =
 // On disk the kind has one bit, so a stamp's width that cannot occur announces the third.
 constexpr unsigned extended_mark = (1U << stamp_width_bits) - 1;
 constexpr unsigned links_mark = extended_mark - 1;
+constexpr unsigned repeat_mark = links_mark - 1;
 constexpr unsigned link_order = 8;
 
 unsigned stamp_width(Stamp stamp) {
@@ -77,6 +78,10 @@ Bytes encode_stored(const StoredEntry& entry) {
             out.number(link, link_order);
         }
     }
+    if (entry.repeat_of) {
+        out.bits(repeat_mark, stamp_width_bits);
+        out.number(*entry.repeat_of, link_order);
+    }
     write_stamp(out, entry.stamp);
     out.bits(entry.verdict ? static_cast<std::uint64_t>(*entry.verdict) + 1 : 0, verdict_bits);
     out.bits(entry.hash, hash_bits);
@@ -98,6 +103,10 @@ std::optional<StoredEntry> decode_stored(ByteView bytes) {
         for (LogIndex& link : entry.links) {
             link = in.number(link_order);
         }
+        width = in.bits(stamp_width_bits);
+    }
+    if (width == repeat_mark) {
+        entry.repeat_of = in.number(link_order);
         width = in.bits(stamp_width_bits);
     }
     entry.stamp = read_stamp(in, width);

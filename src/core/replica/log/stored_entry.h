@@ -12,9 +12,10 @@ struct StoredEntry {
     MessageKind kind = MessageKind::plain;  // never control
     Bytes body;
     LogHash hash = 0;
-    std::optional<Verdict> verdict;  // of its condition, once judged
+    std::optional<Verdict> verdict;  // once judged, if it has a condition or a tag
     // For each key that it names, how far back the last entry with that key is. Only on disk, once judged.
     std::vector<LogIndex> links;
+    std::optional<LogIndex> repeat_of;  // likewise: its first try, or 0 if an urgent command cancelled that
     bool operator==(const StoredEntry&) const = default;
 };
 

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "core/base/short_text.h"
 #include "core/service/command/address.h"
@@ -37,6 +38,7 @@ constexpr unsigned brief_waited_order = 1;
 struct Head {
     unsigned fields = 0;
     bool is_brief = false;
+    bool has_try_tag = false;  // a brief body says so after its fields
 
     [[nodiscard]] ProofKind proof() const { return static_cast<ProofKind>(fields >> proof_shift); }
 };
@@ -71,18 +73,51 @@ unsigned fields_of(const Entry& entry) {
 
 Head head_of(const Entry& entry) {
     const unsigned fields = fields_of(entry);
-    const bool is_usual = fields == brief_broadcast ||
-                          (fields == brief_targeted && entry.targets.size() == 1 && !entry.if_quiet_since);
-    return {fields, is_usual && entry.retry_tag.value() >> retry_tag_bits_min == 0};
+    const bool has_one_target =
+        fields == brief_targeted && entry.targets.size() == 1 && !entry.if_quiet_since;
+    if (try_tag_of(entry)) {
+        return {fields, has_one_target, true};
+    }
+    return {fields, (has_one_target || fields == brief_broadcast) &&
+                        entry.retry_tag.value() >> retry_tag_bits_min == 0};
 }
 
-void write_tag(BitWriter& out, RetryTag tag) {
+// Two bits choose one of these, or announce that the flags follow one by one.
+constexpr std::array<TryTag, 3> usual_flags{
+    {{.is_checked = true}, {.is_short = true, .is_checked = true}, {.is_short = true}}};
+constexpr unsigned usual_flags_bits = 2;
+
+// All of a try's tag but the low bits of its hash.
+void write_tag_end(BitWriter& out, TryTag tag) {
+    const std::uint64_t hash = std::exchange(tag.hash, 0);
+    const auto usual = static_cast<std::size_t>(std::ranges::find(usual_flags, tag) - usual_flags.begin());
+    out.bits(usual, usual_flags_bits);
+    if (usual == usual_flags.size()) {
+        for (const bool flag : {tag.is_short, tag.is_checked, tag.is_remainder, tag.demands_proof}) {
+            out.flag(flag);
+        }
+    }
+    if (!tag.is_short) {
+        out.bits(hash >> retry_tag_bits_min, retry_tag_bits_max - retry_tag_bits_min);
+    }
+}
+
+RetryTag read_tag_end(BitReader& in, std::uint64_t low_bits) {
+    const auto usual = static_cast<std::size_t>(in.bits(usual_flags_bits));
+    TryTag tag = usual < usual_flags.size() ? usual_flags.at(usual)
+                                            : TryTag{0, in.flag(), in.flag(), in.flag(), in.flag()};
+    tag.hash = low_bits | in.bits(tag.is_short ? 0 : retry_tag_bits_max - retry_tag_bits_min)
+                              << retry_tag_bits_min;
+    return packed(tag);
+}
+
+void write_former_tag(BitWriter& out, RetryTag tag) {
     const bool is_long = tag >> retry_tag_bits_min != 0;
     out.flag(is_long);
     out.bits(tag, is_long ? retry_tag_bits_max : retry_tag_bits_min);
 }
 
-RetryTag read_tag(BitReader& in) {
+RetryTag read_former_tag(BitReader& in) {
     return in.bits(in.flag() ? retry_tag_bits_max : retry_tag_bits_min);
 }
 
@@ -148,12 +183,37 @@ void read_address(BitReader& in, Entry& entry) {
     }
 }
 
+// No earlier release set the zones' or the subject's flag without the address's. So the first of those
+// announces a try's tag with no address. The second announces one with an address, and the tag's own flag
+// then stands for the subject.
+unsigned flags_of(Head head) {
+    if (!head.has_try_tag) {
+        return head.fields;
+    }
+    if ((head.fields & address_field) == 0) {
+        return head.fields | zones_field;
+    }
+    const bool has_subject = (head.fields & subject_field) != 0;
+    return (head.fields & ~(address_field | tag_field)) | subject_field | (has_subject ? tag_field : 0U);
+}
+
+Head head_with(unsigned flags) {
+    if ((flags & (address_field | subject_field)) == subject_field) {
+        const unsigned fields = flags | address_field | tag_field;
+        return {(flags & tag_field) != 0 ? fields : fields & ~subject_field, false, true};
+    }
+    if ((flags & (address_field | zones_field | tag_field)) == (zones_field | tag_field)) {
+        return {flags & ~zones_field, false, true};
+    }
+    return {flags};
+}
+
 MessageKind write_head(BitWriter& out, Head head) {
     if (head.fields == 0 || head.fields == address_field) {
         return head.fields == 0 ? MessageKind::plain : MessageKind::addressed;
     }
     out.flag(!head.is_brief);
-    head.is_brief ? out.flag(head.fields == brief_targeted) : out.bits(head.fields, field_bits);
+    head.is_brief ? out.flag(head.fields == brief_targeted) : out.bits(flags_of(head), field_bits);
     return MessageKind::extended;
 }
 
@@ -165,7 +225,7 @@ Head read_head(BitReader& in, MessageKind kind) {
         return {in.flag() ? brief_targeted : brief_broadcast, true};
     }
     const std::uint64_t fields = in.bits(field_bits);
-    return {static_cast<unsigned>(fields != 0 ? fields : in.fail())};
+    return head_with(static_cast<unsigned>(fields != 0 ? fields : in.fail()));
 }
 
 void write_brief_fields(BitWriter& out, const Entry& entry) {
@@ -173,6 +233,11 @@ void write_brief_fields(BitWriter& out, const Entry& entry) {
     if (!entry.targets.empty()) {
         out.number(static_cast<std::uint64_t>(entry.targets.front()), brief_target_order);
         out.number(entry.waited_s, brief_waited_order);
+    }
+    // Those fields come to an odd number of bits, so an earlier release has padded them with a zero.
+    if (const std::optional<TryTag> tag = try_tag_of(entry)) {
+        out.flag(true);
+        write_tag_end(out, *tag);
     }
 }
 
@@ -182,12 +247,18 @@ void read_brief_fields(BitReader& in, unsigned fields, Entry& entry) {
         entry.targets = {static_cast<NodeId>(in.number_up_to((1U << target_bits) - 1, brief_target_order))};
         std::erase(entry.targets, no_node);
         entry.waited_s = static_cast<std::uint8_t>(in.number_up_to(waited_unknown, brief_waited_order));
+        if (in.flag()) {
+            entry.retry_tag = read_tag_end(in, *entry.retry_tag);
+        }
     }
 }
 
 void write_fields(BitWriter& out, const Entry& entry) {
-    if (entry.retry_tag) {
-        write_tag(out, *entry.retry_tag);
+    if (const std::optional<TryTag> tag = try_tag_of(entry)) {
+        out.bits(tag->hash, retry_tag_bits_min);
+        write_tag_end(out, *tag);
+    } else if (entry.retry_tag) {
+        write_former_tag(out, *entry.retry_tag);
     }
     if (has_address(entry)) {
         write_address(out, entry);
@@ -203,9 +274,11 @@ void write_fields(BitWriter& out, const Entry& entry) {
     }
 }
 
-void read_fields(BitReader& in, unsigned fields, Entry& entry) {
+void read_fields(BitReader& in, Head head, Entry& entry) {
+    const unsigned fields = head.fields;
     if ((fields & tag_field) != 0) {
-        entry.retry_tag = read_tag(in);
+        entry.retry_tag =
+            head.has_try_tag ? read_tag_end(in, in.bits(retry_tag_bits_min)) : read_former_tag(in);
     }
     if ((fields & address_field) != 0) {
         read_address(in, entry);
@@ -252,7 +325,8 @@ std::optional<std::string> command_body_fault(const Entry& entry) {
         return fmt::format("a command is {} bytes at most, and this is {}", command_bytes_max,
                            entry.payload.size());
     }
-    if (entry.retry_tag.value_or(0) >> retry_tag_bits_max != 0) {
+    if (const std::optional<TryTag> tag = try_tag_of(entry);
+        tag ? packed(*tag) != entry.retry_tag : entry.retry_tag.value_or(0) >> retry_tag_bits_max != 0) {
         return "the retry tag is too long";
     }
     if (entry.long_wait_s > carried_seconds_max || entry.expires_after_s > carried_seconds_max ||
@@ -280,11 +354,12 @@ Entry open_entry(LogIndex index, const StoredEntry& stored) {
                 .console = stored.console,
                 .stamp = stored.stamp,
                 .hash = stored.hash,
-                .verdict = stored.verdict.value_or(Verdict::applies)};
+                .verdict = stored.repeat_of ? Verdict::repeat : stored.verdict.value_or(Verdict::applies),
+                .repeat_of = stored.repeat_of > LogIndex{0} ? stored.repeat_of : std::nullopt};
     Entry entry = empty;
     BitReader in{stored.body};
     const Head head = read_head(in, stored.kind);
-    head.is_brief ? read_brief_fields(in, head.fields, entry) : read_fields(in, head.fields, entry);
+    head.is_brief ? read_brief_fields(in, head.fields, entry) : read_fields(in, head, entry);
     const ByteView rest = in.rest();
     const std::size_t proof_length = proof_bytes(head.proof(), entry.targets.size());
     if (!in.ok() || rest.size() <= proof_length) {
@@ -302,9 +377,9 @@ ProofKind proof_kind_of(const StoredEntry& stored) {
     return read_head(in, stored.kind).proof();
 }
 
-bool may_have_targets(const StoredEntry& stored) {
+bool has_tag_or_address(const StoredEntry& stored) {
     BitReader in{stored.body};
-    return (read_head(in, stored.kind).fields & address_field) != 0;
+    return (read_head(in, stored.kind).fields & (tag_field | address_field)) != 0;
 }
 
 }  // namespace emberline

@@ -5,15 +5,12 @@
 
 #include "core/replica/log/stored_entry.h"
 #include "core/replica/order/order_host.h"
+#include "core/service/command/try_tag.h"
 
 namespace emberline {
 
 // Far past any real log, and small enough that arithmetic on an index never overflows.
 inline constexpr LogIndex log_index_max = LogIndex{1} << 53U;
-
-// A tag takes the fewer bits if its value allows.
-inline constexpr unsigned retry_tag_bits_min = 30;
-inline constexpr unsigned retry_tag_bits_max = 46;
 
 // Of an expiry or a long wait: a little over a year.
 inline constexpr unsigned carried_seconds_bits = 25;
@@ -35,6 +32,6 @@ inline constexpr std::size_t mac_bytes = 5;
 [[nodiscard]] Entry open_entry(LogIndex index, const StoredEntry& stored);
 // Both are far cheaper than open_entry().
 [[nodiscard]] ProofKind proof_kind_of(const StoredEntry& stored);
-[[nodiscard]] bool may_have_targets(const StoredEntry& stored);
+[[nodiscard]] bool has_tag_or_address(const StoredEntry& stored);
 
 }  // namespace emberline

@@ -2,27 +2,53 @@
 
 #include <utility>
 
+#include "core/base/short_text.h"
 #include "core/service/command/command_body.h"
 
 namespace emberline {
 
-Conditions::Conditions(EntryStore& entry_store, WriteQueue& writes, std::map<NameKey, LogIndex> last_named)
-    : entry_store_(entry_store), writes_(writes), last_named_(std::move(last_named)) {}
+namespace {
 
-void Conditions::judge_next(LogIndex index, StoredEntry& stored) {
+// Earlier releases compared only the codes, and their entries keep those verdicts. A console sends a
+// former spelling only if the log has broken the condition under that code.
+bool compares_texts(const Entry& entry) {
+    return !entry.subject.empty() && try_tag_of(entry) && entry.subject == plain_name(entry.subject);
+}
+
+// A node that cannot tell whether it is a repeat cannot tell its verdict either.
+void add_verdict(StoredEntry& stored, Verdict of_condition) {
+    stored.verdict = stored.verdict == Verdict::unknown ? Verdict::unknown : of_condition;
+}
+
+}  // namespace
+
+Conditions::Conditions(EntryStore& entry_store, WriteQueue& writes, Repeats& repeats,
+                       std::map<NameKey, LogIndex> last_named)
+    : entry_store_(entry_store), writes_(writes), repeats_(repeats), last_named_(std::move(last_named)) {}
+
+bool Conditions::judge_next(LogIndex index, StoredEntry& stored) {
     const Entry entry = open_entry(index, stored);
-    stored.verdict.reset();
+    std::optional<Verdict> verdict;
     if (const std::optional<LogIndex> since = entry.if_quiet_since) {
-        const auto is_named = [&](NameKey key) { return last_named(key) > *since; };
-        if (std::ranges::any_of(keys_watched(entry), is_named)) {
-            stored.verdict = Verdict::overridden;
-        } else {
-            stored.verdict = std::ranges::any_of(own_zones_(entry), is_named) ? Verdict::unknown
-                                                                              : verdict_if_none_named(*since);
+        LogIndex newest = 0;
+        for (const NameKey key : keys_watched(entry)) {
+            newest = std::max(newest, last_named(key));
+        }
+        const LogIndex base = entry_store_.state().base.index;
+        const bool is_plain = newest > *since && !compares_texts(entry) && (base == 0 || newest <= base);
+        verdict = is_plain ? Verdict::overridden : read_back(entry, std::min(newest, index - 1));
+        if (!verdict) {
+            return false;
         }
     }
+    if (!repeats_.judge_next(entry, stored)) {
+        return false;
+    }
+    if (verdict) {
+        add_verdict(stored, *verdict);
+    }
     stored.links.clear();
-    for (const NameKey key : keys_named(entry)) {
+    for (const NameKey key : stored.repeat_of ? std::vector<NameKey>{} : keys_named(entry)) {
         stored.links.push_back(index - std::min(index, std::exchange(last_named_[key], index)));
         auto [record, value] = encode_last_named(key, index);
         writes_.put(std::move(record), std::move(value));
@@ -30,39 +56,54 @@ void Conditions::judge_next(LogIndex index, StoredEntry& stored) {
     if (stored.verdict || !stored.links.empty()) {
         entry_store_.put(index, stored);
     }
+    return true;
 }
 
-std::optional<Verdict> Conditions::judge_again(const Entry& entry) {
+bool Conditions::judge_again(LogIndex index, StoredEntry& stored) {
+    const Entry entry = open_entry(index, stored);
+    const std::optional<Verdict> verdict =
+        entry.if_quiet_since ? read_back(entry, index - 1) : Verdict::applies;
+    if (!verdict || !repeats_.judge(entry, stored)) {
+        return false;
+    }
+    add_verdict(stored, *verdict);
+    entry_store_.put(index, stored);
+    return true;
+}
+
+std::optional<Verdict> Conditions::read_back(const Entry& entry, LogIndex newest) {
     const LogIndex since = entry.if_quiet_since.value();
     const LogIndex floor = std::max(since, entry_store_.state().base.index);
     Rereading& progress =
-        unfinished_.try_emplace(entry.index, Rereading{entry.index - 1, verdict_if_none_named(since)})
-            .first->second;
+        unfinished_.try_emplace(entry.index, Rereading{newest, verdict_if_none_named(since)}).first->second;
     const std::vector<NameKey> watched = keys_watched(entry);
-    const std::vector<NameKey> own = own_zones_(entry);
-    for (LogIndex reads = 0; progress.next > floor && progress.verdict != Verdict::overridden;
-         --progress.next) {
+    for (LogIndex reads = 0; progress.next > floor && progress.verdict != Verdict::overridden;) {
         if (++reads > entries_read_at_once_max) {
             std::ignore = entry_store_.change();  // the end of that write brings the next call
             return std::nullopt;
         }
-        const std::optional<StoredEntry> earlier = entry_store_.read(progress.next);
-        if (!earlier) {
+        std::optional<StoredEntry> stored = entry_store_.read(progress.next);
+        if (!stored) {
             return std::nullopt;
         }
-        const std::vector<NameKey> named = keys_named(open_entry(progress.next, *earlier));
-        if (std::ranges::find_first_of(watched, named) != watched.end()) {
-            progress.verdict = Verdict::overridden;
-        } else if (std::ranges::find_first_of(own, named) != own.end()) {
-            progress.verdict = Verdict::unknown;
+        const Entry earlier = open_entry(progress.next, *stored);
+        const bool shares_a_key = std::ranges::find_first_of(watched, keys_named(earlier)) != watched.end();
+        if (shares_a_key && (!compares_texts(entry) || earlier.subject == entry.subject)) {
+            if (stored->verdict.value_or(Verdict::unknown) == Verdict::unknown &&
+                !repeats_.judge(earlier, *stored)) {
+                return std::nullopt;
+            }
+            if (!stored->repeat_of) {
+                progress.verdict =
+                    stored->verdict == Verdict::unknown ? Verdict::unknown : Verdict::overridden;
+            }
         }
+        // An entry's last link leads to the one before it with its subject's code.
+        const bool has_link = shares_a_key && !entry.subject.empty() && !stored->links.empty();
+        progress.next -= std::clamp<LogIndex>(has_link ? stored->links.back() : 1, 1, progress.next);
     }
     const Verdict verdict = progress.verdict;
     unfinished_.erase(entry.index);
-    if (std::optional<StoredEntry> stored = entry_store_.read(entry.index)) {
-        stored->verdict = verdict;
-        entry_store_.put(entry.index, *stored);
-    }
     return verdict;
 }
 
@@ -71,8 +112,11 @@ void Conditions::resume() {
         return;
     }
     const LogIndex index = unfinished_.begin()->first;
-    if (const std::optional<StoredEntry> stored = entry_store_.read(index)) {
-        std::ignore = judge_again(open_entry(index, *stored));
+    if (index > entry_store_.state().judged.index) {
+        return;  // judge_next() is called again
+    }
+    if (std::optional<StoredEntry> stored = entry_store_.read(index)) {
+        std::ignore = judge_again(index, *stored);
     } else {
         unfinished_.erase(index);
     }

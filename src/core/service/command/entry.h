@@ -42,11 +42,10 @@ struct Proof {
 inline constexpr std::size_t targets_max = 8;  // each sends a receipt
 inline constexpr std::uint8_t waited_unknown = 255;
 
-// A hash that names a command across its console's disks, so that the log can prove a retry.
+// Names a command across consoles and disks, so that the log can judge a retry. try_tag.h has its parts.
 using RetryTag = std::uint64_t;
 
-// A hash of a zone's or a subject's name. Names with one code count as one in conditions, so there are
-// only so many to remember.
+// A hash of a zone's or a subject's name, so that there are only so many to remember.
 using NameCode = std::uint16_t;
 
 // Each unit knows its own zones, so the members do not travel.

@@ -19,7 +19,7 @@ inline constexpr std::chrono::hours expiry_max{24 * 365};
 // Over four minutes of the whole mesh's peak load, at one console.
 inline constexpr std::size_t queue_commands_max = 8192;
 inline constexpr std::size_t queue_urgent_room = 256;  // further places, for urgent commands only
-// Settled commands whose tickets and receipts a console remembers. Their keys last longer, in RetryIndex.
+// Settled commands whose tickets and receipts a console remembers. The log knows their keys for longer.
 inline constexpr std::size_t history_commands_max = 4096;
 inline constexpr std::size_t commands_known_max =
     queue_commands_max + queue_urgent_room + history_commands_max;
@@ -38,7 +38,7 @@ struct Submission {
     std::vector<NodeId> targets;
     std::optional<LogIndex> if_quiet_since;  // applies only if no later entry named one of its targets
     bool expiry_travels = false;             // readers are told when it has passed
-    bool first_try = false;                  // the client has never submitted this retry key before
+    bool first_try = false;                  // unused
     bool demands_proof = false;         // a long broadcast is signed too, though it then takes two frames
     std::string zone;                   // in place of targets, which the console then fills with its members
     std::string subject;                // a condition is then on this alone
@@ -46,6 +46,7 @@ struct Submission {
     bool by_name = false;               // its client gave a target's name
     AdminNumber roster_number = 0;      // of the last change to the roster that the console knew then
     Duration waited{};                  // on its way here, at most; its expiry and its age count that too
+    bool has_unknown_wait = false;      // it may have been on its way for any time, which only its age counts
     std::uint64_t names_typed =
         0;                      // a hash of the units' names, which may mean others by the time of a retry
     std::string address_fault;  // why its targets are not known; only a retry gets past that
@@ -61,7 +62,7 @@ enum class CommandState : std::uint8_t {
     queued,     // on the console's disk only
     pending,    // stamped
     accepted,   // on a majority of voters, and in the order for good
-    expired,    // no node will ever deliver it
+    expired,    // this try is never sent
     cancelled,  // likewise: an urgent command for its target overtook it
     in_doubt,   // this console will not send it, and cannot tell whether the log has it
     unsent,     // it will not send it, and the log lacks it; only another copy of this console might
@@ -109,6 +110,8 @@ struct CommandUpdate {
     std::vector<Ticket> overtook;        // if it is urgent
     std::map<NodeId, std::string> reasons;  // of the targets that failed and gave one
     bool is_conditional = false;
+    bool is_repeat = false;  // the log has another try, and the above are that one's; or it has cancelled one
+    bool is_in_log = false;  // even if `index` waits until the console knows that it is no repeat
     bool operator==(const CommandUpdate&) const = default;
 };
 
@@ -123,8 +126,8 @@ inline bool is_confirmed(const CommandUpdate& progress) {
 struct CommandReport {
     Submission submission;
     CommandUpdate progress;
-    bool held = false;          // it is queued until this console has searched the log for it
-    bool awaits_index = false;  // or until its log has the condition's entry
+    bool held = false;          // an urgent command cancels it, unless that proves to be a retry
+    bool awaits_index = false;  // it is queued until its log has the condition's entry
 };
 
 enum class Refusal : std::uint8_t {
@@ -132,15 +135,13 @@ enum class Refusal : std::uint8_t {
     invalid,
     queue_full,
     disk_failing,
-    key_reused,
     halted,
     signed_off,
     past_log,  // its condition names an index that this console has not reached
     revoked,
 };
-inline constexpr std::array<std::string_view, 9> refusal_names{"not_a_console", "invalid",    "queue_full",
-                                                               "disk_failing",  "key_reused", "halted",
-                                                               "signed_off",    "past_log",   "revoked"};
+inline constexpr std::array<std::string_view, 8> refusal_names{
+    "not_a_console", "invalid", "queue_full", "disk_failing", "halted", "signed_off", "past_log", "revoked"};
 
 struct SubmitResult {
     std::optional<Refusal> refusal;

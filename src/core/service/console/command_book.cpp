@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "core/disk/records.h"
-#include "core/service/command/retry_tag.h"
+#include "core/service/console/tagging.h"
 
 namespace emberline {
 
@@ -13,7 +13,7 @@ constexpr Ticket first_ticket_min = 100'000'000'000;
 constexpr Ticket first_ticket_spread = 800'000'000'000;
 
 template <typename Key>
-std::vector<BookedCommand*> all_with(const std::multimap<Key, BookedCommand*>& index, Key key) {
+std::vector<BookedCommand*> all_with(const std::multimap<Key, BookedCommand*>& index, const Key& key) {
     std::vector<BookedCommand*> commands;
     for (auto [found, end] = index.equal_range(key); found != end; ++found) {
         commands.push_back(found->second);
@@ -22,7 +22,7 @@ std::vector<BookedCommand*> all_with(const std::multimap<Key, BookedCommand*>& i
 }
 
 template <typename Key>
-void take_out(std::multimap<Key, BookedCommand*>& index, Key key, const BookedCommand& command) {
+void take_out(std::multimap<Key, BookedCommand*>& index, const Key& key, const BookedCommand& command) {
     auto found = index.lower_bound(key);
     while (found->second != &command) {
         ++found;
@@ -30,16 +30,12 @@ void take_out(std::multimap<Key, BookedCommand*>& index, Key key, const BookedCo
     index.erase(found);
 }
 
-std::set<std::uint64_t> stems_of(const BookedCommand& command) {
-    return {stem_of(retry_tag_of(command.submission, command.progress.ticket)),
-            stem_of(former_tag_of(command.submission, command.progress.ticket)),
-            stem_of(former_tag_as_typed(command.submission, command.progress.ticket))};
-}
-
-// Another try may have reached the targets that this one lost. Only the log's entry can rule that out.
-bool may_have_reached_all(const BookedCommand& command) {
-    return !command.submission.retry_key.empty() && !command.submission.first_try && !command.from_format_1 &&
-           command.told != CommandState::accepted && command.told != CommandState::cancelled;
+// Past a gap in the log its entry may yet prove a repeat, and its index become the first try's. But no unit
+// carries out a repeat.
+std::optional<LogIndex> final_index(const CommandRecord& command) {
+    const bool is_done =
+        std::ranges::count(command.progress.receipts, ReceiptState::done, &Receipt::state) > 0;
+    return command.is_judged || is_done ? command.progress.index : std::nullopt;
 }
 
 // A restart would take back a receipt that is not saved. But "done" must not stand once it is in dispute.
@@ -61,6 +57,7 @@ CommandUpdate told_progress(const BookedCommand& command) {
     CommandUpdate progress = command.progress;
     progress.state = command.told;
     progress.index = command.saved_index;
+    progress.is_in_log = command.saved_in_log;
     if (progress.verdict == Verdict::applies) {
         progress.verdict = command.saved_verdict;  // any other must keep its sender from hearing of success
     }
@@ -76,18 +73,11 @@ CommandUpdate told_progress(const BookedCommand& command) {
             progress.reasons.erase(receipt.target);
         }
     }
-    if (may_have_reached_all(command)) {
-        for (Receipt& receipt : progress.receipts) {
-            receipt.state = receipt.state == ReceiptState::cancelled ? ReceiptState::unknown : receipt.state;
-        }
-    }
     return progress;
 }
 
 CommandBook::CommandBook(const Records& records, WriteQueue& writes, Seed seed)
-    : writes_(writes),
-      other_keys_(records, writes),
-      next_ticket_(first_ticket_min + Random{seed}.below(first_ticket_spread)) {
+    : writes_(writes), next_ticket_(first_ticket_min + Random{seed}.below(first_ticket_spread)) {
     for (const auto& [key, bytes] : records_under(records, command_key_prefix)) {
         std::optional<CommandRecord> record = decode_command(bytes);
         if (record && key == command_key(record->progress.ticket) && !commands_.contains(record->sequence)) {
@@ -127,16 +117,13 @@ BookedCommand& CommandBook::insert(BookedCommand command) {
     const std::uint64_t sequence = command.sequence;
     BookedCommand& kept = commands_.emplace(sequence, std::move(command)).first->second;
     kept.saved_receipts = kept.progress.receipts;
-    kept.saved_index = kept.progress.index;
+    kept.saved_index = final_index(kept);
+    kept.saved_in_log = kept.progress.index.has_value();
     kept.saved_verdict = kept.progress.verdict;
     kept.progress.is_conditional = kept.submission.if_quiet_since.has_value();
     by_ticket_[kept.progress.ticket] = &kept;
-    for (const std::uint64_t stem : stems_of(kept)) {
-        by_stem_.emplace(stem, &kept);
-    }
-    if (!kept.submission.retry_key.empty()) {
-        BookedCommand*& holder = by_retry_key_[kept.submission.retry_key];
-        holder = holder != nullptr && holder->sequence > sequence ? holder : &kept;
+    if (has_key(kept)) {
+        by_retry_key_.emplace(plain_key(kept.submission.retry_key), &kept);
     }
     if (kept.id) {
         by_stamp_.emplace(kept.id->stamp, &kept);
@@ -153,7 +140,6 @@ void CommandBook::forget_oldest() {
         settled_.push_back(&command);
         return;
     }
-    other_keys_.add_forgotten(command);
     writes_.erase(command_key(command.progress.ticket));
     erase(command);
 }
@@ -165,11 +151,8 @@ void CommandBook::withdraw(BookedCommand& command) {
 
 void CommandBook::erase(BookedCommand& command) {
     set_id(command, std::nullopt);
-    for (const std::uint64_t stem : stems_of(command)) {
-        take_out(by_stem_, stem, command);
-    }
-    if (find_retry(command.submission.retry_key) == &command) {
-        by_retry_key_.erase(command.submission.retry_key);
+    if (has_key(command)) {
+        take_out(by_retry_key_, plain_key(command.submission.retry_key), command);
     }
     by_ticket_.erase(command.progress.ticket);
     commands_.erase(commands_.find(command.sequence));
@@ -194,7 +177,8 @@ void CommandBook::set_state(BookedCommand& command, CommandState state) {
     const WriteId write = writes_.put(command_key(command.progress.ticket), encode_command(command));
     // Nothing is told that a restart would take back.
     const CommandUpdate& progress = command.progress;
-    untold_.push_back({write, progress.ticket, state, progress.receipts, progress.index, progress.verdict});
+    untold_.push_back({write, progress.ticket, state, progress.receipts, final_index(command),
+                       progress.verdict, progress.index.has_value()});
 }
 
 void CommandBook::save(BookedCommand& command) {
@@ -212,6 +196,7 @@ void CommandBook::on_durable() {
         command->saved_receipts = std::move(untold.receipts);
         command->saved_index = untold.index;
         command->saved_verdict = untold.verdict;
+        command->saved_in_log = untold.is_in_log;
         updates_.push_back(told_progress(*command));
     }
 }
@@ -225,28 +210,19 @@ BookedCommand* CommandBook::find(Ticket ticket) const {
     return command == by_ticket_.end() ? nullptr : command->second;
 }
 
-const BookedCommand* CommandBook::find_retry(const std::string& retry_key) const {
-    const auto command = by_retry_key_.find(retry_key);
-    return command == by_retry_key_.end() ? nullptr : command->second;
+const BookedCommand* CommandBook::find_retry(const Submission& submission) const {
+    const BookedCommand* newest = nullptr;
+    for (const BookedCommand* const command : all_with(by_retry_key_, plain_key(submission.retry_key))) {
+        if (is_same_command(command->submission, submission) &&
+            (newest == nullptr || command->sequence > newest->sequence)) {
+            newest = command;
+        }
+    }
+    return newest;
 }
 
 std::vector<BookedCommand*> CommandBook::find_stamped(Stamp stamp) const {
     return all_with(by_stamp_, stamp);
-}
-
-std::vector<BookedCommand*> CommandBook::find_tagged(RetryTag tag) const {
-    return all_with(by_stem_, stem_of(tag));
-}
-
-// A command that was only found in the log has the id of no boot.
-LogIndex CommandBook::newest_stamped_entry() const {
-    LogIndex newest = 0;
-    for (const auto& [stamp, command] : by_stamp_) {
-        if (command->id.value().boot != BootId{}) {
-            newest = std::max(newest, command->progress.index.value_or(0));
-        }
-    }
-    return newest;
 }
 
 std::uint64_t CommandBook::next_sequence() const {

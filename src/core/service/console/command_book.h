@@ -5,8 +5,8 @@
 #include <set>
 
 #include "core/base/random.h"
-#include "core/service/command/retry_index.h"
-#include "core/service/console/overtaken_names.h"
+#include "core/service/console/admissions.h"
+#include "core/service/console/command_record.h"
 
 namespace emberline {
 
@@ -16,15 +16,16 @@ struct BookedCommand : CommandRecord {
     std::vector<Receipt> saved_receipts;
     std::optional<LogIndex> saved_index;
     std::optional<Verdict> saved_verdict;
-    std::uint64_t taken_in = 0;  // the admission of this boot during which it was submitted, from 1
-    Stamp taken_at = 0;          // this console's clock as a source then
+    bool saved_in_log = false;
+    Admissions::Moment taken;
     // An entry with no tag may be this command's. That is so of any whose doubt is older than this boot.
     bool has_lookalike = false;
     // The targets of urgent commands that passed this one to a zone, which by the roster are no members.
     std::set<NodeId> strangers;
     Ticket passed_by = 0;              // the last of those commands
     std::vector<Ticket> countermands;  // urgent commands that overtake it if its stamp proves void
-    OvertakenNames overtaken;          // by this one, which is urgent
+    std::set<TryMark> overtaken;       // by this one, which is urgent
+    std::size_t marks_listed = 0;      // how many of those it has put into lists
 };
 
 // A console's commands, open and lately settled: it finds them, saves them and tells their senders.
@@ -44,16 +45,11 @@ public:
     void save(BookedCommand& command);
 
     [[nodiscard]] BookedCommand* find(Ticket ticket) const;
-    [[nodiscard]] const BookedCommand* find_retry(const std::string& retry_key) const;
+    [[nodiscard]] const BookedCommand* find_retry(const Submission& submission) const;  // the newest
     [[nodiscard]] std::vector<BookedCommand*> find_stamped(Stamp stamp) const;
-    // Those whose tag, of now or of format 2, has this one's stem.
-    [[nodiscard]] std::vector<BookedCommand*> find_tagged(RetryTag tag) const;
-    [[nodiscard]] RetryIndex& other_keys() { return other_keys_; }
     [[nodiscard]] std::map<std::uint64_t, BookedCommand>& by_sequence() { return commands_; }
     [[nodiscard]] const std::map<std::uint64_t, BookedCommand>& by_sequence() const { return commands_; }
     [[nodiscard]] std::uint64_t next_sequence() const;
-    // The index of the last entry that this disk has stamped and remembers; 0 for none.
-    [[nodiscard]] LogIndex newest_stamped_entry() const;
     [[nodiscard]] bool has_lost_records() const { return lost_records_; }
 
     void on_durable();
@@ -68,6 +64,7 @@ private:
         std::vector<Receipt> receipts;
         std::optional<LogIndex> index;
         std::optional<Verdict> verdict;
+        bool is_in_log = false;
     };
 
     BookedCommand& insert(BookedCommand command);
@@ -75,14 +72,12 @@ private:
     void erase(BookedCommand& command);
 
     WriteQueue& writes_;
-    RetryIndex other_keys_;
     Ticket next_ticket_;
     std::map<std::uint64_t, BookedCommand> commands_;
     std::map<Ticket, BookedCommand*> by_ticket_;
-    std::map<std::string, BookedCommand*> by_retry_key_;
+    std::multimap<std::string, BookedCommand*> by_retry_key_;
     // A command in doubt may share its stamp with a later one.
     std::multimap<Stamp, BookedCommand*> by_stamp_;
-    std::multimap<std::uint64_t, BookedCommand*> by_stem_;
     std::deque<BookedCommand*> settled_;  // oldest first
     std::vector<Ticket> kept_;
     std::deque<Untold> untold_;

@@ -11,6 +11,8 @@ namespace emberline {
 namespace {
 
 constexpr unsigned receipt_bits = 2;
+// A sequence that cannot be. What disk format 4 has added follows it, and then the true one.
+constexpr std::uint64_t format_4_mark = ticket_max + 1;
 
 // Both map "nothing" to 0.
 template <typename Value>
@@ -82,7 +84,7 @@ std::size_t body_bytes_at_most(Entry entry) {
     entry.waited_s = waited_unknown;
     entry.long_wait_s = entry.expires_after_s = carried_seconds_max;
     entry.lead = 0;
-    entry.retry_tag = RetryTag{1} << retry_tag_bits_min;
+    entry.retry_tag = packed({});
     if (entry.zone) {
         entry.zone->size = units_max;
     }
@@ -190,7 +192,7 @@ Bytes encode_additions(const CommandRecord& record) {
     for (const Ticket ticket : record.progress.overtook) {
         out.number(ticket);
     }
-    out.flag(record.submission.first_try);
+    out.flag(false);  // no longer used
     out.flag(record.submission.demands_proof);
     write_optional(out, record.progress.proof);
     if (has_names(record)) {
@@ -210,7 +212,7 @@ bool decode_additions(ByteView bytes, CommandRecord& record) {
     for (Ticket& ticket : record.progress.overtook) {
         ticket = in.number_up_to(ticket_max);
     }
-    record.submission.first_try = in.flag();
+    std::ignore = in.flag();
     record.submission.demands_proof = in.flag();
     record.progress.proof = read_optional(in, ProofKind::in_pack);
     const ByteView names = in.rest();
@@ -225,6 +227,12 @@ std::string command_key(Ticket ticket) {
 
 Bytes encode_command(const CommandRecord& record) {
     BitWriter out;
+    out.number(format_4_mark);
+    for (const bool flag : {record.is_judged, record.progress.is_repeat, record.submission.has_unknown_wait,
+                            record.submission.by_name}) {
+        out.flag(flag);
+    }
+    out.number(record.submission.roster_number);
     out.number(record.sequence);
     write_submission(out, record.submission);
     write_progress(out, record.progress);
@@ -238,8 +246,20 @@ Bytes encode_command(const CommandRecord& record) {
 
 std::optional<CommandRecord> decode_command(ByteView bytes) {
     BitReader in{bytes};
+    std::array<bool, 4> flags{};
+    AdminNumber roster_number = 0;
+    const bool is_of_format_4 = BitReader{bytes}.number() == format_4_mark;
+    if (is_of_format_4) {
+        std::ignore = in.number();
+        std::ranges::generate(flags, [&] { return in.flag(); });
+        roster_number = static_cast<AdminNumber>(in.number_up_to(std::numeric_limits<AdminNumber>::max()));
+    }
     CommandRecord record{.sequence = in.number_up_to(ticket_max), .submission = read_submission(in)};
     record.progress = read_progress(in, record.submission.targets);
+    std::tie(record.is_judged, record.progress.is_repeat, record.submission.has_unknown_wait,
+             record.submission.by_name) = std::tuple_cat(flags);
+    record.is_judged = is_of_format_4 ? record.is_judged : record.progress.index.has_value();
+    record.submission.roster_number = roster_number;
     if (in.flag()) {
         record.id = read_command_id(in, console_stamp_order);
         record.progress.stamp = record.id->stamp;
@@ -262,6 +282,10 @@ Entry entry_of(const Submission& submission) {
                 .subject = submission.subject,
                 .if_quiet_since = submission.if_quiet_since,
                 .quiet_zones = submission.quiet_zones};
+    if (submission.by_name && submission.zone.empty() && !submission.targets.empty()) {
+        entry.by_name = true;
+        entry.roster_number = submission.roster_number;
+    }
     if (submission.zone.empty()) {
         entry.targets = submission.targets;
     } else {

@@ -17,7 +17,12 @@ struct CommandRecord {
     std::optional<CommandId> id;   // once stamped, unless a cut has proved that stamp void
     bool from_format_1 = false;    // so the log may have it without its tag
     std::optional<Stamp> came_at;  // mesh time was no earlier when it came; only if a restart would send it
+    bool is_judged = false;        // the log has said whether its entry is a repeat
 };
+
+[[nodiscard]] inline bool has_key(const CommandRecord& command) {
+    return !command.submission.retry_key.empty();
+}
 
 [[nodiscard]] std::string command_key(Ticket ticket);
 [[nodiscard]] Bytes encode_command(const CommandRecord& record);

@@ -2,24 +2,33 @@
 
 #include <fmt/core.h>
 
-#include "core/base/deadline.h"
 #include "core/service/command/command_body.h"
-#include "core/service/command/retry_tag.h"
-#include "core/service/console/overtaking.h"
+#include "core/service/console/former_tags.h"
+#include "core/service/console/tagging.h"
 
 namespace emberline {
 
 namespace {
 
-bool is_entry_of(const BookedCommand& command, const Entry& entry) {
-    return (entry.retry_tag ? is_try_of(command.submission, command.progress.ticket, entry)
-                            : has_content_of(command.submission, entry)) &&
-           (entry.zone || remaining_targets(command) == entry.targets);
-}
-
 // The log has yet to show which entry it is, if any.
 bool is_unplaced(const BookedCommand& command) {
     return !command.progress.index && (command.progress.state != CommandState::accepted || !command.id);
+}
+
+// Its names may have meant units then.
+bool may_have_been_sent(Submission submission) {
+    if (!submission.address_fault.empty() && submission.targets.empty()) {
+        submission.targets = {NodeId{1}};
+    }
+    return !submission_fault(submission);
+}
+
+void set_targets(BookedCommand& command, std::vector<NodeId> targets) {
+    command.progress.receipts.clear();
+    for (const NodeId target : targets) {
+        command.progress.receipts.push_back({.target = target});
+    }
+    command.submission.targets = std::move(targets);
 }
 
 SubmitResult repeated(const BookedCommand& command) {
@@ -40,16 +49,17 @@ void take_targets_from(const Entry& entry, CommandUpdate& progress) {
 
 }  // namespace
 
-Console::Console(const Recovered& recovered, OwnLog log, WriteQueue& writes, const ReceiptBoard& receipts,
-                 Prover prover, Seed seed, int slowdown)
+Console::Console(NodeId self, const Recovered& recovered, OwnLog log, WriteQueue& writes, Prover prover,
+                 Seed seed, Pace pace)
     : log_(std::move(log)),
-      receipts_(receipts),
+      tries_(self, log_),
       can_sign_(prover.can_sign()),
       book_(recovered.records, writes, seed),
-      queue_(book_,
-             {recovered.records, recovered.damaged || book_.has_lost_records(), log_.state, writes,
-              log_.inherited},
-             log_.hash_at, log_.withholds_entries, writes, prover, slowdown) {}
+      queue_({book_, log_, tries_, writes,
+              [this](BookedCommand& command, LogIndex index) { return place(command, index); }},
+             recovered.records, prover, pace) {
+    take_former_keys(recovered.records, writes, log_.repeats.index());
+}
 
 SubmitResult Console::submit(Instant now, Submission submission, std::optional<SubmitResult> obstacle) {
     std::vector<NodeId>& targets = submission.targets;
@@ -85,64 +95,33 @@ std::optional<SubmitResult> Console::answer_retry(Instant now, const Submission&
     if (submission.retry_key.empty()) {
         return std::nullopt;
     }
-    const BookedCommand* const first = book_.find_retry(submission.retry_key);
-    if (first != nullptr && is_same_command(first->submission, submission)) {
-        return repeated(*first);
-    }
-    if (submission_fault(submission)) {
-        return std::nullopt;  // no such command was ever taken
-    }
-    if (first == nullptr) {
-        return recall(now, submission);
-    }
-    const SubmitResult reused =
-        refused(Refusal::key_reused,
-                fmt::format("this retry key belongs to command {}, which differs", first->progress.ticket));
-    // That one may have taken the key during a search, and been rejected.
-    return first->progress.state == CommandState::unsent ? recall(now, submission).value_or(reused) : reused;
-}
-
-// Books a command again whose key the book has forgotten, or never had.
-std::optional<SubmitResult> Console::recall(Instant now, const Submission& submission) {
-    std::optional<CommandState> ending;
-    bool is_taken = false;
-    for (const RetryIndex::Key& key : book_.other_keys().find(submission)) {
-        if (key.digest && key.digest != digest_of(submission)) {
-            is_taken = true;
-        } else if (key.index <= log_.state.base.index) {
-            ending = ending.value_or(key.digest ? key.state : CommandState::in_doubt);
-        } else if (const std::optional<StoredEntry> stored = log_.read(key.index); !stored) {
+    const BookedCommand* const booked = book_.find_retry(submission);
+    const bool has_failed = booked != nullptr && booked->progress.state > CommandState::accepted;
+    if ((booked == nullptr || has_failed) && may_have_been_sent(submission)) {
+        // A ticket that has failed stays so, but the log may have another try.
+        const EarlierTry earlier = tries_.earlier_try({.submission = submission});
+        if (earlier.kind == EarlierTry::Kind::not_yet && earlier.index > 0) {
             return refused(
-                Refusal::disk_failing,
-                fmt::format("this retry key may belong to entry {}, which is being refilled", key.index));
-        } else if (const Entry entry = open_entry(key.index, *stored);
-                   key.digest ? has_content_of(submission, entry)
-                              : is_try_of(submission, 0, entry) && !is_too_short_for(submission, entry)) {
-            BookedCommand& command = book_.add(now, submission);
-            note_entry(command, entry, stored->verdict);
+                Refusal::disk_failing,  // no other node would know an earlier release's tag
+                fmt::format("this retry key may belong to entry {}, which is being refilled", earlier.index));
+        }
+        if (earlier.kind == EarlierTry::Kind::logged ||
+            (earlier.kind == EarlierTry::Kind::cancelled && !has_failed)) {
+            const bool was_in_doubt = has_failed && booked->progress.state == CommandState::in_doubt;
+            BookedCommand& command =
+                was_in_doubt ? *book_.find(booked->progress.ticket) : book_.add(now, submission);
+            if (!queue_.settle_by(earlier, command)) {
+                book_.set_state(command, CommandState::in_doubt);  // the card has failed between two reads
+            }
             return repeated(command);
-        } else {
-            is_taken = is_taken || key.digest || has_key_taken_by(submission, entry);
         }
     }
-    if (ending) {
-        BookedCommand& command = book_.add(now, submission);
-        command.from_format_1 = ending == CommandState::in_doubt;  // no search can end this doubt now
-        if (ending == CommandState::cancelled) {
-            withdraw_all_targets(command);
-        }
-        book_.set_state(command, is_settled(*ending) ? *ending : CommandState::in_doubt);
-        return repeated(command);
-    }
-    if (is_taken) {
-        return refused(Refusal::key_reused, "this retry key belongs to an earlier command, which differs");
-    }
-    return std::nullopt;
+    return booked != nullptr ? std::optional{repeated(*booked)} : std::nullopt;
 }
 
 CommandReport Console::report_of(const BookedCommand& command) const {
     return {command.submission, told_progress(command),
-            command.told == CommandState::queued && queue_.awaits_search(command),
+            command.told == CommandState::queued && queue_.is_claimed(command),
             queue_.awaits_index(command.progress.ticket)};
 }
 
@@ -160,35 +139,40 @@ std::vector<CommandReport> Console::newest(std::size_t count_max) const {
     return reports;
 }
 
-// Only its stamp places an entry that is not judged yet. Another mesh's stamps mean nothing here.
 void Console::on_own_entry(LogIndex index, const StoredEntry& stored) {
     const Entry entry = open_entry(index, stored);
-    const bool is_judged = index <= log_.state.judged.index;
-    if (is_judged && !entry.overtaken.empty() && command_stamped(entry) == nullptr) {
-        book_.other_keys().add_overtaken(index, entry.overtaken, index > log_.inherited ? entry.stamp : 0);
-    }
-    if (const std::optional<KeyList> list = is_judged ? read_key_list(entry.payload) : std::nullopt) {
-        book_.other_keys().add_list(*list);
-    }
-    if (BookedCommand* command = is_judged ? command_of(entry) : command_stamped(entry)) {
-        note_entry(*command, entry, stored.verdict);
-    } else if (is_judged) {
-        note_unbooked(entry);
-    }
-}
-
-// A lost disk sent it, or another copy of this console.
-void Console::note_unbooked(const Entry& entry) {
-    if (entry.retry_tag) {
-        book_.other_keys().add_logged(entry.index, *entry.retry_tag,
-                                      entry.index > log_.inherited ? entry.stamp : 0);
-        for (BookedCommand* command : book_.find_tagged(*entry.retry_tag)) {
-            if (has_key_taken_by(command->submission, entry)) {
-                queue_.reject(*command);
-            }
+    // The node may have held back a copy from before the log judged it.
+    const bool is_judged = !try_tag_of(entry) || stored.verdict || index <= log_.state.base.index;
+    BookedCommand* const command = command_stamped(entry);
+    if (command == nullptr) {
+        if (index <= log_.state.judged.index && !entry.retry_tag) {
+            note_lookalikes(entry);
         }
         return;
     }
+    const bool is_news = is_judged && !std::exchange(command->is_judged, true);
+    if (!stored.repeat_of) {
+        note_entry(*command, entry, stored.verdict, is_news);
+    } else if (*stored.repeat_of == 0 || !place(*command, *stored.repeat_of)) {
+        command->progress.is_repeat = true;
+        note_entry(*command, entry, *stored.repeat_of == 0 ? Verdict::overridden : Verdict::unknown, is_news);
+    }
+}
+
+bool Console::place(BookedCommand& command, LogIndex index) {
+    const std::optional<StoredEntry> first = log_.read(index);
+    if (first) {
+        has_found_tries_ = true;
+        command.is_judged = true;
+        command.progress.is_repeat = true;
+        command.progress.index.reset();
+        note_entry(command, open_entry(index, *first), first->verdict, true);
+    }
+    return first.has_value();
+}
+
+// A lost disk sent it, or another copy of this console.
+void Console::note_lookalikes(const Entry& entry) {
     for (auto& [sequence, command] : book_.by_sequence()) {
         if (is_unplaced(command) && command.submission.retry_key.empty() &&
             has_content_of(command.submission, entry)) {
@@ -197,32 +181,8 @@ void Console::note_unbooked(const Entry& entry) {
     }
 }
 
-void Console::set_mesh_time(Instant now, Stamp present, std::optional<Stamp> unbroken) {
-    queue_.set_mesh_time(now, present, unbroken);
-    book_.other_keys().retire(present);
-}
-
-void Console::on_roster_outdated() {
-    if (std::exchange(is_outdated_, true)) {
-        return;
-    }
-    queue_.on_roster_outdated();
-    for (auto& [sequence, command] : book_.by_sequence()) {
-        std::vector<NodeId>& targets = command.submission.targets;
-        if (command.submission.zone.empty() || std::ranges::count(targets, no_node) > 0 ||
-            command.progress.state == CommandState::cancelled || is_confirmed(told_progress(command))) {
-            continue;
-        }
-        targets.insert(targets.begin(), no_node);
-        command.progress.receipts.insert(command.progress.receipts.begin(), {.target = no_node});
-        if (command.progress.state != CommandState::saving) {
-            book_.save(command);
-        }
-    }
-}
-
 std::pair<ReceiptState, std::string> Console::receipt_of(const Entry& entry, NodeId target) const {
-    const BookedCommand* const command = command_of(entry);
+    const BookedCommand* const command = command_stamped(entry);
     if (command == nullptr || command->progress.index != entry.index) {
         return {};
     }
@@ -235,6 +195,7 @@ std::pair<ReceiptState, std::string> Console::receipt_of(const Entry& entry, Nod
     return {receipt->state, reason == progress.reasons.end() ? "" : reason->second};
 }
 
+// Another mesh's stamps mean nothing here.
 BookedCommand* Console::command_stamped(const Entry& entry) const {
     if (entry.index <= log_.inherited) {
         return nullptr;
@@ -246,136 +207,40 @@ BookedCommand* Console::command_stamped(const Entry& entry) const {
         }
     }
     for (BookedCommand* command : stamped) {
-        if (!command->progress.index && is_entry_of(*command, entry)) {
+        if (!command->progress.index && tries_.is_entry_of(*command, entry)) {
             return command;
         }
     }
     return nullptr;
 }
 
-BookedCommand* Console::command_of(const Entry& entry) const {
-    if (BookedCommand* const command = command_stamped(entry); command != nullptr || !entry.retry_tag) {
-        return command;
-    }
-    for (BookedCommand* command : book_.find_tagged(*entry.retry_tag)) {
-        if (command->progress.index == entry.index ||
-            (is_unplaced(*command) && is_try_of(command->submission, command->progress.ticket, entry) &&
-             !(command->submitted && is_too_short_for(command->submission, entry)))) {
-            return command;
-        }
-    }
-    return nullptr;
-}
-
-void Console::note_entry(BookedCommand& command, const Entry& entry, std::optional<Verdict> verdict) {
+void Console::note_entry(BookedCommand& command, const Entry& entry, std::optional<Verdict> verdict,
+                         bool is_news) {
     CommandUpdate& progress = command.progress;
-    if (progress.index && (!verdict || progress.verdict)) {
+    if (!entry.if_quiet_since && (verdict == Verdict::applies || verdict == Verdict::unknown)) {
+        verdict.reset();  // its receipts will tell
+    }
+    if (!is_news && progress.index && (!verdict || progress.verdict)) {
         return;
     }
     if (!progress.index) {
+        if (entry.zone && log_.members) {
+            set_targets(command, log_.members(entry));
+        } else if (!std::ranges::includes(command.submission.targets, entry.targets)) {
+            set_targets(command, entry.targets);  // a name has moved since the first try
+        }
         take_targets_from(entry, progress);
     }
     progress.index = entry.index;
     progress.verdict = verdict;
     progress.proof = entry.proof.kind == ProofKind::in_pack ? ProofKind::signature : entry.proof.kind;
-    for (Receipt& receipt : progress.receipts) {
-        if (const std::optional<ReceiptSheet> sheet = receipts_.sheet_of(receipt.target)) {
-            raise(command, receipt, *sheet);
-        }
-    }
     // Ordering tells the queue of its own stamps.
-    const bool is_own_stamp = progress.state == CommandState::pending && progress.stamp == entry.stamp;
-    if (is_own_stamp || (progress.state == CommandState::accepted && command.id)) {
+    const bool is_under_way =
+        progress.state == CommandState::pending || progress.state == CommandState::accepted;
+    if (is_under_way && progress.stamp == entry.stamp) {
         book_.save(command);
     } else {
         queue_.accept_as_logged(command, entry.stamp);
-    }
-}
-
-ReceiptRequest Console::open_receipts() {
-    ReceiptRequest open;
-    for (const auto& [sequence, command] : book_.by_sequence()) {
-        const CommandUpdate& progress = command.progress;
-        const auto spread =
-            zone_receipt_gap * (command.submission.zone.empty() ? 0 : progress.receipts.size());
-        for (const Receipt& receipt : progress.receipts) {
-            // Nobody acts on an overridden command, so nobody reports on it.
-            const ReceiptState last =
-                progress.verdict == Verdict::overridden ? ReceiptState::delivered : ReceiptState::done;
-            if (progress.index && receipt.state < last && receipt.target != no_node) {
-                open.push_back({receipt.target, *progress.index, receipt.state == ReceiptState::delivered,
-                                spread, *progress.index <= log_.state.base.index});
-            }
-        }
-    }
-    return open;
-}
-
-// A receipt only moves forward, so that a target that was wiped cannot take back its "done".
-bool Console::raise(BookedCommand& command, Receipt& receipt, const ReceiptSheet& sheet) {
-    CommandUpdate& progress = command.progress;
-    ReceiptState heard = receipt_for(sheet, progress.index.value());
-    if (heard == ReceiptState::delivered && is_revised_ && !sheet.minds_zones &&
-        !command.submission.zone.empty()) {
-        return false;
-    }
-    if (heard == ReceiptState::done && receipt.state < heard &&
-        std::ranges::count(duplicate_ids_, receipt.target) == 0 &&
-        done_hold_.hold(receipt.target, *progress.index)) {
-        heard = ReceiptState::delivered;
-    }
-    const bool moves = receipt.state < ReceiptState::done && heard > receipt.state;
-    if (moves) {
-        const bool is_disputed =
-            heard == ReceiptState::done && std::ranges::count(duplicate_ids_, receipt.target) > 0;
-        receipt.state = is_disputed ? ReceiptState::disputed : heard;
-    }
-    // A reason can come after its failure.
-    std::string reason = receipt.state == ReceiptState::failed ? reason_for(sheet, *progress.index) : "";
-    return (!reason.empty() && progress.reasons.try_emplace(receipt.target, std::move(reason)).second) ||
-           moves;
-}
-
-void Console::set_twins(std::vector<NodeId> twins, Stamp since) {
-    if (twins == duplicate_ids_) {
-        return;
-    }
-    duplicate_ids_ = std::move(twins);
-    release_done({});
-    for (auto& [sequence, command] : book_.by_sequence()) {
-        for (Receipt& receipt : command.progress.receipts) {
-            if (receipt.state == ReceiptState::done && command.progress.stamp > since &&
-                std::ranges::count(duplicate_ids_, receipt.target) > 0) {
-                receipt.state = ReceiptState::disputed;
-                book_.save(command);
-            }
-        }
-    }
-}
-
-void Console::release_done(Instant now) {
-    for (const auto& [target, sheet] : done_hold_.release(now, duplicate_ids_)) {
-        on_receipts(target, sheet);
-    }
-}
-
-void Console::on_timer(Instant now) {
-    queue_.on_timer(now);
-    release_done(now);
-}
-
-std::optional<Instant> Console::next_deadline() const {
-    return earliest({queue_.next_deadline(), done_hold_.next_deadline()});
-}
-
-void Console::on_receipts(NodeId target, const ReceiptSheet& sheet) {
-    for (auto& [sequence, command] : book_.by_sequence()) {
-        CommandUpdate& progress = command.progress;
-        const auto receipt = std::ranges::lower_bound(progress.receipts, target, {}, &Receipt::target);
-        if (progress.index && receipt != progress.receipts.end() && receipt->target == target &&
-            raise(command, *receipt, sheet)) {
-            book_.save(command);
-        }
     }
 }
 

@@ -1,5 +1,10 @@
 #include "core/service/console/overtaking.h"
 
+#include <ranges>
+#include <utility>
+
+#include "core/service/command/address.h"
+
 namespace emberline {
 
 namespace {
@@ -8,12 +13,19 @@ bool is_to_zone(const BookedCommand& command) {
     return !command.submission.zone.empty();
 }
 
-// Id 0 stands for the unknown members of its own command's zone.
-bool takes(const BookedCommand& urgent, const BookedCommand& routine, NodeId target, bool is_outdated) {
-    const bool is_same_zone = is_to_zone(urgent) && urgent.submission.zone == routine.submission.zone;
-    return target == no_node ? is_same_zone
-                             : std::ranges::binary_search(urgent.submission.targets, target) &&
-                                   (is_same_zone || !is_to_zone(urgent) || !is_outdated);
+bool is_taken(const Receipt& receipt, const BookedCommand& urgent) {
+    return receipt.state != ReceiptState::cancelled &&
+           std::ranges::binary_search(urgent.submission.targets, receipt.target);
+}
+
+bool shares_a_target(const BookedCommand& routine, const BookedCommand& urgent) {
+    return std::ranges::any_of(routine.progress.receipts,
+                               [&](const Receipt& receipt) { return is_taken(receipt, urgent); });
+}
+
+// The roster may yet put any unit in a zone.
+bool may_change(const BookedCommand& routine, const BookedCommand& urgent) {
+    return shares_a_target(routine, urgent) || (is_to_zone(routine) && !is_to_zone(urgent));
 }
 
 void note_strangers(BookedCommand& routine, const BookedCommand& urgent) {
@@ -30,20 +42,11 @@ void note_strangers(BookedCommand& routine, const BookedCommand& urgent) {
     }
 }
 
-}  // namespace
-
-Overtaking overtake(BookedCommand& routine, const BookedCommand& urgent, bool is_outdated) {
-    note_strangers(routine, urgent);
+// False if it has none left.
+bool take_targets(BookedCommand& routine, const BookedCommand& urgent) {
     std::vector<Receipt>& receipts = routine.progress.receipts;
-    bool has_lost = false;
     for (Receipt& receipt : receipts) {
-        if (receipt.state != ReceiptState::cancelled && takes(urgent, routine, receipt.target, is_outdated)) {
-            receipt.state = ReceiptState::cancelled;
-            has_lost = true;
-        }
-    }
-    if (!has_lost) {
-        return Overtaking::spared;
+        receipt.state = is_taken(receipt, urgent) ? ReceiptState::cancelled : receipt.state;
     }
     // A condition speaks of all its targets, and the urgent command breaks it. A command to a zone can leave
     // out only so many members.
@@ -51,10 +54,12 @@ Overtaking overtake(BookedCommand& routine, const BookedCommand& urgent, bool is
     if (routine.submission.if_quiet_since || left == 0 ||
         (is_to_zone(routine) && receipts.size() - left > exceptions_max(routine.submission))) {
         withdraw_all_targets(routine);
-        return Overtaking::lost_all;
+        return false;
     }
-    return Overtaking::lost_some;
+    return true;
 }
+
+}  // namespace
 
 void withdraw_all_targets(BookedCommand& routine) {
     for (Receipt& receipt : routine.progress.receipts) {
@@ -62,42 +67,146 @@ void withdraw_all_targets(BookedCommand& routine) {
     }
 }
 
-bool may_overtake(const BookedCommand& routine, const BookedCommand& urgent, bool is_outdated) {
-    TargetReach reach{is_outdated};
-    reach.add(urgent);
-    return !routine.submission.urgent && routine.sequence < urgent.sequence &&
-           (reach.may_meet(routine) || (is_to_zone(routine) && !is_to_zone(urgent)));
+// One that expired on its way here does nothing to a command that was given during its wait.
+bool Overtaker::is_older(const BookedCommand& routine, const BookedCommand& urgent) const {
+    constexpr std::chrono::seconds dating_error_max{2};  // of two that have waited in one queue
+    return !routine.submission.urgent && !routine.submission.targets.empty() &&
+           routine.sequence < urgent.sequence &&
+           !(line_.expired_on_its_way(urgent) &&
+             line_.given_at(routine) > line_.given_at(urgent).value() + dating_error_max);
 }
 
-bool leave_out_strangers(const BookedCommand& routine, Entry& entry) {
-    if (routine.strangers.empty()) {
+void Overtaker::claim(BookedCommand& command) {
+    if (command.submission.urgent && !command.submission.targets.empty()) {
+        claims_.insert(command.progress.ticket);
+        mark_claimed(command);  // some may expire while they are held
+    }
+}
+
+void Overtaker::mark_claimed(BookedCommand& urgent) const {
+    if (!claims_.contains(urgent.progress.ticket)) {
+        return;
+    }
+    for (const BookedCommand* const routine : line_) {
+        if (is_older(*routine, urgent) && shares_a_target(*routine, urgent)) {
+            tries_.add_marks(*routine, urgent.overtaken);
+        }
+    }
+}
+
+bool Overtaker::finds_older(const BookedCommand& urgent, const std::deque<BookedCommand*>& stamped) const {
+    const auto is_one = [&](const BookedCommand* routine) {
+        return is_older(*routine, urgent) && may_change(*routine, urgent);
+    };
+    return std::ranges::any_of(line_, is_one) || std::ranges::any_of(stamped, is_one);
+}
+
+bool Overtaker::holds(const BookedCommand& routine) const {
+    return std::ranges::any_of(claims_, [&](Ticket claim) {
+        const BookedCommand* const urgent = book_.find(claim);
+        return urgent != nullptr && is_older(routine, *urgent) &&
+               (is_to_zone(*urgent) || may_change(routine, *urgent));
+    });
+}
+
+// Older urgent commands go before this one anyway.
+std::vector<BookedCommand*> Overtaker::carry_out(BookedCommand& urgent,
+                                                 const std::deque<BookedCommand*>& stamped) {
+    const Ticket ticket = urgent.progress.ticket;
+    if (is_to_zone(urgent)) {
+        Countermand& newest = countermanded_zones_[code_of(urgent.submission.zone)];
+        newest = std::max(newest, {urgent.sequence, ticket});
+    }
+    std::vector<Ticket>& overtook = urgent.progress.overtook;
+    const std::size_t named_before = overtook.size();
+    std::vector<BookedCommand*> cancelled;
+    for (BookedCommand* const routine : line_) {
+        if (!is_older(*routine, urgent)) {
+            continue;
+        }
+        note_strangers(*routine, urgent);
+        if (!shares_a_target(*routine, urgent)) {
+            continue;
+        }
+        tries_.add_marks(*routine, urgent.overtaken);
+        routine->progress.cancelled_by = ticket;
+        if (overtook.size() < overtaken_named_max) {
+            overtook.push_back(routine->progress.ticket);
+        }
+        take_targets(*routine, urgent) ? book_.save(*routine) : cancelled.push_back(routine);
+    }
+    for (BookedCommand* const routine : stamped) {
+        if (is_older(*routine, urgent) && may_change(*routine, urgent)) {
+            routine->countermands.push_back(ticket);
+        }
+    }
+    if (overtook.size() > named_before) {
+        book_.save(urgent);
+    }
+    return cancelled;
+}
+
+bool Overtaker::renew_claims_on(BookedCommand& routine) {
+    const std::vector<Ticket> countermands = std::exchange(routine.countermands, {});
+    const auto is_forgotten = [this](Ticket urgent) { return book_.find(urgent) == nullptr; };
+    if (const auto lost = std::ranges::find_if(countermands, is_forgotten); lost != countermands.end()) {
+        routine.progress.cancelled_by = *lost;
+        withdraw_all_targets(routine);
+        return false;
+    }
+    claims_.insert(countermands.begin(), countermands.end());
+    return true;
+}
+
+// A command remembers only the last urgent one that took its targets, and an urgent one only the first few.
+void Overtaker::recall(BookedCommand& urgent) const {
+    const std::vector<Ticket>& overtook = urgent.progress.overtook;
+    if (overtook.empty()) {
+        return;
+    }
+    const auto was_taken = [&](const Receipt& receipt) {
+        return receipt.state == ReceiptState::cancelled &&
+               std::ranges::binary_search(urgent.submission.targets, receipt.target);
+    };
+    for (const auto& [sequence, command] : book_.by_sequence()) {
+        const BookedCommand* const last = book_.find(command.progress.cancelled_by.value_or(0));
+        const bool may_have_lost_to_both = last != nullptr && last->sequence > urgent.sequence &&
+                                           sequence < urgent.sequence &&
+                                           std::ranges::any_of(command.progress.receipts, was_taken);
+        if (last == &urgent || may_have_lost_to_both ||
+            std::ranges::count(overtook, command.progress.ticket) > 0) {
+            tries_.add_marks(command, urgent.overtaken);
+        }
+    }
+}
+
+bool Overtaker::keep_clear(BookedCommand& routine, Entry& entry) const {
+    if (routine.submission.urgent || routine.submission.targets.empty()) {
         return true;
     }
-    std::vector<NodeId>& except = entry.zone.value().except;
-    const std::size_t room = std::max(except.size(), exceptions_max(routine.submission));
-    except.insert(except.end(), routine.strangers.begin(), routine.strangers.end());
-    const bool all_fit = except.size() <= room;
-    except.resize(std::min(except.size(), room));
-    std::ranges::sort(except);
-    return all_fit;
-}
-
-bool TargetReach::may_reach_any(const BookedCommand& command) const {
-    return is_outdated_ && is_to_zone(command);
-}
-
-void TargetReach::add(const BookedCommand& command) {
-    has_all_ = has_all_ || may_reach_any(command);
-    for (const NodeId target : remaining_targets(command)) {
-        units_.insert(target);
+    for (const auto& [zone, urgent] : countermanded_zones_) {
+        if (urgent.sequence > routine.sequence) {
+            entry.passed_by.push_back(zone);
+            entry.roster_number = routine.submission.roster_number;
+        }
     }
-}
-
-bool TargetReach::may_meet(const BookedCommand& command) const {
-    const std::vector<NodeId>& targets = command.submission.targets;
-    return !units_.empty() && !targets.empty() &&
-           (has_all_ || may_reach_any(command) ||
-            std::ranges::any_of(targets, [&](NodeId target) { return units_.contains(target); }));
+    std::optional<Ticket> uncleared;
+    if (!routine.strangers.empty()) {
+        std::vector<NodeId>& except = entry.zone.value().except;
+        except.insert(except.end(), routine.strangers.begin(), routine.strangers.end());
+        std::ranges::sort(except);
+        if (except.size() > exceptions_max(routine.submission)) {
+            uncleared = routine.passed_by;
+        }
+    }
+    if (entry.passed_by.size() > passed_by_max) {
+        uncleared = std::ranges::max(countermanded_zones_ | std::views::values).ticket;
+    }
+    if (uncleared) {
+        routine.progress.cancelled_by = uncleared;
+        withdraw_all_targets(routine);
+    }
+    return !uncleared;
 }
 
 }  // namespace emberline

@@ -1,37 +1,58 @@
-// What an urgent command does to an older routine one, so that this follows it at no unit.
-//
-// Each unit judges for itself whether it is in a zone, and the console's roster may be an old one. Where a
-// function takes `is_outdated`, the console has heard that it is.
 #pragma once
 
-#include "core/service/console/command_book.h"
+#include "core/service/console/deduplicator.h"
+#include "core/service/console/waiting_line.h"
 
 namespace emberline {
 
-enum class Overtaking : std::uint8_t { spared, lost_some, lost_all };
-
-// Takes the urgent command's targets away. A zone of an outdated roster takes none from a command to others.
-Overtaking overtake(BookedCommand& routine, const BookedCommand& urgent, bool is_outdated);
-void withdraw_all_targets(BookedCommand& routine);
-// Whether overtake() could change it.
-[[nodiscard]] bool may_overtake(const BookedCommand& routine, const BookedCommand& urgent, bool is_outdated);
-// Adds the strangers to those that its entry leaves out. False if there is no room for them all.
-bool leave_out_strangers(const BookedCommand& routine, Entry& entry);
-
-// The units that some commands may reach.
-class TargetReach {
+// What urgent commands do to older routine ones, so that none of those follows them at any unit.
+//
+// An urgent command first *claims* its targets, which holds the older ones back. It takes the targets away
+// once it is clear that it is neither a retry nor refused.
+class Overtaker {
 public:
-    explicit TargetReach(bool is_outdated) : is_outdated_(is_outdated) {}
+    Overtaker(CommandBook& book, const WaitingLine& line, const Deduplicator& tries)
+        : book_(book), line_(line), tries_(tries) {}
 
-    void add(const BookedCommand& command);
-    [[nodiscard]] bool may_meet(const BookedCommand& command) const;
+    // Passes over a command that is routine or has no target.
+    void claim(BookedCommand& command);
+    [[nodiscard]] const std::set<Ticket>& claims() const { return claims_; }
+    void drop_claim(Ticket urgent) { claims_.erase(urgent); }
+    // Gives the commands that have lost all their targets. Stamped ones lose theirs if their stamps prove
+    // void.
+    [[nodiscard]] std::vector<BookedCommand*> carry_out(BookedCommand& urgent,
+                                                        const std::deque<BookedCommand*>& stamped);
+    // Its stamp has proved void. False if that leaves it no target.
+    [[nodiscard]] bool renew_claims_on(BookedCommand& routine);
+    // After a restart: finds the marks of those that it has cancelled.
+    void recall(BookedCommand& urgent) const;
+
+    [[nodiscard]] bool finds_older(const BookedCommand& urgent,
+                                   const std::deque<BookedCommand*>& stamped) const;
+    [[nodiscard]] bool holds(const BookedCommand& routine) const;
+    // Adds the marks of those that its claim will cancel.
+    void mark_claimed(BookedCommand& urgent) const;
+    // Keeps the entry from the units and zones of the urgent commands that passed it. False, and the command
+    // loses all its targets, if it has no room for that.
+    [[nodiscard]] bool keep_clear(BookedCommand& routine, Entry& entry) const;
 
 private:
-    [[nodiscard]] bool may_reach_any(const BookedCommand& command) const;
+    struct Countermand {
+        std::uint64_t sequence = 0;
+        Ticket ticket = 0;
+        auto operator<=>(const Countermand&) const = default;
+    };
 
-    bool is_outdated_;
-    bool has_all_ = false;
-    std::set<NodeId> units_;
+    [[nodiscard]] bool is_older(const BookedCommand& routine, const BookedCommand& urgent) const;
+
+    CommandBook& book_;
+    const WaitingLine& line_;
+    const Deduplicator& tries_;
+    std::set<Ticket> claims_;
+    // The newest urgent command to each zone. It counts against older ones even if it never goes out.
+    std::map<NameCode, Countermand> countermanded_zones_;
 };
+
+void withdraw_all_targets(BookedCommand& routine);
 
 }  // namespace emberline

@@ -85,7 +85,7 @@ RC_GTEST_PROP(CommandBody, EveryFieldComesBackFromTheDiskAndTheAir, (std::uint64
     RC_ASSERT(proof_kind_of(stored) == proof);
     RC_ASSERT(open_entry(1, decode_stored(encode_stored(stored)).value()) == entry);
     RC_ASSERT(open_entry(1, unpack(pack(stored)).value()) == entry);
-    RC_ASSERT(may_have_targets(stored) == !entry.targets.empty());
+    RC_ASSERT(has_tag_or_address(stored) == (!entry.targets.empty() || entry.retry_tag.has_value()));
 }
 
 TEST(CommandBody, ALongExpiryIsExact) {

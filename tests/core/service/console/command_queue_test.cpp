@@ -42,7 +42,7 @@ TEST(CommandQueue, NoWaitAndNoLeadMakesABroadcastYounger) {
         for (const Stamp lead : {0, 60, 104, 105, 360}) {
             ConsoleRig console;
             console.admit();
-            console.console->set_mesh_time(console.now, submitted, 0);
+            console.queue().set_mesh_time(console.now, submitted, 0);
             console.submit(lasting("news"));
             console.now += wait;
             const Stamp present = submitted + wait / stamp_tick;
@@ -91,8 +91,10 @@ TEST(CommandQueue, ARetryAfterARestartIsTheSameCommand) {
     const SubmitResult retry = console.offer(submission);
     EXPECT_TRUE(retry.repeated);
     EXPECT_EQ(retry.command.ticket, ticket);
-    EXPECT_EQ(console.offer({.payload = {2}, .retry_key = "k"}).refusal, Refusal::key_reused);
     EXPECT_EQ(console.queue().queued(), 1U);
+    EXPECT_NE(console.submit({.payload = {2}, .retry_key = "k"}), ticket);
+    EXPECT_EQ(console.submit(submission), ticket);
+    EXPECT_EQ(console.queue().queued(), 2U);
 }
 
 TEST(CommandQueue, AStampedCommandExpiresOnlyOnceACutProvesItVoid) {
@@ -313,12 +315,11 @@ TEST(CommandQueue, ABroadcastTellsOfAWaitThatWasNotOrdinary) {
 TEST(CommandQueue, ALeftoverIsDatedNoLaterThanAPowerCutCanTakeMeshTimeBack) {
     ConsoleRig console;
     constexpr Stamp paused_at = 1'000'000;
-    console.console->set_mesh_time(console.now, paused_at + 90s / stamp_tick, 0);
-    console.queue().set_order_time(paused_at, 0);
+    console.queue().set_mesh_time(console.now, paused_at + 90s / stamp_tick, paused_at);
     console.submit(urgent("open", {gate}));
     console.boot();
     console.source.stamp = paused_at + 30s / stamp_tick;
-    console.console->set_mesh_time(console.now, console.source.stamp, 0);
+    console.queue().set_mesh_time(console.now, console.source.stamp, 0);
     console.admit();
     EXPECT_LE(submitted_stamp(open_entry(1, console.stamp_entry()), 1), paused_at + 1100ms / stamp_tick);
 }
@@ -326,14 +327,13 @@ TEST(CommandQueue, ALeftoverIsDatedNoLaterThanAPowerCutCanTakeMeshTimeBack) {
 TEST(CommandQueue, ALongWaitTravelsAsMeshTimeAlsoAcrossARestart) {
     ConsoleRig console;
     constexpr Stamp submitted = 1'000'000;
-    console.console->set_mesh_time(console.now, submitted, 0);
-    console.queue().set_order_time(submitted, 0);
+    console.queue().set_mesh_time(console.now, submitted, submitted);
     console.submit(urgent("close", {gate}));
     console.boot();
     console.submit(lasting("sound", {siren}));
     console.now += 1h;
     const Stamp later = submitted + 1h / stamp_tick;
-    console.console->set_mesh_time(console.now, later, 0);
+    console.queue().set_mesh_time(console.now, later, 0);
     console.source.stamp = later;
     console.admit();
     for (const LogIndex index : {1, 2}) {
@@ -349,7 +349,7 @@ TEST(CommandQueue, NoWaitMakesACommandSeemToHaveBeenSentSoonerThanItWas) {
     constexpr Stamp submitted = 1'000'000;
     console.submit(lasting("inherited broadcast"));
     console.boot();
-    console.console->set_mesh_time(console.now, submitted, 0);
+    console.queue().set_mesh_time(console.now, submitted, 0);
     console.submit(lasting("open", {gate}));
     console.now += 1100ms;
     console.source.stamp = submitted + 1100ms / stamp_tick;

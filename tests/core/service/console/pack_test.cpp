@@ -39,7 +39,7 @@ protected:
         order_next();
     }
 
-    ConsoleRig console;
+    ConsoleRig console{0, NodeId{1}};
     LogRig node;
 };
 

@@ -1,20 +1,21 @@
-// The log proves retries, whatever becomes of a console's disk.
+// No command counts twice, and none is dropped as a retry, whatever becomes of a console or its disk.
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
 
 #include "core/service/command/address.h"
-#include "core/service/command/command_body.h"
-#include "core/service/command/retry_tag.h"
+#include "core/service/console/former_tags.h"
+#include "core/service/console/tagging.h"
 #include "core/service/proof/leftovers.h"
 #include "core/service/roster/addressing.h"
 #include "core/support/console_rig.h"
-#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
 
 using namespace std::chrono_literals;
 using enum CommandState;
+using testing::ElementsAre;
 
 constexpr NodeId gate{7};
 constexpr NodeId siren{8};
@@ -23,12 +24,16 @@ Submission keyed(std::string key, std::string_view payload = "open", std::vector
     return {.payload = bytes_of(payload), .retry_key = std::move(key), .targets = std::move(targets)};
 }
 
-Submission first_try(Submission submission) {
-    submission.first_try = true;
+Submission urgently(Submission submission) {
+    submission.urgent = true;
     return submission;
 }
 
-// One console on two machines, and the log of what either has sent.
+std::string uuid(std::size_t number) {
+    return fmt::format("9f1c2d3e-aaaa-4bbb-8ccc-{:012}", number);
+}
+
+// One console on two machines, another console, and the log of what they have sent.
 class Retry : public testing::Test {
 protected:
     void admit(ConsoleRig& console) {
@@ -60,6 +65,33 @@ protected:
         spare.boot();
     }
 
+    // What a node that has read the whole log carries out.
+    std::vector<std::string> acts() const {
+        ConsoleRig reader{9, NodeId{9}};
+        std::vector<std::string> words;
+        for (const StoredEntry& stored : log) {
+            if (const Entry entry = reader.deliver(stored);
+                entry.verdict == Verdict::applies && marks_in_list(entry.payload).empty()) {
+                words.emplace_back(entry.payload.begin(), entry.payload.end());
+            }
+        }
+        return words;
+    }
+
+    // The other console has not read the log, unless the test has had it catch up.
+    Ticket send_elsewhere(Submission submission) {
+        const std::optional<CommandId> own_last = last;
+        if (!other.queue().knows_own_entries()) {
+            other.admit();
+        }
+        other.log.tip.index = log.size();
+        const Ticket ticket = other.submit(std::move(submission));
+        order_next(other);
+        last = own_last;
+        return ticket;
+    }
+
+    ConsoleRig other{8, NodeId{2}};
     ConsoleRig original{1};
     ConsoleRig spare{2};
     std::vector<StoredEntry> log;
@@ -79,34 +111,65 @@ TEST_F(Retry, AfterTheSearchARetryIsAnsweredFromTheLogAlsoAcrossARestart) {
     EXPECT_FALSE(spare.offer(keyed("b")).repeated);
 }
 
-TEST_F(Retry, AnythingElseUnderALostKeyIsRefused) {
+TEST_F(Retry, AUuidHoldsAtEveryConsoleAndAnyOtherKeyAtItsOwn) {
     admit(original);
-    send(original, keyed("a"));
-    send(original, keyed("b", "open", {gate}));
-    admit(spare);
-    catch_up(spare);
-    std::vector others{keyed("a", "close"), keyed("b", "open", {siren}), keyed("b", "open", {gate, siren})};
-    others.push_back(keyed("b", "open", {gate}));
-    others.back().urgent = true;
-    others.push_back(keyed("b", "open", {gate}));
-    others.back().if_quiet_since = 1;
-    for (const Submission& other : others) {
-        EXPECT_EQ(spare.offer(other).refusal, Refusal::key_reused);
-    }
-    EXPECT_TRUE(spare.offer(keyed("a")).repeated);
+    send(original, keyed(uuid(1), "open", {gate}));
+    send(original, keyed("1", "sound", {siren}));
+    std::string capitals = uuid(1);
+    capitals[1] = 'F';
+    const Ticket retry = send_elsewhere(keyed(capitals, "open", {gate}));
+    const Ticket counted = send_elsewhere(keyed("1", "sound", {siren}));
+    EXPECT_THAT(acts(), ElementsAre("open", "sound", "sound"));
+    catch_up(other);
+    other.boot();
+    EXPECT_EQ(std::pair(other.progress(retry).index, other.progress(retry).is_repeat),
+              std::pair(std::optional<LogIndex>{1}, true));
+    EXPECT_EQ(other.progress(retry).stamp, log.front().stamp);
+    EXPECT_EQ(other.progress(retry).verdict, std::nullopt);
+    EXPECT_EQ(std::pair(other.progress(counted).index, other.progress(counted).is_repeat),
+              std::pair(std::optional<LogIndex>{4}, false));
 }
 
-TEST_F(Retry, AnotherCommandUnderALostKeyIsNotSentThoughItCameDuringTheSearch) {
+TEST_F(Retry, AConsoleThatHasTheFirstTryInItsLogSendsNothing) {
     admit(original);
-    send(original, keyed("a", "close"));
+    send(original, keyed(uuid(1)));
+    send(original, keyed(uuid(2)));
+    const Ticket waited = other.submit(keyed(uuid(1)));
+    catch_up(other);
+    EXPECT_EQ(other.progress(other.submit(keyed(uuid(2)))).index, 2U);
+    other.admit();
+    EXPECT_EQ(other.stamp(), std::nullopt);
+    EXPECT_EQ(other.progress(waited).index, 1U);
+}
+
+TEST_F(Retry, AnythingElseUnderAKeyIsAnotherCommand) {
+    const std::string longer(200, 'x');
+    std::vector commands{keyed("a"),
+                         keyed("a", "close"),
+                         keyed("a", longer),
+                         keyed("a", longer + longer),
+                         keyed("a", "open", {gate, siren}),
+                         keyed("a", "open", {siren}),
+                         keyed("a", "open", {gate})};
+    commands.push_back(urgently(commands.back()));
+    commands.push_back(keyed("a", "open", {gate}));
+    commands.back().if_quiet_since = 0;
+    commands.push_back(keyed("a", "open", {gate}));
+    commands.back().subject = "road";
+    admit(original);
+    for (const Submission& command : commands) {
+        send(original, command);
+        catch_up(original);
+    }
     admit(spare);
-    const Ticket other = spare.submit(keyed("a", "open"));
+    for (const Submission& command : commands) {
+        send(spare, command);
+    }
+    EXPECT_EQ(acts().size(), commands.size());
     catch_up(spare);
-    EXPECT_EQ(spare.state(other), unsent);
-    const Ticket retry = spare.submit(keyed("a", "close"));
-    spare.boot();
-    EXPECT_EQ(spare.submit(keyed("a", "close")), retry);
-    EXPECT_EQ(spare.state(retry), accepted);
+    for (std::size_t place = 0; place < commands.size(); ++place) {
+        EXPECT_EQ(spare.progress(spare.submit(commands[place])).index, place + 1);
+    }
 }
 
 TEST_F(Retry, AKeyIsSettledBeforeTheRosterOrTheConditionIsJudged) {
@@ -128,84 +191,93 @@ TEST_F(Retry, AKeyIsSettledBeforeTheRosterOrTheConditionIsJudged) {
     EXPECT_EQ(spare.state(retry), queued);
     admit(spare);
     catch_up(spare);
+    EXPECT_EQ(spare.stamp(), std::nullopt);
     EXPECT_EQ(spare.state(retry), accepted);
+    ConsoleRig third{3};
+    catch_up(third);
+    EXPECT_EQ(third.progress(third.submit(renamed)).index, 2U);
+}
+
+TEST_F(Retry, ARetryByNameIsOneThoughTheNameHasMoved) {
+    Submission open = keyed(uuid(1), "open", {gate});
+    open.names_typed = hash_of_names("gate-7");
+    open.by_name = true;
+    admit(original);
+    send(original, open);
+    open.targets = {siren};
+    send_elsewhere(open);
+    EXPECT_THAT(acts(), ElementsAre("open"));
 }
 
 TEST_F(Retry, AnUrgentRetryOvertakesOnlyIfItProvesNew) {
-    const auto urgently = [](Submission submission) {
-        submission.urgent = true;
-        return submission;
-    };
-    admit(original);
-    send(original, urgently(keyed("a", "close", {gate})));
-    const Ticket open = spare.submit(lasting("open", {gate}));
-    const Ticket hush = spare.submit(lasting("hush", {siren}));
-    spare.submit(urgently(keyed("a", "close", {gate})));
-    spare.submit(urgently(keyed("b", "sound", {siren})));
-    spare.queue().expire(spare.now += 1min);
-    admit(spare);
-    EXPECT_FALSE(spare.queue().has_next());
-    catch_up(spare);
-    EXPECT_EQ(std::pair(spare.state(open), spare.state(hush)), std::pair(queued, cancelled));
-    EXPECT_TRUE(spare.queue().has_next());
-}
-
-TEST_F(Retry, AFirstTryFromBeforeTheAdmissionGoesIfNoOtherBootHasSentSince) {
-    admit(original);
-    send(original, keyed("a"));
-    spare.submit(first_try(keyed("b")));
-    admit(spare);
-    const Stamp much_later = last.value().stamp + 1min / stamp_tick;
-    spare.console->set_mesh_time(spare.now + 1min, much_later, 0);
-    EXPECT_FALSE(spare.queue().has_next());
-    spare.console->set_mesh_time(spare.now, much_later, std::nullopt);
-    EXPECT_FALSE(spare.queue().has_next());
-    spare.console->set_mesh_time(spare.now, much_later, 0);
-    EXPECT_TRUE(spare.queue().has_next());
-}
-
-TEST_F(Retry, AFirstTryWaitsIfItsConsolesClockMayHaveRunOnWhileTheFieldsStood) {
-    constexpr Stamp after_the_cut = 1h / stamp_tick;
-    for (const bool was_admitted : {false, true}) {
-        ConsoleRig away{3};
-        ConsoleRig copy{4};
-        log.assign(100, {});
+    for (const Duration wait : {0min, 1min}) {  // the second has both urgent ones expire
+        ConsoleRig lost{3};
+        ConsoleRig wiped{4};
+        log.clear();
         last.reset();
-        away.console->set_mesh_time(away.now, was_admitted ? after_the_cut : 1, 0);
-        if (was_admitted) {
-            admit(away);
+        admit(lost);
+        send(lost, urgently(keyed("a", "close", {gate})));
+        wiped.logged_by = wiped.now;
+        Submission newer = lasting("open", {gate});
+        newer.retry_key = "newer";
+        const Ticket open = wiped.submit(newer);
+        const Ticket hush = wiped.submit(lasting("hush", {siren}));
+        wiped.submit(urgently(keyed("a", "close", {gate})));
+        wiped.submit(urgently(keyed("b", "sound", {siren})));
+        wiped.queue().expire(wiped.now += wait);
+        admit(wiped);
+        while (wiped.queue().has_next()) {
+            order_next(wiped);
         }
-        away.console->set_mesh_time(away.now += 1h, after_the_cut, 0);
-        away.submit(first_try(keyed("a")));
-        admit(copy);
-        send(copy, keyed("a"));
-        admit(away);
-        EXPECT_FALSE(away.queue().has_next());
+        EXPECT_EQ(std::pair(wiped.state(open), wiped.state(hush)), std::pair(queued, queued));
+        EXPECT_TRUE(wiped.console->report(open).value().held);
+        catch_up(wiped);
+        EXPECT_EQ(std::pair(wiped.state(open), wiped.state(hush)), std::pair(queued, cancelled));
+        order_next(wiped);
+        EXPECT_EQ(acts().back(), "open");
     }
 }
 
-TEST_F(Retry, NorDoesAFirstTryGoByATimeThatHasLeaptSinceAnotherBootSent) {
-    spare.submit(first_try(keyed("a")));
+TEST_F(Retry, AnUrgentFirstTryOvertakesThoughItsRetryReachedTheLogBeforeIt) {
+    const Ticket open = original.submit(lasting("open", {gate}));
+    const Ticket close = original.submit(urgently(keyed(uuid(1), "close", {gate})));
+    original.logged_by = original.now += 10s;
+    send_elsewhere(urgently(keyed(uuid(1), "close", {gate})));
+    admit(original);
+    catch_up(original);
+    EXPECT_EQ(original.stamp(), std::nullopt);
+    EXPECT_EQ(std::pair(original.state(open), original.state(close)), std::pair(cancelled, accepted));
+}
+
+TEST_F(Retry, ARetryWaitsForNoSearchAndTellsNoIndexThatMayChange) {
     admit(original);
     send(original, keyed("a"));
     admit(spare);
-    spare.console->set_mesh_time(spare.now, 1h / stamp_tick, 0);
-    spare.queue().set_order_time(0, last.value().stamp + 1, 1h / stamp_tick);
-    EXPECT_FALSE(spare.queue().has_next());
+    const Ticket retry = spare.submit(keyed("a"));
+    order_next(spare);
+    send(spare, keyed("b"));
+    EXPECT_THAT(acts(), ElementsAre("open", "open"));
+    spare.console->on_own_entry(2, log[1]);  // past the gap
+    EXPECT_EQ(spare.state(retry), accepted);
+    spare.boot();
+    EXPECT_EQ(spare.progress(retry).index, std::nullopt);
+    catch_up(spare);
+    EXPECT_EQ(spare.progress(retry).index, 1U);
 }
 
-TEST_F(Retry, AFirstTryLongAfterALeapDoesNotWaitForTheSearch) {
+TEST_F(Retry, AFirstTryThatItsRetryHasPassedIsTheRepeat) {
     admit(original);
-    send(original, keyed("a"));
-    spare.submit(first_try(keyed("b")));
+    const Ticket first = original.submit(keyed("a"));
     admit(spare);
-    spare.console->set_mesh_time(spare.now, 1h / stamp_tick, 0);
-    ASSERT_TRUE(spare.queue().has_next());
-    spare.queue().set_order_time(0, last.value().stamp + 1, 10min / stamp_tick);
-    EXPECT_TRUE(spare.queue().has_next());
+    send(spare, keyed("a"));
+    admit(original);
+    order_next(original);
+    EXPECT_THAT(acts(), ElementsAre("open"));
+    catch_up(original);
+    EXPECT_EQ(original.progress(first).index, 1U);
 }
 
-TEST_F(Retry, ASuccessorsConsoleSearchesTheInheritedLog) {
+TEST_F(Retry, AKeyHoldsInASuccessorMesh) {
     admit(original);
     send(original, keyed("a"));
     last.reset();
@@ -213,9 +285,26 @@ TEST_F(Retry, ASuccessorsConsoleSearchesTheInheritedLog) {
     spare.boot();
     admit(spare);
     const Ticket retry = spare.submit(keyed("a"));
-    EXPECT_FALSE(spare.queue().has_next());
+    order_next(spare);
     catch_up(spare);
-    EXPECT_EQ(spare.state(retry), accepted);
+    EXPECT_THAT(acts(), ElementsAre("open"));
+    EXPECT_EQ(spare.progress(retry).index, 1U);
+}
+
+TEST_F(Retry, KeysWhoseShortTagsClashAreTwoCommands) {
+    const std::string payload(200, 'x');
+    std::map<std::uint64_t, std::string> keys;
+    std::string second;
+    std::pair<std::map<std::uint64_t, std::string>::iterator, bool> first;
+    do {
+        second = std::to_string(keys.size());
+        first = keys.emplace(shortened(tag_of(keyed(second, payload), no_node, 0)).hash, second);
+    } while (first.second);
+    admit(original);
+    send(original, keyed(first.first->second, payload));
+    catch_up(original);
+    send(original, keyed(second, payload));
+    EXPECT_EQ(acts().size(), 2U);
 }
 
 TEST_F(Retry, AnOldDiskSettlesItsCommandsThatHaveNoKey) {
@@ -230,91 +319,15 @@ TEST_F(Retry, AnOldDiskSettlesItsCommandsThatHaveNoKey) {
     EXPECT_EQ(std::pair(spare.state(sent), spare.state(lapsed)), std::pair(accepted, unsent));
 }
 
-TEST_F(Retry, KeysWhoseShortTagsClashAreTwoCommands) {
-    const std::string payload(200, 'x');
-    std::map<RetryTag, std::string> keys;
-    std::string second;
-    std::pair<std::map<RetryTag, std::string>::iterator, bool> first;
-    do {
-        second = std::to_string(keys.size());
-        first = keys.emplace(former_tag_of(keyed(second, payload)), second);
-    } while (first.second);
-    for (const bool is_first_try : {false, true}) {
-        ConsoleRig lost{3};
-        ConsoleRig wiped{4};
-        Submission submission = keyed(first.first->second, payload);
-        submission.first_try = is_first_try;
-        log.clear();
-        last.reset();
-        admit(lost);
-        send(lost, submission);
-        admit(wiped);
-        catch_up(wiped);
-        submission.retry_key = second;
-        EXPECT_FALSE(wiped.offer(submission).repeated);
-        EXPECT_TRUE(wiped.offer(keyed(first.first->second, payload)).repeated);
-    }
-}
-
-TEST_F(Retry, ARetryWaitsForTheSearchAndAFirstTryDoesNot) {
-    admit(original);
-    send(original, keyed("a"));
-    admit(spare);
-    const Ticket retry = spare.submit(keyed("a"));
-    const Ticket other = spare.submit(keyed("b"));
-    EXPECT_FALSE(spare.queue().has_next());
-    EXPECT_TRUE(spare.console->report(retry).value().held);
-    send(spare, first_try(keyed("c", "close")));
-    EXPECT_EQ(open_entry(2, log.back()).payload, bytes_of("close"));
-
-    catch_up(spare);
-    EXPECT_EQ(spare.state(retry), accepted);
-    order_next(spare);
-    EXPECT_EQ(spare.state(other), accepted);
-    EXPECT_FALSE(spare.queue().has_next());
-}
-
-TEST_F(Retry, AFirstTryDoesNotPassAHeldCommandForItsTarget) {
-    admit(original);
-    send(original, keyed("a"));
-    admit(spare);
-    spare.submit(keyed("b", "open", {gate}));
-    spare.submit(first_try(keyed("c", "close", {gate})));
-    EXPECT_FALSE(spare.queue().has_next());
-    catch_up(spare);
-    EXPECT_EQ(open_entry(2, spare.stamp_entry()).payload, bytes_of("open"));
-}
-
-TEST_F(Retry, TheHoleOutlastsARestart) {
-    admit(original);
-    send(original, keyed("a"));
-    admit(spare);
-    spare.sync();
-    spare.boot();
-    admit(spare);
-    spare.submit(keyed("a"));
-    EXPECT_FALSE(spare.queue().has_next());
-}
-
-TEST_F(Retry, AFirstTryOfAnEarlierAdmissionWaitsToo) {
-    admit(original);
-    const Ticket first = original.submit(first_try(keyed("a")));
-    admit(spare);
-    send(spare, keyed("a"));
-    admit(original);
-    EXPECT_FALSE(original.queue().has_next());
-    catch_up(original);
-    EXPECT_EQ(original.state(first), accepted);
-}
-
 TEST_F(Retry, TheBootThatTookACommandFindsThatACopyHasSentIt) {
     const Ticket ticket = original.submit(lasting("open"));
     copy_to_spare();
     admit(spare);
     order_next(spare);
     admit(original);
-    EXPECT_FALSE(original.queue().has_next());
+    order_next(original);
     catch_up(original);
+    EXPECT_THAT(acts(), ElementsAre("open"));
     EXPECT_EQ(original.state(ticket), accepted);
     EXPECT_FALSE(original.queue().has_next());
 }
@@ -341,146 +354,67 @@ TEST_F(Retry, ACopyNeverCallsACommandExpired) {
     EXPECT_EQ(original.state(ticket), accepted);
 }
 
-TEST_F(Retry, AnExpiredRetryIsInDoubtUntilTheSearch) {
+TEST_F(Retry, ATicketAnswersForItsOwnTryAndAskingAgainFindsTheOther) {
+    const Ticket open = original.submit(keyed("a", "open", {gate}));
+    original.queue().expire(original.now + expiry_default);
+    ASSERT_EQ(original.state(open), expired);
+    EXPECT_EQ(original.submit(keyed("a", "open", {gate})), open);
+    admit(spare);
+    send(spare, keyed("a", "open", {gate}));
+    admit(original);
+    catch_up(original);
+    EXPECT_EQ(original.progress(original.submit(keyed("a", "open", {gate}))).index, 1U);
+    EXPECT_EQ(original.state(open), expired);
+    EXPECT_FALSE(original.queue().has_next());
+}
+
+TEST_F(Retry, ATryIsNeitherExpiredNorCancelledOnceItsConsoleHasAnotherInItsLog) {
     admit(original);
     send(original, keyed("a"));
-    const Ticket delivered = spare.submit(keyed("a"));
-    const Ticket lost = spare.submit(keyed("b"));
-    const Ticket first = spare.submit(first_try(keyed("c")));
+    send(original, keyed("b", "open", {gate}));
+    const Ticket late = spare.submit(keyed("a"));
+    const Ticket overtaken = spare.submit(keyed("b", "open", {gate}));
+    catch_up(spare);
+    spare.submit(urgent("close", {gate}));
     spare.queue().expire(spare.now += 1min);
+    EXPECT_EQ(std::pair(spare.state(late), spare.state(overtaken)), std::pair(accepted, accepted));
+    EXPECT_THAT(spare.progress(overtaken).receipts, ElementsAre(Receipt{gate, ReceiptState::unknown}));
+}
+
+TEST_F(Retry, OneThatExpiredOnItsWayIsInDoubtUntilItsConsoleHasReadTheLog) {
+    const auto stale = [](Submission submission) {
+        submission.waited = expiry_default;
+        return submission;
+    };
+    admit(original);
+    send(original, keyed("a"));
+    const Ticket delivered = spare.submit(stale(keyed("a")));
+    const Ticket lost = spare.submit(stale(keyed("b")));
     admit(spare);
-    EXPECT_EQ(std::tuple(spare.state(delivered), spare.state(lost), spare.state(first)),
-              std::tuple(in_doubt, in_doubt, expired));
-    spare.be_heard();
-    EXPECT_EQ(spare.state(lost), in_doubt);
+    spare.sync();
+    spare.boot();
+    admit(spare);
+    EXPECT_EQ(std::pair(spare.state(delivered), spare.state(lost)), std::pair(in_doubt, in_doubt));
     catch_up(spare);
     EXPECT_EQ(std::pair(spare.state(delivered), spare.state(lost)), std::pair(accepted, unsent));
 }
 
-TEST_F(Retry, AConsoleThatSleptWhileACopyRanDoesNotTrustItsOldAdmission) {
-    admit(original);
-    original.be_heard();
-    admit(spare);
-    send(spare, keyed("a", "open", {gate}));
-    const Ticket retry = original.submit(keyed("a", "open", {gate}));
-    original.submit(urgent("close", {gate}));
-    EXPECT_EQ(original.state(retry), in_doubt);
-    admit(original);
-    catch_up(original);
-    EXPECT_EQ(original.state(retry), accepted);
-}
-
-TEST_F(Retry, ARetryIsUnsentOnceTheVotersHaveHeardItsConsoleSinceItCame) {
-    admit(original);
-    original.queue().on_clock(20, 10);
-    const Ticket retry = original.submit(keyed("a"));
-    original.queue().expire(original.now += 1min);
-    original.queue().on_clock(30, 20);
-    EXPECT_EQ(original.state(retry), in_doubt);
-    original.queue().on_clock(30, 21);
-    EXPECT_EQ(original.state(retry), unsent);
-}
-
-TEST_F(Retry, NewsOfAnAdmissionMayBeOlderThanARetry) {
-    const Ticket retry = original.submit(keyed("a"));
-    original.queue().expire(original.now += 1min);
-    original.source.stamp = 50;
-    original.admit();
-    EXPECT_EQ(original.state(retry), in_doubt);
-    original.be_heard();
-    EXPECT_EQ(original.state(retry), unsent);
-}
-
-TEST_F(Retry, NoTargetOfAnOvertakenRetryIsCalledSparedUntilTheLogShowsIt) {
-    constexpr ReceiptState unknown = ReceiptState::unknown;
-    admit(original);
-    send(original, keyed("a", "open", {gate}));
-    const Ticket whole = spare.submit(keyed("a", "open", {gate}));
-    const Ticket part = spare.submit(keyed("b", "open", {gate, siren}));
-    spare.submit(urgent("close", {gate}));
-    EXPECT_EQ(spare.state(whole), in_doubt);
-    EXPECT_EQ(spare.progress(whole).receipts, (std::vector<Receipt>{{gate, unknown}}));
-    EXPECT_EQ(spare.progress(part).receipts, (std::vector<Receipt>{{gate, unknown}, {siren, unknown}}));
-    admit(spare);
-    catch_up(spare);
-    order_next(spare);
-    order_next(spare);
-    spare.sync();
-    EXPECT_EQ(spare.progress(whole).receipts, (std::vector<Receipt>{{gate, unknown}}));
-    EXPECT_EQ(spare.progress(part).receipts,
-              (std::vector<Receipt>{{gate, ReceiptState::cancelled}, {siren, unknown}}));
-}
-
 TEST_F(Retry, AFirstTrysCancelledTargetStaysSoAcrossARestart) {
-    const Ticket first = original.submit(first_try(keyed("a", "open", {gate, siren})));
+    const Ticket first = original.submit(keyed("a", "open", {gate, siren}));
     original.submit(urgent("close", {gate}));
     original.boot();
     EXPECT_EQ(original.progress(first).receipts.front().state, ReceiptState::cancelled);
 }
 
 TEST_F(Retry, AConsoleThatStartedLateStaysInDoubt) {
+    const Ticket delivered = original.submit(keyed("a"));
+    copy_to_spare();
     admit(original);
-    send(original, keyed("a"));
-    const Ticket delivered = spare.submit(keyed("a"));
-    spare.queue().expire(spare.now += 1min);
+    order_next(original);
     spare.log.base.index = spare.log.judged.index = 1;
     admit(spare);
     spare.be_heard();
     EXPECT_EQ(spare.state(delivered), in_doubt);
-}
-
-class RetryAtPresent : public Retry {
-protected:
-    // The first two entries are other consoles'.
-    void SetUp() override {
-        log.resize(2);
-        admit(original);
-    }
-
-    void skip(ConsoleRig& console) {
-        console.log.base.index = console.log.judged.index = console.log.tip.index = log.size();
-        for (LogIndex index = 1; index <= log.size(); ++index) {
-            console.disk.entries[index] = {};
-        }
-        console.queue().on_log_changed();
-        console.sync();
-    }
-
-    // What becomes of a retry that expires before the console's next admission.
-    CommandState end_of_retry(const std::string& key) {
-        original.boot();
-        const Ticket retry = original.submit(keyed(key));
-        original.queue().expire(original.now += 1min);
-        admit(original);
-        catch_up(original);
-        original.be_heard();
-        return original.state(retry);
-    }
-};
-
-TEST_F(RetryAtPresent, AConsoleThatKnewItsEntriesAsItSkippedEndsItsDoubts) {
-    skip(original);
-    EXPECT_EQ(end_of_retry("a"), unsent);
-}
-
-TEST_F(RetryAtPresent, ItStaysInDoubtIfItMayHaveSkippedWhatACopySent) {
-    admit(spare);
-    send(spare, first_try(keyed("a")));
-    skip(original);
-    EXPECT_EQ(end_of_retry("a"), in_doubt);
-    log.emplace_back();
-    skip(original);
-    EXPECT_EQ(end_of_retry("b"), in_doubt);
-}
-
-TEST_F(RetryAtPresent, ItSearchesForWhatACopySentLater) {
-    skip(original);
-    send(original, keyed("own"));
-    catch_up(original);
-    admit(spare);
-    send(spare, first_try(keyed("a")));
-    EXPECT_EQ(end_of_retry("a"), accepted);
-    EXPECT_EQ(end_of_retry("b"), unsent);
 }
 
 TEST_F(Retry, ACommandOfFormat1MayBeInTheLogWithNoTag) {
@@ -497,34 +431,20 @@ TEST_F(Retry, ACommandOfFormat1MayBeInTheLogWithNoTag) {
     }
 }
 
-TEST_F(Retry, DamageMakesAConsoleSearchAgain) {
-    admit(original);
-    const Ticket ticket = original.submit(keyed("a"));
-    order_next(original);
-    catch_up(original);
-    original.disk.records.erase(command_key(ticket));
-    original.boot(true);
-    original.sync();
-    original.boot();
-    admit(original);
-    const Ticket retry = original.submit(keyed("a"));
-    EXPECT_FALSE(original.queue().has_next());
-    catch_up(original);
-    EXPECT_EQ(original.state(retry), accepted);
-}
-
-TEST_F(Retry, ADamagedDiskThatKnowsTheLastCommandStillSearchesForEarlierOnes) {
+TEST_F(Retry, AKeyHoldsThoughDamageHasTakenItsRecord) {
     admit(original);
     const Ticket lost = original.submit(keyed("a"));
     order_next(original);
-    original.submit(keyed("b"));
-    log.push_back(original.stamp_entry());
-    last = original.source;
+    send(original, keyed("b", "close"));
+    catch_up(original);
     original.disk.records.erase(command_key(lost));
     original.boot(true);
     admit(original);
-    original.submit(keyed("a"));
-    EXPECT_FALSE(original.queue().has_next());
+    const Ticket retry = original.submit(keyed("a"));
+    order_next(original);
+    catch_up(original);
+    EXPECT_THAT(acts(), ElementsAre("open", "close"));
+    EXPECT_EQ(original.progress(retry).index, 1U);
 }
 
 TEST_F(Retry, ARetryLearnsForWhichTargetsTheFirstTryWasOvertaken) {
@@ -538,9 +458,22 @@ TEST_F(Retry, ARetryLearnsForWhichTargetsTheFirstTryWasOvertaken) {
               (std::vector<Receipt>{{gate, ReceiptState::cancelled}, {siren, ReceiptState::unknown}}));
 }
 
+TEST_F(Retry, WhatIsLeftOfAnOvertakenCommandGoesThoughItsRetryCameFirst) {
+    admit(original);
+    original.submit(keyed(uuid(1), "open", {gate, siren}));
+    send(original, urgent("close", {gate}));
+    const Ticket retry = send_elsewhere(keyed(uuid(1), "open", {gate, siren}));
+    EXPECT_THAT(acts(), ElementsAre("close"));
+    order_next(original);
+    EXPECT_THAT(acts(), ElementsAre("close", "open"));
+    EXPECT_THAT(open_entry(3, log.back()).targets, ElementsAre(siren));
+    catch_up(other);
+    EXPECT_EQ(other.progress(retry).verdict, Verdict::overridden);
+}
+
 TEST_F(Retry, AKeyOutlastsItsTicketByAWholeIncident) {
     admit(original);
-    original.submit(first_try(keyed("overtaken", "open", {gate})));
+    original.submit(keyed("overtaken", "open", {gate}));
     send(original, urgent("close", {gate}));
     for (std::size_t count = 0; count < 3 * history_commands_max; ++count) {
         send(original, keyed(std::to_string(count)));
@@ -550,51 +483,33 @@ TEST_F(Retry, AKeyOutlastsItsTicketByAWholeIncident) {
     admit(spare);
     catch_up(spare);
     for (ConsoleRig* console : {&original, &spare}) {
-        console->console->set_mesh_time(console->now, retry_keys_last / stamp_tick, 0);
+        console->log.judged.index = console->log.tip.index = LogIndex{30} * 72 * 3600;
         EXPECT_EQ(console->progress(console->submit(keyed("0"))).index, 2U);
-        EXPECT_EQ(console->offer(keyed("1", "close")).refusal, Refusal::key_reused);
+        EXPECT_EQ(console->state(console->submit(keyed("overtaken", "open", {gate}))), unsent);
+        console->log.judged.index = console->log.tip.index = tries_last_entries + 3;
+        EXPECT_FALSE(console->offer(keyed("1")).repeated);
+        EXPECT_TRUE(console->offer(keyed("2")).repeated);
     }
-    EXPECT_EQ(original.state(original.submit(keyed("overtaken", "open", {gate}))), cancelled);
-
-    spare.console->set_mesh_time(spare.now, 2 * retry_keys_last / stamp_tick, 0);
-    EXPECT_FALSE(spare.offer(keyed("2")).repeated);
-    spare.sync();
-    EXPECT_EQ(std::ranges::count_if(
-                  spare.disk.records,
-                  [](const auto& record) { return record.first.starts_with(retry_page_key_prefix); }),
-              retry_pages_min);
-}
-
-TEST_F(Retry, TheKeysOfAnImportedLogOutlastTheConsoleLearningTheTime) {
-    constexpr Stamp present = 2 * retry_keys_last / stamp_tick;
-    admit(original);
-    original.source.stamp = present;
-    for (std::size_t count = 0; count < 2 * history_commands_max; ++count) {
-        send(original, keyed(std::to_string(count)));
-    }
-    catch_up(spare);
-    spare.console->set_mesh_time(spare.now, original.source.stamp, 0);
-    EXPECT_TRUE(spare.offer(keyed("0")).repeated);
 }
 
 TEST_F(Retry, ACancelledCommandStaysSoOnAnotherDisk) {
     admit(original);
-    const Ticket open = original.submit(first_try(keyed("a", "open", {gate})));
-    original.submit(first_try(keyed("b", "open", {gate})));
+    const Ticket open = original.submit(keyed("a", "open", {gate}));
+    original.submit(keyed("b", "open", {gate}));
     send(original, urgent("close", {gate}));
     ASSERT_EQ(original.state(open), cancelled);
     admit(spare);
     const Ticket during_search = spare.submit(keyed("a", "open", {gate}));
     catch_up(spare);
     spare.be_heard();
-    EXPECT_FALSE(spare.queue().has_next());
+    EXPECT_EQ(spare.stamp(), std::nullopt);
     EXPECT_EQ(spare.state(during_search), unsent);
 
     spare.boot();
     admit(spare);
     const Ticket after_restart = spare.submit(keyed("b", "open", {gate}));
     spare.be_heard();
-    EXPECT_FALSE(spare.queue().has_next());
+    EXPECT_EQ(spare.stamp(), std::nullopt);
     EXPECT_EQ(spare.state(after_restart), unsent);
     spare.submit(keyed("new", "open", {gate}));
     EXPECT_TRUE(spare.stamp());
@@ -602,7 +517,7 @@ TEST_F(Retry, ACancelledCommandStaysSoOnAnotherDisk) {
 
 TEST_F(Retry, ACancelledCommandStaysSoOnAnotherDiskThatHasJustCaughtUp) {
     admit(original);
-    const Ticket open = original.submit(first_try(keyed("a", "open", {gate})));
+    const Ticket open = original.submit(keyed("a", "open", {gate}));
     send(original, urgent("close", {gate}));
     ASSERT_EQ(original.state(open), cancelled);
     admit(spare);
@@ -620,26 +535,23 @@ TEST_F(Retry, TheLongestUrgentCommandNamesAsManyOvertakenOnesAsAny) {
     const StoredEntry stored = original.stamp_entry();
     EXPECT_LE(stored.body.size() + signature_bytes, message_bytes_max);
     EXPECT_EQ(open_entry(1, stored).overtaken.size(), overtaken_max);
-    EXPECT_FALSE(is_filter(open_entry(1, stored).overtaken));
 }
 
 TEST_F(Retry, ASearchCallsNothingUnsentWhileTheNodeWithholdsAnEntryForItsProof) {
-    const Ticket sent = original.submit(keyed("a"));
-    const Ticket left = original.submit(keyed("b"));
-    copy_to_spare();
     admit(original);
-    order_next(original, {.commands_max = 1});
+    const Ticket sent = original.submit(lasting("sent"));
+    const Ticket left = original.submit(lasting("left"));
+    copy_to_spare();
+    order_next(original);
     spare.withholds_entries = true;
     spare.log.judged.index = 1;
     admit(spare);
-    spare.be_heard();
-    EXPECT_EQ(spare.state(sent), in_doubt);
+    EXPECT_EQ(std::pair(spare.state(sent), spare.state(left)), std::pair(in_doubt, in_doubt));
 
     spare.withholds_entries = false;
     spare.console->on_own_entry(1, log.front());
-    spare.be_heard();
-    EXPECT_EQ(spare.state(sent), accepted);
-    EXPECT_EQ(spare.state(left), unsent);
+    spare.queue().on_log_changed();
+    EXPECT_EQ(std::pair(spare.state(sent), spare.state(left)), std::pair(in_doubt, unsent));
 }
 
 // It read its entry while it was not admitted, so the command was still pending.
@@ -737,121 +649,60 @@ TEST_F(Retry, AConditionHasItsWholePatienceOnceItIsKnownToBeNoRetry) {
 
 class RetryAfterBacklog : public Retry {
 protected:
-    void cancel(std::size_t backlog) {
+    void cancel(std::size_t backlog, const std::vector<NodeId>& targets = {gate}) {
         for (std::size_t count = 0; count < backlog; ++count) {
-            original.submit(first_try(keyed(std::to_string(count), "open", {gate})));
+            original.submit(keyed(uuid(count), "open", targets));
         }
         original.submit(urgent("close", {gate}));
     }
 
-    // The first disk is lost once it has sent so many entries, or all that it has.
-    void move_to_spare(std::size_t entries = 1) {
+    // The first disk is lost as soon as the urgent command is out.
+    void send_through_close() {
         admit(original);
-        while (log.size() < entries && original.queue().has_next()) {
+        do {
             order_next(original);
-        }
-        admit(spare);
-        catch_up(spare);
-        spare.boot();
-        admit(spare);
+        } while (open_entry(1, log.back()).payload != bytes_of("close"));
     }
 
-    bool spare_sends(Submission submission) {
-        spare.submit(std::move(submission));
-        return spare.stamp().has_value();
-    }
-
-    // Of a hundred keys that begin so.
-    std::size_t opens_sent(const std::string& prefix) {
-        std::size_t sent = 0;
-        for (std::size_t count = 0; count < 100; ++count) {
-            sent += spare_sends(keyed(prefix + std::to_string(count), "open", {gate})) ? 1 : 0;
+    // Of so many keys from that one on, which another console sends blindly.
+    std::size_t opens_carried_out(std::size_t first, std::size_t count = 100,
+                                  const std::vector<NodeId>& targets = {gate}) {
+        const std::size_t before = acts().size();
+        for (std::size_t number = first; number < first + count; ++number) {
+            send_elsewhere(keyed(uuid(number), "open", targets));
         }
-        return sent;
+        return acts().size() - before;
     }
 };
 
-TEST_F(RetryAfterBacklog, NoneIsSentFromAnotherDiskThoughTheirTagsDoNotFit) {
+TEST_F(RetryAfterBacklog, NoneCountsThoughTheirMarksDoNotFitTheUrgentEntry) {
     cancel(100);
-    move_to_spare();
-    EXPECT_EQ(opens_sent(""), 0U);
-    EXPECT_EQ(opens_sent("new"), 100U);
+    send_through_close();
+    EXPECT_EQ(log.size(), 2U);
+    EXPECT_EQ(opens_carried_out(0), 0U);
+    EXPECT_EQ(opens_carried_out(100), 100U);
 }
 
 TEST_F(RetryAfterBacklog, NorIfTheUrgentOneWentAfterARestart) {
     cancel(100);
     original.boot();
-    move_to_spare();
-    EXPECT_EQ(opens_sent(""), 0U);
+    send_through_close();
+    EXPECT_EQ(opens_carried_out(0), 0U);
 }
 
 TEST_F(RetryAfterBacklog, NorIfALaterUrgentOneTookTheirOtherTargetsAndTheRestartEndedThat) {
-    for (std::size_t count = 0; count < 100; ++count) {
-        original.submit(first_try(keyed(std::to_string(count), "open", {gate, siren})));
-    }
-    original.submit(urgent("close", {gate}));
+    cancel(100, {gate, siren});
     original.submit({.payload = bytes_of("hush"), .urgent = true, .targets = {siren}});
     original.boot();
-    move_to_spare();
-    EXPECT_FALSE(spare_sends(keyed("99", "open", {gate, siren})));
+    send_through_close();
+    EXPECT_EQ(opens_carried_out(0, 100, {gate, siren}), 0U);
 }
 
-TEST_F(RetryAfterBacklog, NorIfAnOutdatedConsoleCancelledThemLater) {
-    original.console->on_roster_outdated();
-    const std::string payload(command_bytes_max, 'x');
-    for (std::size_t count = 0; count < 10; ++count) {
-        original.submit(first_try(keyed(std::to_string(count), payload, {gate})));
-    }
-    original.submit({.payload = bytes_of("close"), .urgent = true, .targets = {no_node}, .zone = "north"});
-    move_to_spare();
-    ASSERT_EQ(original.stamp(), std::nullopt);
-    EXPECT_FALSE(spare_sends(keyed("9", payload, {gate})));
-}
-
-TEST_F(RetryAfterBacklog, AnOutdatedConsoleListsTheKeysThatItCancelsAsItStamps) {
-    original.console->on_roster_outdated();
-    for (std::size_t count = 0; count < 2000; ++count) {
-        original.submit(first_try(keyed(std::to_string(count), "open", {gate})));
-    }
-    original.submit({.payload = bytes_of("close"), .urgent = true, .targets = {no_node}, .zone = "north"});
-    admit(original);
-    order_next(original, {.commands_max = 2});
-    move_to_spare(queue_commands_max);
-    EXPECT_EQ(opens_sent(""), 0U);
-    EXPECT_EQ(opens_sent("new"), 100U);
-}
-
-TEST_F(RetryAfterBacklog, AFullFilterSparesOtherCommandsAndEndsWithTheKeys) {
-    cancel(3000);
-    move_to_spare();
-    EXPECT_FALSE(spare_sends(keyed("2999", "open", {gate})));
-    EXPECT_TRUE(spare_sends(keyed("a", "close", {gate})));
-    EXPECT_TRUE(spare_sends(keyed("b", "open", {siren})));
-    EXPECT_TRUE(spare_sends(first_try(keyed("c", "open", {gate}))));
-    spare.console->set_mesh_time(spare.now, 2 * retry_keys_last / stamp_tick, 0);
-    EXPECT_TRUE(spare_sends(keyed("d", "open", {gate})));
-}
-
-TEST_F(RetryAfterBacklog, ListsTellAFullQueuesKeysFromNewOnesForAsLongAsKeysLast) {
+TEST_F(RetryAfterBacklog, ListsTellAFullQueuesKeysFromNewOnes) {
     cancel(queue_commands_max);
-    move_to_spare(queue_commands_max);
-    EXPECT_EQ(open_entry(1, log.front()).payload, bytes_of("close"));
-    EXPECT_EQ(opens_sent("new"), 100U);
-    spare.console->set_mesh_time(spare.now, 1, 0);
-    spare.console->set_mesh_time(spare.now, retry_keys_last / stamp_tick, 0);
-    for (std::size_t count = 0; count < queue_commands_max; ++count) {
-        spare.offer(keyed(std::to_string(count), "open", {gate}));
-    }
-    EXPECT_FALSE(spare.queue().has_next());
-    EXPECT_EQ(opens_sent("newer"), 100U);
-}
-
-TEST_F(RetryAfterBacklog, AFilterLastsAsLongAsTheKeys) {
-    cancel(100);
-    move_to_spare();
-    spare.console->set_mesh_time(spare.now, 1, 0);
-    spare.console->set_mesh_time(spare.now, retry_keys_last / stamp_tick, 0);
-    EXPECT_EQ(opens_sent(""), 0U);
+    send_through_close();
+    EXPECT_EQ(opens_carried_out(0, queue_commands_max), 0U);
+    EXPECT_EQ(opens_carried_out(queue_commands_max), 100U);
 }
 
 TEST_F(RetryAfterBacklog, TheListsOutlastARestart) {
@@ -860,100 +711,81 @@ TEST_F(RetryAfterBacklog, TheListsOutlastARestart) {
     order_next(original);
     original.sync();
     original.boot();
-    move_to_spare(900);
-    EXPECT_EQ(opens_sent(""), 0U);
-    EXPECT_EQ(opens_sent("new"), 100U);
+    send_through_close();
+    EXPECT_EQ(opens_carried_out(0, 900), 0U);
+    EXPECT_EQ(opens_carried_out(900), 100U);
 }
 
-TEST_F(RetryAfterBacklog, ALateRetryIsNotSentThoughTheDiskWasLostBeforeTheLastList) {
-    cancel(900);
-    move_to_spare(3);
-    spare.console->set_mesh_time(spare.now, 1, 0);
-    spare.console->set_mesh_time(spare.now, retry_keys_last / stamp_tick, 0);
-    EXPECT_EQ(opens_sent(""), 0U);
-}
-
-TEST_F(RetryAfterBacklog, NorIfAListIsMissingFromTheMiddle) {
-    cancel(900);
+TEST_F(RetryAfterBacklog, ListsCancelNothingWithoutTheirUrgentCommand) {
+    cancel(100);
     admit(original);
-    while (original.queue().has_next()) {
+    order_next(original);
+    EXPECT_EQ(opens_carried_out(0), 100U);
+}
+
+TEST_F(RetryAfterBacklog, NorIfThatIsARepeat) {
+    const Submission close = urgently(keyed(uuid(1000), "close", {gate}));
+    send_elsewhere(close);
+    original.logged_by = original.now;
+    for (std::size_t count = 0; count < 100; ++count) {
+        original.submit(keyed(uuid(count), "open", {gate}));
+    }
+    original.submit(close);
+    send_through_close();
+    catch_up(original);
+    while (original.queue().queued() > 0) {
         order_next(original);
     }
-    log.erase(log.begin() + 2);
-    move_to_spare();
-    EXPECT_EQ(opens_sent(""), 0U);
+    EXPECT_EQ(acts().size(), 101U);
 }
 
-TEST_F(RetryAfterBacklog, OpenBugANewKeyIsSentThoughTheDiskWasLostBeforeTheLists) {
-    cancel(900);
-    move_to_spare();
-    expect_open_bug([&] { EXPECT_EQ(opens_sent("new"), 100U); });
+StoredEntry with_former_tag(Entry entry, RetryTag tag) {
+    entry.retry_tag = tag;
+    return {.kind = MessageKind::extended, .body = seal(entry).body};
 }
 
-// Its entry is the same under any key, or none. So the retry of "a" and the new "b" get one answer.
-TEST_F(Retry, OpenBugAKeyOfTheFirstReleaseHoldsOnAnotherDisk) {
-    log.push_back({.stamp = 5, .body = bytes_of("open")});
-    last = CommandId{.stamp = 5};
-    admit(spare);
-    catch_up(spare);
-    spare.submit(keyed("b"));
-    ASSERT_TRUE(spare.stamp());
-    spare.submit(keyed("a"));
-    expect_open_bug([&] { EXPECT_FALSE(spare.queue().has_next()); });
-}
-
-// The ticket stands for its key, and must not deny an entry that the log has.
-TEST_F(Retry, AnExpiredTicketShowsThatAnotherDiskHasSentItsRetry) {
-    const Ticket open = original.submit(first_try(keyed("a", "open", {gate})));
-    original.queue().expire(original.now + expiry_default);
-    ASSERT_EQ(original.state(open), expired);
-    admit(spare);
-    send(spare, keyed("a", "open", {gate}));
-    admit(original);
-    catch_up(original);
-    EXPECT_EQ(original.state(open), accepted);
-    EXPECT_EQ(original.progress(open).index, 1U);
-}
-
-TEST_F(Retry, OpenBugAnExpiredCommandStaysSoOnAnotherDisk) {
-    const Ticket open = original.submit(first_try(keyed("a", "open", {gate})));
-    original.queue().expire(original.now + expiry_default);
-    ASSERT_EQ(original.state(open), expired);
-    admit(spare);
-    spare.submit(keyed("a", "open", {gate}));
-    expect_open_bug([&] { EXPECT_FALSE(spare.queue().has_next()); });
-}
-
-TEST_F(Retry, TheKeyOfAFirstTryOfSeveralFramesTakesNoOtherCommandOnAnotherDisk) {
-    admit(original);
-    send(original, first_try(keyed("a", std::string(222, 'x'))));
-    admit(spare);
-    catch_up(spare);
-    EXPECT_EQ(spare.offer(keyed("a", "other")).refusal, Refusal::key_reused);
-}
-
-TEST_F(Retry, OpenBugTheKeyOfALongFirstTryTakesNoOtherCommandOnAnotherDisk) {
-    admit(original);
-    send(original, first_try(keyed("a", std::string(200, 'x'))));
-    admit(spare);
-    catch_up(spare);
-    expect_open_bug([&] { EXPECT_EQ(spare.offer(keyed("a", "other")).refusal, Refusal::key_reused); });
+TEST_F(Retry, EntriesOfEarlierReleasesAreNoRepeats) {
+    const std::string longer(200, 'x');
+    for (const Submission& submission : {keyed("1"), keyed("1", longer), keyed("1", "open", {gate})}) {
+        for (const RetryTag tag : former_tags_of(submission, 0)) {
+            log.insert(log.end(), 2, with_former_tag(entry_of(submission), tag));
+        }
+    }
+    EXPECT_EQ(acts().size(), log.size());
 }
 
 TEST_F(Retry, TheKeysThatFormat2FoundInTheLogStillHold) {
     Entry entry = entry_of(keyed("a"));
-    entry.retry_tag = former_tag_of(keyed("a"));
+    entry.retry_tag = former_tags_of(keyed("a"), 0)[1];
     const StoredEntry stored{.kind = MessageKind::extended, .body = seal(entry).body};
     BitWriter record;
     record.number(1);
     record.number(0);
     record.raw(encode_stored(stored));
-    spare.disk.records[std::string{retry_index_key_prefix} + "1"] = std::move(record).take();
+    spare.disk.records["console/logged/1"] = std::move(record).take();
     spare.disk.entries[1] = encode_stored(stored);
     spare.boot();
     spare.sync();
     spare.boot();
     EXPECT_EQ(spare.progress(spare.submit(keyed("a"))).index, 1U);
+}
+
+TEST_F(Retry, TheKeysThatFormat3HadForgottenStillHold) {
+    const RetryTag tag = former_tags_of(keyed("a"), 0)[0];
+    BitWriter page;
+    for (const std::uint64_t number : {0, 0, 1}) {
+        page.number(number);
+    }
+    page.bits(stem_of(tag) << 24U | 5U, hash_bits);
+    page.bits(1U << 20U | 8U | static_cast<unsigned>(accepted), hash_bits);
+    spare.disk.records["console/keys/0"] = std::move(page).take();
+    spare.disk.entries[1] = encode_stored(with_former_tag(entry_of(keyed("a")), tag));
+    spare.boot();
+    spare.sync();
+    spare.boot();
+    EXPECT_FALSE(spare.disk.records.contains("console/keys/0"));
+    EXPECT_EQ(spare.progress(spare.submit(keyed("a"))).index, 1U);
+    EXPECT_FALSE(spare.offer(keyed("b")).repeated);
 }
 
 TEST(RetrySpelling, ATagThatHashedTheFormerSpellingHoldsBeforeAndAfterARestart) {
@@ -965,7 +797,7 @@ TEST(RetrySpelling, ATagThatHashedTheFormerSpellingHoldsBeforeAndAfterARestart) 
     first.zone = first.subject = "\u00c9cluse";
     Entry entry = entry_of(first);
     entry.zone.value().size = 1;
-    entry.retry_tag = former_tag_of(first);
+    entry.retry_tag = former_tags_of(first, 0)[1];
     const StoredEntry stored{.kind = MessageKind::extended, .body = seal(entry).body};
     Submission retry = first;
     ASSERT_EQ(complete_address(retry, directory), std::nullopt);
@@ -978,14 +810,19 @@ TEST(RetrySpelling, ATagThatHashedTheFormerSpellingHoldsBeforeAndAfterARestart) 
     const Ticket ticket = searching.submit(retry);
     searching.boot();
     searching.deliver(stored);
+    searching.admit(CommandId{.stamp = 5});
     EXPECT_EQ(searching.state(ticket), accepted);
 }
 
 TEST_F(Retry, TagsNeverChange) {
-    EXPECT_EQ(former_tag_of(keyed("shift2-14", "open", {gate})), 52140394733451U);
-    EXPECT_EQ(former_tag_of({.payload = Bytes(200)}, 744288704161), 423257256U);
-    EXPECT_EQ(retry_tag_of(keyed("shift2-14", "open", {gate})), 1708227794648U);
-    EXPECT_EQ(retry_tag_of({.payload = Bytes(200)}, 744288704161), 63346125071684U);
+    const Submission named = keyed("shift2-14", "open", {gate});
+    const Submission keyless{.payload = Bytes(200)};
+    EXPECT_THAT(former_tags_of(named, 0), ElementsAre(1708227794648U, 52140394733451U, 52140394733451U));
+    EXPECT_THAT(former_tags_of(keyless, 744288704161), ElementsAre(63346125071684U, 423257256U, 423257256U));
+    EXPECT_THAT((std::array{tag_of(named, NodeId{1}, 0).hash, tag_of(keyless, NodeId{1}, 744288704161).hash,
+                            mark_of(tag_of(keyed(uuid(1)), NodeId{1}, 0), named.payload),
+                            name_of_list(named.payload)}),
+                ElementsAre(16859585607668U, 20500378031211U, 4868354636359U, 38557285713160U));
 }
 
 // A few commands and their retries, at three machines that copy, lose and damage one console's disk. All may
@@ -1031,10 +868,9 @@ private:
     struct Command {
         Submission submission;
         std::size_t tries = 0;
-        std::optional<std::size_t> denied;  // the latest try that was called expired or cancelled
-        std::optional<std::size_t> logged;  // the try that the log has
-
-        [[nodiscard]] bool was_denied_in_error() const { return logged && logged <= denied; }
+        std::set<std::size_t> denied;  // the tries that were called expired or cancelled
+        std::set<std::size_t> logged;
+        std::optional<LogIndex> index;  // of the one that counts
     };
     struct Try {
         std::size_t command = 0;
@@ -1050,7 +886,6 @@ private:
         const std::size_t number = random_.below(commands_.size());
         Command& command = commands_[number];
         if (command.tries == 0 || !command.submission.retry_key.empty()) {
-            command.submission.first_try = command.tries == 0 && random_.chance(0.7);
             tries_.try_emplace(machine.offer(command.submission).command.ticket,
                                Try{number, command.tries++});
         }
@@ -1067,9 +902,10 @@ private:
     void stamp(std::size_t place) {
         ConsoleRig& machine = machines_.at(place);
         machine.queue().expire(machine.now);
-        if (machine.queue().has_next()) {
-            machine.source.stamp = ++clock_;
-            StoredEntry entry = machine.stamp_entry();
+        machine.source.stamp = ++clock_;
+        if (std::optional<Draft> draft = machine.stamp()) {
+            StoredEntry entry{
+                .stamp = machine.source.stamp, .kind = draft->kind, .body = std::move(draft->body)};
             const Ticket ticket = machine.console->book().find_stamped(entry.stamp).back()->progress.ticket;
             if (source_ == place) {
                 flights_.push_back({machine.source, std::move(entry), tries_.at(ticket)});
@@ -1084,9 +920,17 @@ private:
         }
         const Flight& flight = flights_.front();
         Command& command = commands_[flight.attempt.command];
-        RC_ASSERT(!command.logged.has_value());
-        command.logged = flight.attempt.number;
-        RC_ASSERT(!command.was_denied_in_error());
+        // It counts exactly if it is the first, unless an urgent command has named it.
+        const Entry entry = reader_.deliver(flight.entry);
+        RC_ASSERT(entry.repeat_of == command.index);
+        if (entry.verdict == Verdict::applies) {
+            command.index = entry.index;
+            has_cancelled_ = has_cancelled_ || !entry.overtaken.empty();
+        }
+        RC_ASSERT(command.index.has_value() ||
+                  (has_cancelled_ && !command.submission.urgent && !entry.targets.empty()));
+        command.logged.insert(flight.attempt.number);
+        RC_ASSERT(!command.denied.contains(flight.attempt.number));
         log_.push_back(flight.entry);
         last_ = flight.id;
         if (source_) {
@@ -1109,16 +953,18 @@ private:
         for (const CommandUpdate& update : machine.console->book().take_updates()) {
             const Try attempt = tries_.at(update.ticket);
             Command& command = commands_[attempt.command];
-            RC_ASSERT(update.state != accepted || command.logged.has_value());
+            RC_ASSERT(update.state != accepted || !command.logged.empty());
             if (update.state == expired || update.state == cancelled) {
-                command.denied = std::max(command.denied, std::optional{attempt.number});
-                RC_ASSERT(!command.was_denied_in_error());
+                command.denied.insert(attempt.number);
+                RC_ASSERT(!command.logged.contains(attempt.number));
             }
         }
     }
 
     Random random_;
     std::array<ConsoleRig, 3> machines_{ConsoleRig{1}, ConsoleRig{2}, ConsoleRig{3}};
+    ConsoleRig reader_{4, NodeId{9}};
+    bool has_cancelled_ = false;
     std::vector<Command> commands_;
     std::map<Ticket, Try> tries_;
     std::optional<std::size_t> source_;

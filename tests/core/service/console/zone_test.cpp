@@ -2,7 +2,6 @@
 
 #include "core/service/command/address.h"
 #include "core/service/command/command_body.h"
-#include "core/service/command/retry_tag.h"
 #include "core/service/roster/addressing.h"
 #include "core/support/console_rig.h"
 
@@ -58,59 +57,8 @@ TEST(Zone, AnUrgentCommandsTargetIsLeftOutThoughTheRosterDoesNotHaveItInTheZone)
     EXPECT_THAT(open_entry(2, rig.stamp_entry()).zone.value().except, ElementsAre(NodeId{5}));
 }
 
-TEST(Zone, AtAnOutdatedConsoleAnUrgentOneNeitherCancelsNorPassesCommandsToOthers) {
-    ConsoleRig rig;
-    rig.console->on_roster_outdated();
-    rig.submit(lasting("routine"));
-    rig.submit({.payload = bytes_of("south"),
-                .targets = {no_node, NodeId{9}},
-                .if_quiet_since = 0,
-                .zone = "south",
-                .subject = "road"});
-    rig.submit(lasting("unit", {NodeId{5}}));
-    const Ticket open =
-        rig.submit({.payload = bytes_of("open"), .targets = {no_node, NodeId{1}}, .zone = "north"});
-    rig.submit(
-        {.payload = bytes_of("close"), .urgent = true, .targets = {no_node, NodeId{1}}, .zone = "north"});
-    rig.admit();
-    for (const char* const text : {"south", "unit", "close", "routine"}) {
-        EXPECT_EQ(open_entry(1, rig.stamp_entry()).payload, bytes_of(text));
-    }
-    EXPECT_EQ(rig.state(open), CommandState::cancelled);
-}
-
-TEST(Zone, AtAnOutdatedConsoleUrgentOnesDoNotWaitForABacklog) {
-    ConsoleRig rig;
-    rig.console->on_roster_outdated();
-    std::vector<Ticket> backlog(20);
-    std::ranges::generate(backlog, [&] { return rig.submit(lasting(std::string(1000, 'x'), {NodeId{6}})); });
-    const Ticket close = rig.submit(to_north(urgent("close"), 2));
-    rig.submit(urgent("stop", {NodeId{3}}));
-    rig.submit(lasting("later", {NodeId{6}}));
-    rig.admit();
-    for (const char* const text : {"close", "stop", "later"}) {
-        ASSERT_EQ(open_entry(1, rig.stamp_entry()).payload, bytes_of(text));
-    }
-    EXPECT_EQ(rig.state(backlog.back()), CommandState::cancelled);
-    EXPECT_EQ(rig.progress(backlog.back()).cancelled_by, close);
-}
-
-TEST(Zone, AtAnOutdatedConsoleAnUrgentOneGivesWayOnlyWhileItHasTime) {
-    ConsoleRig rig;
-    rig.console->on_roster_outdated();
-    rig.submit(lasting("first", {NodeId{6}}));
-    rig.submit(lasting("second", {NodeId{6}}));
-    rig.submit(to_north({.payload = bytes_of("close"), .urgent = true}, 2));
-    rig.admit();
-    EXPECT_EQ(open_entry(1, rig.stamp_entry()).payload, bytes_of("first"));
-    rig.now += expiry_default - std::chrono::seconds{1};
-    EXPECT_EQ(open_entry(1, rig.stamp_entry()).payload, bytes_of("close"));
-    EXPECT_EQ(rig.stamp(), std::nullopt);
-}
-
 TEST(Zone, AnUrgentOneWhoseStampIsVoidHasPassedNothing) {
     ConsoleRig rig;
-    rig.console->on_roster_outdated();
     rig.admit();
     rig.submit(lasting("close", {NodeId{5}}));
     const Ticket sound = rig.submit(to_north({.payload = bytes_of("sound"), .urgent = true}, 2));
@@ -145,25 +93,20 @@ TEST(Zone, AnUrgentOneThatExpiresInACutStillOvertakesWhatWasStampedInVain) {
 }
 
 TEST(Zone, AnUrgentOneThatExpiresInACutStillCountsAtAnyMemberOfItsZone) {
-    for (const bool is_outdated : {false, true}) {
-        ConsoleRig rig;
-        if (is_outdated) {
-            rig.console->on_roster_outdated();
-        }
-        rig.admit();
-        rig.submit(lasting("stamped in vain", {NodeId{5}}));
-        rig.stamp();
-        rig.submit(lasting("waiting", {NodeId{5}}));
-        const Ticket close = rig.submit(to_north({.payload = bytes_of("close"), .urgent = true}, 2));
-        rig.queue().on_dropped(rig.now);
-        rig.queue().expire(rig.now += expiry_default);
-        rig.submit(lasting("later", {NodeId{5}}));
-        rig.admit();
-        ASSERT_EQ(rig.state(close), CommandState::expired);
-        EXPECT_THAT(open_entry(1, rig.stamp_entry()).passed_by, ElementsAre(code_of("north")));
-        EXPECT_THAT(open_entry(2, rig.stamp_entry()).passed_by, ElementsAre(code_of("north")));
-        EXPECT_THAT(open_entry(3, rig.stamp_entry()).passed_by, ElementsAre());
-    }
+    ConsoleRig rig;
+    rig.admit();
+    rig.submit(lasting("stamped in vain", {NodeId{5}}));
+    rig.stamp();
+    rig.submit(lasting("waiting", {NodeId{5}}));
+    const Ticket close = rig.submit(to_north({.payload = bytes_of("close"), .urgent = true}, 2));
+    rig.queue().on_dropped(rig.now);
+    rig.queue().expire(rig.now += expiry_default);
+    rig.submit(lasting("later", {NodeId{5}}));
+    rig.admit();
+    ASSERT_EQ(rig.state(close), CommandState::expired);
+    EXPECT_THAT(open_entry(1, rig.stamp_entry()).passed_by, ElementsAre(code_of("north")));
+    EXPECT_THAT(open_entry(2, rig.stamp_entry()).passed_by, ElementsAre(code_of("north")));
+    EXPECT_THAT(open_entry(3, rig.stamp_entry()).passed_by, ElementsAre());
 }
 
 TEST(Zone, AVoidStampDoesNotHideThatAnEarlierUrgentOneHasPassed) {
@@ -177,30 +120,22 @@ TEST(Zone, AVoidStampDoesNotHideThatAnEarlierUrgentOneHasPassed) {
     rig.stamp();
     rig.queue().on_dropped(rig.now);
     rig.now += expiry_default;
-    rig.console->on_roster_outdated();
     rig.admit(last);
-    EXPECT_EQ(rig.stamp(), std::nullopt);
-    EXPECT_EQ(rig.state(open), CommandState::cancelled);
-    EXPECT_EQ(rig.progress(open).cancelled_by, close);
+    EXPECT_THAT(open_entry(2, rig.stamp_entry()).passed_by, ElementsAre(code_of("north")));
+    EXPECT_EQ(std::pair(rig.state(open), rig.state(close)),
+              std::pair(CommandState::pending, CommandState::accepted));
 }
 
-TEST(Zone, WhatWasPassedOnTheWordOfARosterThatProvesOutdatedIsCancelled) {
+TEST(Zone, ACommandThatCannotLeaveOutAllWhoPassedItIsCancelled) {
     ConsoleRig rig;
     rig.admit();
-    const Ticket open = rig.submit(lasting("open", {NodeId{5}}));
-    const Ticket close = rig.submit(to_north(urgent("close"), 2));
-    rig.stamp();
     const Ticket crowded = rig.submit(to_north(lasting("open"), 2));
     for (std::size_t unit = 0; unit <= targets_max; ++unit) {
         rig.submit(urgent("close", {static_cast<NodeId>(10 + unit)}));
         rig.stamp();
     }
-    rig.console->on_roster_outdated();
     EXPECT_EQ(rig.stamp(), std::nullopt);
-    EXPECT_EQ(std::pair(rig.state(open), rig.state(crowded)),
-              std::pair(CommandState::cancelled, CommandState::cancelled));
-    EXPECT_EQ(rig.progress(open).cancelled_by, close);
-    EXPECT_EQ(rig.progress(close).receipts.front().target, no_node);
+    EXPECT_EQ(rig.state(crowded), CommandState::cancelled);
 }
 
 TEST(Zone, ACommandNamesEveryZoneWhoseUrgentCommandPassedIt) {
@@ -260,7 +195,7 @@ TEST(Zone, ARetryIsKnownThoughTheRosterHasChanged) {
     rig.boot();
     EXPECT_EQ(rig.progress(first).receipts.size(), units_max);
     EXPECT_EQ(rig.offer(to_north(keyed, 21)).command.ticket, first);
-    EXPECT_EQ(rig.offer(keyed).refusal, Refusal::key_reused);
+    EXPECT_NE(rig.submit(keyed), first);
 }
 
 TEST(Zone, ItsMembersAreNotAskedWhileTheyWaitTheirTurns) {
@@ -268,7 +203,7 @@ TEST(Zone, ItsMembersAreNotAskedWhileTheyWaitTheirTurns) {
     rig.admit();
     rig.submit(to_north(lasting("open"), 600));
     rig.deliver(rig.stamp_entry());
-    EXPECT_EQ(rig.console->open_receipts().front().spread, 600 * zone_receipt_gap);
+    EXPECT_EQ(open_receipts(rig.console->book()).front().spread, 600 * zone_receipt_gap);
 }
 
 TEST(Zone, TheLongestCommandThatAConsoleTakesFitsAMessageWithItsSignature) {
@@ -287,7 +222,7 @@ TEST(Zone, TheLongestCommandThatAConsoleTakesFitsAMessageWithItsSignature) {
             submission.payload.pop_back();
         }
         Entry entry = entry_of(submission);
-        entry.retry_tag = retry_tag_of(submission, 1);
+        entry.retry_tag = packed({});
         entry.long_wait_s = entry.expires_after_s = carried_seconds_max;
         entry.lead = carried_lead_max;
         if (entry.zone) {

@@ -1,0 +1,167 @@
+#include "core/service/command/repeats.h"
+
+#include "core/base/short_text.h"
+#include "core/service/admin/admin_record.h"
+#include "core/service/command/command_body.h"
+
+namespace emberline {
+
+namespace {
+
+using Kind = EarlierTry::Kind;
+
+constexpr int list_depth_max = 2;  // enough for the marks of a full queue
+
+std::vector<TryMark> marks_in(const Entry& entry) {
+    return entry.overtaken.empty() ? marks_in_list(entry.payload) : entry.overtaken;
+}
+
+// A forger can copy a tag, so the rest must match too.
+bool have_same_words(const Entry& one, const Entry& other) {
+    const auto zone_of = [](const Entry& entry) { return entry.zone ? entry.zone->name : ""; };
+    return one.payload == other.payload && one.if_quiet_since == other.if_quiet_since &&
+           zone_of(one) == zone_of(other) && one.targets.empty() == other.targets.empty() &&
+           (one.subject == other.subject || plain_name(one.subject) == plain_name(other.subject));
+}
+
+// Two tries differ in their targets if one was overtaken, or a name has moved in between.
+Kind as_try_of(const Entry& later, const TryTag& tag, const Entry& first) {
+    const std::optional<TryTag> first_tag = try_tag_of(first);
+    if (!first_tag || !have_same_hash(*first_tag, tag) || !have_same_words(first, later) ||
+        (tag.demands_proof && first.proof.kind == ProofKind::none)) {
+        return Kind::none;
+    }
+    if (std::ranges::includes(first.targets, later.targets)) {
+        return Kind::logged;
+    }
+    if (first.proof.kind == ProofKind::macs) {
+        return later.by_name ? Kind::unknown : Kind::none;  // a new target cannot check those
+    }
+    return first_tag->is_remainder || later.by_name || (!tag.is_short && !first_tag->is_short) ? Kind::logged
+                                                                                               : Kind::none;
+}
+
+}  // namespace
+
+Repeats::Repeats(const LogState& log, Reader read, TryIndex index)
+    : log_(log), read_(std::move(read)), index_(std::move(index)) {}
+
+bool Repeats::judge(const Entry& entry, StoredEntry& stored) const {
+    const EarlierTry earlier = earlier_try(entry);
+    const bool is_repeat = earlier.kind == Kind::logged || earlier.kind == Kind::cancelled;
+    stored.repeat_of = is_repeat ? std::optional{earlier.index} : std::nullopt;
+    stored.verdict.reset();
+    if (try_tag_of(entry)) {
+        stored.verdict = earlier.kind == Kind::unknown ? Verdict::unknown : Verdict::applies;
+    }
+    return earlier.kind != Kind::not_yet;
+}
+
+bool Repeats::judge_next(const Entry& entry, StoredEntry& stored) {
+    if (!judge(entry, stored)) {
+        return false;
+    }
+    if (stored.repeat_of) {
+        return true;  // so it cancels nothing
+    }
+    if (const std::optional<TryTag> tag = try_tag_of(entry)) {
+        // Each forged copy in the index would cost every later one the check of a signature.
+        const TryMark mark = mark_of(shortened(*tag), entry.payload);
+        if (index_.find(mark, entry.index).empty() || if_sound(entry, Kind::logged) != Kind::none) {
+            index_.add(mark, entry.index);
+        }
+    } else if (entry.retry_tag) {
+        index_.add(stem_of(*entry.retry_tag), entry.index);
+    }
+    for (const TryMark mark : marks_in(entry)) {
+        index_.add(mark, entry.index);
+    }
+    return true;
+}
+
+EarlierTry Repeats::earlier_try(const Entry& entry) const {
+    const std::optional<TryTag> tag = try_tag_of(entry);
+    if (!tag || has_admin_mark(entry.payload)) {
+        return {};
+    }
+    EarlierTry earlier = first_of(entry, *tag);
+    if (earlier.kind == Kind::none && (entry.zone || !entry.targets.empty())) {
+        earlier.kind = canceller_of(entry, mark_of(*tag, entry.payload), 0).kind;
+    }
+    if (earlier.kind == Kind::none && log_.base.index > 0 && !tag->is_checked &&
+        entry.index <= log_.base.index + tries_last_entries) {
+        earlier.kind = Kind::unknown;
+    }
+    return earlier;
+}
+
+// Entries that were ordered a moment ago are not judged yet, so it reads those.
+EarlierTry Repeats::before_sending(Entry entry) const {
+    constexpr LogIndex unjudged_max = 256;
+    entry.index = log_.judged.index + 1;
+    const EarlierTry earlier = earlier_try(entry);
+    const TryTag tag = try_tag_of(entry).value();
+    for (LogIndex index = entry.index; earlier.kind == Kind::none && index <= log_.tip.index; ++index) {
+        const std::optional<StoredEntry> stored =
+            log_.tip.index - index < unjudged_max ? read_(index) : std::nullopt;
+        const Entry other = stored ? open_entry(index, *stored) : Entry{};
+        const std::optional<TryTag> other_tag = try_tag_of(other);
+        if (!stored || (other_tag && have_same_hash(*other_tag, tag)) ||
+            std::ranges::count(marks_in(other), mark_of(tag, entry.payload)) > 0) {
+            return {Kind::unknown};
+        }
+    }
+    return earlier;
+}
+
+EarlierTry Repeats::first_of(const Entry& entry, const TryTag& tag) const {
+    return search(mark_of(shortened(tag), entry.payload), entry.index,
+                  [&](const Entry& first) { return if_sound(first, as_try_of(entry, tag, first)); });
+}
+
+// What is left of a command goes after the urgent entry that named it, and must not be taken for its retry.
+EarlierTry Repeats::canceller_of(const Entry& entry, TryMark mark, int depth) const {
+    return search(mark, entry.index, [&](const Entry& urgent) {
+        if (depth < list_depth_max && std::ranges::count(marks_in_list(urgent.payload), mark) > 0) {
+            return canceller_of(entry, name_of_list(urgent.payload), depth + 1).kind;
+        }
+        const bool is_spared =
+            try_tag_of(entry).value().is_remainder && entry.console == urgent.console &&
+            std::ranges::find_first_of(entry.targets, urgent.targets) == entry.targets.end();
+        // Its console signs it, since only its own targets could check MACs.
+        const bool names_it =
+            std::ranges::count(urgent.overtaken, mark) > 0 && urgent.proof.kind != ProofKind::macs;
+        return if_sound(urgent, names_it && !is_spared ? Kind::cancelled : Kind::none);
+    });
+}
+
+EarlierTry Repeats::search(TryMark mark, LogIndex end, const std::function<Kind(const Entry&)>& weigh) const {
+    for (const LogIndex index : index_.find(mark, end)) {
+        const std::optional<StoredEntry> stored = read_(index);
+        if (!stored && index > log_.base.index) {
+            return {Kind::not_yet};
+        }
+        if (const Kind kind = stored ? weigh(open_entry(index, *stored)) : Kind::none; kind != Kind::none) {
+            return {kind, index};
+        }
+    }
+    return {};
+}
+
+Kind Repeats::if_sound(const Entry& entry, Kind kind) const {
+    if (kind == Kind::none) {
+        return kind;
+    }
+    const std::optional<ProofCheck> check =
+        entry.index > log_.base.index ? judge_proof_(entry) : Finding::unknown;
+    if (!check) {
+        return Kind::not_yet;
+    }
+    const Finding finding = run_check(*check);
+    if (finding == Finding::forged) {
+        return Kind::none;
+    }
+    return finding == Finding::unknown ? Kind::unknown : kind;
+}
+
+}  // namespace emberline

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <functional>
+
+#include "core/replica/log/log_records.h"
+#include "core/replica/log/stored_entry.h"
+#include "core/service/command/try_index.h"
+#include "core/service/command/try_tag.h"
+#include "core/service/proof/proof_check.h"
+
+namespace emberline {
+
+// What the log before an entry shows of that entry's command.
+struct EarlierTry {
+    enum class Kind : std::uint8_t {
+        none,
+        logged,     // at `index`
+        cancelled,  // an urgent entry has named it
+        unknown,    // this node has given up entries, or cannot check a proof
+        not_yet,    // an entry that decides it is being refilled
+    };
+    Kind kind = Kind::none;
+    LogIndex index = 0;
+};
+
+// Judges whether an entry is a retry. That depends only on the entries before it, so every node that has them
+// agrees, whichever console or disk each try came from.
+class Repeats {
+public:
+    // Also gives what the disk still has of the entries that were given up.
+    using Reader = std::function<std::optional<StoredEntry>(LogIndex)>;
+    // Nothing while another entry of its pack is missing.
+    using ProofJudge = std::function<std::optional<ProofCheck>(const Entry&)>;
+
+    Repeats(const LogState& log, Reader read, TryIndex index);
+
+    void judge_proofs_with(ProofJudge judge) { judge_proof_ = std::move(judge); }
+    // Takes each entry in order. False if it cannot judge this one yet.
+    [[nodiscard]] bool judge_next(const Entry& entry, StoredEntry& stored);
+    // Notes in `stored` whether it is a repeat. Alone, it is for an entry that lost that note to damage.
+    [[nodiscard]] bool judge(const Entry& entry, StoredEntry& stored) const;
+    // Of an entry that is in no log yet. It is `none` only if the whole log, to its tip, has no other try.
+    [[nodiscard]] EarlierTry before_sending(Entry entry) const;
+    [[nodiscard]] TryIndex& index() { return index_; }
+
+private:
+    [[nodiscard]] EarlierTry earlier_try(const Entry& entry) const;
+    [[nodiscard]] EarlierTry first_of(const Entry& entry, const TryTag& tag) const;
+    [[nodiscard]] EarlierTry canceller_of(const Entry& entry, TryMark mark, int depth) const;
+    // The first candidate of which `weigh` says anything but `none`.
+    [[nodiscard]] EarlierTry search(TryMark mark, LogIndex end,
+                                    const std::function<EarlierTry::Kind(const Entry&)>& weigh) const;
+    // `kind`, unless that entry is forged or may be.
+    [[nodiscard]] EarlierTry::Kind if_sound(const Entry& entry, EarlierTry::Kind kind) const;
+
+    const LogState& log_;
+    Reader read_;
+    ProofJudge judge_proof_ = [](const Entry&) { return Finding::unproven; };
+    TryIndex index_;
+};
+
+// By this part of their tags, the index has the entries of release 2.0.0 and before.
+constexpr std::uint64_t stem_of(RetryTag former) {
+    constexpr unsigned suffix_bits = 6;
+    return former >> suffix_bits;
+}
+
+}  // namespace emberline

@@ -1,0 +1,84 @@
+#include "core/service/command/try_index.h"
+
+#include <fmt/core.h>
+
+#include "core/base/bits.h"
+#include "core/disk/records.h"
+
+namespace emberline {
+
+namespace {
+
+constexpr unsigned half_bits = 32;
+constexpr std::size_t page_keys = 120;  // a record of under 1 KB, which SQLite keeps within one of its pages
+constexpr std::uint64_t volume_pages = 512;
+// An eighth more than the entries that count, for the keys that urgent entries list.
+constexpr std::size_t volumes_max = tries_last_entries / (page_keys * volume_pages) * 9 / 8;
+
+std::string record_of(std::uint64_t page) {
+    return fmt::format("{}{:010}", try_page_prefix, page);
+}
+
+}  // namespace
+
+TryIndex::TryIndex(const Records& records, WriteQueue& writes) : writes_(writes) {
+    for (const auto& [record, bytes] : records_under(records, try_page_prefix)) {
+        BitReader in{bytes};
+        std::vector<std::uint64_t> page(bytes.size() / sizeof(Key));
+        std::ranges::generate(page, [&] { return in.bits(hash_bits); });
+        if (page.empty() || record != record_of(page.front())) {
+            writes_.erase(record);
+            continue;
+        }
+        std::vector<Key>& keys = volume_of(page.front()).keys;
+        keys.insert(keys.end(), page.begin() + 1, page.end());
+        page_ = std::move(page);
+    }
+    for (Volume& volume : volumes_) {
+        std::ranges::sort(volume.keys);
+    }
+}
+
+TryIndex::Volume& TryIndex::volume_of(std::uint64_t page) {
+    if (volumes_.empty() || volumes_.back().number != page / volume_pages) {
+        volumes_.push_back({.number = page / volume_pages});
+    }
+    if (volumes_.size() > volumes_max) {
+        for (std::uint64_t old = 0; old < volume_pages; ++old) {
+            writes_.erase(record_of(volumes_.front().number * volume_pages + old));
+        }
+        volumes_.pop_front();
+    }
+    return volumes_.back();
+}
+
+void TryIndex::add(std::uint64_t hash, LogIndex index) {
+    if (page_.size() > page_keys) {
+        page_ = {page_.front() + 1};
+    }
+    const Key key = hash << half_bits | lowest_bits(index, half_bits);
+    std::vector<Key>& keys = volume_of(page_.front()).keys;
+    keys.insert(std::ranges::lower_bound(keys, key), key);
+    page_.push_back(key);
+    Bytes bytes(page_.size() * sizeof(Key));
+    std::memcpy(bytes.data(), page_.data(), bytes.size());
+    writes_.put(record_of(page_.front()), std::move(bytes));
+}
+
+std::vector<LogIndex> TryIndex::find(std::uint64_t hash, LogIndex end) const {
+    std::vector<LogIndex> found;
+    for (const Volume& volume : volumes_) {
+        for (auto key = std::ranges::lower_bound(volume.keys, hash << half_bits);
+             key != volume.keys.end() && *key >> half_bits == lowest_bits(hash, half_bits); ++key) {
+            const LogIndex back = lowest_bits(end - *key, half_bits);
+            if (back > 0 && back < end && back <= tries_last_entries) {
+                found.push_back(end - back);
+            }
+        }
+    }
+    std::ranges::sort(found);
+    found.erase(std::unique(found.begin(), found.end()), found.end());
+    return found;
+}
+
+}  // namespace emberline

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <deque>
+
+#include "core/disk/write_queue.h"
+
+namespace emberline {
+
+inline constexpr std::string_view try_page_prefix = "log/tries/";
+// A key holds for so many entries: 72 hours of the mesh's peak load.
+inline constexpr LogIndex tries_last_entries = 8'000'000;
+
+// Which entries may have a given hash, in eight bytes each. It gives a few too many, so the caller reads
+// them.
+class TryIndex {
+public:
+    TryIndex(const Records& records, WriteQueue& writes);
+
+    void add(std::uint64_t hash, LogIndex index);
+    // Rising, and among the `tries_last_entries` before `end`.
+    [[nodiscard]] std::vector<LogIndex> find(std::uint64_t hash, LogIndex end) const;
+
+private:
+    using Key = std::uint64_t;  // the low halves of a hash and an index
+
+    // A page is small, since the newest is saved again with each key. A volume is large, for the search.
+    struct Volume {
+        std::uint64_t number = 0;
+        std::vector<Key> keys;  // rising
+    };
+
+    Volume& volume_of(std::uint64_t page);
+
+    WriteQueue& writes_;
+    std::deque<Volume> volumes_;          // oldest first
+    std::vector<std::uint64_t> page_{0};  // the newest, as it is saved: its number, and then its keys
+};
+
+}  // namespace emberline

@@ -1,0 +1,46 @@
+// What an entry carries so that every node can tell a retry from a new command.
+#pragma once
+
+#include <set>
+
+#include "core/service/command/entry.h"
+
+namespace emberline {
+
+inline constexpr unsigned retry_tag_bits_min = 30;
+inline constexpr unsigned retry_tag_bits_max = 46;
+// No shorter command has a short tag.
+inline constexpr std::size_t short_tag_payload_bytes_min = 180;
+
+struct TryTag {
+    std::uint64_t hash = 0;      // of the key, and the command as its client gave it
+    bool is_short = false;       // only the hash's low bits travel, since the rest would take another frame
+    bool is_checked = false;     // its console had read its whole log, and found no earlier try
+    bool is_remainder = false;   // an urgent command of its console's has taken some of its targets
+    bool demands_proof = false;  // so an unsigned entry is no try of it
+    bool operator==(const TryTag&) const = default;
+};
+
+// Entry::retry_tag is either one of these, packed, or a bare hash from release 2.0.0 or before. The log does
+// not judge those, so that they keep their verdicts.
+[[nodiscard]] RetryTag packed(const TryTag& tag);
+[[nodiscard]] std::optional<TryTag> try_tag_of(const Entry& entry);
+[[nodiscard]] TryTag shortened(TryTag tag);
+[[nodiscard]] bool have_same_hash(const TryTag& one, const TryTag& other);
+
+// Stands for a tag and its payload together, so that a short tag can clash only among equal payloads.
+using TryMark = std::uint64_t;
+[[nodiscard]] TryMark mark_of(const TryTag& tag, ByteView payload);
+
+// How an urgent entry names the commands that it cancels. Where their marks do not fit it, they go before it
+// in lists, and it has the lists' names in their place.
+struct CancelledMarks {
+    std::vector<TryMark> in_entry;
+    std::vector<Bytes> lists;  // as payloads
+};
+[[nodiscard]] CancelledMarks spread_marks(const std::set<TryMark>& marks);
+// Empty if the payload is no list.
+[[nodiscard]] std::vector<TryMark> marks_in_list(ByteView payload);
+[[nodiscard]] TryMark name_of_list(ByteView payload);
+
+}  // namespace emberline

@@ -1,0 +1,59 @@
+#pragma once
+
+#include "core/replica/order/command_id.h"
+#include "core/service/console/own_log.h"
+
+namespace emberline {
+
+inline constexpr const char* last_id_key = "console/last-id";
+
+// What a console learns by being admitted as a source: whether its disk knows all that was sent under its id,
+// and whether its log is up to date.
+class Admissions {
+public:
+    // A point in this boot, as ordering counts.
+    struct Moment {
+        std::uint64_t admission = 0;  // from 1; 0 while the console is no source
+        Stamp clock = 0;
+    };
+
+    Admissions(const Records& records, const OwnLog& log, WriteQueue& writes);
+
+    void on_accepted(const CommandId& id);
+    // False if this disk did not know the log's last command of this console's.
+    bool on_admitted(std::optional<CommandId> last);
+    void on_clock(Stamp clock, Stamp stable);
+    void on_dropped() { is_admitted_ = false; }
+
+    [[nodiscard]] bool is_admitted() const { return is_admitted_; }
+    [[nodiscard]] Moment present() const { return {is_admitted_ ? count_ : 0, clock_}; }
+    [[nodiscard]] Stamp stable() const { return stable_; }
+    // The log is judged as far as it went at this admission, after which no other boot can have sent.
+    [[nodiscard]] bool has_read_log() const { return is_admitted_ && log_.state.judged.index >= tip_; }
+    [[nodiscard]] bool knows_own_entries() const {
+        return is_admitted_ && log_.state.judged.index >= unknown_through_;
+    }
+    // It has heard the mesh after that moment, and has judged all that it knows of. A console that is cut off
+    // does not know that it was dropped.
+    [[nodiscard]] bool has_read_log_since(Moment moment) const;
+    [[nodiscard]] bool has_seen_other_boot_since(Moment moment) const {
+        return others_seen_in_ > moment.admission;
+    }
+    // An admission of this boot's has shown that the log lacks a command that had been accepted.
+    [[nodiscard]] bool has_lost_accepted() const { return has_lost_accepted_; }
+
+private:
+    const OwnLog& log_;
+    WriteQueue& writes_;
+    std::optional<CommandId> last_;  // this console's last command known to be in the log
+    std::uint64_t count_ = 0;
+    std::uint64_t others_seen_in_ = 0;  // the last admission that showed a command of another disk's
+    LogIndex tip_ = 0;
+    LogIndex unknown_through_;  // entries up to here may be another disk's
+    Stamp clock_ = 0;
+    Stamp stable_ = 0;
+    bool is_admitted_ = false;
+    bool has_lost_accepted_ = false;
+};
+
+}  // namespace emberline

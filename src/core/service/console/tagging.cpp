@@ -1,0 +1,89 @@
+#include "core/service/console/tagging.h"
+
+#include <xxhash.h>
+
+#include "core/base/bits.h"
+#include "core/base/short_text.h"
+
+// These hashes are in saved logs and records, so they must never change.
+namespace emberline {
+
+namespace {
+
+void write_text(BitWriter& out, const std::string& text) {
+    out.blob(Bytes(text.begin(), text.end()));
+}
+
+bool is_broadcast(const Submission& submission) {
+    return submission.targets.empty() && submission.address_fault.empty();
+}
+
+bool is_same_name(const std::string& one, const std::string& other) {
+    return one == other || plain_name(one) == plain_name(other);
+}
+
+}  // namespace
+
+bool is_uuid(std::string_view key) {
+    constexpr std::string_view shape = "00000000-0000-0000-0000-000000000000";
+    constexpr std::string_view digits = "0123456789abcdefABCDEF";
+    return std::ranges::equal(key, shape, [&](char given, char wanted) {
+        return wanted == '-' ? given == '-' : digits.find(given) != std::string_view::npos;
+    });
+}
+
+std::string plain_key(std::string key) {
+    if (is_uuid(key)) {
+        for (char& digit : key) {
+            digit = digit >= 'A' && digit <= 'F' ? static_cast<char>(digit - 'A' + 'a') : digit;
+        }
+    }
+    return key;
+}
+
+TryTag tag_of(const Submission& submission, NodeId console, Ticket ticket) {
+    BitWriter out;
+    write_text(out, plain_key(submission.retry_key));
+    out.number(submission.retry_key.empty() ? ticket : 0);
+    out.bits(static_cast<std::uint64_t>(is_uuid(submission.retry_key) ? no_node : console), node_bits);
+    out.blob(submission.payload);
+    out.flag(submission.urgent);
+    out.number(submission.if_quiet_since ? *submission.if_quiet_since + 1 : 0);
+    write_text(out, plain_name(submission.zone));
+    write_text(out, plain_name(submission.subject));
+    out.bits(submission.names_typed, hash_bits);
+    if (submission.zone.empty() && submission.names_typed == 0) {
+        for (const NodeId target : submission.targets) {
+            out.bits(static_cast<std::uint64_t>(target), node_bits);
+        }
+    }
+    return {lowest_bits(XXH3_64bits(out.bytes().data(), out.bytes().size()), retry_tag_bits_max)};
+}
+
+std::uint64_t hash_of_names(std::string_view list) {
+    return list.find_first_not_of("0123456789, ") == std::string_view::npos
+               ? 0
+               : XXH3_64bits(list.data(), list.size());
+}
+
+bool is_same_command(const Submission& first, const Submission& retry) {
+    const auto typed = [](const Submission& one) {
+        return std::tie(one.payload, one.if_quiet_since, one.urgent);
+    };
+    const bool has_same_units =
+        (first.names_typed != 0 && first.names_typed == retry.names_typed) ||
+        (first.targets == retry.targets && (!retry.targets.empty() || is_broadcast(retry)));
+    return typed(first) == typed(retry) && is_same_name(first.zone, retry.zone) &&
+           is_same_name(first.subject, retry.subject) && (!first.zone.empty() || has_same_units);
+}
+
+bool has_content_of(const Submission& submission, const Entry& entry) {
+    const bool has_same_units =
+        entry.zone || (entry.targets.empty() ? is_broadcast(submission)
+                                             : std::ranges::includes(submission.targets, entry.targets));
+    return submission.payload == entry.payload && submission.if_quiet_since == entry.if_quiet_since &&
+           has_same_units && is_same_name(submission.subject, entry.subject) &&
+           is_same_name(submission.zone, entry.zone ? entry.zone->name : "");
+}
+
+}  // namespace emberline

@@ -1,0 +1,25 @@
+// When two submissions are one command, and the tag that says so in the log.
+#pragma once
+
+#include "core/service/command/try_tag.h"
+#include "core/service/console/command.h"
+
+namespace emberline {
+
+// 32 hexadecimal digits of either case, in groups of 8, 4, 4, 4 and 12.
+[[nodiscard]] bool is_uuid(std::string_view key);
+// UUIDs compare without their case.
+[[nodiscard]] std::string plain_key(std::string key);
+
+// Its flags are left clear. A key that is no UUID belongs to its console, and so does a ticket, which stands
+// for a missing key.
+[[nodiscard]] TryTag tag_of(const Submission& submission, NodeId console, Ticket ticket);
+
+// For Submission::names_typed. A list of ids alone gives 0.
+[[nodiscard]] std::uint64_t hash_of_names(std::string_view list);
+// Whether both ask for the same. What the roster made of it may have changed in between.
+[[nodiscard]] bool is_same_command(const Submission& first, const Submission& retry);
+// Whether the submission could have become this entry, whatever its tag.
+[[nodiscard]] bool has_content_of(const Submission& submission, const Entry& entry);
+
+}  // namespace emberline
