@@ -20,6 +20,7 @@ def emberline():
     """The path of the program under test."""
     program = Path(os.environ.get("EMBERLINE", REPOSITORY / "build/release/emberline")).resolve()
     assert program.is_file(), f"{program} is not built; run scripts/build"
+    os.environ["EMBERLINE"] = str(program)  # for the examples
     return program
 
 

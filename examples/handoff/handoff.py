@@ -46,7 +46,7 @@ def read_holders(data: Path, thing: str) -> tuple[set[int | None], Document]:
     condition: Document = {"if_quiet_since": 0}
     for entry in call(data, "/v1/log", None, subject=thing, **{"from": 1}):
         condition = {"if_quiet_since": entry["index"], "if_quiet_hash": entry["hash"]}
-        if entry["verdict"] == "applies" and entry["if_quiet_since"] is not None:
+        if entry["verdict"] in ("applies", "unproven") and entry["if_quiet_since"] is not None:
             after = {holder_after(entry, holder) for holder in holders}
             # One that is not proved, as from the mesh before this one, may or may not be true.
             holders = after if entry["authenticated"] else holders | after
@@ -88,7 +88,7 @@ def hand_over(options: argparse.Namespace) -> NoReturn:
         if options.verb == "who":
             finish(options.thing, holders, 0)
         if holders.isdisjoint(within_reach) or (takes and not holders <= within_reach):
-            finish(options.thing, holders, int(takes))
+            finish(options.thing, holders, 1)
         if has_applied and (status["node"] in holders) == takes:
             finish(options.thing, holders, 0)
         has_applied = send(options, condition, status["radio"]["slowdown"])

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "bundle/private_files.h"
 #include "cli/act/actuator.h"
 #include "cli/act/program_runner.h"
 #include "cli/commands.h"
@@ -102,7 +103,8 @@ void await_command(const NodeTarget& node, const std::string& after, Seconds mos
          .other_topics = [&] { return folder.others(); },
          .now_s = [] { return Seconds{WallClock::now().time_since_epoch()}.count(); },
          .sleep = [](double seconds) { std::this_thread::sleep_for(Seconds{seconds}); },
-         .note = note}};
+         .note = note,
+         .boot = read_one_line("/proc/sys/kernel/random/boot_id")}};
     for (;;) {
         try {
             const Seconds wait{actuator.step()};

@@ -16,10 +16,10 @@ from live_mesh import PATIENCE_S, LiveMesh, LiveNode, eventually
 from pages import await_text, text_of
 from test_console_page import open_page
 from test_gate import Gate
-from test_open_bugs import open_bug, setting_the_scene
 from test_proofs import edit_document
 
 GIVEN_UP = 12  # the length of that history
+AMBIGUOUS = 409, "ambiguous_index"
 
 
 class Split:
@@ -195,21 +195,25 @@ def test_a_gate_obeys_the_close_that_it_missed_and_the_next_commands(
     assert gate.moves() == ["open", "close", "open"]
 
 
-def test_a_gate_of_an_earlier_release_pays_no_report_on_the_new_history(split: Split, repository: Path) -> None:
+def test_a_gate_pays_no_report_of_the_old_history_on_the_new(split: Split, repository: Path) -> None:
     gate = Gate(split.mesh, repository / "examples/gate/gate.py")
+    gate.start()
+    eventually(gate.saved.exists)
+    gate.kill()
     split.part()
-    mesh = split.unit.status()["mesh"]
-    gate.state.write_text(json.dumps({"mesh": mesh, "index": GIVEN_UP, "owed": f"/v1/log/2/done?mesh={mesh}"}))
+    given_up = [entry["cursor"] for entry in split.unit.log(GIVEN_UP)]
+    gate.saved.write_text(json.dumps({**json.loads(gate.saved.read_text()), "cursors": given_up[-1:],
+                                      "owed": [{"cursor": given_up[1], "is_done": True, "reason": ""}]}))
     split.go_on()
-    opening = split.console.send(b"open", targets=split.unit.id)
-    assert opening["index"] == 2
+    pumping = split.console.send(b'{"topic": "pump"}', targets=split.unit.id)
+    assert pumping["index"] == 2
     split.grow_to(3)
     split.empty_unit()
-    gate.start("--open-within", 3600)
-    eventually(lambda: json.loads(gate.state.read_text())["index"] == 3)
+    gate.start()
+    eventually(lambda: not json.loads(gate.saved.read_text())["owed"])
     split.console.send(b"close", targets=split.unit.id, wait="confirmed")
     assert gate.moves() == ["close"]
-    assert not split.console.command(opening)["confirmed"]
+    assert not split.console.command(pumping)["confirmed"]
 
 
 @SHORTER_OR_LONGER
@@ -218,12 +222,13 @@ def test_a_siren_sounds_for_the_new_history(split: Split, repository: Path, leng
     siren = split.mesh.spawn(repository / "examples/sequence/siren.py", "--data", split.unit.data, "--state", state,
                              "--within", 3600, "--", "true", program=sys.executable)
     split.part("stop")
-    eventually(lambda: state.exists() and json.loads(state.read_text())["index"] == GIVEN_UP)
+    saved, [stop] = split.mesh.folder / "siren.json.act/siren.json", split.unit.log(1, start=GIVEN_UP)
+    eventually(lambda: saved.exists() and stop["cursor"] in json.loads(saved.read_text())["cursors"])
     split.go_on()
     siren.send_signal(signal.SIGSTOP)
     split.empty_unit()
     split.grow_to(2)
-    eventually(lambda: not split.unit.log(1, start=split.console.send(b"tick")["index"])[0]["catch_up"])
+    eventually(lambda: not split.unit.log(split.console.send(b"tick")["index"])[-1]["catch_up"])
     sounding = split.console.send(f"sound {split.unit.id}=0", targets=split.unit.id)
     assert sounding["index"] <= GIVEN_UP
     if length > GIVEN_UP:
@@ -284,22 +289,65 @@ def test_the_page_drops_the_entries_that_were_given_up(split: Split, browser: An
     assert "given up" not in text_of(browser, "#log")
 
 
-@open_bug("without a hash, its request is that of a reader of the history that went on")
 def test_a_reader_that_gives_only_mesh_and_index_is_told_of_another_history(split: Split) -> None:
-    with setting_the_scene():
-        split.part()
-        [last] = split.unit.log(1, start=GIVEN_UP)
-        split.go_on()
-        split.grow_to(GIVEN_UP + 1)
-        split.empty_unit()
-    assert split.unit.call("GET", "/v1/log", mesh=last["mesh"], **{"from": GIVEN_UP + 1}).status != 200
+    split.part()
+    shared, *_, last = split.unit.log(GIVEN_UP)
+    split.go_on()
+    split.grow_to(GIVEN_UP + 1)
+    split.empty_unit()
+    split.console.stop()
+    split.console.start()
+    eventually(lambda: split.console.status()["caught_up"])
+    for node in split.unit, split.console:
+        assert node.call("GET", "/v1/log", mesh=last["mesh"], **{"from": GIVEN_UP + 1}).refusal == AMBIGUOUS
+        assert node.call("POST", f"/v1/log/{GIVEN_UP}/done").refusal == AMBIGUOUS
+        assert node.call("GET", "/v1/log", after=last["cursor"]).refusal == (409, "other_history")
+        assert node.call("GET", "/v1/log", after=shared["cursor"]).lines[0]["text"] == "new"
+    assert split.console.call("GET", "/v1/log", **{"from": 2}).lines[0]["text"] == "new"
 
 
-@open_bug("without a hash, its request is that of a client of the history that went on")
 def test_a_condition_that_gives_only_an_index_of_the_other_history_is_refused(split: Split) -> None:
-    with setting_the_scene():
-        split.part()
-        split.go_on()
-        split.console.send(b"close", subject="gate")
-        split.grow_to(GIVEN_UP + 1)
-    assert split.console.submit(b"open", subject="gate", if_quiet_since=GIVEN_UP).status != 200
+    split.part()
+    split.go_on()
+    closing = split.console.send(b"close", subject="gate", wait="delivered")
+    split.grow_to(GIVEN_UP + 1)
+    assert split.console.submit(b"open", subject="gate", if_quiet_since=GIVEN_UP).refusal == AMBIGUOUS
+    assert split.console.submit(b"open", subject="gate", if_quiet_since=closing["cursor"]).status == 200
+
+
+def test_one_cursor_serves_reads_reports_and_conditions(lone_console: LiveNode, cli: Any) -> None:
+    one, two = (lone_console.send(text, targets=lone_console.id, wait="delivered")["cursor"]
+                for text in (b"one", b"two"))
+    eventually(lambda: lone_console.status()["caught_up"])
+    status, entries = lone_console.status(), lone_console.log(2)
+    assert [entry["cursor"] for entry in entries] == [one, two] and status["cursor"] == two
+
+    def uses(cursor: str) -> list[Any]:
+        return [lone_console.call("GET", "/v1/log", after=cursor), lone_console.call("GET", "/v1/inbox", after=cursor),
+                lone_console.call("POST", f"/v1/log/{cursor}/done"),
+                lone_console.submit(b"three", subject="gate", if_quiet_since=cursor)]
+
+    for part, error in (status["mesh"], "other_mesh"), (entries[0]["hash"], "other_history"):
+        assert [answer.refusal for answer in uses(one.replace(part, "0123456789abcdef"))] == [(409, error)] * 4
+    for broken in one[:-1], one + "0", "", "-":
+        assert lone_console.call("GET", "/v1/log", after=broken).refusal == (400, "invalid")
+    assert cli("log", "--after", one, "--data", lone_console.data, "--json")["text"] == "two"
+    log, inbox, *others = uses(one)
+    assert [log.lines[0]["text"], inbox.lines[0]["text"], *(other.status for other in others)] == ["two"] * 2 + [200] * 2
+
+
+def test_an_inbox_has_only_what_names_its_unit_is_proven_and_applies(named_mesh: LiveMesh) -> None:
+    console, gate, siren = named_mesh.consoles[0], *named_mesh.relays[:2]
+    console.send(b"to all")
+    console.send(b"x" * 200)
+    console.send(b"to another", targets=siren.id)
+    console.send(b"by id", targets=gate.id)
+    assert console.submit(b"late", targets=gate.id, if_quiet_since=0).refusal == (409, "overridden")
+    console.send(b"by zone", targets="zone:gates")
+    entries = gate.log(console.send(b"to all")["index"])
+    eventually(lambda: gate.status()["caught_up"])
+    *inbox, end = gate.call("GET", "/v1/inbox").lines
+    assert [entry["text"] for entry in inbox] == ["by id", "by zone"]
+    assert (end["end"], end["cursor"]) == (True, entries[-1]["cursor"])
+    assert entries[1]["verdict"] == "unproven"
+    assert all(entry["authenticated"] for entry in entries if entry["verdict"] == "applies")

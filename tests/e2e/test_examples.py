@@ -48,7 +48,7 @@ class Field(Cluster):
 def field(emberline, tmp_path):
     scenario = write_scenario(tmp_path / "scenario")
     header, *rows = (scenario / "nodes.csv").read_text().splitlines()
-    labels = [f"siren-{node},sirens" if node in SIRENS else "," for node in NODES]
+    labels = [f"siren-{node},sirens;west" if node in SIRENS else "," for node in NODES]
     (scenario / "nodes.csv").write_text(
         f"{header},name,zone\n" + "".join(f"{row},{label}\n" for row, label in zip(rows, labels)))
     with Background(emberline, tmp_path) as start:
@@ -108,6 +108,7 @@ def test_sirens_keep_their_turns_or_stay_silent(field, repository, cli, tmp_path
     try:
         # A siren that is killed while it waits keeps its turn.
         sent = send("sound siren-4=45 siren-5=15 siren-9=30")
+        cli("send", "close", "--to", "zone:west", *console)  # and a gate's command does not call it off
         sirens[4].kill()
         sirens[4].wait()
         sirens[4] = start(4)
@@ -121,6 +122,12 @@ def test_sirens_keep_their_turns_or_stay_silent(field, repository, cli, tmp_path
         await_summary(sent, "1 of 3 done; failed at siren-5 (time unknown); no word from siren-9")
         field.cut_off()
         await_summary(sent, "1 of 3 done; failed at siren-5 (time unknown), siren-9 (too late)")
+        assert sounds.read_text().split() == ["5", "9", "4", "4"]
+
+        sent = send("sound *=600")
+        send("stop")
+        eventually(lambda: [receipt.get("reason") for receipt in
+                            field.ask(1, f"/v1/commands/{sent['ticket']}")[0]["receipts"]] == ["called off"] * 3)
         assert sounds.read_text().split() == ["5", "9", "4", "4"]
     finally:
         for siren in sirens.values():

@@ -36,6 +36,10 @@ class Gate:
         console = self.mesh.consoles[0]
         eventually(lambda: console.command(answer.json)["confirmed"])
 
+    @property
+    def saved(self):
+        return self.mesh.folder / "gate.json.act/gate.json"
+
     def moves(self):
         return self.moves_file.read_text().split()
 
@@ -110,9 +114,9 @@ def test_a_kill_in_mid_move_ends_the_actuator_and_leaves_the_position_unknown(ga
     motor = Path("/proc", eventually(lambda: pid_file.exists() and pid_file.read_text().strip()), "cmdline")
     gate.kill()
     eventually(lambda: subprocess.run(["grep", "-qs", "sleep", motor]).returncode)
-    gate.start("--open-within", -1)
+    gate.start("--open-within", 0)
     assert receipt_of(gate, opening) == "too old"
-    assert json.loads(gate.state.read_text())["position"] == "unknown"
+    assert json.loads(gate.saved.read_text())["position"] == "unknown"
 
 
 @pytest.mark.parametrize("ending, motor", [
@@ -128,7 +132,7 @@ def test_no_old_move_goes_on_after_the_controller_was_stopped_by_name(gate, endi
         os.kill(process, ending)
     gate.process.wait()
     if ending == signal.SIGKILL:
-        gate.start("--open-within", -1)
+        gate.start("--open-within", 0)
     eventually(lambda: subprocess.run(["grep", "-qs", "sleep", motor]).returncode)
 
 
@@ -136,9 +140,10 @@ def test_without_its_state_it_outlives_a_report_that_contradicts_its_earlier_one
     gate.start("--open-within", 3600)
     assert gate.order(b"open", wait="confirmed").status == 200
     gate.kill()
-    gate.state.unlink()
-    gate.start("--open-within", -1)
-    eventually(lambda: gate.process.poll() or gate.state.exists() and not json.loads(gate.state.read_text())["owed"])
+    gate.saved.unlink()
+    gate.start("--open-within", 0)
+    eventually(lambda: gate.process.poll() or gate.saved.exists() and
+               (saved := json.loads(gate.saved.read_text()))["cursors"] and not saved["owed"])
     assert gate.process.poll() is None and gate.order(b"close", wait="confirmed").status == 200
 
 
@@ -149,17 +154,23 @@ def test_a_new_gate_obeys_a_close_that_may_have_waited_since_before_its_installa
 
 
 def test_a_stale_open_is_reported_as_failed(gate):
-    gate.start("--open-within", -1)
+    gate.start("--open-within", 0)
     assert gate.order(b"open", wait="confirmed").refusal == (409, "failed")
     assert gate.moves() == []
 
 
-def test_a_cursor_from_another_mesh_stops_the_controller(gate):
-    gate.state.write_text(json.dumps({"mesh": "0123456789abcdef", "index": 0}))
-    gate.order(b"close")
+def test_a_cursor_from_another_mesh_hides_no_command_and_restores_no_open(gate):
     gate.start()
-    assert gate.process.wait() == 1
-    assert gate.moves() == []
+    assert gate.order(b"close", wait="confirmed").status == 200
+    gate.kill()
+    opening = gate.order(b"open", wait="delivered")
+    saved = json.loads(gate.saved.read_text())
+    foreign = opening.json["cursor"].replace(gate.node.status()["mesh"], "0123456789abcdef")
+    gate.saved.write_text(json.dumps({**saved, "cursors": [foreign]}))
+    eventually(lambda: gate.node.log(1, start=opening.json["index"])[0]["age_min_s"] > 20)
+    gate.start("--open-within", 20)
+    assert receipt_of(gate, opening) == "too old"
+    assert gate.moves() == ["close"]
 
 
 def test_a_command_that_the_mesh_held_up_past_its_expiry_never_moves_the_gate(gate, cli):
@@ -190,18 +201,21 @@ def test_a_move_that_hangs_is_given_up_and_the_next_command_is_obeyed(gate):
     assert gate.moves() == ["open", "close"]
 
 
-def test_a_replacement_repeats_no_move_of_the_old_unit_unless_told_to(gate):
-    gate.start()
-    assert gate.order(b"close", wait="confirmed").status == 200
+@pytest.mark.parametrize("first, last", [("open", "close"), ("close", "open")])
+def test_an_emptied_gate_takes_the_last_position_of_its_zone_and_replays_nothing(named_mesh, repository, first, last):
+    gate, console = Gate(named_mesh, repository / "examples/gate/gate.py"), named_mesh.consoles[0]
+    named_mesh.send_until_live_at(gate.node)
+    gate.start("--open-within", 3600)
+    for text in last, first:
+        assert gate.order(text, wait="confirmed").status == 200
     gate.kill()
     gate.node.kill()
-    gate.state.unlink()
+    console.send(last, targets="zone:gates")
+    gate.saved.unlink()
     shutil.rmtree(gate.node.data)
     gate.node.start()
-    gate.start("--open-within", 3600)
+    gate.start()
+    eventually(lambda: len(gate.moves()) > 2)
     live = gate.mesh.send_until_live_at(gate.node)
-    eventually(lambda: gate.node.log(1, start=live["index"])[0]["age_s"] > 30)  # long enough to have acted
-    assert gate.moves() == ["close"]
-    gate.kill()
-    gate.start("--open-within", 3600, "--replay")
-    eventually(lambda: gate.moves() == ["close", "close"])
+    eventually(lambda: gate.node.log(1, start=live["index"])[0]["age_s"] > 30)  # long enough to have acted again
+    assert gate.moves() == [last, first, last]

@@ -56,7 +56,7 @@ def test_the_field_package_has_no_simulator_and_names_the_package_that_does(pack
     def subcommands(of):
         return set(re.findall(r"^  ([a-z][a-z-]+)  ", run(of, "--help").partition("Subcommands:")[2], re.M))
 
-    assert subcommands(program) == {"install", "node", "send", "status", "log", "nodes", "sign-off", "bridge"}
+    assert subcommands(program) == {"install", "node", "send", "status", "log", "nodes", "sign-off", "act", "bridge"}
     tools = subcommands(emberline) - subcommands(program)
     assert "sim" in tools
     for tool in tools:
@@ -121,6 +121,23 @@ def test_the_bridge_service_publishes_its_nodes_log(unpack, lone_console, tmp_pa
         lone_console.mesh.spawn(*arguments, program=program)
         lone_console.send(b"close")
         assert eventually(lambda: client.documents("emberline/1/log"))[0]["text"] == "close"
+
+
+def test_the_act_service_runs_the_manuals_first_actuator(unpack, lone_console, tmp_path):
+    root = unpack("emberline")
+    unit = (root / "lib/systemd/system/emberline-act@.service").read_text().replace("%i", "gate")
+    page = (root / "usr/share/doc/emberline/docs/operators/first-actuator.md").read_text()
+    page = page.replace("/usr/local/bin", str(tmp_path)).replace("gpioset", f">> {tmp_path}/pins echo")
+    files = dict(re.findall(r"^cat > (\S+) <<'END'\n(.*?)^END", page, re.M | re.S))
+    (tmp_path / "move-gate").write_text(files[f"{tmp_path}/move-gate"])
+    (tmp_path / "move-gate").chmod(0o700)
+    [setting] = shlex.split(files[re.search(r"^EnvironmentFile=(.*)", unit, re.M)[1]])
+    name, _, value = setting.partition("=")
+    start = re.search(r"^ExecStart=(.*)", unit, re.M)[1].replace("/var/lib/emberline/data", str(lone_console.data))
+    program, *arguments = shlex.split(f"{root}{start}".replace(f"${name}", value))
+    lone_console.mesh.spawn(*arguments, program=program)
+    lone_console.send(b"close", targets=lone_console.id, wait="confirmed")
+    assert (tmp_path / "pins").read_text().endswith("27=1\n")
 
 
 def test_an_integrator_links_the_installed_libraries(unpack, emberline, cli, repository, tmp_path):

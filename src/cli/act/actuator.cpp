@@ -60,12 +60,16 @@ Actuator::Actuator(Topic topic, double late_max_s, TopicState saved, Surrounding
       interrupted_(state_.begun),
       cursor_(state_.cursors.empty() ? "" : state_.cursors.back()) {
     state_.topic = std::move(topic);
+    if (has_lost_position()) {
+        state_.position = unknown_position;
+    }
     around_.save(state_);
 }
 
 void Actuator::on_outage() {
     found_through_.reset();
     lacking_nothing_ = holding_safe_ = doubting_ = {};
+    regain_position(false);
 }
 
 double Actuator::step() {
@@ -85,8 +89,9 @@ double Actuator::step() {
         state_.position = unknown_position;
     }
     const double wait_s = deal_with(reading);
+    regain_position(is_settled_ && reading.commands.empty());
     pay_reports();
-    return state_.owed.empty() ? wait_s : std::min(wait_s, poll_s);
+    return state_.owed.empty() && !has_lost_position() ? wait_s : std::min(wait_s, poll_s);
 }
 
 InboxReading Actuator::look() {
@@ -162,7 +167,7 @@ double Actuator::deal_with(const InboxReading& reading) {
     if (is_obeyed || !chosen.before_installation) {
         owe(chosen, failure->empty(), *failure);
     }
-    advance_to(reading.end);
+    advance_to(reading.end, is_obeyed);
     return 0;
 }
 
@@ -208,9 +213,39 @@ std::optional<std::string> Actuator::obey(const Pending& command) {
         return std::nullopt;
     }
     around_.note(fmt::format("entry {}: {}", command.index, command.payload));
+    return move(command);
+}
+
+std::string Actuator::move(const Pending& command) {
     std::string failure = around_.run(command);
     state_.position = failure.empty() ? command.request.action : unknown_position;
+    state_.last_move = {};
+    if (failure.empty() && !state_.topic.once) {
+        state_.last_move = {
+            around_.boot, command.request.action, {command.payload.begin(), command.payload.end()}};
+    }
     return failure;
+}
+
+bool Actuator::has_lost_position() const {
+    return !state_.last_move.boot.empty() && state_.last_move.boot != around_.boot;
+}
+
+void Actuator::regain_position(bool is_last_word) {
+    const bool is_safe = !state_.topic.safe.empty() && state_.last_move.action == state_.topic.safe;
+    const bool has_waited = lacking_safe_position_.has_lasted(is_safe && !view_.is_refilling, around_.now_s(),
+                                                              safe_held_s * view_.slowdown);
+    if (!has_lost_position() || !(is_last_word || has_waited)) {
+        return;
+    }
+    const Bytes payload = state_.last_move.payload;
+    around_.note("after a boot: " + state_.last_move.action);
+    if (const std::string failure = move(
+            {.payload = {payload.begin(), payload.end()}, .request = {.action = state_.last_move.action}});
+        !failure.empty()) {
+        around_.note(failure);
+    }
+    around_.save(state_);
 }
 
 // A unit that this one replaces may have carried out those from before its installation.
@@ -233,7 +268,10 @@ void Actuator::owe(const Pending& command, bool is_done, std::string reason) {
 }
 
 // If the card is full it goes on from memory, and a restart repeats the last move at worst.
-void Actuator::advance_to(const std::string& cursor) {
+void Actuator::advance_to(const std::string& cursor, bool has_moved) {
+    if (!has_moved && (state_.topic.safe.empty() || state_.last_move.action != state_.topic.safe)) {
+        state_.last_move = {};  // it is no longer what was last asked for
+    }
     cursor_ = cursor;
     push_bounded(state_.cursors, cursor, cursors_max);
     state_.has_gone_back = false;

@@ -14,6 +14,7 @@ struct Surroundings {
     std::function<double()> now_s;
     std::function<void(double seconds)> sleep;
     std::function<void(const std::string&)> note;
+    std::string boot;  // names this boot of the machine
 };
 
 // Carries out one topic's commands at one unit. It owns the cursor, the waits and the reports.
@@ -47,9 +48,12 @@ private:
     [[nodiscard]] bool still_holds(const Pending& command);
     // The reason for a failure, which may be empty. Nothing if the next step must choose again.
     [[nodiscard]] std::optional<std::string> obey(const Pending& command);
+    [[nodiscard]] std::string move(const Pending& command);
+    [[nodiscard]] bool has_lost_position() const;
+    void regain_position(bool is_last_word);
     void pass_over(std::span<const Pending> commands, const Pending* except = nullptr);
     void owe(const Pending& command, bool is_done, std::string reason);
-    void advance_to(const std::string& cursor);
+    void advance_to(const std::string& cursor, bool has_moved = false);
     [[nodiscard]] std::string state_query(const std::string& position) const;
     void tell_position(const std::string& position) const;
     void pay_reports();
@@ -67,6 +71,7 @@ private:
     Spell lacking_nothing_;
     Spell holding_safe_;
     Spell doubting_;
+    Spell lacking_safe_position_;
 };
 
 }  // namespace emberline::act

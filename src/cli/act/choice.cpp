@@ -70,7 +70,7 @@ std::optional<std::size_t> choose(std::span<const Pending> commands, const Limit
 }
 
 Ruling rule_on(const Pending& chosen, const Limits& limits) {
-    const bool has_waited_too_long = !chosen.waited_s || *chosen.waited_s > limits.within_s;
+    const bool has_waited_too_long = !chosen.waited_s || *chosen.waited_s >= limits.within_s;
     if (chosen.expiry == Expiry::expired || (!chosen.is_safe && has_waited_too_long)) {
         return {Ruling::Kind::refuse, too_old};
     }

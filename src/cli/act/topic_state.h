@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "cli/act/topic.h"
+#include "core/base/types.h"
 #include "store/files.h"
 
 namespace emberline::act {
@@ -11,6 +12,13 @@ struct Report {
     std::string cursor;
     bool is_done = false;
     std::string reason;
+};
+
+// The move that gave the unit its position. An output may lose that with its power, so each boot repeats it.
+struct LastMove {
+    std::string boot;  // of the machine; empty if there is no such move
+    std::string action;
+    Bytes payload;
 };
 
 inline constexpr const char* unknown_position = "unknown";
@@ -24,6 +32,7 @@ struct TopicState {
     bool has_gone_back = false;  // and has yet to deal with what it then found
     std::vector<Report> owed;    // oldest first
     std::string position = unknown_position;
+    LastMove last_move;
     std::string timely;  // the cursor of a command that came before its expiry, and waits for its start time
     std::string begun;   // that of an event which may have happened
 };

@@ -165,6 +165,35 @@ TEST(Gate, ARestartedGateTakesThePositionThatItMissedAndRepeatsNothing) {
     }
 }
 
+TEST(Gate, EachBootOfItsMachineRepeatsTheLastMoveOnceNothingIsOnItsWay) {
+    UnitRig gate;
+    gate.add("open");
+    gate.step();
+    gate.reboot();
+    gate.step_at({0, 4});
+    EXPECT_EQ(std::pair(gate.moves, gate.state), std::pair(Words{"open"}, std::string{"unknown"}));
+    gate.step_at({6, 7});
+    gate.restart();
+    gate.step_at({8, 30});
+    EXPECT_EQ(std::pair(gate.moves, gate.state), std::pair(Words{"open", "open"}, std::string{"open"}));
+    EXPECT_EQ(gate.reports, Words{"1 done"});
+}
+
+TEST(Gate, ButAnOpenOnlyIfThatIsKnownToBeTheLastWord) {
+    for (const bool is_cut_off : {false, true}) {
+        for (const Words& moves : {Words{"open"}, Words{"close", "close"}}) {
+            UnitRig gate;
+            gate.add(moves.front());
+            gate.step();
+            gate.add("close", expired);
+            gate.status["caught_up"] = !is_cut_off;
+            gate.reboot();
+            gate.step_at({0, 6, 21, 60});
+            EXPECT_EQ(gate.moves, moves);
+        }
+    }
+}
+
 TEST(Gate, ARunningGateRefusesAnOpenThatComesLateAndARestartDoesNotUndoThat) {
     UnitRig gate;
     gate.add("open", aged(61));

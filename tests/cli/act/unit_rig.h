@@ -40,7 +40,13 @@ public:
                                        .other_topics = [this] { return others; },
                                        .now_s = [this] { return now_s; },
                                        .sleep = [this](double seconds) { now_s += seconds; },
-                                       .note = [](const std::string&) {}});
+                                       .note = [](const std::string&) {},
+                                       .boot = boot});
+    }
+
+    void reboot() {
+        boot += "+";
+        restart();
     }
 
     // A new unit, with the same id.
@@ -85,6 +91,7 @@ public:
         "voters": [1, 2, 3], "radio": {"neighbours": 3, "slowdown": 1}})");
     std::vector<Json> log;
     std::string history = "a";
+    std::string boot = "first";
     double now_s = 0;
     std::string saved;
     bool can_save = true;
