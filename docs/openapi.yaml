@@ -23,8 +23,8 @@ paths:
         - {name: urgent, in: query, schema: {type: boolean}, description: "Go ahead of this console's queue, and take its targets away from older queued commands."}
         - {name: targets, in: query, schema: {type: string}, description: "Up to 8 ids or names, separated by commas; or `zone:NAME`."}
         - {name: subject, in: query, schema: {type: string}, description: What the command is about. A condition is then on this alone.}
-        - {name: if_quiet_since, in: query, schema: {type: integer, format: int64, minimum: 0}, description: "A log index. The command applies only if no later entry named its subject, or without one its targets."}
-        - {name: if_quiet_hash, in: query, schema: {type: string}, description: "The `hash` of that entry. Refuse the command unless this console has that very entry."}
+        - {name: if_quiet_since, in: query, schema: {type: string}, description: "An entry's cursor or index. The command applies only if no later entry named its subject, or without one its targets."}
+        - {name: if_quiet_hash, in: query, schema: {type: string}, description: "With an index, the `hash` of that entry. Refuse the command unless this console has that very entry."}
         - {name: require_proof, in: query, schema: {type: boolean}, description: "Sign it even if that takes a second frame. Refused in a mesh with no authority key."}
         - $ref: "#/components/parameters/wait"
         - $ref: "#/components/parameters/timeout_s"
@@ -69,6 +69,7 @@ paths:
       operationId: readLog
       summary: Read or follow the log
       parameters:
+        - $ref: "#/components/parameters/after"
         - {name: from, in: query, schema: {type: integer, format: int64, minimum: 1}, description: "The first entry wanted, which may be yet to come. The default is this node's first."}
         - {name: after_hash, in: query, schema: {type: string}, description: "The `hash` of the entry before `from`. Refuse the request unless this node has that very entry."}
         - {name: tail, in: query, schema: {type: integer, minimum: 1}, description: "Begin with the last so many that match."}
@@ -86,12 +87,29 @@ paths:
             application/x-ndjson: {schema: {$ref: "#/components/schemas/Entry"}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/inbox:
+    get:
+      operationId: readInbox
+      summary: Read or follow the entries that name this unit, are proven and apply
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - {name: follow, in: query, schema: {type: boolean}, description: "Wait for further entries."}
+      responses:
+        "200":
+          description: An entry on each line and, unless it follows, an end line
+          content:
+            application/x-ndjson:
+              schema:
+                anyOf: [{$ref: "#/components/schemas/Entry"}, {$ref: "#/components/schemas/InboxEnd"}]
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/log/{index}/done:
     post:
       operationId: reportDone
       summary: Report that this node's application has carried an entry out
       parameters:
         - $ref: "#/components/parameters/index"
+        - $ref: "#/components/parameters/state"
         - $ref: "#/components/parameters/hash"
         - $ref: "#/components/parameters/mesh"
         - $ref: "#/components/parameters/stale"
@@ -105,6 +123,7 @@ paths:
       summary: Report that it has not, and will not
       parameters:
         - $ref: "#/components/parameters/index"
+        - $ref: "#/components/parameters/state"
         - $ref: "#/components/parameters/hash"
         - {name: reason, in: query, schema: {type: string, maxLength: 32}}
         - $ref: "#/components/parameters/mesh"
@@ -230,7 +249,9 @@ components:
     token: {type: http, scheme: bearer, description: The `api-token` in the node's bundle. Its `read-token` serves for any GET.}
 
   parameters:
-    index: {name: index, in: path, required: true, schema: {type: integer, format: int64, minimum: 1}}
+    index: {name: index, in: path, required: true, schema: {type: string}, description: "The entry's cursor or index."}
+    after: {name: after, in: query, schema: {type: string}, description: Begin after the entry with this cursor.}
+    state: {name: state, in: query, schema: {type: string, maxLength: 32}, description: "The unit's new state, which the receipt carries."}
     hash: {name: hash, in: query, schema: {type: string}, description: Refuse the report unless the entry has this hash.}
     mesh: {name: mesh, in: query, schema: {type: string}, description: Refuse the request in any other mesh.}
     stale: {name: stale, in: query, schema: {type: boolean}, description: Answer even if this node has not caught up.}
@@ -270,7 +291,7 @@ components:
     Ids: {type: array, items: {type: integer}}
     Words: {type: array, items: {type: string}}
     ReceiptState: {type: string, enum: [unknown, delivered, done, failed, cancelled, disputed]}
-    Verdict: {type: string, enum: [applies, overridden, unknown, forged, order]}
+    Verdict: {type: string, enum: [applies, overridden, unknown, forged, order, unproven, repeat]}
 
     Error:
       type: object
@@ -297,6 +318,7 @@ components:
         state: {type: string, enum: [saving, queued, pending, accepted, expired, cancelled, in_doubt, unsent]}
         summary: {type: string}
         index: {type: integer, format: int64, nullable: true, description: "Null until this console's log has it, which may be a moment after it is accepted."}
+        cursor: {type: string, nullable: true, description: That of its entry.}
         stamp: {type: integer, format: int64, nullable: true}
         verdict: {type: string, nullable: true, enum: [applies, overridden, unknown, forged, null], description: "Null until `index` is known, and without a condition. Forged if this console was revoked first."}
         cancelled_by: {type: integer, format: int64, nullable: true, description: "The ticket of the urgent command that overtook it."}
@@ -317,12 +339,22 @@ components:
         error: {type: string, description: Only if the status is not 200.}
         message: {type: string}
 
+    InboxEnd:
+      type: object
+      required: [end, cursor]
+      properties:
+        end: {type: boolean}
+        cursor: {type: string, description: "Of the log's last entry, whomever that names."}
+        newest_live: {type: integer, format: int64, nullable: true, description: "The newest of the log's last 32 entries that is not `catch_up`."}
+        newest_unjudged: {type: integer, format: int64, nullable: true, description: "The newest entry to this unit that was left out as `unproven` or `unknown`."}
+
     Entry:
       type: object
-      required: [mesh, index, console, text, payload_base64, targets, verdict, age_s, catch_up, before_installation, expiry, expired]
+      required: [mesh, index, cursor, console, text, payload_base64, targets, verdict, age_s, catch_up, before_installation, expiry, expired]
       properties:
         mesh: {type: string}
         index: {type: integer, format: int64}
+        cursor: {type: string, description: Names this entry at any node. It is opaque.}
         console: {type: integer}
         text: {type: string, description: For display only.}
         payload_base64: {type: string, format: byte}
@@ -390,6 +422,7 @@ components:
         heard: {type: boolean, nullable: true, description: "It answered the last census; null if that was called over two minutes ago, and ended over 40 s ago."}
         heard_age_s: {type: number, nullable: true, description: "The age of its last answer."}
         battery: {type: integer, nullable: true, description: "Per cent, to within 5 points."}
+        battery_age_s: {type: number, nullable: true}
         state: {type: string, nullable: true}
         state_age_s: {type: number, nullable: true, description: "The age of the last answer that vouched for `battery` and `state`."}
         checks_proofs: {type: boolean, nullable: true, description: "In that answer, its bundle had keys from the authority."}
@@ -405,6 +438,7 @@ components:
             zone: {type: string, nullable: true}
             verdict: {$ref: "#/components/schemas/Verdict"}
             receipt: {$ref: "#/components/schemas/ReceiptState"}
+            receipt_proven: {type: boolean, description: The unit has proved that receipt to this console.}
             reason: {type: string, nullable: true}
 
     Status:
@@ -435,6 +469,7 @@ components:
         installed: {type: integer, format: int64, nullable: true, description: "When its data folder began, at the latest, on that scale; null until the node knows."}
         inherited: {type: integer, format: int64, description: "The entries through this index, and their stamps, are of the mesh that this one succeeds."}
         twins: {type: array, items: {type: integer}, description: "The ids that two running units have."}
+        disputed: {type: array, items: {type: integer}, description: "The ids that have been installed twice, and so confirm nothing."}
         read_only: {type: boolean, description: The token of this request can only read.}
         checks_proofs: {type: boolean, description: "Its bundle has the keys for that."}
         demands_proof: {type: boolean, description: "Its mesh signs every broadcast."}
@@ -447,6 +482,7 @@ components:
         first_index: {type: integer, format: int64}
         started_at_present: {type: boolean, description: "It has skipped entries. On an emptied disk, `first_index` shows that only once the order works."}
         delivered: {type: integer, format: int64, description: "The last index that can be read."}
+        cursor: {type: string, nullable: true, description: "That entry's; null while it is damaged."}
         newest_index: {type: integer, format: int64, description: "The last index that it knows of, and until it has caught up, that of a copy on its disk."}
         entries_missing: {type: integer, format: int64}
         entries_refilled: {type: integer, format: int64}
