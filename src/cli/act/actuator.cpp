@@ -20,8 +20,9 @@ constexpr double safe_held_s = 20;  // at most, since a node that is paused or c
 constexpr double doubt_held_s = 20;
 
 constexpr double poll_s = 0.2;
-constexpr double saving_poll_s = 0.05;
+constexpr double close_poll_s = 0.05;
 constexpr double idle_s = 5;
+constexpr double clock_speed_max = 20;  // of a node on a simulated medium, over this process's
 constexpr double reporting_s =
     2;  // at a stretch: each report waits for the card, and a command may have come
 
@@ -139,7 +140,8 @@ double Actuator::deal_with(const InboxReading& reading) {
         if (std::exchange(state_.timely, chosen.cursor) != chosen.cursor) {
             around_.save(state_);
         }
-        const double wait_s = std::min(-chosen.late_s.value(), idle_s);
+        const double left_s = -chosen.late_s.value();
+        const double wait_s = std::min(left_s, std::clamp(left_s / clock_speed_max, close_poll_s, idle_s));
         if (*place == 0) {
             return wait_s;
         }
@@ -183,7 +185,7 @@ bool Actuator::has_all_it_knows_of() const {
     const LogIndex known = view.newest;
     for (const double deadline_s = around_.now_s() + limits_.late_s;
          view.delivered < known && around_.now_s() < deadline_s; view = view_node(around_.node)) {
-        around_.sleep(saving_poll_s);
+        around_.sleep(close_poll_s);
     }
     return view.delivered >= known && !view.is_refilling;
 }
