@@ -17,8 +17,7 @@ static_assert(wire_format_version < tiny_version);
 constexpr unsigned node_hash_bits = 5;
 constexpr unsigned view_low_bits = 4;
 constexpr unsigned slot_bits = std::countr_zero(static_cast<std::uint64_t>(slot_limit));
-constexpr unsigned lineage_bits = 8;  // for each of its parts
-constexpr std::size_t label_bytes_max = 34;
+constexpr std::size_t label_bytes_max = 32;
 
 Bytes write_label(const Origin& origin, LabelForm form) {
     BitWriter out;
@@ -36,9 +35,6 @@ Bytes write_label(const Origin& origin, LabelForm form) {
         out.bits(static_cast<std::uint64_t>(origin.slot), slot_bits);
         out.number(origin.view >> view_low_bits);
         out.number(origin.key);
-        const Lineage lineage = origin.lineage.value_or(Lineage{});
-        out.bits(lineage.founding, lineage_bits);
-        out.bits(lineage.view, lineage_bits);
     }
     return std::move(out).take();
 }
@@ -81,8 +77,6 @@ std::optional<Label> read_label(ByteView frame) {
         label.origin.view |= in.number_up_to(~ViewNumber{0} >> view_low_bits) << view_low_bits;
         if (label.version == wire_format_version) {
             label.origin.key = in.number_up_to(~KeyNumber{0});
-            label.origin.lineage = Lineage{static_cast<std::uint8_t>(in.bits(lineage_bits)),
-                                           static_cast<std::uint8_t>(in.bits(lineage_bits))};
         }
     }
     label.bytes = frame.size() - in.bits_left() / 8;

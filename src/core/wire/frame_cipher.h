@@ -21,7 +21,7 @@ struct Origin {
     Slot slot = 0;
     ViewNumber view = 0;
     KeyNumber key = 0;               // only a full label shows it
-    std::optional<Lineage> lineage;  // likewise
+    std::optional<Lineage> lineage;  // ends the body of a frame with a full label
 };
 
 // A brief label holds only the node and the view's low bits. A tiny one, for data frames, is one byte: a

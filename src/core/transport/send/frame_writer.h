@@ -44,7 +44,7 @@ private:
 
 // The room in a frame with the full label that starts late, and must still end within its slot.
 [[nodiscard]] inline std::size_t bytes_max_after(const Origin& origin, unsigned delay_steps) {
-    return body_bytes_max(origin, LabelForm::full) - delay_steps * delay_step / byte_air_time;
+    return introduced_bytes_max(origin) - delay_steps * delay_step / byte_air_time;
 }
 
 // The frame goes only if no other is on the air.

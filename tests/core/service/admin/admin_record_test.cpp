@@ -269,7 +269,7 @@ TEST(KeyNumber, CostsAFullLabelNothingAtFirstAndAnyFits) {
         return read_label(FrameCipher{{}}.seal({relay, BootId{1}, 5, view, key}, LabelForm::full, Bytes(1)))
             .value();
     };
-    EXPECT_EQ(label_of(200, 0).bytes, 19);
+    EXPECT_EQ(label_of(200, 0).bytes, 17);
     EXPECT_EQ(label_of(~ViewNumber{0}, ~KeyNumber{0}).origin.key, ~KeyNumber{0});
     const KeyAnswer answer{~KeyNumber{0}, {{console, {1}}, {relay, {2}}}, ~ViewNumber{0}};
     EXPECT_EQ(read_key_answer(write_key_answer(answer)), answer);
