@@ -1,6 +1,8 @@
 #include "core/status_words.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
+
+#include <ranges>
 
 #include "core/alarms.h"
 
@@ -85,19 +87,26 @@ std::optional<PauseReport> find_cut(const NodeFacts& facts, const TransportStatu
 }
 
 // A node with an empty folder cannot tell a new mesh from an old one that it has not heard yet.
-PauseReport describe_founding(const NodeFacts& facts) {
+PauseReport describe_founding(const NodeFacts& facts, const TransportStatus& transport) {
     OrderStatus order = facts.order;
     const bool awaits_itself = std::erase(order.waiting_for, facts.config.id) > 0;
     PauseReport pause{PauseCause::founding, describe_pause(order), order.waiting_for,
                       facts.now - facts.troubles.booted};
-    if (facts.config.inheritance.entries == 0) {
+    const bool inherits = facts.config.inheritance.entries > 0;
+    if (inherits && awaits_itself && !facts.log.is_whole()) {
+        pause.reason =
+            "This founder cannot vote without the log that the mesh inherits. Stop it, and give it that log: "
+            "emberline log import inherited-log.jsonl";
+    } else if (!inherits && transport.neighbours == 0 && !order.waiting_for.empty()) {
+        pause.reason = fmt::format(
+            "This node hears no other node, so it cannot tell whether the mesh runs. Bring it in range of "
+            "one "
+            "that is switched on. Founders not heard from: {}.",
+            fmt::join(order.waiting_for | std::views::transform(fmt::underlying<NodeId>), ", "));
+    } else if (!inherits) {
         pause.reason +=
             " Switch them on, or bring this node in range. Only if the mesh has never run and they are lost, "
             "found it again: emberline provision ROSTER.csv --out NEW_FOLDER --not-founders ID,ID";
-    } else if (awaits_itself && !facts.log.is_whole()) {
-        pause.reason =
-            "The mesh is not founded yet, and this founder cannot vote without the log that the mesh "
-            "inherits. Stop it, and give it that log: emberline log import inherited-log.jsonl";
     } else {
         pause.reason +=
             " Switch them on, and give each the log that the mesh inherits: emberline log import "
@@ -147,7 +156,7 @@ std::optional<PauseReport> find_pause(const NodeFacts& facts, const NodeStatus& 
                  status.revocation.revoked_for}};
     }
     if (order.pause == Pause::founding) {
-        return describe_founding(facts);
+        return describe_founding(facts, status.transport);
     }
     if (std::optional<PauseReport> cut = find_cut(facts, status.transport)) {
         return cut;

@@ -72,6 +72,7 @@ class LiveNode:
         self.data = mesh.folder / "data" / str(node_id)
         self.process = None
         self.url = None
+        self.listen = "127.0.0.1:0"
         self.radio = None  # the options of a real one, in place of the medium
 
     @property
@@ -85,7 +86,7 @@ class LiveNode:
 
     def arguments(self):
         radio = self.radio or ["--medium", self.mesh.medium_address, "--medium-key", self.mesh.folder / "medium.key"]
-        return ["node", "--bundle", self.bundle, "--data", self.data, *radio, "--listen", "127.0.0.1:0"]
+        return ["node", "--bundle", self.bundle, "--data", self.data, *radio, "--listen", self.listen]
 
     def start(self):
         self.process = self.mesh.spawn(*self.arguments(), "--json")

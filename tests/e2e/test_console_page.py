@@ -2,6 +2,7 @@
 
 import re
 
+import pytest
 from live_mesh import eventually
 from pages import (await_post, await_text, hold_posts, is_wider_than_phone, lose_next_answer, release_post, text_of,
                    texts_of, use_phone)
@@ -35,7 +36,7 @@ def test_a_command_goes_from_queued_to_accepted_to_confirmed(stranded_console, b
 
     send(browser, "close gate 2", targets=str(gate.id))
     await_text(browser, "#commands .state", "queued")
-    assert text_of(browser, "#commands .reason").startswith("The mesh is not founded")
+    assert text_of(browser, "#commands .reason").startswith("This node hears no other node")
     for relay in console.mesh.relays:
         relay.start()
     await_text(browser, "#commands .state", "delivered")
@@ -69,14 +70,41 @@ def test_it_asks_for_the_token_shows_refusals_and_keeps_markup_as_text(lone_cons
     assert '"seven"' in text_of(browser, "#send-problem")
 
 
-def test_a_command_whose_answer_was_lost_is_sent_once_even_if_it_is_retyped(lone_console, browser):
-    browser.get(f"{lone_console.url}/#token={lone_console.token}")
-    await_text(browser, "#summary", "Delivering")
-    lose_next_answer(browser)
+def try_again(browser):
+    eventually(lambda: browser.execute_script("""const button = document.querySelector("button.again");
+        button?.click();
+        return Boolean(button)"""))
+
+
+def cut_link(browser, lets_posts_arrive):
+    """No answer reaches the page, until it is loaded again."""
+    browser.execute_script("""const real = window.fetch;
+        window.posts = 0;
+        window.fetch = async (path, options) => {
+          if (options.method === "POST" && arguments[0]) {
+            await real(path, options);
+          }
+          window.posts += options.method === "POST";
+          throw new TypeError("the link is down");
+        };""", lets_posts_arrive)
+    await_text(browser, "#summary", "does not answer")
+
+
+@pytest.mark.parametrize("has_arrived", [False, True])
+def test_a_command_with_no_answer_goes_out_once_however_often_its_row_tries(lone_console, browser, has_arrived):
+    open_page(browser, lone_console)
+    cut_link(browser, has_arrived)
     send(browser, "close gate 7")
     await_text(browser, "#send-problem", "No answer")
-    send(browser, " " + Keys.BACKSPACE)
-    eventually(lambda: not browser.find_element(By.ID, "text").get_attribute("value"))
+    browser.find_element(By.ID, "send-button").click()
+    try_again(browser)
+    eventually(lambda: browser.execute_script("return window.posts") == 2)
+    browser.refresh()
+    if not has_arrived:
+        await_text(browser, "#commands .state", "no answer")
+        try_again(browser)
+    eventually(lambda: texts_of(browser, "#commands .state") == ["accepted"])
+    assert not text_of(browser, "#send-problem").strip()
     lone_console.send(b"last")
     assert lone_console.texts(2) == ["close gate 7", "last"]
 
@@ -89,28 +117,12 @@ def test_a_close_after_an_open_is_no_repeat_of_a_close_whose_answer_was_lost(lon
     open_page(browser, lone_console)
     lose_next_answer(browser)
     send(browser, "close")
-    await_text(browser, "#send-problem", "No answer")
-    browser.find_element(By.ID, "text").clear()
+    await_empty_form(browser)
     for text in ["open", "close"]:
         send(browser, text)
         await_empty_form(browser)
     lone_console.send(b"last")
     assert lone_console.texts(3) == ["close", "open", "close"]
-
-
-def test_a_repeat_after_a_reload_makes_no_second_command_and_says_so(lone_console, browser):
-    open_page(browser, lone_console)
-    lose_next_answer(browser)
-    send(browser, "close")
-    await_text(browser, "#send-problem", "No answer")
-    browser.refresh()
-    await_text(browser, "#commands .payload", "close")
-    before = text_of(browser, "#send-problem")
-    send(browser, "close")
-    await_empty_form(browser)
-    lone_console.send(b"last")
-    assert lone_console.texts(2) == ["close", "last"]
-    assert "the console has it" in before and "only once" in text_of(browser, "#send-problem")
 
 
 def test_a_close_is_no_repeat_once_the_log_has_gone_on_past_the_one_whose_answer_was_lost(lone_console, browser):

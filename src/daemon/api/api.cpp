@@ -6,6 +6,7 @@
 
 #include "core/base/require.h"
 #include "daemon/api/documents.h"
+#include "daemon/api/handoff.h"
 #include "daemon/api/metrics.h"
 #include "daemon/api/page_files.h"
 #include "daemon/api/query_options.h"
@@ -52,7 +53,7 @@ std::vector<Api::Route> Api::make_routes() {
         return [this, order](const Call& call) { answer_status(call, order); };
     };
     return {
-        {"POST", "/v1/commands", [this](const Call& call) { commands_.submit(call.request, call.exchange); }},
+        {"POST", "/v1/commands", [this](const Call& call) { submit(call); }},
         {"GET", "/v1/commands", [this](const Call& call) { commands_.list(call.request, call.exchange); }},
         {"GET", "/v1/commands/#",
          [this](const Call& call) {
@@ -108,6 +109,14 @@ void Api::route(const HttpRequest& request, const ExchangePointer& exchange) {
     } else {
         exchange->reply(wrong_method_response(request.path, methods));
     }
+}
+
+void Api::submit(const Call& call) {
+    submit_with_handoff(host_.loop(),
+                        {.console = host_.config().id,
+                         .read_log = std::bind_front(&LogRoutes::read, &log_),
+                         .submit = std::bind_front(&CommandRoutes::submit, &commands_)},
+                        call.request, call.exchange);
 }
 
 void Api::answer_status(const Call& call, void (Node::*order)(Instant)) {

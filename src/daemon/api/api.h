@@ -42,6 +42,7 @@ private:
 
     [[nodiscard]] std::vector<Route> make_routes();
     void route(const HttpRequest& request, const ExchangePointer& exchange);
+    void submit(const Call& call);
     // Gives the node an order, if there is one, and answers with its status.
     void answer_status(const Call& call, void (Node::*order)(Instant));
     void start_at_present(const Call& call);

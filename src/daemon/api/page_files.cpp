@@ -7,6 +7,7 @@
 #include "embedded/log_js.h"
 #include "embedded/page_js.h"
 #include "embedded/roster_js.h"
+#include "embedded/rows_js.h"
 #include "embedded/sent_js.h"
 #include "embedded/units_js.h"
 
@@ -20,6 +21,7 @@ std::span<const PageFile> console_page_files() {
                                       PageFile{"/log.js", script_type, embedded::log_js},
                                       PageFile{"/page.js", script_type, embedded::page_js},
                                       PageFile{"/roster.js", script_type, embedded::roster_js},
+                                      PageFile{"/rows.js", script_type, embedded::rows_js},
                                       PageFile{"/sent.js", script_type, embedded::sent_js},
                                       PageFile{"/units.js", script_type, embedded::units_js}};
     return files;

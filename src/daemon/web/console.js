@@ -1,15 +1,17 @@
 // The console's page. It polls, because a browser allows few open streams to one node across all its tabs.
 
-import { send, showCondition, showUnanswered, unansweredKey } from "./form.js";
+import { send, showCondition } from "./form.js";
 import { extendLog } from "./log.js";
 import { Refusal, byId, call, element, show } from "./page.js";
 import { forgetRoster, loadRoster } from "./roster.js";
-import { showSent } from "./sent.js";
+import { onClickInList, refreshSent } from "./sent.js";
 import { refreshUnits, showUnits } from "./units.js";
 
 const POLL_MS = 400;
 const POLL_MAX_MS = 2000;
 const REST_PER_WORK = 4; // the node's thread also serves its radio
+
+let failure = null; // of a part of the last refresh
 
 function showBanner(tone, summary, facts) {
   byId("banner").className = tone;
@@ -21,6 +23,7 @@ function showBanner(tone, summary, facts) {
 }
 
 function showStatus(status) {
+  const alarms = [...status.alarms, ...(failure ? [`Some of this page may be out of date: ${failure.message}`] : [])];
   document.title = `Emberline ${status.role} ${status.node}`;
   show("title", document.title, ...(status.name ? [": ", element("bdi", "", status.name)] : []));
   show("mesh", `mesh ${status.mesh}`);
@@ -42,9 +45,9 @@ function showStatus(status) {
     facts.push(`${status.entries_missing} entries to refill`);
   }
   const grave = status.cut_off || status.disk_failing || status.halted;
-  const mild = status.pause || status.signing_off || status.alarms.length > 0 ? "wait" : "good";
+  const mild = status.pause || status.signing_off || alarms.length > 0 ? "wait" : "good";
   showBanner(grave ? "bad" : mild, status.summary, facts);
-  show("alarms", ...status.alarms.map((alarm) => element("li", "", alarm)));
+  show("alarms", ...alarms.map((alarm) => element("li", "", alarm)));
 }
 
 function showSignIn(wanted) {
@@ -55,12 +58,16 @@ function showSignIn(wanted) {
 async function refresh() {
   try {
     const [status] = await call("v1/status");
-    await loadRoster();
+    // A part that fails must not keep the others from showing the truth.
+    const parts = await Promise.allSettled([loadRoster()]);
     showSignIn(false);
     showStatus(status);
-    showUnanswered(await showSent(status, unansweredKey()), status.delivered);
-    showCondition(await extendLog(status));
-    await refreshUnits();
+    parts.push(...await Promise.allSettled([refreshSent(status), extendLog(status).then(showCondition), refreshUnits()]));
+    failure = parts.find((part) => part.reason)?.reason;
+    showStatus(status);
+    if (failure) {
+      forgetRoster();
+    }
   } catch (error) {
     forgetRoster(); // the node may come back with another
     if (error.status === 401) {
@@ -99,6 +106,7 @@ function takeTokenFromLink() {
 }
 
 byId("send").addEventListener("submit", send);
+byId("commands").addEventListener("click", onClickInList);
 byId("unit-filter").addEventListener("input", showUnits);
 byId("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();

@@ -6,6 +6,7 @@ import { addressOf, nameOf } from "./roster.js";
 const ENTRIES_SHOWN = 200;
 const WARNINGS = {
   overridden: "overridden: nobody acts on it",
+  repeat: "a retry of an earlier entry: nobody acts on it",
   unknown: "cannot tell if it applies",
   forged: "FORGED: that console did not send it",
 };
@@ -17,6 +18,7 @@ function entryRow(entry, status) {
     entry.time && `${entry.time_estimated ? "about " : ""}${timeOfDay(entry.time)}`,
     entry.verdict === "order" ? "for the mesh itself" : `from ${nameOf(entry.console)}`,
     ...addressOf(entry, entry.targets),
+    entry.repeat_of && `first at index ${entry.repeat_of}`,
     entry.if_quiet_since !== null && `if quiet since index ${entry.if_quiet_since}`,
     entry.expires_after_s !== null && `expiry ${spanOf(entry.expires_after_s)}`,
     status.checks_proofs && entry.proof === "none" && entry.verdict !== "forged" && "unsigned",

@@ -21,7 +21,9 @@ export async function call(path, options = {}) {
   });
   const lines = (await response.text()).split("\n").filter(Boolean).map((line) => JSON.parse(line));
   if (!response.ok) {
-    throw new Refusal(response.status, lines[0]);
+    // A proxy answers for a node that it has lost, and knows nothing of the request's fate.
+    const isNodes = lines[0].ticket || (/^[a-z_]+$/.test(lines[0].error || "") && (response.status < 500 || response.status === 503));
+    throw isNodes ? new Refusal(response.status, lines[0]) : new Error(response.statusText);
   }
   return lines;
 }

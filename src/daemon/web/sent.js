@@ -1,18 +1,15 @@
-// This console's commands: the newest, and older ones that are still open or were seen to go wrong.
+// The list of this console's commands: the newest, and older ones that are still open or have gone wrong.
 
-import { Refusal, call, element, factsOf, show, spanOf, timeOfDay } from "./page.js";
+import { element, factsOf, show, spanOf, timeOfDay } from "./page.js";
 import { addressOf } from "./roster.js";
+import { NEWEST_SHOWN, OLDER_SHOWN, allRows, isInFlight, keepRows, refreshRows, tryAgain } from "./rows.js";
 
-const NEWEST_SHOWN = 20;
-const OPEN_SHOWN = 100;
-const FAILURES_SHOWN = 100;
-const FAILURES_PER_TURN = 5;
 const UNDER_WAY = ["saving", "queued", "pending"];
 
-// The gravest pause that each listed command has waited through. By the time it expires, the node may be
-// recovering.
-let obstacles = new Map();
+let presentPause = null;
+let hasDroppedSome = false;
 
+// The gravest pause that a command has waited through. By the time it expires, the node may be recovering.
 function graver(known, { pause, cut_off: isCut }) {
   return pause && (isCut || !known || !known.isCut) ? { reason: pause.reason, isCut } : known;
 }
@@ -38,13 +35,27 @@ function stateOf(command) {
   return cases.find(([holds]) => holds).slice(1);
 }
 
-function reasonFor(command, pause) {
-  const obstacle = obstacles.get(command.ticket);
+const hasNoFate = ({ command, isLost }) => !command || (isLost && [...UNDER_WAY, "in_doubt"].includes(command.state));
+
+function stateOfRow(row) {
+  if (hasNoFate(row)) {
+    return isInFlight(row) ? ["sending", "wait"] : [row.command ? "unknown" : "no answer", "bad"];
+  }
+  const [word, tone] = stateOf(row.command);
+  return [word, row.isLost && (tone === "wait" || word === "delivered") ? "bad" : tone];
+}
+
+const hasGoneWrong = (row) => stateOfRow(row)[1] === "bad";
+
+function reasonFor({ command, obstacle, isLost }, pause) {
   if (command.state === "expired") {
     return `It could not be sent within ${spanOf(command.expiry_s)}. ${obstacle ? `While it waited: ${obstacle.reason}` : ""}`;
   }
   if (command.state === "accepted" && command.receipts.length === 0) {
     return "It names no unit, so none will confirm it.";
+  }
+  if (isLost && command.state === "accepted" && !command.confirmed) {
+    return "The console has lost its record of it, so no more reports will come.";
   }
   const usual = { queued: "It waits for its turn on the air.", pending: "It waits for a majority of voters." };
   const mayBeLate = command.state === "pending" && command.expiry_s !== null ? " It may be delivered even after its expiry." : "";
@@ -54,81 +65,80 @@ function reasonFor(command, pause) {
 // Orders and lists of cancelled keys begin with this mark, and are no text.
 const isForTheMesh = (command) => atob(command.payload_base64).startsWith("\xff\x00order\xe7");
 
-function commandRow(command, pause) {
-  const [word, tone] = stateOf(command);
-  const facts = [
+function factsOfCommand(command) {
+  return [
     timeOfDay(command.time),
+    command.repeat && "by an earlier try",
     isForTheMesh(command) && "for the mesh itself",
     ...addressOf(command, command.receipts.map((receipt) => receipt.target)),
     command.urgent && "urgent",
     command.if_quiet_since !== null && `if quiet since index ${command.if_quiet_since}`,
     command.expiry_s === null ? "no expiry" : `expiry ${spanOf(command.expiry_s)}`,
   ];
+}
+
+function factsOfPress({ time, query }) {
+  const { targets, subject } = Object.fromEntries(new URLSearchParams(query));
+  return [timeOfDay(time), targets && `to ${targets}`, subject && `about ${subject}`];
+}
+
+function doubtAbout(row) {
+  if (isInFlight(row)) {
+    return [];
+  }
+  const cause = row.command ? "The console has lost its record of it" : "The console did not answer";
+  const words = `${cause}, so it may or may not have gone out. ${row.refusal ? `The last try was refused: ${row.refusal}` : ""}`;
+  if (!row.press) {
+    return [words];
+  }
+  const button = element("button", "again", "Send it now, unless it went out");
+  button.value = row.press.key;
+  return [words, button];
+}
+
+function drawRow(row) {
+  const { command, press } = row;
+  const [word, tone] = stateOfRow(row);
   return element("li", "",
-    element("div", "payload", isForTheMesh(command) ? "" : command.text),
+    element("div", "payload", command && isForTheMesh(command) ? "" : (command || press).text),
     element("span", `state ${tone}`, word),
-    element("div", "facts", ...factsOf(facts)),
-    element("div", "detail", command.summary),
-    element("div", "reason", reasonFor(command, pause)));
+    element("div", "facts", ...factsOf(command ? factsOfCommand(command) : factsOfPress(press))),
+    element("div", "detail", hasNoFate(row) ? "" : command.summary),
+    element("div", "reason", ...(hasNoFate(row) ? doubtAbout(row) : [reasonFor(row, presentPause)])));
 }
 
-let listed = [];
+export function showSent() {
+  const drawn = allRows().map(drawRow);
+  if (hasDroppedSome) {
+    drawn.push(element("li", "empty", `Only the newest ${OLDER_SHOWN} open commands are shown, and as many that went wrong.`));
+  }
+  show("commands", ...(drawn.length > 0 ? drawn : [element("li", "empty", "Nothing yet.")]));
+  const last = allRows().find((row) => row.press);
+  const isUnanswered = last && !last.command && !isInFlight(last);
+  show("send-doubt", ...(isUnanswered ? ["No answer to “", element("bdi", "", last.press.text), "”: see its row below."] : []));
+}
 
-const hasGoneWrong = (command) => stateOf(command)[1] === "bad";
-
-// Its present state, in a list that is empty once the console has forgotten it.
-async function lookAgain(command) {
+export async function refreshSent(status) {
+  presentPause = status.pause;
   try {
-    return await call(`v1/commands/${command.ticket}`);
-  } catch (error) {
-    if (error instanceof Refusal && error.status === 404) {
-      return [];
+    const open = await refreshRows(hasGoneWrong);
+    const wrong = allRows().filter(hasGoneWrong);
+    const kept = [...open, ...wrong.slice(0, OLDER_SHOWN)];
+    hasDroppedSome = hasDroppedSome || wrong.length > OLDER_SHOWN || open.length === OLDER_SHOWN;
+    for (const row of allRows().filter(({ command }) => UNDER_WAY.includes(command?.state))) {
+      row.obstacle = graver(row.obstacle, status);
     }
-    throw error;
+    keepRows((row, place) => place < NEWEST_SHOWN || isInFlight(row) || kept.includes(row));
+  } finally {
+    showSent();
   }
 }
 
-let turn = 0;
-
-// Of the commands that were listed and no longer would be, those that have gone wrong. Their row may be the
-// operator's only answer. Reports may still come for them, so they are looked at in turn.
-async function failuresLeaving(current) {
-  const leaving = listed.filter(({ ticket }) => !current.some((command) => command.ticket === ticket));
-  const failures = [];
-  turn = turn + FAILURES_PER_TURN < leaving.length ? turn + FAILURES_PER_TURN : 0;
-  for (const [place, known] of leaving.entries()) {
-    const isDue = hasGoneWrong(known) ? place >= turn && place < turn + FAILURES_PER_TURN : !known.confirmed;
-    const [present = known] = isDue ? await lookAgain(known) : [];
-    failures.push(present);
+export async function onClickInList({ target }) {
+  if (target.matches("button.again")) {
+    const answer = tryAgain(target.value);
+    showSent();
+    await answer;
+    showSent();
   }
-  return failures.filter(hasGoneWrong).slice(0, FAILURES_SHOWN);
-}
-
-// The command with that key, if it is older than `newest`. It may have passed through while the page was away.
-async function findOlder(key, newest) {
-  const hasKey = (command) => command.retry_key === key;
-  if (listed.some(hasKey)) {
-    return lookAgain(listed.find(hasKey));
-  }
-  const hasMissedSome = newest.length === NEWEST_SHOWN && !listed.some(({ ticket }) => ticket === newest[0].ticket);
-  return hasMissedSome ? call(`v1/commands?retry_key=${encodeURIComponent(key)}`) : [];
-}
-
-// Gives the commands that it lists. The one with `unansweredKey` is among them, if the console has it.
-export async function showSent(status, unansweredKey) {
-  const open = await call(`v1/commands?open&limit=${OPEN_SHOWN}`);
-  const newest = await call(`v1/commands?limit=${NEWEST_SHOWN}`);
-  const older = open.filter((command) => !newest.some(({ ticket }) => ticket === command.ticket));
-  const current = [...older, ...newest].reverse();
-  if (unansweredKey && !current.some((command) => command.retry_key === unansweredKey)) {
-    current.push(...await findOlder(unansweredKey, newest));
-  }
-  const commands = listed = [...current, ...await failuresLeaving(current)];
-  obstacles = new Map(commands.map(({ ticket, state }) => [ticket, UNDER_WAY.includes(state) ? graver(obstacles.get(ticket), status) : obstacles.get(ticket)]));
-  const rows = commands.map((command) => commandRow(command, status.pause));
-  if (open.length === OPEN_SHOWN) {
-    rows.push(element("li", "empty", `Only the newest ${OPEN_SHOWN} open commands are shown.`));
-  }
-  show("commands", ...(rows.length > 0 ? rows : [element("li", "empty", "Nothing yet.")]));
-  return commands;
 }

@@ -24,7 +24,7 @@ std::string describe_pause(const OrderStatus& status) {
         case Pause::none:
             break;
         case Pause::founding:
-            return "The mesh is not founded yet. " +
+            return "This node has not heard of a running mesh. " +
                    unheard("Founders not heard from",
                            "If this lasts, too many were wiped, or some still lack commands.");
         case Pause::catching_up:

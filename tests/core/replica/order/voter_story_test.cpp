@@ -28,7 +28,7 @@ TEST(OrderVoters, FoundingWaitsForSevenOfNineAndNamesTheMissing) {
     }
     mesh.run_for(60s);
     EXPECT_EQ(describe_pause(mesh.status(0)),
-              "The mesh is not founded yet. Founders not heard from: 4, 6, 12.");
+              "This node has not heard of a running mesh. Founders not heard from: 4, 6, 12.");
 
     mesh.boot(5);
     EXPECT_TRUE(mesh.run_until_admitted(10s));

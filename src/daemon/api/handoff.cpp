@@ -1,0 +1,138 @@
+#include "daemon/api/handoff.h"
+
+#include <fmt/format.h>
+
+#include <boost/algorithm/string.hpp>
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "core/base/require.h"
+#include "daemon/api/cursor_check.h"
+#include "daemon/api/documents.h"
+#include "daemon/api/query_options.h"
+#include "daemon/http/inner_exchange.h"
+#include "modem/wall_clock.h"
+#include "table/text.h"
+
+namespace emberline {
+namespace {
+
+struct Handoff {
+    std::string verb;
+    bool is_exact = false;  // or it differs in case or spaces, and would not count
+    std::string subject;
+    std::optional<LogIndex> condition;
+};
+
+// Who may hold a subject. An entry with no proof may or may not be true, so there can be several.
+class Holders {
+public:
+    void apply(const nlohmann::json& entry) {
+        if (entry.at("verdict") != "applies" && entry.at("verdict") != "unproven") {
+            return;
+        }
+        newest_ = entry.at("index");
+        const NodeId sender = entry.at("console");
+        const bool takes = entry.at("text") == "take";
+        const NodeId from = takes ? no_node : sender;
+        if (!entry.at("if_quiet_since").is_null() && (takes || entry.at("text") == "release") &&
+            possible_.contains(from)) {
+            possible_.insert(takes ? sender : no_node);
+            if (entry.at("authenticated")) {
+                possible_.erase(from);
+            }
+        }
+    }
+
+    [[nodiscard]] std::optional<HttpResponse> refusal(NodeId console, const Handoff& handoff) const {
+        const bool takes = handoff.verb == "take";
+        // The log will call one with an older condition overridden, or a repeat.
+        if (handoff.condition.value_or(newest_) < newest_ || (!takes && possible_ == std::set{no_node})) {
+            return std::nullopt;
+        }
+        // A release settles a doubt about this console, so it goes whoever else may hold the subject.
+        if (const std::vector<unsigned> others = other_than(console);
+            !others.empty() && (takes || !possible_.contains(console))) {
+            const std::string message =
+                fmt::format("console {} {} {}; release it there", fmt::join(others, " or "),
+                            possible_.size() > 1 ? "may hold" : "holds", in_quotes(handoff.subject));
+            return HttpResponse{
+                .status = HttpStatus::conflict,
+                .body = to_line({{"error", "held"}, {"message", printable(message)}, {"holders", others}})};
+        }
+        if (handoff.is_exact && handoff.condition) {
+            return std::nullopt;
+        }
+        return error_response(
+            HttpStatus::bad_request, "invalid",
+            handoff.is_exact
+                ? fmt::format("a hand-off counts only with a condition: send it if quiet since index {}",
+                              newest_)
+                : fmt::format("a hand-off counts only if it is written exactly as {}",
+                              in_quotes(handoff.verb)));
+    }
+
+private:
+    [[nodiscard]] std::vector<unsigned> other_than(NodeId console) const {
+        std::vector<unsigned> others;
+        for (const NodeId holder : possible_) {
+            if (holder != no_node && holder != console) {
+                others.push_back(fmt::underlying(holder));
+            }
+        }
+        return others;
+    }
+
+    std::set<NodeId> possible_{no_node};
+    LogIndex newest_ = 0;
+};
+
+// Takes the option `handoff` out of the request.
+std::optional<Handoff> read_handoff(HttpRequest& request) {
+    HttpRequest own;
+    for (const char* const name : {"handoff", "subject", "if_quiet_since"}) {
+        const auto [first, last] = request.query.equal_range(name);
+        own.query.insert(first, last);
+    }
+    request.query.erase("handoff");
+    const QueryOptions options{own, {"handoff", "subject", "if_quiet_since"}};
+    Handoff handoff{.verb = boost::to_lower_copy(boost::trim_copy(request.body)),
+                    .subject = options.text("subject").value_or("")};
+    if ((options.text("handoff") && !options.flag("handoff")) || handoff.subject.empty() ||
+        (handoff.verb != "take" && handoff.verb != "release")) {
+        return std::nullopt;
+    }
+    handoff.is_exact = handoff.verb == request.body;
+    if (const std::optional<std::string> since = options.text("if_quiet_since")) {
+        handoff.condition = read_entry_name("if_quiet_since", *since, options, "if_quiet_hash").index;
+    }
+    return handoff;
+}
+
+}  // namespace
+
+void submit_with_handoff(boost::asio::io_context& loop, HandoffRoutes routes, HttpRequest request,
+                         const ExchangePointer& exchange) {
+    const std::optional<Handoff> handoff = read_handoff(request);
+    if (!handoff) {
+        return routes.submit(request, exchange);
+    }
+    const auto holders = std::make_shared<Holders>();
+    const auto on_line = [holders](std::string_view line) { holders->apply(nlohmann::json::parse(line)); };
+    const auto on_end = [=, began = WallClock::now()](std::optional<HttpResponse> refusal) mutable {
+        refusal = refusal ? refusal : holders->refusal(routes.console, *handoff);
+        if (refusal) {
+            return exchange->reply(std::move(*refusal));
+        }
+        request.unread_for += std::chrono::ceil<std::chrono::milliseconds>(WallClock::now() - began);
+        try {
+            routes.submit(request, exchange);
+        } catch (const InputError& error) {
+            exchange->reply(error_response(HttpStatus::bad_request, "invalid", error.what()));
+        }
+    };
+    routes.read_log({.method = "GET", .query = {{"from", "1"}, {"subject", handoff->subject}}},
+                    make_inner_exchange(loop, on_line, on_end));
+}
+
+}  // namespace emberline

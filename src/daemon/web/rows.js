@@ -1,0 +1,121 @@
+// The page's own record of this console's commands, newest first. It outlasts a reload, and the console's disk.
+//
+// A row is one command for ever. It has a `press` if it was sent from this page, and a `command` once the
+// console has told of it. If the console then loses it, the row keeps its last state, and `isLost`.
+
+import { Refusal, call } from "./page.js";
+
+export const NEWEST_SHOWN = 20;
+export const OLDER_SHOWN = 100;
+const LOOKS_PER_TURN = 5;
+
+let rows = JSON.parse(sessionStorage.getItem("rows")) || [];
+const inFlight = new Set();
+let turn = 0;
+
+export const allRows = () => rows;
+export const isInFlight = (row) => inFlight.has(row);
+
+export function keepRows(isKept = () => true) {
+  rows = rows.filter(isKept);
+  try {
+    sessionStorage.setItem("rows", JSON.stringify(rows));
+  } catch {
+    // The receipts of large zones can fill the storage. A press is enough to find its command again.
+    sessionStorage.setItem("rows", JSON.stringify(rows.filter((row) => row.press).map(({ press }) => ({ press }))));
+  }
+}
+
+const rowWith = (ticket) => rows.find((row) => row.command?.ticket === ticket);
+const lacksCommand = (row) => !row.command || row.isLost;
+
+function take(command) {
+  const row = rowWith(command.ticket) || rows.find((each) => lacksCommand(each) && each.press?.key === command.retry_key) || {};
+  if (!rows.includes(row)) {
+    rows.unshift(row);
+  }
+  return Object.assign(row, { command, isLost: false, refusal: null });
+}
+
+// crypto.randomUUID() is missing from a page that a proxy serves without TLS.
+function newUuid() {
+  const bytes = crypto.getRandomValues(new Uint8Array(16));
+  bytes[6] = (bytes[6] & 0x0f) | 0x40;
+  bytes[8] = (bytes[8] & 0x3f) | 0x80;
+  const hex = [...bytes].map((byte) => byte.toString(16).padStart(2, "0")).join("");
+  return hex.replace(/^(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-");
+}
+
+// Gives the console's reason if it refused this try. With no answer, the row stays as it is.
+async function post(row, isFirstTry) {
+  const { key, query, text } = row.press;
+  let command = null;
+  inFlight.add(row);
+  try {
+    [command] = await call(`v1/commands?${query}&wait=queued&retry_key=${key}&first_try=${isFirstTry}`, { method: "POST", body: text });
+  } catch (error) {
+    if (error instanceof Refusal && !error.answer.ticket) {
+      return error.message;
+    }
+    command = error.answer;
+  } finally {
+    inFlight.delete(row);
+  }
+  if (command && lacksCommand(row)) { // a poll may have brought a newer state
+    take(command);
+  }
+  return null;
+}
+
+// Every press is a new command. Gives the reason if it was refused, and then leaves no row.
+export async function sendNew(query, text) {
+  const row = { press: { key: newUuid(), query: String(query), text, time: Date.now() } };
+  rows.unshift(row);
+  keepRows();
+  const refusal = await post(row, true);
+  keepRows((each) => each !== row || !refusal || row.command);
+  return refusal;
+}
+
+export async function tryAgain(key) {
+  const row = rows.find((each) => each.press?.key === key);
+  if (row && !inFlight.has(row)) {
+    row.refusal = await post(row, false);
+  }
+}
+
+async function lookAgain(row) {
+  const { ticket } = row.command;
+  try {
+    (await call(`v1/commands/${ticket}?stale`)).forEach(take);
+  } catch (error) {
+    if (error.answer?.error !== "unknown_ticket") {
+      throw error;
+    }
+    row.isLost = row.command.ticket === ticket;
+  }
+}
+
+// Gives the rows that the console lists as open. Those that `changeRarely` are looked at in turn.
+export async function refreshRows(changeRarely) {
+  const open = await call(`v1/commands?open&limit=${OLDER_SHOWN}`);
+  const newest = await call(`v1/commands?limit=${NEWEST_SHOWN}`);
+  if (newest.length === NEWEST_SHOWN && !rowWith(newest[0].ticket)) { // some have passed through unseen
+    for (const { press } of rows.filter((row) => !row.command)) {
+      (await call(`v1/commands?retry_key=${press.key}`)).forEach(take);
+    }
+  }
+  const older = open.filter((command) => !newest.some(({ ticket }) => ticket === command.ticket));
+  const listed = [...older, ...newest].map(take);
+  const inOrder = [...listed];
+  rows = rows.map((row) => (listed.includes(row) ? inOrder.pop() : row));
+
+  const unlisted = rows.filter((row) => !listed.includes(row) && !lacksCommand(row) && !row.command.confirmed);
+  turn = turn + LOOKS_PER_TURN < unlisted.length ? turn + LOOKS_PER_TURN : 0;
+  for (const [place, row] of unlisted.entries()) {
+    if (!changeRarely(row) || (place >= turn && place < turn + LOOKS_PER_TURN)) {
+      await lookAgain(row);
+    }
+  }
+  return open.map(({ ticket }) => rowWith(ticket));
+}

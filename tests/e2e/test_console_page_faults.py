@@ -1,0 +1,186 @@
+"""The console's page, in Chromium, while its console freezes, is emptied and is cut off."""
+
+import shutil
+import signal
+import uuid
+
+import pytest
+from live_mesh import eventually
+from pages import await_text, lose_next_answer, text_of, texts_of
+from selenium.webdriver.common.by import By
+from test_console_page import await_empty_form, open_page, send, try_again
+
+
+def rows(browser):
+    return [tuple(row) for row in browser.execute_script("""return [...document.querySelectorAll("#commands .payload")]
+        .map((payload) => [payload.innerText, payload.nextSibling.innerText])""")]
+
+
+def await_rows(browser, *wanted):
+    try:
+        eventually(lambda: rows(browser) == list(wanted))
+    except AssertionError as failure:
+        raise AssertionError(f"the rows are {rows(browser)}") from failure
+
+
+def boot(node, in_reach=True, emptied=False):
+    """At the same address, so that the page finds it again. Out of reach, its medium is one that no other node has."""
+    node.kill()
+    if emptied:
+        shutil.rmtree(node.data)
+    mesh, node.listen = node.mesh, node.url.removeprefix("http://")
+    shared = mesh.medium, mesh.medium_address
+    if not in_reach:
+        mesh.medium_address = "127.0.0.1:0"
+        mesh.start_medium()
+    node.start()
+    mesh.medium, mesh.medium_address = shared
+
+
+def report(gate, index, outcome):
+    eventually(lambda: gate.call("POST", f"/v1/log/{index}/{outcome}").status == 200)
+
+
+@pytest.mark.parametrize("emptied", [False, True])
+def test_a_new_close_never_borrows_the_fate_of_one_whose_answer_was_lost(mesh, browser, emptied):
+    (console, other), gate = mesh.consoles, mesh.relays[0]
+    open_page(browser, console)
+    console.process.send_signal(signal.SIGSTOP)
+    send(browser, "close", targets=str(gate.id))
+    await_rows(browser, ("close", "no answer"))
+    console.process.send_signal(signal.SIGCONT)
+    report(gate, 1, "done")
+    await_rows(browser, ("close", "confirmed"))
+    console.kill()
+    other.send(b"open", targets=gate.id)
+    boot(console, in_reach=emptied, emptied=emptied)
+    send(browser, "close", targets=str(gate.id))
+    await_rows(browser, ("close", "delivered" if emptied else "queued"), ("close", "confirmed"))
+    if emptied:
+        assert [(entry["text"], entry["verdict"]) for entry in gate.log(3)][1:] == [
+            ("open", "applies"), ("close", "applies")]
+
+
+def test_a_close_at_an_emptied_console_out_of_reach_gets_its_own_row_and_ends_as_not_sent(mesh, browser):
+    console, gate = mesh.consoles[0], mesh.relays[0]
+    open_page(browser, console)
+    for text in "open", "close":
+        send(browser, text, targets=str(gate.id))
+        await_empty_form(browser)
+    report(gate, 2, "done")
+    await_rows(browser, ("close", "confirmed"), ("open", "delivered"))
+    boot(console, in_reach=False, emptied=True)
+    send(browser, "close", targets=str(gate.id), expiry="5 s")
+    await_rows(browser, ("close", "expired"), ("close", "confirmed"), ("open", "delivered"))
+    await_text(browser, "#commands li:last-child .reason", "no more reports will come")
+
+
+def test_commands_that_an_emptied_console_has_lost_keep_their_rows(mesh, browser):
+    console = mesh.consoles[0]
+    boot(console, in_reach=False)
+    open_page(browser, console)
+    console.send(b"by a program", wait="queued")
+    for text in "one", "two":
+        send(browser, text)
+        await_empty_form(browser)
+    texts = ["two", "one", "by a program"]
+    await_rows(browser, *((text, "queued") for text in texts))
+    boot(console, in_reach=False, emptied=True)
+    await_rows(browser, *((text, "unknown") for text in texts))
+    browser.refresh()
+    await_rows(browser, *((text, "unknown") for text in texts))
+    assert all("may or may not have gone out" in reason for reason in texts_of(browser, "#commands .reason"))
+
+    boot(console)
+    try_again(browser)
+    await_rows(browser, ("two", "accepted"), ("one", "unknown"), ("by a program", "unknown"))
+
+
+def test_a_close_that_failed_and_lost_its_answer_can_be_sent_again(lone_console, browser):
+    open_page(browser, lone_console)
+    lose_next_answer(browser)
+    send(browser, "close", targets="1")
+    report(lone_console, 1, "failed")
+    await_rows(browser, ("close", "failed"))
+    send(browser, "close", targets="1")
+    report(lone_console, 2, "done")
+    await_rows(browser, ("close", "confirmed"), ("close", "failed"))
+    keys = {uuid.UUID(command["retry_key"]) for command in lone_console.call("GET", "/v1/commands").lines}
+    assert [key.version for key in keys] == [4, 4]
+
+
+def test_a_part_of_the_page_that_fails_says_so_and_holds_up_no_other(lone_console, browser):
+    open_page(browser, lone_console)
+    browser.execute_script("""const real = window.fetch;
+        window.fetch = (path, options) => (path.startsWith("v1/commands")
+          ? new Response('{"error": "Bad Gateway", "message": "no upstream"}', { status: 502 })
+          : real(path, options));""")
+    send(browser, "close")
+    await_rows(browser, ("close", "no answer"))
+    lone_console.send(b"open")
+    await_text(browser, "#log", "open")
+    await_text(browser, "#alarms", "may be out of date")
+
+
+def test_an_emptied_node_that_hears_nobody_says_that_it_cannot_tell(mesh, browser):
+    relay = mesh.relays[0]
+    boot(relay, in_reach=False, emptied=True)
+    open_page(browser, relay)
+    await_text(browser, "#summary", "hears no other node, so it cannot tell")
+    assert "not founded" not in text_of(browser, "#banner") and "provision" not in text_of(browser, "#banner")
+
+
+def hand_off(browser, verb):
+    browser.execute_script("document.getElementById('send').reset()")
+    browser.find_element(By.ID, "subject").send_keys("sector-3")
+    send(browser, verb)
+
+
+def test_a_take_or_release_either_takes_effect_or_is_refused_with_the_holder(mesh, browser, cli, repository):
+    ours, theirs = mesh.consoles
+
+    def holder():
+        return mesh.spawn("--data", ours.data, "who", "sector-3",
+                          program=repository / "examples/handoff/handoff.py").stdout.read().strip()
+
+    def send_from(console, verb, *more, code=0):
+        return cli("send", verb, "--subject", "sector-3", "--data", console.data, "--wait", "delivered", *more,
+                   code=code)
+
+    eventually(lambda: all(console.status()["caught_up"] for console in mesh.consoles))
+    send_from(theirs, "take", "--if-quiet-since", 0)
+    ours.log(1)
+    assert holder() == "sector-3 is held by console 2"
+    open_page(browser, ours)
+    await_text(browser, "#log", "take")
+    for verb in "take", "release":
+        hand_off(browser, verb)
+        await_text(browser, "#send-answer", 'Not sent: console 2 holds "sector-3"')
+        assert "console 2 holds" in send_from(ours, verb, code=1).stderr
+    assert rows(browser) == []
+
+    send_from(theirs, "release", "--if-quiet-since", 1)
+    await_text(browser, "#log", "release")
+    hand_off(browser, "Take")
+    await_text(browser, "#send-answer", 'exactly as "take"')
+    hand_off(browser, "take")
+    await_rows(browser, ("take", "accepted"))
+    assert ours.texts(3) == ["take", "release", "take"] and holder() == "sector-3 is held by console 1"
+
+
+def test_a_hand_off_needs_a_condition_and_its_retry_gets_its_own_fate(mesh):
+    ours, theirs = mesh.consoles
+    eventually(lambda: all(console.status()["caught_up"] for console in mesh.consoles))
+    about = {"subject": "sector-3", "wait": "delivered"}
+    assert "if quiet since index 0" in ours.submit(b"take", **about).json["message"]
+    ours.send(b"take", if_quiet_since=0, retry_key="first", **about)
+    ours.send(b"release", if_quiet_since=1, **about)
+    theirs.log(2)
+    theirs.send(b"take", if_quiet_since=2, **about)
+    ours.log(3)
+    assert ours.send(b"take", if_quiet_since=0, retry_key="first", **about)["index"] == 1
+    refusal = ours.submit(b"take", if_quiet_since=3, **about)
+    assert refusal.refusal == (409, "held") and refusal.json["holders"] == [2]
+    assert ours.submit(b"take", if_quiet_since=2, **about).json["error"] == "overridden"
+    assert ours.send(b"take", handoff="false", **about)["if_quiet_since"] is None
+    assert ours.send(b"release", subject="water")["if_quiet_since"] is None
