@@ -5,6 +5,7 @@
 #include <boost/locale/encoding_utf.hpp>
 #include <utility>
 
+#include "bundle/api_certificate.h"
 #include "bundle/credentials_document.h"
 #include "bundle/founder_entry.h"
 #include "bundle/mesh_document.h"
@@ -57,6 +58,7 @@ void update_bundle(const std::filesystem::path& folder, const Bundle& bundle) {
     }
     if (!bundle.config.credentials.empty()) {
         document["credentials"] = credentials_to_json(bundle.config.credentials);
+        ApiAuthority{bundle.config}.keep_certificate(folder);
     }
     if (bundle.config.incarnation != Incarnation{}) {
         document["incarnation"] = incarnation_to_json(bundle.config.incarnation);

@@ -64,7 +64,9 @@ void add_node_command(Command program) {
     command.option("--bundle", options.bundle, "This node's folder from `emberline provision`").required();
     command.option("--data", options.data, "Where it keeps its log; made if missing").required();
     add_radio_options(command, options);
-    command.option("--listen", options.listen, "The API's address; port 0 takes any free one")
+    command
+        .option("--listen", options.listen,
+                "The API's address; port 0 takes any free one. Other machines must use TLS")
         .value_name("HOST:PORT");
     command
         .option("--host-name", options.host_names,

@@ -32,6 +32,15 @@ void install(DataFolder& folder) {
     }
 }
 
+// A bundle of an earlier release has none. Only clients read it.
+void keep_certificate(const ApiAuthority& authority, const std::filesystem::path& bundle) {
+    try {
+        authority.keep_certificate(bundle);
+    } catch (const std::runtime_error& error) {
+        spdlog::warn("cannot save the certificate for the API's clients: {}", error.what());
+    }
+}
+
 std::unique_ptr<RadioPort> open_radio(boost::asio::io_context& loop, const NodeConfig& config,
                                       const DaemonOptions& options) {
     if (options.modem.address.empty()) {
@@ -69,21 +78,20 @@ void run_daemon(const DaemonOptions& options, const ListeningHandler& on_listeni
         spdlog::error("{} is damaged: {}; this node will refill from its neighbours", options.data.string(),
                       folder.store.damage());
     }
-    if (!server.is_loopback()) {
-        spdlog::warn("the API is open to the network, where its token travels unencrypted");
-    }
+    const ApiAuthority api_authority{config};
+    keep_certificate(api_authority, options.bundle);
 
     NodeHost host{loop, folder, *radio, Seed{fresh_number()}};
     std::vector<std::string> host_names = options.host_names;
     host_names.push_back(place.host);
     LogbookKeeper logbook{loop, host, options.data};
-    Api api{host, logbook, {folder.bundle.api_token, folder.bundle.read_token}, std::move(host_names)};
+    Api api{host, logbook, {folder.bundle.api_token, folder.bundle.read_token}, host_names};
     Scrubber scrubber{loop, host};
     StatusLog status_log{loop, host};
     host.start(api);
-    server.serve(command_bytes_max, [&](const HttpRequest& request, const ExchangePointer& exchange) {
-        api.handle(request, exchange);
-    });
+    server.serve(
+        api_authority, host_names, command_bytes_max,
+        [&](const HttpRequest& request, const ExchangePointer& exchange) { api.handle(request, exchange); });
     const AddressKeeper address{options.data, config.id, {server.url(), folder.bundle.api_token}};
     on_listening(config, server.url());
     Watchdog watchdog{loop, host};

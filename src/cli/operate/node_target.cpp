@@ -1,10 +1,13 @@
 #include "cli/operate/node_target.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <nlohmann/json.hpp>
 
+#include "bundle/api_certificate.h"
 #include "bundle/bundle.h"
+#include "bundle/private_files.h"
 #include "daemon/client/address_file.h"
 #include "daemon/http/exchange.h"
 #include "table/csv_reader.h"
@@ -22,6 +25,10 @@ std::array<Option, 2> NodeTarget::add_address_options(Command& command) {
                      .excludes(cluster);
     url.needs(
         command.option("--token-file", token_file_, "The api-token file in that node's bundle").needs(url));
+    command
+        .option("--cert-file", certificate_file_,
+                "What to trust for TLS; else the api-cert.pem beside the token, or the system's")
+        .needs(url);
     return {cluster, url};
 }
 
@@ -38,7 +45,12 @@ void NodeTarget::add_options_for_stopped_too(Command& command) {
 
 NodeAddress NodeTarget::address() const {
     if (url_) {
-        return {.url = *url_, .token = read_token(token_file_.value())};
+        NodeAddress node{.url = *url_, .token = read_token(token_file_.value())};
+        const std::filesystem::path beside = token_file_->parent_path() / bundle_certificate_file;
+        if (certificate_file_ || ::access(beside.c_str(), R_OK) == 0) {
+            node.certificate = read_small_file(certificate_file_.value_or(beside)) + '\n';
+        }
+        return node;
     }
     if (cluster_) {
         return address_in_cluster();

@@ -27,6 +27,7 @@ public:
         const std::string& target, std::chrono::seconds patience = answer_patience) const;
 
     [[nodiscard]] const std::filesystem::path& data() const { return data_; }
+    [[nodiscard]] bool is_by_data() const { return !cluster_ && !url_; }
     [[nodiscard]] const std::optional<std::filesystem::path>& bundle() const { return bundle_; }
 
 private:
@@ -40,6 +41,7 @@ private:
     std::optional<NodeId> node_;
     std::optional<std::string> url_;
     std::optional<std::filesystem::path> token_file_;
+    std::optional<std::filesystem::path> certificate_file_;
 };
 
 // Throws the CommandFailure that suits a reply that is not ok().

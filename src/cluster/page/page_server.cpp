@@ -40,13 +40,14 @@ PageServer::PageServer(const Scenario& scenario, Runner& runner, const HostPort&
       server_(runner.loop(), listen),
       host_name_(listen.host),
       token_(fresh_token()) {
-    server_.serve(body_bytes_max, [this](const HttpRequest& request, const ExchangePointer& exchange) {
-        try {
-            handle(request, exchange);
-        } catch (const InputError& error) {
-            exchange->reply(error_response(HttpStatus::bad_request, "invalid", error.what()));
-        }
-    });
+    server_.serve({fresh_key<NodeKey>(), "an Emberline cluster"}, {host_name_}, body_bytes_max,
+                  [this](const HttpRequest& request, const ExchangePointer& exchange) {
+                      try {
+                          handle(request, exchange);
+                      } catch (const InputError& error) {
+                          exchange->reply(error_response(HttpStatus::bad_request, "invalid", error.what()));
+                      }
+                  });
 }
 
 void PageServer::handle(const HttpRequest& request, const ExchangePointer& exchange) {

@@ -33,10 +33,24 @@ std::optional<HttpResponse> check_host(const HttpRequest& request,
     return std::nullopt;
 }
 
+// A browser keeps a link's token to itself until the page has loaded, so a redirect exposes nothing.
+HttpResponse demand_tls(const HttpRequest& request, bool is_for_page) {
+    HttpResponse response =
+        error_response(HttpStatus::forbidden, "tls_required",
+                       "from another machine use https://, and trust the api-cert.pem of this node's bundle; "
+                       "change any token that was sent without it");
+    if (is_for_page && !request.host.empty()) {
+        response.status = HttpStatus::redirect;
+        response.location = "https://" + to_string(parse_url(request.host)) + request.path;
+    }
+    return response;
+}
+
 // Behind a proxy the page's origin is not the Host, so the page names it in a header. A browser sends that
 // for another site only with this node's consent, which it never gives.
 std::optional<HttpResponse> check_origin(const HttpRequest& request) {
-    if (!request.origin.empty() && !boost::iequals(request.origin, "http://" + request.host) &&
+    if (!request.origin.empty() &&
+        !boost::iequals(request.origin, (request.has_tls ? "https://" : "http://") + request.host) &&
         request.origin != request.page_origin) {
         return error_response(HttpStatus::forbidden, "other_origin",
                               "only this node's own page may call it from a browser");
@@ -82,6 +96,9 @@ std::optional<HttpResponse> guard_request(const HttpRequest& request,
         return refusal;
     }
     const auto file = std::ranges::find(page, request.path, &PageFile::path);
+    if (request.is_exposed) {
+        return demand_tls(request, file != page.end());
+    }
     if (file != page.end()) {
         return request.method == "GET"
                    ? HttpResponse{.content_type = file->content_type, .body = std::string{file->content}}

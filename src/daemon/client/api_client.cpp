@@ -6,14 +6,19 @@
 #include <boost/asio/connect.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ssl/host_name_verification.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
 #include <nlohmann/json.hpp>
 
+#include "bundle/api_certificate.h"
+#include "core/base/require.h"
 #include "daemon/host/submit_times.h"
+#include "daemon/http/connection.h"
 #include "daemon/http/exchange.h"
 #include "daemon/http/keepalive.h"
+#include "daemon/http/same_machine.h"
 #include "daemon/http/url.h"
 
 namespace emberline {
@@ -42,11 +47,27 @@ bool is_a_nodes_refusal(const ApiReply& reply) {
            (reply.status == static_cast<unsigned>(HttpStatus::unavailable) && is_code(answer.at("error")));
 }
 
+std::shared_ptr<asio::ssl::context> context_trusting(const std::string& certificate) {
+    auto context = std::make_shared<asio::ssl::context>(asio::ssl::context::tls_client);
+    context->set_options(asio::ssl::context::no_tlsv1 | asio::ssl::context::no_tlsv1_1);
+    context->set_verify_mode(asio::ssl::verify_peer);
+    error_code error;
+    if (certificate.empty()) {
+        context->set_default_verify_paths(error);
+    } else {
+        context->add_certificate_authority(asio::buffer(certificate), error);
+    }
+    if (error) {
+        throw InputError("cannot read the node's certificate as PEM: " + error.message());
+    }
+    return context;
+}
+
 class Call : public std::enable_shared_from_this<Call> {
 public:
     Call(asio::io_context& context, std::string url, ReplyHandler on_reply, LineHandler on_line)
         : resolver_(context),
-          socket_(context),
+          connection_(Tcp::socket{context}),
           timer_(context),
           url_(std::move(url)),
           on_reply_(std::move(on_reply)),
@@ -55,12 +76,14 @@ public:
         input_.reserve(read_bytes);                                     // Beast reads as much as fits
     }
 
-    void start(const std::string& token, ApiRequest request) {
+    void start(const NodeAddress& node, ApiRequest request) {
         const HostPort peer = parse_url(url_);
+        host_ = peer.host;
+        certificate_ = node.certificate;
         request_.method_string(request.method);
         request_.target(request.target);
         request_.set(http::field::host, to_string(peer));
-        request_.set(http::field::authorization, "Bearer " + token);
+        request_.set(http::field::authorization, "Bearer " + node.token);
         request_.keep_alive(false);
         request_.body() = std::move(request.body);
         request_.prepare_payload();
@@ -90,25 +113,45 @@ private:
     }
 
     void connect(const Tcp::resolver::results_type& endpoints) {
-        asio::async_connect(socket_, endpoints, then(&Call::write));
+        asio::async_connect(socket_, endpoints, then(&Call::secure));
     }
 
-    void write(const Tcp::endpoint& /*peer*/) {
-        reply_.connected = true;
+    void secure(const Tcp::endpoint& /*peer*/) {
         probe_silent_peer(socket_.native_handle());
-        if (!dated_query_) {
-            return http::async_write(socket_, request_, then(&Call::read));
-        }
         error_code ignored;
         socket_.set_option(Tcp::no_delay{true}, ignored);
+        if (!is_https(url_) && locate_peer(socket_.native_handle()) == Peer::this_machine) {
+            return write();
+        }
+        Connection::Tls& tls = connection_.start_tls(context_trusting(certificate_));
+        error_code is_name;
+        asio::ip::make_address(host_, is_name);
+        if (is_name) {  // a proxy chooses its certificate by this
+            SSL_ctrl(tls.native_handle(), SSL_CTRL_SET_TLSEXT_HOSTNAME, TLSEXT_NAMETYPE_host_name,
+                     host_.data());
+        }
+        tls.set_verify_callback([host = host_](bool is_trusted, asio::ssl::verify_context& chain) {
+            return asio::ssl::host_name_verification{host}(is_trusted, chain) ||
+                   asio::ssl::host_name_verification{std::string{any_node_name}}(is_trusted, chain);
+        });
+        tls.async_handshake(Connection::Tls::client, [self = shared_from_this()](error_code error) {
+            error ? self->fail(error) : self->write();
+        });
+    }
+
+    void write() {
+        reply_.connected = true;
+        if (!dated_query_) {
+            return http::async_write(connection_, request_, then(&Call::read));
+        }
         dated_ = WallClock::now();
         request_.target(std::string{request_.target()} + dated_query_());
-        http::async_write_header(socket_, serializer_.emplace(request_), then(&Call::write_body));
+        http::async_write_header(connection_, serializer_.emplace(request_), then(&Call::write_body));
     }
 
     void write_body(const std::size_t& /*bytes*/) {
         if (WallClock::now() - dated_ < stall_min) {
-            return http::async_write(socket_, serializer_.value(), then(&Call::read));
+            return http::async_write(connection_, serializer_.value(), then(&Call::read));
         }
         reply_.failure = "this process was held up as it sent a command, so it gave that try up";
         finish();
@@ -117,7 +160,7 @@ private:
     void read(const std::size_t& /*bytes*/) {
         parser_.get().body().data = piece_.data();
         parser_.get().body().size = piece_.size();
-        http::async_read_some(socket_, input_, parser_, then(&Call::take_piece));
+        http::async_read_some(connection_, input_, parser_, then(&Call::take_piece));
     }
 
     void take_piece(const std::size_t& bytes) {
@@ -155,6 +198,10 @@ private:
         reply_.failure =
             fmt::format("{} {}: {}", reply_.status == 0 ? "no answer from" : "lost the connection to", url_,
                         error == asio::error::operation_aborted ? "timed out" : error.message());
+        if (!reply_.connected && error.category() == asio::error::get_ssl_category()) {
+            reply_.failure += fmt::format("; the token was not sent. Give this node's {} as --cert-file",
+                                          bundle_certificate_file);
+        }
         finish();
     }
 
@@ -173,9 +220,12 @@ private:
     }
 
     Tcp::resolver resolver_;
-    Tcp::socket socket_;
+    Connection connection_;
+    Tcp::socket& socket_ = connection_.socket();
     asio::steady_timer timer_;
     std::string url_;
+    std::string host_;
+    std::string certificate_;
     ReplyHandler on_reply_;
     LineHandler on_line_;
     http::request<http::string_body> request_;
@@ -207,7 +257,7 @@ bool ApiReply::is_refusal(std::string_view error) const {
 void start_call(asio::io_context& context, const NodeAddress& node, ApiRequest request, ReplyHandler on_reply,
                 LineHandler on_line) {
     std::make_shared<Call>(context, node.url, std::move(on_reply), std::move(on_line))
-        ->start(node.token, std::move(request));
+        ->start(node, std::move(request));
 }
 
 ApiReply call_node(const NodeAddress& node, ApiRequest request, LineHandler on_line) {

@@ -14,8 +14,9 @@ class io_context;
 namespace emberline {
 
 struct NodeAddress {
-    std::string url;  // http://HOST:PORT
+    std::string url;  // http://HOST:PORT or https://HOST:PORT. Another machine is reached by TLS either way
     std::string token;
+    std::string certificate;  // the authorities to trust, as PEM. Empty: the system's
 };
 
 struct ApiRequest {
@@ -45,6 +46,7 @@ using LineHandler = std::function<bool(std::string_view line)>;
 using ReplyHandler = std::function<void(ApiReply)>;
 
 // Makes one request on a connection of its own, and calls `on_reply` exactly once, when it has ended.
+// Throws InputError for a wrong address or certificate.
 // With `on_line`, a successful answer's body goes there and not into the reply.
 void start_call(boost::asio::io_context& context, const NodeAddress& node, ApiRequest request,
                 ReplyHandler on_reply, LineHandler on_line = {});

@@ -30,8 +30,10 @@ ip::tcp::acceptor listen_at(boost::asio::io_context& loop, const HostPort& place
 HttpServer::HttpServer(boost::asio::io_context& loop, const HostPort& place)
     : acceptor_(listen_at(loop, place)), pause_(loop), turns_(loop.get_executor()) {}
 
-void HttpServer::serve(std::size_t body_bytes_max, HttpHandler handler) {
-    service_ = std::make_shared<Service>(Service{std::move(handler), body_bytes_max, &turns_});
+void HttpServer::serve(ApiAuthority authority, std::vector<std::string> host_names,
+                       std::size_t body_bytes_max, HttpHandler handler) {
+    service_ = std::make_shared<Service>(
+        Service{std::move(handler), {std::move(authority), std::move(host_names)}, body_bytes_max, &turns_});
     accept();
 }
 

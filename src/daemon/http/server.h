@@ -3,6 +3,7 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/steady_timer.hpp>
 
+#include "bundle/api_certificate.h"
 #include "daemon/http/exchange.h"
 #include "daemon/http/turns.h"
 #include "daemon/http/url.h"
@@ -16,10 +17,11 @@ public:
     // Listens at once; port 0 takes any free one. Throws InputError if it cannot.
     HttpServer(boost::asio::io_context& loop, const HostPort& place);
 
-    void serve(std::size_t body_bytes_max, HttpHandler handler);
+    // With and without TLS, on the one port. `host_names` go into its certificates.
+    void serve(ApiAuthority authority, std::vector<std::string> host_names, std::size_t body_bytes_max,
+               HttpHandler handler);
     // How a client on this machine reaches it.
     [[nodiscard]] std::string url() const;
-    [[nodiscard]] bool is_loopback() const { return acceptor_.local_endpoint().address().is_loopback(); }
 
 private:
     void accept();

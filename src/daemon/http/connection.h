@@ -1,0 +1,56 @@
+// A TCP connection that may have TLS on it, as a stream for Asio and Beast.
+#pragma once
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ssl/context.hpp>
+#include <boost/asio/ssl/stream.hpp>
+#include <optional>
+
+namespace emberline {
+
+class Connection {
+public:
+    using Socket = boost::asio::ip::tcp::socket;
+    using Tls = boost::asio::ssl::stream<Socket&>;
+    using executor_type = Socket::executor_type;
+
+    explicit Connection(Socket socket) : socket_(std::move(socket)) {}
+    Connection(const Connection&) = delete;
+    Connection& operator=(const Connection&) = delete;
+    ~Connection() = default;
+
+    [[nodiscard]] Socket& socket() { return socket_; }
+    [[nodiscard]] Tls* tls() { return tls_ ? &*tls_ : nullptr; }
+    // The caller makes the handshake.
+    Tls& start_tls(std::shared_ptr<boost::asio::ssl::context> context) {
+        context_ = std::move(context);
+        return tls_.emplace(socket_, *context_);
+    }
+
+    executor_type get_executor() { return socket_.get_executor(); }
+
+    template <typename Buffers, typename Handler>
+    void async_read_some(const Buffers& buffers, Handler&& handler) {
+        if (tls_) {
+            tls_->async_read_some(buffers, std::forward<Handler>(handler));
+        } else {
+            socket_.async_read_some(buffers, std::forward<Handler>(handler));
+        }
+    }
+
+    template <typename Buffers, typename Handler>
+    void async_write_some(const Buffers& buffers, Handler&& handler) {
+        if (tls_) {
+            tls_->async_write_some(buffers, std::forward<Handler>(handler));
+        } else {
+            socket_.async_write_some(buffers, std::forward<Handler>(handler));
+        }
+    }
+
+private:
+    Socket socket_;
+    std::shared_ptr<boost::asio::ssl::context> context_;
+    std::optional<Tls> tls_;
+};
+
+}  // namespace emberline
