@@ -2,9 +2,10 @@
 
 import shutil
 
-from live_mesh import LiveMesh, LiveNode, edit_document, eventually
+from live_mesh import LiveMesh, LiveNode, eventually
 from test_names import report
 from test_nodes import rows_at
+from test_proofs import edit_document
 
 
 def receipt_after_done(console: LiveNode, gate: LiveNode, **options) -> str:
@@ -66,7 +67,7 @@ def test_a_bundle_that_is_installed_twice_is_disputed_until_the_unit_is_replaced
     gate.stop()
     shutil.rmtree(gate.data)
     source, gate.bundle = gate.bundle, mesh.folder / "second-bundle"
-    cli("install", source, "--bundle", gate.bundle, "--data", gate.data)
+    cli("install", source, "--to", gate.bundle)
     gate.start()
     assert receipt_after_done(console, gate) == "disputed"
     eventually(lambda: mesh.consoles[1].status()["disputed"] == [gate.id])
@@ -74,7 +75,7 @@ def test_a_bundle_that_is_installed_twice_is_disputed_until_the_unit_is_replaced
     gate.stop()
     shutil.rmtree(gate.data)
     cli("provision", "nodes.csv", "--replace", gate.id)
-    cli("install", source, "--bundle", gate.bundle, "--data", gate.data)
+    cli("install", source, "--to", gate.bundle)
     gate.start()
     eventually(lambda: not console.status()["disputed"])
     assert receipt_after_done(console, gate) == "done"

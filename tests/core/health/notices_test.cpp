@@ -55,6 +55,18 @@ TEST(DuplicateIds, AlternatingHellosProveTwinsAndRestartsDoNot) {
     EXPECT_THAT(twins.ids(), ElementsAre(NodeId{2}));
 }
 
+TEST(DuplicateIds, HellosThatAProofHasCoveredRaiseNoSecondAlarm) {
+    GossipStore gossip;
+    DuplicateIds twins{NodeId{1}, BootId{1}, gossip};
+    for (const int boot : {5, 6, 5, 6}) {
+        twins.hear_hello(time_at(0s), NodeId{2}, static_cast<BootId>(boot));
+    }
+    EXPECT_THAT(twins.ids(), ElementsAre(NodeId{2}));
+    twins.hear_hello(time_at(140s), NodeId{2}, BootId{5});
+    twins.step(time_at(160s), {});
+    EXPECT_THAT(twins.ids(), IsEmpty());
+}
+
 TEST(DuplicateIds, AWholeFieldOfTwinsKeepsTheLowestIdsAndForgetsThemInTime) {
     GossipStore gossip;
     DuplicateIds twins{NodeId{1}, BootId{1}, gossip};

@@ -79,6 +79,7 @@ void enter_receipts(CommandBook& book, NodeId target, const ReceiptSheet& sheet,
 }
 
 void ReceiptDesk::follow_disputes(Stamp since) {
+    on_log_changed();  // a key may have become known
     if (std::exchange(disputed_, host_.disputed()) == disputed_) {
         return;
     }

@@ -18,6 +18,26 @@ std::optional<Entry> skipped_entry(LogIndex index, const Log& log, const Command
                : std::nullopt;
 }
 
+NodeId writer_of(const TargetReceipt& receipt, const Entry& entry) {
+    if (entry.zone) {
+        return NodeId{receipt.place};
+    }
+    return receipt.place < entry.targets.size() ? entry.targets[receipt.place] : no_node;
+}
+
+ReceiptSheet as_sheet(const TargetReceipt& receipt, const Entry& entry) {
+    using enum TargetReceipt::Word;
+    ReceiptSheet sheet{.first = entry.index,
+                       .through = entry.index,
+                       .installation = receipt.installation,
+                       .boot = receipt.boot};
+    if (receipt.word != delivered) {
+        sheet.outcomes = {{entry.index, receipt.word == done ? Outcome::done : Outcome::failed}};
+        sheet.state = unpack_state(receipt.state, entry);
+    }
+    return sheet;
+}
+
 }  // namespace
 
 bool is_of_log(const ReceiptSheet& sheet, Log& log) {
@@ -39,53 +59,43 @@ void ReceiptInbox::add(const TargetReceipt& receipt) {
     if (waiting_.size() == waiting_max) {
         waiting_.pop_front();
     }
-    waiting_.push_back(receipt);
+    waiting_.push_back({receipt});
 }
 
 std::vector<std::pair<NodeId, ReceiptSheet>> ReceiptInbox::take(Log& log, const CommandBook* book) {
     std::vector<std::pair<NodeId, ReceiptSheet>> proven;
     for (auto& [target, sheet] : std::exchange(sheets_, {})) {
-        const std::optional<Entry> skipped = skipped_entry(sheet.through, log, book);
-        const std::optional<LogHash> hash =
-            skipped ? skipped->hash : log.entry_store().hash_at(sheet.through);
-        if (is_proven_to(console_, keys_(target), hash, sheet)) {
-            proven.emplace_back(target, std::move(sheet));
-        } else if (sheet.through >= log.first_index() && !log.entry_store().holds(sheet.through)) {
+        const std::optional<PairKey> key = keys_(target);
+        if (!key || (sheet.through >= log.first_index() && !log.entry_store().holds(sheet.through))) {
             sheets_.emplace_back(target, std::move(sheet));
+            continue;
+        }
+        const std::optional<Entry> skipped = skipped_entry(sheet.through, log, book);
+        if (is_proven_to(console_, key, skipped ? skipped->hash : log.entry_store().hash_at(sheet.through),
+                         sheet)) {
+            proven.emplace_back(target, std::move(sheet));
         }
     }
-    for (const TargetReceipt& receipt : waiting_) {
+    for (Waiting& waiting : std::exchange(waiting_, {})) {
+        auto& [receipt, target] = waiting;
         const LogIndex index = receipt.index;
-        const bool is_delivered = index >= log.first_index() && index <= log.delivered();
-        const std::optional<Entry> entry = is_delivered ? log.entry(index) : skipped_entry(index, log, book);
-        if (auto opened = entry ? open(receipt, *entry) : std::nullopt) {
-            proven.push_back(std::move(*opened));
+        if (index > log.delivered() || (target != no_node && !keys_(target))) {
+            waiting_.push_back(std::move(waiting));
+            continue;
+        }
+        const std::optional<Entry> entry =
+            index >= log.first_index() ? log.entry(index) : skipped_entry(index, log, book);
+        target = entry ? writer_of(receipt, *entry) : no_node;
+        if (target == no_node) {
+            continue;
+        }
+        if (const std::optional<PairKey> key = keys_(target); !key) {
+            waiting_.push_back(std::move(waiting));
+        } else if (receipt.mac == mac_of(*key, entry.value().hash, receipt)) {
+            proven.emplace_back(target, as_sheet(receipt, *entry));
         }
     }
-    std::erase_if(waiting_, [&](const TargetReceipt& receipt) { return receipt.index <= log.delivered(); });
     return proven;
-}
-
-std::optional<std::pair<NodeId, ReceiptSheet>> ReceiptInbox::open(const TargetReceipt& receipt,
-                                                                  const Entry& entry) const {
-    using enum TargetReceipt::Word;
-    if (!entry.zone && receipt.place >= entry.targets.size()) {
-        return std::nullopt;
-    }
-    const NodeId target = entry.zone ? NodeId{receipt.place} : entry.targets[receipt.place];
-    if (const std::optional<PairKey> key = keys_(target);
-        !key || receipt.mac != mac_of(*key, entry.hash, receipt)) {
-        return std::nullopt;
-    }
-    ReceiptSheet sheet{.first = entry.index,
-                       .through = entry.index,
-                       .installation = receipt.installation,
-                       .boot = receipt.boot};
-    if (receipt.word != delivered) {
-        sheet.outcomes = {{entry.index, receipt.word == done ? Outcome::done : Outcome::failed}};
-        sheet.state = unpack_state(receipt.state, entry);
-    }
-    return std::pair{target, std::move(sheet)};
 }
 
 }  // namespace emberline

@@ -13,7 +13,7 @@ namespace emberline {
 
 // Lets through the receipts that their targets have proven to this console. That takes its log, which says
 // whose a unicast is, and has the hash that a MAC covers. A target may deliver an entry, and answer, before
-// the console has it.
+// the console has it, or knows who holds that id.
 class ReceiptInbox {
 public:
     // Past this the oldest is dropped, and asked for in the end.
@@ -29,12 +29,14 @@ public:
                                                                     const CommandBook* book = nullptr);
 
 private:
-    [[nodiscard]] std::optional<std::pair<NodeId, ReceiptSheet>> open(const TargetReceipt& receipt,
-                                                                      const Entry& entry) const;
+    struct Waiting {
+        TargetReceipt receipt;
+        NodeId target = no_node;  // once its entry has said
+    };
 
     NodeId console_;
     PairKeys keys_;
-    std::deque<TargetReceipt> waiting_;
+    std::deque<Waiting> waiting_;
     std::deque<std::pair<NodeId, ReceiptSheet>> sheets_;
 };
 

@@ -28,11 +28,14 @@ void DuplicateIds::hear_hello(Stamp mesh_time, NodeId sender, BootId boot) {
     const auto said = said_.find(sender);
     const bool is_proven = said != said_.end() && said->second.kind == Kind::proof &&
                            mesh_time < said->second.at + repeat_gap * 3 / 2;
-    if ((seen->before == boot && !is_proven) || (sender == self_ && boot != boot_)) {
-        report(mesh_time, sender);
-    }
-    if (seen->boot != boot) {
+    const bool has_returned = seen->before == boot;
+    if (is_proven) {
+        sightings_.erase(seen);
+    } else if (seen->boot != boot) {
         seen->before = std::exchange(seen->boot, boot);
+    }
+    if (has_returned || (sender == self_ && boot != boot_)) {
+        report(mesh_time, sender);
     }
 }
 
@@ -83,6 +86,9 @@ void DuplicateIds::hear(Stamp mesh_time, const Notice& notice) {
         std::cmp_less_equal(notice.version, mesh_time + 1) && mesh_time < said.at + lifetime;
     if (is_sound && is_timely && gossip_.post(notice)) {
         said_[node] = said;
+        if (said.kind == Kind::proof) {
+            std::erase_if(sightings_, [node](const Sighting& seen) { return seen.node == node; });
+        }
         if (said_.size() > ids_max) {
             const auto rank = [](const auto& one) {
                 return std::pair{one.second.kind != Kind::proof, one.first};

@@ -11,8 +11,9 @@ constexpr NodeId sender{1};
 constexpr PairKey pair_key{5};
 
 // With a unicast and a sheet of node 7, for each of these hashes of entry 1. Its place is its installation.
-ReceiptInbox inbox_with(const std::vector<LogHash>& hashes) {
-    ReceiptInbox inbox{sender, [](NodeId) { return pair_key; }};
+ReceiptInbox inbox_with(
+    const std::vector<LogHash>& hashes, PairKeys keys = [](NodeId) { return pair_key; }) {
+    ReceiptInbox inbox{sender, std::move(keys)};
     for (std::uint16_t place = 0; place < hashes.size(); ++place) {
         TargetReceipt receipt{.index = 1, .installation = InstallationNonce{place}};
         receipt.mac = mac_of(pair_key, hashes[place], receipt);
@@ -61,6 +62,19 @@ TEST(ReceiptHistory, AConsoleTakesOnlyReceiptsOfItsOwnEntriesOnceItHasThem) {
         EXPECT_EQ(sheet.installation, InstallationNonce{1});
     }
     EXPECT_TRUE(inbox.take(*console.log).empty());
+}
+
+TEST(ReceiptHistory, ReceiptsWaitUntilTheConsoleKnowsWhoHoldsTheId) {
+    for (const PairKey& holders : {pair_key, PairKey{6}}) {
+        LogRig console;
+        console.append(sent_to({NodeId{7}}));
+        console.sync();
+        std::optional<PairKey> known;
+        ReceiptInbox inbox = inbox_with({console.log->tip().hash}, [&](NodeId) { return known; });
+        EXPECT_TRUE(inbox.take(*console.log).empty());
+        known = holders;
+        EXPECT_EQ(inbox.take(*console.log).size(), holders == pair_key ? 2U : 0U);
+    }
 }
 
 TEST(ReceiptHistory, AfterAStartAtThePresentItTakesOnlyThoseOfTheCommandsInItsBook) {
