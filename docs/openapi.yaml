@@ -424,7 +424,7 @@ components:
         battery: {type: integer, nullable: true, description: "Per cent, to within 5 points."}
         battery_age_s: {type: number, nullable: true}
         state: {type: string, nullable: true}
-        state_age_s: {type: number, nullable: true, description: "The age of the last answer that vouched for `battery` and `state`."}
+        state_age_s: {type: number, nullable: true, description: "The age of the last answer or receipt that vouched for `state`."}
         checks_proofs: {type: boolean, nullable: true, description: "In that answer, its bundle had keys from the authority."}
         zones_code: {type: string, nullable: true, description: "A hash of the zones in that bundle; empty if it had none."}
         last_command_known: {type: boolean, description: "False if this console lacks that part of the log."}

@@ -35,6 +35,7 @@ RULE_LISTS = (
     ("command_rules.toml", "src/core", Suite("core_tests", "*")),
     ("proof_rules.toml", "src/core", Suite("core_tests", "Proofs.*")),
     ("revocation_rules.toml", "src/core", Suite("sim_tests", "*")),
+    ("receipt_rules.toml", "src/core/service", Suite("core_tests", "Receipt*")),
     ("health_rules.toml", "src/core", Suite("sim_tests", "*")),
 )
 

@@ -58,7 +58,7 @@ std::string command_words(const json& unit) {
                        in_quotes(last.at("text").get<std::string>()));
 }
 
-// The battery and the state are as old as the unit's last answer, unless this says otherwise.
+// The state is as old as the unit's last answer, unless this says otherwise.
 std::string state_words(const json& unit) {
     std::string state = text_in(unit.at("state"));
     const json& age = unit.at("state_age_s");
@@ -68,10 +68,20 @@ std::string state_words(const json& unit) {
     return age.is_null() ? "(unknown)" : fmt::format("(as of {}) {}", ago(age), state);
 }
 
+// A receipt brings a state, but no level.
+std::string battery_words(const json& unit) {
+    if (unit.at("battery").is_null()) {
+        return "";
+    }
+    const json& age = unit.at("battery_age_s");
+    return unit.at("battery").dump() + (age == unit.at("state_age_s") || age == unit.at("heard_age_s")
+                                            ? "%"
+                                            : fmt::format("% ({})", ago(age)));
+}
+
 Row row_of(const json& unit) {
-    return {unit.at("node").dump(), text_in(unit.at("name")),
-            heard_words(unit),      unit.at("battery").is_null() ? "" : unit.at("battery").dump() + "%",
-            state_words(unit),      command_words(unit)};
+    return {unit.at("node").dump(), text_in(unit.at("name")), heard_words(unit),
+            battery_words(unit),    state_words(unit),        command_words(unit)};
 }
 
 std::string table_of(const std::vector<json>& units) {

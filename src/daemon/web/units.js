@@ -24,7 +24,8 @@ function heardCell({ heard, heard_age_s: age }) {
 }
 
 function stateCell(unit) {
-  const battery = unit.battery === null ? "" : `battery ${unit.battery}%`;
+  const since = unit.battery_age_s > unit.state_age_s ? `, ${spanOf(Math.ceil(unit.battery_age_s))} ago` : "";
+  const battery = unit.battery === null ? "" : `battery ${unit.battery}%${since}`;
   const age = unit.state && unit.state_age_s !== null ? `as of ${spanOf(Math.ceil(unit.state_age_s))} ago` : "";
   return [
     element("div", "text", unit.state || ""),
