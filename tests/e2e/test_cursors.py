@@ -333,7 +333,8 @@ def test_one_cursor_serves_reads_reports_and_conditions(lone_console: LiveNode, 
         assert lone_console.call("GET", "/v1/log", after=broken).refusal == (400, "invalid")
     assert cli("log", "--after", one, "--data", lone_console.data, "--json")["text"] == "two"
     log, inbox, *others = uses(one)
-    assert [log.lines[0]["text"], inbox.lines[0]["text"], *(other.status for other in others)] == ["two"] * 2 + [200] * 2
+    assert log.lines[0]["text"] == inbox.lines[0]["text"] == "two"
+    assert [other.status for other in others] == [200, 200]
 
 
 def test_an_inbox_has_only_what_names_its_unit_is_proven_and_applies(named_mesh: LiveMesh) -> None:

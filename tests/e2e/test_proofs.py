@@ -48,8 +48,9 @@ def test_each_node_says_what_it_has_checked_and_send_says_what_went_unsigned(mes
         ["short"], ["x" * 200, "--to", target.id], ["x" * 200], ["x" * 200, "--require-proof"])]
     assert [answer["proof"] for answer in answers] == ["signature", "macs", "none", "signature"]
     assert ["unsigned" in answer["summary"] for answer in answers] == [False, False, True, False]
-    assert findings(target, 4) == [("applies", proven) for proven in (True, True, False, True)]
-    assert findings(bystander, 4) == [("applies", proven) for proven in (True, False, False, True)]
+    proven, unproven = ("applies", True), ("unproven", False)
+    assert findings(target, 4) == [proven, proven, unproven, proven]
+    assert findings(bystander, 4) == [proven, unproven, unproven, proven]
     assert [node.status()["newest_forged"] for node in mesh.nodes] == [None] * len(mesh.nodes)
 
 

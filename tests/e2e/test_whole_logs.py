@@ -7,12 +7,12 @@ import resource
 import shutil
 import signal
 import socket
+import sqlite3
 import subprocess
 import threading
-import time
 import urllib.parse
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 from typing import Any
@@ -84,16 +84,18 @@ def test_a_read_that_is_cut_off_behind_nginx_does_not_pass_for_whole(
     for _ in range(before):
         console.send(b"x" * 500, wait="queued", expiry_s="never")
     last = console.send(b"close", expiry_s=86400)["index"]
-    relay.log(1, start=last)
+    relay.log(1, start=console.send(b"later")["index"])
     target = f"/v1/log?from=1&limit={last}"
     with ask_in_http_1_0(relay, behind_nginx(relay, settings)[1], target) as whole:
         assert [json.loads(line)["index"] for line in whole.read().splitlines()] == list(range(1, last + 1))
     for node in mesh.nodes:
         node.kill()
-    relay.start()  # alone, it cannot tell whether the last has expired
+    with closing(sqlite3.connect(relay.data / "node.db")) as database, database:
+        database.execute("DELETE FROM entries WHERE place = ?", [last])
+    relay.start()  # alone, it cannot refill that
     with ask_in_http_1_0(relay, behind_nginx(relay, settings)[1], target) as part:
         if before == 1 and not settings:
-            assert (part.status, json.load(part)["error"]) == (503, "catching_up")
+            assert (part.status, json.load(part)["error"]) == (503, "refilling")
         else:
             with pytest.raises(json.JSONDecodeError):
                 json.loads(part.read().splitlines()[-1])
@@ -263,11 +265,10 @@ def test_a_copy_that_the_mesh_gave_up_is_not_missed_once_the_node_has_caught_up(
     assert lone_console.status()["newest_index"] == 1
 
 
-def test_log_waits_for_a_first_line_as_long_as_a_node_may_doubt_its_expiry(lone_console: LiveNode, cli: Any) -> None:
-    def hold_the_read(path: str) -> bool:
-        time.sleep(16 if path.startswith("/v1/log") else 0)  # past the patience for any other answer
-        return False
-
-    lone_console.send(b"one", wait="delivered")
-    with proxy_of_first_lines(lone_console, hold_the_read) as way:
-        assert json.loads(cli("log", "--format", "jsonl", *way).stdout)["text"] == "one"
+def test_no_read_waits_for_an_expiry_that_its_node_cannot_judge(mesh: LiveMesh, cli: Any) -> None:
+    relay = mesh.relays[-1]
+    relay.log(mesh.consoles[0].send(b"close", expiry_s=86400)["index"])
+    for node in mesh.nodes:
+        node.kill()
+    relay.start()
+    assert cli("log", "--from", 1, "--limit", 1, "--data", relay.data, "--json")["expiry"] == "unknown"

@@ -302,9 +302,11 @@ TEST_F(Proofs, WhatAFormerConsoleSentBeforeThereWereAnyIsNotForged) {
     EXPECT_THAT(findings_at(upgraded), ElementsAre(unproven));
 }
 
-TEST_F(Proofs, OpenBugALongBroadcastThatARelayMakesUpIsForged) {
+TEST_F(Proofs, ALongBroadcastThatARelayMakesUpDoesNotApply) {
     inject({.payload = Bytes(200)});
-    expect_open_bug([&] { EXPECT_THAT(findings_at(gate), ElementsAre(forged)); });
+    Entry entry;
+    apply_finding(findings_at(gate).at(0), entry);
+    EXPECT_EQ(std::pair(entry.verdict, entry.authenticated), std::pair(Verdict::unproven, false));
 }
 
 TEST_F(Proofs, NobodyCanPassForAConsoleThatHasNeverRunWithItsKeys) {

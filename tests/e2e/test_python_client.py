@@ -1,0 +1,77 @@
+"""The Python client, as pip installs it from the checkout."""
+
+import importlib.util
+import json
+import shutil
+import socket
+import subprocess
+import sys
+import threading
+
+import pytest
+from live_mesh import eventually
+
+
+@pytest.fixture(scope="module")
+def client(repository, tmp_path_factory):
+    folder = tmp_path_factory.mktemp("client")
+    subprocess.run([sys.executable, "-m", "pip", "install", "--no-index", "--no-build-isolation", "--target",
+                    folder / "site", shutil.copytree(repository / "python", folder / "python")], check=True)
+    assert (folder / "site/emberline/py.typed").exists()
+    spec = importlib.util.spec_from_file_location("emberline", folder / "site/emberline/__init__.py")
+    module = importlib.util.module_from_spec(spec)
+    spec.loader.exec_module(module)
+    return module
+
+
+def test_it_sends_follows_across_a_restart_and_reports(client, named_mesh):
+    unit = named_mesh.relays[0]
+    console, gate = client.Node(named_mesh.consoles[0].data), client.Node(unit.data)
+    inbox = gate.inbox(follow=True)
+    console.send("to all")
+    first = console.send(b"\xfe\n\x00", to="Gate 3", expiry_s=3600)
+    assert next(inbox).payload == b"\xfe\n\x00"
+    unit.kill()
+    with pytest.raises(client.NoAnswer):
+        gate.status()
+    closing = {"payload": "férmé", "to": unit.id, "retry_key": "a"}
+    second = console.send(**closing)
+    threading.Timer(2, unit.start).start()
+    entry = next(inbox)
+    assert (entry.index, entry.payload.decode(), entry.verdict) == (second.index, "férmé", "applies")
+    eventually(lambda: gate.status()["caught_up"])
+    gate.done(entry, state="closed")
+    assert console.send(**closing, wait="confirmed").confirmed
+    [earlier, _] = gate.inbox()
+    assert earlier.index == first.index and [one.index for one in gate.log(earlier.cursor)] == [second.index]
+    with pytest.raises(client.Refused) as refusal:
+        console.send("open", to=unit.id, if_quiet_since=earlier.cursor)
+    assert refusal.value.error == "overridden"
+    with pytest.raises(client.Refused, match="mesh"):
+        next(gate.log(entry.cursor.replace(gate.status()["mesh"], 16 * "1"), follow=True))
+
+
+@pytest.mark.parametrize("answer", [
+    b"", b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n", b"HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\n",
+    b"HTTP/1.0 200 OK\r\n\r\n{", b"HTTP/1.0 502 Bad Gateway\r\n\r\n<html>", b"HTTP/1.0 504 Timeout\r\n\r\n{}"])
+def test_an_answer_that_is_cut_off_or_a_proxys_is_no_answer(client, tmp_path, answer):
+    def answer_twice(server):
+        for _ in range(2):
+            with server.accept()[0] as link:
+                link.recv(65536)
+                link.sendall(answer)
+
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        (tmp_path / "api.json").write_text(json.dumps({"url": "http://%s:%d" % server.getsockname(), "token": "t"}))
+        threading.Thread(target=answer_twice, args=[server], daemon=True).start()
+        with pytest.raises(client.NoAnswer):
+            list(client.Node(tmp_path).log())
+        with pytest.raises(client.NoAnswer) as failure:
+            client.Node(tmp_path).send("close")
+        assert failure.value.retry_key
+
+
+def test_it_sends_no_token_to_another_machine_in_the_clear(client, monkeypatch):
+    monkeypatch.setattr(socket, "create_connection", lambda *_: pytest.fail("it connects"))
+    with pytest.raises(ValueError, match="https"):
+        client.Node(url="http://unit.invalid:7600", token="t").status()
