@@ -19,12 +19,13 @@ paths:
         - {name: retry_key, in: query, schema: {type: string, minLength: 1, maxLength: 128}, description: A repeat with this key makes no second command.}
         - {name: first_try, in: query, schema: {type: boolean}, description: "This key has never been submitted before. Never set it on a retry."}
         - {name: expiry_s, in: query, schema: {type: string}, description: "Seconds, or `never`. The default is 30, which readers are not told."}
-        - {name: waited_s, in: query, schema: {type: number, minimum: 0}, description: "How long the command has waited already, at most. Its expiry and its age count that too."}
+        - {name: waited_s, in: query, schema: {type: string}, description: "The seconds that the command has waited already, at most. Its expiry and its age count that too. With `unknown`, no node bounds its age."}
         - {name: urgent, in: query, schema: {type: boolean}, description: "Go ahead of this console's queue, and take its targets away from older queued commands."}
         - {name: targets, in: query, schema: {type: string}, description: "Up to 8 ids or names, separated by commas; or `zone:NAME`."}
         - {name: subject, in: query, schema: {type: string}, description: What the command is about. A condition is then on this alone.}
         - {name: if_quiet_since, in: query, schema: {type: string}, description: "An entry's cursor or index. The command applies only if no later entry named its subject, or without one its targets."}
         - {name: if_quiet_hash, in: query, schema: {type: string}, description: "With an index, the `hash` of that entry. Refuse the command unless this console has that very entry."}
+        - {name: handoff, in: query, schema: {type: boolean, default: true}, description: "Refuse a `take` or `release` about a subject, if it would change nothing."}
         - {name: require_proof, in: query, schema: {type: boolean}, description: "Sign it even if that takes a second frame. Refused in a mesh with no authority key."}
         - $ref: "#/components/parameters/wait"
         - $ref: "#/components/parameters/timeout_s"
@@ -299,6 +300,7 @@ components:
       properties:
         error: {type: string, description: A code such as `queue_full`.}
         message: {type: string}
+        holders: {type: array, items: {type: integer}, description: "With `held`: the consoles that may hold the subject."}
 
     Receipt:
       type: object

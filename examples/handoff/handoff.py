@@ -45,7 +45,7 @@ def read_holders(data: Path, thing: str) -> tuple[set[int | None], Document]:
     holders: set[int | None] = {None}
     condition: Document = {"if_quiet_since": 0}
     for entry in call(data, "/v1/log", None, subject=thing, **{"from": 1}):
-        condition = {"if_quiet_since": entry["index"], "if_quiet_hash": entry["hash"]}
+        condition = {"if_quiet_since": entry["cursor"]}
         if entry["verdict"] in ("applies", "unproven") and entry["if_quiet_since"] is not None:
             after = {holder_after(entry, holder) for holder in holders}
             # One that is not proved, as from the mesh before this one, may or may not be true.
@@ -71,7 +71,7 @@ def send(options: argparse.Namespace, condition: Document, slowdown: int) -> boo
              wait="delivered", timeout_s=min(wait_s, WAIT_MAX_S), **expiry)
     except urllib.error.HTTPError as refusal:
         answer = json.load(refusal)
-        if answer["error"] != "overridden":
+        if answer["error"] not in ("overridden", "held"):
             raise OSError(answer["message"]) from refusal
         return False
     return True
@@ -79,8 +79,6 @@ def send(options: argparse.Namespace, condition: Document, slowdown: int) -> boo
 
 def hand_over(options: argparse.Namespace) -> NoReturn:
     [status] = call(options.data, "/v1/status")
-    if not status["checks_proofs"]:
-        raise OSError("this console's commands carry no proof")
     within_reach = {None, status["node"]}
     takes, has_applied = options.verb == "take", False
     for _ in range(TRIES):

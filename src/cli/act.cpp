@@ -36,12 +36,13 @@ struct ActOptions {
 
 // Beside the data folder, so that it outlives the emptying of that.
 std::filesystem::path state_folder(const ActOptions& options) {
-    const std::optional<std::filesystem::path> given =
-        options.state ? options.state : std::optional{options.node.data()};
-    if (!given) {
+    if (!options.state && !options.node.is_by_data()) {
         throw InputError("give --state, since the node's data folder is not known");
     }
-    std::filesystem::path folder = (std::filesystem::absolute(*given) / "").lexically_normal().parent_path();
+    std::filesystem::path folder =
+        (std::filesystem::absolute(options.state.value_or(options.node.data())) / "")
+            .lexically_normal()
+            .parent_path();
     return options.state ? folder : folder += ".act";
 }
 

@@ -36,6 +36,8 @@ def proofs_reach_their_targets(history: History) -> Findings:
         entry, node = event["entry"], event["node"]
         if entry["is_order"] or entry["index"] in revoked:
             continue
+        if (entry.get("read_as"), entry["authenticated"]) in (("applies", False), ("unproven", True)):
+            yield f"node {node} gave a verdict that does not fit the proof: {entry}"
         required = history.commands.get(entry["command"], {}).get("require_proof")
         signed = required or entry["zone"] or not SURELY_SIGNED_BYTES < entry["size"] <= ONE_FRAME_BYTES_MAX
         if signed or node in entry["targets"] or entry["proof"] == "signature":

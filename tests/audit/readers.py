@@ -24,8 +24,15 @@ ROAM_AFTER = 7  # Entries read at one node before a roaming reader moves on.
 TAIL = 60  # Entries that a poller of the log asks for.
 
 
+def with_shared_verdict(entry: Event) -> Event:
+    """Which proofs a node can check is its own affair. The rest of a verdict is alike at every node."""
+    read_as = entry["verdict"]
+    return {**entry, "read_as": read_as, "verdict": "applies" if read_as == "unproven" else read_as}
+
+
 def note_entry(part: Part, reader: str | None, address: Address, began: float, entry: Event) -> None:
-    part.recorder.write("entry", reader=reader, node=address.node, booted=address.booted, began=began, entry=entry)
+    part.recorder.write("entry", reader=reader, node=address.node, booted=address.booted, began=began,
+                        entry=with_shared_verdict(entry))
     part.newest_index = max(part.newest_index, entry["index"])
 
 
@@ -163,7 +170,8 @@ def watch_units(part: Part, console: int) -> None:
     while True:
         status, rows = api.whole_list(part.reach(console), "/v1/nodes")
         if status == 200:
-            told = [row for row in rows if row["state"] or row["last_command"]]
+            told = [{**row, "last_command": row["last_command"] and with_shared_verdict(row["last_command"])}
+                    for row in rows if row["state"] or row["last_command"]]
             part.recorder.write("units", node=console, rows=told)
         part.sleep(UNITS_GAP_S)
 

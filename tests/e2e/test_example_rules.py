@@ -30,7 +30,7 @@ def entry(index, text, **fields):
     return {"index": index, "text": text, "payload_base64": base64.b64encode(text.encode()).decode(), "console": 1,
             "verdict": "applies", "authenticated": True, "age_s": 1, "expired": False, "stamp": 0, "targets": [4],
             "if_quiet_since": 0, "catch_up": False, "before_installation": False, "waited_s": 0, "long_wait_s": None,
-            "lead": None, "expires_after_s": None, "hash": f"{index}-{text.split()[0]}", **fields}
+            "lead": None, "expires_after_s": None, "cursor": f"{index}-{text.split()[0]}", **fields}
 
 
 def hand_over(handoff, verb, log):

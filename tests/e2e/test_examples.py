@@ -58,7 +58,7 @@ def field(emberline, tmp_path):
         yield made
 
 
-def test_two_consoles_never_both_take_a_sector(field, repository):
+def test_two_consoles_never_both_take_a_sector(field, repository, cli):
     def start(console, verb, *options):
         return subprocess.Popen([sys.executable, repository / "examples/handoff/handoff.py", "--data",
                                  field.row(console)["data"], *options, verb, "sector-3"], stdout=subprocess.PIPE,
@@ -76,6 +76,11 @@ def test_two_consoles_never_both_take_a_sector(field, repository):
     field.cut_off()
     assert outcome(rival) == ("sector-3 is held by console 1", 1)
     assert "overridden" in [entry["verdict"] for entry in field.ask(2, "/v1/log?subject=sector-3")]
+
+    assert outcome(start(2, "release")) == ("sector-3 is held by console 1", 1)
+    for verb in "take", "release":
+        refused = cli("send", verb, "--subject", "sector-3", "--data", field.row(2)["data"], code=1)
+        assert "console 1 holds" in refused.stderr
 
     field.restart(1)
     assert outcome(start(1, "who")) == ("sector-3 is held by console 1", 0)

@@ -117,6 +117,9 @@ def test_every_answer_fits_it_and_every_field_of_it_is_answered(named_mesh, oper
     assert call(console, "GET", f"/v1/commands/{command['ticket']}", wait="confirmed", timeout_s=0.1).status == 409
     assert call(console, "POST", "/v1/commands", b"open", targets=gate.id, if_quiet_since=1, expiry_s=60).status == 200
     assert call(console, "POST", "/v1/commands", b"other", retry_key="a").status == 409
+    taken = named_mesh.consoles[1].send(b"take", subject="sector-3", if_quiet_since=0)
+    console.log(taken["index"])
+    eventually(lambda: call(console, "POST", "/v1/commands", b"take", subject="sector-3").refusal == (409, "held"))
     assert call(console, "POST", "/v1/orders", b"unsigned").status == 409
     assert call(gate, "GET", "/v1/nodes").status == 409
     cli("revoke", named_mesh.relays[-1].id, "--data", console.data, "--timeout", PATIENCE_S)

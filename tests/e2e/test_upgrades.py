@@ -125,8 +125,9 @@ def test_an_upgrade_under_load_loses_and_doubles_nothing(emberline: Path, cli: C
 
         last = base.send(b"close", targets="zone:north", wait="delivered")["index"]
         logs = [node.log(last) for node in kept_nodes]
-        assert len({tuple((entry["hash"], entry["verdict"]) for entry in log) for log in logs}) == 1
-        assert {entry["verdict"] for entry in logs[0]} == {"applies", "order"}
+        assert len({tuple((entry["hash"], entry["verdict"] == "order") for entry in log) for log in logs}) == 1
+        assert {(entry["verdict"], entry["authenticated"]) for log in logs for entry in log} == {
+            ("applies", True), ("unproven", False), ("order", False)}
         commands = [entry for entry in gate.log(last) if (entry["text"] or "").startswith("client")]
         assert sorted((entry["text"], entry["index"]) for entry in commands) == sorted(
             (text, index) for sent in record.values() for text, index in sent if index)

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "core/service/admin/admin_record.h"
+#include "core/service/read/cursor.h"
 #include "daemon/api/log_line.h"
 #include "scenario/tables.h"
 #include "table/text.h"
@@ -18,8 +19,9 @@ namespace {
 constexpr std::size_t posts_open_max = 32;
 
 ApiRequest post_of(const Submission& submission) {
-    std::string target = fmt::format("/v1/commands?wait=queued&expiry_s=never&retry_key={}&urgent={}",
-                                     submission.retry_key, submission.urgent);
+    std::string target =
+        fmt::format("/v1/commands?wait=queued&expiry_s=never&retry_key={}&first_try={}&urgent={}",
+                    submission.retry_key, submission.first_try, submission.urgent);
     if (!submission.targets.empty()) {
         std::string ids = spaced_ids(submission.targets);
         std::ranges::replace(ids, ' ', ',');
@@ -51,7 +53,10 @@ void NodeClient::disconnect() {
 
 void NodeClient::repair() {
     if (address_ && !log_open_) {
-        follow(&NodeClient::log_open_, fmt::format("/v1/log?follow=true&from={}", cursor_ + 1),
+        // The record is judged by index, so it wants whatever the node has there, of any history.
+        follow(&NodeClient::log_open_,
+               is_index_ambiguous_ ? "/v1/log?follow=true"
+                                   : fmt::format("/v1/log?follow=true&from={}", cursor_ + 1),
                &NodeClient::on_entry);
     }
     if (address_ && !commands_open_ && role_ == Role::console) {
@@ -67,9 +72,10 @@ void NodeClient::follow(bool NodeClient::*open, std::string target,
     this->*open = true;
     start_call(
         loop_, address_.value(), {.target = std::move(target)},
-        [this, open, connection = connection_](const ApiReply&) {
+        [this, open, connection = connection_](const ApiReply& reply) {
             if (connection == connection_) {
                 this->*open = false;
+                is_index_ambiguous_ = is_index_ambiguous_ || reply.is_refusal("ambiguous_index");
             }
         },
         [this, on_line, connection = connection_](std::string_view line) {
@@ -81,7 +87,11 @@ void NodeClient::follow(bool NodeClient::*open, std::string target,
 }
 
 void NodeClient::on_entry(std::string_view line) {
-    const Entry entry = parse_log_line(line).entry;
+    const LogLine parsed = parse_log_line(line);
+    const Entry& entry = parsed.entry;
+    if (is_index_ambiguous_ && entry.index <= cursor_) {
+        return;
+    }
     cursor_ = entry.index;
     on_row_(Delivery{.node = node_,
                      .index = entry.index,
@@ -90,9 +100,11 @@ void NodeClient::on_entry(std::string_view line) {
                      .digest = digest_of(entry.payload),
                      .has_admin_mark = has_admin_mark(entry.payload)});
     if (std::ranges::count(entry.targets, node_) > 0 && to_confirm_.contains(digest_of(entry.payload))) {
-        start_call(loop_, address_.value(),
-                   {.method = "POST", .target = fmt::format("/v1/log/{}/done", entry.index)},
-                   [](const ApiReply&) {});
+        start_call(
+            loop_, address_.value(),
+            {.method = "POST",
+             .target = fmt::format("/v1/log/{}/done", cursor_text({parsed.mesh, entry.index, entry.hash}))},
+            [](const ApiReply&) {});
     }
 }
 

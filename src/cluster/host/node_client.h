@@ -50,6 +50,7 @@ private:
     std::uint64_t connection_ = 0;  // tells an ended process's streams from its successor's
     bool log_open_ = false;
     bool commands_open_ = false;
+    bool is_index_ambiguous_ = false;  // after an order to go on
     LogIndex cursor_ = 0;
     // All four are bounded by the scenario's load.
     std::set<Digest> to_confirm_;

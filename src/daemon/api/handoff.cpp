@@ -32,6 +32,7 @@ public:
             return;
         }
         newest_ = entry.at("index");
+        newest_cursor_ = entry.at("cursor");
         const NodeId sender = entry.at("console");
         const bool takes = entry.at("text") == "take";
         const NodeId from = takes ? no_node : sender;
@@ -66,8 +67,8 @@ public:
         return error_response(
             HttpStatus::bad_request, "invalid",
             handoff.is_exact
-                ? fmt::format("a hand-off counts only with a condition: send it if quiet since index {}",
-                              newest_)
+                ? fmt::format("a hand-off counts only with a condition: send it if quiet since {}",
+                              newest_cursor_)
                 : fmt::format("a hand-off counts only if it is written exactly as {}",
                               in_quotes(handoff.verb)));
     }
@@ -85,6 +86,7 @@ private:
 
     std::set<NodeId> possible_{no_node};
     LogIndex newest_ = 0;
+    std::string newest_cursor_ = "0";
 };
 
 // Takes the option `handoff` out of the request.

@@ -7,11 +7,13 @@ const ENTRIES_SHOWN = 200;
 const WARNINGS = {
   overridden: "overridden: nobody acts on it",
   repeat: "a retry of an earlier entry: nobody acts on it",
+  unproven: "unproven: this node cannot check who sent it",
   unknown: "cannot tell if it applies",
   forged: "FORGED: that console did not send it",
 };
 
-const cursor = { mesh: null, index: 0, hash: null };
+const NO_ENTRY = { index: 0, hash: null, cursor: null };
+let newest = NO_ENTRY;
 
 function entryRow(entry, status) {
   const facts = [
@@ -31,18 +33,14 @@ function entryRow(entry, status) {
       element("div", "warning", WARNINGS[entry.verdict] || "")));
 }
 
-function startAfter(mesh, index) {
-  Object.assign(cursor, { mesh, index, hash: null });
-  byId("log").replaceChildren();
-}
+const read = (start) => call(`v1/log?${start}&limit=${ENTRIES_SHOWN}&stale&record`);
 
-// The entries past the cursor, or null if the node has another history than the one shown.
+// The entries past those shown, or null if the node has another history or mesh.
 async function readOn() {
-  const query = `mesh=${cursor.mesh}&from=${cursor.index + 1}&limit=${ENTRIES_SHOWN}&stale&record`;
   try {
-    return await call(`v1/log?${query}${cursor.hash ? `&after_hash=${cursor.hash}` : ""}`);
+    return await read(`after=${newest.cursor}`);
   } catch (error) {
-    if (cursor.hash && error instanceof Refusal && error.status === 409) {
+    if (error instanceof Refusal && error.status === 409) {
       return null;
     }
     throw error;
@@ -53,17 +51,17 @@ async function readOn() {
 export async function extendLog(status) {
   const log = byId("log");
   const oldestWanted = Math.max(status.first_index, status.delivered - ENTRIES_SHOWN + 1);
-  const goesOn = cursor.hash && cursor.mesh === status.mesh && cursor.index + 1 >= oldestWanted &&
-    cursor.index <= status.delivered;
+  const goesOn = newest.cursor && newest.index + 1 >= oldestWanted && newest.index <= status.delivered;
   let entries = goesOn ? await readOn() : null;
   if (!entries) {
-    startAfter(status.mesh, oldestWanted - 1);
-    entries = cursor.index < status.delivered ? await readOn() : [];
+    newest = NO_ENTRY;
+    log.replaceChildren();
+    entries = oldestWanted <= status.delivered ? await read(`tail=${ENTRIES_SHOWN}`) : [];
   }
   for (const entry of entries) {
     log.prepend(entryRow(entry, status));
-    Object.assign(cursor, { index: entry.index, hash: entry.hash });
+    newest = entry;
   }
   [...log.children].slice(ENTRIES_SHOWN).forEach((row) => row.remove());
-  return { index: cursor.index, hash: cursor.hash };
+  return newest.cursor ? newest : { index: oldestWanted - 1, hash: null };
 }
