@@ -50,8 +50,7 @@ The open bugs are the README's [known issues](../README.md#known-issues). These 
 ## Connectors
 
 - Small queue limits at the broker, other brokers, and two meshes' bridges that start in the same instant are untried.
-- The gate's own clock for a doubted "close" is untried across a leap of mesh time, and across its restart.
-- The gate may misdate a wait that spans a power cut.
+- `emberline act` compares stamps, less waits, to tell whether a stale "open" was given before a "close". A wrong guess, as across a power cut, can only close the gate or leave it alone.
 - The page behind a proxy that adds TLS. The gate's mark on its actuator, under systemd.
 - Three gaps between sirens were 1.4 to 1.8 s in place of 3, on a loaded machine.
 - A siren is silent for the whole of a refill.

@@ -19,7 +19,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parent.parent
-COPIED = ("bench", "cmake", "packaging", "src", "tests/core", "tests/sim", "tests/support")
+COPIED = ("bench", "cmake", "packaging", "src", "tests/cli", "tests/core", "tests/sim", "tests/support")
 
 
 @dataclass(frozen=True)
@@ -36,6 +36,7 @@ RULE_LISTS = (
     ("proof_rules.toml", "src/core", Suite("core_tests", "Proofs.*")),
     ("revocation_rules.toml", "src/core", Suite("sim_tests", "*")),
     ("receipt_rules.toml", "src/core/service", Suite("core_tests", "Receipt*")),
+    ("act_rules.toml", "src/cli/act", Suite("cli_tests", "Gate.*:Siren.*")),
     ("health_rules.toml", "src/core", Suite("sim_tests", "*")),
 )
 
