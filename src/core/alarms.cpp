@@ -46,6 +46,14 @@ std::vector<std::string> find_alarms(const NodeFacts& facts, const NodeStatus& s
             "may be forged. "
             "If `provision --add-authority` has written it a new one, install that. Otherwise run `revoke "
             "--update-register`, then `provision --replace`, and install the new bundle.");
+    } else if (status.revocation.standing == Standing::replaced) {
+        alarms.emplace_back(
+            "This unit has been replaced, so it confirms nothing and sends nothing. To use it again, give it "
+            "a new bundle from `provision --replace`. If its bundle is new, that came from an old copy of "
+            "the register: run `revoke --update-register` first.");
+    } else if (status.revocation.standing == Standing::retired) {
+        alarms.emplace_back(
+            "This unit has been retired. To use it again, give it a new bundle from `provision --replace`.");
     } else if (status.revocation.is_revoked) {
         alarms.emplace_back("This unit has been revoked. It needs a new bundle, from `provision --replace`.");
     } else if (status.revocation.is_left_behind && status.cut_off) {
@@ -66,10 +74,11 @@ std::vector<std::string> find_alarms(const NodeFacts& facts, const NodeStatus& s
     if (troubles.disk) {
         alarms.push_back(describe_disk(*troubles.disk));
     }
-    if (facts.has_outdated_roster) {
+    if (facts.awaits_restatement) {
         alarms.emplace_back(
-            "This console's roster is outdated: a name may mean another unit, and no zone can be confirmed. "
-            "Install its new bundle.");
+            "The roster was changed under an earlier release, so the units' bundles may disagree on names "
+            "and zones. Run `emberline provision --rename` once against a running console, which puts the "
+            "roster in the log.");
     }
     if (!status.cut_off && facts.now - troubles.gap_stood_since.value_or(facts.now) >= gap_alarm_min) {
         alarms.emplace_back(

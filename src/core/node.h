@@ -8,6 +8,7 @@
 #include "core/service/census/unit_status.h"
 #include "core/service/console/command.h"
 #include "core/service/read/delivery.h"
+#include "core/service/roster/roster_log.h"
 #include "core/status.h"
 #include "core/transport/transport.h"
 
@@ -31,6 +32,13 @@ struct UnbrokenTime {
     Stamp since = 0;
     Stamp present = 0;
     Stamp last_break = 0;  // a stamp up to this one may come from a time that lagged
+};
+
+struct OrdersInForce {
+    std::map<LogIndex, Bytes> records;    // the signed orders and enrolments that have counted
+    bool is_whole = false;                // none is missing, up to the log's tip
+    std::uint64_t founding_revision = 0;  // as NodeRoster::revision()
+    FormerRoster past;                    // for a successor that inherits the delivered log
 };
 
 // The records that installation writes into a founder's empty data folder; none for other nodes.
@@ -120,7 +128,8 @@ public:
     // At a console: those on its roster, in its log or in a census, rising.
     [[nodiscard]] std::vector<NodeId> units() const;
     [[nodiscard]] UnitStatus unit(Instant now, NodeId id);
-    [[nodiscard]] std::vector<Bytes> orders_in_force() const;  // signed, by number
+    [[nodiscard]] OrdersInForce orders_in_force() const;
+    [[nodiscard]] const RosterLog& roster() const;
     // A host that has seen it paused for so long, under whatever causes, says so.
     [[nodiscard]] NodeStatus status(Instant now, Duration paused_for = {}) const;
     // Nothing until this boot has a time that it can trust.

@@ -5,7 +5,6 @@
 
 #include "core/node_parts.h"
 #include "core/service/command/command_body.h"
-#include "core/service/roster/addressing.h"
 
 namespace emberline {
 
@@ -27,6 +26,16 @@ Freshness Node::freshness(Instant now, const Entry& entry) const {
     return parts_->judge_.freshness(now, entry);
 }
 
+const RosterLog& Node::roster() const {
+    return parts_->roster_.history();
+}
+
+OrdersInForce Node::orders_in_force() const {
+    const NodeRoster& own = parts_->roster_;
+    return {own.chain().signed_records(), own.watch().knows_all_through(end_of_log), own.revision(),
+            own.past(parts_->log_.delivered())};
+}
+
 bool Node::names_one_entry(LogIndex index) const {
     return parts_->shared_past_.includes(index);
 }
@@ -37,11 +46,11 @@ bool Node::has_damaged_entries() const {
 }
 
 EntrySearch::Progress Node::advance(EntrySearch& search) {
-    return search.advance(parts_->log_, parts_->zones_);
+    return search.advance(parts_->log_, parts_->roster_);
 }
 
 std::optional<std::string> Node::filter_fault(const EntryFilter& filter) const {
-    return filter.fault(parts_->zones_);
+    return filter.fault(parts_->roster_);
 }
 
 std::optional<CommandReport> Node::command(Ticket ticket) const {
@@ -67,7 +76,7 @@ CommandUpdate Node::Parts::as_told(CommandUpdate progress) const {
     if (progress.state != CommandState::accepted || progress.is_in_log || !progress.stamp) {
         return progress;
     }
-    if (log_.first_index() > 1 && !admin_watch_.may_lack_some() && !revocation_.is_void()) {
+    if (log_.first_index() > 1 && !roster_.watch().may_lack_some() && !revocation_.is_void()) {
         const std::optional<StoredEntry> first = log_.entry_store().peek(log_.first_index());
         if (first ? *progress.stamp < first->stamp
                   : log_.tip().index < log_.first_index() &&
@@ -106,16 +115,6 @@ void Node::Parts::tell_of_skipped_commands() {
     });
 }
 
-std::optional<std::string> Node::Parts::address(Submission& submission) const {
-    const std::string typed = submission.subject;
-    if (std::optional<std::string> fault =
-            complete_address(submission, config_.directory, roster_revision_.is_outdated())) {
-        return fault;
-    }
-    cover_former_names(submission, typed, log_, zones_);
-    return roster_fault(submission, roster_revision_);
-}
-
 OwnLog Node::Parts::own_log() {
     const auto read = [this](LogIndex index) {
         std::ignore = log_.entry(index);  // judges it again after a refill
@@ -124,7 +123,9 @@ OwnLog Node::Parts::own_log() {
             check && run_check(*check) == Finding::forged) {
             entry->verdict = Verdict::forged;
         }
-        return entry;
+        return entry && roster_.can_tell(open_entry(index, *entry))
+                   ? std::optional{roster_.with_verdict(index, *entry)}
+                   : std::nullopt;
     };
     const auto hash_at = [this](LogIndex index) {
         return index <= log_.delivered() ? log_.entry_store().hash_at(index) : std::nullopt;
@@ -132,56 +133,49 @@ OwnLog Node::Parts::own_log() {
     const auto submitted_by = [this](const Entry& entry) {
         return latest_ - Pace{config_.radio}.on_clock(judge_.freshness(latest_, entry).age_min);
     };
+    const auto members = [this](const Entry& entry) {
+        return roster_.history().members(entry.zone.value().name, entry.index);
+    };
     return {log_.state(), log_.repeats(),
             read,         config_.inheritance.entries,
             hash_at,      [this] { return !own_unchecked_.empty(); },
-            submitted_by};
+            submitted_by, members};
 }
 
 void Node::Parts::on_entry(LogIndex index, const StoredEntry& entry) {
     const bool is_in_prefix = index <= log_.state().judged.index;
     verifier_.on_entry(index, entry);
     if (is_in_prefix || index == log_.tip().index) {
-        revocation_.on_entry(index, entry, is_in_prefix);
-        if (index == log_.tip().index && may_hold_admin_record(entry.body)) {
-            admin_count_.note_possible_order(index);
-        }
+        roster_.on_entry(index, entry);
     }
     if (is_in_prefix) {
+        revocation_.on_prefix(index, entry);
         verifier_.on_prefix(index, entry, log_);
     }
     if (!console_ || entry.console != config_.id) {
         return;
     }
     const bool is_stamped_here = !console_->book().find_stamped(entry.stamp).empty();
-    if (!is_stamped_here && !is_in_prefix && config_.orders.own_since > 0) {
+    if (!is_stamped_here && !is_in_prefix && may_follow_another(config_)) {
         return;  // it may be the replaced unit's, and must answer no retry until that is known
     }
-    const bool may_be_void = !admin_count_.knows_all_through(index);
-    if (verifier_.needs_check(index, is_stamped_here) || (is_stamped_here && may_be_void)) {
+    const bool awaits_records = !roster_.watch().knows_all_through(index) && is_stamped_here;
+    if (verifier_.needs_check(index, is_stamped_here) || awaits_records) {
         own_unchecked_[index] = entry;
     } else {
         own_unchecked_.erase(index);
-        console_->on_own_entry(index, entry);
+        console_->on_own_entry(index, roster_.with_verdict(index, entry));
     }
     receipts_.watch(latest_);
 }
 
 // A node that started late passes over the orders in its log until notices have brought the earlier ones.
 void Node::Parts::hear_authority(const Notice& notice) {
-    const auto places = [this] {
-        std::vector<LogIndex> indexes;
-        std::ranges::transform(revocation_.chain().links(), std::back_inserter(indexes),
-                               &AdminChain::Link::index);
-        return indexes;
-    };
-    const std::vector<LogIndex> before = places();
-    notice.key == AdminCount::key ? admin_count_.hear(notice) : revocation_.hear_notice(notice);
-    const std::vector<LogIndex> after = places();
-    if (const auto changed = std::ranges::mismatch(before, after).in2; changed != after.end()) {
+    std::ignore = roster_.chain().take_change();
+    roster_.hear(notice);
+    if (const std::optional<LogIndex> changed = roster_.chain().take_change()) {
         verifier_.look_again(*changed, log_);
     }
-    admin_count_.answer();
     if (console_) {
         check_own_entries();
     }
@@ -221,11 +215,11 @@ void Node::Parts::check_own_entries() {
     trust_.set_signs_all(!verifier_.has_taken_over());
     std::erase_if(own_unchecked_, [this](const auto& own) {
         const LogIndex index = own.first;
-        if (!admin_count_.knows_all_through(index)) {
-            admin_count_.ask();
+        if (!roster_.watch().knows_all_through(index)) {
+            roster_.watch().ask();
             return false;
         }
-        StoredEntry stored = own.second;
+        StoredEntry stored = roster_.with_verdict(index, own.second);
         const bool is_stamped_here = !console_->book().find_stamped(stored.stamp).empty();
         // Past a gap, a replacement's first signature may be missing, so only the orders can tell.
         const bool can_judge = index >= log_.first_index() && verifier_.needs_check(index, is_stamped_here) &&
@@ -250,25 +244,15 @@ void Node::Parts::check_own_entries() {
 }
 
 void Node::Parts::look_at_meaning(Instant now, Stamp mesh_time) {
-    if (!installation_.is_dated() || !zones_.is_dated()) {
-        const Stamp uptime = (now - troubles_.booted) / stamp_tick;
-        zones_.note_uptime(uptime);
+    if (!installation_.is_dated()) {
         if (const std::optional<Stamp> stamp = health_.boot_stamp(now, mesh_time, config_.radio.slowdown)) {
-            if (!installation_.is_dated()) {
-                installation_.date(*stamp);
-            }
-            if (!zones_.is_dated()) {
-                // That stamp is the latest that the boot can have, and a zone must miss nothing since.
-                zones_.date(std::clamp<Stamp>(mesh_time - uptime, 0, *stamp),
-                            health_.time().unbroken_since(now, mesh_time).value(),
-                            health_.may_have_missed_leap());
-            }
+            installation_.date(*stamp);
         }
     }
-    if (admin_watch_.may_lack_some()) {
-        admin_watch_.look(now, health_.is_caught_up() && transport_->status(now).neighbours > 0);
+    if (roster_.watch().may_lack_some()) {
+        roster_.watch().look(now, health_.is_caught_up() && transport_->status(now).neighbours > 0);
     }
-    admin_count_.answer();
+    roster_.watch().step();
     if (!own_unchecked_.empty()) {
         check_own_entries();
     }

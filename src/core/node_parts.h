@@ -4,7 +4,6 @@
 #include "core/health/health.h"
 #include "core/node.h"
 #include "core/replica/order/order.h"
-#include "core/service/admin/admin_count.h"
 #include "core/service/admin/revocation.h"
 #include "core/service/census/unit_watch.h"
 #include "core/service/console/console.h"
@@ -13,8 +12,7 @@
 #include "core/service/read/shared_past.h"
 #include "core/service/receipt/receipts.h"
 #include "core/service/roster/installation.h"
-#include "core/service/roster/roster_revision.h"
-#include "core/service/roster/zone_history.h"
+#include "core/service/roster/node_roster.h"
 #include "core/status_words.h"
 
 namespace emberline {
@@ -53,7 +51,6 @@ private:
     [[nodiscard]] std::optional<Instant> own_deadline() const;
 
     // These are in node_meaning.cpp.
-    [[nodiscard]] std::optional<std::string> address(Submission& submission) const;
     [[nodiscard]] OwnLog own_log();
     void on_entry(LogIndex index, const StoredEntry& entry);
     void hear_authority(const Notice& notice);
@@ -87,8 +84,7 @@ private:
     Verifier verifier_;
     Log log_;
     GossipStore gossip_store_;
-    RosterRevision roster_revision_;
-    ZoneHistory zones_;
+    NodeRoster roster_;
     Receipts receipts_;
     UnitWatch unit_watch_;
     // Every event touches these, so they lie together: a simulator meets each node with a cold cache.
@@ -105,12 +101,9 @@ private:
 
     Troubles troubles_;
     Installation installation_;
-    AdminWatch admin_watch_;
     service::Judge judge_;
-    AdminCount admin_count_{config_, log_, revocation_.chain(), admin_watch_, gossip_store_};
     std::map<LogIndex, StoredEntry> own_unchecked_;  // the console has not been told of these yet
     std::set<Ticket> told_pending_;  // they are in the order, and their last updates did not say so
-    Instant bundles_census_due_ = Instant::min();
     Duration retry_delay_{};
     SignOff sign_off_ = SignOff::no;
     OpenAtSignOff open_at_sign_off_;

@@ -29,10 +29,10 @@ bool Node::awaits_census() const {
 }
 
 std::vector<NodeId> Node::units() const {
-    const std::vector<NodeId> listed = units_on_roster(parts_->config_);
+    const std::vector<NodeId> listed = roster().units();
     std::set<NodeId> units{listed.begin(), listed.end()};
     // An id that a whole roster lacks is a slip of the keyboard, until something answers to it.
-    const bool may_lack_units = parts_->config_.roster.empty() || parts_->roster_revision_.is_outdated();
+    const bool may_lack_units = parts_->config_.roster.empty() || parts_->roster_.has_stale_bundle();
     for (const NodeId unit : parts_->log_.units_named()) {
         if (may_lack_units || parts_->receipts_.board().sheet_of(unit)) {
             units.insert(unit);
@@ -41,6 +41,7 @@ std::vector<NodeId> Node::units() const {
     for (const auto& [unit, row] : parts_->unit_watch_.census().table().rows()) {
         units.insert(unit);
     }
+    std::erase_if(units, [this](NodeId unit) { return roster().holder(unit).is_retired; });
     return {units.begin(), units.end()};
 }
 
@@ -64,7 +65,7 @@ Receipts::Host Node::Parts::receipts_host() {
     return {{.self = config_.id,
              .installation = config_.installation,
              .boot = tag_of(boot_),
-             .zones = zones_,
+             .roster = roster_,
              .log = log_,
              .writes = writes_,
              .keys = [this](NodeId console) { return trust_.key_with(console, end_of_log); },
@@ -72,7 +73,7 @@ Receipts::Host Node::Parts::receipts_host() {
                  [this](Instant now) {
                      return DatedState{unit_watch_.state().text, transport_->mesh_time(now)};
                  },
-             .is_holder = [this] { return !revocation_.is_void(); }},
+             .is_holder = [this] { return revocation_.is_holder(); }},
             gossip_store_,
             [this](Instant now, NodeId console, const TargetReceipt& receipt) {
                 return transport_->unicast(now, console, receipt);
@@ -102,11 +103,12 @@ UnitWatch::Host Node::Parts::unit_watch_host() {
             .gossip = gossip_store_,
             .writes = writes_,
             .receipts = receipts_.writer(),
-            .generation_of = [](NodeId) { return 0; },
-            .is_holder = [this] { return !revocation_.is_void(); },
+            .generation_of = [this](NodeId id) { return revocation_.generation_of(id); },
+            .is_holder = [this] { return revocation_.is_holder(); },
             .twins = [this] { return health_.twins(); },
             .radio = [this](Instant at) { return transport_->status(at); },
-            .necks = [this](Instant at) { return transport_->necks(at); }};
+            .necks = [this](Instant at) { return transport_->necks(at); },
+            .units = [this] { return roster_.history().units(); }};
 }
 
 void Node::Parts::hear_boot(NodeId target, const ReceiptSheet& sheet) {

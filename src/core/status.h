@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "core/port/directory.h"
 #include "core/service/admin/revocation_status.h"
 #include "core/service/console/command.h"
 #include "core/transport/transport.h"
@@ -67,7 +68,8 @@ struct NodeStatus {
     std::vector<NodeId> disputed;        // ids whose bundle has been installed twice
     std::vector<NodeId> sources;         // the consoles that may stamp
 
-    std::uint64_t roster_revision = 0;  // the highest in any bundle that this node has heard of
+    UnitLabel label;
+    std::uint64_t roster_revision = 0;  // as NodeRoster::revision()
 
     LogPosition tip;                     // the newest entry in its log, and its hash
     LogIndex newest_index = 0;           // or in an unverified copy, until it has caught up

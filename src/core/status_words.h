@@ -33,7 +33,7 @@ struct NodeFacts {
     const OrderStatus& order;
     HealthReport health;
     const Troubles& troubles;
-    bool has_outdated_roster = false;
+    bool awaits_restatement = false;
     Duration paused_for{};
 };
 

@@ -94,7 +94,8 @@ Mesh::Label Mesh::submit(NodeId console, std::string_view text) {
 Mesh::Label Mesh::submit(NodeId console, Submission submission) {
     const Label label = next_label_++;
     submitted_[label] = {console, digest_of(submission.payload), now(),
-                         submission.expiry || !submission.targets.empty()};
+                         submission.expiry || !submission.targets.empty() || !submission.zone.empty(),
+                         submission.urgent};
     if (!submission.retry_key.empty()) {
         keyed_[label] = submission;
     }
@@ -165,6 +166,12 @@ void Mesh::on_progress(Label label, TrueTime at, const CommandUpdate& update) {
     }
     if (on_command) {
         on_command(command);
+    }
+}
+
+void Mesh::on_delivered(Station /*station*/, const Delivery& delivery, const Entry& entry) {
+    if (on_entry) {
+        on_entry(delivery.node, entry);
     }
 }
 

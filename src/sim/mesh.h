@@ -35,6 +35,7 @@ public:
         Digest digest = 0;
         TrueTime at{};
         bool may_lapse = false;  // it has an expiry or targets, so a restarted console need not send it
+        bool is_urgent = false;
         std::optional<Refusal> refusal;
         CommandUpdate progress;
         std::optional<TrueTime> accepted_at;
@@ -83,10 +84,12 @@ public:
     std::function<bool(const Action&)> on_action;
     std::function<void(const AirRecord&)> on_air;
     std::function<void(const Submitted&)> on_command;  // its state or stamp changed
+    std::function<void(NodeId reader, const Entry&)> on_entry;
 
 private:
     void on_submitted(Label label, const SubmitResult& result) override;
     void on_progress(Label label, TrueTime at, const CommandUpdate& update) override;
+    void on_delivered(Station station, const Delivery& delivery, const Entry& entry) override;
     void on_transmitted(const AirRecord& record) override;
     void play(const Action& action);
 

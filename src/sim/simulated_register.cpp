@@ -1,6 +1,7 @@
 #include "sim/simulated_register.h"
 
 #include "core/base/require.h"
+#include "core/service/admin/amendments.h"
 #include "scenario/provisioning.h"
 
 namespace emberline {
@@ -9,6 +10,7 @@ SimulatedRegister::SimulatedRegister(const Scenario& scenario, Mesh& mesh)
     : mesh_(mesh), first_(mesh.host(mesh.nodes().front()).config()), authority_(authority_of(scenario)) {
     for (const ScenarioNode& node : scenario.nodes) {
         roles_[node.id] = node.role;
+        founding_.add({node.id, node.label.name, node.label.zones});
     }
 }
 
@@ -16,9 +18,41 @@ void SimulatedRegister::sign(const UnitChange& change) {
     order_change(change, authority_, roles_, history_);
     for (const auto& nodes : {change.revoked, change.replaced}) {
         for (const NodeId node : nodes) {
-            mesh_.host(node).agreement().note_voided(node, static_cast<AdminNumber>(history_.orders.size()));
+            note_end_of(node);
         }
     }
+}
+
+void SimulatedRegister::relabel(std::vector<UnitLabel> labels, bool restates) {
+    sign({});  // which notes the first consoles
+    RosterLog roster{FoundingRoster{founding_}};
+    for (LogIndex index = 0; const Bytes& record : history_.orders) {
+        roster.apply(++index, read_order_as<UnitRecord>(record).value());
+    }
+    const Bytes last = history_.orders.empty() ? Bytes{} : history_.orders.back();
+    std::ranges::move(sign_amendments(roster, {std::move(labels), restates}, last, authority_.signing_key()),
+                      std::back_inserter(history_.orders));
+}
+
+void SimulatedRegister::retire(const std::vector<NodeId>& units) {
+    order_retirement(units, 0, authority_, roles_, history_);
+    std::ranges::for_each(units, [this](NodeId unit) { note_end_of(unit); });
+}
+
+NodeConfig SimulatedRegister::enrol(NodeId id, Role role, const std::optional<UnitLabel>& label,
+                                    AdminSalt salt) {
+    emberline::enrol(id, role, label, salt, authority_, roles_, history_);
+    note_end_of(id);
+    return bundle_for(id);
+}
+
+void SimulatedRegister::install_new_unit(NodeId id) {
+    mesh_.host(id).install(enrol(id, roles_.at(id)));
+    mesh_.host(id).disk().folder = {};
+}
+
+void SimulatedRegister::note_end_of(NodeId unit) {
+    mesh_.host(first_.id).agreement().note_voided(unit, issue_of(bundle_for(unit)));
 }
 
 bool SimulatedRegister::hand_to(NodeId console) {
@@ -50,6 +84,7 @@ NodeConfig SimulatedRegister::bundle_for(NodeId node) const {
     NodeConfig config = first_;
     config.id = node;
     config.role = roles_.at(node);
+    config.directory = founding_.share_of(node, config.role);
     config.credentials = CredentialIssuer{authority_, roles_}.credentials_for(node);
     apply_history(history_, config);
     return config;

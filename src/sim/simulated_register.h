@@ -12,6 +12,13 @@ public:
     SimulatedRegister(const Scenario& scenario, Mesh& mesh);
 
     void sign(const UnitChange& change);
+    // These two sign records that hand_to() then delivers.
+    void relabel(std::vector<UnitLabel> labels, bool restates = false);
+    void retire(const std::vector<NodeId>& units);
+    // The bundle of a new unit with that id. `label` is for an id that the founding roster lacks.
+    NodeConfig enrol(NodeId id, Role role, const std::optional<UnitLabel>& label = {}, AdminSalt salt = 0);
+    // Puts such a unit, with an empty disk, in the place of one that is down.
+    void install_new_unit(NodeId id);
     // Gives the open orders to a running console. False if it refuses them.
     bool hand_to(NodeId console);
     // Gives a running node an order to go on from its view, which names it as the stand-in.
@@ -25,8 +32,12 @@ public:
     [[nodiscard]] const AdminHistory& history() const { return history_; }
 
 private:
+    // Its bundles so far may give commands that count as forged.
+    void note_end_of(NodeId unit);
+
     Mesh& mesh_;
     NodeConfig first_;
+    Directory founding_;
     Authority authority_;
     std::map<NodeId, Role> roles_;
     AdminHistory history_;

@@ -4,6 +4,8 @@
 #include "core/service/admin/key_store.h"
 #include "core/service/proof/authority.h"
 #include "core/service/proof/crypto.h"
+#include "core/service/roster/node_roster.h"
+#include "core/support/log_rig.h"
 #include "core/wire/key_answer.h"
 
 namespace emberline {
@@ -21,17 +23,27 @@ bool offer(const Bytes& bytes) {
     static const NodeConfig config{
         .id = self,
         .credentials = CredentialIssuer{authority(), {{self, Role::relay}}}.credentials_for(self)};
-    const Records records{
-        {"authority/key", bytes}, {"authority/order/1", bytes}, {"authority/page/1/0", bytes}};
+    const Records records{{"authority/key", bytes},
+                          {"authority/order/1", bytes},
+                          {"authority/page/1/0", bytes},
+                          {"authority/enrolment/7/0", bytes},
+                          {"zones", bytes}};
     WriteQueue writes;
     GossipStore notices;
-    AdminChain chain{config.credentials, records, writes, notices};
+    LogRig node;
+    NodeRoster roster{config, {records}, *node.log, writes, notices};
     KeyStore keys{config, records, writes, notices};
-    if (const auto order = read_order_as<UnitRecord>(bytes)) {
-        chain.hear({{Topic::unit_order, no_node, order->number}, 0, bytes});
-        chain.on_entry(1, *order, bytes);
-        std::ignore = chain.former_consoles();
+    roster.chain().hand_on(bytes);
+    roster.hear({{Topic::unit_order, no_node, 1}, 0, bytes});
+    if (!bytes.empty() && bytes.size() <= command_bytes_max) {
+        node.append({.payload = bytes});
+        roster.on_entry(1, node.log->entry_store().peek(1).value());
     }
+    std::ignore = roster.chain().former_members();
+    Entry to_zone{.index = 2, .zone = ZoneAddress{"a"}, .passed_by = {1}};
+    roster.judge(to_zone);
+    roster.hear({{.topic = Topic::unit_order}, 0, bytes});
+    notices.retire({.topic = Topic::unit_order});
     if (const auto page = read_order_as<KeyPage>(bytes)) {
         keys.add_page(*page, bytes);
         keys.hear({{Topic::key_page, no_node, page->page}, page->number, bytes});

@@ -8,7 +8,7 @@
 #include "core/service/proof/verifier.h"
 #include "core/service/read/entry_search.h"
 #include "core/service/receipt/receipts.h"
-#include "core/service/roster/zone_history.h"
+#include "core/service/roster/node_roster.h"
 #include "core/support/console_rig.h"
 #include "core/support/log_rig.h"
 
@@ -71,7 +71,9 @@ void fuzz_log(const std::string& key, LogIndex index, const Bytes& bytes) {
         node.log->hear_entry(each, bytes);
         node.sync();
     }
-    const ZoneHistory zones{{.id = gate}, {{{"zones", bytes}}}, node.log->state(), *node.writes};
+    const NodeConfig config{.id = gate};
+    GossipStore gossip;
+    const NodeRoster zones{config, {{{"zones", bytes}, {"roster", bytes}}}, *node.log, *node.writes, gossip};
     EntrySearch search{{.unit = gate}, 1, entries, entries};
     std::ignore = search.advance(*node.log, zones);
     ReceiptWriter writer{{gate,

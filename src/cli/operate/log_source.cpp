@@ -236,7 +236,7 @@ LogExtent read_saved_log(StoppedNode& folder, const LogRange& range, Output& out
         });
     };
     const std::uint64_t count = std::min(range.tail.value_or(last), last);
-    if (const EntryFilter filter = parse_filter(range.target, range.subject, config.directory);
+    if (const EntryFilter filter = parse_filter(range.target, range.subject, log.roster());
         filter.is_empty()) {
         hand_over(std::views::iota(std::clamp(first, last + 1 - count, last + 1), last + 1));
     } else {
@@ -269,7 +269,8 @@ LogExtent log_extent(const NodeTarget& node) {
 
 Directory read_directory(const NodeTarget& node) {
     if (node.bundle()) {
-        return read_bundle(*node.bundle()).config.directory;
+        const auto folder = open_used_folder(*node.bundle(), node.data());
+        return SavedLog{folder->bundle.config, folder->store.recover(), folder->store}.roster().directory();
     }
     Directory directory;
     for (const nlohmann::json& unit : node.ask_lines("/v1/roster")) {

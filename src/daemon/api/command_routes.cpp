@@ -32,12 +32,12 @@ std::optional<EntryName> read_condition(const QueryOptions& options) {
     return read_entry_name("if_quiet_since", since.value_or("0"), options, "if_quiet_hash");
 }
 
-Submission read_submission(const QueryOptions& options, const std::string& body, const Directory& directory) {
+Submission read_submission(const QueryOptions& options, const std::string& body, const RosterLog& roster) {
     const std::optional<std::string> list = options.text("targets");
     Targets targets;
     std::string address_fault;
     try {
-        targets = list ? parse_targets(*list, directory) : Targets{};
+        targets = list ? parse_targets(*list, roster) : Targets{};
     } catch (const InputError& error) {
         address_fault = error.what();  // the roster may have changed since the first try
     }
@@ -52,7 +52,7 @@ Submission read_submission(const QueryOptions& options, const std::string& body,
                           .by_name = targets.by_name,
                           .waited = options.seconds("waited_s", expiry_max).value_or(Duration{})};
     if (!targets.zone.empty()) {
-        submission.zone = parse_filter(list, std::nullopt, directory).zone;  // not yet folded
+        submission.zone = parse_filter(list, std::nullopt, roster).zone;  // not yet folded
     }
     submission.address_fault = std::move(address_fault);
     if (const std::optional<EntryName> condition = read_condition(options)) {
@@ -165,7 +165,7 @@ Document CommandRoutes::document_of(const CommandReport& report) const {
     }
     const std::optional<Duration> expiry = report.submission.expiry;
     const std::optional<Cursor> cursor = progress.index ? host_.cursor_at(*progress.index) : std::nullopt;
-    Document document = command_document(host_.config(), report);
+    Document document = command_document(host_.config(), report, host_.node().roster());
     document["cursor"] = text_or_null(cursor ? cursor_text(*cursor) : "");
     document["time"] = time ? Document(utc_text(*time)) : Document{};
     document["expiry_s"] = expiry ? Document(std::chrono::duration<double>{*expiry}.count()) : Document{};
@@ -185,7 +185,7 @@ void CommandRoutes::submit(const HttpRequest& request, const ExchangePointer& ex
         request,
         {"retry_key", "first_try", "require_proof", "expiry_s", "waited_s", "urgent", "targets", "subject",
          "if_quiet_since", "if_quiet_hash", "wait", "timeout_s"}};
-    Submission submission = read_submission(options, request.body, host_.config().directory);
+    Submission submission = read_submission(options, request.body, host_.node().roster());
     Waiter wanted = read_wait(options, exchange);
     if (wanted.goal == Goal::confirmed && !options.text("targets")) {
         throw InputError("only a command with targets can be confirmed");

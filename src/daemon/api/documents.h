@@ -3,6 +3,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 
+#include "core/node.h"
 #include "core/port/config.h"
 #include "core/service/console/command.h"
 #include "core/status.h"
@@ -22,8 +23,12 @@ using Document = nlohmann::ordered_json;
 [[nodiscard]] Document seconds_or_null(std::optional<Duration> duration);
 
 [[nodiscard]] Document entry_document(MeshId mesh, const Entry& entry, const Freshness& freshness);
-[[nodiscard]] Document command_document(const NodeConfig& console, const CommandReport& report);
-[[nodiscard]] Document orders_in_force_document(std::span<const Bytes> signed_orders);
+[[nodiscard]] Document command_document(const NodeConfig& console, const CommandReport& report,
+                                        const RosterLog& roster);
+inline Document command_document(const NodeConfig& console, const CommandReport& report) {
+    return command_document(console, report, RosterLog{console});
+}
+[[nodiscard]] Document orders_in_force_document(const OrdersInForce& in_force);
 [[nodiscard]] Document status_document(const NodeConfig& config, const NodeStatus& status, Instant now);
 
 // Throws InputError unless it is a command's bytes.

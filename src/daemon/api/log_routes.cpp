@@ -76,7 +76,7 @@ void LogRoutes::read(const HttpRequest& request, const ExchangePointer& exchange
                                 "tail", "target", "subject"}};
     begin({.exchange = exchange,
            .with_record = options.flag("record"),
-           .filter = parse_filter(options.text("target"), options.text("subject"), host_.config().directory)},
+           .filter = parse_filter(options.text("target"), options.text("subject"), host_.node().roster())},
           options);
 }
 

@@ -14,16 +14,16 @@ namespace {
 
 constexpr std::size_t named_max = 12;  // in one sentence
 
-NodeId parse_unit(std::string_view word, const Directory& directory) {
+NodeId parse_unit(std::string_view word, const RosterLog& roster) {
     if (word.empty() || parse_number<std::int64_t>(word)) {
         const NodeId id{parse_number<std::uint16_t>(word).value_or(0)};
         return id != no_node ? id : throw InputError(in_quotes(word) + " is not a node id from 1 to 65535");
     }
-    const std::vector<NodeId> ids = directory.called(word);
+    const std::vector<NodeId> ids = roster.called(word);
     if (ids.empty()) {
         throw InputError(
             fmt::format("this node knows no unit called {}{}", in_quotes(word),
-                        directory.members_of(plain_name(word)).empty()
+                        roster.members(plain_name(word)).empty()
                             ? ""
                             : fmt::format("; for the zone, write {}{}", zone_prefix, plain_name(word))));
     }
@@ -54,7 +54,7 @@ std::string list_of(ReceiptState state, const CommandUpdate& progress, const Dir
 
 }  // namespace
 
-Targets parse_targets(std::string_view list, const Directory& directory) {
+Targets parse_targets(std::string_view list, const RosterLog& roster) {
     std::vector<std::string> words;
     boost::split(words, list, [](char letter) { return letter == ','; });
     Targets targets;
@@ -62,7 +62,7 @@ Targets parse_targets(std::string_view list, const Directory& directory) {
         const std::string typed = former_name(word);  // the prefix must not count towards a zone's length
         const std::string plain = typed.starts_with(zone_prefix) ? typed : plain_name(word);
         if (!plain.starts_with(zone_prefix)) {
-            targets.units.push_back(parse_unit(trimmed(word), directory));
+            targets.units.push_back(parse_unit(trimmed(word), roster));
             targets.by_name = targets.by_name || !parse_number<std::int64_t>(trimmed(word));
         } else if (words.size() > 1) {
             throw InputError("give units or one zone, and not both");
@@ -74,13 +74,13 @@ Targets parse_targets(std::string_view list, const Directory& directory) {
 }
 
 EntryFilter parse_filter(const std::optional<std::string>& target, const std::optional<std::string>& subject,
-                         const Directory& directory) {
+                         const RosterLog& roster) {
     EntryFilter filter{.subject = former_name(subject.value_or(""))};
     if (subject && plain_name(*subject).empty()) {
         throw InputError("the subject is empty");
     }
     if (target) {
-        Targets targets = parse_targets(*target, directory);
+        Targets targets = parse_targets(*target, roster);
         if (targets.units.size() > 1) {
             throw InputError("give one unit or one zone");
         }

@@ -1,9 +1,9 @@
 // Targets as people type and read them: 7, gate-7, zone:north.
 #pragma once
 
-#include "core/port/directory.h"
 #include "core/service/console/command.h"
 #include "core/service/read/entry_search.h"
+#include "core/service/roster/roster_log.h"
 
 namespace emberline {
 
@@ -13,10 +13,10 @@ struct Targets {
     bool by_name = false;  // any of the units
 };
 
-// Both throw InputError for a name that the directory lacks, or gives to several units.
-[[nodiscard]] Targets parse_targets(std::string_view list, const Directory& directory);
+// Both throw InputError for a name that the roster lacks, or gives to several units.
+[[nodiscard]] Targets parse_targets(std::string_view list, const RosterLog& roster);
 [[nodiscard]] EntryFilter parse_filter(const std::optional<std::string>& target,
-                                       const std::optional<std::string>& subject, const Directory& directory);
+                                       const std::optional<std::string>& subject, const RosterLog& roster);
 
 // "gate-7: done", or "18 of 20 done; no word from siren-4, siren-9". It leaves out targets that were
 // cancelled.

@@ -4,6 +4,7 @@
 
 #include "core/base/names.h"
 #include "core/base/require.h"
+#include "core/base/short_text.h"
 #include "daemon/api/command_goal.h"
 #include "daemon/api/log_routes.h"
 #include "daemon/api/target_words.h"
@@ -25,6 +26,7 @@ Document label_document(const UnitLabel& label) {
     document["node"] = label.id;
     document["name"] = text_or_null(label.name);
     document["zones"] = label.zones;
+    document["kind"] = text_or_null(label.kind);
     document["latitude"] = label.place ? Document(label.place->latitude) : Document{};
     document["longitude"] = label.place ? Document(label.place->longitude) : Document{};
     return document;
@@ -65,7 +67,7 @@ void UnitRoutes::list_nodes(const HttpRequest& request, const ExchangePointer& e
     const bool waits = options.flag("wait");
     const Duration patience = options.seconds("timeout_s", patience_max).value_or(census_patience);
     Reader wanted{.exchange = exchange,
-                  .filter = parse_filter(options.text("target"), {}, host_.config().directory),
+                  .filter = parse_filter(options.text("target"), {}, host_.node().roster()),
                   .waits_until = WallClock::now() + (waits ? patience : Duration{})};
     if (host_.config().role != Role::console) {
         exchange->reply(
@@ -94,7 +96,7 @@ void UnitRoutes::begin_after_census(const ReaderPointer& reader) {
         reader->exchange->after(census_poll_gap, [this, reader] { begin_after_census(reader); });
         return;
     }
-    reader->units = reader->labels_only ? units_on_roster(host_.config()) : units_in(reader->filter);
+    reader->units = reader->labels_only ? host_.node().roster().units() : units_in(reader->filter);
     std::ranges::reverse(reader->units);
     reader->exchange->set_bounded();
     host_.soon([this, reader](Node&, Instant now) { send_part(reader, now); });
@@ -104,7 +106,8 @@ std::vector<NodeId> UnitRoutes::units_in(const EntryFilter& filter) const {
     if (filter.unit) {
         return {*filter.unit};
     }
-    return filter.zone.empty() ? host_.node().units() : host_.config().directory.members_of(filter.zone);
+    return filter.zone.empty() ? host_.node().units()
+                               : host_.node().roster().members(plain_name(filter.zone));
 }
 
 // A forged command must not pass for a unit's last true one, so proofs are checked first.
@@ -132,7 +135,7 @@ void UnitRoutes::send_part(const ReaderPointer& reader, Instant now) {
         auto next = checked.begin();
         std::string lines;
         for (Row& row : rows) {
-            Document document = label_document(host_.config().directory.label_of(row.id));
+            Document document = label_document(host_.node().roster().directory().label_of(row.id));
             if (row.status.last_command) {
                 row.status.last_command->entry = std::move(*next++);
             }

@@ -9,30 +9,129 @@ namespace {
 constexpr const char* record_key = "authority/known-through";
 // Neighbours compare their notices in every hello, and make up a difference in seconds.
 constexpr Duration notices_settle = std::chrono::minutes{1};
+constexpr unsigned word_bits = 64;
 
 }  // namespace
 
-AdminWatch::AdminWatch(const Records& records, WriteQueue& writes, const Log& log, const AdminChain& orders)
-    : writes_(writes), log_(log), orders_(orders) {
+AdminWatch::AdminWatch(const Records& records, Log& log, const AdminChain& chain, WriteQueue& writes,
+                       GossipStore& gossip)
+    : log_(log), chain_(chain), writes_(writes), gossip_(gossip) {
     if (const auto record = records.find(record_key); record != records.end()) {
         known_through_ = BitReader{record->second}.number_up_to(log_index_max);
     }
 }
 
-void AdminWatch::look(Instant now, bool hears_mesh) {
-    const std::pair seen{log_.state().base.index, orders_.count()};
-    if (std::exchange(last_seen_, seen) != seen || !hears_mesh || lacks_some() || !quiet_since_) {
-        quiet_since_ = now;
-    } else if (now - *quiet_since_ >= notices_settle) {
-        known_through_ = log_.state().base.index;
-        BitWriter out;
-        out.number(known_through_);
-        writes_.put(record_key, std::move(out).take());
+// It has the place of record number 0.
+NoticeKey AdminWatch::key() const {
+    return AdminChain::key_in(chain_.history(), {});
+}
+
+bool AdminWatch::is_its(const NoticeKey& key) {
+    return key == AdminChain::key_in(AdminChain::history_of(key), {});
+}
+
+void AdminWatch::note_possible_record(LogIndex index) {
+    if (!knows_all_through(index)) {
+        passed_over_ = std::max(passed_over_, index);
     }
 }
 
 bool AdminWatch::is_abreast() const {
     return !may_lack_some() && log_.state().judged.index + 1 >= log_.first_live();
+}
+
+bool AdminWatch::lacks_some() const {
+    return may_lack_some() && (chain_.count() < key_ || (answer_ && !matches_answer_through(0)));
+}
+
+LogIndex AdminWatch::last_unread() const {
+    const bool has_read_all = is_abreast() && log_.state().judged.index >= passed_over_;
+    const LogIndex unread = std::max({log_.first_live() - 1, log_.state().base.index, passed_over_});
+    return has_read_all ? 0 : std::min(unread, log_.tip().index);
+}
+
+bool AdminWatch::matches_answer_through(LogIndex index) const {
+    return answer_ && index <= answer_->through.index &&
+           answer_->digest == chain_.digest_through(answer_->through.index);
+}
+
+bool AdminWatch::knows_all_through(LogIndex index) const {
+    const LogIndex unread = std::min(last_unread(), index);
+    return (unread <= log_.state().judged.index && !may_lack_some()) || matches_answer_through(unread);
+}
+
+// An answer has a body, so it displaces its question.
+void AdminWatch::ask() {
+    gossip_.post({key(), last_unread()});
+}
+
+void AdminWatch::hear(const Notice& notice) {
+    if (notice.key != key() || notice.version > log_.tip().index) {
+        return;
+    }
+    if (notice.body.empty()) {
+        gossip_.post(notice);
+        return;
+    }
+    BitReader in{notice.body};
+    const Answer answer{{notice.version, in.bits(word_bits)}, in.bits(word_bits)};
+    const bool is_of_this_log =
+        log_.entry_store().hash_at(notice.version).value_or(answer.through.hash) == answer.through.hash;
+    if (in.ok() && in.rest().empty() && is_of_this_log && gossip_.post(notice)) {
+        answer_ = answer;
+    }
+}
+
+void AdminWatch::leave_history() {
+    gossip_.retire(key());
+    answer_.reset();
+}
+
+void AdminWatch::answer() {
+    const auto held = gossip_.notices().find(key());
+    if (held == gossip_.notices().end() || !held->second.body.empty()) {
+        return;
+    }
+    const LogIndex through = held->second.version;
+    if (may_lack_some() || log_.is_halted() || log_.state().judged.index < through) {
+        return;
+    }
+    if (const std::optional<LogHash> hash = log_.entry_store().hash_at(through)) {
+        BitWriter out;
+        out.bits(*hash, word_bits);
+        out.bits(chain_.digest_through(through), word_bits);
+        hear({key(), through, std::move(out).take()});
+    }
+}
+
+void AdminWatch::step() {
+    if (may_lack_some() && matches_answer_through(last_unread())) {
+        take_as_known();
+    }
+    answer();
+}
+
+// Nobody answers if every node has given up that part of the log. The notices are then all that is left of
+// it.
+void AdminWatch::look(Instant now, bool hears_mesh) {
+    step();
+    if (!may_lack_some()) {
+        return;
+    }
+    ask();
+    const std::pair seen{log_.state().base.index, chain_.digest_through(end_of_log)};
+    if (std::exchange(last_seen_, seen) != seen || !hears_mesh || lacks_some() || !quiet_since_) {
+        quiet_since_ = now;
+    } else if (now - *quiet_since_ >= notices_settle) {
+        take_as_known();
+    }
+}
+
+void AdminWatch::take_as_known() {
+    known_through_ = log_.state().base.index;
+    BitWriter out;
+    out.number(known_through_);
+    writes_.put(record_key, std::move(out).take());
 }
 
 }  // namespace emberline

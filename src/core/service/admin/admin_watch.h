@@ -5,34 +5,62 @@
 
 namespace emberline {
 
-// Whether this node may lack some of the authority's orders. It reads them in its log, but one that started
-// late depends on notices for those that it skipped, and nothing says when the last of these has come.
+// Whether this node may lack some of the authority's records. It reads them in its log. Those in a gap, or
+// before a late start, come as notices, and nothing says when the last has come. So it asks for a digest of
+// the records up to an index, and any node that knows them answers. Each history has one such notice, for the
+// furthest index.
 class AdminWatch {
 public:
-    AdminWatch(const Records& records, WriteQueue& writes, const Log& log, const AdminChain& orders);
+    AdminWatch(const Records& records, Log& log, const AdminChain& chain, WriteQueue& writes,
+               GossipStore& gossip);
 
-    // A key has the number of the order that made it.
+    // A key has the number of the record that made it.
     void note_key(KeyNumber number) { key_ = number; }
-    // Call it about once a second while may_lack_some().
+    // The chain passes over a record unless it has all those before.
+    void note_possible_record(LogIndex index);
+    [[nodiscard]] static bool is_its(const NoticeKey& key);
+    void hear(const Notice& notice);
+    // Call it before the chain enters another.
+    void leave_history();
+    void ask();
+    // Answers, or makes use of an answer. Call it after each notice of the authority's.
+    void step();
+    // Call it about once a second.
     void look(Instant now, bool hears_mesh);
 
-    // These two speak of the orders before the end of the delivered log.
+    [[nodiscard]] bool knows_all_through(LogIndex index) const;
+    // These two speak of the records before the end of the delivered log.
     [[nodiscard]] bool may_lack_some() const {
         const LogIndex skipped = log_.state().base.index;  // it may fall, when a provisional log starts over
         return skipped > 0 && skipped != known_through_;
     }
-    [[nodiscard]] bool lacks_some() const { return may_lack_some() && orders_.count() < key_; }
-    // It knows every order that the mesh had when this node last heard of it.
+    [[nodiscard]] bool lacks_some() const;
+    // It knows every record that the mesh had when this node last heard of it.
     [[nodiscard]] bool is_abreast() const;
 
 private:
+    struct Answer {
+        LogPosition through;
+        std::uint64_t digest = 0;
+    };
+
+    [[nodiscard]] NoticeKey key() const;
+    // No record after this index has passed unread.
+    [[nodiscard]] LogIndex last_unread() const;
+    [[nodiscard]] bool matches_answer_through(LogIndex index) const;
+    void answer();
+    void take_as_known();
+
+    Log& log_;
+    const AdminChain& chain_;
     WriteQueue& writes_;
-    const Log& log_;
-    const AdminChain& orders_;
+    GossipStore& gossip_;
     KeyNumber key_ = 0;
     LogIndex known_through_ = 0;
+    LogIndex passed_over_ = 0;
+    std::optional<Answer> answer_;  // the last, which a later question displaces among the notices
     std::optional<Instant> quiet_since_;
-    std::pair<LogIndex, AdminNumber> last_seen_;  // the log's base, and the count of orders
+    std::pair<LogIndex, std::uint64_t> last_seen_;  // the log's base, and the chain's digest
 };
 
 }  // namespace emberline

@@ -7,14 +7,23 @@ namespace {
 // Having an expiry, it is not sent by a later boot, which may know it to be spent.
 constexpr Duration order_expiry = std::chrono::hours{1};
 
+// The number of the last UnitRecord that must come before it.
+AdminNumber follows(const AdminRecord& record) {
+    if (const auto* const enrolment = std::get_if<Enrolment>(&record)) {
+        return enrolment->own_since;
+    }
+    const auto* const order = std::get_if<UnitRecord>(&record);
+    return order != nullptr ? order->number - 1 : std::get<KeyPage>(record).number;
+}
+
 }  // namespace
 
-void Courier::add(std::span<const Bytes> signed_orders) {
+void Courier::add(std::span<const Bytes> signed_orders, Instant turn) {
     for (const Bytes& bytes : signed_orders) {
         const std::optional<AdminRecord> order = read_order(bytes);
         if (order && !std::holds_alternative<GoOnRecord>(*order) &&
             std::ranges::count(parcels_, bytes, &Parcel::bytes) == 0) {
-            parcels_.push_back({bytes, *order});
+            parcels_.push_back({bytes, *order, turn});
         }
     }
 }
@@ -23,6 +32,9 @@ bool Courier::is_spent(const Parcel& parcel) const {
     if (const auto* const order = std::get_if<UnitRecord>(&parcel.order)) {
         return order->number <=
                chain_.count();  // its key alone may have come from a history that was given up
+    }
+    if (const auto* const enrolment = std::get_if<Enrolment>(&parcel.order)) {
+        return enrolment->own_since <= chain_.count() && !chain_.roster().would_count(*enrolment);
     }
     const auto& page = std::get<KeyPage>(parcel.order);
     return page.number <= keys_.number() || !keys_.lacks(page) ||
@@ -37,12 +49,10 @@ std::optional<CommandState> Courier::state_of(const Parcel& parcel) const {
 
 // As when the one before it was in doubt, and had to be sent again.
 bool Courier::came_too_early(const Parcel& parcel) const {
-    const auto* const order = std::get_if<UnitRecord>(&parcel.order);
-    if (order == nullptr || !parcel.ticket || chain_.count() == 0 || order->number != chain_.count() + 1) {
-        return false;
-    }
-    const std::optional<CommandReport> report = console_.report(*parcel.ticket);
-    return report && report->progress.index && *report->progress.index < chain_.links().back().index;
+    const AdminNumber before = follows(parcel.order);
+    const std::optional<CommandReport> report =
+        parcel.ticket && before <= chain_.count() ? console_.report(*parcel.ticket) : std::nullopt;
+    return report && report->progress.index && *report->progress.index < chain_.roster().index_of(before);
 }
 
 void Courier::send(Instant now, Parcel& parcel, bool urgent) {
@@ -65,20 +75,20 @@ void Courier::introduce(Instant now) {
 void Courier::step(Instant now, bool locked_out) {
     std::erase_if(parcels_, [&](const Parcel& parcel) { return is_spent(parcel); });
     for (Parcel& parcel : parcels_) {
-        const auto* const order = std::get_if<UnitRecord>(&parcel.order);
-        if (order == nullptr && std::get<KeyPage>(parcel.order).number > chain_.count()) {
+        const bool is_page = std::holds_alternative<KeyPage>(parcel.order);
+        if (now < parcel.turn || (is_page && follows(parcel.order) > chain_.count())) {
             continue;
         }
         if (state_of(parcel).value_or(CommandState::expired) > CommandState::accepted ||
             came_too_early(parcel)) {
             // A new console's own commands count only after the order that names it.
-            send(now, parcel, order != nullptr);
+            send(now, parcel, !is_page);
         }
-        if (order != nullptr && locked_out) {
-            chain_.hand_on(*order, parcel.bytes);
+        if (!is_page && locked_out) {
+            chain_.hand_on(parcel.bytes);
         }
         // Admission sets the pace, and a command waits behind one page at most.
-        if (order == nullptr && state_of(parcel) < CommandState::pending) {
+        if (is_page && state_of(parcel) < CommandState::pending) {
             return;
         }
     }

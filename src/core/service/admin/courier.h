@@ -13,7 +13,8 @@ public:
         : console_(console), chain_(chain), keys_(keys) {}
 
     // It passes over those that it has already, and any that is not for the log.
-    void add(std::span<const Bytes> signed_orders);
+    // Every console hears of one that is handed on, so each waits for its `turn`.
+    void add(std::span<const Bytes> signed_orders, Instant turn = Instant::min());
     [[nodiscard]] bool is_busy() const { return !parcels_.empty(); }
     // A console that is `locked_out` of the view, as by a rival with its id, leaves the unit orders to the
     // others.
@@ -26,6 +27,7 @@ private:
     struct Parcel {
         Bytes bytes;
         AdminRecord order;
+        Instant turn;
         std::optional<Ticket> ticket;
     };
 

@@ -14,44 +14,29 @@ constexpr Duration switch_delay = 5s;
 // Most volunteers offer sooner. An empty seat is filled later all the same.
 constexpr Duration volunteers_awaited = 10s;
 constexpr Duration look_gap = 1s;
+// A record is in the log by then, unless the console before has failed.
+constexpr Duration courier_turn = 5s;
 constexpr Duration later_key_remembered = 2min;
 
 }  // namespace
 
 Revocation::Revocation(const NodeConfig& config, const Records& records, WriteQueue& writes,
-                       GossipStore& gossip_store, Console* console)
-    : config_(config),
-      chain_(config.credentials, records, writes, gossip_store),
-      keys_(config, records, writes, gossip_store) {
+                       GossipStore& gossip_store, AdminChain& chain, Console* console)
+    : config_(config), chain_(chain), keys_(config, records, writes, gossip_store) {
     if (console != nullptr) {
         courier_.emplace(*console, chain_, keys_).add(config.orders.open);
-        return;
-    }
-    // A relay that was a console has new keys, which no console uses until the order is in the log.
-    for (const Bytes& bytes : config.orders.open) {
-        if (const auto order = read_order_as<UnitRecord>(bytes)) {
-            chain_.hand_on(*order, bytes);
-        }
     }
 }
 
-// An order counts at once, even past a gap, so that a console that is still fetching the log knows of its
-// end.
-void Revocation::on_entry(LogIndex index, const StoredEntry& entry, bool is_in_prefix) {
+void Revocation::on_prefix(LogIndex index, const StoredEntry& entry) {
     if (index <= config_.inheritance.entries || !may_hold_admin_record(entry.body)) {
         return;
     }
     const Bytes payload = open_entry(index, entry).payload;
-    if (const auto order = read_order_as<UnitRecord>(payload)) {
-        chain_.on_entry(index, *order, payload);
-    } else if (const auto page = read_order_as<KeyPage>(payload);
-               page && is_in_prefix && page->order == chain_.name_of(page->number)) {
+    if (const auto page = read_order_as<KeyPage>(payload);
+        page && page->order == chain_.name_of(page->number)) {
         keys_.add_page(*page, payload);
     }
-}
-
-void Revocation::hear_notice(const Notice& notice) {
-    notice.key.topic == Topic::unit_order ? chain_.hear(notice) : keys_.hear(notice);
 }
 
 std::optional<std::string> Revocation::carry(Instant now, std::span<const Bytes> signed_orders,
@@ -116,26 +101,37 @@ void Revocation::follow_news(Instant now, Order& order) {
     if (courier_ && is_revoked_) {
         courier_->give_up();
         order.sign_off();
-    } else if (const Bytes* const handed_on = chain_.handed_on(); courier_ && handed_on != nullptr) {
-        courier_->add({handed_on, 1});
+    } else if (!is_revoked_) {
+        pass_records_on(now, order);
     }
     // Not before the wraps are in: a replacement has the old unit's id, and may be the one that carries them.
     leaving_ = chain_.voided(keys_.number(), keys_.next().value_or(0));
     next_key_since_ = keys_.next() ? std::optional{next_key_since_.value_or(now)} : std::nullopt;
-    barred_ = {chain_.former_consoles()};
+    barred_ = {.nodes = chain_.former_members(), .added_consoles = chain_.added_consoles()};
     barred_.nodes.insert(leaving_.begin(), leaving_.end());
     is_barred_by_others_ = !is_revoked_ && barred_.nodes.erase(config_.id) > 0;
-    for (const AdminChain::Link& link : chain_.links()) {
-        for (const auto& [console, key] : link.order.consoles) {
-            barred_.added_consoles.insert(console);
+    order.set_barred(barred_);
+}
+
+// A unit's own enrolment is in its bundle. It is sent again if an order to go on gives it up.
+void Revocation::pass_records_on(Instant now, const Order& order) {
+    if (standing() == Standing::awaited) {
+        for (const Bytes& record : config_.orders.open) {
+            courier_ ? courier_->add({&record, 1}) : chain_.hand_on(record);
         }
     }
-    order.set_barred(barred_);
+    if (courier_) {
+        const std::vector<NodeId>& sources = order.membership().source_indexes;
+        const auto before = std::count_if(sources.begin(), std::ranges::find(sources, config_.id),
+                                          [](NodeId source) { return source != no_node; });
+        courier_->add(chain_.handed_on(), now + before * courier_turn);
+    }
 }
 
 // An old copy of the register signs an order whose number the mesh has given to another, so it never counts.
 bool Revocation::is_named_by_no_order() const {
-    return chain_.supersedes(config_.orders.open) && config_.credentials.signing &&
+    return config_.incarnation.generation == 0 && config_.credentials.signing &&
+           chain_.supersedes(config_.orders.open) &&
            chain_.console_key(config_.id, log_index_max) != public_key_of(*config_.credentials.signing);
 }
 
@@ -174,8 +170,17 @@ void Revocation::step_key_change(Instant now, Order& order) {
     }
 }
 
+Standing Revocation::standing() const {
+    return is_named_by_no_order() ? Standing::revoked : chain_.roster().standing_of(config_);
+}
+
 bool Revocation::is_void() const {
-    return is_named_by_no_order() || chain_.voided(config_.orders.count).contains(config_.id);
+    return has_ended(standing());
+}
+
+std::optional<UnitGeneration> Revocation::generation_of(NodeId id) const {
+    const Holder holder = chain_.roster().holder(id);
+    return holder.is_retired ? std::nullopt : std::optional{holder.incarnation.generation};
 }
 
 RevocationStatus Revocation::status(Instant now) const {
@@ -185,6 +190,7 @@ RevocationStatus Revocation::status(Instant now) const {
             .key = keys_.saved_number(),
             .key_name = name_of_key(keys_.keys().begin()->second),
             .next_key = keys_.next(),
+            .standing = standing(),
             .is_revoked = is_revoked_,
             .is_disowned = is_disowned_,
             .revoked_for = is_revoked_ ? now - revoked_since_ : Duration{},

@@ -12,11 +12,11 @@ class Revocation {
 public:
     // The references outlive it. `console` is null at a relay.
     Revocation(const NodeConfig& config, const Records& records, WriteQueue& writes,
-               GossipStore& gossip_store, Console* console);
+               GossipStore& gossip_store, AdminChain& chain, Console* console);
 
-    // Takes each entry as it is appended, and again as it joins the log's gapless prefix.
-    void on_entry(LogIndex index, const StoredEntry& entry, bool is_in_prefix);
-    void hear_notice(const Notice& notice);
+    // Takes each entry as it joins the log's gapless prefix, after the chain has.
+    void on_prefix(LogIndex index, const StoredEntry& entry);
+    void hear_page(const Notice& notice) { keys_.hear(notice); }
     void set_owes_introduction(bool owes) { owes_introduction_ = owes; }
     // Why this node does not take them, in words; nothing if it does.
     [[nodiscard]] std::optional<std::string> carry(Instant now, std::span<const Bytes> signed_orders,
@@ -27,23 +27,27 @@ public:
     void step(Instant now, Order& order);
     [[nodiscard]] std::optional<Instant> next_deadline() const { return deadline_; }
 
-    [[nodiscard]] const AdminChain& chain() const { return chain_; }
-    [[nodiscard]] AdminChain& chain() { return chain_; }
     [[nodiscard]] KeyFeed& keys() { return keys_; }
+    // Or replaced, or retired.
     [[nodiscard]] bool is_revoked() const { return is_revoked_; }
     [[nodiscard]] bool is_disowned() const { return is_disowned_; }
     // What is_revoked() will say after the next step.
     [[nodiscard]] bool is_void() const;
+    [[nodiscard]] Standing standing() const;
+    [[nodiscard]] bool is_holder() const { return standing() == Standing::holder; }
+    // Nothing if the id is retired.
+    [[nodiscard]] std::optional<UnitGeneration> generation_of(NodeId id) const;
     [[nodiscard]] RevocationStatus status(Instant now) const;
 
 private:
     void follow_news(Instant now, Order& order);
+    void pass_records_on(Instant now, const Order& order);
     [[nodiscard]] bool is_named_by_no_order() const;
     [[nodiscard]] bool have_all_left(const Order& order) const;
     void step_key_change(Instant now, Order& order);
 
     const NodeConfig& config_;
-    AdminChain chain_;
+    AdminChain& chain_;
     KeyStore keys_;
     std::optional<Courier> courier_;
     std::set<NodeId> leaving_;  // voided by the orders that the next key follows

@@ -2,6 +2,7 @@
 
 #include "core/service/admin/admin_record.h"
 #include "core/service/admin/key_wrap.h"
+#include "core/service/roster/standing.h"
 
 namespace emberline {
 
@@ -11,8 +12,9 @@ struct RevocationStatus {
     KeyNumber key = 0;  // in use
     KeyName key_name{};
     std::optional<KeyNumber> next_key;  // it has all its wraps, and waits for the revoked to leave the view
-    bool is_revoked = false;            // this node's own bundle
-    bool is_disowned = false;           // and that is because it came from an old copy of the register
+    Standing standing{};
+    bool is_revoked = false;   // this node's own bundle; or replaced, or retired
+    bool is_disowned = false;  // and that is because it came from an old copy of the register
     Duration revoked_for{};
     bool is_left_behind = false;       // it has lately heard of a later key, and has been given none
     bool hears_other_history = false;  // under a key that it will not be given

@@ -156,7 +156,7 @@ void Census::keep_the_air(Instant now, Stamp mesh_time) {
 }
 
 std::size_t Census::nodes() const {
-    return std::max(host_.config.nodes_at_founding, host_.config.roster.size());
+    return std::max(host_.config.nodes_at_founding, host_.units().size());
 }
 
 void Census::join(Instant now, Stamp mesh_time, const CensusCall& call) {
@@ -241,7 +241,7 @@ Duration Census::quiet_needed() const {
 
 bool Census::has_newly_silent() const {
     const auto lacks = [&](NodeId unit) { return gathered_ && !gathered_->contains(unit); };
-    return (table_.finished() == 0 && std::ranges::any_of(units_on_roster(host_.config), lacks)) ||
+    return (table_.finished() == 0 && std::ranges::any_of(host_.units(), lacks)) ||
            std::ranges::any_of(table_.rows(), [&](const auto& row) {
                return table_.has_answered(row.first) && lacks(row.first);
            });

@@ -22,6 +22,7 @@ public:
         std::function<bool(NodeId, UnitIdentity)> check_identity = [](NodeId, UnitIdentity) { return true; };
         // A census has taken this unit's identity, or its own has fetched them all.
         std::function<void(UnitIdentity)> on_told = [](UnitIdentity) {};
+        std::function<std::vector<NodeId>()> units = [] { return std::vector<NodeId>{}; };  // on the roster
     };
 
     // The references outlive it.

@@ -23,12 +23,4 @@ std::string code_of_zones(const UnitLabel& unit) {
     return zones.empty() ? "" : fmt::format("{:08x}", code);
 }
 
-std::vector<NodeId> units_on_roster(const NodeConfig& config) {
-    std::vector<NodeId> named;
-    std::ranges::transform(config.directory.units, std::back_inserter(named), &UnitLabel::id);
-    std::vector<NodeId> units;
-    std::ranges::set_union(config.roster, named, std::back_inserter(units));
-    return units;
-}
-
 }  // namespace emberline

@@ -47,7 +47,4 @@ struct UnitStatus {
     bool knows_last_command = true;  // false if it may lie in a part of the log that this console lacks
 };
 
-// Rising. Names may have been installed later than the list of ids.
-[[nodiscard]] std::vector<NodeId> units_on_roster(const NodeConfig& config);
-
 }  // namespace emberline

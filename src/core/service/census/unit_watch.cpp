@@ -15,7 +15,7 @@ UnitWatch::UnitWatch(Host host, const Records& records, Random random)
                     random.split()),
       census_({host_.config, host_.gossip, [this] { return own_report(); }, host_.radio, host_.necks,
                [this](NodeId id, UnitIdentity identity) { return check_identity(id, identity); },
-               [this](UnitIdentity identity) { introduction_.on_told(identity); }},
+               [this](UnitIdentity identity) { introduction_.on_told(identity); }, host_.units},
               random.split()) {}
 
 void UnitWatch::look(Instant now, Stamp mesh_time, bool is_caught_up, const OrderFeed& order) {

@@ -21,6 +21,7 @@ public:
         std::function<std::vector<NodeId>()> twins;  // the ids that two running units have
         std::function<TransportStatus(Instant)> radio;
         std::function<std::vector<NodeId>(Instant)> necks;
+        std::function<std::vector<NodeId>()> units;  // on the roster
     };
 
     UnitWatch(Host host, const Records& records, Random random);

@@ -26,7 +26,7 @@ inline constexpr std::size_t entry_keys_max = targets_max + 1;
 [[nodiscard]] std::vector<NameKey> keys_named(const Entry& entry);
 // Those that no entry may have named since its condition's index.
 [[nodiscard]] std::vector<NameKey> keys_watched(const Entry& entry);
-// Those by which an entry can reach that unit today. ZoneHistory knows about earlier entries.
+// Those by which an entry can reach that unit with that label.
 [[nodiscard]] std::vector<NameKey> keys_of(const UnitLabel& unit);
 
 // Why its zone, subject or condition cannot travel, in words; nothing if they can.

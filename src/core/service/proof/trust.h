@@ -2,6 +2,7 @@
 
 #include "core/port/config.h"
 #include "core/service/admin/admin_chain.h"
+#include "core/service/proof/pair_keyring.h"
 
 namespace emberline {
 
@@ -10,7 +11,7 @@ class AdminWatch;
 // Whose proofs count at this node, and which of its pair keys still do.
 class Trust {
 public:
-    explicit Trust(const NodeConfig& config) : credentials_(config.credentials), at_issue_(config.orders) {}
+    explicit Trust(const NodeConfig& config) : config_(config), pair_keys_(config) {}
 
     // Until then it goes by the bundle alone.
     void follow(const AdminChain& orders, const AdminWatch* watch = nullptr) {
@@ -20,15 +21,15 @@ public:
 
     // Nothing if that id was no valid console at that index.
     [[nodiscard]] std::optional<PublicKey> console_key(NodeId console, LogIndex index) const;
-    // The order that gave the id its key at that index, if another unit had that id before.
-    [[nodiscard]] const AdminChain::Link* replacement(NodeId console, LogIndex index) const;
-    // By an order before that index, which is later than this node's bundle.
-    [[nodiscard]] bool is_voided_since_issue(NodeId node, LogIndex index) const;
+    [[nodiscard]] Holder holder(NodeId id, LogIndex index = end_of_log) const;
+    // Of this unit.
+    [[nodiscard]] Standing standing_at(LogIndex index) const;
     // As AdminWatch has them.
     [[nodiscard]] bool may_lack_orders() const;
     [[nodiscard]] bool lacks_orders() const;
 
-    // At a console. Nothing if the target may have a key that this console's bundle does not know.
+    // At a console, with the target's present holder. Nothing if that may be a unit which it does not know
+    // of.
     [[nodiscard]] std::optional<PairKey> pair_key(NodeId target) const;
     // The same key at the other end: this unit's, with whoever was that console at that index.
     [[nodiscard]] std::optional<PairKey> key_with(NodeId console, LogIndex index) const;
@@ -37,8 +38,8 @@ public:
     void set_signs_all(bool signs_all) { signs_all_ = signs_all; }
 
 private:
-    const Credentials& credentials_;
-    const OrdersAtIssue& at_issue_;
+    const NodeConfig& config_;
+    PairKeyring pair_keys_;
     const AdminChain* orders_ = nullptr;
     const AdminWatch* watch_ = nullptr;
     bool signs_all_ = false;

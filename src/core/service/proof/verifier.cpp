@@ -73,8 +73,9 @@ Verifier::Verifier(const NodeConfig& config, const Trust& trust, const Records& 
     }
     for (const auto& [key, bytes] : records_under(records, takeover_prefix)) {
         BitReader in{bytes};
-        const Takeover takeover{in.number_up_to(~AdminNumber{0}), static_cast<NodeId>(in.bits(node_bits))};
-        takeovers_[takeover] = in.number_up_to(log_index_max);
+        in.number();  // of the record that named the console
+        const auto console = static_cast<NodeId>(in.bits(node_bits));
+        takeovers_.emplace(console, in.number_up_to(log_index_max));
     }
     if (config.credentials.signing) {
         own_key_ = public_key_of(*config.credentials.signing);
@@ -95,11 +96,7 @@ void Verifier::start(const Records& records, Log& log, AdminChain& orders) {
     for (LogIndex index = std::max(log.first_index(), config_.inheritance.entries + 1); index <= last;
          ++index) {
         if (const std::optional<StoredEntry> stored = log.entry_store().peek(index)) {
-            const Bytes payload =
-                may_hold_admin_record(stored->body) ? open_entry(index, *stored).payload : Bytes{};
-            if (const auto order = read_order_as<UnitRecord>(payload)) {
-                orders.on_entry(index, *order, payload);
-            }
+            orders.on_entry(index, *stored);
             on_prefix(index, *stored, log);
         }
     }
@@ -133,23 +130,19 @@ void Verifier::note_proof(NodeId console, LogIndex index) {
 }
 
 void Verifier::on_prefix(LogIndex index, const StoredEntry& entry, Log& log) {
-    const AdminChain::Link* const order = trust_.replacement(entry.console, index);
-    const ProofKind kind =
-        awaits_takeover(order, entry.console, index) ? proof_kind_of(entry) : ProofKind::none;
+    const ProofKind kind = awaits_takeover(entry.console, index) ? proof_kind_of(entry) : ProofKind::none;
     if (kind != ProofKind::signature && kind != ProofKind::in_pack) {
         return;
     }
-    const std::optional<ProofCheck> check =
-        check_under(order->order.consoles.at(entry.console), open_entry(index, entry), log);
+    const Holder holder = trust_.holder(entry.console, index);
+    const std::optional<ProofCheck> check = check_under(holder.key.value(), open_entry(index, entry), log);
     if (check && run_check(*check) == Finding::authentic) {
-        takeovers_[{order->order.number, entry.console}] = index;
+        takeovers_.emplace(entry.console, index);
         BitWriter out;
-        out.number(order->order.number);
+        out.number(holder.own_since);
         out.bits(static_cast<std::uint64_t>(entry.console), node_bits);
         out.number(index);
-        writes_.put(
-            fmt::format("{}{}/{}", takeover_prefix, order->order.number, fmt::underlying(entry.console)),
-            std::move(out).take());
+        writes_.put(fmt::format("{}at/{}", takeover_prefix, index), std::move(out).take());
     }
 }
 
@@ -162,19 +155,15 @@ void Verifier::look_again(LogIndex order, Log& log) {
     }
 }
 
-bool Verifier::awaits_takeover(const AdminChain::Link* order, NodeId console, LogIndex index) const {
-    if (order == nullptr) {
-        return false;
-    }
-    const auto first = takeovers_.find({order->order.number, console});
-    return first == takeovers_.end() || index < first->second;
+bool Verifier::awaits_takeover(NodeId console, LogIndex index) const {
+    const Holder holder = trust_.holder(console, index);
+    return holder.signs_first &&
+           takeovers_.upper_bound({console, holder.since}) == takeovers_.upper_bound({console, index});
 }
 
 bool Verifier::has_taken_over() const {
-    const AdminChain::Link* const order = trust_.replacement(config_.id, log_index_max);
-    return config_.orders.own_since == 0 ||
-           (order != nullptr && order->order.number >= config_.orders.own_since &&
-            !awaits_takeover(order, config_.id, log_index_max));
+    return !may_follow_another(config_) ||
+           (trust_.holder(config_.id).key == own_key_ && !awaits_takeover(config_.id, end_of_log));
 }
 
 bool Verifier::needs_check(LogIndex index, bool is_stamped_here) const {
@@ -182,11 +171,11 @@ bool Verifier::needs_check(LogIndex index, bool is_stamped_here) const {
         return std::ranges::binary_search(config_.inherited_forged, index);
     }
     return lacks_key_at(index, is_stamped_here) || is_shut_out_at(index) ||
-           awaits_takeover(trust_.replacement(config_.id, index), config_.id, index);
+           awaits_takeover(config_.id, index);
 }
 
 bool Verifier::is_shut_out_at(LogIndex index) const {
-    return trust_.is_voided_since_issue(config_.id, index);
+    return has_ended(trust_.standing_at(index));
 }
 
 bool Verifier::lacks_key_at(LogIndex index, bool is_stamped_here) const {
@@ -194,13 +183,11 @@ bool Verifier::lacks_key_at(LogIndex index, bool is_stamped_here) const {
     return !key || (is_stamped_here && key != own_key_);
 }
 
-// Under an order with no salt, which an earlier release signed, a replacement did not have to sign first. And
-// a node that started after the order has not seen whether it did.
+// A node that started after the replacement has not seen whether that has signed since.
 bool Verifier::is_of_replaced_unit(const Entry& entry, const Log& log) const {
-    const AdminChain::Link* const order = trust_.replacement(entry.console, entry.index);
     return (entry.proof.kind == ProofKind::none || entry.proof.kind == ProofKind::macs) &&
-           awaits_takeover(order, entry.console, entry.index) && order->order.salt &&
-           order->index >= log.first_index();
+           awaits_takeover(entry.console, entry.index) &&
+           trust_.holder(entry.console, entry.index).since >= log.first_index();
 }
 
 // An id that is no console now may have been one, but not since the first console got its keys.
@@ -271,13 +258,16 @@ std::optional<ProofCheck> Verifier::check_under(const PublicKey& console, const 
     if (!has_macs) {
         return SignatureCheck{console, std::move(text), proof, otherwise};
     }
-    // A console makes MACs for the unit that had this id before, until it has the order that voids that.
-    const bool may_be_for_another = config_.orders.own_since > 0 && otherwise == Finding::forged;
+    const std::optional<PairKey> key = trust_.key_with(entry.console, entry.index);
+    if (!key) {
+        return Finding::unproven;
+    }
+    // A console makes MACs for the unit that had this id before, until it has the record that ends that one.
+    const bool may_be_for_another =
+        (may_follow_another(config_) || is_shut_out_at(entry.index)) && otherwise == Finding::forged;
     const ByteView mac = ByteView{proof}.subspan((place - entry.targets.begin()) * mac_bytes, mac_bytes);
-    return MacCheck{pair_key_of(config_.credentials.own, console),
-                    std::move(text),
-                    {mac.begin(), mac.end()},
-                    may_be_for_another ? Finding::unproven : otherwise};
+    return MacCheck{
+        *key, std::move(text), {mac.begin(), mac.end()}, may_be_for_another ? Finding::unproven : otherwise};
 }
 
 }  // namespace emberline

@@ -37,12 +37,10 @@ public:
     }
 
 private:
-    using Takeover = std::pair<AdminNumber, NodeId>;
-
     void note_proof(NodeId console, LogIndex index);
     [[nodiscard]] bool predates_proofs(const Entry& entry, bool is_console) const;
     [[nodiscard]] bool is_strong_enough(const Entry& entry) const;
-    [[nodiscard]] bool awaits_takeover(const AdminChain::Link* order, NodeId console, LogIndex index) const;
+    [[nodiscard]] bool awaits_takeover(NodeId console, LogIndex index) const;
     [[nodiscard]] bool is_of_replaced_unit(const Entry& entry, const Log& log) const;
     [[nodiscard]] std::optional<ProofCheck> check_under(const PublicKey& console, const Entry& entry,
                                                         Log& log) const;
@@ -57,7 +55,7 @@ private:
     std::map<NodeId, LogIndex> first_proven_;
     // Each replacement's first signed entry. Until then, the unit before it may have had commands on their
     // way.
-    std::map<Takeover, LogIndex> takeovers_;
+    std::set<std::pair<NodeId, LogIndex>> takeovers_;
     // So many were handed over before this node had keys. Applications have passed them over for good.
     LogIndex unchecked_ = 0;
 };

@@ -8,7 +8,7 @@
 #include "core/replica/log/log.h"
 #include "core/service/command/address.h"
 #include "core/service/command/command_body.h"
-#include "core/service/roster/zone_history.h"
+#include "core/service/roster/node_roster.h"
 
 namespace emberline {
 
@@ -17,12 +17,12 @@ namespace {
 // A random read of a cold disk is slow, and the same thread serves the radio.
 constexpr int reads_at_once_max = 128;
 
-std::vector<NameKey> keys_to_follow(const EntryFilter& filter, const ZoneHistory& zones) {
+std::vector<NameKey> keys_to_follow(const EntryFilter& filter, const NodeRoster& roster) {
     if (!filter.subject.empty()) {
         return {subject_key(code_of(filter.subject)), subject_key(code_of(plain_name(filter.subject)))};
     }
     return filter.unit
-               ? keys_of({.id = *filter.unit, .zones = zones.zones_of(*filter.unit)})
+               ? keys_of({.id = *filter.unit, .zones = roster.zones_of(*filter.unit)})
                : std::vector{zone_key(code_of(filter.zone)), zone_key(code_of(plain_name(filter.zone)))};
 }
 
@@ -37,21 +37,21 @@ bool has_names_of(const EntryFilter& filter, const Entry& entry) {
 
 }  // namespace
 
-bool EntryFilter::matches(const Entry& entry, const ZoneHistory& zones) const {
-    return (!unit || zones.is_target(entry, *unit)) && has_names_of(*this, entry);
+bool EntryFilter::matches(const Entry& entry, const NodeRoster& roster) const {
+    return (!unit || roster.is_target(entry, *unit)) && has_names_of(*this, entry);
 }
 
-bool EntryFilter::doubts(const Entry& entry, const ZoneHistory& zones) const {
-    return unit && zones.doubts(entry, *unit) && has_names_of(*this, entry);
+bool EntryFilter::doubts(const Entry& entry, const NodeRoster& roster) const {
+    return unit && roster.doubts(entry, *unit) && has_names_of(*this, entry);
 }
 
-std::optional<std::string> EntryFilter::fault(const ZoneHistory& zones) const {
-    if (!unit || zones.knows(*unit)) {
+std::optional<std::string> EntryFilter::fault(const NodeRoster& roster) const {
+    if (!unit || roster.knows(*unit)) {
         return std::nullopt;
     }
     return fmt::format(
         "this node does not know which zones node {} was in at some of these entries, and could leave out "
-        "commands to them; ask that node, read later entries, or filter by zone",
+        "commands to them; ask a console or that node, read later entries, or filter by zone",
         fmt::underlying(*unit));
 }
 
@@ -59,9 +59,9 @@ EntrySearch::EntrySearch(EntryFilter filter, LogIndex first, LogIndex last, std:
                          Doubts doubts)
     : filter_(std::move(filter)), first_(first), last_(last), count_left_(count_max), doubts_(doubts) {}
 
-void EntrySearch::begin(const Log& log, const ZoneHistory& zones) {
-    std::vector<NameKey> keys = keys_to_follow(filter_, zones);
-    if (doubts_ == Doubts::found && filter_.subject.empty() && filter_.fault(zones)) {
+void EntrySearch::begin(const Log& log, const NodeRoster& roster) {
+    std::vector<NameKey> keys = keys_to_follow(filter_, roster);
+    if (doubts_ == Doubts::found && filter_.subject.empty() && filter_.fault(roster)) {
         std::ranges::copy(log.zones_named(), std::back_inserter(keys));
     }
     for (const NameKey key : keys) {
@@ -69,12 +69,13 @@ void EntrySearch::begin(const Log& log, const ZoneHistory& zones) {
     }
 }
 
-bool EntrySearch::judge(const Entry& entry, const ZoneHistory& zones) {
-    if (doubts_ == Doubts::found && filter_.doubts(entry, zones)) {
-        sure_ = 0;
-    } else if (filter_.unit && !zones.can_tell(entry, *filter_.unit)) {
+bool EntrySearch::judge(const Entry& entry, const NodeRoster& roster) {
+    if (filter_.unit && !roster.can_tell(entry)) {
         return false;
-    } else if (!filter_.matches(entry, zones)) {
+    }
+    if (doubts_ == Doubts::found && filter_.doubts(entry, roster)) {
+        sure_ = 0;
+    } else if (!filter_.matches(entry, roster)) {
         return true;
     } else if (sure_) {
         ++*sure_;
@@ -84,9 +85,9 @@ bool EntrySearch::judge(const Entry& entry, const ZoneHistory& zones) {
     return true;
 }
 
-EntrySearch::Progress EntrySearch::advance(Log& log, const ZoneHistory& zones) {
+EntrySearch::Progress EntrySearch::advance(Log& log, const NodeRoster& roster) {
     if (next_.empty()) {
-        begin(log, zones);
+        begin(log, roster);
     }
     for (int reads = 0; reads < reads_at_once_max; ++reads) {
         const LogIndex index = std::ranges::max(next_ | std::views::values);
@@ -98,7 +99,7 @@ EntrySearch::Progress EntrySearch::advance(Log& log, const ZoneHistory& zones) {
             return Progress::damaged;
         }
         const Entry entry = open_entry(index, *stored);
-        if (index <= last_ && !judge(entry, zones)) {
+        if (index <= last_ && !judge(entry, roster)) {
             return Progress::damaged;
         }
         // An entry that release 1.0.0 saved, or that was refilled after damage, has no links.

@@ -9,7 +9,7 @@
 namespace emberline {
 
 class Log;
-class ZoneHistory;
+class NodeRoster;
 enum class NameKey : std::uint32_t;
 
 // An entry must match every part that is given.
@@ -20,11 +20,11 @@ struct EntryFilter {
     std::string subject;
 
     [[nodiscard]] bool is_empty() const { return !unit && zone.empty() && subject.empty(); }
-    [[nodiscard]] bool matches(const Entry& entry, const ZoneHistory& zones) const;
+    [[nodiscard]] bool matches(const Entry& entry, const NodeRoster& roster) const;
     // This node cannot tell whether the entry matches.
-    [[nodiscard]] bool doubts(const Entry& entry, const ZoneHistory& zones) const;
+    [[nodiscard]] bool doubts(const Entry& entry, const NodeRoster& roster) const;
     // Why it may doubt some entries, in words; nothing if it doubts none.
-    [[nodiscard]] std::optional<std::string> fault(const ZoneHistory& zones) const;
+    [[nodiscard]] std::optional<std::string> fault(const NodeRoster& roster) const;
 };
 
 class EntrySearch {
@@ -32,7 +32,7 @@ public:
     enum class Progress : std::uint8_t {
         finished,
         unfinished,
-        damaged,  // it waits for an entry that is being refilled, or for the date of a zone
+        damaged,  // it waits for an entry that is being refilled, or for a record of the roster
     };
 
     enum class Doubts : std::uint8_t {
@@ -45,7 +45,7 @@ public:
                 Doubts doubts = Doubts::ignored);
 
     // Reads a few milliseconds' worth.
-    [[nodiscard]] Progress advance(Log& log, const ZoneHistory& zones);
+    [[nodiscard]] Progress advance(Log& log, const NodeRoster& roster);
     [[nodiscard]] const EntryFilter& filter() const { return filter_; }
     // Newest first. Taking some changes nothing.
     [[nodiscard]] std::vector<LogIndex>& found() { return found_; }
@@ -53,9 +53,9 @@ public:
     [[nodiscard]] bool has_doubt_within(std::uint64_t count) const { return sure_ && *sure_ < count; }
 
 private:
-    void begin(const Log& log, const ZoneHistory& zones);
-    // False if it must wait for the date of a zone.
-    [[nodiscard]] bool judge(const Entry& entry, const ZoneHistory& zones);
+    void begin(const Log& log, const NodeRoster& roster);
+    // False if it must wait for a record of the roster.
+    [[nodiscard]] bool judge(const Entry& entry, const NodeRoster& roster);
 
     EntryFilter filter_;
     LogIndex first_;

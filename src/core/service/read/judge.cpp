@@ -34,14 +34,14 @@ Reading Judge::read(Instant now, LogIndex index, const Interest& interest) const
     if (!entry) {
         return NotYet::missing;
     }
-    if (is_running() && !from_.zones.can_tell(*entry, self)) {
+    if (is_running() && !from_.roster.can_tell(*entry)) {
         return NotYet::lacks_context;
     }
-    from_.zones.list_as_member(*entry);
-    if (interest.filter.doubts(*entry, from_.zones)) {
+    from_.roster.judge(*entry);
+    if (interest.filter.doubts(*entry, from_.roster)) {
         return Filtered::cannot_tell;
     }
-    if (!interest.filter.matches(*entry, from_.zones)) {
+    if (!interest.filter.matches(*entry, from_.roster)) {
         return Filtered::out;
     }
     const bool wants_proof =
@@ -70,7 +70,7 @@ Freshness Judge::freshness(Instant now, const Entry& entry) const {
 // may be missing must hold its reader up. Only in that spell is the arithmetic done here.
 std::optional<ProofCheck> Judge::proof_check(const Entry& entry) const {
     std::optional<ProofCheck> check = from_.verifier.check_of(entry, from_.log);
-    if (check && is_running() && from_.admin_watch.may_lack_some()) {
+    if (check && is_running() && from_.roster.watch().may_lack_some()) {
         check = run_check(*check);
         if (std::get<Finding>(*check) == Finding::unknown) {
             return std::nullopt;

@@ -2,11 +2,10 @@
 
 #include <functional>
 
-#include "core/service/admin/admin_watch.h"
 #include "core/service/proof/verifier.h"
 #include "core/service/read/delivery.h"
 #include "core/service/roster/installation.h"
-#include "core/service/roster/zone_history.h"
+#include "core/service/roster/node_roster.h"
 
 namespace emberline::service {
 
@@ -16,9 +15,8 @@ public:
     struct Sources {
         const NodeConfig& config;
         Log& log;
-        const ZoneHistory& zones;
+        const NodeRoster& roster;
         const Verifier& verifier;
-        const AdminWatch& admin_watch;
         const Installation& installation;
         // Empty at a stopped node. That has no time, and says `unknown` where a running one would wait.
         std::function<Freshness(Instant, const Entry&)> gauge_age;

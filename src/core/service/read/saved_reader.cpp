@@ -8,15 +8,12 @@ namespace emberline {
 
 SavedReader::SavedReader(const NodeConfig& config, const Records& records, SavedLog& log)
     : log_(log),
-      orders_(config.credentials, records, unsaved_, gossip_store_),
-      watch_(records, unsaved_, *log.log_, orders_),
       trust_(config),
       verifier_(config, trust_, records, unsaved_),
       installation_(records, unsaved_),
-      judge_({config, *log.log_, *log.zones_, verifier_, watch_, installation_}, records, unsaved_) {
-    watch_.note_key(config.orders.key_number);
-    trust_.follow(orders_, &watch_);
-    verifier_.start(records, *log.log_, orders_);
+      judge_({config, *log.log_, *log.roster_, verifier_, installation_}, records, unsaved_) {
+    trust_.follow(log.roster_->chain(), &log.roster_->watch());
+    verifier_.start(records, *log.log_, log.roster_->chain());
 }
 
 service::Delivery SavedReader::read(LogIndex index) {

@@ -16,9 +16,6 @@ public:
 private:
     SavedLog& log_;
     WriteQueue unsaved_;
-    GossipStore gossip_store_;
-    AdminChain orders_;
-    AdminWatch watch_;
     Trust trust_;
     Verifier verifier_;
     Installation installation_;

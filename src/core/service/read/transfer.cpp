@@ -6,8 +6,7 @@
 #include "core/replica/log/log.h"
 #include "core/replica/log/recovery.h"
 #include "core/service/command/command_body.h"
-#include "core/service/roster/roster_revision.h"
-#include "core/service/roster/zone_history.h"
+#include "core/service/roster/node_roster.h"
 
 namespace emberline {
 
@@ -28,18 +27,14 @@ StoredEntry stored_form(const Entry& entry) {
 }  // namespace
 
 SavedLog::SavedLog(const NodeConfig& config, const Recovered& recovered, const LogReader& reader)
-    : unsaved_(std::make_unique<WriteQueue>()) {
+    : config_(config), unsaved_(std::make_unique<WriteQueue>()) {
     check_identity(config, recovered.records);
     std::optional<LogRecords> records = decode_log_records(config, recovered.records);
     if (!records || recovered.damaged) {
         throw InputError("this data folder's records are damaged: start its node once, and let it catch up");
     }
     log_ = std::make_unique<Log>(std::move(*records), reader, *unsaved_);
-    zones_ = std::make_unique<ZoneHistory>(config, recovered, log_->state(), *unsaved_);
-    if (GossipStore gossip;
-        RosterRevision{config.directory, recovered.records, *unsaved_, gossip}.is_outdated()) {
-        zones_->on_roster_outdated();
-    }
+    roster_ = std::make_unique<NodeRoster>(config_, recovered, *log_, *unsaved_, unsent_);
 }
 
 SavedLog::~SavedLog() = default;
@@ -65,21 +60,29 @@ Entry SavedLog::entry(LogIndex index) {
     if (!entry) {
         throw InputError(fmt::format("entry {} is missing or damaged here: use another node's log", index));
     }
-    zones_->list_as_member(*entry);
+    roster_->judge(*entry);
     return std::move(*entry);
 }
 
 void SavedLog::finish(EntrySearch& search) {
     auto progress = EntrySearch::Progress::unfinished;
     while (progress == EntrySearch::Progress::unfinished) {
-        progress = search.advance(*log_, *zones_);
+        progress = search.advance(*log_, *roster_);
     }
     if (progress == EntrySearch::Progress::damaged) {
         throw InputError("an entry is missing or damaged here: use another node's log");
     }
     if (search.has_doubt_within(search.found().size())) {
-        throw InputError(search.filter().fault(*zones_).value());
+        throw InputError(search.filter().fault(*roster_).value());
     }
+}
+
+const RosterLog& SavedLog::roster() const {
+    return roster_->history();
+}
+
+FormerRoster SavedLog::former_roster() const {
+    return roster_->past(delivered());
 }
 
 LogChain::LogChain(MeshId source, MeshId heir)

@@ -5,7 +5,9 @@
 
 #include "core/port/config.h"
 #include "core/port/disk.h"
+#include "core/replica/gossip_store.h"
 #include "core/service/read/entry_search.h"
+#include "core/service/roster/roster_log.h"
 
 namespace emberline {
 
@@ -26,13 +28,17 @@ public:
     // Throws if the entry is damaged.
     [[nodiscard]] Entry entry(LogIndex index);
     void finish(EntrySearch& search);  // likewise
+    [[nodiscard]] const RosterLog& roster() const;
+    [[nodiscard]] FormerRoster former_roster() const;  // for a successor that inherits it
 
 private:
     friend class LogImport;
     friend class SavedReader;
+    NodeConfig config_;
+    GossipStore unsent_;
     std::unique_ptr<WriteQueue> unsaved_;
     std::unique_ptr<Log> log_;
-    std::unique_ptr<ZoneHistory> zones_;
+    std::unique_ptr<NodeRoster> roster_;
 };
 
 // Checks a copy of mesh `source`'s log, entry by entry from index 1, and hashes it as mesh `heir` would.

@@ -121,7 +121,7 @@ LogMark ReceiptWriter::mark_at(LogIndex index) const {
 }
 
 bool ReceiptWriter::is_own(const Entry& entry) const {
-    return host_.zones.can_tell(entry, host_.self) && host_.zones.is_target(entry, host_.self);
+    return host_.roster.can_tell(entry) && host_.roster.is_target(entry, host_.self);
 }
 
 // A retry has led that console to the entry, and no unicast goes there.
@@ -146,7 +146,7 @@ void ReceiptWriter::on_log_changed(Instant now) {
         report(outcome);
     }
     LogIndex named = 0;
-    for (const NameKey key : keys_of({.id = host_.self, .zones = host_.zones.zones_of(host_.self)})) {
+    for (const NameKey key : keys_of({.id = host_.self, .zones = host_.roster.zones_of(host_.self)})) {
         named = std::max(named, host_.log.last_named(key));
     }
     Duration turn{};
@@ -155,7 +155,7 @@ void ReceiptWriter::on_log_changed(Instant now) {
         scanned_ = std::max({scanned_, before, named - std::min(named, scan_entries_max)});
         for (; scanned_ < named; ++scanned_) {
             const std::optional<Entry> entry = host_.log.entry(scanned_ + 1);
-            if (entry && !host_.zones.can_tell(*entry, host_.self)) {
+            if (entry && !host_.roster.can_tell(*entry)) {
                 break;
             }
             if (entry && is_own(*entry)) {
@@ -187,7 +187,7 @@ void ReceiptWriter::report_if_passed(Entry entry) {
     if (entry.passed_by.empty() || entry.verdict == Verdict::overridden) {
         return;
     }
-    host_.zones.list_as_member(entry);
+    host_.roster.judge(entry);
     if (entry.verdict == Verdict::overridden) {
         report({entry.index, Outcome::failed, std::string{passed_reason}});
     }

@@ -8,7 +8,7 @@
 #include "core/service/receipt/flood_pace.h"
 #include "core/service/receipt/receipt_board.h"
 #include "core/service/receipt/receipt_mac.h"
-#include "core/service/roster/zone_history.h"
+#include "core/service/roster/node_roster.h"
 
 namespace emberline {
 
@@ -23,7 +23,7 @@ public:
         NodeId self{};
         InstallationNonce installation{};
         BootTag boot{};
-        const ZoneHistory& zones;
+        const NodeRoster& roster;
         Log& log;
         WriteQueue& writes;
         PairKeys keys;

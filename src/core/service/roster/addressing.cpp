@@ -16,10 +16,14 @@ std::string other_spelling(std::string_view typed) {
     return former == plain_name(typed) || short_text_fault(former) ? "" : former;
 }
 
+bool needs_roster(const Submission& submission) {
+    return submission.by_name || !submission.zone.empty() ||
+           (submission.if_quiet_since && submission.subject.empty());
+}
+
 }  // namespace
 
-std::optional<std::string> complete_address(Submission& submission, const Directory& directory,
-                                            bool is_outdated) {
+std::optional<std::string> complete_address(Submission& submission, const RosterLog& roster) {
     if (has_admin_mark(submission.payload)) {
         return "a command must not begin with the eight bytes that mark the authority's orders";
     }
@@ -30,22 +34,20 @@ std::optional<std::string> complete_address(Submission& submission, const Direct
     submission.former_subject = other_spelling(submission.subject);
     submission.subject = plain_name(submission.subject);
     submission.quiet_zones.clear();
+    submission.roster_number = roster.number();
     if (!submission.zone.empty()) {
         if (!submission.targets.empty()) {
             return "a command goes to units or to one zone, and not to both";
         }
         submission.zone = plain_name(submission.zone);
-        submission.targets = directory.members_of(submission.zone);
+        submission.targets = roster.members(submission.zone);
         if (submission.targets.empty()) {
             return "this console's roster has no such zone";
-        }
-        if (is_outdated) {
-            submission.targets.push_back(no_node);
         }
     } else if (submission.if_quiet_since && submission.subject.empty()) {
         std::set<NameCode> zones;
         for (const NodeId target : submission.targets) {
-            std::ranges::transform(zone_spellings(directory.label_of(target)),
+            std::ranges::transform(roster.zones(target, *submission.if_quiet_since + 1, end_of_log),
                                    std::inserter(zones, zones.end()), code_of);
         }
         submission.quiet_zones.assign(zones.begin(), zones.end());
@@ -53,36 +55,19 @@ std::optional<std::string> complete_address(Submission& submission, const Direct
     return std::nullopt;
 }
 
-void cover_former_names(Submission& submission, std::string_view typed, const Log& log,
-                        const ZoneHistory& zones) {
-    if (!submission.if_quiet_since) {
-        return;
+std::optional<std::string> address_command(Submission& submission, const NodeRoster& roster, const Log& log) {
+    std::string former = former_name(submission.subject);
+    if (std::optional<std::string> fault = complete_address(submission, roster.history())) {
+        return fault;
     }
-    const LogIndex since = *submission.if_quiet_since;
-    if (!submission.subject.empty()) {
-        // A condition watches one code. Under this one it is broken already, and every node will say so.
-        if (std::string former = former_name(typed); log.last_named(subject_key(code_of(former))) > since) {
-            submission.subject = std::move(former);
-        }
-    } else if (submission.zone.empty()) {
-        std::set<NameCode> codes{submission.quiet_zones.begin(), submission.quiet_zones.end()};
-        for (const NodeId target : submission.targets) {
-            std::ranges::transform(zones.zones_of(target, since), std::inserter(codes, codes.end()), code_of);
-        }
-        submission.quiet_zones.assign(codes.begin(), codes.end());
+    // A condition watches one code. Under this one it is broken already, and every node will say so.
+    if (submission.if_quiet_since && !former.empty() &&
+        log.last_named(subject_key(code_of(former))) > *submission.if_quiet_since) {
+        submission.subject = std::move(former);
     }
-}
-
-std::optional<std::string> roster_fault(const Submission& submission, const RosterRevision& roster) {
-    if (submission.by_name && roster.has_outdated_names()) {
-        return "this console's roster is outdated, and a name may now mean another unit; give the unit's id, "
-               "or "
-               "install the console's new bundle";
-    }
-    if (submission.if_quiet_since && submission.subject.empty() && roster.is_outdated()) {
-        return "this console's roster is outdated, so a condition could miss a command to a target's zone; "
-               "put "
-               "it on a subject, or install the console's new bundle";
+    if (roster.has_stale_bundle() && needs_roster(submission)) {
+        return "this console's bundle has an outdated roster, and the log has none yet; give the unit's id "
+               "and no condition, or run `emberline provision --rename` against a running console";
     }
     return std::nullopt;
 }

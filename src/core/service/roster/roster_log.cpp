@@ -39,21 +39,32 @@ RosterLog::RosterLog(const NodeConfig& config)
                                config.inheritance.entries, config.former_roster}) {}
 
 bool RosterLog::apply(LogIndex index, const UnitRecord& record) {
-    if (record.number != records_ + 1) {
+    if (record.number != indexes_.size() + 1) {
         return false;
     }
-    records_ = record.number;
-    changed_at_ = index;
+    indexes_.push_back(index);
     for (const NodeId id : record.voided) {
-        set_holder(id, {.incarnation = {holder(id).incarnation.generation + 1, record.salt.value_or(0)},
-                        .since = index});
+        const Holder old = holder(id);
+        set_holder(id, {.incarnation = {old.incarnation.generation},
+                        .is_retired = old.is_retired,
+                        .since = index,
+                        .own_since = record.number});
     }
     for (const auto& [id, key] : record.consoles) {
-        set_holder(id, {holder(id).incarnation, Role::console, key, false, index});
+        const Holder old = holder(id);
+        set_holder(id, {.incarnation = old.incarnation,
+                        .role = Role::console,
+                        .key = key,
+                        .since = index,
+                        .own_since = old.own_since,
+                        .signs_first = old.own_since > 0 && record.salt});
     }
     for (const auto& [id, generation] : record.retired) {
-        if (generation >= holder(id).incarnation.generation) {
-            set_holder(id, {.incarnation = {generation}, .is_retired = true, .since = index});
+        if (const Holder old = holder(id); generation >= old.incarnation.generation) {
+            set_holder(id, {.incarnation = {generation},
+                            .is_retired = true,
+                            .since = index,
+                            .own_since = old.own_since});
         }
     }
     unfinished_.insert(unfinished_.end(), record.amended.begin(), record.amended.end());
@@ -85,15 +96,22 @@ void RosterLog::end_change(LogIndex index, const UnitRecord& last) {
 }
 
 bool RosterLog::would_count(const Enrolment& enrolment) const {
-    return enrolment.incarnation.generation > holder(enrolment.id).incarnation.generation;
+    const Holder present = holder(enrolment.id);
+    return enrolment.own_since == present.own_since &&
+           enrolment.incarnation.generation > present.incarnation.generation;
 }
 
 bool RosterLog::apply(LogIndex index, const Enrolment& enrolment) {
     if (!would_count(enrolment)) {
         return false;
     }
-    changed_at_ = index;
-    set_holder(enrolment.id, {enrolment.incarnation, enrolment.role, enrolment.key, false, index, true});
+    set_holder(enrolment.id, {.incarnation = enrolment.incarnation,
+                              .role = enrolment.role,
+                              .key = enrolment.key,
+                              .since = index,
+                              .is_enrolled = true,
+                              .own_since = enrolment.own_since,
+                              .signs_first = enrolment.role == Role::console});
     if (enrolment.label) {
         added_.insert(enrolment.id);
         if (!history_of(enrolment.id).labelled_at) {
@@ -156,10 +174,43 @@ Holder RosterLog::holder(NodeId id, LogIndex index) const {
     return later == holders.begin() ? Holder{} : *std::prev(later);
 }
 
+LogIndex RosterLog::index_of(AdminNumber number) const {
+    if (number == 0) {
+        return 0;
+    }
+    return number <= indexes_.size() ? indexes_[number - 1] : end_of_log;
+}
+
+Standing RosterLog::standing_of(const NodeConfig& config, LogIndex index) const {
+    const Holder present = holder(config.id, index);
+    const UnitGeneration own = config.incarnation.generation;
+    if (present.own_since > config.orders.count) {
+        return Standing::revoked;
+    }
+    if (present.own_since < config.orders.own_since || present.incarnation.generation < own) {
+        return Standing::awaited;
+    }
+    if (present.is_retired) {
+        return Standing::retired;
+    }
+    const bool is_this_unit = present.is_enrolled ? present.incarnation == config.incarnation : own == 0;
+    return is_this_unit ? Standing::holder : Standing::replaced;
+}
+
+std::set<NodeId> RosterLog::retired() const {
+    std::set<NodeId> ids;
+    for (const auto& [id, history] : histories_) {
+        if (!history.holders.empty() && history.holders.back().is_retired) {
+            ids.insert(id);
+        }
+    }
+    return ids;
+}
+
 std::vector<NodeId> RosterLog::units() const {
     std::vector<NodeId> ids;
     for (const auto& [id, history] : histories_) {
-        if (history.is_listed && (history.holders.empty() || !history.holders.back().is_retired)) {
+        if (lists(id)) {
             ids.push_back(id);
         }
     }

@@ -5,6 +5,7 @@
 
 #include "core/port/config.h"
 #include "core/service/admin/admin_record.h"
+#include "core/service/roster/standing.h"
 
 namespace emberline {
 
@@ -25,8 +26,16 @@ struct Holder {
     bool is_retired = false;       // so nobody has it
     LogIndex since = 0;            // the index of that record; 0 if the founding roster still speaks for it
     bool is_enrolled = false;      // that record is an Enrolment
+    AdminNumber own_since = 0;     // the last record that voided the id
+    // A console whose entries count from the first that it signs. Those before may be the old unit's.
+    bool signs_first = false;
     bool operator==(const Holder&) const = default;
 };
+
+// Whether another unit may have had this bundle's id.
+[[nodiscard]] inline bool may_follow_another(const NodeConfig& config) {
+    return config.orders.own_since > 0 || config.incarnation.generation > 0;
+}
 
 // It depends on nothing but the founding roster and the records, so all nodes agree on it. A record is in
 // force for the entries after its own.
@@ -41,7 +50,8 @@ public:
     bool apply(LogIndex index, const Enrolment& enrolment);
     [[nodiscard]] bool would_count(const Enrolment& enrolment) const;
 
-    [[nodiscard]] LogIndex changed_at() const { return changed_at_; }  // by the last record that counted
+    // Of the UnitRecord with that number: 0 for number 0, and end_of_log for one that has yet to come.
+    [[nodiscard]] LogIndex index_of(AdminNumber number) const;
     // Of the last UnitRecord whose amendments are in force.
     [[nodiscard]] AdminNumber number() const { return number_; }
     // The index at which a change first replaced the founding roster.
@@ -51,10 +61,14 @@ public:
     [[nodiscard]] bool is_being_amended(NodeId id) const;
 
     [[nodiscard]] Holder holder(NodeId id, LogIndex index = end_of_log) const;
+    // Of the unit that has that bundle.
+    [[nodiscard]] Standing standing_of(const NodeConfig& config, LogIndex index = end_of_log) const;
+    [[nodiscard]] std::set<NodeId> retired() const;
 
-    // These three speak of the present. A relay knows only itself, and the units that records have labelled.
+    // These speak of the present. A relay knows only itself, and the units that records have labelled.
     [[nodiscard]] const Directory& directory() const { return directory_; }  // with the retired
     [[nodiscard]] std::vector<NodeId> units() const;                         // without them; rising
+    [[nodiscard]] bool lists(NodeId id) const { return history_of(id).is_listed && !holder(id).is_retired; }
     // A retired unit answers to its name only while no other does.
     [[nodiscard]] std::vector<NodeId> called(std::string_view name) const;
 
@@ -107,9 +121,8 @@ private:
     std::vector<Change> restatements_;
     std::optional<LogIndex> restated_at_;
     std::set<NodeId> added_;
-    AdminNumber records_ = 0;
+    std::vector<LogIndex> indexes_;  // of the UnitRecords
     AdminNumber number_ = 0;
-    LogIndex changed_at_ = 0;
 };
 
 }  // namespace emberline

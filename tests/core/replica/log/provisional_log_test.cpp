@@ -96,8 +96,8 @@ TEST_F(ProvisionalLog, InASuccessorNoGivenUpEntryWaitsBehindTheInheritedGap) {
 
 TEST_F(ProvisionalLog, ALateStartThatIsTakenBackWaitsForTheOrdersAgain) {
     GossipStore notices;
-    const AdminChain orders{node.config.credentials, {}, *node.writes, notices};
-    AdminWatch watch{{}, *node.writes, *node.log, orders};
+    const AdminChain orders{node.config, {}, node.log->entry_store(), *node.writes, notices};
+    AdminWatch watch{{}, *node.log, orders, *node.writes, notices};
     node.log->start_at_present();
     node.log->jump_to(given_up.log->tip());
     watch.look({}, true);

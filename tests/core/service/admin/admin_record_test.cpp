@@ -5,6 +5,7 @@
 #include "core/service/admin/admin_issuer.h"
 #include "core/service/admin/key_store.h"
 #include "core/service/admin/key_wrap.h"
+#include "core/support/log_rig.h"
 #include "core/wire/frame_cipher.h"
 #include "core/wire/key_answer.h"
 
@@ -19,7 +20,9 @@ class Orders : public testing::Test {
 protected:
     void change(const UnitChange& what) { order_change(what, authority, roles, history); }
     void deliver(LogIndex index, const Bytes& order) {
-        chain.on_entry(index, read_order_as<UnitRecord>(order).value(), order);
+        node.grow_to(index - 1);
+        node.append({.payload = order});
+        chain.on_entry(index, node.log->entry_store().peek(index).value());
     }
     void deliver_pages() {
         for (const Bytes& page : history.pages) {
@@ -38,7 +41,8 @@ protected:
                             .credentials = CredentialIssuer{authority, roles}.credentials_for(relay)};
     WriteQueue writes;
     GossipStore notices;
-    AdminChain chain{config.credentials, {}, writes, notices};
+    LogRig node;
+    AdminChain chain{config, {}, node.log->entry_store(), writes, notices};
     KeyStore keys{config, {}, writes, notices};
 };
 
@@ -71,7 +75,8 @@ TEST_F(Orders, OneCountsOnlyAfterTheOneThatItNames) {
     deliver(4, rival.orders[1]);
     EXPECT_EQ(chain.count(), 1);
     deliver(5, history.orders[1]);
-    EXPECT_EQ(chain.signed_orders(), history.orders);
+    EXPECT_EQ(chain.signed_records(),
+              (std::map<LogIndex, Bytes>{{2, history.orders[0]}, {5, history.orders[1]}}));
 }
 
 TEST_F(Orders, AnotherKeysOrderOrPageCountsForNothing) {
@@ -142,7 +147,7 @@ TEST_F(Orders, AChangeTooLongForOneOrderTakesSeveralAndTheLargestMeshFitsItsPage
     }
     EXPECT_EQ(chain.count(), 5);
     EXPECT_THAT(chain.voided(0), testing::SizeIs(what.replaced.size()));
-    EXPECT_THAT(chain.former_consoles(), testing::IsEmpty());
+    EXPECT_THAT(chain.former_members(), testing::IsEmpty());
     EXPECT_EQ(read_order_as<KeyPage>(history.pages.back()).value().pages, key_pages_max);
 }
 

@@ -50,9 +50,12 @@ public:
     GossipStore gossip;
     UnitReport own;
     Instant now{10s};
-    Census census{
-        {config, gossip, [this] { return own; }, [](Instant) { return TransportStatus{.neighbours = 9}; }},
-        Seed{1}};
+    Census census{{.config = config,
+                   .gossip = gossip,
+                   .own_report = [this] { return own; },
+                   .radio = [](Instant) { return TransportStatus{.neighbours = 9}; },
+                   .units = [this] { return config.roster; }},
+                  Seed{1}};
 };
 
 RC_GTEST_PROP(CensusCodec, EveryFieldComesBack, (std::uint64_t seed)) {

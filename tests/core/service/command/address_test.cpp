@@ -6,7 +6,7 @@
 #include "core/base/random.h"
 #include "core/base/short_text.h"
 #include "core/service/read/entry_search.h"
-#include "core/service/roster/zone_history.h"
+#include "core/service/roster/node_roster.h"
 #include "core/support/log_rig.h"
 
 namespace emberline {
@@ -29,9 +29,11 @@ Entry about(std::string subject, std::optional<LogIndex> since = {}) {
 }
 
 // As a console has it that was installed before the log began.
-ZoneHistory zones_of_the_gate() {
-    static WriteQueue unsaved;
-    return {{.id = gate, .role = Role::console, .directory = {{northern_gate()}}}, {}, {}, unsaved};
+const NodeRoster& zones_of_the_gate() {
+    static LogRig node{{.id = gate, .role = Role::console, .directory = {{northern_gate()}}}};
+    static GossipStore gossip;
+    static const NodeRoster roster{node.config, {}, *node.log, *node.writes, gossip};
+    return roster;
 }
 
 std::vector<LogIndex> search(LogRig& node, const EntryFilter& filter,
@@ -87,7 +89,7 @@ TEST(Address, EveryFieldComesBackAndAMembersOwnIdDoesNotChangeTheBody) {
         const Draft draft = seal(entry);
         EXPECT_EQ(open_entry(0, {.kind = draft.kind, .body = draft.body}), entry);
         entry.index = 1;
-        zones_of_the_gate().list_as_member(entry);
+        zones_of_the_gate().judge(entry);
         EXPECT_EQ(seal(entry).body, draft.body);
     }
 }

@@ -800,7 +800,7 @@ TEST(RetrySpelling, ATagThatHashedTheFormerSpellingHoldsBeforeAndAfterARestart) 
     entry.retry_tag = former_tags_of(first, 0)[1];
     const StoredEntry stored{.kind = MessageKind::extended, .body = seal(entry).body};
     Submission retry = first;
-    ASSERT_EQ(complete_address(retry, directory), std::nullopt);
+    ASSERT_EQ(complete_address(retry, RosterLog{FoundingRoster{directory}}), std::nullopt);
 
     ConsoleRig searched;
     searched.deliver(stored);

@@ -20,7 +20,7 @@ Directory directory_of(std::size_t members, const std::vector<std::string>& zone
 
 Submission to_north(Submission submission, std::size_t members) {
     submission.zone = "North";
-    EXPECT_EQ(complete_address(submission, directory_of(members)), std::nullopt);
+    EXPECT_EQ(complete_address(submission, RosterLog{FoundingRoster{directory_of(members)}}), std::nullopt);
     return submission;
 }
 
@@ -240,10 +240,10 @@ TEST(Zone, TheLongestCommandThatAConsoleTakesFitsAMessageWithItsSignature) {
 TEST(Zone, AConditionOnAUnitCoversItsZonesUnlessItHasASubject) {
     Submission submission = lasting("open", {NodeId{1}, NodeId{2}});
     submission.if_quiet_since = 4;
-    ASSERT_EQ(complete_address(submission, directory_of(2)), std::nullopt);
+    ASSERT_EQ(complete_address(submission, RosterLog{FoundingRoster{directory_of(2)}}), std::nullopt);
     EXPECT_THAT(submission.quiet_zones, ElementsAre(code_of("north")));
     submission.subject = "sector-3";
-    ASSERT_EQ(complete_address(submission, directory_of(2)), std::nullopt);
+    ASSERT_EQ(complete_address(submission, RosterLog{FoundingRoster{directory_of(2)}}), std::nullopt);
     EXPECT_THAT(submission.quiet_zones, ElementsAre());
 }
 

@@ -32,7 +32,8 @@ struct Target {
     NodeConfig config{.id = gate};
     DatedState state;
     bool is_holder = true;
-    std::unique_ptr<ZoneHistory> zones;
+    GossipStore gossip;
+    std::unique_ptr<NodeRoster> zones;
     std::unique_ptr<ReceiptWriter> writer;
 
     Target() { boot(); }
@@ -40,7 +41,7 @@ struct Target {
     void boot(bool damaged = false) {
         log.boot(damaged);
         zones =
-            std::make_unique<ZoneHistory>(config, Recovered{log.disk.records}, log.log->state(), *log.writes);
+            std::make_unique<NodeRoster>(config, Recovered{log.disk.records}, *log.log, *log.writes, gossip);
         writer = std::make_unique<ReceiptWriter>(
             ReceiptWriter::Host{gate, installation, BootTag{}, *zones, *log.log, *log.writes, key_with,
                                 [this](Instant) { return state; }, [this] { return is_holder; }},

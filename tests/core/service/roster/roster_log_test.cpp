@@ -116,6 +116,35 @@ TEST_F(RosterInLog, AnEnrolmentCountsOnceAndNeverGoesBack) {
     EXPECT_THAT(roster.members("south"), ElementsAre(gate, siren));
 }
 
+TEST_F(RosterInLog, EachUnitOfAnIdKnowsItsStanding) {
+    const NodeConfig first{.id = gate};
+    const NodeConfig second{.id = gate, .incarnation = {1, 11}};
+    const NodeConfig rival{.id = gate, .incarnation = {1, 12}};
+    const NodeConfig spare{.id = gate, .incarnation = {2, 22}};
+    const NodeConfig after_theft{.id = gate, .incarnation = {3, 33}, .orders = {.count = 1, .own_since = 1}};
+    ASSERT_TRUE(roster.apply(10, Enrolment{.id = gate, .incarnation = second.incarnation}));
+    const Enrolment third{.id = gate, .incarnation = after_theft.incarnation, .own_since = 1};
+    EXPECT_FALSE(roster.apply(15, third));
+    ASSERT_TRUE(roster.apply(20, UnitRecord{.number = 1, .voided = {gate}}));
+    EXPECT_FALSE(roster.apply(25, Enrolment{.id = gate, .incarnation = spare.incarnation}));
+    ASSERT_TRUE(roster.apply(30, third));
+    ASSERT_TRUE(retire(40, gate, 3));
+    const auto standings_at = [&](LogIndex index) {
+        std::vector<Standing> all;
+        for (const NodeConfig* const unit : {&first, &second, &rival, &spare, &after_theft}) {
+            all.push_back(roster.standing_of(*unit, index));
+        }
+        return all;
+    };
+    using enum Standing;
+    EXPECT_THAT(standings_at(10), ElementsAre(holder, awaited, awaited, awaited, awaited));
+    EXPECT_THAT(standings_at(20), ElementsAre(replaced, holder, replaced, awaited, awaited));
+    EXPECT_THAT(standings_at(30), ElementsAre(revoked, revoked, revoked, revoked, awaited));
+    EXPECT_THAT(standings_at(40), ElementsAre(revoked, revoked, revoked, revoked, holder));
+    EXPECT_EQ(roster.standing_of(after_theft), retired);
+    EXPECT_THAT(roster.members("south", 25), ElementsAre(gate, siren));
+}
+
 TEST_F(RosterInLog, ASpareDoesNotBringAnOldLabelBack) {
     Enrolment unit{.id = newcomer, .incarnation = {1}, .label = UnitLabel{newcomer, "new", {"south"}}};
     EXPECT_EQ(read_order_as<Enrolment>(sign_admin_record(key, unit)), unit);
