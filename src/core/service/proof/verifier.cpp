@@ -18,6 +18,11 @@ constexpr std::string_view first_proven_prefix = "proof/first/";
 constexpr std::string_view takeover_prefix = "proof/takeover/";
 constexpr const char* unchecked_key = "proof/unchecked";  // empty if the node ran without keys
 
+std::string takeover_record(NodeId console, const Holder& holder) {
+    return fmt::format("{}{}/{}{}", takeover_prefix, holder.own_since, fmt::underlying(console),
+                       holder.is_enrolled ? fmt::format("/{}", holder.incarnation.generation) : "");
+}
+
 // A proof covers the fields as a reader sees them, so a body must not hold anything else.
 std::optional<Entry> open_exactly(LogIndex index, const StoredEntry& stored) {
     Entry entry = open_entry(index, stored);
@@ -142,7 +147,7 @@ void Verifier::on_prefix(LogIndex index, const StoredEntry& entry, Log& log) {
         out.number(holder.own_since);
         out.bits(static_cast<std::uint64_t>(entry.console), node_bits);
         out.number(index);
-        writes_.put(fmt::format("{}at/{}", takeover_prefix, index), std::move(out).take());
+        writes_.put(takeover_record(entry.console, holder), std::move(out).take());
     }
 }
 
