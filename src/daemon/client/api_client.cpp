@@ -123,7 +123,7 @@ private:
         if (!is_https(url_) && locate_peer(socket_.native_handle()) == Peer::this_machine) {
             return write();
         }
-        Connection::Tls& tls = connection_.start_tls(context_trusting(certificate_));
+        HttpConnection::Tls& tls = connection_.start_tls(context_trusting(certificate_));
         error_code is_name;
         asio::ip::make_address(host_, is_name);
         if (is_name) {  // a proxy chooses its certificate by this
@@ -134,7 +134,7 @@ private:
             return asio::ssl::host_name_verification{host}(is_trusted, chain) ||
                    asio::ssl::host_name_verification{std::string{any_node_name}}(is_trusted, chain);
         });
-        tls.async_handshake(Connection::Tls::client, [self = shared_from_this()](error_code error) {
+        tls.async_handshake(HttpConnection::Tls::client, [self = shared_from_this()](error_code error) {
             error ? self->fail(error) : self->write();
         });
     }
@@ -220,7 +220,7 @@ private:
     }
 
     Tcp::resolver resolver_;
-    Connection connection_;
+    HttpConnection connection_;
     Tcp::socket& socket_ = connection_.socket();
     asio::steady_timer timer_;
     std::string url_;

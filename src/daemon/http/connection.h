@@ -8,16 +8,16 @@
 
 namespace emberline {
 
-class Connection {
+class HttpConnection {
 public:
     using Socket = boost::asio::ip::tcp::socket;
     using Tls = boost::asio::ssl::stream<Socket&>;
     using executor_type = Socket::executor_type;
 
-    explicit Connection(Socket socket) : socket_(std::move(socket)) {}
-    Connection(const Connection&) = delete;
-    Connection& operator=(const Connection&) = delete;
-    ~Connection() = default;
+    explicit HttpConnection(Socket socket) : socket_(std::move(socket)) {}
+    HttpConnection(const HttpConnection&) = delete;
+    HttpConnection& operator=(const HttpConnection&) = delete;
+    ~HttpConnection() = default;
 
     [[nodiscard]] Socket& socket() { return socket_; }
     [[nodiscard]] Tls* tls() { return tls_ ? &*tls_ : nullptr; }
