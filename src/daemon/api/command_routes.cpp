@@ -50,7 +50,10 @@ Submission read_submission(const QueryOptions& options, const std::string& body,
                           .zone = targets.zone,
                           .subject = options.text("subject").value_or(""),
                           .by_name = targets.by_name,
-                          .waited = options.seconds("waited_s", expiry_max).value_or(Duration{})};
+                          .has_unknown_wait = options.text("waited_s") == "unknown"};
+    if (!submission.has_unknown_wait) {
+        submission.waited = options.seconds("waited_s", expiry_max).value_or(Duration{});
+    }
     if (!targets.zone.empty()) {
         submission.zone = parse_filter(list, std::nullopt, roster).zone;  // not yet folded
     }
@@ -184,7 +187,7 @@ void CommandRoutes::submit(const HttpRequest& request, const ExchangePointer& ex
     const QueryOptions options{
         request,
         {"retry_key", "first_try", "require_proof", "expiry_s", "waited_s", "urgent", "targets", "subject",
-         "if_quiet_since", "if_quiet_hash", "wait", "timeout_s"}};
+         "if_quiet_since", "if_quiet_hash", "handoff", "wait", "timeout_s"}};
     Submission submission = read_submission(options, request.body, host_.node().roster());
     Waiter wanted = read_wait(options, exchange);
     if (wanted.goal == Goal::confirmed && !options.text("targets")) {
