@@ -30,7 +30,6 @@ public:
         Submission submission{.payload = Bytes(bytes, '.'), .retry_key = name, .expiry = std::nullopt};
         std::ranges::copy(name, submission.payload.begin());
         submission.targets = std::move(targets);
-        submission.first_try = true;
         return mesh.submit(console, std::move(submission));
     }
 
@@ -165,7 +164,7 @@ TEST_F(VerdictStory, AForgedEntryAnswersNoRetryAtTheReplacement) {
 }
 
 // The order stands still meanwhile, so the emptied console takes the retry before it can know of its end.
-TEST_F(VerdictStory, ARevokedConsoleOnAnEmptyDiskFindsItsRetryBehindTheOrder) {
+TEST_F(VerdictStory, ARevokedConsolesForgedTryDoesNotStopItsRetryElsewhere) {
     const std::vector<NodeId> voters{node(3), node(4), node(5), node(6), node(7)};
     for (const NodeId voter : voters) {
         mesh.act(ActionKind::pause, voter);
@@ -173,7 +172,10 @@ TEST_F(VerdictStory, ARevokedConsoleOnAnEmptyDiskFindsItsRetryBehindTheOrder) {
     office.sign({.revoked = {node(2)}});
     ASSERT_TRUE(office.hand_to(node(1)));
     mesh.run_for(1s);
-    const Submission open{.payload = Bytes(9, '.'), .retry_key = "a", .expiry = 3s, .targets = {gate}};
+    const Submission open{.payload = Bytes(9, '.'),
+                          .retry_key = "9f1c2d3e-aaaa-4bbb-8ccc-0123456789ab",
+                          .expiry = 3s,
+                          .targets = {gate}};
     const Mesh::Label label = mesh.submit(node(2), open);
     mesh.run_for(1s);
     mesh.crash(node(2));
@@ -181,15 +183,16 @@ TEST_F(VerdictStory, ARevokedConsoleOnAnEmptyDiskFindsItsRetryBehindTheOrder) {
     mesh.boot(node(2));
     mesh.retry(label);
     mesh.run_for(5s);
-    ASSERT_EQ(progress_of(label).state, CommandState::in_doubt);
+    ASSERT_EQ(progress_of(label).state, CommandState::expired);
 
     for (const NodeId voter : voters) {
         mesh.act(ActionKind::resume, voter);
     }
     mesh.run_for(30s);
     ASSERT_THAT(verdicts_after_order(gate, node(2)), ElementsAre(Verdict::forged));
-    EXPECT_EQ(progress_of(label).state, CommandState::accepted);
-    EXPECT_EQ(progress_of(label).verdict, Verdict::forged);
+    EXPECT_EQ(progress_of(label).state, CommandState::expired);
+    EXPECT_FALSE(outcome_of(mesh.submit(node(1), open)).is_repeat);
+    EXPECT_THAT(verdicts_after_order(gate, node(1)), ElementsAre(Verdict::applies));
 }
 
 TEST_F(VerdictStory, ARecoveredConsoleSendsNothingThatItTookUnderItsOldKey) {

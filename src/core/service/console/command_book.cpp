@@ -30,12 +30,9 @@ void take_out(std::multimap<Key, BookedCommand*>& index, const Key& key, const B
     index.erase(found);
 }
 
-// Past a gap in the log its entry may yet prove a repeat, and its index become the first try's. But no unit
-// carries out a repeat.
-std::optional<LogIndex> final_index(const CommandRecord& command) {
-    const bool is_done =
-        std::ranges::count(command.progress.receipts, ReceiptState::done, &Receipt::state) > 0;
-    return command.is_judged || is_done ? command.progress.index : std::nullopt;
+// Past a gap in the log its entry may yet prove a repeat, and its index become the first try's.
+std::optional<LogIndex> index_to_tell(const CommandRecord& command) {
+    return command.is_judged || command.is_past_long_gap ? command.progress.index : std::nullopt;
 }
 
 // A restart would take back a receipt that is not saved. But "done" must not stand once it is in dispute.
@@ -58,6 +55,9 @@ CommandUpdate told_progress(const BookedCommand& command) {
     progress.state = command.told;
     progress.index = command.saved_index;
     progress.is_in_log = command.saved_in_log;
+    progress.may_be_repeat =
+        progress.is_in_log && (!command.is_judged || progress.index != command.progress.index);
+    progress.is_repeat = progress.is_repeat && !progress.may_be_repeat;
     if (progress.verdict == Verdict::applies) {
         progress.verdict = command.saved_verdict;  // any other must keep its sender from hearing of success
     }
@@ -117,7 +117,7 @@ BookedCommand& CommandBook::insert(BookedCommand command) {
     const std::uint64_t sequence = command.sequence;
     BookedCommand& kept = commands_.emplace(sequence, std::move(command)).first->second;
     kept.saved_receipts = kept.progress.receipts;
-    kept.saved_index = final_index(kept);
+    kept.saved_index = index_to_tell(kept);
     kept.saved_in_log = kept.progress.index.has_value();
     kept.saved_verdict = kept.progress.verdict;
     kept.progress.is_conditional = kept.submission.if_quiet_since.has_value();
@@ -177,7 +177,7 @@ void CommandBook::set_state(BookedCommand& command, CommandState state) {
     const WriteId write = writes_.put(command_key(command.progress.ticket), encode_command(command));
     // Nothing is told that a restart would take back.
     const CommandUpdate& progress = command.progress;
-    untold_.push_back({write, progress.ticket, state, progress.receipts, final_index(command),
+    untold_.push_back({write, progress.ticket, state, progress.receipts, index_to_tell(command),
                        progress.verdict, progress.index.has_value()});
 }
 

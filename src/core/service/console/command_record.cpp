@@ -229,7 +229,7 @@ Bytes encode_command(const CommandRecord& record) {
     BitWriter out;
     out.number(format_4_mark);
     for (const bool flag : {record.is_judged, record.progress.is_repeat, record.submission.has_unknown_wait,
-                            record.submission.by_name}) {
+                            record.submission.by_name, record.is_past_long_gap}) {
         out.flag(flag);
     }
     out.number(record.submission.roster_number);
@@ -246,7 +246,7 @@ Bytes encode_command(const CommandRecord& record) {
 
 std::optional<CommandRecord> decode_command(ByteView bytes) {
     BitReader in{bytes};
-    std::array<bool, 4> flags{};
+    std::array<bool, 5> flags{};
     AdminNumber roster_number = 0;
     const bool is_of_format_4 = BitReader{bytes}.number() == format_4_mark;
     if (is_of_format_4) {
@@ -257,7 +257,7 @@ std::optional<CommandRecord> decode_command(ByteView bytes) {
     CommandRecord record{.sequence = in.number_up_to(ticket_max), .submission = read_submission(in)};
     record.progress = read_progress(in, record.submission.targets);
     std::tie(record.is_judged, record.progress.is_repeat, record.submission.has_unknown_wait,
-             record.submission.by_name) = std::tuple_cat(flags);
+             record.submission.by_name, record.is_past_long_gap) = std::tuple_cat(flags);
     record.is_judged = is_of_format_4 ? record.is_judged : record.progress.index.has_value();
     record.submission.roster_number = roster_number;
     if (in.flag()) {
