@@ -1,0 +1,57 @@
+"""The log judges retries, at whichever console they are made."""
+
+import signal
+import uuid
+
+from live_mesh import eventually
+
+
+def moves(gate, last):
+    return [entry["text"] for entry in gate.log(last) if entry["verdict"] == "applies" and gate.id in entry["targets"]]
+
+
+def test_a_retry_at_another_console_does_not_reopen_a_gate(mesh):
+    (first, second), gate = mesh.consoles, mesh.relays[0]
+    options = {"targets": gate.id, "retry_key": str(uuid.uuid4())}
+    opened = first.send(b"open", wait="delivered", **options)
+    assert gate.call("POST", f"/v1/log/{opened['index']}/done").status == 200
+    second.send(b"close", targets=gate.id, urgent="true", wait="delivered")
+    retry = second.send(b"open", wait="confirmed", **options)
+    assert (retry["index"], retry["repeat"], opened["repeat"]) == (opened["index"], True, False)
+    assert moves(gate, second.send(b"last")["index"]) == ["open", "close"]
+
+
+def test_of_two_tries_in_flight_every_node_calls_the_later_a_repeat(mesh, cli):
+    consoles, gate = mesh.consoles, mesh.relays[0]
+    for console in consoles:
+        start = console.send(b"hello", wait="delivered")["index"] + 1
+    options = {"targets": gate.id, "retry_key": str(uuid.uuid4())}
+    for relay in mesh.relays:
+        relay.process.send_signal(signal.SIGSTOP)
+    for console in consoles:
+        queued = console.send(b"open", wait="queued", **options)
+        eventually(lambda: console.command(queued)["state"] == "pending")
+    for relay in mesh.relays:
+        relay.process.send_signal(signal.SIGCONT)
+    answers = [console.send(b"open", wait="delivered", **options) for console in consoles]
+    assert sorted((answer["index"], answer["repeat"]) for answer in answers) == [(start, False), (start, True)]
+    for node in mesh.nodes:
+        assert [(entry["verdict"], entry.get("repeat_of")) for entry in node.log(2, start=start)] == [
+            ("applies", None), ("repeat", start)]
+    assert consoles[0].send(b"close", targets=gate.id, if_quiet_since=start)["verdict"] == "applies"
+
+
+def test_the_key_that_send_makes_holds_at_another_console_and_a_counted_one_does_not(mesh, cli):
+    first, second = mesh.consoles
+    sent = cli("send", "sound", "--data", first.data, "--json")
+    assert uuid.UUID(sent["retry_key"]).version == 4
+    assert cli("send", "sound", "--retry-key", sent["retry_key"], "--data", second.data, "--json")["index"] == sent["index"]
+    assert first.send(b"hush", retry_key="1")["index"] < second.send(b"hush", retry_key="1")["index"]
+
+
+def test_a_subject_overrides_no_other_that_has_its_code(mesh):
+    console = mesh.consoles[0]
+    seen = console.send(b"tick", wait="delivered")["index"]
+    console.send(b"claim", subject="sector-56")
+    assert console.send(b"claim", subject="sector-307", if_quiet_since=seen)["verdict"] == "applies"
+    assert console.submit(b"claim", subject="sector-56", if_quiet_since=seen).refusal == (409, "overridden")
