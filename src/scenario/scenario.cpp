@@ -36,7 +36,8 @@ Submission submission_of(const Scenario& scenario, std::size_t command) {
             .retry_key = std::to_string(command),
             .expiry = std::nullopt,
             .urgent = offered.urgent,
-            .targets = offered.targets};
+            .targets = offered.targets,
+            .first_try = true};
 }
 
 }  // namespace emberline

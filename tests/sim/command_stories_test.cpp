@@ -336,15 +336,13 @@ TEST_F(CommandStory, AKeyHoldsThoughAWipedConsoleIsToldToStartAtThePresent) {
     EXPECT_EQ(progress(truck, retry).index, 1U);
 }
 
-TEST_F(CommandStory, ATryThatExpiresOutOfReachStaysExpired) {
+TEST_F(CommandStory, ARetryGivenUpOutOfReachIsInDoubtUntilTheVotersHearItsConsoleAgain) {
     mesh.cut(FaultKind::partition, {truck});
     const Ticket ticket = send(truck, {.payload = bytes_of("open"), .retry_key = "a", .expiry = 1us});
     mesh.run_for(5s);
-    EXPECT_EQ(progress(truck, ticket).state, CommandState::expired);
+    EXPECT_EQ(progress(truck, ticket).state, CommandState::in_doubt);
     mesh.heal();
-    mesh.run_for(patience);
-    EXPECT_EQ(progress(truck, ticket).state, CommandState::expired);
-    EXPECT_EQ(mesh.status(gate).delivered, 0U);
+    EXPECT_TRUE(reaches(truck, ticket, CommandState::unsent));
 }
 
 TEST_F(CommandStory, AConsoleWithAFullDiskSaysSoAndRecovers) {

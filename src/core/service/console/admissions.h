@@ -6,6 +6,7 @@
 namespace emberline {
 
 inline constexpr const char* last_id_key = "console/last-id";
+inline constexpr const char* hole_key = "console/hole";
 
 // What a console learns by being admitted as a source: whether its disk knows all that was sent under its id,
 // and whether its log is up to date.
@@ -17,7 +18,7 @@ public:
         Stamp clock = 0;
     };
 
-    Admissions(const Records& records, const OwnLog& log, WriteQueue& writes);
+    Admissions(const Records& records, bool is_damaged, const OwnLog& log, WriteQueue& writes);
 
     void on_accepted(const CommandId& id);
     // False if this disk did not know the log's last command of this console's.
@@ -33,8 +34,9 @@ public:
     [[nodiscard]] bool knows_own_entries() const {
         return is_admitted_ && log_.state.judged.index >= unknown_through_;
     }
-    // It has heard the mesh after that moment, and has judged all that it knows of. A console that is cut off
-    // does not know that it was dropped.
+    // A console that was paused or cut off does not know that it was dropped. So this holds only once the
+    // voters have counted a clock that it published after that moment, and it has judged all that it knows
+    // of.
     [[nodiscard]] bool has_read_log_since(Moment moment) const;
     [[nodiscard]] bool has_seen_other_boot_since(Moment moment) const {
         return others_seen_in_ > moment.admission;
@@ -43,13 +45,16 @@ public:
     [[nodiscard]] bool has_lost_accepted() const { return has_lost_accepted_; }
 
 private:
+    void doubt_through(LogIndex index);
+
     const OwnLog& log_;
     WriteQueue& writes_;
     std::optional<CommandId> last_;  // this console's last command known to be in the log
     std::uint64_t count_ = 0;
     std::uint64_t others_seen_in_ = 0;  // the last admission that showed a command of another disk's
     LogIndex tip_ = 0;
-    LogIndex unknown_through_;  // entries up to here may be another disk's
+    LogIndex unknown_through_;          // entries up to here may be another disk's
+    std::optional<Stamp> first_clock_;  // of this admission
     Stamp clock_ = 0;
     Stamp stable_ = 0;
     bool is_admitted_ = false;

@@ -38,7 +38,8 @@ struct Submission {
     std::vector<NodeId> targets;
     std::optional<LogIndex> if_quiet_since;  // applies only if no later entry named one of its targets
     bool expiry_travels = false;             // readers are told when it has passed
-    bool first_try = false;                  // unused
+    bool first_try =
+        false;  // its client knows of no earlier one, so answers need not wait; the log ignores it
     bool demands_proof = false;         // a long broadcast is signed too, though it then takes two frames
     std::string zone;                   // in place of targets, which the console then fills with its members
     std::string subject;                // a condition is then on this alone

@@ -32,7 +32,13 @@ void take_out(std::multimap<Key, BookedCommand*>& index, const Key& key, const B
 
 // Past a gap in the log its entry may yet prove a repeat, and its index become the first try's.
 std::optional<LogIndex> index_to_tell(const CommandRecord& command) {
-    return command.is_judged || command.is_past_long_gap ? command.progress.index : std::nullopt;
+    return command.is_judged || command.seems_new ? command.progress.index : std::nullopt;
+}
+
+// Another try may have reached the targets that this one lost. Only the log can rule that out.
+bool may_have_reached_all(const BookedCommand& command) {
+    return !is_first_try(command) && !command.from_format_1 && !command.saved_index &&
+           command.told != CommandState::cancelled;
 }
 
 // A restart would take back a receipt that is not saved. But "done" must not stand once it is in dispute.
@@ -69,6 +75,9 @@ CommandUpdate told_progress(const BookedCommand& command) {
     }
     for (Receipt& receipt : progress.receipts) {
         receipt.state = told_state(command, receipt);
+        if (receipt.state == ReceiptState::cancelled && may_have_reached_all(command)) {
+            receipt.state = ReceiptState::unknown;
+        }
         if (receipt.state != ReceiptState::failed) {
             progress.reasons.erase(receipt.target);
         }

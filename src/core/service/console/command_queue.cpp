@@ -28,13 +28,13 @@ SubmitResult refused(Refusal refusal, std::string reason) {
     return {.refusal = refusal, .reason = std::move(reason)};
 }
 
-CommandQueue::CommandQueue(Context context, const Records& records, Prover prover, Pace pace)
+CommandQueue::CommandQueue(Context context, const Recovered& recovered, Prover prover, Pace pace)
     : book_(context.book),
       log_(context.log),
       tries_(context.tries),
       writes_(context.writes),
       place_(std::move(context.place)),
-      admissions_(records, log_, context.writes),
+      admissions_(recovered.records, recovered.damaged || book_.has_lost_records(), log_, context.writes),
       line_(pace),
       packer_(prover, pace, line_) {
     for (auto& [sequence, command] : book_.by_sequence()) {
@@ -68,8 +68,7 @@ void CommandQueue::add(BookedCommand& command) {
     }
     enqueue(command);
     if (line_.expired_on_its_way(command)) {
-        // Its sender can only be asking what became of an earlier try.
-        give_up(command, may_be_retry(command) ? CommandState::in_doubt : CommandState::expired);
+        give_up(command, CommandState::expired);
         if (!overtaker_.finds_older(command, pending_)) {
             return;
         }
@@ -103,17 +102,21 @@ void CommandQueue::dequeue(BookedCommand& command) {
     early_.erase(command.progress.ticket);
 }
 
-// A copy of this disk may yet send what an earlier boot took, so that is never called expired or cancelled.
+// A copy of this disk may yet send what an earlier boot took, and the log may have an earlier try. Whoever
+// hears "expired" or "cancelled" will give the command again under a new key.
 void CommandQueue::give_up(BookedCommand& command, CommandState ending) {
-    if (has_key(command)) {
-        if (const EarlierTry earlier = tries_.earlier_try(command);
-            earlier.kind == EarlierTry::Kind::logged && settle_by(earlier, command)) {
-            return;
-        }
+    const EarlierTry earlier = has_key(command) ? tries_.earlier_try(command) : EarlierTry{};
+    if (earlier.kind == EarlierTry::Kind::logged && settle_by(earlier, command)) {
+        return;
     }
     dequeue(command);
-    may_have_doubts_ = may_have_doubts_ || ending == CommandState::in_doubt;
-    book_.set_state(command, command.submitted ? ending : CommandState::unsent);
+    if (!is_first_try(command) && (earlier.kind == EarlierTry::Kind::not_yet || !is_in_no_log(command))) {
+        ending = CommandState::in_doubt;
+        may_have_doubts_ = true;
+    } else if (!is_first_try(command) || !command.submitted) {
+        ending = CommandState::unsent;
+    }
+    book_.set_state(command, ending);
 }
 
 bool CommandQueue::settle_by(const EarlierTry& earlier, BookedCommand& command) {
@@ -169,7 +172,7 @@ bool CommandQueue::is_past_log(const BookedCommand& command) const {
 
 // A console on a new disk must not refuse what it has sent before, for want of a log that is on its way.
 bool CommandQueue::may_be_retry(const BookedCommand& command) const {
-    return has_key(command) && !knows_own_entries();
+    return !is_first_try(command) && !knows_own_entries();
 }
 
 // Call it before may_be_retry() can change. The entries' hashes come a moment after that.
@@ -209,21 +212,35 @@ void CommandQueue::on_log_changed() {
     settle_claims();
 }
 
-// Every boot tags a command that has a key. One that has none would have shown as a lookalike.
+// Of one that the log, as far as it is judged, does not show. Every boot tags a command that has a key. One
+// that has none would have shown as a lookalike.
+bool CommandQueue::is_in_no_log(const BookedCommand& command) const {
+    const bool has_read =
+        command.submitted ? admissions_.has_read_log_since(command.taken) : admissions_.has_read_log();
+    return has_read && !log_.withholds_entries() && log_.state.base.index == 0 && !command.from_format_1 &&
+           (has_key(command) || !command.has_lookalike);
+}
+
 void CommandQueue::settle_doubts() {
-    if (!may_have_doubts_ || !admissions_.has_read_log() || log_.withholds_entries()) {
+    const std::pair present{log_.state.judged.index, admissions_.stable()};
+    if (!may_have_doubts_ || !admissions_.has_read_log() || log_.withholds_entries() ||
+        doubts_weighed_at_ == present) {
         return;
     }
     may_have_doubts_ = false;
+    doubts_weighed_at_ = present;
     for (auto& [sequence, command] : book_.by_sequence()) {
         if (command.progress.state != CommandState::in_doubt) {
             continue;
         }
         const EarlierTry earlier = tries_.earlier_try(command);
-        if (earlier.kind == EarlierTry::Kind::not_yet) {
+        if (settle_by(earlier, command)) {
+            continue;
+        }
+        if (earlier.kind == EarlierTry::Kind::not_yet ||
+            (command.submitted && !admissions_.has_read_log_since(command.taken))) {
             may_have_doubts_ = true;
-        } else if (!settle_by(earlier, command) && log_.state.base.index == 0 && !command.from_format_1 &&
-                   (has_key(command) || !command.has_lookalike)) {
+        } else if (is_in_no_log(command)) {
             book_.set_state(command, CommandState::unsent);
         }
     }
@@ -233,13 +250,13 @@ bool CommandQueue::knows_whether_new(const BookedCommand& urgent) const {
     // A console that starts at the present may skip the command's entry.
     const bool awaits_entry = !is_settled(urgent.progress.state) ||
                               (urgent.progress.state == CommandState::accepted && log_.state.base.index == 0);
-    return !has_key(urgent) || urgent.is_judged ||
+    return is_first_try(urgent) || urgent.is_judged ||
            (!awaits_entry && admissions_.has_read_log_since(urgent.taken));
 }
 
 // If it waited here while its client tried elsewhere, this is the first try, though the log has the other.
 bool CommandQueue::is_retry(const BookedCommand& urgent) const {
-    if (!has_key(urgent) || (urgent.is_judged && !urgent.progress.is_repeat)) {
+    if (is_first_try(urgent) || (urgent.is_judged && !urgent.progress.is_repeat)) {
         return false;
     }
     const EarlierTry earlier = tries_.earlier_try(urgent);
@@ -349,6 +366,7 @@ void CommandQueue::on_admitted(Instant now, std::optional<CommandId> last) {
         overtaker_.claim(**next);
     }
     may_have_doubts_ = true;
+    doubts_weighed_at_.reset();
     settle_doubts();
     settle_claims();
 }
@@ -465,6 +483,7 @@ void CommandQueue::on_clock(Stamp clock, Stamp stable) {
     const bool has_moved = stable != admissions_.stable();
     admissions_.on_clock(clock, stable);
     if (has_moved && !halted_) {
+        settle_doubts();
         settle_claims();
     }
 }

@@ -20,7 +20,7 @@ public:
         Placer place;
     };
 
-    CommandQueue(Context context, const Records& records, Prover prover, Pace pace);
+    CommandQueue(Context context, const Recovered& recovered, Prover prover, Pace pace);
 
     // Why there is no room for one more.
     [[nodiscard]] std::optional<SubmitResult> check_room(bool urgent) const;
@@ -75,6 +75,7 @@ private:
     [[nodiscard]] bool knows_whether_new(const BookedCommand& urgent) const;
     [[nodiscard]] bool is_retry(const BookedCommand& urgent) const;
     void settle_claims();
+    [[nodiscard]] bool is_in_no_log(const BookedCommand& command) const;
     void settle_doubts();
     void send_again(Instant now, BookedCommand& command);
 
@@ -100,6 +101,8 @@ private:
     Instant latest_;                      // the last time that it was told
     Stamp commit_point_ = 0;
     bool may_have_doubts_ = true;  // spares a pass over the book each time that the log changes
+    std::optional<std::pair<LogIndex, Stamp>>
+        doubts_weighed_at_;  // the end of the judged log, and the stable stamp
     bool halted_ = false;
     std::optional<std::optional<CommandId>> admitted_while_halted_;  // with that last command
 };

@@ -192,7 +192,7 @@ Bytes encode_additions(const CommandRecord& record) {
     for (const Ticket ticket : record.progress.overtook) {
         out.number(ticket);
     }
-    out.flag(false);  // no longer used
+    out.flag(record.submission.first_try);
     out.flag(record.submission.demands_proof);
     write_optional(out, record.progress.proof);
     if (has_names(record)) {
@@ -212,7 +212,7 @@ bool decode_additions(ByteView bytes, CommandRecord& record) {
     for (Ticket& ticket : record.progress.overtook) {
         ticket = in.number_up_to(ticket_max);
     }
-    std::ignore = in.flag();
+    record.submission.first_try = in.flag();
     record.submission.demands_proof = in.flag();
     record.progress.proof = read_optional(in, ProofKind::in_pack);
     const ByteView names = in.rest();
@@ -229,7 +229,7 @@ Bytes encode_command(const CommandRecord& record) {
     BitWriter out;
     out.number(format_4_mark);
     for (const bool flag : {record.is_judged, record.progress.is_repeat, record.submission.has_unknown_wait,
-                            record.submission.by_name, record.is_past_long_gap}) {
+                            record.submission.by_name, record.seems_new}) {
         out.flag(flag);
     }
     out.number(record.submission.roster_number);
@@ -257,7 +257,7 @@ std::optional<CommandRecord> decode_command(ByteView bytes) {
     CommandRecord record{.sequence = in.number_up_to(ticket_max), .submission = read_submission(in)};
     record.progress = read_progress(in, record.submission.targets);
     std::tie(record.is_judged, record.progress.is_repeat, record.submission.has_unknown_wait,
-             record.submission.by_name, record.is_past_long_gap) = std::tuple_cat(flags);
+             record.submission.by_name, record.seems_new) = std::tuple_cat(flags);
     record.is_judged = is_of_format_4 ? record.is_judged : record.progress.index.has_value();
     record.submission.roster_number = roster_number;
     if (in.flag()) {

@@ -13,16 +13,20 @@ inline constexpr Ticket ticket_max = (Ticket{1} << 53U) - 1;
 struct CommandRecord {
     std::uint64_t sequence = 0;  // its place among this console's submissions
     Submission submission;
-    CommandUpdate progress;         // its stamp is the id's
-    std::optional<CommandId> id;    // once stamped, unless a cut has proved that stamp void
-    bool from_format_1 = false;     // so the log may have it without its tag
-    std::optional<Stamp> came_at;   // mesh time was no earlier when it came; only if a restart would send it
-    bool is_judged = false;         // the log has said whether its entry is a repeat
-    bool is_past_long_gap = false;  // so its index is told before that
+    CommandUpdate progress;        // its stamp is the id's
+    std::optional<CommandId> id;   // once stamped, unless a cut has proved that stamp void
+    bool from_format_1 = false;    // so the log may have it without its tag
+    std::optional<Stamp> came_at;  // mesh time was no earlier when it came; only if a restart would send it
+    bool is_judged = false;        // the log has said whether its entry is a repeat
+    bool seems_new = false;        // so its index is told before that
 };
 
 [[nodiscard]] inline bool has_key(const CommandRecord& command) {
     return !command.submission.retry_key.empty();
+}
+
+[[nodiscard]] inline bool is_first_try(const CommandRecord& command) {
+    return command.submission.first_try || !has_key(command);
 }
 
 [[nodiscard]] std::string command_key(Ticket ticket);

@@ -10,9 +10,6 @@ namespace emberline {
 
 namespace {
 
-// A sender waits for so many to be refilled, which takes seconds, to learn whether its command is a repeat.
-constexpr LogIndex awaited_entries_max = 128;
-
 // The log has yet to show which entry it is, if any.
 bool is_unplaced(const BookedCommand& command) {
     return !command.progress.index && (command.progress.state != CommandState::accepted || !command.id);
@@ -60,7 +57,7 @@ Console::Console(NodeId self, const Recovered& recovered, OwnLog log, WriteQueue
       book_(recovered.records, writes, seed),
       queue_({book_, log_, tries_, writes,
               [this](BookedCommand& command, LogIndex index) { return place(command, index); }},
-             recovered.records, prover, pace) {
+             recovered, prover, pace) {
     take_former_keys(recovered.records, writes, log_.repeats.index());
 }
 
@@ -154,8 +151,8 @@ void Console::on_own_entry(LogIndex index, const StoredEntry& stored) {
         return;
     }
     const bool is_news = is_judged && !std::exchange(command->is_judged, true);
-    command->is_past_long_gap =
-        command->is_past_long_gap || index > log_.state.judged.index + awaited_entries_max;
+    command->seems_new = command->seems_new || is_first_try(*command) ||
+                         (!is_uuid(command->submission.retry_key) && queue_.knows_own_entries());
     if (!stored.repeat_of) {
         note_entry(*command, entry, stored.verdict, is_news);
     } else if (*stored.repeat_of == 0 || !place(*command, *stored.repeat_of)) {

@@ -96,7 +96,7 @@ void take_former_keys(const Records& records, WriteQueue& writes, TryIndex& inde
         }
     }
     for (const char* prefix :
-         {"console/keys/", "console/logged/", "console/overtaken/", "console/hole", "console/known-base"}) {
+         {"console/keys/", "console/logged/", "console/overtaken/", "console/known-base"}) {
         for (const auto& [record, bytes] : records_under(records, prefix)) {
             writes.erase(record);
         }

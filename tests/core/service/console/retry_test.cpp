@@ -24,6 +24,11 @@ Submission keyed(std::string key, std::string_view payload = "open", std::vector
     return {.payload = bytes_of(payload), .retry_key = std::move(key), .targets = std::move(targets)};
 }
 
+Submission first_try(Submission submission) {
+    submission.first_try = true;
+    return submission;
+}
+
 Submission urgently(Submission submission) {
     submission.urgent = true;
     return submission;
@@ -232,6 +237,7 @@ TEST_F(Retry, AnUrgentRetryOvertakesOnlyIfItProvesNew) {
         EXPECT_EQ(std::pair(wiped.state(open), wiped.state(hush)), std::pair(queued, queued));
         EXPECT_TRUE(wiped.console->report(open).value().held);
         catch_up(wiped);
+        wiped.be_heard();
         EXPECT_EQ(std::pair(wiped.state(open), wiped.state(hush)), std::pair(queued, cancelled));
         order_next(wiped);
         EXPECT_EQ(acts().back(), "open");
@@ -355,7 +361,7 @@ TEST_F(Retry, ACopyNeverCallsACommandExpired) {
 }
 
 TEST_F(Retry, ATicketAnswersForItsOwnTryAndAskingAgainFindsTheOther) {
-    const Ticket open = original.submit(keyed("a", "open", {gate}));
+    const Ticket open = original.submit(first_try(keyed("a", "open", {gate})));
     original.queue().expire(original.now + expiry_default);
     ASSERT_EQ(original.state(open), expired);
     EXPECT_EQ(original.submit(keyed("a", "open", {gate})), open);
@@ -399,22 +405,110 @@ TEST_F(Retry, OneThatExpiredOnItsWayIsInDoubtUntilItsConsoleHasReadTheLog) {
     EXPECT_EQ(std::pair(spare.state(delivered), spare.state(lost)), std::pair(accepted, unsent));
 }
 
+TEST_F(Retry, AnExpiredRetryIsInDoubtUntilTheSearch) {
+    admit(original);
+    send(original, keyed("a"));
+    const Ticket delivered = spare.submit(keyed("a"));
+    const Ticket lost = spare.submit(keyed("b"));
+    const Ticket first = spare.submit(first_try(keyed("c")));
+    spare.queue().expire(spare.now += 1min);
+    admit(spare);
+    EXPECT_EQ(std::tuple(spare.state(delivered), spare.state(lost), spare.state(first)),
+              std::tuple(in_doubt, in_doubt, expired));
+    spare.be_heard();
+    EXPECT_EQ(spare.state(lost), in_doubt);
+    catch_up(spare);
+    EXPECT_EQ(std::pair(spare.state(delivered), spare.state(lost)), std::pair(accepted, unsent));
+}
+
+TEST_F(Retry, AConsoleThatSleptWhileACopyRanDoesNotTrustItsOldAdmission) {
+    admit(original);
+    original.be_heard();
+    admit(spare);
+    send(spare, keyed("a", "open", {gate}));
+    const Ticket retry = original.submit(keyed("a", "open", {gate}));
+    original.submit(urgent("close", {gate}));
+    EXPECT_EQ(original.state(retry), in_doubt);
+    admit(original);
+    catch_up(original);
+    EXPECT_EQ(original.state(retry), accepted);
+}
+
+TEST_F(Retry, ARetryIsUnsentOnceTheVotersHaveHeardItsConsoleSinceItCame) {
+    admit(original);
+    original.queue().on_clock(20, 10);
+    const Ticket retry = original.submit(keyed("a"));
+    original.queue().expire(original.now += 1min);
+    original.queue().on_clock(30, 20);
+    EXPECT_EQ(original.state(retry), in_doubt);
+    original.queue().on_clock(30, 21);
+    EXPECT_EQ(original.state(retry), unsent);
+}
+
+TEST_F(Retry, NewsOfAnAdmissionMayBeOlderThanARetry) {
+    const Ticket retry = original.submit(keyed("a"));
+    original.queue().expire(original.now += 1min);
+    original.source.stamp = 50;
+    original.admit();
+    EXPECT_EQ(original.state(retry), in_doubt);
+    original.be_heard();
+    EXPECT_EQ(original.state(retry), unsent);
+}
+
+TEST_F(Retry, NoTargetOfAnOvertakenRetryIsCalledSparedUntilTheLogShowsIt) {
+    constexpr ReceiptState unknown = ReceiptState::unknown;
+    admit(original);
+    send(original, keyed("a", "open", {gate}));
+    const Ticket whole = spare.submit(keyed("a", "open", {gate}));
+    const Ticket part = spare.submit(keyed("b", "open", {gate, siren}));
+    spare.submit(urgent("close", {gate}));
+    EXPECT_EQ(spare.state(whole), in_doubt);
+    EXPECT_EQ(spare.progress(whole).receipts, (std::vector<Receipt>{{gate, unknown}}));
+    EXPECT_EQ(spare.progress(part).receipts, (std::vector<Receipt>{{gate, unknown}, {siren, unknown}}));
+    admit(spare);
+    catch_up(spare);
+    order_next(spare);
+    order_next(spare);
+    catch_up(spare);
+    EXPECT_EQ(spare.progress(whole).receipts, (std::vector<Receipt>{{gate, unknown}}));
+    EXPECT_EQ(spare.progress(part).receipts,
+              (std::vector<Receipt>{{gate, ReceiptState::cancelled}, {siren, unknown}}));
+}
+
 TEST_F(Retry, AFirstTrysCancelledTargetStaysSoAcrossARestart) {
-    const Ticket first = original.submit(keyed("a", "open", {gate, siren}));
+    const Ticket first = original.submit(first_try(keyed("a", "open", {gate, siren})));
     original.submit(urgent("close", {gate}));
     original.boot();
     EXPECT_EQ(original.progress(first).receipts.front().state, ReceiptState::cancelled);
 }
 
 TEST_F(Retry, AConsoleThatStartedLateStaysInDoubt) {
-    const Ticket delivered = original.submit(keyed("a"));
-    copy_to_spare();
     admit(original);
-    order_next(original);
+    send(original, keyed("a"));
+    const Ticket delivered = spare.submit(keyed("a"));
+    spare.queue().expire(spare.now += 1min);
     spare.log.base.index = spare.log.judged.index = 1;
     admit(spare);
     spare.be_heard();
     EXPECT_EQ(spare.state(delivered), in_doubt);
+}
+
+TEST_F(Retry, AFalseFirstTryMakesNoSecondCommand) {
+    const Submission open = first_try(keyed(uuid(1), "open", {gate}));
+    admit(original);
+    send(original, open);
+    admit(spare);
+    const Ticket retry = spare.submit(open);
+    order_next(spare);
+    send_elsewhere(open);
+    EXPECT_THAT(acts(), ElementsAre("open"));
+    spare.console->on_own_entry(2, log[1]);  // past the gap
+    spare.sync();
+    EXPECT_EQ(spare.progress(retry).index, 2U);
+    EXPECT_TRUE(spare.progress(retry).may_be_repeat);
+    catch_up(spare);
+    EXPECT_EQ(spare.progress(retry).index, 1U);
+    EXPECT_FALSE(spare.progress(retry).may_be_repeat);
 }
 
 TEST_F(Retry, ACommandOfFormat1MayBeInTheLogWithNoTag) {
@@ -494,7 +588,7 @@ TEST_F(Retry, AKeyOutlastsItsTicketByAWholeIncident) {
 
 TEST_F(Retry, ACancelledCommandStaysSoOnAnotherDisk) {
     admit(original);
-    const Ticket open = original.submit(keyed("a", "open", {gate}));
+    const Ticket open = original.submit(first_try(keyed("a", "open", {gate})));
     original.submit(keyed("b", "open", {gate}));
     send(original, urgent("close", {gate}));
     ASSERT_EQ(original.state(open), cancelled);
@@ -517,7 +611,7 @@ TEST_F(Retry, ACancelledCommandStaysSoOnAnotherDisk) {
 
 TEST_F(Retry, ACancelledCommandStaysSoOnAnotherDiskThatHasJustCaughtUp) {
     admit(original);
-    const Ticket open = original.submit(keyed("a", "open", {gate}));
+    const Ticket open = original.submit(first_try(keyed("a", "open", {gate})));
     send(original, urgent("close", {gate}));
     ASSERT_EQ(original.state(open), cancelled);
     admit(spare);
