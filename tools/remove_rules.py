@@ -35,6 +35,7 @@ RULE_LISTS = (
     ("command_rules.toml", "src/core", Suite("core_tests", "*")),
     ("proof_rules.toml", "src/core", Suite("core_tests", "Proofs.*")),
     ("revocation_rules.toml", "src/core", Suite("sim_tests", "*")),
+    ("roster_rules.toml", "src/core", Suite("sim_tests", "*ZoneStory.*:StaleConsoleStory.*:RosterStory.*")),
     ("receipt_rules.toml", "src/core/service", Suite("core_tests", "Receipt*")),
     ("act_rules.toml", "src/cli/act", Suite("cli_tests", "Gate.*:Siren.*")),
     ("health_rules.toml", "src/core", Suite("sim_tests", "*")),
