@@ -16,8 +16,8 @@ paths:
       operationId: submitCommand
       summary: Submit the body as a command, and wait
       parameters:
-        - {name: retry_key, in: query, schema: {type: string, minLength: 1, maxLength: 128}, description: A repeat with this key makes no second command.}
-        - {name: first_try, in: query, schema: {type: boolean}, description: "This key has never been submitted before. Never set it on a retry."}
+        - {name: retry_key, in: query, schema: {type: string, minLength: 1, maxLength: 128}, description: "The same command under this key counts once. A UUID holds at every console, and any other key at its own."}
+        - {name: first_try, in: query, schema: {type: boolean}, description: "This key has never been submitted before. The console then says expired or cancelled at once, without reading the log. Never set it on a retry."}
         - {name: expiry_s, in: query, schema: {type: string}, description: "Seconds, or `never`. The default is 30, which readers are not told."}
         - {name: waited_s, in: query, schema: {type: string}, description: "The seconds that the command has waited already, at most. Its expiry and its age count that too. With `unknown`, no node bounds its age."}
         - {name: urgent, in: query, schema: {type: boolean}, description: "Go ahead of this console's queue, and take its targets away from older queued commands."}
@@ -323,6 +323,7 @@ components:
         cursor: {type: string, nullable: true, description: That of its entry.}
         stamp: {type: integer, format: int64, nullable: true}
         verdict: {type: string, nullable: true, enum: [applies, overridden, unknown, forged, null], description: "Null until `index` is known, and without a condition. Forged if this console was revoked first."}
+        repeat: {type: boolean, nullable: true, description: "Another try is the one in the log, and this tells of that one. Null until the console has the log before its entry."}
         cancelled_by: {type: integer, format: int64, nullable: true, description: "The ticket of the urgent command that overtook it."}
         overtook: {type: array, items: {type: integer, format: int64}, description: "The first 64 tickets that it overtook. An earlier try of one may have gone out, so ask for its state."}
         confirmed: {type: boolean}

@@ -43,12 +43,12 @@ def accepted_has_its_place(history: History) -> Findings:
     first_accepted: dict[str, Event] = {}
     for event in history.statements:
         name, index = event["body"]["command"], event["body"]["index"]
-        if index is not None:
+        if index is not None and not history.is_cancelled_retry(event["body"]):
             yield unless(index == history.index_of.get(name), f"{name} was told index {index}, where it is not")
         if event["body"]["state"] == "accepted":
             first_accepted.setdefault(name, event)
     latest: Event | None = None  # Of the commands in front, the one that was submitted last.
-    for _, entry in sorted(history.log.items()):
+    for _, entry in sorted(history.counted.items()):
         name = entry["command"]
         if latest and name in first_accepted:
             overtaken = precedes(first_accepted[name], latest)
@@ -83,9 +83,7 @@ def retry_keys_hold(history: History) -> Findings:
             yield unless(same, f"{name} had ticket {known['body']['ticket']}, and its retry got {answer['body']}")
     for name, command in history.commands.items():
         for answer in history.answers.get(name, []):
-            if command["reuses"]:
-                yield unless("ticket" not in answer["body"], f"{name} took another's key, and got {answer['body']}")
-            elif "ticket" in answer["body"]:
+            if "ticket" in answer["body"]:
                 own = answer["body"]["digest"] == command["digest"]
                 yield unless(own, f"asking after {name} gave {answer['body']['command']}")
 
@@ -268,7 +266,7 @@ def errors_mean_what_they_say(history: History) -> Findings:
         logged = history.log.get(history.index_of.get(name, 0), {})
         receipts = {receipt["state"] for receipt in body["receipts"]}
         truths = {
-            (409, "overridden"): logged.get("verdict") == "overridden",
+            (409, "overridden"): logged.get("verdict") == "overridden" or history.is_cancelled_retry(body),
             (409, "revoked"): logged.get("verdict") == "forged",
             (409, "failed"): "failed" in receipts,
             (409, "in_doubt"): body["state"] == "in_doubt" or "disputed" in receipts,

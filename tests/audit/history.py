@@ -48,7 +48,8 @@ class History:
         self.log: dict[int, Event] = {}  # Each index as it was first read.
         for event in self.all("entry"):
             self.log.setdefault(event["entry"]["index"], event["entry"])
-        self.index_of = {entry["command"]: index for index, entry in self.log.items()}
+        self.counted = {index: entry for index, entry in self.log.items() if entry["verdict"] != "repeat"}
+        self.index_of = {entry["command"]: index for index, entry in self.counted.items()}
         self._by_node = {kind: grouped(self.all(kind), "node") for kind in ("boot", "disk")}
         self.copied = {event["node"] for event in self.all("disk") if event["change"] == "copy"}
         self._skew_s = CLOCK_SKEW_S if len({event["clock"] for event in events}) > 1 else 0
@@ -66,6 +67,11 @@ class History:
         if not entry["zone"]:
             return list(entry["targets"])
         return [member for member in self.members if member not in entry.get("zone_except", [])]
+
+    def is_cancelled_retry(self, body: Event) -> bool:
+        """Whether it went out though an urgent entry had cancelled its key."""
+        entry = self.log.get(body["index"] or 0, {})
+        return (entry.get("command"), entry.get("verdict"), entry.get("repeat_of")) == (body["command"], "repeat", None)
 
     def revoked_from(self) -> float:
         """The index of the first order."""

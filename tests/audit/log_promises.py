@@ -78,8 +78,15 @@ def no_skip_or_repeat(history: History) -> Findings:
 
 
 def delivered_once(history: History) -> Findings:
-    for name, entries in grouped(history.log.values(), "command").items():
+    for name, entries in grouped(history.counted.values(), "command").items():
         yield unless(len(entries) == 1, f"{name} is at indexes {[entry['index'] for entry in entries]}")
+    for index, entry in history.log.items():
+        if entry["verdict"] == "repeat":
+            first = history.index_of.get(entry["command"], index)
+            was_cancelled = any(other.get("overtaken") and set(history.reached(other)) & set(history.reached(entry))
+                                for place, other in history.counted.items() if place < index)
+            true = entry["repeat_of"] == first if first < index else entry["repeat_of"] is None and was_cancelled
+            yield unless(true, f"entry {index} is called a repeat of {entry['repeat_of']}")
 
 
 def prefix_is_kept(history: History) -> Findings:
@@ -114,7 +121,7 @@ def everyone_catches_up(history: History) -> Findings:
 def verdicts_follow_the_log(history: History) -> Findings:
     last_named: dict[int | str, int] = {}
     revoked_from, thief = history.revoked_from(), history.settings.stolen_console()
-    for index, entry in sorted(history.log.items()):
+    for index, entry in sorted(history.counted.items()):
         since, subject = entry["if_quiet_since"], [entry["subject"]] if entry["subject"] else []
         overridden = since is not None and any(last_named.get(one, 0) > since for one in subject or entry["targets"])
         due = "overridden" if overridden else "applies"
@@ -124,7 +131,7 @@ def verdicts_follow_the_log(history: History) -> Findings:
         last_named.update(dict.fromkeys(subject + (history.members if entry["zone"] else entry["targets"]), index))
     for event in history.statements:
         body = event["body"]
-        if body["verdict"] and body["command"] in history.index_of:
+        if body["verdict"] and body["command"] in history.index_of and not history.is_cancelled_retry(body):
             logged = history.log[history.index_of[body["command"]]]["verdict"]
             yield unless(body["verdict"] == logged, f"{body['command']} is {logged}; its sender got {body['verdict']}")
 

@@ -58,7 +58,7 @@ class Sender:
             status, body = self._submit(address, wait)
             if body.get("state") in SETTLED:
                 if self._chance.randrange(REUSE_ONE_IN) == 0:
-                    self._reuse_key(address)
+                    self._reuse_key()
                 return
             if status == 200:
                 wait = "accepted"
@@ -109,7 +109,8 @@ class Sender:
                 status=status, body=body,
             )
 
-    def _reuse_key(self, address: Address) -> None:
+    def _reuse_key(self) -> None:
+        """Other bytes under the same key are another command."""
         name = f"{self._offer.name}-impostor"
         impostor = replace(self._offer, name=name, payload=f"{name}|".encode())
-        Sender(self._part, impostor, 0, key=self._offer.name)._submit(address, "queued")
+        Sender(self._part, impostor, 0, key=self._offer.name).see_through()

@@ -237,7 +237,7 @@ DOCTORINGS = [
     ("final states stay", lambda s: s.answer("open", 1, status=504, state="pending")),
     ("retry keys hold", lambda s: s.answer("open", 9, index=1)),
     ("retry keys hold", lambda s: s.answer("open", None, status=404)),
-    ("retry keys hold", lambda s: s.answer("impostor", 9, status=504, state="queued")),
+    ("retry keys hold", lambda s: s.answer("impostor", 1, status=504, state="queued", digest="open")),
     ("urgent is not followed by older", lambda s: s.swap("open", "close")),
     ("verdicts follow the log", lambda s: s.edit_entries("maybe", verdict="applies")),
     ("verdicts follow the log", lambda s: s.edit_answer("maybe", verdict="applies")),

@@ -14,7 +14,7 @@ def one_console_wins_a_hand_off(history: History) -> Findings:
     """Of two claims to a subject that did not know of each other, one at most applies or is answered with success."""
     told = {a["command"] for a in history.all("answer") if a["status"] == 200 and a["wait"] not in (None, "queued")}
     read = {event["entry"]["command"] for event in history.all("entry") if event["entry"]["verdict"] == "applies"}
-    claims = [entry for _, entry in sorted(history.log.items()) if entry["subject"]]
+    claims = [entry for _, entry in sorted(history.counted.items()) if entry["subject"]]
     for subject, entries in grouped(claims, "subject").items():
         for earlier, later in combinations(entries, 2):
             if later["if_quiet_since"] < earlier["index"]:

@@ -116,7 +116,7 @@ def test_every_answer_fits_it_and_every_field_of_it_is_answered(named_mesh, oper
     eventually(lambda: b"jammed" in call(console, "GET", f"/v1/commands/{command['ticket']}").body)
     assert call(console, "GET", f"/v1/commands/{command['ticket']}", wait="confirmed", timeout_s=0.1).status == 409
     assert call(console, "POST", "/v1/commands", b"open", targets=gate.id, if_quiet_since=1, expiry_s=60).status == 200
-    assert call(console, "POST", "/v1/commands", b"other", retry_key="a").status == 409
+    assert call(console, "POST", "/v1/commands", b"other", retry_key="a").status == 200
     taken = named_mesh.consoles[1].send(b"take", subject="sector-3", if_quiet_since=0)
     console.log(taken["index"])
     eventually(lambda: call(console, "POST", "/v1/commands", b"take", subject="sector-3").refusal == (409, "held"))

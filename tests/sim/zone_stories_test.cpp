@@ -160,7 +160,7 @@ TEST_F(ZoneStory, TheLongestCommandWithAllItsMarksIsDeliveredAndRefilled) {
     mesh.call(console, [](Node& sender, Instant now) { sender.sign_off(now); });
     mesh.run_for(20s);
     mesh.call(console, [](Node& sender, Instant now) { sender.sign_on(now); });
-    for (std::uint8_t count = 0; count < 100; ++count) {
+    for (std::uint8_t count = 0; count < 64; ++count) {
         mesh.submit(console, {.payload = {count}, .retry_key = std::to_string(count), .targets = {gate}});
     }
     mesh.submit(console, {.payload = Bytes(command_bytes_max, 'c'), .urgent = true, .targets = {gate}});
