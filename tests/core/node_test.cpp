@@ -143,7 +143,8 @@ TEST_F(LoneConsole, ItsOwnTimersFallOnTheRadiosGrid) {
 TEST_F(LoneConsole, AForkHaltsItWithAnAlarmThatOutlivesARestart) {
     node->submit(now, lasting("close gate 7"));
     run_for(1s);
-    log->hear_tip(NodeId{4}, {.index = 1, .hash = 0});
+    ASSERT_EQ(log->hear_tip(NodeId{4}, {.index = 1, .hash = 0}), Match::different);
+    log->halt_for(NodeId{4}, 1);
     run_for(1s);
     boot();
     EXPECT_TRUE(node->status(now).halted);

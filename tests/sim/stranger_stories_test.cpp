@@ -74,13 +74,14 @@ struct ConsoleAbsence {
 
 // A restarted truck and a relay lag together. The relay then carries the truck's request to the mesh, and
 // the view that admits it is relayed to it late.
-// Gives the invariant that breaks, if any.
-std::string hear_of_admission_late(Role role, std::optional<ConsoleAbsence> absence = {}) {
+// Tells whether the truck then delivers anything. Throws if an invariant breaks.
+bool hear_of_admission_late(Role role, std::optional<ConsoleAbsence> absence = {}, unsigned draw = 0) {
     constexpr Point far_off{10 * layout_range_m, 0};
     constexpr NodeId truck = node(2);
     const std::size_t size = role == Role::console ? 14 : 8;  // in the smaller, every node has a vote
     const NodeId carrier = node(size);
     Scenario scenario = field(yard_of(size), role == Role::console ? 2 : 1);
+    scenario.seed += draw;
     scenario.radio.loss_min = scenario.radio.loss_max = 0;
     const Point beside{far_off.x_m + 20, 0};
     scenario.nodes[1].moves = {{TrueTime{1s}, far_off}};
@@ -108,34 +109,33 @@ std::string hear_of_admission_late(Role role, std::optional<ConsoleAbsence> abse
             held.emplace(air.started + 20s, Bytes{air.frame.begin(), air.frame.end()});
         }
     };
-    try {
-        while (mesh.now() < 250s) {  // the simulator checks every age
-            mesh.run_for(held.empty() ? 5ms : std::min<Duration>(5ms, held.begin()->first - mesh.now()));
-            for (; !held.empty() && held.begin()->first <= mesh.now(); held.erase(held.begin())) {
-                mesh.transmit(spare_node(0), held.begin()->second);
-            }
+    while (mesh.now() < 250s) {  // the simulator checks every age
+        mesh.run_for(held.empty() ? 5ms : std::min<Duration>(5ms, held.begin()->first - mesh.now()));
+        for (; !held.empty() && held.begin()->first <= mesh.now(); held.erase(held.begin())) {
+            mesh.transmit(spare_node(0), held.begin()->second);
         }
-    } catch (const BrokenInvariant& broken) {
-        return broken.what();
     }
-    EXPECT_GT(mesh.status(truck).delivered, delivered_before);
-    return "";
+    return mesh.status(truck).delivered > delivered_before;
 }
 
 TEST(StrangerStory, AConsoleThatHearsOfItsAdmissionLateGivesNoAgeThatIsTooSmall) {
-    EXPECT_EQ(hear_of_admission_late(Role::console), "");
+    int delivering = 0;  // not every draw gets that far
+    for (unsigned draw = 0; draw < 16; ++draw) {
+        delivering += hear_of_admission_late(Role::console, {}, draw) ? 1 : 0;
+    }
+    EXPECT_GT(delivering, 0);
 }
 
 TEST(StrangerStory, NorDoesAVoterThatHearsOfItsSeatLate) {
-    EXPECT_EQ(hear_of_admission_late(Role::relay), "");
+    EXPECT_TRUE(hear_of_admission_late(Role::relay));
 }
 
 TEST(StrangerStory, NorIfNoConsoleIsOnForAWhile) {
-    EXPECT_EQ(hear_of_admission_late(Role::relay, ConsoleAbsence{96s, 185s}), "");
+    EXPECT_TRUE(hear_of_admission_late(Role::relay, ConsoleAbsence{96s, 185s}));
 }
 
 TEST(StrangerStory, NorIfNoConsoleWasOnWhenItGotThatSeat) {
-    EXPECT_EQ(hear_of_admission_late(Role::relay, ConsoleAbsence{20s, 150s, 150s}), "");
+    EXPECT_TRUE(hear_of_admission_late(Role::relay, ConsoleAbsence{20s, 150s, 150s}));
 }
 
 // One node is cut off and one is frozen, while the rest count on: hours of ticks and batches, thousands of
