@@ -368,6 +368,9 @@ components:
         subject: {type: string, nullable: true}
         if_quiet_since: {type: integer, format: int64, nullable: true}
         quiet_zones: {type: array, items: {type: integer, format: int64}}
+        repeat_of: {type: integer, format: int64, nullable: true, description: "Only with the verdict repeat: the index of the first try, or null if an urgent command cancelled that."}
+        by_name: {type: boolean, description: "Its sender gave a target's name."}
+        roster_number: {type: integer, format: int64, description: The last change of the roster that its console knew.}
         passed_by: {type: array, items: {type: integer, format: int64}}
         overtaken: {type: array, items: {type: integer, format: int64}}
         verdict: {$ref: "#/components/schemas/Verdict"}

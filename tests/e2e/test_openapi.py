@@ -8,6 +8,7 @@ from pathlib import Path
 import jsonschema
 import pytest
 import yaml
+from concurrent_tries import send_at_once
 from live_mesh import PATIENCE_S, LiveMesh, eventually
 
 OPENAPI_SCHEMA = Path("/usr/share/openapi-specification/schemas/v3.0/schema.json")
@@ -117,6 +118,7 @@ def test_every_answer_fits_it_and_every_field_of_it_is_answered(named_mesh, oper
     assert call(console, "GET", f"/v1/commands/{command['ticket']}", wait="confirmed", timeout_s=0.1).status == 409
     assert call(console, "POST", "/v1/commands", b"open", targets=gate.id, if_quiet_since=1, expiry_s=60).status == 200
     assert call(console, "POST", "/v1/commands", b"other", retry_key="a").status == 200
+    send_at_once(named_mesh, b"shut", targets=call(console, "GET", "/v1/commands").lines[0]["receipts"][0]["name"])
     taken = named_mesh.consoles[1].send(b"take", subject="sector-3", if_quiet_since=0)
     console.log(taken["index"])
     eventually(lambda: call(console, "POST", "/v1/commands", b"take", subject="sector-3").refusal == (409, "held"))

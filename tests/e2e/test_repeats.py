@@ -1,9 +1,8 @@
 """The log judges retries, at whichever console they are made."""
 
-import signal
 import uuid
 
-from live_mesh import eventually
+from concurrent_tries import send_at_once
 
 
 def moves(gate, last):
@@ -21,19 +20,10 @@ def test_a_retry_at_another_console_does_not_reopen_a_gate(mesh):
     assert moves(gate, second.send(b"last")["index"]) == ["open", "close"]
 
 
-def test_of_two_tries_in_flight_every_node_calls_the_later_a_repeat(mesh, cli):
+def test_of_two_tries_in_flight_every_node_calls_the_later_a_repeat(mesh):
     consoles, gate = mesh.consoles, mesh.relays[0]
-    for console in consoles:
-        start = console.send(b"hello", wait="delivered")["index"] + 1
-    options = {"targets": gate.id, "retry_key": str(uuid.uuid4())}
-    for relay in mesh.relays:
-        relay.process.send_signal(signal.SIGSTOP)
-    for console in consoles:
-        queued = console.send(b"open", wait="queued", **options)
-        eventually(lambda: console.command(queued)["state"] == "pending")
-    for relay in mesh.relays:
-        relay.process.send_signal(signal.SIGCONT)
-    answers = [console.send(b"open", wait="delivered", **options) for console in consoles]
+    answers = send_at_once(mesh, b"open", targets=gate.id)
+    start = answers[0]["index"]
     assert sorted((answer["index"], answer["repeat"]) for answer in answers) == [(start, False), (start, True)]
     for node in mesh.nodes:
         assert [(entry["verdict"], entry.get("repeat_of")) for entry in node.log(2, start=start)] == [

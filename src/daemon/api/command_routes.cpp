@@ -46,6 +46,7 @@ Submission read_submission(const QueryOptions& options, const std::string& body,
                           .urgent = options.flag("urgent"),
                           .targets = targets.units,
                           .expiry_travels = options.text("expiry_s").has_value(),
+                          .first_try = options.flag("first_try"),
                           .demands_proof = options.flag("require_proof"),
                           .zone = targets.zone,
                           .subject = options.text("subject").value_or(""),
@@ -183,7 +184,6 @@ CommandRoutes::Waiter CommandRoutes::read_wait(const QueryOptions& options, cons
 }
 
 void CommandRoutes::submit(const HttpRequest& request, const ExchangePointer& exchange) {
-    // `first_try` changes nothing, since the log judges every try.
     const QueryOptions options{
         request,
         {"retry_key", "first_try", "require_proof", "expiry_s", "waited_s", "urgent", "targets", "subject",
