@@ -219,3 +219,39 @@ def test_an_emptied_gate_takes_the_last_position_of_its_zone_and_replays_nothing
     live = gate.mesh.send_until_live_at(gate.node)
     eventually(lambda: gate.node.log(1, start=live["index"])[0]["age_s"] > 30)  # long enough to have acted again
     assert gate.moves() == [last, first, last]
+
+
+def test_a_gate_goes_on_where_its_node_was_started_at_the_present(gate, cli):
+    gate.start()
+    assert gate.order(b"close", wait="confirmed").status == 200
+    gate.node.kill()
+    shutil.rmtree(gate.node.data)
+    skipped = gate.order(b"open").json["index"]
+    for node in set(gate.mesh.nodes) - {gate.node}:  # so that the entry is history, and no longer live traffic
+        node.log(skipped)
+        node.stop()
+        node.start()
+    cli("log", "start-at-present", "--give-up-history", gate.node.id, "--bundle", gate.node.bundle, "--data",
+        gate.node.data)
+    gate.node.start()
+    eventually(lambda: gate.node.status()["caught_up"] and gate.node.status()["first_index"] > skipped)
+    assert gate.order(b"close", wait="confirmed").status == 200
+    assert gate.moves() == ["close", "close"]
+
+
+def test_the_table_of_units_shows_the_position_as_soon_as_it_is_confirmed(gate):
+    gate.start("--open-within", 3600)
+    for position in "close", "open", "close":
+        assert gate.order(position, wait="confirmed").status == 200
+        row = gate.mesh.consoles[0].call("GET", "/v1/nodes", target=gate.node.id, stale="true").json
+        assert row["state"] == position
+
+
+@pytest.mark.parametrize("text, receipt, moves", [("close", "done", ["close"]), ("open", "may have expired", [])])
+def test_after_a_power_cut_an_expiry_is_unknown_so_it_closes_and_does_not_open(gate, text, receipt, moves):
+    answer = gate.order(text, expiry_s=3600, wait="delivered")
+    for node in gate.mesh.nodes:
+        node.kill()
+    gate.mesh.start()
+    gate.start()
+    assert (receipt_of(gate, answer), gate.moves()) == (receipt, moves)

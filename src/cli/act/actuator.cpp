@@ -82,6 +82,7 @@ double Actuator::step() {
         return poll_s;
     }
     found_through_ = found_through_.value_or(view_.delivered);
+    limits_.slowdown = view_.slowdown;
     limits_.within_s = state_.topic.within_s.value_or(within_default_s * view_.slowdown);
     const InboxReading reading = look();
     // A move that was cut short left nothing in the state. Only its command, still past the cursor, shows it.

@@ -9,20 +9,21 @@ constexpr double given_doubt_s = 5;  // by which a stamp, less a wait, may miss 
 
 constexpr const char* too_old = "too old";
 
-bool was_given_before(const Pending& command, const Pending& other) {
+bool was_given_before(const Pending& command, const Pending& other, int slowdown) {
     if (other.age_max_s && command.age_min_s > *other.age_max_s) {
         return true;
     }
     // Unlike an age, this outlasts a power cut.
     return command.waited_s && other.waited_s &&
-           command.stamped_s - *command.waited_s + given_doubt_s < other.stamped_s - *other.waited_s;
+           command.stamped_s - *command.waited_s + given_doubt_s * slowdown <
+               other.stamped_s - *other.waited_s;
 }
 
 // It waited at its console for too long, and meanwhile another console had the last word.
 bool is_outdated(const Pending& command, std::span<const Pending> earlier, const Limits& limits) {
     return rule_on(command, limits).kind == Ruling::Kind::refuse &&
            std::ranges::any_of(earlier, [&](const Pending& other) {
-               return other.is_safe && other.applies && was_given_before(command, other);
+               return other.is_safe && other.applies && was_given_before(command, other, limits.slowdown);
            });
 }
 

@@ -32,6 +32,7 @@ struct Pending {
 struct Limits {
     double within_s = 0;
     double late_s = 0;
+    int slowdown = 1;
 };
 
 struct Ruling {

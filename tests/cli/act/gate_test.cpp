@@ -125,6 +125,19 @@ TEST(Gate, NorAtAGateThatKnowsNoAges) {
     EXPECT_FALSE(closes({{"waited_s", 255}}, {{"stamp", 1}, {"waited_s", 255}, {"long_wait_s", 300}}));
 }
 
+TEST(Gate, WhoseDoubtOfThatGrowsWithTheSlowDown) {
+    for (const auto& [stamp, moves] : {std::pair{12, Words{"close"}}, {17, Words{}}}) {
+        Topic topic = gate_topic();
+        topic.within_s = 60;
+        UnitRig gate{topic};
+        gate.status["stamp_s"] = gate.status["radio"]["slowdown"] = 4;
+        gate.add("close", no_age);
+        gate.add("open", both(no_age, {{"stamp", stamp}, {"waited_s", 80}}));
+        gate.step();
+        EXPECT_EQ(gate.moves, moves);
+    }
+}
+
 TEST(Gate, ASwappedGateTakesItsLastPositionAndSaysNothingOfTheOldUnitsMoves) {
     for (const std::string last : {"open", "close"}) {
         UnitRig gate;
