@@ -45,6 +45,35 @@ TEST(ReceiptStory, AfterABurstOfCommandsToAllRelaysTheAirFallsQuiet) {
     EXPECT_LT(frames, size);  // the idle bound of 0.1 a second
 }
 
+TEST(ReceiptStory, TheStateComesWithNoCensusWhetherItIsToldBeforeOrAfterTheOutcome) {
+    Mesh mesh{field(grid_of(25), 2)};
+    warm_up(mesh);
+    const NodeId gate = node(25);
+    LogIndex index = 0;
+    for (const bool is_told_first : {true, false}) {
+        for (const std::string state : {"closed", "the longest state that can be to"}) {
+            mesh.submit(node(1), {.payload = {'c', static_cast<std::uint8_t>(++index)}, .targets = {gate}});
+            ASSERT_TRUE(mesh.run_until([&] { return mesh.status(gate).delivered == index; }, 20s));
+            for (const bool tells_state : {is_told_first, !is_told_first}) {
+                mesh.call(gate, [&](Node& at, Instant now) {
+                    if (tells_state) {
+                        at.report_state({.text = state});
+                    } else {
+                        EXPECT_TRUE(at.report_outcome(now, index, Outcome::done));
+                    }
+                });
+                mesh.run_for(8s);
+            }
+            mesh.call(node(1), [&](Node& at, Instant now) {
+                const UnitStatus row = at.unit(now, gate);
+                EXPECT_EQ(row.state.text, state);
+                EXPECT_LE(row.state_age.value(), 9s);
+                EXPECT_EQ(row.last_command.value().receipt, ReceiptState::done);
+            });
+        }
+    }
+}
+
 TEST(ReceiptStory, AConsoleThatWasOffHearsFromMoreMembersThanTheMeshKeepsReceiptsOf) {
     Scenario scenario = field(grid_of(300), 4);
     for (std::size_t place = 4; place < scenario.nodes.size(); ++place) {

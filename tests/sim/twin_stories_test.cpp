@@ -209,6 +209,19 @@ TEST(TwinStory, CopiesOfOneCardThatStartWithTheFieldShowWhenBothAnswer) {
     EXPECT_EQ(receipt_of(mesh, close), ReceiptState::disputed);
 }
 
+TEST(TwinStory, OneThatNobodyHadHeardRaisesTheAlarmWhenItArrives) {
+    const NodeId gate = furthest_relay(false);
+    Mesh mesh{twin_field(), {.spares = {{gate, place_of(node(2))}}}};
+    mesh.cut(FaultKind::partition, {gate});
+    mesh.run_for(20s);
+    mesh.boot_twin(twin, false);
+    mesh.run_for(5min);
+    EXPECT_THAT(mesh.status(node(1)).disputed, IsEmpty());
+    mesh.crash(twin);
+    mesh.heal();
+    EXPECT_TRUE(mesh.run_until([&] { return mesh.status(node(1)).disputed == std::vector{gate}; }, 3min));
+}
+
 // What the console is told of a command that the twin has done, while `hide` keeps the gate from answering.
 ReceiptState receipt_beside_a_hidden_gate(const std::function<void(Mesh&, NodeId)>& hide,
                                           LogIndex gate_gets) {

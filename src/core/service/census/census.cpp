@@ -94,8 +94,9 @@ void Census::look(Instant now, Stamp mesh_time) {
     }
     const bool is_over = mesh_time > latest_.at + round_life;
     if (round_ && gathered_) {
-        if (is_over || now > std::max(round_->planned_end(), last_answer_) + quiet_needed()) {
-            finish(mesh_time);
+        const bool is_quiet = now > std::max(round_->planned_end(), last_answer_) + quiet_needed();
+        if (is_over || is_quiet) {
+            finish(mesh_time, !is_quiet);
         } else if (!latest_.only_identities) {
             keep_the_air(now, mesh_time);
         }
@@ -247,7 +248,7 @@ bool Census::has_newly_silent() const {
            });
 }
 
-void Census::finish(Stamp mesh_time) {
+void Census::finish(Stamp mesh_time, bool is_cut_short) {
     round_->stop_calling();
     if (telling_) {
         host_.on_told(*std::exchange(telling_, std::nullopt));
@@ -262,7 +263,9 @@ void Census::finish(Stamp mesh_time) {
     own_ended_at_ = mesh_time;
     wanted_since_ = std::min(wanted_since_.value_or(latest_.at), latest_.at);
     Answers answers = std::exchange(gathered_, std::nullopt).value();
-    if (round_->is_result_wanted() || kept_air_at_) {
+    if (is_cut_short) {
+        cut_short_ = latest_.at;
+    } else if (round_->is_result_wanted() || kept_air_at_) {
         share({latest_, true, std::move(answers), mesh_time - latest_.at});
     }
 }
@@ -385,7 +388,7 @@ UnitStatus Census::status_of(NodeId unit, Stamp mesh_time) const {
         status.state_age = age_of(std::max(newer->second.at - state_delay_step, Stamp{1}));
     }
     if (const Stamp latest = std::max(row.heard, table_.finished());
-        latest > 0 && still_holds(latest, mesh_time)) {
+        latest > 0 && still_holds(latest, mesh_time) && (latest != cut_short_ || table_.has_answered(unit))) {
         status.heard = table_.has_answered(unit);
     }
     return status;

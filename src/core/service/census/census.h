@@ -71,7 +71,7 @@ private:
     [[nodiscard]] bool still_holds(Stamp called, Stamp mesh_time) const;
     [[nodiscard]] bool has_newly_silent() const;
     void keep_the_air(Instant now, Stamp mesh_time);
-    void finish(Stamp mesh_time);
+    void finish(Stamp mesh_time, bool is_cut_short);
     void share(CensusResult result);
     void note(const CensusResult& result);
     [[nodiscard]] std::size_t nodes() const;
@@ -93,6 +93,7 @@ private:
     Instant looked_at_ = Instant::min();
     CensusCall own_finished_;
     Stamp own_ended_at_ = 0;
+    Stamp cut_short_ = 0;                // its last call whose time ran out while answers still came
     bool misses_units_ = false;          // that census did, which the one before had heard
     std::optional<Stamp> first_call_;    // if its last call only repeated that one
     bool is_awaited_ = false;            // somebody waits for the table

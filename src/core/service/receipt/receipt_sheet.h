@@ -31,7 +31,6 @@ struct ReceiptSheet {
     BootTag boot{};
     std::optional<DatedState> state;    // if it has outcomes
     std::map<NodeId, ReceiptMac> macs;  // for the consoles that lately needed it. To all others it is hearsay
-    bool minds_zones = true;
     bool operator==(const ReceiptSheet&) const = default;
 };
 

@@ -182,6 +182,21 @@ TEST_F(CensusRelay, AnswersWithNoWayOutCircleEverMoreSlowlyAndAreNotLost) {
     EXPECT_EQ(taken_by(parent, 2min)[child], closed_at(9));
 }
 
+TEST(Census, OneWhoseTimeRunsOutWhileAnswersComeCallsNobodySilent) {
+    CensusRig caller{console, Role::console};
+    caller.census.want(caller.now, caller.time(), false);
+    const CensusCall call = caller.run_for(1s).at(0).call;
+    for (std::uint16_t id = 100; id < 222; ++id) {
+        caller.hear(
+            gate,
+            {.call = call, .place = {0, 1}, .parent = console, .answers = {{NodeId{id}, std::nullopt}}});
+        caller.run_for(5s);
+    }
+    EXPECT_FALSE(caller.census.is_wanted());
+    EXPECT_EQ(caller.census.status_of(NodeId{100}, caller.time()).heard, true);
+    EXPECT_EQ(caller.census.status_of(NodeId{500}, caller.time()).heard, std::nullopt);
+}
+
 TEST(Census, TheLaterOfAReceiptsStateAndACensussIsShown) {
     CensusRig caller{console, Role::console};
     const auto shown_after_census = [&](Stamp called) {
