@@ -35,6 +35,31 @@ A lasting session would hand over an "open" from hours ago, with a fresh expiry.
 
 That bound was wrong in five ways. [The marks that mend it](bugs/bridge-broker-crash-sends-refused.md) go through the broker only while something happens.
 
+## A clock that senders echo
+
+Marks bounded only the wait at this broker. Paho holds a message back while it is disconnected, and it then passed for new. And one that was published late in an outage counted as old as the outage.
+
+| option | verdict |
+| --- | --- |
+| The sender's time of day | It may be anything, and so may a unit's. |
+| MQTT's message expiry | It does not count in the sender's library, and MQTT 3 has none. |
+| **The sender echoes a reading of the bridge's boot clock** | Chosen. A message cannot be older than its reading, wherever it has waited. |
+| Demand that reading of every message | It would stop each sender that follows the manual of 2.0.0, also for a "close". |
+
+So a message with no reading still goes out if it asks for no expiry of its own, and its age is unknown at every node. Marks remain only to tell a backlog, and date nothing.
+`after_clock_s` covers an outage, in which no readings come. It is cut by 0.1% for drift, and refused if it reaches into the future.
+
+On the log topic, an age is false as soon as the entry waits. To drop the fields would break readers, and one that tests for a missing `expired` would act. So they stay, and say that the age is unknown.
+
+The reading is about 47 bytes a second to the broker, at QoS 0, so that it fills no queue. An undated broadcast now carries its wait on the air, as every command with a wait does.
+The list of commands that lack a fate is a journal beside the cursor, which costs one sync for each message.
+
+## One connection
+
+The bridge held two connections, and visited on a third. With `use_username_as_clientid`, Mosquitto gave all three one id, so they evicted each other and no command was taken.
+To end with an error would have been simple, but that setting is sound. Now log and commands share a connection, and a visit ends before it begins.
+A visit may then land in the session in which commands wait, so it never starts clean, and acknowledges nothing.
+
 ## One topic for each node
 
 A retry key holds at one console. With one topic for a whole mesh, a second bridge added for safety would have sent every command twice.

@@ -48,7 +48,7 @@ Broker broker_of(const BridgeOptions& options) {
     return broker;
 }
 
-// A retry key holds at one console, so two bridges must never take commands from one topic.
+// A retry key that is no UUID holds at one console, so two bridges must never take commands from one topic.
 Topics topics_of(const BridgeOptions& options, std::uint64_t node, const std::string& mesh) {
     return {.root = fmt::format("{}/{}", options.topic, node), .mesh = mesh};
 }
@@ -130,8 +130,10 @@ bool attempt(const std::function<void()>& work, std::string& trouble) {
     }
     std::signal(SIGPIPE, SIG_IGN);
     const Broker broker = broker_of(options);
-    CursorFile file{options.cursor, [&](std::string_view words) { output.note(printable(words)); }};
-    ToldAnswers answers;
+    BridgeDisk disk{absolute(options.cursor).parent_path(),
+                    [&](std::string_view words) { output.note(printable(words)); }};
+    CursorFile file{options.cursor, disk};
+    ToldAnswers answers{.open = {options.cursor.string() + ".open", disk}};
     WallTime next_visit = WallClock::now();
     for (std::string told;; std::this_thread::sleep_for(reconnect_interval)) {
         std::string trouble;
@@ -167,7 +169,8 @@ void add_bridge_command(Command program) {
     command.flag("--commands", options.commands, "Submit what is published to TOPIC/NODE/commands");
     const Option user = command.option("--user", options.user, "The name to give the broker");
     command.option("--password-file", options.password_file, "A file that holds its password").needs(user);
-    command.option("--ca-file", options.ca_file, "Use TLS, and trust the authorities in this PEM file");
+    command.option("--ca-file", options.ca_file,
+                   "Use TLS, and trust the authorities in this PEM file. Needed for another machine");
     options.node.add_options(command);
     command.on_run([&options](Output& output) -> ExitCode { run_bridge(options, output); });
 }

@@ -5,7 +5,7 @@ import subprocess
 
 from live_mesh import eventually
 
-LOG, COMMANDS, ANSWERS = (f"emberline/1/{name}" for name in ("log", "commands", "answers"))
+LOG, COMMANDS, ANSWERS, CLOCK = (f"emberline/1/{name}" for name in ("log", "commands", "answers", "clock"))
 
 
 def arguments(node, broker, *more):
@@ -46,6 +46,11 @@ def await_log(client, last):
 def await_answer(client, key, **fields):
     return eventually(lambda: next((answer for answer in client.documents(ANSWERS)
                                     if answer.get("retry_key") == key and fields.items() <= answer.items()), None))
+
+
+def dated(client):
+    """What a message needs to have an age."""
+    return {"clock": eventually(lambda: client.texts(CLOCK))[-1]}
 
 
 def whole_log(node):

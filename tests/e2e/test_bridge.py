@@ -7,8 +7,8 @@ import time
 
 import pytest
 from broker import Broker
-from live_bridge import (ANSWERS, COMMANDS, LOG, arguments, await_answer, await_log, end, has_unread_command,
-                         next_session, saved_index, send, start_bridge, whole_log)
+from live_bridge import (ANSWERS, COMMANDS, LOG, arguments, await_answer, await_log, dated, end,
+                         has_unread_command, next_session, saved_index, send, start_bridge, whole_log)
 from live_mesh import eventually
 
 
@@ -117,8 +117,8 @@ def test_a_wait_at_the_broker_counts_towards_expiry_and_age(lone_console, broker
         os.waitpid(bridge.pid, os.WUNTRACED)
     else:
         end(bridge)
-    client.publish(COMMANDS, {"retry_key": "a", "text": "stale", "expiry_s": 4})
-    client.publish(COMMANDS, {"retry_key": "b", "text": "patient", "expiry_s": 600, "targets": [1]})
+    client.publish(COMMANDS, {"retry_key": "a", "text": "stale", "expiry_s": 4, **dated(client)})
+    client.publish(COMMANDS, {"retry_key": "b", "text": "patient", "expiry_s": 600, "targets": [1], **dated(client)})
     time.sleep(5)
     if suspended:
         bridge.send_signal(signal.SIGCONT)
@@ -142,13 +142,11 @@ def test_every_command_of_a_long_outage_is_answered_with_its_true_fate(lone_cons
     eventually(lambda: client.texts("emberline/1/status")[-1] == "offline")
     client.messages.clear()
     keys = [f"old-{number}" for number in range(50)]  # more than the broker sends at a time
-    for message in [taken, *({"retry_key": key, "text": "an hour old"} for key in keys)]:
+    for message in [taken, *({"retry_key": key, "text": "of any age"} for key in keys)]:
         client.publish(COMMANDS, message)
     cursor = lone_console.mesh.folder / "cursor.json"
     if cursor_is_lost:
         cursor.unlink()
-    else:
-        os.utime(cursor, (time.time() - 3600,) * 2)
     start_bridge(lone_console, broker, "--commands")
     client.publish(COMMANDS, {"retry_key": "new", "text": "fresh"})
     await_answer(client, "new", state="accepted")

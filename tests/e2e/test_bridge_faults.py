@@ -18,8 +18,8 @@ from pathlib import Path
 import paho.mqtt.client as mqtt
 import pytest
 from broker import Broker
-from live_bridge import (ANSWERS, COMMANDS, LOG, arguments, await_answer, await_log, end, next_session, saved_index,
-                         send, start_bridge, whole_log)
+from live_bridge import (ANSWERS, COMMANDS, LOG, arguments, await_answer, await_log, dated, end,
+                         next_session, saved_index, send, start_bridge, whole_log)
 from live_mesh import eventually, private_address
 from paho.mqtt.packettypes import PacketTypes
 from paho.mqtt.properties import Properties
@@ -103,52 +103,27 @@ def test_a_refused_command_that_a_crashed_broker_brings_back_is_not_sent(lone_co
     assert whole_log(lone_console) == ["x"]
 
 
-def test_what_a_crashed_broker_holds_counts_as_old_as_its_save(lone_console, broker):
+def test_what_a_crashed_broker_brings_back_keeps_its_age(lone_console, broker):
+    client = broker.client()
     end(start_bridge(lone_console, broker, "--commands"))
+    client.publish(COMMANDS, order("open", expiry_s=4, **dated(client)))
     restart(broker)
     time.sleep(5)
-    end(start_bridge(lone_console, broker, "--commands"))
     restart(broker, signal.SIGKILL)
-    client = broker.client()
-    client.publish(COMMANDS, order("open", expiry_s=4))
-    start_bridge(lone_console, broker, "--commands")
-    await_answer(client, "open", state="unsent")
-
-
-def test_a_cursor_file_that_looks_new_makes_no_command_fresh(lone_console, broker):
-    """As after an edit or a copy, or with a time of day that stood still."""
-    client = broker.client()
-    end(start_bridge(lone_console, broker, "--commands"))
-    client.publish(COMMANDS, order("open", expiry_s=4))
-    time.sleep(5)
     (lone_console.mesh.folder / "cursor.json").touch()
     start_bridge(lone_console, broker, "--commands")
-    await_answer(client, "open", state="unsent")
-
-
-def test_a_wait_across_a_reboot_has_no_bound(lone_console, broker):
-    client = broker.client()
-    end(start_bridge(lone_console, broker, "--commands"))
-    eventually(lambda: "offline" in client.texts(STATUS))
-    cursor = client.documents(CURSOR)[-1]
-    cursor["mark"]["boot"] = "an earlier one"
-    client.publish(CURSOR, cursor, retain=True)
-    client.publish(COMMANDS, order("open", expiry_s=86400))
-    client.publish(COMMANDS, order("close"))
-    start_bridge(lone_console, broker, "--commands")
-    await_answer(client, "open", state="unsent")
-    await_answer(client, "close", state="accepted")
+    await_answer(broker.client(), "open", state="unsent")
 
 
 def test_commands_are_dated_in_a_stream_that_never_pauses_for_a_round_trip(lone_console, broker):
     client = broker.client()
     end(start_bridge(lone_console, broker, "--commands"))
-    (lone_console.mesh.folder / "cursor.json").unlink()  # so the first have no bound
+    (lone_console.mesh.folder / "cursor.json").unlink()
     keys = map(str, itertools.count())
     client.publish(COMMANDS, order(next(keys), expiry_s=600))
     with Proxy((broker.host, broker.port), delay_s=0.5) as distant:
         lone_console.mesh.spawn(*arguments(lone_console, distant, "--commands"))
-        eventually(lambda: client.publish(COMMANDS, order(next(keys), expiry_s=600))
+        eventually(lambda: client.publish(COMMANDS, order(next(keys), expiry_s=600, **dated(client)))
                    or lone_console.status()["delivered"])
 
 
@@ -226,7 +201,7 @@ def test_two_meshes_never_share_a_topic(lone_console, broker, ours_is_first):
 def test_a_bridge_without_commands_leaves_them_waiting(lone_console, broker):
     client = broker.client()
     end(start_bridge(lone_console, broker, "--commands"))
-    client.publish(COMMANDS, order("close", expiry_s=600))
+    client.publish(COMMANDS, order("close", expiry_s=600, **dated(client)))
     bridge = start_bridge(lone_console, broker)
     send(lone_console, 1)
     eventually(lambda: client.documents(CURSOR)[-1]["index"] == 1)
@@ -401,37 +376,13 @@ def test_a_pause_as_the_bridge_sends_a_command_counts_as_its_wait(lone_console, 
         environment.setenv("ASAN_OPTIONS", "verify_asan_link_order=0")
         bridge = start_bridge(lone_console, broker, "--commands")
     eventually(lambda: "online" in client.texts(STATUS))
-    client.publish(COMMANDS, order("key", text="open the gate", expiry_s=pause_s - 1))
+    client.publish(COMMANDS, order("key", text="open the gate", expiry_s=pause_s - 1, **dated(client)))
     eventually(lambda: "stopped" in Path(f"/proc/{bridge.pid}/status").read_text())
     time.sleep(pause_s)
     bridge.send_signal(signal.SIGCONT)
     fates = {"accepted", "unsent", "expired"}
     assert "accepted" not in eventually(lambda: fates & {answer.get("state") for answer in client.documents(ANSWERS)})
     assert whole_log(lone_console) == []
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="MQTT does not date an entry")
-def test_an_entrys_age_counts_its_wait_at_the_broker(lone_console, broker):
-    broker.client("late").close()
-    prompt = broker.client()
-    start_bridge(lone_console, broker)
-    index = lone_console.mesh.send_until_live_at(lone_console)["index"]
-    await_log(prompt, index)
-    time.sleep(2)
-    late = broker.client("late")
-    await_log(late, index)
-    assert late.documents(LOG)[-1]["age_s"] > prompt.documents(LOG)[-1]["age_s"]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="MQTT does not date a command")
-def test_a_command_that_was_published_late_in_an_outage_is_sent(lone_console, broker):
-    client = broker.client()
-    end(start_bridge(lone_console, broker, "--commands"))
-    time.sleep(5)
-    client.publish(COMMANDS, order("close", expiry_s=4))
-    start_bridge(lone_console, broker, "--commands")
-    fate = eventually(lambda: {"accepted", "unsent"} & {answer["state"] for answer in client.documents(ANSWERS)})
-    assert fate == {"accepted"}
 
 
 @pytest.mark.parametrize("words", [[], ["--commands"]])
@@ -447,20 +398,24 @@ def test_the_bridge_is_offline_for_as_long_as_its_node_is_frozen(lone_console, b
 
 
 def test_the_bridge_gives_a_frozen_node_ten_ticks_and_the_broker_its_keep_alive(lone_console, tmp_path):
-    """An idle bridge unsubscribes once in each tick of a second, so the broker's log counts them on any machine."""
+    """The bridge publishes its clock in each tick of a second, so the broker's log counts them on any machine."""
     log = tmp_path / "broker.log"
+
+    def ticks():
+        return len(re.findall("Received PUBLISH .*/clock'", log.read_text()))
+
     with contextlib.closing(Broker(tmp_path)) as broker:
         broker.start(f"allow_anonymous true\nlog_type all\nlog_dest file {log}")
         client = broker.client()
         start_bridge(lone_console, broker, "--commands")
-        assert re.search(rf"/log \(p5, c1, k{KEEP_ALIVE_S}\)\.\n.*Will message.*\n.*{STATUS}", log.read_text())
-        eventually(lambda: "Received UNSUBSCRIBE" in log.read_text())
+        assert re.search(rf" \(p5, c0, k{KEEP_ALIVE_S}\)\.\n.*Will message.*\n.*{STATUS}", log.read_text())
+        eventually(lambda: ticks() > 2)
         lone_console.process.send_signal(signal.SIGSTOP)
         os.waitpid(lone_console.process.pid, os.WUNTRACED)
-        before = log.read_text().count("Received UNSUBSCRIBE")
+        before = ticks()
         eventually(lambda: client.texts(STATUS) == ["online", "offline"])
         # One may have been on its way, and one tick may pass before the bridge asks the frozen node.
-        assert log.read_text().count("Received UNSUBSCRIBE") - before <= NODE_SILENCE_S + 2
+        assert ticks() - before <= NODE_SILENCE_S + 2
 
 
 class SlowNode(Proxy):
@@ -519,8 +474,7 @@ def test_a_request_that_the_node_hangs_up_on_is_made_again(lone_console, broker,
         assert client.texts(STATUS) == ["online"]
 
 
-@pytest.mark.parametrize("is_restarted", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the bridge's memory knows who still waits"))])
+@pytest.mark.parametrize("is_restarted", [False, True])
 def test_a_command_that_an_emptied_console_has_forgotten_gets_a_last_answer(stranded_console, broker, is_restarted):
     client = broker.client()
     bridge = start_bridge(stranded_console, broker, "--commands")
@@ -540,3 +494,46 @@ def test_a_command_that_an_emptied_console_has_forgotten_gets_a_last_answer(stra
     stranded_console.start()
     eventually(lambda: client.texts(STATUS).count("online") == 3)
     assert client.documents(ANSWERS).count(last) == 1
+
+
+def test_a_broker_that_allows_a_user_one_connection_loses_no_command(lone_console, tmp_path):
+    with contextlib.closing(Broker(tmp_path)) as broker:
+        host, port = private_address()
+        broker.start(f"allow_anonymous true\nlistener {port} {host}\nuse_username_as_clientid true")
+        broker.address = f"{host}:{port}"
+        client = broker.client()
+        bridge = start_bridge(lone_console, broker, "--commands", "--user", "console1")
+        client.publish(COMMANDS, order("at once"))
+        await_answer(client, "at once", state="accepted")
+        lone_console.kill()
+        eventually(lambda: client.texts(STATUS) == ["online", "offline"])
+        client.publish(COMMANDS, order("waiting"))
+        client.publish(STATUS, b"online", retain=True)
+        eventually(lambda: client.texts(STATUS) == ["online", "offline"] * 2)  # so it has been to the broker
+        lone_console.start()
+        next_session(bridge)
+        await_answer(client, "waiting", state="accepted")
+        assert whole_log(lone_console) == ["at once", "waiting"]
+
+
+def test_the_will_of_a_bridge_that_gave_way_does_not_leave_the_status_offline(lone_console, broker):
+    client = broker.client()
+    start_bridge(lone_console, broker, "--commands")
+    client.publish(STATUS, b"offline", retain=True)
+    eventually(lambda: client.texts(STATUS) == ["online", "offline", "online"])
+
+
+def test_a_bridge_comes_online_though_its_queue_at_the_broker_is_full(lone_console, tmp_path):
+    with contextlib.closing(Broker(tmp_path)) as broker:
+        broker.start("allow_anonymous true\nmax_queued_messages 5")
+        end(start_bridge(lone_console, broker, "--commands"))
+        client = broker.client()
+        eventually(lambda: client.texts(STATUS)[-1:] == ["offline"])
+        keys = [str(number) for number in range(12)]
+        for key in keys:
+            client.publish(COMMANDS, order(key))
+        start_bridge(lone_console, broker, "--commands")
+        for key in keys:  # as the manual says of a message that gets no answer
+            client.publish(COMMANDS, order(key))
+            eventually(lambda key=key: lone_console.call("GET", "/v1/commands", retry_key=key).lines)
+        assert whole_log(lone_console) == keys

@@ -8,7 +8,7 @@ import pytest
 from live_mesh import eventually
 from pages import await_text, lose_next_answer, text_of, texts_of
 from selenium.webdriver.common.by import By
-from test_console_page import await_empty_form, open_page, send, try_again
+from test_console_page import await_empty_form, cut_link, open_page, send, try_again
 
 
 def rows(browser):
@@ -94,6 +94,26 @@ def test_commands_that_an_emptied_console_has_lost_keep_their_rows(mesh, browser
     boot(console)
     try_again(browser)
     await_rows(browser, ("two", "accepted"), ("one", "unknown"), ("by a program", "unknown"))
+
+
+@pytest.mark.parametrize("in_reach", [False, True])
+def test_a_retry_at_an_emptied_console_never_denies_or_repeats_the_first_try(mesh, browser, in_reach):
+    console, gate = mesh.consoles[0], mesh.relays[0]
+    open_page(browser, console)
+    cut_link(browser, lets_posts_arrive=True)
+    send(browser, "close", targets=str(gate.id), expiry="30 s")
+    report(gate, 1, "done")
+    boot(console, in_reach=in_reach, emptied=True)
+    browser.refresh()
+    await_rows(browser, ("close", "no answer"))
+    eventually(lambda: not in_reach or console.status()["source"])
+    try_again(browser)
+    await_rows(browser, ("close", "confirmed" if in_reach else "in doubt"))
+    if in_reach:
+        await_text(browser, "#commands .facts", "by an earlier try")
+        console.send(b"last", targets=gate.id, wait="delivered")
+        assert [entry["text"] for entry in gate.call("GET", "/v1/log").lines if entry["verdict"] == "applies"] == [
+            "close", "last"]
 
 
 def test_a_close_that_failed_and_lost_its_answer_can_be_sent_again(lone_console, browser):

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "cli/bridge/boot_clock.h"
 #include "cli/operate/node_target.h"
 
 namespace emberline {
@@ -12,7 +13,6 @@ namespace {
 using nlohmann::json;
 
 constexpr std::size_t unanswered_max = 16384;  // MQTT numbers them in 16 bits
-constexpr std::size_t undecided_max = 16384;   // twice a console's queue. Beyond it, one is dropped
 constexpr std::size_t told_again_min = 100;    // also covers those that are submitted during start()
 
 bool has_fate(const json& command) {
@@ -48,7 +48,7 @@ void AnswerFeed::start(boost::asio::io_context& loop, const Mark& held, ReplyHan
     });
     held_ = held;
     std::size_t count = 0;
-    std::map<Ticket, std::string> unlisted = told_.undecided;
+    std::map<Ticket, std::string> unlisted = told_.open.answers();
     const ApiReply listing = call_node(
         plan_.node,
         {.target = fmt::format("/v1/commands?limit={}", commands_known_max), .patience = answer_patience},
@@ -83,7 +83,7 @@ void AnswerFeed::answer_if_forgotten(Ticket ticket) {
     if (!reply.is_refusal("unknown_ticket")) {
         return;
     }
-    auto last = nlohmann::ordered_json::parse(told_.undecided.at(ticket));
+    auto last = nlohmann::ordered_json::parse(told_.open.answers().at(ticket));
     if (!has_fate(last)) {
         last["state"] = "in_doubt";
         last["error"] = "unknown_ticket";
@@ -110,6 +110,9 @@ void AnswerFeed::publish(const Answer& answer) {
         told_.taken.erase(*answer.ticket);
     }
     publish(answer.line, {});
+    if (answer.ticket) {
+        told_.open.sync();  // before the broker is told that the message has arrived
+    }
 }
 
 void AnswerFeed::on_change(std::string_view line) {
@@ -158,16 +161,10 @@ void AnswerFeed::publish(std::string_view line, MqttClient::Done done) {
     const std::string text{line.substr(0, line.find('\n'))};
     if (const json answer = json::parse(text); answer.contains("ticket")) {
         const Ticket ticket = answer.at("ticket");
-        if (told_.undecided.size() > undecided_max) {
-            told_.undecided.erase(told_.undecided.begin());
-        }
-        told_.undecided[ticket] = text;
+        told_.open.note(ticket, text);
         if (has_fate(answer) || answer.value("error", "") == "unknown_ticket") {
             done = [this, ticket, text, then = std::move(done)] {
-                if (const auto last = told_.undecided.find(ticket);
-                    last != told_.undecided.end() && last->second == text) {
-                    told_.undecided.erase(last);
-                }
+                told_.open.close(ticket, text);
                 if (then) {
                     then();
                 }

@@ -5,6 +5,7 @@
 
 #include "cli/bridge/bridge_plan.h"
 #include "cli/bridge/command_message.h"
+#include "cli/bridge/open_commands.h"
 
 namespace emberline {
 
@@ -15,8 +16,8 @@ struct ToldAnswer {
 
 // It outlasts a session, so that the next repeats few, and knows which senders still wait.
 struct ToldAnswers {
-    std::map<Ticket, ToldAnswer> taken;       // the last that the broker took of each command
-    std::map<Ticket, std::string> undecided;  // the last of each, until the broker has taken its fate
+    std::map<Ticket, ToldAnswer> taken;  // the last that the broker took of each command
+    OpenCommands open;
 };
 
 class AnswerFeed {

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "cli/bridge/boot_clock.h"
 #include "cli/operate/node_target.h"
 #include "core/base/require.h"
 #include "core/service/console/command.h"
@@ -22,9 +23,17 @@ constexpr std::size_t message_bytes_limit = 8192;  // the longest command fits w
 constexpr std::size_t target_bytes_max = 4096;     // within the API's limit on headers
 // The bridge goes on to the next message once this one is queued. A redelivery looks like any other message.
 constexpr std::array<std::string_view, 4> bridges_own{"wait", "timeout_s", "first_try", "waited_s"};
-constexpr std::array<std::string_view, 2> flags{"urgent", "require_proof"};
+constexpr std::array<std::string_view, 3> flags{"urgent", "require_proof", "handoff"};
+constexpr std::array<std::string_view, 4> not_options{"text", "payload_base64", "clock", "after_clock_s"};
+constexpr double senders_drift_max = 0.001;        // twice what NTP may slew a clock by
 constexpr std::chrono::seconds save_patience{10};  // longer than a busy memory card takes for a write
 static_assert(save_patience < answer_patience);
+
+json fields_of(const std::string& message) {
+    // The parser would stop at a zero byte.
+    const bool is_readable = message.size() <= message_bytes_limit && message.find('\0') == std::string::npos;
+    return is_readable ? json::parse(message, nullptr, false) : json{};
+}
 
 // The parser would let the last one count.
 void refuse_repeated_names(const std::string& text) {
@@ -72,15 +81,39 @@ std::string payload_of(const json& message) {
     return {bytes.begin(), bytes.end()};
 }
 
-// A suspect goes in as run out. The console never sends that, and tells the true state of a key that it
-// knows.
-std::string wait_query(const Provenance& provenance) {
-    using Wait = std::chrono::milliseconds;
-    Wait waited = expiry_max;
-    if (provenance.published && !provenance.is_suspect) {
-        waited = std::min(waited, std::chrono::ceil<Wait>(WallClock::now() - *provenance.published));
+// When the message was made, at the earliest. Nothing if it does not say, or its reading is of another boot.
+std::optional<WallTime> date_of(const json& message) {
+    if (!message.contains("clock") && !message.contains("after_clock_s")) {
+        return std::nullopt;
     }
-    return fmt::format("&waited_s={:.3f}", std::chrono::duration<double>{waited}.count());
+    const json reading = message.value("clock", json{});
+    const std::optional<WallTime> read =
+        time_of_reading(reading.is_string() ? reading.get<std::string>() : "");
+    const json after = message.value("after_clock_s", json(0));
+    if (!after.is_number() || after < 0) {
+        throw InputError("after_clock_s is a number of seconds");
+    }
+    const std::chrono::duration<double> since{after.get<double>() * (1 - senders_drift_max)};
+    if (read && since > WallClock::now() - *read) {
+        throw InputError("after_clock_s is more than has passed since that clock was published");
+    }
+    return read ? std::optional{*read + std::chrono::floor<WallDuration>(since)} : std::nullopt;
+}
+
+// A command that must not be sent goes in as run out, and not as a refusal of the bridge's own: the console
+// may have taken it before, and then tells its true state.
+std::function<std::string()> wait_query(const json& message, const Provenance& provenance) {
+    const std::optional<WallTime> date = date_of(message);
+    const bool has_own_expiry = message.value("expiry_s", json("never")) != "never";
+    if (!message.contains("clock") && !has_own_expiry && !provenance.is_backlog && !provenance.is_suspect) {
+        return [] { return "&waited_s=unknown"; };
+    }
+    return [since = provenance.is_suspect ? std::nullopt : date] {
+        using Wait = std::chrono::milliseconds;
+        const Wait waited = since ? std::chrono::ceil<Wait>(WallClock::now() - *since) : Wait::max();
+        return fmt::format("&waited_s={:.3f}",
+                           std::chrono::duration<double>{std::min<Wait>(waited, expiry_max)}.count());
+    };
 }
 
 // The node judges the options, so a mistyped one never passes as none.
@@ -98,7 +131,7 @@ ApiRequest request_of(const json& message, const Provenance& provenance) {
         }
         const bool is_unset = (name == "subject" && value.is_null()) ||  // as entries and answers write it
                               (name == "expiry_s" && value == "never" && provenance.is_suspect);
-        if (name != "text" && name != "payload_base64" && !is_unset) {
+        if (std::ranges::count(not_options, name) == 0 && !is_unset) {
             target += fmt::format("&{}={}", url_encoded(name), url_encoded(option_text(name, value)));
         }
     }
@@ -109,25 +142,26 @@ ApiRequest request_of(const json& message, const Provenance& provenance) {
             .target = target,
             .body = payload_of(message),
             .patience = answer_patience,
-            .dated_query = std::bind_front(wait_query, provenance)};
+            .dated_query = wait_query(message, provenance)};
 }
 
 }  // namespace
 
+ApiRequest read_message(const std::string& message, const Provenance& provenance) {
+    if (provenance.is_retained) {
+        throw InputError("a command must not be retained, since a broker may pass it on again at any time");
+    }
+    ApiRequest request = request_of(fields_of(message), provenance);
+    refuse_repeated_names(message);
+    return request;
+}
+
 Answer submit_message(const NodeAddress& node, const std::string& message, const Provenance& provenance) {
-    // The parser would stop at a zero byte.
-    const bool is_readable = message.size() <= message_bytes_limit && message.find('\0') == std::string::npos;
-    const json fields = is_readable ? json::parse(message, nullptr, false) : json{};
+    const json fields = fields_of(message);
     Answer answer;
     Document document;
     try {
-        if (provenance.is_retained) {
-            throw InputError(
-                "a command must not be retained, since a broker may pass it on again at any time");
-        }
-        ApiRequest request = request_of(fields, provenance);
-        refuse_repeated_names(message);
-        const ApiReply reply = call_node(node, std::move(request));
+        const ApiReply reply = call_node(node, read_message(message, provenance));
         if (!reply.failure.empty()) {
             fail_with(reply);
         }
@@ -136,6 +170,12 @@ Answer submit_message(const NodeAddress& node, const std::string& message, const
             answer.ticket = document.at("ticket").get<Ticket>();
         }
         answer.is_nodes_refusal = !answer.ticket;
+        if (answer.ticket && document.contains("message") && !date_of(fields) &&
+            fields.value("expiry_s", json{}) != "never") {
+            document["message"] =
+                document.value("message", "") +
+                "; its age is unknown, since its field clock has no recent message from the topic `clock`";
+        }
     } catch (const InputError& error) {
         document = {{"error", "invalid"}, {"message", error.what()}};
     }

@@ -2,14 +2,13 @@
 
 #include "core/service/console/command.h"
 #include "daemon/client/api_client.h"
-#include "modem/wall_clock.h"
 
 namespace emberline {
 
 // What is known of a message's way here.
 struct Provenance {
-    std::optional<WallTime> published;  // at the earliest; nothing if there is no bound
-    bool is_suspect = false;            // it may have been refused before, or meant for another mesh
+    bool is_backlog = false;  // it may have waited for the bridge
+    bool is_suspect = false;  // it may have been refused before, or meant for another mesh
     bool is_retained = false;
 };
 
@@ -18,6 +17,9 @@ struct Answer {
     std::optional<Ticket> ticket;
     bool is_nodes_refusal = false;  // of which it keeps no record, so it might take the same message later
 };
+
+// The submit that an MQTT message asks for. Throws InputError.
+[[nodiscard]] ApiRequest read_message(const std::string& message, const Provenance& provenance);
 
 // Submits the command in an MQTT message. Throws CommandFailure if the node did not answer.
 [[nodiscard]] Answer submit_message(const NodeAddress& node, const std::string& message,

@@ -7,6 +7,7 @@
 
 #include "cli/frame/command.h"
 #include "core/base/require.h"
+#include "daemon/http/same_machine.h"
 
 namespace emberline {
 namespace {
@@ -48,6 +49,11 @@ MqttClient::MqttClient(boost::asio::io_context& loop, const Broker& broker, Sess
     set_callbacks();
     connect(broker);
     socket_.assign(::dup(mosquitto_socket(client_.get())));
+    if (!broker.authorities && locate_peer(socket_.native_handle()) == Peer::elsewhere) {
+        throw InputError(name_ +
+                         " is on another machine, so it needs TLS: name its authority with --ca-file, "
+                         "or /etc/ssl/certs/ca-certificates.crt for a public one");
+    }
 }
 
 void MqttClient::start() {
@@ -57,11 +63,11 @@ void MqttClient::start() {
 
 void MqttClient::set_callbacks() {
     mosquitto_connect_v5_callback_set(
-        client_.get(), [](mosquitto*, void* owner, int reason, int flags, const mosquitto_property*) {
+        client_.get(), [](mosquitto*, void* owner, int reason, int, const mosquitto_property*) {
             auto* const self = static_cast<MqttClient*>(owner);
-            self->events_.emplace_back([self, reason, resumed = flags != 0] {
+            self->events_.emplace_back([self, reason] {
                 self->check_reason(reason, "this client");
-                self->session_.on_connected(resumed);
+                self->session_.on_connected();
             });
         });
     mosquitto_message_callback_set(
@@ -138,6 +144,15 @@ void MqttClient::subscribe(const std::string& topic, Retain retain, Done done) {
                  id, {"a subscription to " + topic, std::move(done)});
 }
 
+void MqttClient::overhear(const std::string& topic, Retain retain) {
+    int id = 0;
+    await_answer(mosquitto_subscribe_v5(
+                     client_.get(), &id, topic.c_str(), at_most_once,
+                     retain == Retain::yes ? MQTT_SUB_OPT_SEND_RETAIN_ALWAYS : MQTT_SUB_OPT_SEND_RETAIN_NEVER,
+                     nullptr),
+                 id, {"a subscription to " + topic, {}});
+}
+
 void MqttClient::unsubscribe(const std::string& topic, Done done) {
     int id = 0;
     await_answer(mosquitto_unsubscribe(client_.get(), &id, topic.c_str()), id, {topic, std::move(done)});
@@ -207,7 +222,7 @@ void MqttClient::write() {
     }
     writing_ = true;
     socket_.async_wait(Socket::wait_write, [this](error_code error) {
-        if (!error) {
+        if (!error && !is_silent_) {
             writing_ = false;
             check(mosquitto_loop_write(client_.get(), 1));
             write();

@@ -10,16 +10,11 @@
 
 namespace emberline {
 
-// Times are on the clock of one boot, since the time of day may stand still through a power cut.
-[[nodiscard]] const std::string& this_boot();
-[[nodiscard]] std::int64_t boot_time_ms();
-
 struct Mark {
     std::string boot;
-    std::int64_t sent_ms = 0;
-    std::optional<std::int64_t> drained_ms;  // no command that the broker holds for the bridge is older
-    std::uint64_t refusals = 0;              // OwnCursor's, once the broker holds none of those commands
-    Ticket retell_from = 0;                  // of each command before this, the broker has the last answer
+    std::int64_t sent_ms = 0;    // on that boot's clock
+    std::uint64_t refusals = 0;  // OwnCursor's, once the broker holds none of those commands
+    Ticket retell_from = 0;      // of each command before this, the broker has the last answer
     bool operator==(const Mark&) const = default;
 };
 

@@ -1,0 +1,20 @@
+// The clock that dates commands. MQTT dates no message, and a sender's time of day may be anything. So the
+// bridge publishes readings of this clock, and a message that echoes one cannot have been made before it.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "modem/wall_clock.h"
+
+namespace emberline {
+
+// The machine's boot, so a reading outlasts a restart of the bridge, and no time of day is trusted.
+[[nodiscard]] const std::string& this_boot();
+[[nodiscard]] std::int64_t boot_time_ms();
+
+[[nodiscard]] std::string clock_reading();
+// Nothing if it is of another boot. Throws InputError if it is no reading.
+[[nodiscard]] std::optional<WallTime> time_of_reading(std::string_view reading);
+
+}  // namespace emberline

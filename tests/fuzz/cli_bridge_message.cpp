@@ -1,0 +1,32 @@
+// Any message from a broker gives a submit or an InputError, and no date gives it a wait below zero.
+#include "cli/bridge/boot_clock.h"
+#include "cli/bridge/command_message.h"
+#include "cli/bridge/retained_cursor.h"
+#include "core/base/require.h"
+
+namespace {
+
+void try_message(const std::string& message) {
+    using namespace emberline;
+    try {
+        const std::string wait = read_message(message, {}).dated_query();
+        require(wait.starts_with("&waited_s=") && wait.find('-') == std::string::npos,
+                "a wait is no less than 0");
+    } catch (const InputError& error) {
+        require(*error.what() != '\0', "a refusal has a reason");
+    }
+}
+
+}  // namespace
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+    using namespace emberline;
+    const std::string text{data, data + size};
+    std::ignore = parse_retained_cursor(text);
+    try_message(text);
+    // Nobody could guess the boot.
+    const std::string dated = R"({"retry_key": "k", "text": "x", "clock": ")" + this_boot() + '.';
+    try_message(dated + text + "\"}");
+    try_message(dated + R"(1", "after_clock_s": )" + text + '}');
+    return 0;
+}
