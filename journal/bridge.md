@@ -54,11 +54,14 @@ On the log topic, an age is false as soon as the entry waits. To drop the fields
 The reading is about 47 bytes a second to the broker, at QoS 0, so that it fills no queue. An undated broadcast now carries its wait on the air, as every command with a wait does.
 The list of commands that lack a fate is a journal beside the cursor, which costs one sync for each message.
 
-## One connection
+## One connection or two
 
-The bridge held two connections, and visited on a third. With `use_username_as_clientid`, Mosquitto gave all three one id, so they evicted each other and no command was taken.
-To end with an error would have been simple, but that setting is sound. Now log and commands share a connection, and a visit ends before it begins.
-A visit may then land in the session in which commands wait, so it never starts clean, and acknowledges nothing.
+The bridge takes commands on one connection, and publishes on another. With `use_username_as_clientid`, Mosquitto gives both one id, so they evicted each other for ever, with no word on why.
+
+- **One connection for both.** It was built, in the commit "Date the bridge's commands by its own clock, on one connection", and worked with that setting. But it failed the test of 60 commands at a slow node.
+  A client may have 20 messages unacknowledged, and the broker's acknowledgements come behind its whole backlog. So answers stop while commands go on being taken, and a crash would lose every refusal among them.
+- **The same, with few commands in flight.** Mosquitto then [lets new commands overtake old ones](bugs/stale-open-follows-close.md). Not built.
+- **Two connections, and name the setting.** Chosen. After a session that never came online, the bridge opens two idle connections. If the second ends the first three times in a row, the bridge ends and gives the remedy.
 
 ## One topic for each node
 

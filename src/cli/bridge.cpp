@@ -139,11 +139,16 @@ bool attempt(const std::function<void()>& work, std::string& trouble) {
         std::string trouble;
         BridgePlan plan;
         if (attempt([&] { plan = plan_of(options, broker, file); }, trouble)) {
+            bool was_ready = false;
             const auto on_ready = [&](LogIndex from) {
+                was_ready = true;
                 told.clear();
                 announce(plan, from, output);
             };
             attempt([&] { BridgeSession{plan, file, answers, on_ready}.run(); }, trouble);
+            if (std::string same; !was_ready && plan.takes_commands) {
+                attempt([&] { require_own_client_ids(broker, plan.topics); }, same);
+            }
         } else if (const auto& cursor = file.cursor();
                    cursor && cursor->node != 0 && WallClock::now() >= next_visit) {
             correct_status(broker, topics_of(options, cursor->node, cursor->mesh));

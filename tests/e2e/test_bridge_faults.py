@@ -398,24 +398,20 @@ def test_the_bridge_is_offline_for_as_long_as_its_node_is_frozen(lone_console, b
 
 
 def test_the_bridge_gives_a_frozen_node_ten_ticks_and_the_broker_its_keep_alive(lone_console, tmp_path):
-    """The bridge publishes its clock in each tick of a second, so the broker's log counts them on any machine."""
+    """An idle bridge unsubscribes once in each tick of a second, so the broker's log counts them on any machine."""
     log = tmp_path / "broker.log"
-
-    def ticks():
-        return len(re.findall("Received PUBLISH .*/clock'", log.read_text()))
-
     with contextlib.closing(Broker(tmp_path)) as broker:
         broker.start(f"allow_anonymous true\nlog_type all\nlog_dest file {log}")
         client = broker.client()
         start_bridge(lone_console, broker, "--commands")
-        assert re.search(rf" \(p5, c0, k{KEEP_ALIVE_S}\)\.\n.*Will message.*\n.*{STATUS}", log.read_text())
-        eventually(lambda: ticks() > 2)
+        assert re.search(rf"/log \(p5, c1, k{KEEP_ALIVE_S}\)\.\n.*Will message.*\n.*{STATUS}", log.read_text())
+        eventually(lambda: "Received UNSUBSCRIBE" in log.read_text())
         lone_console.process.send_signal(signal.SIGSTOP)
         os.waitpid(lone_console.process.pid, os.WUNTRACED)
-        before = ticks()
+        before = log.read_text().count("Received UNSUBSCRIBE")
         eventually(lambda: client.texts(STATUS) == ["online", "offline"])
         # One may have been on its way, and one tick may pass before the bridge asks the frozen node.
-        assert ticks() - before <= NODE_SILENCE_S + 2
+        assert log.read_text().count("Received UNSUBSCRIBE") - before <= NODE_SILENCE_S + 2
 
 
 class SlowNode(Proxy):
@@ -496,31 +492,17 @@ def test_a_command_that_an_emptied_console_has_forgotten_gets_a_last_answer(stra
     assert client.documents(ANSWERS).count(last) == 1
 
 
-def test_a_broker_that_allows_a_user_one_connection_loses_no_command(lone_console, tmp_path):
+def test_a_broker_that_allows_a_user_one_connection_is_named_as_the_fault(lone_console, tmp_path, cli):
     with contextlib.closing(Broker(tmp_path)) as broker:
         host, port = private_address()
         broker.start(f"allow_anonymous true\nlistener {port} {host}\nuse_username_as_clientid true")
         broker.address = f"{host}:{port}"
+        words = arguments(lone_console, broker, "--commands", "--user", "console1")
+        assert "use_username_as_clientid" in cli(*words, code=2).stderr
         client = broker.client()
-        bridge = start_bridge(lone_console, broker, "--commands", "--user", "console1")
-        client.publish(COMMANDS, order("at once"))
-        await_answer(client, "at once", state="accepted")
-        lone_console.kill()
-        eventually(lambda: client.texts(STATUS) == ["online", "offline"])
-        client.publish(COMMANDS, order("waiting"))
-        client.publish(STATUS, b"online", retain=True)
-        eventually(lambda: client.texts(STATUS) == ["online", "offline"] * 2)  # so it has been to the broker
-        lone_console.start()
-        next_session(bridge)
-        await_answer(client, "waiting", state="accepted")
-        assert whole_log(lone_console) == ["at once", "waiting"]
-
-
-def test_the_will_of_a_bridge_that_gave_way_does_not_leave_the_status_offline(lone_console, broker):
-    client = broker.client()
-    start_bridge(lone_console, broker, "--commands")
-    client.publish(STATUS, b"offline", retain=True)
-    eventually(lambda: client.texts(STATUS) == ["online", "offline", "online"])
+        start_bridge(lone_console, broker, "--user", "console1")
+        send(lone_console, 1)
+        await_log(client, 1)
 
 
 def test_a_bridge_comes_online_though_its_queue_at_the_broker_is_full(lone_console, tmp_path):

@@ -54,27 +54,22 @@ BridgeSession::BridgeSession(BridgePlan plan, CursorFile& file, ToldAnswers& tol
       file_(file),
       on_ready_(std::move(on_ready)),
       mqtt_(loop_, plan_.broker,
-            {.client_id = plan_.topics.client_id(plan_.takes_commands ? "" : "/log"),
-             .lasts = plan_.takes_commands,
+            {.client_id = plan_.topics.client_id("/log"),
              .will_topic = plan_.topics["status"],
              .will = "offline",
-             .on_connected = [this] { on_connected(); },
-             .on_message = [this](const MqttClient::Message& message) { on_message(message); }}),
+             .on_connected = [this](bool /*resumed*/) { on_connected(); },
+             .on_message = [this](const MqttClient::Message& message) { on_cursor(message.payload); }}),
       answers_(plan_, mqtt_, told) {
     if (plan_.takes_commands) {
         inbox_.emplace(
-            plan_, mqtt_, file_,
+            loop_, plan_, file_,
             CommandInbox::Handlers{.on_answer = [this](const Answer& answer) { on_answer(answer); },
-                                   .on_drained =
-                                       [this] {
-                                           unheard_saves_.reset();
-                                           go_online();
-                                       },
+                                   .on_drained = [this] { go_online(); },
                                    .on_flooded = [this] { end_after_flood(); }});
     }
 }
 
-// The connection is open by now, so it ends if the broker restarts after the visit.
+// The connections are open by now, so they end if the broker restarts after the visit.
 void BridgeSession::run() {
     retained_ = visit_broker(plan_.broker, plan_.topics, Visit::look);
     OwnCursor cursor = plan_.cursor;
@@ -148,9 +143,7 @@ void BridgeSession::start_over() {
 
 void BridgeSession::on_connected() {
     mqtt_.subscribe(plan_.topics["cursor"], Retain::yes);
-    mqtt_.overhear(plan_.topics["status"], Retain::no);
     if (inbox_) {
-        mqtt_.overhear(plan_.topics["clock"], Retain::no);
         const Mark held = retained_ ? retained_->mark.value_or(Mark{}) : Mark{};
         answers_.start(loop_, held, end_with);
         inbox_->start(held, acknowledged_);
@@ -162,31 +155,9 @@ void BridgeSession::on_connected() {
     }
 }
 
-void BridgeSession::on_message(const MqttClient::Message& message) {
-    if (message.topic == plan_.topics["cursor"]) {
-        on_cursor(message.payload);
-    } else if (message.topic == plan_.topics["status"]) {
-        if (is_online_ &&
-            message.payload == "offline") {  // the will of a bridge that has given way to this one
-            mqtt_.publish(message.topic, "online", Retain::yes);
-        }
-    } else if (inbox_ && message.topic == plan_.topics["clock"]) {
-        inbox_->take_clock(message.payload);
-    } else if (inbox_ && message.topic == plan_.topics["commands"]) {
-        inbox_->take_command(message);
-    }
-}
-
 // Another mesh's bridge may have begun at the same moment, or after someone cleared the cursor.
 void BridgeSession::on_cursor(const std::string& text) {
     const std::optional<RetainedCursor> cursor = parse_retained_cursor(text);
-    const bool is_backlog = inbox_ && unheard_saves_;
-    if (inbox_) {
-        inbox_->take_mark(cursor);
-    }
-    if (is_backlog) {
-        return;
-    }
     if (cursor && cursor->mesh == plan_.topics.mesh) {
         unheard_saves_.reset();
     } else if (cursor || !unheard_saves_) {
@@ -198,20 +169,15 @@ void BridgeSession::on_answer(const Answer& answer) {
     if (answer.ticket || answer.is_nodes_refusal) {
         node_silence_saves_ = 0;
     }
-    if (unheard_saves_) {
-        unheard_saves_ = 0;  // the cursor comes behind the backlog
-    }
     answers_.publish(answer);
 }
 
 void BridgeSession::go_online() {
-    is_online_ = true;
     mqtt_.publish(plan_.topics["status"], "online", Retain::yes, [this] { on_ready_(from_); });
 }
 
 // Once the broker has every answer so far.
 void BridgeSession::end_after_flood() {
-    is_online_ = false;
     mqtt_.publish(plan_.topics["status"], "offline", Retain::yes, [] {
         throw CommandFailure(ExitCode::unreachable,
                              "so many commands came at once that the broker may have held some back");

@@ -8,8 +8,7 @@
 namespace emberline {
 
 // One spell of contact between a node and a broker. When any connection fails, all end, and the next session
-// starts from the cursor; so no state needs mending. It has one connection to the broker at a time, since a
-// broker may allow a user no more.
+// starts from the cursor; so no state needs mending.
 class BridgeSession {
 public:
     BridgeSession(BridgePlan plan, CursorFile& file, ToldAnswers& told,
@@ -23,7 +22,6 @@ private:
     [[nodiscard]] std::string hash_at(LogIndex index) const;  // empty if the node cannot say
     [[noreturn]] void start_over();
     void on_connected();
-    void on_message(const MqttClient::Message& message);
     void on_cursor(const std::string& text);
     void on_answer(const Answer& answer);
     void go_online();
@@ -42,7 +40,6 @@ private:
     LogIndex from_ = 0;
     LogIndex published_ = 0;
     Bookmark acknowledged_;
-    bool is_online_ = false;
     bool reading_ = false;
     bool has_sent_cursor_ = false;
     std::optional<int> unheard_saves_ = 0;  // until the broker first passes the cursor on
@@ -50,7 +47,7 @@ private:
     bool is_asking_node_ = false;
     MqttClient mqtt_;
     AnswerFeed answers_;
-    std::optional<CommandInbox> inbox_;
+    std::optional<CommandInbox> inbox_;  // on its own connection, so that a long queue holds up nothing else
 };
 
 }  // namespace emberline

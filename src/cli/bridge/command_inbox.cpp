@@ -1,12 +1,10 @@
 #include "cli/bridge/command_inbox.h"
 
-#include "cli/bridge/boot_clock.h"
-#include "core/base/require.h"
-
 namespace emberline {
 namespace {
 
 using Retain = MqttClient::Retain;
+using std::chrono::milliseconds;
 
 constexpr int mark_patience_ticks = 5;  // a broker drops what its queue has no room for
 // With 1,000 packets unsent, by default, Mosquitto leaves messages out, and sends them at the next
@@ -15,20 +13,48 @@ constexpr std::uint64_t between_marks_max = 500;
 
 }  // namespace
 
+CommandInbox::CommandInbox(boost::asio::io_context& loop, const BridgePlan& plan, CursorFile& file,
+                           Handlers handlers)
+    : plan_(plan),
+      file_(file),
+      handlers_(std::move(handlers)),
+      mqtt_(loop, plan.broker,
+            {.client_id = plan.topics.client_id(""),
+             .lasts = true,
+             .on_connected = std::bind_front(&CommandInbox::on_connected, this),
+             .on_message = [this](const MqttClient::Message& message) {
+                 silent_ticks_ = 0;
+                 message.topic == plan_.topics["commands"] ? take_command(message)
+                                                           : take_mark(message.payload);
+             }}) {}
+
+CommandInbox::Moment CommandInbox::now() const {
+    return {.boot_ms = boot_time_ms(), .taken = taken_};
+}
+
 void CommandInbox::start(const Mark& held, const Bookmark& published) {
     mark_ = {.boot = this_boot(), .refusals = held.refusals, .retell_from = held.retell_from};
     published_ = published;
     is_suspect_ = held.refusals != file_.cursor().value().refusals;
+    mqtt_.start();
+}
+
+void CommandInbox::on_connected(bool resumed) {
+    if (!resumed) {
+        advance_to(began_);
+    }
     mqtt_.publish(plan_.topics["clock"], clock_reading(), Retain::yes);  // only this one shows a refusal
     mqtt_.subscribe(plan_.topics["commands"], Retain::no);
+    mqtt_.subscribe(plan_.topics["cursor"], Retain::no);
     send_mark();
 }
 
 void CommandInbox::take_command(const MqttClient::Message& message) {
     ++taken_;
-    silent_ticks_ = 0;
-    const Provenance provenance{
-        .is_backlog = is_backlog(), .is_suspect = is_suspect_, .is_retained = message.retained};
+    // A bridge or a broker that was frozen has a backlog too, on the same connection.
+    const Provenance provenance{.is_backlog = !drained_ || WallClock::now() - *drained_ > expiry_default,
+                                .is_suspect = is_suspect_,
+                                .is_retained = message.retained};
     const Answer answer = submit_message(plan_.node, message.payload, provenance);
     if (answer.is_nodes_refusal) {
         // Until the broker has a mark with the new count, it may bring this message again.
@@ -44,26 +70,32 @@ void CommandInbox::take_command(const MqttClient::Message& message) {
 void CommandInbox::tick(const Bookmark& published, Ticket retell_from) {
     published_ = published;
     mark_.retell_from = retell_from;
+    if (!last_) {
+        return;
+    }
     mqtt_.retain_unqueued(plan_.topics["clock"], clock_reading());
     const bool is_lost = !on_their_way_.empty() && ++silent_ticks_ >= mark_patience_ticks;
     if (is_lost && notice_flood()) {
         return;
     }
-    if (is_lost || taken_ != last_.taken || published != last_.cursor.taken ||
-        retell_from != last_.cursor.mark.value().retell_from) {
+    if (is_lost || taken_ != last_->moment.taken || published != last_->cursor.taken ||
+        retell_from != last_->cursor.mark.value().retell_from) {
         send_mark();
+    } else if (on_their_way_.empty()) {
+        probe();
     }
 }
 
 // It follows the acknowledgements of all commands so far, so a broker that has it no longer has them.
 void CommandInbox::send_mark() {
+    const Moment moment = now();
     silent_ticks_ = 0;
-    mark_.sent_ms = boot_time_ms();
+    mark_.sent_ms = moment.boot_ms;
     if (!is_suspect_) {
         mark_.refusals = file_.cursor().value().refusals;
     }
-    last_ = on_their_way_.emplace_back(SentMark{{plan_.topics.mesh, published_, mark_}, taken_});
-    mqtt_.publish(plan_.topics["cursor"], to_text(last_.cursor), Retain::yes);
+    last_ = on_their_way_.emplace_back(SentMark{{plan_.topics.mesh, published_, mark_}, moment});
+    mqtt_.publish(plan_.topics["cursor"], to_text(last_->cursor), Retain::yes);
 }
 
 // At once: if the session ended first, the next would take the broker for one that has crashed.
@@ -73,15 +105,14 @@ void CommandInbox::mark_refusals() {
     }
 }
 
-void CommandInbox::take_mark(const std::optional<RetainedCursor>& cursor) {
-    const auto found = std::ranges::find(on_their_way_, cursor, &SentMark::cursor);
+void CommandInbox::take_mark(const std::string& text) {
+    const auto found = std::ranges::find(on_their_way_, parse_retained_cursor(text), &SentMark::cursor);
     if (found == on_their_way_.end() || notice_flood()) {
         return;
     }
-    taken_at_drain_ = found->taken;
-    heard_ = WallTime{std::chrono::milliseconds{found->cursor.mark.value().sent_ms}};
+    const Moment moment = found->moment;
     on_their_way_.erase(on_their_way_.begin(), std::next(found));
-    is_suspect_ = false;
+    advance_to(moment);
     mark_refusals();
     if (const auto on_drained = std::exchange(handlers_.on_drained, {})) {
         on_drained();
@@ -98,17 +129,20 @@ bool CommandInbox::notice_flood() {
     return true;
 }
 
-void CommandInbox::take_clock(const std::string& reading) {
-    try {
-        heard_ = heard_ ? std::max(heard_, time_of_reading(reading)) : heard_;
-    } catch (const InputError&) {
-        return;  // someone else's message
-    }
+// The last mark has come back, and nothing since. So the broker holds nothing back, and would send a command
+// before its answer.
+void CommandInbox::probe() {
+    mqtt_.unsubscribe(plan_.topics["status"], [this, asked = now()] {
+        if (taken_ == asked.taken) {
+            advance_to(asked);
+        }
+    });
 }
 
-// A bridge or a broker that was frozen has a backlog too, on the same connection.
-bool CommandInbox::is_backlog() const {
-    return !heard_ || WallClock::now() - *heard_ > expiry_default;
+void CommandInbox::advance_to(const Moment& moment) {
+    drained_ = WallTime{milliseconds{moment.boot_ms}};
+    taken_at_drain_ = moment.taken;
+    is_suspect_ = false;
 }
 
 }  // namespace emberline

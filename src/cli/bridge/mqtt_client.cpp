@@ -63,11 +63,11 @@ void MqttClient::start() {
 
 void MqttClient::set_callbacks() {
     mosquitto_connect_v5_callback_set(
-        client_.get(), [](mosquitto*, void* owner, int reason, int, const mosquitto_property*) {
+        client_.get(), [](mosquitto*, void* owner, int reason, int flags, const mosquitto_property*) {
             auto* const self = static_cast<MqttClient*>(owner);
-            self->events_.emplace_back([self, reason] {
+            self->events_.emplace_back([self, reason, resumed = flags != 0] {
                 self->check_reason(reason, "this client");
-                self->session_.on_connected();
+                self->session_.on_connected(resumed);
             });
         });
     mosquitto_message_callback_set(
@@ -144,15 +144,6 @@ void MqttClient::subscribe(const std::string& topic, Retain retain, Done done) {
                  id, {"a subscription to " + topic, std::move(done)});
 }
 
-void MqttClient::overhear(const std::string& topic, Retain retain) {
-    int id = 0;
-    await_answer(mosquitto_subscribe_v5(
-                     client_.get(), &id, topic.c_str(), at_most_once,
-                     retain == Retain::yes ? MQTT_SUB_OPT_SEND_RETAIN_ALWAYS : MQTT_SUB_OPT_SEND_RETAIN_NEVER,
-                     nullptr),
-                 id, {"a subscription to " + topic, {}});
-}
-
 void MqttClient::unsubscribe(const std::string& topic, Done done) {
     int id = 0;
     await_answer(mosquitto_unsubscribe(client_.get(), &id, topic.c_str()), id, {topic, std::move(done)});
@@ -222,7 +213,7 @@ void MqttClient::write() {
     }
     writing_ = true;
     socket_.async_wait(Socket::wait_write, [this](error_code error) {
-        if (!error && !is_silent_) {
+        if (!error) {
             writing_ = false;
             check(mosquitto_loop_write(client_.get(), 1));
             write();

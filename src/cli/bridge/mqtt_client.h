@@ -17,7 +17,7 @@ struct Broker {
     HostPort place;
     std::optional<std::string> user;
     std::optional<std::string> password;
-    std::optional<std::filesystem::path> authorities;  // for TLS, which a broker on another machine needs
+    std::optional<std::filesystem::path> authorities;  // with it, the connection is TLS
 };
 
 // One connection to a broker, in MQTT 5: earlier versions acknowledge a message that they have refused.
@@ -35,7 +35,7 @@ public:
         bool lasts = false;      // the broker keeps it, and its messages, between connections
         std::string will_topic;  // empty: no will
         std::string will;        // retained
-        Done on_connected;
+        std::function<void(bool resumed)> on_connected;
         // The broker is not told that a message has arrived until this returns, so if it throws, or the
         // process dies, the session keeps the message.
         std::function<void(const Message&)> on_message;
@@ -48,10 +48,7 @@ public:
     MqttClient& operator=(const MqttClient&) = delete;
     ~MqttClient() = default;
 
-    // Requests that are made before this go out with the greeting.
     void start();
-    // From now on it only reads, so the session keeps every message that comes.
-    void fall_silent() { is_silent_ = true; }
 
     // At most once, so a broker queues it for no subscriber that is away.
     void retain_unqueued(const std::string& topic, std::string_view payload);
@@ -60,8 +57,6 @@ public:
     void publish(const std::string& topic, std::string_view payload, Retain retain, Done done = {});
     // `retain`: whether to get the topic's retained message too, which would come again at every connection.
     void subscribe(const std::string& topic, Retain retain, Done done = {});
-    // The same at most once, so nothing is queued between connections.
-    void overhear(const std::string& topic, Retain retain);
     // Mosquitto sends whatever it has ready before it answers.
     void unsubscribe(const std::string& topic, Done done);
 
@@ -91,7 +86,6 @@ private:
     std::map<int, Request> requests_;
     std::deque<Done> events_;  // an exception must not pass through the library's callbacks
     bool writing_ = false;
-    bool is_silent_ = false;
 };
 
 }  // namespace emberline
