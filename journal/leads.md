@@ -49,8 +49,8 @@ The open bugs are the README's [known issues](../README.md#known-issues). These 
 
 ## Connectors
 
-- Small queue limits at the broker, other brokers, and two meshes' bridges that start in the same instant are untried.
+- Other brokers, and two meshes' bridges that start in the same instant, are untried. With a queue of five at the broker, the bridge came online and sent each repeated message once.
 - `emberline act` compares stamps, less waits, to tell whether a stale "open" was given before a "close". A wrong guess, as across a power cut, can only close the gate or leave it alone.
-- The page behind a proxy that adds TLS. The gate's mark on its actuator, under systemd.
+- The gate's mark on its actuator, under systemd.
 - Three gaps between sirens were 1.4 to 1.8 s in place of 3, on a loaded machine.
 - A siren is silent for the whole of a refill.

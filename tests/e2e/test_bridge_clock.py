@@ -12,6 +12,8 @@ from live_bridge import (ANSWERS, COMMANDS, LOG, await_answer, await_log, dated,
                          whole_log)
 from live_mesh import eventually
 
+EXPIRY_S = 20
+
 
 @pytest.fixture
 def broker(tmp_path):
@@ -30,8 +32,8 @@ def test_a_command_that_waited_before_the_broker_is_not_sent_as_fresh(lone_conso
     start_bridge(lone_console, broker, "--commands")
     date = dated(sender) if has_clock else {}
     sender.close()
-    sender.mqtt.publish(COMMANDS, json.dumps(message("open", expiry_s=4, **date)), qos=1)
-    time.sleep(5)
+    sender.mqtt.publish(COMMANDS, json.dumps(message("open", expiry_s=EXPIRY_S, **date)), qos=1)
+    time.sleep(EXPIRY_S + 1)
     sender.mqtt.reconnect()
     sender.mqtt.loop_start()
     await_answer(client, "open", state="unsent")
@@ -107,7 +109,7 @@ def test_an_entry_that_waited_at_the_broker_does_not_pass_for_fresh(lone_console
     broker.client("away").close()
     start_bridge(lone_console, broker)
     lone_console.mesh.send_until_live_at(lone_console)
-    index = eventually(lambda: lone_console.submit(b"open", expiry_s=10, wait="delivered").json["index"])
+    index = eventually(lambda: lone_console.submit(b"open", expiry_s=EXPIRY_S, wait="delivered").json["index"])
     eventually(lambda: lone_console.log(1, start=index)[0]["expiry"] == "expired")
     back = broker.client("away")
     await_log(back, index)

@@ -192,7 +192,7 @@ def test_a_hand_off_needs_a_condition_and_its_retry_gets_its_own_fate(mesh):
     ours, theirs = mesh.consoles
     eventually(lambda: all(console.status()["caught_up"] for console in mesh.consoles))
     about = {"subject": "sector-3", "wait": "delivered"}
-    assert "if quiet since index 0" in ours.submit(b"take", **about).json["message"]
+    assert "if quiet since 0" in ours.submit(b"take", **about).json["message"]
     ours.send(b"take", if_quiet_since=0, retry_key="first", **about)
     ours.send(b"release", if_quiet_since=1, **about)
     theirs.log(2)
