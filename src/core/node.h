@@ -10,6 +10,7 @@
 #include "core/service/read/delivery.h"
 #include "core/service/roster/roster_log.h"
 #include "core/status.h"
+#include "core/time/unbroken_time.h"
 #include "core/transport/transport.h"
 
 namespace emberline {
@@ -25,13 +26,6 @@ struct Effects {
 struct TakenReport {
     Outcome standing{};  // the first report on an entry stands
     WriteId write = 0;   // it outlives a restart once Node::is_durable() says so
-};
-
-// Mesh time has kept pace with real time from the one stamp to the other.
-struct UnbrokenTime {
-    Stamp since = 0;
-    Stamp present = 0;
-    Stamp last_break = 0;  // a stamp up to this one may come from a time that lagged
 };
 
 struct OrdersInForce {
@@ -117,10 +111,6 @@ public:
     [[nodiscard]] EntrySearch::Progress advance(EntrySearch& search);
     [[nodiscard]] std::optional<std::string> filter_fault(const EntryFilter& filter) const;
     [[nodiscard]] Freshness freshness(Instant now, const Entry& entry) const;
-    // It would read as expired only for want of a time that this node may yet be given, so a reader should
-    // wait.
-    [[nodiscard]] bool doubts_expiry(Instant now, const Entry& entry) const;
-    [[nodiscard]] bool time_may_lag() const;  // such a doubt then lasts until it sees the order run
     // A command of this console's, unless it has left the history.
     [[nodiscard]] std::optional<CommandReport> command(Ticket ticket) const;
     [[nodiscard]] std::vector<CommandReport> commands(std::size_t count_max) const;  // newest first
@@ -132,7 +122,7 @@ public:
     [[nodiscard]] const RosterLog& roster() const;
     // A host that has seen it paused for so long, under whatever causes, says so.
     [[nodiscard]] NodeStatus status(Instant now, Duration paused_for = {}) const;
-    // Nothing until this boot has a time that it can trust.
+    // Nothing until this boot follows a clock that the order uses.
     [[nodiscard]] std::optional<UnbrokenTime> unbroken_time(Instant now) const;
 
 private:

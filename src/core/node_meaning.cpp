@@ -243,12 +243,7 @@ void Node::Parts::check_own_entries() {
     });
 }
 
-void Node::Parts::look_at_meaning(Instant now, Stamp mesh_time) {
-    if (!installation_.is_dated()) {
-        if (const std::optional<Stamp> stamp = health_.boot_stamp(now, mesh_time, config_.radio.slowdown)) {
-            installation_.date(*stamp);
-        }
-    }
+void Node::Parts::look_at_meaning(Instant now) {
     if (roster_.watch().may_lack_some()) {
         roster_.watch().look(now, health_.is_caught_up() && transport_->status(now).neighbours > 0);
     }

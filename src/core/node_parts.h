@@ -59,11 +59,7 @@ private:
     [[nodiscard]] CommandUpdate as_told(CommandUpdate progress) const;
     [[nodiscard]] std::vector<CommandUpdate> take_updates();
     void tell_of_skipped_commands();
-    void follow_clock() {
-        installation_.follow_clock(latest_, transport_->mesh_time(latest_),
-                                   order_.watermarks().commit_point.through);
-    }
-    void look_at_meaning(Instant now, Stamp mesh_time);
+    void look_at_meaning(Instant now);
 
     void enter_history(ViewNumber history);
     // These are in node_units.cpp.
@@ -92,6 +88,7 @@ private:
     Revocation revocation_;
     SharedPast shared_past_;
     Order order_;
+    Timekeeper time_;
     Health health_;
     std::unique_ptr<Transport> transport_;
     Instant latest_;  // the last event's time

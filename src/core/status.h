@@ -53,7 +53,6 @@ struct NodeStatus {
     std::optional<Duration> evidence_age;
     bool caught_up = false;          // as Node::is_caught_up()
     std::optional<Stamp> mesh_time;  // the present, while the node can trust it
-    std::optional<Stamp> last_leap;  // stamps before it may lie further apart than their moments did
     std::optional<Stamp> installed;  // when its data folder began, at the latest
     bool cut_off = false;
     bool disk_failing = false;

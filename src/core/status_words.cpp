@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "core/alarms.h"
+#include "core/time/pace.h"
 
 namespace emberline {
 
@@ -239,17 +240,18 @@ void describe_node(const NodeFacts& facts, NodeStatus& status) {
     status.sources = order.sources;
 
     if (facts.health.evidence) {
-        status.evidence_age = (facts.now - *facts.health.evidence) * facts.config.radio.slowdown;
+        status.evidence_age = Pace{facts.config.radio}.real(facts.now - *facts.health.evidence);
     }
     if (facts.health.voters_evidence) {
-        status.voters_age = (facts.now - *facts.health.voters_evidence) * facts.config.radio.slowdown;
+        status.voters_age = Pace{facts.config.radio}.real(facts.now - *facts.health.voters_evidence);
     }
     status.caught_up = facts.health.caught_up;
     status.twins = facts.health.twins;
     status.cut_off = find_cut(facts, status.transport).has_value();
     status.pause = find_pause(facts, status);
     if (status.pause) {
-        status.pause->lasted = std::max(status.pause->lasted * facts.config.radio.slowdown, facts.paused_for);
+        status.pause->lasted =
+            std::max(Pace{facts.config.radio}.real(status.pause->lasted), facts.paused_for);
     }
     status.disk_failing =
         facts.troubles.disk || (status.pause && status.pause->cause == PauseCause::disk_failing);

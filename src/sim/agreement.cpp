@@ -101,12 +101,7 @@ void Agreement::delivered(const Entry& entry, Digest digest, NodeId reader) {
 }
 
 void Agreement::aged(const Entry& entry, const Freshness& freshness, TrueTime now) const {
-    const Duration age = now - births_.at(entry.index - 1);
-    if (freshness.age && *freshness.age < age) {
-        invariant_broken(fmt::format("entry {} is said to be {:.3f} s old, and is {:.3f} s old", entry.index,
-                                     to_seconds(*freshness.age), to_seconds(age)));
-    }
-    require(freshness.age || freshness.catch_up, "an entry of unknown age is never live");
+    ages_.check(entry, freshness, births_.at(entry.index - 1), now);
 }
 
 void Agreement::extend(const Command& command, const Entry& entry) {
@@ -127,6 +122,9 @@ void Agreement::extend(const Command& command, const Entry& entry) {
     births_.push_back(submitted && !entry.targets.empty() ? std::min(stamped, submitted.mapped()) : stamped);
     copies_.forget_before(command.stamp);
     log_.push_back(command);
+    if (has_one_history_) {
+        entries_.push_back(entry);
+    }
     hashes_.push_back(entry.hash);
 }
 

@@ -5,6 +5,7 @@
 
 #include "core/port/mesh_keys.h"
 #include "core/service/command/entry.h"
+#include "sim/age_check.h"
 #include "sim/saved_copies.h"
 
 namespace emberline {
@@ -38,8 +39,15 @@ public:
         hashes_.resize(last);
         verdicts_.resize(last);
         births_.resize(last);
+        entries_.resize(std::min(entries_.size(), births_.size()));
+        has_one_history_ = false;
         awaited_.clear();
     }
+    // Null past the point of an order to go on.
+    [[nodiscard]] const Entry* entry_of_all_histories(LogIndex index) const {
+        return index <= entries_.size() ? &entries_[static_cast<std::size_t>(index - 1)] : nullptr;
+    }
+    [[nodiscard]] AgeCheck& ages() { return ages_; }
     // Hosts tell it of every view and every write.
     [[nodiscard]] SavedCopies& copies() { return copies_; }
     // A second copy of this console runs, so one may send what the other calls unsent.
@@ -69,12 +77,15 @@ private:
     std::vector<LogHash> hashes_;
     std::vector<Verdict> verdicts_;
     std::vector<TrueTime> births_;
+    std::vector<Entry> entries_;
+    bool has_one_history_ = true;
     std::map<std::pair<NodeId, Digest>, TrueTime> last_submitted_;
     std::map<std::pair<NodeId, Digest>, std::size_t> undelivered_;
     std::set<Command> awaited_;  // accepted, and past the log's end
     std::map<std::pair<NodeId, Digest>, std::set<std::string>> keys_tried_;
     std::set<NodeId> copied_;
     SavedCopies copies_;
+    AgeCheck ages_;
     std::map<NodeId, AdminNumber> voided_;
     std::map<std::pair<NodeId, Digest>, AdminNumber> bundles_;
 };

@@ -156,7 +156,7 @@ TEST_F(LoneConsole, AForkHaltsItWithAnAlarmThatOutlivesARestart) {
 Bytes untrusted_rider() {
     BitWriter rider;
     rider.flag(false);
-    rider.flag(false);
+    rider.number(0);
     rider.number(0);
     rider.number(0);
     return std::move(rider).take();
@@ -187,31 +187,10 @@ TEST_F(LoneConsole, ARecordedHelloGivesALaterBootNoTrustedTime) {
     disk = {};
     boot();
     hellos->hear_rider(now, time, NodeId{3}, BootId{3}, recorded);
+    constexpr unsigned flag_and_name = 33;
     const Bytes own = hellos->rider(now, time);
-    EXPECT_FALSE(BitReader{own}.flag());
-}
-
-TEST_F(LoneConsole, ItGivesUpItsTimeForABreakThatItMissedUntilItsOwnOrderHasRunOn) {
-    node->submit(now, lasting("close gate 7"));
-    run_for(10s);
-    const Stamp time = node->status(now).mesh_time.value();
-    BitWriter rider;
-    rider.flag(false);
-    rider.flag(true);
-    rider.flag(true);
-    rider.number(time - 1, 24);
-    rider.number(0, 14);
-    rider.flag(false);
-    rider.number(0);
-    rider.number(0);
-    hellos->hear_rider(now, time, NodeId{2}, BootId{2}, rider.bytes());
+    EXPECT_NE(BitReader{own}.bits(flag_and_name), BitReader{recorded}.bits(flag_and_name));
     EXPECT_EQ(node->status(now).mesh_time, std::nullopt);
-    run_for(5s);
-    node->submit(now, lasting("open gate 7"));
-    run_for(2s);
-    hellos->hear_rider(now, node->status(now).mesh_time.value(), NodeId{2}, BootId{2}, rider.bytes());
-    EXPECT_NE(node->status(now).mesh_time, std::nullopt);
-    EXPECT_EQ(node->freshness(now, node->entry(1).value()).age, std::nullopt);
 }
 
 TEST_F(LoneConsole, AFounderOfASuccessorSaysThatItLacksTheLog) {

@@ -25,7 +25,7 @@ TEST(DayClock, OneSpanServesWhileTheClocksAgreeEvenThroughARestart) {
     EXPECT_FALSE(clock.date_of(1, 900));
     clock.note(reading(1, 1000, 0, noon));
     EXPECT_FALSE(clock.note(reading(1, 2000, 0, noon + 10s)));
-    const DayClock::Span span = clock.note(reading(9, 361'000, 360'000, noon + 1h + 200ms)).value();
+    const DayClock::Span span = clock.note(reading(9, 361'000, 0, noon + 1h + 200ms)).value();
     EXPECT_EQ(span.reading.delivered, 1);
 
     DayClock restarted;
@@ -52,15 +52,11 @@ TEST(DayClock, SettingTheMachinesClockChangesNoEarlierDate) {
     expect_date(clock, 2, 2000, noon - 1h, false);
 }
 
-TEST(DayClock, WhatItRefilledJustBeforeItHeardOfABreakIsAnEstimate) {
+TEST(DayClock, WhatAnotherClockStampedWhileItsOwnRanOnIsAnEstimate) {
     DayClock clock;
     clock.note(reading(1, 1000, 0, noon));
-    clock.note(reading(2, 61'000, 0, noon + 10min));
-    DayClock::Reading later = reading(2, 61'200, 0, noon + 10min + 2s);
-    later.last_break = 61'100;
-    EXPECT_TRUE(clock.note(later));
-    later.delivered = 3;
-    clock.note(later);
+    clock.note(reading(2, 61'000, 31'000, noon + 10min));
+    clock.note(reading(3, 61'200, 31'000, noon + 10min + 2s));
     expect_date(clock, 1, 1000, noon, false);
     expect_date(clock, 2, 31'000, noon + 5min, true);
     expect_date(clock, 3, 61'200, noon + 10min + 2s, false);

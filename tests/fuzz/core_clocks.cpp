@@ -1,10 +1,11 @@
-// Any hellos, announcements and ledgers are used or refused, and a ledger always comes back as it was
+// Any hellos, announcements, dates and ledgers are used or refused, and a ledger always comes back as it was
 // written.
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "core/base/require.h"
 #include "core/time/clock_handshake.h"
 #include "core/time/clock_ledger.h"
+#include "core/time/folder_age.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
     using namespace emberline;
@@ -18,7 +19,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
         const Bytes bytes = input.ConsumeBytes<std::uint8_t>(input.ConsumeIntegral<std::uint8_t>());
         BitReader in{bytes};
         clock.observe(Instant{}, time);
-        switch (input.ConsumeIntegralInRange(0, 3)) {
+        switch (input.ConsumeIntegralInRange(0, 4)) {
             case 0:
                 handshake.hear(Instant{}, BootId{source}, in, 1);
                 break;
@@ -27,6 +28,13 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
                 break;
             case 2:
                 ledger.drop(source, time);
+                break;
+            case 3:
+                if (std::optional<FolderAge> age = FolderAge::read(bytes, time, {})) {
+                    age->follow(std::array{Era{clock.name(), time, time, true, Era::Bounds{time, time}}});
+                    static_cast<void>(age->may_follow_submission({.stamp = time, .waited_s = source}, {}));
+                    require(FolderAge::read(age->record(), time, {}).has_value(), "a folder keeps its date");
+                }
                 break;
             default:
                 ledger.read(in);

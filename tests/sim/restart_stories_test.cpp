@@ -12,25 +12,20 @@ std::vector<NodeId> non_voters(Mesh& mesh) {
     return relays;
 }
 
+// The simulator holds each such reading against the truth.
 Freshness freshness_at(Mesh& mesh, NodeId reader, LogIndex index) {
     Freshness freshness;
-    mesh.call(reader, [&](Node& at, Instant now) { freshness = at.freshness(now, at.entry(index).value()); });
+    mesh.call(reader, [&](Node& at, Instant now) {
+        const Agreement& agreement = mesh.host(reader).agreement();
+        ASSERT_GE(at.status(now).delivered, index);
+        freshness = at.freshness(now, *agreement.entry_of_all_histories(index));
+        agreement.aged(*agreement.entry_of_all_histories(index), freshness, mesh.now());
+    });
     return freshness;
 }
 
 bool a_day_may_have_passed(Mesh& mesh, NodeId reader, LogIndex index) {
     return freshness_at(mesh, reader, index).age_max.value_or(25h) > 24h;
-}
-
-// Whether it would, if the entry had an expiry of a day.
-bool reader_waits(Mesh& mesh, NodeId reader, LogIndex index) {
-    bool waits = false;
-    mesh.call(reader, [&](Node& at, Instant now) {
-        Entry entry = at.entry(index).value();
-        entry.expires_after_s = 86'400;
-        waits = at.doubts_expiry(now, entry);
-    });
-    return waits;
 }
 
 // Whenever it first says so, it has that many entries.
@@ -254,7 +249,7 @@ TEST(AgeStory, AConsoleThatRestartsJustAfterItSignsOnExpiresNoEarlierCommand) {
     EXPECT_FALSE(reads_expired());
 }
 
-// The view that admits it can come before any offer of the time, and vouches only for later stamps.
+// The view that admits it can come before any neighbour has told it the name of the clock.
 TEST(AgeStory, ARestartedConsoleThatHasCaughtUpCallsNoLiveCommandExpired) {
     Scenario scenario = field(grid_of(9), 3);
     scenario.radio.loss_min = scenario.radio.loss_max = 0.3;
@@ -264,21 +259,17 @@ TEST(AgeStory, ARestartedConsoleThatHasCaughtUpCallsNoLiveCommandExpired) {
     mesh.run_for(10s);
     const LogIndex earlier = mesh.status(node(3)).delivered;
     ASSERT_GT(earlier, 0);
-    int waits = 0;
     for (int round = 0; round < 200; ++round) {
         mesh.crash(node(3));
         mesh.run_for(1s);
         mesh.boot(node(3));
         ASSERT_TRUE(catches_up_with(mesh, node(3), earlier));
-        waits += reader_waits(mesh, node(3), earlier) ? 1 : 0;
-        ASSERT_TRUE(mesh.run_until([&] { return !reader_waits(mesh, node(3), earlier); }, 10s));
         ASSERT_FALSE(a_day_may_have_passed(mesh, node(3), earlier)) << round;
         mesh.run_for(5s);
     }
-    EXPECT_GT(waits, 0);
 }
 
-TEST(AgeStory, AfterAPowerCutToTheWholeFieldNoReaderWaitsLongToHearOfAnExpiry) {
+TEST(AgeStory, AfterAPowerCutToTheWholeFieldNoEarlierCommandHasAnUpperBound) {
     Mesh mesh{field(grid_of(16), 2)};
     warm_up(mesh);
     mesh.submit(node(1), "open gate 7");
@@ -289,7 +280,6 @@ TEST(AgeStory, AfterAPowerCutToTheWholeFieldNoReaderWaitsLongToHearOfAnExpiry) {
     ASSERT_TRUE(catches_up_with(mesh, node(1), 1));
     mesh.run_for(30s);
     for (const NodeId id : mesh.nodes()) {
-        EXPECT_FALSE(reader_waits(mesh, id, 1));
         EXPECT_TRUE(a_day_may_have_passed(mesh, id, 1));
     }
 }
@@ -322,32 +312,30 @@ TEST(AgeStory, AConsoleThatMissedALeapVoidsNoLaterAgeWhenItReturns) {
     EXPECT_NE(freshness_at(mesh, spare.at(1), 1).age, std::nullopt);
 }
 
-TEST(AgeStory, EveryNodeKnowsWhereALeapLanded) {
+TEST(AgeStory, EveryNodeKnowsTheLengthOfAStepEvenWithAnEmptyDisk) {
     Mesh mesh{field(yard_of(16), 2)};
     warm_up(mesh);
     const std::vector<NodeId> spare = non_voters(mesh);
     const auto [on_battery, wiped] = std::array{spare.at(0), spare.at(1)};
     outlast_the_field(mesh, on_battery, 10min);
-    EXPECT_EQ(mesh.status(node(1)).last_leap, std::nullopt);
-    const Stamp before = mesh.status(on_battery).mesh_time.value();
+    mesh.submit(node(1), {.payload = {1}, .expiry = 5min, .expiry_travels = true});
+    const TrueTime sent = mesh.now();
+    mesh.run_for(5s);
     mesh.heal();
-    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(node(1)).mesh_time > before; }, 1min));
-    const Stamp after = mesh.status(on_battery).mesh_time.value() + 5s / stamp_tick;
-    mesh.run_for(5min);
+    EXPECT_FALSE(mesh.run_until([&] { return freshness_at(mesh, wiped, 1).expiry != Expiry::live; }, 2min));
     mesh.crash(wiped);
     mesh.act(ActionKind::wipe_disk, wiped);
     mesh.boot(wiped);
-    mesh.run_for(30s);
-    const auto expect_all_to_know = [&] {
+    ASSERT_TRUE(catches_up_with(mesh, wiped, 1));
+    for (const Expiry expiry : {Expiry::live, Expiry::expired}) {
         for (const NodeId id : mesh.nodes()) {
-            EXPECT_GT(mesh.status(id).last_leap, before) << static_cast<int>(id);
-            EXPECT_LT(mesh.status(id).last_leap, after) << static_cast<int>(id);
+            const Freshness freshness = freshness_at(mesh, id, 1);
+            EXPECT_EQ(freshness.expiry, expiry);
+            EXPECT_GT(freshness.age_min, mesh.now() - sent - 2s);
+            EXPECT_LT(freshness.age_max.value(), mesh.now() - sent + 4s);
         }
-    };
-    expect_all_to_know();
-    std::ranges::for_each(mesh.nodes(), [&](NodeId id) { mesh.crash(id); });
-    std::ranges::for_each(mesh.nodes(), [&](NodeId id) { mesh.boot(id); });
-    expect_all_to_know();
+        mesh.run_for(3min);
+    }
 }
 
 // Console 2 has kept its time out of range. It is given one command before the gate is swapped, and one
@@ -507,7 +495,6 @@ TEST(AgeStory, NorOnceEveryNodeHasRestartedInTurn) {
         mesh.crash(id);
         mesh.boot(id);
         ASSERT_TRUE(catches_up_with(mesh, id, 1));
-        ASSERT_TRUE(mesh.run_until([&] { return !reader_waits(mesh, id, 1); }, 30s));
         EXPECT_FALSE(a_day_may_have_passed(mesh, id, 1)) << static_cast<int>(id);
     }
 }
@@ -529,21 +516,19 @@ TEST(AgeStory, NorDoesABreakThatTheFieldHasOnlyJustPassed) {
     ASSERT_FALSE(a_day_may_have_passed(mesh, node(16), live));
     mesh.heal();
     mesh.boot(node(1));
-    ASSERT_TRUE(mesh.run_until([&] { return !mesh.status(node(16)).mesh_time; }, 60s));
-    ASSERT_TRUE(mesh.run_until([&] { return !reader_waits(mesh, node(16), live); }, 15s));
+    EXPECT_FALSE(mesh.run_until([&] { return a_day_may_have_passed(mesh, node(16), live); }, 75s));
     EXPECT_FALSE(a_day_may_have_passed(mesh, node(16), live));
 }
 
-// The field may give up its time for that disk's break. The absent relay then brings back the older run.
-void expect_a_relay_to_catch_up_after_the_disk_returns(Mesh& mesh, bool field_gives_up_its_time) {
+// That disk takes no node's time away, nor does a relay that was absent when it came.
+void expect_a_relay_to_catch_up_after_the_disk_returns(Mesh& mesh) {
     std::vector<NodeId> spare = mesh.running();
     std::erase_if(spare, [&](NodeId id) { return mesh.status(id).voter || id == node(3); });
     const auto [absent, restarted] = std::array{spare.at(0), spare.at(1)};
     mesh.heal();
     mesh.cut(FaultKind::partition, {absent});
     mesh.boot(node(1));
-    ASSERT_EQ(mesh.run_until([&] { return !mesh.status(restarted).mesh_time; }, 60s),
-              field_gives_up_its_time);
+    ASSERT_FALSE(mesh.run_until([&] { return !mesh.status(restarted).mesh_time; }, 60s));
     mesh.run_for(2min);
     mesh.heal();
     mesh.run_for(2min);
@@ -558,13 +543,13 @@ void expect_a_relay_to_catch_up_after_the_disk_returns(Mesh& mesh, bool field_gi
 TEST(RestartStory, ARelayCatchesUpAfterALeapThatOnlyOneDiskKnewOf) {
     Mesh mesh{field(yard_of(16), 3)};
     just_pass_a_break_on_one_disk(mesh);
-    expect_a_relay_to_catch_up_after_the_disk_returns(mesh, true);
+    expect_a_relay_to_catch_up_after_the_disk_returns(mesh);
 }
 
 TEST(RestartStory, AlsoIfTheFieldPassedThatLeapMinutesAgo) {
     Mesh mesh{field(yard_of(16), 3)};
     leave_a_break_on_one_disk(mesh);
-    expect_a_relay_to_catch_up_after_the_disk_returns(mesh, false);
+    expect_a_relay_to_catch_up_after_the_disk_returns(mesh);
 }
 
 // No time can lag before that.
@@ -588,7 +573,7 @@ TEST(RestartStory, ALinkThatBootsAfterMinutesHoldsUpNoReaderBehindIt) {
     mesh.heal();
     mesh.boot(link);
     ASSERT_TRUE(mesh.run_until([&] { return mesh.status(gate).delivered == 1; }, 1min));
-    EXPECT_FALSE(mesh.run_until([&] { return reader_waits(mesh, gate, 1); }, 20s));
+    EXPECT_FALSE(mesh.run_until([&] { return a_day_may_have_passed(mesh, gate, 1); }, 20s));
     EXPECT_FALSE(a_day_may_have_passed(mesh, gate, 1));
 }
 
@@ -606,14 +591,12 @@ TEST(RestartStory, ARelayThatBootsInALongPauseGetsTheTimeAndCatchesUpSoonAfterIt
     mesh.crash(gate);
     mesh.boot(gate);
     mesh.run_for(1min);
-    EXPECT_FALSE(reader_waits(mesh, gate, 1));
     EXPECT_FALSE(a_day_may_have_passed(mesh, gate, 1));
     std::ranges::for_each(lost, [&](NodeId id) { mesh.boot(id); });
     ASSERT_TRUE(mesh.run_until([&] { return mesh.status(node(1)).evidence_age < 20s; }, 2min));
     EXPECT_TRUE(catches_up_with(mesh, gate, 1, 30s));
     ASSERT_TRUE(makes_progress(mesh));
     for (const NodeId id : mesh.nodes()) {
-        EXPECT_TRUE(mesh.run_until([&] { return !reader_waits(mesh, id, 1); }, 30s));
         EXPECT_FALSE(a_day_may_have_passed(mesh, id, 1));
     }
 }
@@ -732,12 +715,12 @@ Freshness freshness_beyond_a_disks_hellos(Lag lag) {
 TEST(RestartStory, NorDoesANodeThatCannotHearThatDisk) {
     const Freshness freshness = freshness_beyond_a_disks_hellos(Lag::of_minutes);
     EXPECT_EQ(freshness.age, std::nullopt);
-    EXPECT_GT(freshness.age_max, 8min);
+    EXPECT_EQ(freshness.age_max, std::nullopt);
 }
 
 // To the gate, that is an idle mesh that has just been given a command.
-TEST(RestartStory, OpenBugNorIfItsOwnOrderHasStoodForLessThanTwoPulses) {
-    expect_open_bug([] { EXPECT_NO_THROW(freshness_beyond_a_disks_hellos(Lag::of_seconds)); });
+TEST(RestartStory, NorIfItsOwnOrderHasStoodForLessThanTwoPulses) {
+    EXPECT_NO_THROW(freshness_beyond_a_disks_hellos(Lag::of_seconds));
 }
 
 enum class Leap : std::uint8_t { in_a_running_field, as_the_field_boots };
@@ -785,10 +768,9 @@ TEST(RestartStory, ARelayThatMissedALeapHidesNoLaterPowerCutWhenItReturns) {
     EXPECT_GE(since_stamp_after_a_relay_that_missed_a_leap_returns(Leap::in_a_running_field), 270s);
 }
 
-// No node knows of that leap.
-TEST(RestartStory, OpenBugNorIfThatLeapCameAsTheFieldBooted) {
+TEST(RestartStory, NorIfThatLeapCameAsTheFieldBooted) {
     const Duration least = since_stamp_after_a_relay_that_missed_a_leap_returns(Leap::as_the_field_boots);
-    expect_open_bug([&] { EXPECT_GE(least, 270s); });
+    EXPECT_GE(least, 270s);
 }
 
 // The gate hears only two links. One restarts with a command on its disk, and dies before it has the time.
@@ -797,7 +779,6 @@ TEST(AgeStory, ALinkThatRestartsAndDiesTakesNoAgeFromTheGateBehindIt) {
     places.insert(places.end(), {{0.8, 0}, {0.8, 0.05}, {1.6, 0}});
     constexpr NodeId dying = node(17);
     constexpr NodeId gate = node(19);
-    int runs_ended = 0;  // the gate must hear that link's hello before its data
     for (std::uint64_t seed = 115; seed <= 119; ++seed) {
         Scenario scenario = field(places, 2);
         scenario.seed = seed;
@@ -813,15 +794,12 @@ TEST(AgeStory, ALinkThatRestartsAndDiesTakesNoAgeFromTheGateBehindIt) {
         mesh.submit(node(1), "open gate 7");
         mesh.run_for(2s);
         mesh.boot(dying);
-        runs_ended += mesh.run_until([&] { return mesh.status(gate).last_leap.has_value(); }, 10s) ? 1 : 0;
+        mesh.run_until([&] { return mesh.status(gate).delivered > 0; }, 10s);
         mesh.crash(dying);
         mesh.heal();
         ASSERT_TRUE(mesh.run_until([&] { return mesh.status(gate).delivered == 2; }, 1min));
-        ASSERT_TRUE(mesh.run_until([&] { return !reader_waits(mesh, gate, 2); }, 25s));
         EXPECT_NE(freshness_at(mesh, gate, 2).age, std::nullopt) << seed;
-        EXPECT_EQ(mesh.status(gate).last_leap, std::nullopt) << seed;
     }
-    EXPECT_GT(runs_ended, 0);
 }
 
 TEST(AgeStory, AfterALongPauseAgesAreSoonKnownAgain) {
@@ -837,6 +815,28 @@ TEST(AgeStory, AfterALongPauseAgesAreSoonKnownAgain) {
     mesh.heal();
     ASSERT_TRUE(mesh.run_until([&] { return mesh.status(gate).delivered == 1; }, 2min));
     EXPECT_TRUE(mesh.run_until([&] { return freshness_at(mesh, gate, 1).age.has_value(); }, 15s));
+}
+
+TEST(RestartStory, WithNoConsoleOnARelayCatchesUpOnlyByTheWordOfMostVoters) {
+    Mesh mesh{field(yard_of(16), 1)};
+    warm_up(mesh);
+    mesh.crash(node(1));
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(node(2)).sources.empty(); }, 10min));
+    mesh.run_for(5min);
+    std::vector<NodeId> island = mesh.status(node(2)).voters;
+    const NodeId gate = *std::ranges::find_if(mesh.nodes().begin() + 1, mesh.nodes().end(),
+                                              [&](NodeId id) { return !mesh.status(id).voter; });
+    island.resize(4);
+    island.push_back(gate);
+    std::ranges::sort(island);
+    for (int round = 0; round < 2; ++round) {  // in the second, the answers to the first are still about
+        mesh.crash(gate);
+        mesh.cut(FaultKind::partition, island);
+        mesh.boot(gate);
+        EXPECT_FALSE(catches_up_with(mesh, gate, 0, 20s));
+        mesh.heal();
+        EXPECT_TRUE(catches_up_with(mesh, gate, 0));
+    }
 }
 
 TEST(AgeStory, AMeshWithNoConsoleOnDoesNotPassForPaused) {

@@ -1,6 +1,5 @@
 // Names and zones change while the mesh runs.
 #include "sim/zone_story.h"
-#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -142,7 +141,7 @@ TEST_F(ZoneLeapStory, NorIfTheLeapComesWhileTheFieldBoots) {
     expect_only_the_later_command();
 }
 
-TEST_F(ZoneLeapStory, OpenBugANewUnitKnowsThatACommandCameAfterItsInstallation) {
+TEST_F(ZoneLeapStory, ANewUnitKnowsThatACommandCameAfterItsInstallation) {
     mesh.crash(gate);
     mesh.act(ActionKind::wipe_disk, gate);
     mesh.cut(FaultKind::partition, {gate});
@@ -152,7 +151,7 @@ TEST_F(ZoneLeapStory, OpenBugANewUnitKnowsThatACommandCameAfterItsInstallation) 
     leap_before_the_gate_is_heard();
     mesh.call(gate, [](Node& reader, Instant now) {
         const Freshness freshness = reader.freshness(now, reader.entry(1).value());
-        expect_open_bug([&] { EXPECT_FALSE(freshness.before_installation); });
+        EXPECT_FALSE(freshness.before_installation);
     });
 }
 

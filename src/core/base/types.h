@@ -32,8 +32,6 @@ using Instant = std::chrono::time_point<NodeClock, Duration>;
 // A Lamport time. It also follows mesh time, one unit a tick, but only speed depends on that.
 using Stamp = std::int64_t;
 inline constexpr Duration stamp_tick{8850};
-// Far above what drift and syncing move mesh time by between two observations, and less than a restart takes.
-inline constexpr Stamp time_leap_min = std::chrono::milliseconds{250} / stamp_tick;
 
 using LogIndex = std::uint64_t;  // the first entry is 1
 using LogHash = std::uint64_t;   // covers an entry and all before it

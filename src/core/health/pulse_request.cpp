@@ -5,7 +5,6 @@
 namespace emberline {
 
 namespace {
-constexpr NoticeKey key{.topic = Topic::pulse};
 // The version counts these, so nodes that ask within a crossing mostly write the same notice.
 constexpr Stamp version_stamps = 128;
 // A request and its pulse cost some four frames a node.
@@ -14,7 +13,7 @@ constexpr Stamp request_gap = std::chrono::seconds{10} / stamp_tick;
 
 // Its author's time has reached this node along with it, so one from the future is malformed.
 void PulseRequest::hear(Stamp mesh_time, const Notice& notice) {
-    if (notice.key == key && notice.body.empty() &&
+    if (notice.key == key_ && notice.body.empty() &&
         std::cmp_less_equal(notice.version, mesh_time / version_stamps) && gossip_.post(notice)) {
         asked_ = static_cast<Stamp>(notice.version) * version_stamps;
     }
@@ -24,7 +23,7 @@ void PulseRequest::ask(Stamp mesh_time, Stamp needed) {
     const Stamp version = mesh_time / version_stamps;
     const Stamp asking = version * version_stamps;
     if (asked_ < needed && needed <= asking && (asked_ == 0 || asking >= asked_ + request_gap)) {
-        hear(mesh_time, {key, static_cast<std::uint64_t>(version)});
+        hear(mesh_time, {key_, static_cast<std::uint64_t>(version)});
     }
 }
 

@@ -8,7 +8,8 @@ namespace emberline {
 // mesh shares one notice, which says "bring the commit point past this time", so hundreds ask in one flood.
 class PulseRequest {
 public:
-    explicit PulseRequest(GossipStore& gossip) : gossip_(gossip) {}
+    explicit PulseRequest(GossipStore& gossip, NoticeKey key = {.topic = Topic::pulse})
+        : gossip_(gossip), key_(key) {}
 
     void hear(Stamp mesh_time, const Notice& notice);
     // Asks for a commit point past `needed`, unless that is asked for already, or it is too soon to ask
@@ -19,6 +20,7 @@ public:
 
 private:
     GossipStore& gossip_;
+    NoticeKey key_;
     Stamp asked_ = 0;
 };
 

@@ -3,32 +3,60 @@
 #include <algorithm>
 
 #include "core/replica/order/view.h"
+#include "core/time/clock_name.h"
 
 namespace emberline {
 
 namespace {
+
+using namespace std::chrono_literals;
 using std::chrono::seconds;
 
 // Twice the worst p99 at peak load. An older entry was held up by a fault.
 constexpr seconds live_age_max{10};
+constexpr Stamp slow_divisor = 10'000;  // mesh time may run slow by what a crystal does
+
+// The upper bound has the slack of a lead, which few stamps use up.
+constexpr Stamp lower_margin = 3 * clock_margin;
+
+// An entry's wait is rounded up to a second, and what is left of its expiry down.
+constexpr seconds rounding = 1s;
+
+Stamp bounded(Stamp ticks) {
+    return std::clamp(ticks, -clock_offset_max, clock_offset_max);
+}
+
+Stamp earliest_reading(const Entry& entry, Stamp view_start) {
+    const Stamp lead_max = ordering::command_lead_max(entry.stamp, view_start);
+    return entry.stamp - (entry.lead ? std::min<Stamp>(*entry.lead, lead_max) : lead_max);
+}
+
 }  // namespace
 
-Freshness gauge_age(Stamp mesh_time, Stamp view_start, const Entry& entry, int slowdown) {
-    const Stamp lead_max = ordering::command_lead_max(entry.stamp, view_start);
-    const Stamp earliest = entry.stamp - (entry.lead ? std::min<Stamp>(*entry.lead, lead_max) : lead_max);
-    const Duration passed = (std::max<Stamp>(mesh_time - earliest, 0) + clock_margin) * stamp_tick;
-    const Duration least = std::max<Stamp>(mesh_time - entry.stamp - clock_margin, 0) * stamp_tick * slowdown;
-    Freshness freshness{.age_min = least,
-                        .since_stamp = (mesh_time - entry.stamp) * stamp_tick * slowdown,
-                        .expiry = Expiry::live};
-    if (entry.expires_after_s && passed * slowdown > seconds{*entry.expires_after_s}) {
-        freshness.expiry = least > seconds{*entry.expires_after_s + 1} ? Expiry::expired : Expiry::unknown;
+Freshness gauge_age(ClockReading reading, Stamp view_start, const Entry& entry, Pace pace) {
+    Freshness freshness = without_upper_bound(entry);
+    const bool knows_wait = entry.waited_s != waited_unknown;
+    const Duration waited = seconds{knows_wait ? entry.waited_s : 0};
+    if (reading.least) {
+        const Stamp ticks = bounded(*reading.least - entry.stamp) - lower_margin;
+        const Duration passed = pace.real(surely_passed(ticks));
+        freshness.age_min = std::max(passed + std::max(waited - rounding, Duration{}), Duration{});
+        if (entry.expires_after_s && passed >= seconds{*entry.expires_after_s} + rounding) {
+            freshness.expiry = Expiry::expired;
+        }
     }
-    if (entry.waited_s != waited_unknown) {
-        const Duration held_up =
-            entry.targets.empty() && !entry.zone ? Duration{seconds{entry.waited_s}} / slowdown : Duration{};
-        freshness.age = freshness.age_max = passed * slowdown + seconds{entry.waited_s};
-        freshness.catch_up = passed + held_up > live_age_max;
+    if (!reading.most) {
+        return freshness;
+    }
+    const Stamp ticks = std::max<Stamp>(bounded(*reading.most - earliest_reading(entry, view_start)), 0);
+    const Duration passed = pace.real(ticks + ticks / slow_divisor + clock_margin);
+    if (entry.expires_after_s && passed <= seconds{*entry.expires_after_s}) {
+        freshness.expiry = Expiry::live;
+    }
+    if (knows_wait) {
+        const bool is_broadcast = entry.targets.empty() && !entry.zone;
+        freshness.age_max = passed + waited;
+        freshness.catch_up = passed + (is_broadcast ? waited : Duration{}) > pace.real(live_age_max);
     }
     return freshness;
 }

@@ -1,12 +1,18 @@
 #pragma once
 
 #include "core/service/command/entry.h"
-#include "core/time/clock_name.h"
+#include "core/time/pace.h"
 
 namespace emberline {
 
-// Turns a stamp into an age that is never too small, given a mesh time that has not stood still since.
-// `view_start` is that of the entry's view, or of any later one. The age is in real time.
-[[nodiscard]] Freshness gauge_age(Stamp mesh_time, Stamp view_start, const Entry& entry, int slowdown = 1);
+// What the clock that made a stamp reads now.
+struct ClockReading {
+    std::optional<Stamp> least;
+    std::optional<Stamp> most;
+};
+
+// Turns that into bounds on an entry's age, and judges its expiry by them. `view_start` is that of the
+// entry's view, or of any later one.
+[[nodiscard]] Freshness gauge_age(ClockReading reading, Stamp view_start, const Entry& entry, Pace pace = {});
 
 }  // namespace emberline

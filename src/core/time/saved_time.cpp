@@ -1,6 +1,6 @@
 #include "core/time/saved_time.h"
 
-#include "core/base/bits.h"
+#include "core/replica/order/order.h"
 #include "core/replica/order/view.h"
 
 namespace emberline {
@@ -9,23 +9,19 @@ namespace {
 constexpr const char* time_key = "time";
 }  // namespace
 
-std::optional<SavedTime> read_saved_time(const Records& records) {
+// Saved stamps may lie seconds past the time of their write. A boot that began there would step the mesh.
+Stamp time_at_boot(const Records& records, const Order& order) {
+    const Stamp newest =
+        std::max({order.watermarks().holding.through, order.membership().start, order.newest_stamp()});
     const auto record = records.find(time_key);
-    if (record == records.end()) {
-        return std::nullopt;
-    }
-    BitReader in{record->second};
-    const SavedTime time{.mesh_time = static_cast<Stamp>(in.number_up_to(ordering::stamp_max)),
-                         .last_break = static_cast<Stamp>(in.number_up_to(ordering::stamp_max)),
-                         .last_landing = static_cast<Stamp>(in.number_up_to(ordering::stamp_max))};
-    return in.ok() ? std::optional{time} : std::nullopt;
+    BitReader in{record == records.end() ? ByteView{} : ByteView{record->second}};
+    const auto saved = static_cast<Stamp>(in.number_up_to(ordering::stamp_max));
+    return in.ok() ? std::min(newest, saved) : newest;
 }
 
-void save_time(const SavedTime& time, WriteQueue& writes) {
+void save_time(Stamp mesh_time, WriteQueue& writes) {
     BitWriter out;
-    out.number(static_cast<std::uint64_t>(time.mesh_time));
-    out.number(static_cast<std::uint64_t>(time.last_break));
-    out.number(static_cast<std::uint64_t>(time.last_landing));
+    out.number(static_cast<std::uint64_t>(mesh_time));
     writes.put(time_key, std::move(out).take());
 }
 

@@ -1,21 +1,14 @@
+// Where a boot's mesh time begins. Only speed depends on it: the clock has a new name, whatever it reads.
 #pragma once
-
-#include <optional>
 
 #include "core/disk/write_queue.h"
 
 namespace emberline {
 
-// What a node knew of mesh time at its last write.
-struct SavedTime {
-    // Saved stamps may lie seconds past it. A boot that began at them would make the mesh's time leap.
-    Stamp mesh_time = 0;
-    Stamp last_break = 0;
-    Stamp last_landing = 0;
-};
+class Order;
 
-// Nothing in a folder of an earlier release.
-[[nodiscard]] std::optional<SavedTime> read_saved_time(const Records& records);
-void save_time(const SavedTime& time, WriteQueue& writes);
+[[nodiscard]] Stamp time_at_boot(const Records& records, const Order& order);
+// For every batch of writes.
+void save_time(Stamp mesh_time, WriteQueue& writes);
 
 }  // namespace emberline

@@ -11,28 +11,24 @@ namespace emberline {
 using DayTime = std::chrono::sys_time<std::chrono::milliseconds>;
 
 // Dates entries by this machine's clock. Stamps follow mesh time, so one pair of readings dates every entry
-// until the two clocks part: the machine's is set, they drift, or mesh time stands with the whole field off.
+// until the two clocks part: the machine's is set, they drift, or the mesh takes up another clock.
 class DayClock {
 public:
     struct Reading {
         LogIndex delivered = 0;
         Stamp mesh_time = 0;
-        Stamp unbroken_since = 0;  // mesh time has not stood still after this stamp
+        Stamp unbroken_since = 0;  // a stamp up to this one may be by another clock
         DayTime day_time;
-        double stamp_s = 0;    // on the machine's clock
-        Stamp last_break = 0;  // a stamp up to this one may come from a time that lagged
+        double stamp_s = 0;  // on the machine's clock
     };
     // It dates the entries after those of the span before, through `last`.
     struct Span {
         LogIndex last = 0;
         Reading reading;
-        // Entries after this index, with stamps before that one, may have been stamped by a time that lagged.
-        LogIndex doubted_after = 0;
-        Stamp doubted_through = 0;
     };
     struct Date {
         DayTime time;
-        bool estimated = false;  // mesh time may have stood still between the stamp and the reading
+        bool estimated = false;  // the stamp may be by another clock than the reading
     };
 
     void restore(const Span& span) { spans_[span.last] = span; }

@@ -21,21 +21,29 @@ Bytes encode(const DayClock::Span& span) {
                      {"mesh_time", reading.mesh_time},
                      {"unbroken_since", reading.unbroken_since},
                      {"unix_ms", reading.day_time.time_since_epoch().count()},
-                     {"stamp_s", reading.stamp_s},
-                     {"doubted_after", span.doubted_after},
-                     {"doubted_through", span.doubted_through}});
+                     {"stamp_s", reading.stamp_s}});
 }
 
-DayClock::Span decode(const Bytes& bytes) {
-    const auto span = nlohmann::json::parse(bytes);
-    return {.last = span.at("last"),
-            .reading = {.delivered = span.at("delivered"),
-                        .mesh_time = span.at("mesh_time"),
-                        .unbroken_since = span.at("unbroken_since"),
-                        .day_time = DayTime{DayTime::duration{span.at("unix_ms").get<std::int64_t>()}},
-                        .stamp_s = span.at("stamp_s")},
-            .doubted_after = span.value("doubted_after", LogIndex{}),
-            .doubted_through = span.value("doubted_through", Stamp{})};
+void restore(DayClock& clock, const Bytes& bytes) {
+    const auto saved = nlohmann::json::parse(bytes);
+    DayClock::Span span{
+        .last = saved.at("last"),
+        .reading = {.delivered = saved.at("delivered"),
+                    .mesh_time = saved.at("mesh_time"),
+                    .unbroken_since = saved.at("unbroken_since"),
+                    .day_time = DayTime{DayTime::duration{saved.at("unix_ms").get<std::int64_t>()}},
+                    .stamp_s = saved.at("stamp_s")}};
+    // Release 2.0.0 could mark the later entries of a span as estimated.
+    if (const Stamp doubted = saved.value("doubted_through", Stamp{}); doubted > 0) {
+        if (const auto sure = saved.value("doubted_after", LogIndex{}); sure >= span.reading.delivered) {
+            clock.restore({sure, span.reading});
+            if (sure >= span.last) {
+                return;
+            }
+        }
+        span.reading.unbroken_since = std::max(span.reading.unbroken_since, doubted - 1);
+    }
+    clock.restore(span);
 }
 
 }  // namespace
@@ -44,7 +52,7 @@ Logbook::Logbook(const std::filesystem::path& data, NodeConfig console)
     : folder_(data / logbook_folder), console_(std::move(console)) {
     if (exists(folder_)) {
         for (const auto& [key, bytes] : store().recover().records) {
-            clock_.restore(decode(bytes));
+            restore(clock_, bytes);
         }
     }
 }

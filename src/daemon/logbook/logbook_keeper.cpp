@@ -55,8 +55,7 @@ void LogbookKeeper::read_clocks(Instant now) {
                        .mesh_time = time->present,
                        .unbroken_since = time->since,
                        .day_time = std::chrono::floor<DayTime::duration>(std::chrono::system_clock::now()),
-                       .stamp_s = host_.stamp_length().count(),
-                       .last_break = time->last_break});
+                       .stamp_s = host_.stamp_length().count()});
     }
 }
 

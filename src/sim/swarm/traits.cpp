@@ -13,8 +13,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::array<double, trait_names.size()> trait_odds{0.03, 0.06, 0.2,  0.12, 0.08,
-                                                            0.25, 0.4,  0.15, 0.25, 0.05};
+constexpr std::array<double, trait_names.size()> trait_odds{0.03, 0.06, 0.2,  0.12, 0.08, 0.25,
+                                                            0.4,  0.15, 0.25, 0.05, 0.1};
 
 std::vector<NodeId> nodes_of(const Scenario& scenario, Role role) {
     std::vector<NodeId> ids;
@@ -162,6 +162,44 @@ void lose_seconds(Random& random, Plot& plot) {
     plot.reckless = false;
 }
 
+// An island outlasts a power cut to the rest, and steps their clock when it returns. Some miss that, by a cut
+// or with their power off, and so bring old clocks and stamps into the next round.
+void add_clock_steps(Random& random, Plot& plot) {
+    Scenario& scenario = plot.scenario;
+    const std::vector<NodeId> consoles = nodes_of(scenario, Role::console);
+    std::vector<NodeId> everyone = nodes_of(scenario, Role::relay);
+    everyone.insert(everyone.end(), consoles.begin(), consoles.end());
+    const auto strike = [&](FaultKind kind, TrueTime from, TrueTime until, std::span<const NodeId> nodes) {
+        std::vector<NodeId> victims{nodes.begin(), nodes.end()};
+        std::ranges::sort(victims);
+        scenario.faults.push_back({from, until, kind, victims});
+        scenario.duration = std::max(scenario.duration, until);
+    };
+    const auto draw_few = [&] {
+        shuffle(random, everyone);
+        return std::span{everyone}.first(draw_count(random, 1, 1 + everyone.size() / 8));
+    };
+    TrueTime at = random.between(0s, scenario.duration);
+    for (std::size_t rounds = everyone.size() > 1 ? draw_count(random, 1, 3) : 0; rounds > 0; --rounds) {
+        const TrueTime back = at + draw_span(random, 100ms, 90s);
+        const TrueTime returns = back + random.between(0s, 70s);
+        const std::span island = draw_few();
+        strike(FaultKind::partition, at, returns, island);
+        strike(FaultKind::crash, at, back, std::span{everyone}.subspan(island.size()));
+        for (const FaultKind kind : {FaultKind::partition, FaultKind::crash}) {
+            const TrueTime from = random.between(back, returns + 20s);
+            const TrueTime until = from + random.between(1s, 90s);
+            strike(kind, from, until, draw_few());
+        }
+        const TrueTime end = returns + random.between(1s, 40s);
+        for (std::size_t left = draw_count(random, 5, 20); left > 0; --left) {
+            const TrueTime given = random.between(at, end);
+            plot.twists.push_back({given, TwistKind::rich_command, draw_one(random, consoles)});
+        }
+        scenario.duration = std::max(scenario.duration, at = end);
+    }
+}
+
 // Most retries follow a fault at a console, as they do in the field.
 void add_retries(Random& random, Plot& plot) {
     Scenario& scenario = plot.scenario;
@@ -232,7 +270,9 @@ void vary_sizes(Random& random, Scenario& scenario) {
 Traits draw_traits(Random& random) {
     Traits traits;
     for (std::size_t trait = 0; trait < trait_odds.size(); ++trait) {
-        if (random.chance(trait_odds.at(trait))) {
+        // Traits that came later draw aside, so that the seeds of known bugs keep their plots.
+        Random aside{Seed{Random{random}.next() + trait}};
+        if ((trait <= static_cast<std::size_t>(Trait::go_on) ? random : aside).chance(trait_odds.at(trait))) {
             traits.add(static_cast<Trait>(trait));
         }
     }
@@ -245,6 +285,9 @@ void apply_traits(Random& random, Plot& plot) {
         constexpr double commands_per_s_max = 3;
         keep_some_commands(random, scenario,
                            static_cast<std::size_t>(commands_per_s_max * to_seconds(scenario.duration)));
+    }
+    if (plot.traits.has(Trait::clock_steps)) {
+        add_clock_steps(random, plot);
     }
     if (plot.traits.has(Trait::retries)) {
         add_retries(random, plot);

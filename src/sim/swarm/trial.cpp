@@ -229,6 +229,10 @@ private:
         const std::string text = fmt::format("order {:x}", random_.next());
         Submission submission{.payload = Bytes(text.begin(), text.end()), .urgent = random_.chance(0.3)};
         submission.expiry = random_.chance(0.5) ? std::optional{draw_span(random_, 1s, 30s)} : std::nullopt;
+        if (submission.expiry && plot_.traits.has(Trait::clock_steps)) {
+            submission.expiry = draw_span(random_, 2s, 5min);
+            submission.expiry_travels = true;
+        }
         // Few targets, so that commands meet on them.
         submission.targets = {random_.chance(0.7) ? mesh_.nodes().back() : draw_one(random_, mesh_.nodes())};
         submission.if_quiet_since = random_.chance(0.3) ? std::optional{seen} : std::nullopt;

@@ -129,6 +129,23 @@ void Watch::see_action(const Action& action) {
     }
 }
 
+// The newest entry, and in turn each older one. Reading a node's disk would make it notice damage.
+void Watch::check_ages(NodeId node, LogIndex delivered) {
+    const Agreement& agreement = mesh_.host(node).agreement();
+    if (!mesh_.host(node).is_running() || delivered == 0) {
+        return;
+    }
+    for (const LogIndex index : {delivered, 1 + ages_checked_++ % delivered}) {
+        if (const Entry* const entry = agreement.entry_of_all_histories(index)) {
+            Freshness freshness;
+            mesh_.call(node, [&](Node& reader, Instant now) { freshness = reader.freshness(now, *entry); });
+            agreement.aged(*entry, freshness, mesh_.now());
+            reach(Branch::read_as_expired, freshness.expiry == Expiry::expired);
+            reach(Branch::dated_across_a_step, freshness.age_max && !freshness.since_stamp);
+        }
+    }
+}
+
 void Watch::see_node(NodeId node) {
     const SimulatedHost& host = mesh_.host(node);
     if (!host.is_up()) {
@@ -140,6 +157,7 @@ void Watch::see_node(NodeId node) {
         founding_.empty()) {
         budget_.close_founding();
     }
+    check_ages(node, status.delivered);
     reach(Branch::log_refilled, status.entries_refilled > 0);
     reach(Branch::disk_failing, status.disk_failing);
     reach(Branch::stamping_held_back, status.source && status.queued > 0 && status.pending > 0 &&

@@ -22,6 +22,7 @@ public:
     void see_end();
 
 private:
+    void check_ages(NodeId node, LogIndex delivered);
     void see_node(NodeId node);
     void see_membership(NodeId node, const Membership& membership);
 
@@ -34,6 +35,7 @@ private:
     std::set<NodeId> founding_;                           // the founders that have yet to save a later view
     std::map<NoticeKey, std::uint64_t> first_proposals_;  // the round of each view's first
     std::map<NodeId, std::string> last_said_;
+    std::uint64_t ages_checked_ = 0;
 };
 
 }  // namespace emberline

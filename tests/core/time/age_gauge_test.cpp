@@ -15,47 +15,63 @@ Stamp time_at(Duration time) {
     return 100'000 + time / stamp_tick;
 }
 
+ClockReading reads(Duration time) {
+    return {time_at(time), time_at(time)};
+}
+
+constexpr Pace slowed{{.slowdown = 32}};
+
+TEST(AgeGauge, LiveTakesTheUpperBoundAndExpiredTheLower) {
+    const Entry entry{.stamp = time_at(0s), .expires_after_s = 60};
+    EXPECT_EQ(gauge_age(reads(58s), old_view, entry).expiry, Expiry::live);
+    EXPECT_EQ(gauge_age(reads(60s), old_view, entry).expiry, Expiry::unknown);
+    EXPECT_EQ(gauge_age(reads(62s), old_view, entry).expiry, Expiry::expired);
+    EXPECT_EQ(gauge_age({.least = time_at(5s)}, old_view, entry).expiry, Expiry::unknown);
+    EXPECT_EQ(gauge_age({.least = time_at(62s)}, old_view, entry).expiry, Expiry::expired);
+    EXPECT_EQ(gauge_age({}, old_view, {.stamp = time_at(0s)}).expiry, Expiry::live);
+}
+
 TEST(AgeGauge, ALiveEntryIsASecondOlderThanItsStampSays) {
-    const Freshness live = gauge_age(time_at(21s), old_view, {.stamp = time_at(20s)});
-    EXPECT_GE(live.age, 1900ms);
-    EXPECT_LE(live.age, 2100ms);
+    const Freshness live = gauge_age(reads(21s), old_view, {.stamp = time_at(20s)});
+    EXPECT_GE(live.age_max, 1900ms);
+    EXPECT_LE(live.age_max, 2100ms);
     EXPECT_FALSE(live.catch_up);
 }
 
 TEST(AgeGauge, AllowsForANewConsolesHeadStartHoweverLateItLearnsOfTheView) {
     const Entry first{.stamp = time_at(1s) + ordering::head_start + 1};
-    EXPECT_GE(gauge_age(time_at(9s), time_at(1s), first).age, 8s);
-    EXPECT_GE(gauge_age(time_at(60s), time_at(59s), first).age, 59s);
+    EXPECT_GE(gauge_age(reads(9s), time_at(1s), first).age_max, 8s);
+    EXPECT_GE(gauge_age(reads(60s), time_at(59s), first).age_max, 59s);
 }
 
 TEST(AgeGauge, AllowsForTheLongestLeadThatQuickViewsCanGiveACommand) {
     const Entry ahead{.stamp = time_at(2s) + ordering::head_start + ordering::usual_lead_max};
-    EXPECT_GE(gauge_age(time_at(12s), ahead.stamp - ordering::head_start - 1, ahead).age, 10s);
-    EXPECT_GE(gauge_age(time_at(60s), time_at(59s), ahead).age, 58s);
+    EXPECT_GE(gauge_age(reads(12s), ahead.stamp - ordering::head_start - 1, ahead).age_max, 10s);
+    EXPECT_GE(gauge_age(reads(60s), time_at(59s), ahead).age_max, 58s);
 }
 
 TEST(AgeGauge, CountsTheWaitAtTheConsoleAndMarksWhatWasHeldUp) {
-    EXPECT_GE(gauge_age(time_at(2s), old_view, {.stamp = time_at(1s), .waited_s = 25}).age, 26s);
-    EXPECT_EQ(gauge_age(time_at(2s), old_view, {.stamp = time_at(1s), .waited_s = waited_unknown}).age,
+    EXPECT_GE(gauge_age(reads(2s), old_view, {.stamp = time_at(1s), .waited_s = 25}).age_max, 26s);
+    EXPECT_EQ(gauge_age(reads(2s), old_view, {.stamp = time_at(1s), .waited_s = waited_unknown}).age_max,
               std::nullopt);
-    const Freshness held_up = gauge_age(time_at(61s), old_view, {.stamp = time_at(1s)});
-    EXPECT_GE(held_up.age, 60s);
+    const Freshness held_up = gauge_age(reads(61s), old_view, {.stamp = time_at(1s)});
+    EXPECT_GE(held_up.age_max, 60s);
     EXPECT_TRUE(held_up.catch_up);
 }
 
 TEST(AgeGauge, AnUnknownWaitDoesNotEndAnExpiry) {
     const Entry entry{.stamp = time_at(1s), .waited_s = waited_unknown, .expires_after_s = 60};
-    EXPECT_EQ(gauge_age(time_at(50s), old_view, entry).expiry, Expiry::live);
-    EXPECT_NE(gauge_age(time_at(61s), old_view, entry).expiry, Expiry::live);
+    EXPECT_EQ(gauge_age(reads(50s), old_view, entry).expiry, Expiry::live);
+    EXPECT_NE(gauge_age(reads(61s), old_view, entry).expiry, Expiry::live);
 }
 
 TEST(AgeGauge, OnASlowedRadioItTakesTheLeadThatTheEntryTells) {
     const Entry first{.stamp = time_at(1s) + ordering::head_start, .lead = ordering::head_start};
-    const Freshness freshness = gauge_age(time_at(1500ms), time_at(1s), first, 32);
-    EXPECT_GE(freshness.age, 16s);
-    EXPECT_LE(freshness.age, 22s);
+    const Freshness freshness = gauge_age(reads(1500ms), time_at(1s), first, slowed);
+    EXPECT_GE(freshness.age_max, 16s);
+    EXPECT_LE(freshness.age_max, 22s);
     const Entry live{.stamp = time_at(20s), .lead = 10};
-    EXPECT_LE(gauge_age(time_at(20500ms), time_at(20s), live, 32).age, 25s);
+    EXPECT_LE(gauge_age(reads(20500ms), time_at(20s), live, slowed).age_max, 25s);
 }
 
 }  // namespace

@@ -92,16 +92,6 @@ struct Entry {
     bool operator==(const Entry&) const = default;
 };
 
-// The mesh time of its submission, at the latest: a command that was sent after a unit's installation must
-// not pass for older. It is too late by no more than a stamp's usual lead, and the second that waits are
-// rounded by.
-[[nodiscard]] inline Stamp submitted_stamp(const Entry& entry, int slowdown) {
-    const std::int64_t told =
-        entry.long_wait_s.value_or(entry.waited_s == waited_unknown ? 0 : entry.waited_s);
-    return entry.stamp - entry.lead.value_or(0) -
-           std::chrono::seconds{std::max<std::int64_t>(told - 1, 0)} / stamp_tick / slowdown;
-}
-
 // What is left of `known` where time may have passed uncounted.
 [[nodiscard]] inline Freshness without_upper_bound(const Entry& entry, const Freshness& known = {}) {
     const Expiry expiry = known.expiry == Expiry::expired ? Expiry::expired : Expiry::unknown;

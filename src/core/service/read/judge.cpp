@@ -62,7 +62,7 @@ Freshness Judge::freshness(Instant now, const Entry& entry) const {
     // An ordinary repair may refill the newest entry at once, and nothing supersedes that one.
     const LogIndex first_live = std::min(from_.log.first_live(), from_.log.tip().index);
     freshness.catch_up = freshness.catch_up || entry.index < first_live;
-    freshness.before_installation = from_.installation.is_after(entry, from_.config.radio.slowdown);
+    freshness.before_installation = from_.installation.is_after(entry);
     return freshness;
 }
 

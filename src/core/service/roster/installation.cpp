@@ -1,98 +1,44 @@
 #include "core/service/roster/installation.h"
 
-#include <algorithm>
-#include <limits>
 #include <utility>
 
-#include "core/base/bits.h"
 #include "core/replica/log/log_records.h"
 
 namespace emberline {
 
 namespace {
 constexpr const char* installed_key = "installed";  // empty until it is dated
-constexpr std::size_t leaps_max = 8;
-
-Stamp read_stamp(BitReader& in) {
-    return static_cast<Stamp>(in.number_up_to(std::numeric_limits<Stamp>::max()));
-}
 }  // namespace
 
-Installation::Installation(const Records& records, WriteQueue& writes)
-    : writes_(writes), is_rejoining_(records.contains(rejoining_key)) {
+Installation::Installation(const Records& records, WriteQueue& writes, Pace pace, Stamp commit_point)
+    : writes_(writes), pace_(pace), is_rejoining_(records.contains(rejoining_key)) {
     if (const auto record = records.find(installed_key); record != records.end()) {
-        BitReader in{record->second};
-        const Stamp stamp = read_stamp(in);
-        stamp_ = in.ok() ? std::optional{stamp} : std::nullopt;
-        while (leaps_.size() < leaps_max) {
-            const Leap leap{read_stamp(in), read_stamp(in), read_stamp(in)};
-            if (!in.ok()) {
-                break;
-            }
-            leaps_.push_back(leap);
-        }
-    } else if (records.contains(log_state_key)) {
-        date(0);  // a folder of format 1
-    } else {
-        writes_.put(installed_key, {});
+        age_ = FolderAge::read(record->second, commit_point, pace);
+        return;
     }
+    if (records.contains(log_state_key)) {
+        BitWriter out;
+        out.number(0);  // a folder of format 1 is as old as its mesh
+        age_ = FolderAge::read(std::move(out).take(), commit_point, pace);
+    }
+    writes_.put(installed_key, age_ ? age_->record() : Bytes{});
 }
 
-void Installation::on_order_seen() {
-    if (std::exchange(is_rejoining_, false)) {
+std::optional<Stamp> Installation::stamp() const {
+    return age_ ? std::optional{age_->installed()} : std::nullopt;
+}
+
+void Installation::look(Instant now, Stamp mesh_time, const Timekeeper& time, bool is_current) {
+    if (is_current && std::exchange(is_rejoining_, false)) {
         writes_.erase(rejoining_key);
     }
-}
-
-void Installation::date(Stamp stamp) {
-    stamp_ = stamp;
-    save();
-}
-
-// The order may have made the leap at any time since the commit point, while this node was off or cut off.
-void Installation::follow_clock(Instant now, Stamp mesh_time, Stamp commit_point) {
-    const std::optional<Reading> last = std::exchange(reading_, Reading{now, mesh_time, commit_point});
-    if (!last || !stamp_) {
-        return;
+    const bool is_new = is_current && !age_;
+    if (is_new) {
+        age_.emplace(time.last_stamp_before_boot(now, mesh_time));
     }
-    if (const Stamp leap = mesh_time - last->mesh_time - (now - last->at) / stamp_tick;
-        leap > time_leap_min) {
-        note_leap(std::min(last->commit_point, last->mesh_time), leap, mesh_time);
+    if (age_ && (age_->follow(time.eras(now, mesh_time)) || is_new)) {
+        writes_.put(installed_key, age_->record());
     }
-}
-
-void Installation::note_leap(Stamp earliest, Stamp length, Stamp present) {
-    const Leap last = leaps_.empty() ? Leap{.landing = stamp_.value()} : leaps_.back();
-    const Stamp left = std::max(earliest, last.landing);
-    if (present <= left) {
-        return;
-    }
-    if (leaps_.size() == leaps_max) {
-        leaps_[0].landing += leaps_[1].landing - leaps_[1].left;  // as if it had come at once
-        leaps_.erase(leaps_.begin() + 1);
-    }
-    leaps_.push_back({left, std::min(left + length, present), last.age + left - last.landing});
-    save();
-}
-
-// A wait is counted back from the stamp, as if mesh time had not leapt. So what a command had waited before a
-// leap is held against the folder's age.
-bool Installation::is_after(const Entry& entry, int slowdown) const {
-    const Stamp submitted = submitted_stamp(entry, slowdown);
-    return submitted <= stamp_.value_or(submitted) || std::ranges::any_of(leaps_, [&](const Leap& leap) {
-               return entry.stamp > leap.left && std::min(entry.stamp, leap.landing) - submitted > leap.age;
-           });
-}
-
-void Installation::save() {
-    BitWriter out;
-    out.number(static_cast<std::uint64_t>(stamp_.value()));
-    for (const Leap& leap : leaps_) {
-        for (const Stamp stamp : {leap.left, leap.landing, leap.age}) {
-            out.number(static_cast<std::uint64_t>(stamp));
-        }
-    }
-    writes_.put(installed_key, std::move(out).take());
 }
 
 }  // namespace emberline

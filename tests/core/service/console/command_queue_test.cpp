@@ -15,6 +15,14 @@ using testing::HasSubstr;
 constexpr NodeId gate{7};
 constexpr NodeId siren{8};
 
+// By what its entry tells, at the latest.
+Stamp submitted_stamp(const Entry& entry) {
+    const std::int64_t told =
+        entry.long_wait_s.value_or(entry.waited_s == waited_unknown ? 0 : entry.waited_s);
+    return entry.stamp - entry.lead.value_or(0) -
+           std::chrono::seconds{std::max<std::int64_t>(told - 1, 0)} / stamp_tick;
+}
+
 TEST(CommandQueue, TellsEachStateOnlyOnceItIsTrue) {
     ConsoleRig console;
     const Ticket ticket = console.offer(lasting("close")).command.ticket;
@@ -48,9 +56,10 @@ TEST(CommandQueue, NoWaitAndNoLeadMakesABroadcastYounger) {
             const Stamp present = submitted + wait / stamp_tick;
             console.source.stamp = present + lead - 1;
             const Entry entry = open_entry(1, console.stamp_entry());
-            EXPECT_GE(gauge_age(present + 400, present, entry).age.value(), wait + 400 * stamp_tick);
-            EXPECT_GE(submitted_stamp(entry, 1), submitted);
-            EXPECT_LE(submitted_stamp(entry, 1), submitted + 104 + 1s / stamp_tick + 1);
+            EXPECT_GE(gauge_age({.most = present + 400}, present, entry).age_max.value(),
+                      wait + 400 * stamp_tick);
+            EXPECT_GE(submitted_stamp(entry), submitted);
+            EXPECT_LE(submitted_stamp(entry), submitted + 104 + 1s / stamp_tick + 1);
             EXPECT_EQ(entry.waited_s == 0, wait == 0s || wait / stamp_tick + lead <= 88);
         }
     }
@@ -321,7 +330,7 @@ TEST(CommandQueue, ALeftoverIsDatedNoLaterThanAPowerCutCanTakeMeshTimeBack) {
     console.source.stamp = paused_at + 30s / stamp_tick;
     console.queue().set_mesh_time(console.now, console.source.stamp, 0);
     console.admit();
-    EXPECT_LE(submitted_stamp(open_entry(1, console.stamp_entry()), 1), paused_at + 1100ms / stamp_tick);
+    EXPECT_LE(submitted_stamp(open_entry(1, console.stamp_entry())), paused_at + 1100ms / stamp_tick);
 }
 
 TEST(CommandQueue, ALongWaitTravelsAsMeshTimeAlsoAcrossARestart) {
@@ -339,8 +348,8 @@ TEST(CommandQueue, ALongWaitTravelsAsMeshTimeAlsoAcrossARestart) {
     for (const LogIndex index : {1, 2}) {
         const Entry entry = open_entry(index, console.stamp_entry());
         EXPECT_EQ(entry.waited_s, waited_unknown);
-        EXPECT_GE(submitted_stamp(entry, 1), submitted);
-        EXPECT_LE(submitted_stamp(entry, 1), submitted + 1100ms / stamp_tick);
+        EXPECT_GE(submitted_stamp(entry), submitted);
+        EXPECT_LE(submitted_stamp(entry), submitted + 1100ms / stamp_tick);
     }
 }
 
@@ -355,7 +364,7 @@ TEST(CommandQueue, NoWaitMakesACommandSeemToHaveBeenSentSoonerThanItWas) {
     console.source.stamp = submitted + 1100ms / stamp_tick;
     console.admit();
     for (const LogIndex index : {1, 2}) {
-        EXPECT_GE(submitted_stamp(open_entry(index, console.stamp_entry()), 1), submitted);
+        EXPECT_GE(submitted_stamp(open_entry(index, console.stamp_entry())), submitted);
     }
 }
 

@@ -1,0 +1,256 @@
+#include "core/time/timekeeper.h"
+
+#include <utility>
+
+#include "core/replica/order/view.h"
+
+namespace emberline {
+
+namespace {
+
+using namespace std::chrono_literals;
+
+// While a field starts, its clocks step several times, and each step would void a name.
+constexpr Duration steady_min = 2s;
+// For a neighbour with a better name to speak up, and for one that has spoken to echo.
+constexpr Duration settling_time = 3s;
+constexpr Duration echo_patience = 10s;
+constexpr Stamp drift_divisor = 10'000;           // two crystals part by less
+constexpr Stamp any_lead_max = 12s / stamp_tick;  // of a stamp, on the slowest disk
+constexpr std::size_t sightings_max = 32;
+
+}  // namespace
+
+Timekeeper::Timekeeper(Order& order, const NodeConfig& config, BootId boot, Instant now)
+    : clock_(boot),
+      order_(order),
+      handshake_(clock_, Seed{static_cast<std::uint64_t>(boot) + 1}),
+      pace_(config.radio),
+      is_console_(config.role == Role::console),
+      booted_(now),
+      coined_at_(now) {
+    order.stamp_by(clock_);
+}
+
+void Timekeeper::look(Instant now, Stamp mesh_time, LogIndex delivered, std::size_t neighbours) {
+    clock_.observe(now, mesh_time);
+    const OrderRoles roles = order_.roles();
+    const bool keeps_order_time = roles.source || (roles.voter && order_.membership().source_indexes.empty());
+    if (std::exchange(steps_, clock_.steps()) != clock_.steps()) {
+        coined_at_ = now;  // a source coins at once
+        in_step_since_ = in_step_since_ ? std::optional{mesh_time} : std::nullopt;
+    }
+    name_clock(now, keeps_order_time, neighbours);
+    const auto is_linked = [&](const ClockLedger::Clock& clock) { return lag_of(clock).has_value(); };
+    if (!in_step_since_ && clock_.is_settled() &&
+        (keeps_order_time || order_.membership().source_indexes.empty() ||
+         std::ranges::any_of(order_.clocks().clocks(), is_linked)) &&
+        order_.membership().number > 0) {
+        in_step_since_ = mesh_time;
+    }
+    if (std::ranges::any_of(order_.clocks().clocks(), [&](const ClockLedger::Clock& clock) {
+            return lag_of(clock, OwnSteps::doubted).has_value();
+        })) {
+        witnessed_ = delivered;
+    }
+    follow_isolation(mesh_time);
+    note_delivered(now, delivered);
+}
+
+// Only the clocks that the order may use need names, and few names are soon merged.
+void Timekeeper::name_clock(Instant now, bool keeps_order_time, std::size_t neighbours) {
+    if (!clock_.rank()) {
+        coined_at_ = now;
+        if (!keeps_order_time && !(is_console_ && now >= clock_.steady_since() + steady_min)) {
+            return;
+        }
+        clock_.coin();
+        if (handshake_.has_heard_anyone()) {
+            handshake_.ask(now, neighbours);
+        }
+    }
+    if (!keeps_order_time || clock_.is_settled()) {
+        return;
+    }
+    if (handshake_.has_heard_anyone() &&
+        now < coined_at_ + (handshake_.awaits_echo() ? echo_patience : settling_time)) {
+        handshake_.ask(now, neighbours);
+    } else {
+        clock_.settle();
+    }
+}
+
+// Clocks of one name drift apart while they are cut off from each other, and a disk may carry a stamp across.
+void Timekeeper::follow_isolation(Stamp mesh_time) {
+    if (commit_point() > isolated_at_ + drift()) {
+        isolation_ = 0;
+    }
+    if (in_step_since_ && mesh_time - commit_point() > isolation_) {
+        isolation_ = mesh_time - commit_point();
+        isolated_at_ = mesh_time;
+    }
+}
+
+Stamp Timekeeper::drift() const {
+    return isolation_ / drift_divisor;
+}
+
+void Timekeeper::note_delivered(Instant now, LogIndex delivered) {
+    if (!sightings_.empty() &&
+        (delivered <= sightings_.back().delivered || now < sightings_.back().at + 1s)) {
+        return;
+    }
+    if (sightings_.size() == sightings_max) {
+        // Its entries then count from the next one. The share of their age that they lose is the least.
+        const auto loss = [&](std::size_t place) {
+            const std::chrono::duration<double> gap = sightings_[place + 1].at - sightings_[place].at;
+            return gap / (now - sightings_[place].at);
+        };
+        std::size_t least = 0;
+        for (std::size_t place = 1; place + 1 < sightings_max; ++place) {
+            least = loss(place) < loss(least) ? place : least;
+        }
+        sightings_.erase(sightings_.begin() + static_cast<std::ptrdiff_t>(least));
+    }
+    sightings_.push_back({delivered, now});
+}
+
+void Timekeeper::write_hello(Instant now, Stamp mesh_time, BitWriter& out) {
+    clock_.observe(now, mesh_time);
+    handshake_.write(now, out);
+}
+
+void Timekeeper::hear_hello(Instant now, Stamp mesh_time, BootId sender, BitReader& in,
+                            std::size_t neighbours) {
+    clock_.observe(now, mesh_time);
+    handshake_.hear(now, sender, in, neighbours);
+}
+
+std::optional<Stamp> Timekeeper::lag_of(const ClockLedger::Clock& clock, OwnSteps steps) const {
+    const auto counts = [&](Stamp lag) { return lag == 0 || steps == OwnSteps::believed; };
+    if (const std::optional<Stamp> measured = clock_.lag_of(clock.name); measured && counts(*measured)) {
+        return measured;
+    }
+    const auto by_way_of = [&](const ClockLink& link) {
+        const ClockLedger::Clock* const kin = order_.clocks().find(link.name);
+        return kin != nullptr && kin->family == clock.family && counts(link.lag)
+                   ? std::optional{link.lag + kin->offset - clock.offset}
+                   : std::nullopt;
+    };
+    std::optional<Stamp> lag = by_way_of({clock_.name(), 0});
+    for (const ClockLink& link : clock_.former()) {
+        lag = lag ? lag : by_way_of(link);
+    }
+    return lag;
+}
+
+// At most. The node's own clock measures the time since, whatever mesh time has done.
+Stamp Timekeeper::reading_at_boot(Instant now, Stamp mesh_time) const {
+    const Stamp uptime = (now - booted_) / stamp_tick;
+    return mesh_time - uptime + uptime / drift_divisor + drift() + clock_margin;
+}
+
+Duration Timekeeper::clock_age_at_boot(Instant now, Stamp mesh_time) const {
+    const std::optional<OwnClock::Rank> rank = clock_.rank();
+    return rank ? (reading_at_boot(now, mesh_time) - static_cast<Stamp>(rank->coined) * rank_ticks) *
+                      stamp_tick
+                : Duration{};
+}
+
+bool Timekeeper::is_after_boot(Instant now, Stamp mesh_time, ClockName clock, Stamp reading) const {
+    const std::optional<Stamp> lag = clock_.lag_of(clock);
+    return lag && reading > reading_at_boot(now, mesh_time) - *lag;
+}
+
+// Commands can be stamped, and accepted, ahead of their clock.
+Stamp Timekeeper::boot_stamp(Instant now, Stamp mesh_time, Stamp lag) const {
+    const Stamp reading = reading_at_boot(now, mesh_time) - lag;
+    return reading + ordering::command_lead_max(reading, order_.membership().start);
+}
+
+// Short of a cut that testimony made, the commit point may pass a silent source's clock.
+bool Timekeeper::has_order_passed_boot(Instant now, Stamp mesh_time) const {
+    const ClockLedger& ledger = order_.clocks();
+    return order_.has_reached_view() &&
+           std::ranges::any_of(ledger.clocks(), [&](const ClockLedger::Clock& clock) {
+               const std::optional<Stamp> lag = ledger.is_in_use(clock) ? lag_of(clock) : std::nullopt;
+               return lag && commit_point() > boot_stamp(now, mesh_time, *lag);
+           });
+}
+
+Stamp Timekeeper::last_stamp_before_boot(Instant now, Stamp mesh_time) const {
+    const ClockLedger& ledger = order_.clocks();
+    Stamp last = ledger.forgotten_through();
+    for (const ClockLedger::Clock& clock : ledger.clocks()) {
+        const Stamp end = ledger.is_in_use(clock) ? commit_point() : clock.last;
+        const std::optional<Stamp> lag = lag_of(clock);
+        const Stamp before = lag ? std::min(end, boot_stamp(now, mesh_time, *lag)) : end;
+        last = std::max(last, before >= clock.first ? before : 0);
+    }
+    return last;
+}
+
+std::vector<Era> Timekeeper::eras(Instant now, Stamp mesh_time) const {
+    const Stamp uptime = (now - booted_) / stamp_tick;
+    const Stamp least = mesh_time + surely_passed(-uptime) - drift() - clock_margin;
+    const Stamp most = reading_at_boot(now, mesh_time);
+    std::vector<Era> eras;
+    for (const ClockLedger::Clock& clock : order_.clocks().clocks()) {
+        const bool is_open = order_.clocks().is_in_use(clock) && order_.has_reached_view();
+        eras.push_back({clock.name, clock.first, is_open ? commit_point() : clock.last, is_open});
+        if (const std::optional<Stamp> lag = lag_of(clock)) {
+            eras.back().at_boot = Era::Bounds{least - *lag, most - *lag};
+        }
+    }
+    return eras;
+}
+
+Freshness Timekeeper::freshness(Instant now, Stamp mesh_time, const Entry& entry) const {
+    const Stamp view_start = order_.membership().start;
+    const std::vector<ClockLedger::Clock> makers = order_.makers_of(entry.console, entry.stamp);
+    // A machine whose clock has stood seems to step too. What it missed meanwhile must not pass for young.
+    const OwnSteps steps = entry.index <= witnessed_ ? OwnSteps::believed : OwnSteps::doubted;
+    ClockReading reading;
+    bool is_linked = !makers.empty();
+    for (const ClockLedger::Clock& maker : makers) {
+        const std::optional<Stamp> lag = lag_of(maker);
+        const Stamp reads = lag ? mesh_time - *lag : maker.last - any_lead_max;
+        is_linked = is_linked && lag_of(maker, steps);
+        reading = {std::min(reading.least.value_or(reads), reads),
+                   std::max(reading.most.value_or(reads), reads)};
+    }
+    const bool is_own_clock = is_linked && *reading.least >= mesh_time - clock_step_min &&
+                              *reading.most <= mesh_time + clock_step_min;
+    reading = {reading.least.value_or(0) - drift(),
+               is_linked ? std::optional{*reading.most + drift()} : std::nullopt};
+    if (const auto seen = std::ranges::lower_bound(sightings_, entry.index, {}, &Sighting::delivered);
+        seen != sightings_.end()) {
+        reading.least = std::max(*reading.least, entry.stamp - any_lead_max + (now - seen->at) / stamp_tick);
+    }
+    Freshness freshness = gauge_age(reading, view_start, entry, pace_);
+    if (is_own_clock) {
+        freshness.since_stamp = pace_.real(std::max(mesh_time - entry.stamp, -clock_offset_max));
+    }
+    // Applications take this age as a sign that they are not reading the entry again.
+    if (is_own_clock && entry.stamp > mesh_time - (now - booted_) / stamp_tick + ordering::head_start) {
+        freshness.age = freshness.age_max;
+    }
+    freshness.catch_up = freshness.catch_up || !freshness.age;
+    return freshness;
+}
+
+std::optional<UnbrokenTime> Timekeeper::unbroken_time(Stamp mesh_time) const {
+    if (!in_step_since_) {
+        return std::nullopt;
+    }
+    const ClockLedger& ledger = order_.clocks();
+    Stamp since = ledger.forgotten_through();
+    for (const ClockLedger::Clock& clock : ledger.clocks()) {
+        if (std::abs(lag_of(clock).value_or(clock_offset_max)) > clock_step_min) {
+            since = std::max(since, ledger.is_in_use(clock) ? commit_point() : clock.last);
+        }
+    }
+    return UnbrokenTime{since, mesh_time};
+}
+
+}  // namespace emberline

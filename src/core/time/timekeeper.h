@@ -1,0 +1,82 @@
+#pragma once
+
+#include "core/replica/order/order.h"
+#include "core/time/age_gauge.h"
+#include "core/time/clock_handshake.h"
+#include "core/time/folder_age.h"
+#include "core/time/unbroken_time.h"
+
+namespace emberline {
+
+// Answers every question about the time of a stamp, by joining this boot's clock to the order's ledger of
+// clocks. Where no links join the two it gives no answer. docs/maintainers/time.md has the rules.
+class Timekeeper {
+public:
+    // The order stamps by its clock from now on.
+    Timekeeper(Order& order, const NodeConfig& config, BootId boot, Instant now);
+    Timekeeper(const Timekeeper&) = delete;
+    Timekeeper& operator=(const Timekeeper&) = delete;
+
+    // Call it after every event, before any question.
+    void observe(Instant now, Stamp mesh_time) { clock_.observe(now, mesh_time); }
+    [[nodiscard]] bool has_news() const { return steps_ != clock_.steps(); }
+    // Call it about once a second, and when the order has changed.
+    void look(Instant now, Stamp mesh_time, LogIndex delivered, std::size_t neighbours);
+    void write_hello(Instant now, Stamp mesh_time, BitWriter& out);
+    void hear_hello(Instant now, Stamp mesh_time, BootId sender, BitReader& in, std::size_t neighbours);
+    [[nodiscard]] std::optional<Instant> hello_due() const { return handshake_.hello_due(); }
+
+    [[nodiscard]] ClockName clock_name() const { return clock_.name(); }
+    [[nodiscard]] bool is_settled() const { return clock_.is_settled(); }
+    // A mesh time in this boot since which it has followed, without a step, a clock that the order uses or
+    // one that is linked to it. No recording has a later one. Nothing until then.
+    [[nodiscard]] std::optional<Stamp> in_step_since() const { return in_step_since_; }
+    // For how long its clock had been shared when this boot began.
+    [[nodiscard]] Duration clock_age_at_boot(Instant now, Stamp mesh_time) const;
+
+    // Whether that clock is known to have come to that reading only after this boot began.
+    [[nodiscard]] bool is_after_boot(Instant now, Stamp mesh_time, ClockName clock, Stamp reading) const;
+    // The same of the commit point, by the clock of a source, which it cannot pass.
+    [[nodiscard]] bool has_order_passed_boot(Instant now, Stamp mesh_time) const;
+    // That holds past this stamp, if a source follows this node's clock.
+    [[nodiscard]] Stamp boot_stamp(Instant now, Stamp mesh_time, Stamp lag = 0) const;
+    // No entry that is in order here, and has a later stamp, was stamped before this boot.
+    [[nodiscard]] Stamp last_stamp_before_boot(Instant now, Stamp mesh_time) const;
+    [[nodiscard]] std::vector<Era> eras(Instant now, Stamp mesh_time) const;
+
+    [[nodiscard]] Freshness freshness(Instant now, Stamp mesh_time, const Entry& entry) const;
+    [[nodiscard]] std::optional<UnbrokenTime> unbroken_time(Stamp mesh_time) const;
+
+private:
+    struct Sighting {
+        LogIndex delivered = 0;
+        Instant at;
+    };
+
+    enum class OwnSteps : std::uint8_t { believed, doubted };
+
+    [[nodiscard]] std::optional<Stamp> lag_of(const ClockLedger::Clock& clock,
+                                              OwnSteps steps = OwnSteps::believed) const;
+    [[nodiscard]] Stamp reading_at_boot(Instant now, Stamp mesh_time) const;
+    [[nodiscard]] Stamp drift() const;
+    [[nodiscard]] Stamp commit_point() const { return order_.watermarks().commit_point.through; }
+    void name_clock(Instant now, bool keeps_order_time, std::size_t neighbours);
+    void follow_isolation(Stamp mesh_time);
+    void note_delivered(Instant now, LogIndex delivered);
+
+    OwnClock clock_;
+    const Order& order_;
+    ClockHandshake handshake_;
+    Pace pace_;
+    bool is_console_;
+    Instant booted_;
+    Instant coined_at_;
+    std::uint64_t steps_ = 0;
+    std::optional<Stamp> in_step_since_;
+    LogIndex witnessed_ = 0;  // what it had delivered when a source last shared its clock
+    Stamp isolation_ = 0;     // the longest that the commit point has lain behind, until it is live again
+    Stamp isolated_at_ = 0;
+    std::vector<Sighting> sightings_;  // the oldest first, and ever sparser towards it
+};
+
+}  // namespace emberline

@@ -1,0 +1,43 @@
+#include "sim/age_check.h"
+
+#include <fmt/core.h>
+
+#include "core/base/require.h"
+
+namespace emberline {
+
+void AgeCheck::submitted(NodeId console, const Submission& submission, TrueTime now, Pace pace) {
+    pace_ = pace;
+    const TrueTime given = now - pace.on_clock(submission.waited);
+    const TrueTime deadline = submission.expiry ? given + pace.on_clock(*submission.expiry) : forever;
+    Tries& tries = tries_[{console, digest_of(submission.payload)}];
+    tries = {std::min(tries.first_given, given), std::min(tries.first_deadline, deadline),
+             std::max(tries.last_deadline, deadline)};
+}
+
+void AgeCheck::check(const Entry& entry, const Freshness& freshness, TrueTime birth, TrueTime now) const {
+    const auto demand = [&](bool holds, std::string_view claim, Duration said, Duration truth) {
+        if (!holds) {
+            invariant_broken(fmt::format("entry {} is said to be {} {:.3f} s old, and is {:.3f} s old",
+                                         entry.index, claim, to_seconds(said), to_seconds(truth)));
+        }
+    };
+    const Duration age = pace_.real(now - birth);
+    for (const std::optional<Duration>& most : {freshness.age, freshness.age_max}) {
+        demand(most.value_or(age) >= age, "at most", most.value_or(age), age);
+    }
+    require(freshness.age || freshness.catch_up, "an entry of unknown age is never live");
+    const auto found = tries_.find({entry.console, digest_of(entry.payload)});
+    if (found == tries_.end()) {
+        return;  // the mesh's own
+    }
+    const Tries& tries = found->second;
+    const Duration since_given = pace_.real(now - tries.first_given);
+    demand(freshness.age_min <= since_given, "at least", freshness.age_min, since_given);
+    require(freshness.expiry != Expiry::expired || now >= tries.first_deadline,
+            "a live command is never called expired");
+    require(freshness.expiry != Expiry::live || !entry.expires_after_s || now <= tries.last_deadline,
+            "an expired command is never called live");
+}
+
+}  // namespace emberline
