@@ -17,29 +17,7 @@ std::string describe_strays(const std::vector<NodeId>& nodes) {
         ids.size() == 1 ? "node" : "nodes", fmt::join(ids, ", "));
 }
 
-}  // namespace
-
-std::string describe_fork(const Fork& fork) {
-    const std::string other = fork.neighbour == no_node
-                                  ? "a neighbour's"
-                                  : fmt::format("node {}'s", static_cast<unsigned>(fork.neighbour));
-    return fmt::format(
-        "This node's log and {} differ at or before entry {}, so it has halted. Compare the logs, then empty "
-        "the data folders on the wrong side, or start a successor mesh.",
-        other, fork.index);
-}
-
-std::string describe_disk(const DiskFault& fault) {
-    return fmt::format(
-        "The disk is failing ({}). This node forwards, but delivers and takes nothing until a "
-        "write succeeds.",
-        fault.cause);
-}
-
-std::vector<std::string> find_alarms(const NodeFacts& facts, const NodeStatus& status) {
-    const Log& log = facts.log;
-    const Troubles& troubles = facts.troubles;
-    std::vector<std::string> alarms;
+void add_alarm_of_standing(std::vector<std::string>& alarms, const NodeStatus& status) {
     if (status.revocation.is_disowned) {
         alarms.emplace_back(
             "This console's bundle is outdated, or came from an old copy of the register, so its commands "
@@ -65,6 +43,32 @@ std::vector<std::string> find_alarms(const NodeFacts& facts, const NodeStatus& s
             "Units in range have another history and another key. An order to go on has left them or this "
             "unit behind, and that side's data folders must be emptied.");
     }
+}
+
+}  // namespace
+
+std::string describe_fork(const Fork& fork) {
+    const std::string other = fork.neighbour == no_node
+                                  ? "a neighbour's"
+                                  : fmt::format("node {}'s", static_cast<unsigned>(fork.neighbour));
+    return fmt::format(
+        "This node's log and {} differ at or before entry {}, so it has halted. Compare the logs, then empty "
+        "the data folders on the wrong side, or start a successor mesh.",
+        other, fork.index);
+}
+
+std::string describe_disk(const DiskFault& fault) {
+    return fmt::format(
+        "The disk is failing ({}). This node forwards, but delivers and takes nothing until a "
+        "write succeeds.",
+        fault.cause);
+}
+
+std::vector<std::string> find_alarms(const NodeFacts& facts, const NodeStatus& status) {
+    const Log& log = facts.log;
+    const Troubles& troubles = facts.troubles;
+    std::vector<std::string> alarms;
+    add_alarm_of_standing(alarms, status);
     if (log.state().fork) {
         alarms.push_back(describe_fork(*log.state().fork));
     }
