@@ -136,10 +136,15 @@ OwnLog Node::Parts::own_log() {
     const auto members = [this](const Entry& entry) {
         return roster_.history().members(entry.zone.value().name, entry.index);
     };
-    return {log_.state(), log_.repeats(),
-            read,         config_.inheritance.entries,
-            hash_at,      [this] { return !own_unchecked_.empty(); },
-            submitted_by, members};
+    return {log_.state(),
+            log_.repeats(),
+            read,
+            config_.inheritance.entries,
+            hash_at,
+            [this] { return !own_unchecked_.empty(); },
+            submitted_by,
+            members,
+            [this](LogIndex index) { return shared_past_.includes(index); }};
 }
 
 void Node::Parts::on_entry(LogIndex index, const StoredEntry& entry) {

@@ -315,6 +315,26 @@ def test_a_condition_that_gives_only_an_index_of_the_other_history_is_refused(sp
     assert split.console.submit(b"open", subject="gate", if_quiet_since=closing["cursor"]).status == 200
 
 
+def test_nor_is_it_sent_by_an_emptied_console_that_learns_of_the_split_later(split: Split) -> None:
+    split.part()
+    split.go_on()
+    console, *relays = split.survivors
+    console.send(b"close", subject="gate")
+    split.grow_to(GIVEN_UP + 1)
+    for relay in relays:
+        relay.log(GIVEN_UP + 1)
+    console.kill()
+    shutil.rmtree(console.data)
+    for relay in relays:
+        relay.process.send_signal(signal.SIGSTOP)
+    console.start()
+    held = console.send(b"open", subject="gate", if_quiet_since=GIVEN_UP, retry_key="a", wait="queued")
+    for relay in relays:
+        relay.process.send_signal(signal.SIGCONT)
+    eventually(lambda: console.command(held)["state"] not in ("queued", "in_doubt"))
+    assert console.command(held)["state"] == "unsent"
+
+
 def test_one_cursor_serves_reads_reports_and_conditions(lone_console: LiveNode, cli: Any) -> None:
     one, two = (lone_console.send(text, targets=lone_console.id, wait="delivered")["cursor"]
                 for text in (b"one", b"two"))

@@ -70,6 +70,8 @@ def test_a_kept_folder_exports_all_that_it_did_then(kept, console, cli, tmp_path
     cli("log", "export", "log.jsonl", "--data", console.data)
     for log in exported(stopped), exported(tmp_path)[:len(exported(kept))]:
         for then, now in zip(exported(kept), log, strict=True):
+            if then["verdict"] == "applies" and not then.get("authenticated"):
+                then["verdict"] = "unproven"
             assert {name: now[name] for name in then} == then
 
 

@@ -164,7 +164,7 @@ def test_one_step_gives_a_released_mesh_its_authority(make_mesh, cli, is_bundle_
     console.bundle = mesh.folder / "installed"
     console.start()
     console.send(b"after")
-    assert findings(console, 4) == [("applies", False)] * 2 + [("order", False), ("applies", True)]
+    assert findings(console, 4) == [("unproven", False)] * 2 + [("order", False), ("applies", True)]
     assert (console.status()["alarms"], console.status()["orders"]["count"]) == ([], 0)
     assert (console.token == token) == is_bundle_kept
     assert (console.bundle / "read-token").exists()

@@ -202,6 +202,14 @@ void CommandQueue::on_log_changed() {
     renew_patience(latest_);
     for (auto next = early_.begin(); next != early_.end();) {
         BookedCommand& command = *book_.find((next++)->first);
+        // The console may have learnt of an order to go on since it took a bare index.
+        if (Submission& held = command.submission;
+            !held.quiet_hash && !log_.names_one_entry(held.if_quiet_since.value_or(0))) {
+            held.quiet_hash = LogHash{};  // which fits no entry
+            if (command.progress.state != CommandState::saving) {
+                book_.save(command);
+            }
+        }
         check_hash(command);
         if (!is_past_log(command)) {
             early_.erase(command.progress.ticket);

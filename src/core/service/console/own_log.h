@@ -19,6 +19,7 @@ struct OwnLog {
     std::function<Instant(const Entry&)> submitted_by;
     // Of an entry's zone, at its index; rising. If it is empty, they are those that the submission named.
     std::function<std::vector<NodeId>(const Entry&)> members;
+    std::function<bool(LogIndex)> names_one_entry = [](LogIndex) { return true; };  // as at Node
 };
 
 }  // namespace emberline

@@ -11,9 +11,8 @@ enum class Finding : std::uint8_t {
     unproven,  // it needs no proof, or has one that is not for this node to check
     authentic,
     forged,
-    order,           // the authority's own signature decides whether it counts
-    unknown,         // this node started late, and may lack an order that decides it
-    judged_earlier,  // unproven, but an earlier release delivered it here, and it keeps its verdict
+    order,    // the authority's own signature decides whether it counts
+    unknown,  // this node started late, and may lack an order that decides it
 };
 
 struct SignatureCheck {

@@ -1,32 +1,6 @@
 #include "core/service/read/judge.h"
 
-#include "core/base/bits.h"
-#include "core/replica/log/recovery.h"
-#include "core/service/command/command_body.h"
-
 namespace emberline::service {
-namespace {
-
-constexpr const char* judged_earlier_key = "read/judged-earlier";
-constexpr unsigned first_format_with_unproven = 4;
-
-LogIndex judged_earlier(const Records& records, const Log& log, WriteQueue& writes) {
-    if (const auto record = records.find(judged_earlier_key); record != records.end()) {
-        return BitReader{record->second}.number_up_to(log_index_max);
-    }
-    if (format_of_records(records) >= first_format_with_unproven) {
-        return 0;
-    }
-    BitWriter out;
-    out.number(log.delivered());
-    writes.put(judged_earlier_key, std::move(out).take());
-    return log.delivered();
-}
-
-}  // namespace
-
-Judge::Judge(Sources sources, const Records& records, WriteQueue& writes)
-    : from_(std::move(sources)), judged_earlier_(judged_earlier(records, from_.log, writes)) {}
 
 Reading Judge::read(Instant now, LogIndex index, const Interest& interest) const {
     const NodeId self = from_.config.id;
@@ -76,10 +50,7 @@ std::optional<ProofCheck> Judge::proof_check(const Entry& entry) const {
             return std::nullopt;
         }
     }
-    const Finding* const finding = check ? std::get_if<Finding>(&*check) : nullptr;
-    const bool was_judged =
-        finding != nullptr && *finding == Finding::unproven && entry.index <= judged_earlier_;
-    return was_judged ? Finding::judged_earlier : check;
+    return check;
 }
 
 }  // namespace emberline::service

@@ -22,7 +22,7 @@ public:
         std::function<Freshness(Instant, const Entry&)> gauge_age;
     };
 
-    Judge(Sources sources, const Records& records, WriteQueue& writes);
+    explicit Judge(Sources sources) : from_(std::move(sources)) {}
 
     [[nodiscard]] Reading read(Instant now, LogIndex index, const Interest& interest = {}) const;
 
@@ -34,7 +34,6 @@ private:
     [[nodiscard]] bool is_running() const { return static_cast<bool>(from_.gauge_age); }
 
     Sources from_;
-    LogIndex judged_earlier_;  // by a release that had no verdict `unproven`
 };
 
 }  // namespace emberline::service

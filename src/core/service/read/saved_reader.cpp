@@ -11,7 +11,7 @@ SavedReader::SavedReader(const NodeConfig& config, const Records& records, Saved
       trust_(config),
       verifier_(config, trust_, records, unsaved_),
       installation_(records, unsaved_, Pace{config.radio}),
-      judge_({config, *log.log_, *log.roster_, verifier_, installation_}, records, unsaved_) {
+      judge_({config, *log.log_, *log.roster_, verifier_, installation_}) {
     trust_.follow(log.roster_->chain(), &log.roster_->watch());
     verifier_.start(records, *log.log_, log.roster_->chain());
 }
