@@ -47,7 +47,14 @@ std::vector<NodeId> Node::units() const {
 
 UnitStatus Node::unit(Instant now, NodeId id) {
     Parts& parts = *parts_;
-    UnitStatus status = parts.unit_watch_.census().status_of(id, parts.transport_->mesh_time(now));
+    Census& census = parts.unit_watch_.census();
+    const Stamp mesh_time = parts.transport_->mesh_time(now);
+    // The row may get its outcome from a sheet for another console, and its state must be no older.
+    if (const auto state = parts.receipts_.board().sheet_of(id).value_or(ReceiptSheet{}).state;
+        state && state->at <= mesh_time) {
+        census.hear_state(mesh_time, id, *state);
+    }
+    UnitStatus status = census.status_of(id, mesh_time);
     EntrySearch search{{.unit = id}, 1, parts.log_.delivered(), 1};
     const bool is_finished = advance(search) == EntrySearch::Progress::finished;
     if (search.found().empty()) {

@@ -1,4 +1,5 @@
 // One bundle runs on two units, as when a replaced unit was left on.
+#include "sim/simulated_register.h"
 #include "sim/stories.h"
 
 namespace emberline {
@@ -220,6 +221,33 @@ TEST(TwinStory, OneThatNobodyHadHeardRaisesTheAlarmWhenItArrives) {
     mesh.crash(twin);
     mesh.heal();
     EXPECT_TRUE(mesh.run_until([&] { return mesh.status(node(1)).disputed == std::vector{gate}; }, 3min));
+}
+
+TEST(TwinStory, AReplacedUnitNeitherConfirmsNorAnswersACensusForItsReplacement) {
+    const NodeId gate = furthest_relay(false);
+    Mesh mesh{twin_field(), {.spares = {{gate, place_of(node(2)), true}}}};
+    SimulatedRegister office{twin_field(), mesh};
+    mesh.run_for(3min);
+    mesh.crash(gate);
+    office.install_new_unit(gate);
+    mesh.boot(gate);
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(node(1)).delivered == 1; }, 2min));
+    mesh.crash(gate);
+    mesh.boot_twin(twin, false);
+    const Mesh::Label close =
+        mesh.submit(node(1), Submission{.payload = {'c'}, .expiry = std::nullopt, .targets = {gate}});
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(twin).delivered == 2; }, 60s));
+    mesh.call(twin, [](Node& old, Instant now) { old.report_outcome(now, 2, Outcome::done); });
+    mesh.call(node(1), [](Node& console, Instant now) { console.want_census(now, false); });
+    mesh.run_for(60s);
+    EXPECT_EQ(receipt_of(mesh, close), ReceiptState::unknown);
+    mesh.call(node(1), [&](Node& console, Instant now) { EXPECT_EQ(console.unit(now, gate).heard, false); });
+
+    mesh.crash(twin);
+    mesh.boot(gate);
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(gate).delivered == 2; }, 60s));
+    report(mesh, gate, 2, Outcome::done);
+    EXPECT_TRUE(mesh.run_until([&] { return receipt_of(mesh, close) == ReceiptState::done; }, 30s));
 }
 
 // What the console is told of a command that the twin has done, while `hide` keeps the gate from answering.

@@ -101,13 +101,13 @@ std::string describe_receipts(const CommandUpdate& progress, const Directory& di
         const auto [target, state] = receipts.front();
         return with_reason(
             fmt::format("{}: {}{}", directory.name_of(target), name_of(state, receipt_state_names),
-                        state == disputed ? ", since two units run under that id" : ""),
+                        state == disputed ? ", since two units have that id" : ""),
             progress, target);
     }
     std::string words =
         fmt::format("{} of {} done", std::ranges::count(receipts, done, &Receipt::state), receipts.size());
     for (const auto& [state, lead] : {std::pair{failed, "failed at"},
-                                      {disputed, "disputed, since two units run under one id, at"},
+                                      {disputed, "disputed, since two units have one id, at"},
                                       {delivered, "delivered to"},
                                       {unknown, "no word from"}}) {
         if (const std::string names = list_of(state, progress, directory); !names.empty()) {

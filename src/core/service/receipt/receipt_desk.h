@@ -30,7 +30,8 @@ public:
     void hear(const TargetReceipt& receipt);
     void hear(NodeId target, ReceiptSheet sheet);
     void on_log_changed();
-    // A new dispute also reaches back to the commands that were stamped after `since`.
+    // Call it about once a second. A new dispute also reaches back to the commands that were stamped after
+    // `since`.
     void follow_disputes(Stamp since);
 
     // A command of this console may now be waiting for a receipt.
