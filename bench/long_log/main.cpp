@@ -8,9 +8,9 @@
 #include "cli/frame/command.h"
 #include "core/base/require.h"
 #include "core/node.h"
-#include "core/replica/log/log.h"
 #include "core/replica/log/recovery.h"
 #include "core/service/command/command_body.h"
+#include "core/service/command/judged_log.h"
 #include "daemon/logbook/logbook.h"
 #include "store/store.h"
 

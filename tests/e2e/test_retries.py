@@ -34,8 +34,8 @@ def test_a_retry_at_a_wiped_console_is_neither_denied_nor_doubled(mesh, cli):
                "--json")["index"] == 2
     eventually(lambda: console.command(alone.json)["state"] != "in_doubt")  # a refill may bring entry 2 first
     assert console.command(alone.json)["index"] == 1
-    console.send(b"last")
-    assert others[-1].texts(3) == ["open gate 7", "open gate 8", "last"]
+    log = others[-1].log(console.send(b"last")["index"])
+    assert [entry["text"] for entry in log if entry["verdict"] != "repeat"] == ["open gate 7", "open gate 8", "last"]
 
 
 def test_a_copy_of_a_sleeping_console_neither_doubles_nor_denies_its_commands(stranded_console):

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/health/pulse_request.h"
-#include "core/replica/log/log.h"
+#include "core/service/command/judged_log.h"
 #include "core/time/timekeeper.h"
 
 namespace emberline {

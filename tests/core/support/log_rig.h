@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <memory>
 
-#include "core/replica/log/log.h"
 #include "core/replica/log/recovery.h"
 #include "core/replica/order/view.h"
 #include "core/service/command/command_body.h"
+#include "core/service/command/judged_log.h"
 #include "core/support/memory_disk.h"
 
 namespace emberline {

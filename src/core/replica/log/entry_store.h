@@ -6,6 +6,9 @@
 
 namespace emberline {
 
+// A few milliseconds' worth, since the same thread serves the radio.
+inline constexpr LogIndex entries_read_at_once_max = 1024;
+
 // The entries that a node has, saved or on their way to disk, and the state that says which those are.
 class EntryStore {
 public:

@@ -3,26 +3,17 @@
 #include <utility>
 
 #include "core/base/require.h"
-#include "core/service/admin/admin_record.h"
-#include "core/service/command/command_body.h"
-#include "core/service/command/command_pack.h"
 
-namespace emberline {
+namespace emberline::replica {
 
-Log::Log(LogRecords records, const LogReader& reader, WriteQueue& writes, EntryListener on_entry,
+Log::Log(const LogRecords& records, const LogReader& reader, WriteQueue& writes, EntryListener on_entry,
          const Caps& caps)
     : writes_(writes),
       on_entry_(std::move(on_entry)),
-      entry_store_(std::move(records.state), reader, writes, caps.unsaved_entries),
+      entry_store_(records.state, reader, writes, caps.unsaved_entries),
       filler_(entry_store_, writes, records.copy,
               [this](LogIndex index, const StoredEntry& entry) { announce(index, entry); }),
-      repeats_(state(),
-               [this](LogIndex index) {
-                   return index < first_index() ? entry_store_.peek(index) : entry_store_.read(index);
-               },
-               {records.tries, writes}),
-      conditions_(entry_store_, writes, repeats_, std::move(records.last_named)),
-      blank_(std::move(records.blank)),
+      blank_(records.blank),
       inherited_(records.inherited),
       late_start_ordered_(records.late_start_ordered),
       delivered_(state().judged.index),
@@ -34,7 +25,7 @@ Log::Log(LogRecords records, const LogReader& reader, WriteQueue& writes, EntryL
 void Log::append(NodeId console, const Message& message) {
     require(message.kind != MessageKind::control, "only commands reach the log");
     spend_late_start_order();
-    for (Draft& command : commands_in(message)) {
+    for (Draft& command : split(message)) {
         append_entry({.console = console,
                       .stamp = message.stamp,
                       .kind = command.kind,
@@ -185,7 +176,7 @@ void Log::step() {
     while (judge_next()) {
     }
     if (unsaved_.empty()) {
-        conditions_.resume();
+        on_idle();
     }
     if (entry_store_.has_changed()) {
         const WriteId write = entry_store_.save();
@@ -221,8 +212,7 @@ bool Log::judge_next() {
         entry_store_.halt({.index = index});
         return false;
     }
-    if ((has_tag_or_address(*stored) || may_hold_admin_record(stored->body)) &&
-        !conditions_.judge_next(index, *stored)) {
+    if (!judge(index, *stored)) {
         return false;
     }
     entry_store_.change().judged = {index, stored->hash};
@@ -234,10 +224,10 @@ bool Log::judge_next() {
 bool Log::lacks_end_of_pack(LogIndex index, const StoredEntry& entry) const {
     const std::vector<IndexRange>& gaps = state().gaps.ranges();
     const auto gap = std::ranges::upper_bound(gaps, index, {}, &IndexRange::first);
-    if (gap == gaps.end() || gap->first - index >= pack_commands_max) {
+    if (gap == gaps.end() || gap->first - index >= message_entries_max) {
         return false;
     }
-    for (std::optional<StoredEntry> next = entry; next && proof_kind_of(*next) == ProofKind::in_pack;
+    for (std::optional<StoredEntry> next = entry; next && framing_of(*next) == Framing::inside;
          next = entry_store_.peek(index)) {
         if (++index == gap->first) {
             return true;
@@ -248,10 +238,8 @@ bool Log::lacks_end_of_pack(LogIndex index, const StoredEntry& entry) const {
 
 // A proof names no index, so only its stamp keeps an old command from being refilled as a new one.
 bool Log::take_in_order(LogIndex index, const StoredEntry& entry) {
-    const auto place_of = [](LogIndex at, const StoredEntry& stored) {
-        const ProofKind proof = proof_kind_of(stored);
-        return Place{
-            at, {stored.stamp, stored.console}, proof == ProofKind::signature || proof == ProofKind::macs};
+    const auto place_of = [this](LogIndex at, const StoredEntry& stored) {
+        return Place{at, {stored.stamp, stored.console}, framing_of(stored) == Framing::last};
     };
     std::optional<Place> before = std::exchange(last_judged_, place_of(index, entry));
     if (index - 1 <= std::max(inherited_, state().base.index)) {
@@ -273,22 +261,10 @@ std::optional<IndexRange> Log::take_delivered() {
     return fresh.first <= fresh.last ? std::optional{fresh} : std::nullopt;
 }
 
-std::optional<Entry> Log::entry(LogIndex index) {
-    std::optional<StoredEntry> stored = index <= delivered_ ? entry_store_.read(index) : std::nullopt;
-    if (!stored) {
-        return std::nullopt;
-    }
-    Entry entry = open_entry(index, *stored);
-    if (stored->verdict || (!entry.if_quiet_since && !try_tag_of(entry))) {
-        return entry;
-    }
-    return conditions_.judge_again(index, *stored) ? std::optional{open_entry(index, *stored)} : std::nullopt;
-}
-
 void Log::announce(LogIndex index, const StoredEntry& entry) const {
     if (on_entry_ && !keeps_back(index)) {
         on_entry_(index, entry);
     }
 }
 
-}  // namespace emberline
+}  // namespace emberline::replica

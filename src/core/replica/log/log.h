@@ -4,19 +4,19 @@
 
 #include "core/port/caps.h"
 #include "core/replica/log/gap_filler.h"
-#include "core/service/command/conditions.h"
 
-namespace emberline {
+namespace emberline::replica {
 
 // A node's log: ordering appends at its tip, repair fills its gaps, and applications get its saved prefix.
+// Bodies are bytes to it. The service derives from it, and gives them their meaning.
 //
 //     base       delivered    judged                         tip
 //      |------------|-----------|- - - gap - - -|-------------|
 //                     unsaved
-class Log final : public OrderLog, public LogFeed {
+class Log : public OrderLog, public LogFeed {
 public:
     // `on_entry` sees each entry as it is stored, and again as it joins the prefix, with its verdict.
-    Log(LogRecords records, const LogReader& reader, WriteQueue& writes, EntryListener on_entry = {},
+    Log(const LogRecords& records, const LogReader& reader, WriteQueue& writes, EntryListener on_entry = {},
         const Caps& caps = {});
 
     void append(NodeId console, const Message& message) override;
@@ -41,8 +41,6 @@ public:
     void halt_for(NodeId neighbour, LogIndex index) override { entry_store_.halt({index, neighbour}); }
     void stand_by(LogIndex index) override;
 
-    [[nodiscard]] Repeats& repeats() { return repeats_; }
-
     // Until this data folder has seen the order work, an empty log keeps back what it fetches.
     void set_has_seen_order(bool has_seen);
     // Gives up whatever is missing, now and when the node first learns where the mesh's log ends.
@@ -59,9 +57,6 @@ public:
     void step();
     // The entries delivered since the last call.
     [[nodiscard]] std::optional<IndexRange> take_delivered();
-    // Nothing while the entry is being refilled, or judged again after that.
-    [[nodiscard]] std::optional<Entry> entry(LogIndex index);
-    [[nodiscard]] bool is_judging(LogIndex index) const { return conditions_.is_judging(index); }
 
     [[nodiscard]] const LogState& state() const { return entry_store_.state(); }
     [[nodiscard]] LogIndex first_index() const { return state().base.index + 1; }
@@ -71,15 +66,27 @@ public:
     [[nodiscard]] bool is_halted() const override { return state().fork.has_value(); }
     // Entries from this index on were all ordered here, in this boot.
     [[nodiscard]] LogIndex first_live() const { return first_live_; }
-    [[nodiscard]] LogIndex last_named(NameKey key) const { return conditions_.last_named(key); }
-    [[nodiscard]] std::vector<NodeId> units_named() const { return conditions_.units_named(); }
-    [[nodiscard]] bool has_named_a_zone() const { return conditions_.has_named_a_zone(); }
-    [[nodiscard]] std::vector<NameKey> zones_named() const { return conditions_.zones_named(); }
     [[nodiscard]] EntryStore& entry_store() { return entry_store_; }
     [[nodiscard]] const EntryStore& entry_store() const { return entry_store_; }
     [[nodiscard]] const GapFiller& filler() const { return filler_; }
 
+protected:
+    enum class Framing : std::uint8_t {
+        unknown,
+        inside,
+        last
+    };  // what an entry shows of its place in its message
+
 private:
+    // The bodies of the entries that a message becomes; `message_entries_max` at most.
+    [[nodiscard]] virtual std::vector<Draft> split(const Message& message) const = 0;
+    [[nodiscard]] virtual Framing framing_of(const StoredEntry& entry) const = 0;
+    // Sees each entry before it joins the prefix, and may save notes with it. False holds it back until the
+    // next step.
+    [[nodiscard]] virtual bool judge(LogIndex index, StoredEntry& entry) = 0;
+    // All that is judged is saved.
+    virtual void on_idle() = 0;
+
     struct Unsaved {
         WriteId write = 0;
         LogIndex judged = 0;
@@ -88,7 +95,7 @@ private:
     struct Place {
         LogIndex index = 0;
         std::pair<Stamp, NodeId> order;
-        bool ends_message = false;  // as its proof shows
+        bool ends_message = false;
     };
 
     void append_entry(StoredEntry entry);
@@ -104,8 +111,6 @@ private:
     EntryListener on_entry_;
     EntryStore entry_store_;
     GapFiller filler_;
-    Repeats repeats_;
-    Conditions conditions_;
     LogState blank_;
     LogIndex inherited_;
     bool late_start_ordered_;
@@ -121,4 +126,4 @@ private:
     std::deque<Unsaved> unsaved_;       // one for each batch not yet durable
 };
 
-}  // namespace emberline
+}  // namespace emberline::replica

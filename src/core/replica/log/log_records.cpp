@@ -3,8 +3,6 @@
 #include <fmt/core.h>
 
 #include "core/base/bits.h"
-#include "core/service/command/command_body.h"
-#include "core/service/command/try_index.h"
 
 namespace emberline {
 
@@ -97,12 +95,12 @@ std::optional<LogRecords> decode_log_records(const NodeConfig& config, const Rec
             log.state = read_state(in);
         } else if (key == log_copy_key) {
             log.copy = read_position(in);
-        } else if (key.starts_with(try_page_prefix)) {
-            log.tries.emplace(key, bytes);
         } else if (key.starts_with(log_target_prefix) || key.starts_with(log_name_prefix)) {
             const auto named =
                 static_cast<NameKey>(in.bits(key.starts_with(log_name_prefix) ? name_key_bits : node_bits));
             log.last_named[named] = in.number_up_to(log_index_max);
+        } else if (key.starts_with("log/")) {
+            log.notes.emplace(key, bytes);
         }
         if (!in.ok()) {
             return std::nullopt;

@@ -6,7 +6,7 @@
 #include "core/port/config.h"
 #include "core/port/disk.h"
 #include "core/replica/log/gaps.h"
-#include "core/service/command/address.h"
+#include "core/replica/log/stored_entry.h"
 
 namespace emberline {
 
@@ -36,7 +36,7 @@ struct LogState {
 struct LogRecords {
     LogState state;
     std::map<NameKey, LogIndex> last_named;  // each key's last entry in the judged prefix
-    Records tries;
+    Records notes;                           // whatever else its judge has saved under "log/"
     std::optional<LogPosition> copy;
     bool late_start_ordered = false;
     LogState blank;          // as in an empty folder

@@ -1,8 +1,7 @@
 // How a log fills a gap from bare messages, when no node has the entries. order/salvage.h brings them.
 #include "core/replica/log/log.h"
-#include "core/service/command/command_pack.h"
 
-namespace emberline {
+namespace emberline::replica {
 
 namespace {
 
@@ -47,7 +46,7 @@ void Log::rebuild(std::span<const SkippedMessage> messages) {
         if (std::is_lt(order)) {
             continue;
         }
-        for (Draft& command : commands_in(message)) {
+        for (Draft& command : split(message)) {
             entries.push_back({.console = console,
                                .stamp = message.stamp,
                                .kind = command.kind,
@@ -67,4 +66,4 @@ void Log::rebuild(std::span<const SkippedMessage> messages) {
     }
 }
 
-}  // namespace emberline
+}  // namespace emberline::replica

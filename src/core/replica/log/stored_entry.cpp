@@ -5,7 +5,6 @@
 #include "core/base/bits.h"
 #include "core/base/require.h"
 #include "core/replica/log/log_feed.h"
-#include "core/service/command/address.h"
 
 namespace emberline {
 
@@ -99,7 +98,7 @@ std::optional<StoredEntry> decode_stored(ByteView bytes) {
         width = in.bits(stamp_width_bits);
     }
     if (width == links_mark) {
-        entry.links.resize(in.number_up_to(entry_keys_max - 1) + 1);
+        entry.links.resize(in.number_up_to(entry_links_max - 1) + 1);
         for (LogIndex& link : entry.links) {
             link = in.number(link_order);
         }

@@ -1,10 +1,20 @@
 // An entry's hash, its form on disk and its form on air. docs/maintainers/disk.md has the layouts.
 #pragma once
 
+#include <optional>
+
 #include "core/replica/order/message.h"
-#include "core/service/command/entry.h"
 
 namespace emberline {
+
+// Far past any real log, and small enough that arithmetic on an index never overflows.
+inline constexpr LogIndex log_index_max = LogIndex{1} << 53U;
+inline constexpr std::size_t message_entries_max = 256;
+inline constexpr std::size_t entry_links_max = 9;
+
+// The log saves these for its judge, and knows none of their values.
+enum class Verdict : std::uint8_t;
+enum class NameKey : std::uint32_t;
 
 struct StoredEntry {
     NodeId console{};

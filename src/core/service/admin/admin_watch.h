@@ -1,7 +1,7 @@
 #pragma once
 
-#include "core/replica/log/log.h"
 #include "core/service/admin/admin_chain.h"
+#include "core/service/command/judged_log.h"
 
 namespace emberline {
 

@@ -9,9 +9,6 @@
 
 namespace emberline {
 
-// Far past any real log, and small enough that arithmetic on an index never overflows.
-inline constexpr LogIndex log_index_max = LogIndex{1} << 53U;
-
 // Of an expiry or a long wait: a little over a year.
 inline constexpr unsigned carried_seconds_bits = 25;
 inline constexpr std::uint32_t carried_seconds_max = (1U << carried_seconds_bits) - 1;

@@ -1,12 +1,10 @@
 #pragma once
 
 #include "core/replica/log/entry_store.h"
+#include "core/service/command/address.h"
 #include "core/service/command/repeats.h"
 
 namespace emberline {
-
-// A few milliseconds' worth, since the same thread serves the radio.
-inline constexpr LogIndex entries_read_at_once_max = 1024;
 
 // Judges "only if nothing has been sent to these targets, or about this subject, since index N". A verdict
 // depends only on the entries between N and the command, so every node that has them agrees. Each of those

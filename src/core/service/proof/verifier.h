@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/replica/log/log.h"
+#include "core/service/command/judged_log.h"
 #include "core/service/proof/proof_check.h"
 #include "core/service/proof/trust.h"
 

@@ -5,9 +5,9 @@
 #include <ranges>
 
 #include "core/base/short_text.h"
-#include "core/replica/log/log.h"
 #include "core/service/command/address.h"
 #include "core/service/command/command_body.h"
+#include "core/service/command/judged_log.h"
 #include "core/service/roster/node_roster.h"
 
 namespace emberline {

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "core/replica/log/log.h"
+#include "core/service/command/judged_log.h"
 #include "core/service/receipt/receipt_sheet.h"
 
 namespace emberline {

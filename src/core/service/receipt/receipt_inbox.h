@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "core/replica/log/log.h"
+#include "core/service/command/judged_log.h"
 #include "core/service/console/command_book.h"
 #include "core/service/receipt/receipt_mac.h"
 

@@ -3,7 +3,7 @@
 #include <deque>
 #include <functional>
 
-#include "core/replica/log/log.h"
+#include "core/service/command/judged_log.h"
 #include "core/service/receipt/doubted_reports.h"
 #include "core/service/receipt/flood_pace.h"
 #include "core/service/receipt/receipt_board.h"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/replica/log/log.h"
+#include "core/service/command/judged_log.h"
 #include "core/service/console/command.h"
 #include "core/service/roster/node_roster.h"
 

@@ -1,0 +1,51 @@
+#include "core/service/command/judged_log.h"
+
+#include "core/service/admin/admin_record.h"
+#include "core/service/command/command_body.h"
+#include "core/service/command/command_pack.h"
+
+namespace emberline {
+
+static_assert(entry_keys_max <= entry_links_max && pack_commands_max <= message_entries_max);
+
+Log::Log(LogRecords records, const LogReader& reader, WriteQueue& writes, EntryListener on_entry,
+         const Caps& caps)
+    : replica::Log(records, reader, writes, std::move(on_entry), caps),
+      repeats_(state(),
+               [this](LogIndex index) {
+                   return index < first_index() ? entry_store().peek(index) : entry_store().read(index);
+               },
+               {records.notes, writes}),
+      conditions_(entry_store(), writes, repeats_, std::move(records.last_named)) {}
+
+std::vector<Draft> Log::split(const Message& message) const {
+    return commands_in(message);
+}
+
+// A proof covers a message, and comes with its last entry.
+Log::Framing Log::framing_of(const StoredEntry& entry) const {
+    const ProofKind proof = proof_kind_of(entry);
+    if (proof == ProofKind::none) {
+        return Framing::unknown;
+    }
+    return proof == ProofKind::in_pack ? Framing::inside : Framing::last;
+}
+
+bool Log::judge(LogIndex index, StoredEntry& entry) {
+    const bool may_name_anything = has_tag_or_address(entry) || may_hold_admin_record(entry.body);
+    return !may_name_anything || conditions_.judge_next(index, entry);
+}
+
+std::optional<Entry> Log::entry(LogIndex index) {
+    std::optional<StoredEntry> stored = index <= delivered() ? entry_store().read(index) : std::nullopt;
+    if (!stored) {
+        return std::nullopt;
+    }
+    Entry entry = open_entry(index, *stored);
+    if (stored->verdict || (!entry.if_quiet_since && !try_tag_of(entry))) {
+        return entry;
+    }
+    return conditions_.judge_again(index, *stored) ? std::optional{open_entry(index, *stored)} : std::nullopt;
+}
+
+}  // namespace emberline

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "core/replica/log/log.h"
+#include "core/service/command/conditions.h"
+
+namespace emberline {
+
+// The replicated log, read as commands: each entry is judged for repeats and conditions as it joins the
+// prefix.
+class Log final : public replica::Log {
+public:
+    Log(LogRecords records, const LogReader& reader, WriteQueue& writes, EntryListener on_entry = {},
+        const Caps& caps = {});
+
+    // Nothing while the entry is being refilled, or judged again after that.
+    [[nodiscard]] std::optional<Entry> entry(LogIndex index);
+    [[nodiscard]] bool is_judging(LogIndex index) const { return conditions_.is_judging(index); }
+    [[nodiscard]] LogIndex last_named(NameKey key) const { return conditions_.last_named(key); }
+    [[nodiscard]] std::vector<NodeId> units_named() const { return conditions_.units_named(); }
+    [[nodiscard]] bool has_named_a_zone() const { return conditions_.has_named_a_zone(); }
+    [[nodiscard]] std::vector<NameKey> zones_named() const { return conditions_.zones_named(); }
+    [[nodiscard]] Repeats& repeats() { return repeats_; }
+
+private:
+    [[nodiscard]] std::vector<Draft> split(const Message& message) const override;
+    [[nodiscard]] Framing framing_of(const StoredEntry& entry) const override;
+    [[nodiscard]] bool judge(LogIndex index, StoredEntry& entry) override;
+    void on_idle() override { conditions_.resume(); }
+
+    Repeats repeats_;
+    Conditions conditions_;
+};
+
+}  // namespace emberline
