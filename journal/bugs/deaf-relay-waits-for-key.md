@@ -11,3 +11,12 @@
 **What stays.** The relay first waits for a full label. Deaf relays that hear each other again before they hear the mesh do not call. This was measured in the simulator only.
 
 **Test.** `RevocationStory.ARelayWithOneNeighbourCatchesUpSoon…`. Its four spells of deafness gave 13 to 59 s, and give 5 to 14 s. Eight more give 4 to 14 s.
+
+## The wait for a full label
+
+An unrelated change of the draws made that test take 70 s. A trace showed that the twelve spells above had been lucky. The neighbour says hello every 18 to 54 s and answers every 64 s, and one loss of each left the relay with nothing to hear. Of ten spells, five took 28 to 70 s.
+
+**Fix.** A node that has opened nothing for 40 s calls every 2 s without waiting for a label. Those calls are numbered, so a neighbour can answer each new one and still pace replays. Twelve spells of 200 to 900 s take 2 to 14 s.
+A quicker pace of answers to hellos was not tried: anyone can forge those.
+
+**Cost.** A cut-off node sends a short frame every 2 s beside its hellos. While it is deaf and has an old key, a neighbour answers as often.

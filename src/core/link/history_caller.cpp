@@ -39,7 +39,8 @@ void HistoryCaller::hear_unopened(Instant now, ByteView frame) {
             }
             stranger_ = {label->origin, now};
         }
-    } else if (const std::optional<HistoryCall> heard = read_history_call(config_.mesh, frame)) {
+    } else if (const std::optional<HistoryCall> heard = read_history_call(config_.mesh, frame);
+               heard && heard->unprompted == 0) {
         is_apart_from(heard->view) ? keys_.hear_call(now, *heard) : wait(now);
     }
 }

@@ -22,6 +22,8 @@ constexpr Duration ask_lifetime = 30s;
 
 // Its hellos have by then used up its neighbours' answers.
 constexpr Duration deafness = 40s;
+// In an idle mesh a minute can pass before a label shows it that it hears again, so it calls meanwhile.
+constexpr Backoff unprompted_gap{.first = 1500ms};
 
 constexpr Backoff pace_gap{.first = 500ms, .longest = 64s, .tries_per_doubling = 4};
 constexpr Duration pace_memory = 5min;
@@ -82,11 +84,19 @@ void KeyAnswerer::hear_older(Instant now, NodeId sender) {
     }
 }
 
-// Unlike a hello, a call shows that its sender hears again.
+// Unlike a hello, a call is from this mesh. One that counts on is no replay either.
 void KeyAnswerer::hear_call(Instant now, const HistoryCall& call) {
     const auto asker = askers_.find(call.node);
-    if (asker != askers_.end() && call.key < keys_.number() && now >= asker->second.pace_of_calls.next()) {
-        asker->second.pace_of_calls.spend(now);
+    if (asker == askers_.end() || call.key >= keys_.number()) {
+        return;
+    }
+    const bool is_new = call.unprompted > asker->second.unprompted;
+    if (is_new || now >= asker->second.pace_of_calls.next()) {
+        if (is_new) {
+            asker->second.unprompted = call.unprompted;
+        } else {
+            asker->second.pace_of_calls.spend(now);
+        }
         asker->second.heard = now;
         asker->second.answer_at = now + random_.between(0ms, answer_delay_max);
     }
@@ -121,6 +131,9 @@ bool KeyAnswerer::is_owed(Instant now, const std::pair<const NodeId, Asker>& ask
 }
 
 std::optional<Instant> KeyAnswerer::call_due(Instant now) const {
+    if (!calls_until_) {
+        return std::max(opened_ + deafness, next_unprompted_);
+    }
     return now < calls_until_ ? std::optional{std::max(now, calling_.next())} : std::nullopt;
 }
 
@@ -133,8 +146,14 @@ std::optional<Instant> KeyAnswerer::answer_due(Instant now) const {
 }
 
 Bytes KeyAnswerer::call(Instant now, ViewNumber view) {
-    calling_.spend(now);
-    return write_history_call(config_.mesh, {config_.id, config_.orders.own_since, view, keys_.number()});
+    HistoryCall call{config_.id, config_.orders.own_since, view, keys_.number()};
+    if (calls_until_) {
+        calling_.spend(now);
+    } else {
+        call.unprompted = ++unprompted_;
+        next_unprompted_ = now + unprompted_gap.after(0, random_);
+    }
+    return write_history_call(config_.mesh, call);
 }
 
 Bytes KeyAnswerer::answer(Instant now, ViewNumber view) {

@@ -7,7 +7,7 @@
 namespace emberline {
 
 // Brings a node that missed a change of key back. Its hellos show the old number, and a neighbour answers
-// with its wrap. All that it goes by is in the clear, so whatever it sends is held to a falling rate.
+// with its wrap. Whatever a stranger could forge or replay is answered at a falling rate.
 class KeyAnswerer {
 public:
     // Why this node should say hello at once.
@@ -42,6 +42,7 @@ private:
         std::optional<Instant> answer_at;
         Pace pace;
         Pace pace_of_calls;
+        std::uint32_t unprompted = 0;
     };
 
     void hear_older(Instant now, NodeId sender);
@@ -58,6 +59,8 @@ private:
     Instant opened_;
     std::optional<Instant> calls_until_;
     Pace calling_;
+    Instant next_unprompted_ = Instant::min();
+    std::uint32_t unprompted_ = 0;
 };
 
 }  // namespace emberline

@@ -26,6 +26,7 @@ Bytes write_history_call(MeshId mesh, const HistoryCall& call) {
     out.number(call.view);
     out.number(call.key);
     out.flag(call.knows_of_split);
+    out.number(call.unprompted);
     Bytes frame = std::move(out).take();
 
     std::array<std::uint8_t, sizeof mesh> key{};
@@ -44,7 +45,8 @@ std::optional<HistoryCall> read_history_call(MeshId mesh, ByteView frame) {
                            .own_since = static_cast<AdminNumber>(in.number_up_to(~AdminNumber{0})),
                            .view = static_cast<ViewNumber>(in.number_up_to(~ViewNumber{0})),
                            .key = static_cast<KeyNumber>(in.number_up_to(~KeyNumber{0})),
-                           .knows_of_split = in.flag()};
+                           .knows_of_split = in.flag(),
+                           .unprompted = static_cast<std::uint32_t>(in.number_up_to(~std::uint32_t{0}))};
     return in.ok() && std::ranges::equal(frame, write_history_call(mesh, call)) ? std::optional{call}
                                                                                 : std::nullopt;
 }

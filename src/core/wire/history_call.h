@@ -15,6 +15,8 @@ struct HistoryCall {
     ViewNumber view = 0;
     KeyNumber key = 0;
     bool knows_of_split = false;
+    // Counts the calls of this boot that nothing but silence prompted. 0 in any other.
+    std::uint32_t unprompted = 0;
     bool operator==(const HistoryCall&) const = default;
 };
 
