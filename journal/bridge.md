@@ -58,7 +58,7 @@ The list of commands that lack a fate is a journal beside the cursor, which cost
 
 The bridge takes commands on one connection, and publishes on another. With `use_username_as_clientid`, Mosquitto gives both one id, so they evicted each other for ever, with no word on why.
 
-- **One connection for both.** It was built, in the commit "Date the bridge's commands by its own clock, on one connection", and worked with that setting. But it failed the test of 60 commands at a slow node.
+- **One connection for both.** It was built, in `0264511a`, and worked with that setting. But it failed the test of 60 commands at a slow node.
   A client may have 20 messages unacknowledged, and the broker's acknowledgements come behind its whole backlog. So answers stop while commands go on being taken, and a crash would lose every refusal among them.
 - **The same, with few commands in flight.** Mosquitto then [lets new commands overtake old ones](bugs/stale-open-follows-close.md). Not built.
 - **Two connections, and name the setting.** Chosen. After a session that never came online, the bridge opens two idle connections. If the second ends the first three times in a row, the bridge ends and gives the remedy.

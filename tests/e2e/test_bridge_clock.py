@@ -115,4 +115,5 @@ def test_an_entry_that_waited_at_the_broker_does_not_pass_for_fresh(lone_console
     await_log(back, index)
     *_, lasting, brief = back.documents(LOG)
     assert brief["expired"] and brief["expiry"] != "live" and (lasting["expired"], lasting["expiry"]) == (False, "live")
-    assert all(entry["age_s"] is None and entry["age_max_s"] is None and entry["catch_up"] for entry in (lasting, brief))
+    assert all(entry["age_s"] is None and entry["age_max_s"] is None and entry["catch_up"]
+               for entry in (lasting, brief))

@@ -18,7 +18,7 @@ from pathlib import Path
 import paho.mqtt.client as mqtt
 import pytest
 from broker import Broker
-from live_bridge import (ANSWERS, COMMANDS, LOG, arguments, await_answer, await_log, dated, end,
+from live_bridge import (ANSWERS, COMMANDS, arguments, await_answer, await_log, dated, end,
                          next_session, saved_index, send, start_bridge, whole_log)
 from live_mesh import eventually, private_address
 from paho.mqtt.packettypes import PacketTypes

@@ -80,8 +80,21 @@ def test_a_node_is_trusted_for_private_names_only_and_outlives_a_broken_handshak
     assert "Name Constraints: critical" in text and "DNS:local\n" in text
 
 
+@pytest.fixture
+def trusting_browser(lone_console, tmp_path, monkeypatch, request):
+    """Its user has imported the console's certificate."""
+    store = tmp_path / ".pki/nssdb"
+    store.mkdir(parents=True)
+    certificate = lone_console.bundle / "api-cert.pem"
+    for words in ["-N", "--empty-password"], ["-A", "-n", "console", "-t", "C,,", "-i", certificate]:
+        subprocess.run(["certutil", "-d", f"sql:{store}", *words], check=True)
+    monkeypatch.setenv("HOME", str(tmp_path))
+    return request.getfixturevalue("browser")
+
+
 @pytest.mark.parametrize("has_proxy", [False, True])
-def test_the_page_works_over_tls(lone_console, browser, tmp_path, has_proxy):
+def test_the_page_works_over_tls(lone_console, trusting_browser, tmp_path, has_proxy):
+    browser = trusting_browser
     host, port = private_address() if has_proxy else lone_console.address
     if has_proxy:
         subprocess.run(["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-keyout", "key.pem",
@@ -94,7 +107,7 @@ def test_the_page_works_over_tls(lone_console, browser, tmp_path, has_proxy):
         lone_console.mesh.spawn("-e", tmp_path / "nginx.err", "-c", tmp_path / "nginx.conf",
                                 program=shutil.which("nginx") or "/usr/sbin/nginx")
         eventually((tmp_path / "nginx.pid").exists)
-    browser.execute_cdp_cmd("Security.setIgnoreCertificateErrors", {"ignore": True})
+        browser.execute_cdp_cmd("Security.setIgnoreCertificateErrors", {"ignore": True})
     browser.get(f"https://{host}:{port}/#token={lone_console.token}")
     await_text(browser, "#title", "1")
     send(browser, "close gate 7")
@@ -110,7 +123,8 @@ class TwoMachines:
         self.laptop = self.hold(*self.unit, "unshare", "--net")
         self.run(self.unit, "ip", "link", "add", "cable", "type", "veth", "peer", "cable", "netns", self.laptop[2])
         for machine, address in (self.unit, UNIT), (self.laptop, "10.9.0.2"):
-            self.run(machine, "sh", "-ec", f"ip address add {address}/24 dev cable; ip link set cable up; ip link set lo up")
+            self.run(machine, "sh", "-ec",
+                     f"ip address add {address}/24 dev cable; ip link set cable up; ip link set lo up")
 
     def hold(self, program, *arguments):
         holder = self.mesh.spawn(*arguments, "sh", "-c", "echo up && exec sleep infinity", program=program)
@@ -158,7 +172,8 @@ def test_our_clients_use_tls_for_another_machine_and_trust_only_that_node(site, 
     token = site.console.bundle / "api-token"
     words = [emberline, "send", "close", "--wait", "queued", "--url", f"http://{UNIT}:{PORT}", "--token-file"]
     assert "queued" in site.run(site.laptop, *words, token)
-    for wrong in [shutil.copy(token, site.mesh.folder)], [token, "--cert-file", site.mesh.relays[0].bundle / "api-cert.pem"]:
+    anothers = site.mesh.relays[0].bundle / "api-cert.pem"
+    for wrong in [shutil.copy(token, site.mesh.folder)], [token, "--cert-file", anothers]:
         assert "the token was not sent" in site.run(site.laptop, *words, *wrong, code=3)
     assert "as PEM" in site.run(site.laptop, *words, token, "--cert-file", token, code=2)
     assert site.curl(site.unit, f"http://{UNIT}:{PORT}/v1/commands").count('"ticket"') == 1
