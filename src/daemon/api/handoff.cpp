@@ -113,7 +113,7 @@ std::optional<Handoff> read_handoff(HttpRequest& request) {
 
 }  // namespace
 
-void submit_with_handoff(boost::asio::io_context& loop, HandoffRoutes routes, HttpRequest request,
+void submit_with_handoff(boost::asio::io_context& loop, const HandoffRoutes& routes, HttpRequest request,
                          const ExchangePointer& exchange) {
     const std::optional<Handoff> handoff = read_handoff(request);
     if (!handoff) {

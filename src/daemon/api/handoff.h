@@ -20,7 +20,7 @@ struct HandoffRoutes {
 };
 
 // Passes any other submit straight on. Throws InputError.
-void submit_with_handoff(boost::asio::io_context& loop, HandoffRoutes routes, HttpRequest request,
+void submit_with_handoff(boost::asio::io_context& loop, const HandoffRoutes& routes, HttpRequest request,
                          const ExchangePointer& exchange);
 
 }  // namespace emberline
