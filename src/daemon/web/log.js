@@ -47,6 +47,11 @@ async function readOn() {
   }
 }
 
+function clearLog() {
+  newest = NO_ENTRY;
+  byId("log").replaceChildren();
+}
+
 // Gives the index and hash of the newest entry that it shows.
 export async function extendLog(status) {
   const log = byId("log");
@@ -54,8 +59,7 @@ export async function extendLog(status) {
   const goesOn = newest.cursor && newest.index + 1 >= oldestWanted && newest.index <= status.delivered;
   let entries = goesOn ? await readOn() : null;
   if (!entries) {
-    newest = NO_ENTRY;
-    log.replaceChildren();
+    clearLog();
     entries = oldestWanted <= status.delivered ? await read(`tail=${ENTRIES_SHOWN}`) : [];
   }
   for (const entry of entries) {

@@ -92,7 +92,10 @@ async function lookAgain(row) {
     if (error.answer?.error !== "unknown_ticket") {
       throw error;
     }
-    row.isLost = row.command.ticket === ticket;
+    const lost = rowWith(ticket); // a retry may have given the row another meanwhile
+    if (lost) {
+      lost.isLost = true;
+    }
   }
 }
 
