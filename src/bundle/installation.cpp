@@ -68,12 +68,14 @@ void require_no_older_keys(const NodeConfig& next, const NodeConfig& before, con
     const bool lacks_authority = next.credentials.authority != before.credentials.authority;
     const bool is_void = next.id == before.id && next.orders.own_since < before.orders.own_since &&
                          !has_untaken_orders(before.orders, next.orders);
-    if (lacks_authority || is_void) {
+    const bool is_replaced = next.id == before.id && next.orders.own_since == before.orders.own_since &&
+                             next.incarnation.generation < before.incarnation.generation;
+    if (lacks_authority || is_void || is_replaced) {
         throw InputError(fmt::format(
             "that bundle {}, so it is an old one, or comes from an old copy of the register. If it is the "
             "installed one that is wrong, remove {} first",
             lacks_authority ? "lacks the authority key that this unit has already"
-                            : "has keys that were revoked before this unit got its own",
+                            : "has keys that were revoked or replaced before this unit got its own",
             folder.string()));
     }
 }
@@ -123,7 +125,8 @@ TokenHashes choose_tokens(Bundle& bundle, const fs::path& folder) {
             continue;
         }
         // With no list, as after an earlier release, only new keys show that the tokens are new.
-        const bool has_new_keys = before && bundle.config.orders.own_since > before->orders.own_since;
+        const bool has_new_keys = before && (bundle.config.orders.own_since > before->orders.own_since ||
+                                             bundle.config.incarnation != before->incarnation);
         for (const auto& [token, file] : {std::pair{&Bundle::api_token, bundle_token_file},
                                           std::pair{&Bundle::read_token, bundle_read_token_file}}) {
             const std::string own = token_in(place, file);

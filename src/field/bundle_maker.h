@@ -11,12 +11,10 @@ public:
 
     // With fresh API tokens, and no founder's entry.
     [[nodiscard]] Bundle new_bundle(NodeId id) const;
-    // For a unit that is in the field, and whose bundle is no longer in the folder.
-    [[nodiscard]] Bundle stand_in_bundle(NodeId id) const;
-    // Whether it has the role and the keys that the register has for its id.
-    [[nodiscard]] bool has_present_keys(const NodeConfig& config) const;
-    // Gives a bundle the register's names, list of units and size. Its keys and tokens stay.
-    void bring_up_to_date(NodeConfig& config) const;
+    // The same, but with the tokens of that id's bundle in `folder`, if that is of the same unit.
+    [[nodiscard]] Bundle renewed_bundle(NodeId id, const std::filesystem::path& folder) const;
+    // Whether it is of the latest unit that the register has for its id, or has no keys yet.
+    [[nodiscard]] bool is_of_latest_unit(const NodeConfig& config) const;
 
 private:
     const Register& known_;

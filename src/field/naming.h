@@ -15,11 +15,4 @@ struct Naming {
 // neither does a name that is unfit. Throws as refuse_look_alikes() does.
 [[nodiscard]] Naming name_units(const Directory& before, const Roster& roster, std::span<const NodeId> fixed);
 
-// Sets the revisions of a directory that replaces `before` in a mesh that may be running.
-// With `outdates_all`, both rise even if nothing differs.
-void revise(Directory& directory, const Directory& before, bool outdates_all, bool is_copy);
-
-// Whether taking all of the roster would move a name or a zone.
-[[nodiscard]] bool contradicts(const Roster& roster, const Directory& directory);
-
 }  // namespace emberline

@@ -19,20 +19,12 @@ struct Provisioned {
     std::vector<NodeId> founders;
     std::vector<NodeId> added;
     std::vector<NodeId> replaced;
-    std::vector<NodeId> voided;       // of the replaced: an order shuts their old bundles out
-    std::vector<NodeId> still_valid;  // and those whose old bundles still work
-    std::vector<NodeId>
-        voided_earlier;               // by orders that may still be open, and that the new bundles bring too
     std::vector<NodeId> skipped;      // on the roster, with ids that the mesh had already
     std::size_t registered = 0;       // all the nodes that the mesh now has
-    bool changes_key = false;         // a new console does, as soon as it is on the air
-    std::vector<NodeId> to_install;   // earlier bundles that have changed
+    std::vector<NodeId> to_install;   // consoles of an earlier release, whose bundles have changed
     std::vector<NodeId> new_tokens;   // of those: they were not in the folder, and are written anew
-    std::vector<NodeId> not_renamed;  // units that the roster would rename, had that been asked for
+    std::vector<NodeId> not_renamed;  // units for which the roster has another label than the mesh
     std::vector<std::string> shared_names;
-    std::vector<NodeId> replacements_only;  // of `to_install`: an earlier unit with that id must not get it
-    std::vector<NodeId> not_vouched_for;    // by the roster, in a register that may be an old copy
-    bool outdates_consoles = false;         // even those with new bundles, since the roster is disputed
 };
 
 [[nodiscard]] std::filesystem::path bundle_folder(const std::filesystem::path& folder, NodeId id);
@@ -56,11 +48,14 @@ Provisioned found_mesh(const Bundle& mesh, const Roster& roster, const std::file
                        const BundleProgress& progress, ProofPolicy policy = {},
                        const std::function<void()>& enclose = {});
 
+// Throws what extend_mesh() would, and writes nothing.
+void require_extensible(const Roster& roster, std::span<const NodeId> replace,
+                        const std::filesystem::path& folder);
 // Writes bundles for the roster's units that the folder's mesh does not have yet, and anew for `replace`.
-// Other units keep their names and zones unless `rename` is set, since a row with such an id may be meant for
-// another unit. Until `tell` has returned, a later run lists this one's bundles too.
+// An id that the mesh has keeps its label. Until `tell` has returned, a later run lists this one's bundles
+// too.
 Provisioned extend_mesh(const Roster& roster, std::span<const NodeId> replace,
                         const std::filesystem::path& folder, const BundleProgress& progress,
-                        bool rename = false, const std::function<void(const Provisioned&)>& tell = {});
+                        const std::function<void(const Provisioned&)>& tell = {});
 
 }  // namespace emberline

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 
+#include <ranges>
 #include <thread>
 
 #include "bundle/credentials_document.h"
@@ -32,7 +33,34 @@ bool was_copied(const nlohmann::json& document, const std::filesystem::path& pat
     return document.contains("birth") && document.at("birth") != birth_in_hex(path);
 }
 
+constexpr std::array untold_fields{
+    std::pair{"added", &UntoldBundles::added}, std::pair{"replaced", &UntoldBundles::replaced},
+    std::pair{"renewed", &UntoldBundles::renewed}, std::pair{"new_tokens", &UntoldBundles::new_tokens}};
+
+// Before release 3.0.0 no unit had an enrolment, so all count as founding ones. A revision that the roster
+// had disputed must not reach a console.
+void upgrade(Register& known, const nlohmann::json& document) {
+    known.fix_founding_roster();
+    Directory& founding = known.mesh.config.directory;
+    if (document.contains("undisputed_revision")) {
+        founding.revision = std::max(document.at("undisputed_revision").get<std::uint32_t>(), 1U);
+    }
+    known.renews_consoles = true;
+}
+
 }  // namespace
+
+std::vector<NodeId> Register::called(std::string_view name) const {
+    std::vector<NodeId> ids = names.called(name);
+    std::erase_if(ids, [this](NodeId id) { return retired.contains(id); });
+    return ids;
+}
+
+void Register::fix_founding_roster() {
+    const auto ids = std::views::keys(roles);
+    mesh.config.roster.assign(ids.begin(), ids.end());
+    mesh.config.directory = names;
+}
 
 Register read_register(const std::filesystem::path& folder) {
     Register known = read_register(folder, {});
@@ -47,7 +75,6 @@ Register read_register(const std::filesystem::path& folder) {
 
 Register read_register(const std::filesystem::path& folder, const Authority& if_none) {
     Register result{.authority = if_none};
-    std::optional<Directory> names;
     read_document(folder / register_file, [&](const nlohmann::json& document) {
         result.mesh = mesh_from_json(document);
         for (const Role role : {Role::relay, Role::console}) {
@@ -64,22 +91,26 @@ Register read_register(const std::filesystem::path& folder, const Authority& if_
                                 policy_from_json(authority->at("policy")),
                                 authority->value("node_salts", Salts{}),
                                 authority->value("console_salts", Salts{})};
+            for (const nlohmann::json& unit : authority->value("incarnations", nlohmann::json::array())) {
+                result.authority.incarnations[node_from_json(unit.at("node"))] = incarnation_from_json(unit);
+            }
         }
-        if (document.contains("undisputed_revision")) {
-            result.undisputed_revision = document.at("undisputed_revision").get<std::uint32_t>();
-        }
-        result.is_copy = document.value("is_copy", false) || was_copied(document, folder / register_file);
-        result.may_lack_revisions = document.value("may_lack_revisions", false);
-        result.may_be_replaced = document.value("may_be_replaced", std::set<NodeId>{});
-        result.revision_in_field = document.value("revision_in_field", 0U);
-        result.may_have_moved = document.value("may_have_moved", std::set<NodeId>{});
         result.history.strangers = document.value("strangers", std::set<NodeId>{});
-        if (document.contains("names")) {
-            names = directory_from_json(document.at("names"));
+        // Earlier releases kept them only beside the register.
+        result.names = document.contains("names") ? directory_from_json(document.at("names"))
+                                                  : read_names(folder, result.mesh.config.mesh);
+        if (!document.contains("founding")) {
+            upgrade(result, document);
+            return;
+        }
+        result.mesh.config.directory = directory_from_json(document.at("founding"));
+        result.mesh.config.roster = document.at("founding").at("ids").get<std::vector<NodeId>>();
+        result.retired = document.at("retired").get<std::set<NodeId>>();
+        result.renews_consoles = document.at("renews_consoles");
+        for (const auto& [name, ids] : untold_fields) {
+            result.untold.*ids = document.at("untold").at(name).get<std::set<NodeId>>();
         }
     });
-    // Earlier releases kept them only beside the register.
-    result.names = names ? std::move(*names) : read_names(folder, result.mesh.config.mesh);
     return result;
 }
 
@@ -106,14 +137,13 @@ RegisterLock::RegisterLock(const std::filesystem::path& folder)
 void RegisterLock::write(const Register& known, std::string_view file) const {
     nlohmann::json document = mesh_to_json(known.mesh);
     document["names"] = directory_to_json(known.names);
-    if (known.undisputed_revision) {
-        document["undisputed_revision"] = *known.undisputed_revision;
+    document["founding"] = directory_to_json(known.mesh.config.directory);
+    document["founding"]["ids"] = known.mesh.config.roster;
+    document["retired"] = known.retired;
+    document["renews_consoles"] = known.renews_consoles;
+    for (const auto& [name, ids] : untold_fields) {
+        document["untold"][name] = known.untold.*ids;
     }
-    document["is_copy"] = known.is_copy;
-    document["may_lack_revisions"] = known.may_lack_revisions;
-    document["may_be_replaced"] = known.may_be_replaced;
-    document["revision_in_field"] = known.revision_in_field;
-    document["may_have_moved"] = known.may_have_moved;
     document["strangers"] = known.history.strangers;
     for (const Role role : {Role::relay, Role::console}) {
         document["nodes"][std::string{role_name(role)}] = nlohmann::json::array();
@@ -126,7 +156,10 @@ void RegisterLock::write(const Register& known, std::string_view file) const {
                              {"generations", known.authority.generations},
                              {"node_salts", known.authority.node_salts},
                              {"console_salts", known.authority.console_salts}};
-    if (!known.history.orders.empty()) {
+    for (const auto& [id, incarnation] : known.authority.incarnations) {
+        document["authority"]["incarnations"].emplace_back(incarnation_to_json(incarnation))["node"] = id;
+    }
+    if (!known.history.orders.empty() || !known.history.enrolments.empty()) {
         document["orders"] = history_to_json(known.history);
     }
     write_private_file(folder_ / file, [&document](const std::filesystem::path& draft) {

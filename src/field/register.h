@@ -9,21 +9,33 @@ namespace emberline {
 
 inline constexpr std::string_view register_file = "mesh.json";
 
+// Bundles that the register has issued, and that `provision` has yet to write and report.
+struct UntoldBundles {
+    std::set<NodeId> added;
+    std::set<NodeId> replaced;
+    std::set<NodeId> renewed;     // consoles of an earlier release that lacked pair keys
+    std::set<NodeId> new_tokens;  // of those: their bundles were not in the folder
+    bool operator==(const UntoldBundles&) const = default;
+};
+
 struct Register {
-    Bundle mesh;  // for no node
+    Bundle mesh;  // for no node, with the founding roster
     std::map<NodeId, Role> roles;
     Authority authority;
     AdminHistory history;
+    // As the mesh last showed them, and of the units that have been added since.
     Directory names;
-    // The roster has contradicted `names` since this revision, so consoles' bundles claim no later one.
-    std::optional<std::uint32_t> undisputed_revision;
-    bool is_copy = false;  // it is not the file that was written, and no roster has been held against it yet
-    // What no order tells an old copy: whether the mesh has had later names, which revoked relays have had
-    // new bundles, and which relays may be in other zones than `names` says.
-    bool may_lack_revisions = false;
-    std::uint32_t revision_in_field = 0;  // the mesh's highest, when this copy was brought up to date
-    std::set<NodeId> may_be_replaced;
-    std::set<NodeId> may_have_moved;
+    std::set<NodeId> retired;
+    bool renews_consoles = false;  // it is of an earlier release, whose consoles may lack pair keys
+    UntoldBundles untold;
+
+    [[nodiscard]] bool is_founding_unit(NodeId id) const {
+        return std::ranges::binary_search(mesh.config.roster, id);
+    }
+    // Without the retired, as a console finds them.
+    [[nodiscard]] std::vector<NodeId> called(std::string_view name) const;
+    // Makes the present units and names the founding roster.
+    void fix_founding_roster();
 };
 
 // To look at it. Throws InputError if it is missing or damaged, or has no authority.

@@ -6,8 +6,16 @@
 
 namespace emberline {
 
-std::optional<FieldCensus> take_census(const OrderDeskOptions& options, const OrderDesk& desk,
-                                       Output& output) {
+std::set<NodeId> listed_units(const OrderDeskOptions& options, const OrderDesk& desk) {
+    auto units = desk.status().at("voters").get<std::set<NodeId>>();
+    for (const nlohmann::json& row : options.node.ask_lines("/v1/roster")) {
+        units.insert(row.at("node").get<NodeId>());
+    }
+    return units;
+}
+
+std::optional<std::set<NodeId>> take_census(const OrderDeskOptions& options, const OrderDesk& desk,
+                                            Output& output) {
     using std::chrono::seconds;
     const seconds patience =
         std::chrono::floor<seconds>(std::min<std::chrono::duration<double>>(desk.time_left(), patience_max));
@@ -19,26 +27,18 @@ std::optional<FieldCensus> take_census(const OrderDeskOptions& options, const Or
     if (std::chrono::steady_clock::now() - began >= patience) {
         return std::nullopt;
     }
-    FieldCensus census{.units = desk.status().at("voters").get<std::set<NodeId>>()};
-    for (const nlohmann::json& row : options.node.ask_lines("/v1/roster")) {
-        census.units.insert(row.at("node").get<NodeId>());
-    }
+    std::set<NodeId> units = listed_units(options, desk);
     for (const nlohmann::json& row : rows) {
-        const auto id = row.at("node").get<NodeId>();
         if (!row.at("heard_age_s").is_null()) {
-            census.units.insert(id);
-        }
-        if (row.at("heard") == true && row.value("checks_proofs", nlohmann::json{}).is_boolean()) {
-            census.facts[id] = {row.at("checks_proofs"), row.at("zones_code")};
-            census.age_s = std::max(census.age_s, row.at("heard_age_s").get<double>());
+            units.insert(row.at("node").get<NodeId>());
         }
     }
-    return census;
+    return units;
 }
 
-std::vector<NodeId> note_strangers(const FieldCensus& census, Register& known) {
+std::vector<NodeId> note_strangers(const std::set<NodeId>& units, Register& known) {
     std::vector<NodeId> strangers;
-    for (const NodeId id : census.units) {
+    for (const NodeId id : units) {
         if (!known.roles.contains(id) && known.history.strangers.insert(id).second) {
             strangers.push_back(id);
         }
@@ -46,22 +46,11 @@ std::vector<NodeId> note_strangers(const FieldCensus& census, Register& known) {
     return strangers;
 }
 
-std::set<NodeId> relays_in_doubt(const FieldCensus& census, const Register& known) {
-    std::set<NodeId> relays;
-    for (const auto& [id, role] : known.roles) {
-        const auto facts = census.facts.find(id);
-        if (role == Role::relay && (facts == census.facts.end() ||
-                                    facts->second.zones_code != code_of_zones(known.names.label_of(id)))) {
-            relays.insert(id);
-        }
-    }
-    return relays;
-}
-
 bool read_whole_log(const OrderDeskOptions& options, OrderDesk& desk, Output& output) {
     constexpr LogIndex entries_at_once = 1024;
     const auto last = desk.status().at("delivered").get<LogIndex>();
     auto next = desk.status().at("first_index").get<LogIndex>();
+    std::string start = next > 1 ? fmt::format("&from={}", next) : "";
     // An answer ends at a damaged entry, and the next is refused until that is refilled.
     const auto read_on = [&] {
         if (desk.status().at("entries_missing") != 0) {
@@ -70,9 +59,12 @@ bool read_whole_log(const OrderDeskOptions& options, OrderDesk& desk, Output& ou
         const LogIndex first = next;
         std::ignore =
             call_node(options.node.address(),
-                      {.target = fmt::format("/v1/log?stale=true&from={}&limit={}", next, entries_at_once),
+                      {.target = fmt::format("/v1/log?stale=true&limit={}{}", entries_at_once, start),
                        .patience = answer_patience},
-                      [&next](std::string_view) { return ++next > 0; });
+                      [&](std::string_view line) {
+                          start = "&after=" + nlohmann::json::parse(line).at("cursor").get<std::string>();
+                          return ++next > 0;
+                      });
         return next > first;
     };
     while (next <= last) {

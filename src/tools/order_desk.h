@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/operate/node_target.h"
-#include "field/register.h"
+#include "field/roster_records.h"
 
 namespace emberline {
 
@@ -31,6 +31,16 @@ public:
     [[nodiscard]] std::chrono::duration<double> time_left() const;
     // Calls `step` a few times a second with a fresh status, until it gives true. False if time runs out.
     bool wait_until(const std::function<bool()>& step, Output& output);
+
+    // Throws InputError unless the node is a console that can carry an order against these.
+    void require_carrier(std::span<const NodeId> leaving) const;
+    [[nodiscard]] bool uses_newest_key(const AdminHistory& history) const;
+    [[nodiscard]] MeshRecords records() const;
+    // Tells the register what the mesh has taken. Throws InputError if it lacks one of the mesh's orders.
+    void inform(Register& known, const MeshRecords& records) const;
+    // Hands the open orders over until the mesh has them all, and if `with_key`, their pages until it has the
+    // key. Others may sign more meanwhile, and `history` follows those. False if time runs out.
+    bool see_through(AdminHistory& history, bool with_key, Output& output);
 
 private:
     const OrderDeskOptions& options_;

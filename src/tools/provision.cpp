@@ -9,13 +9,15 @@
 #include "field/add_authority.h"
 #include "field/founders.h"
 #include "tools/commands.h"
+#include "tools/roster_change.h"
 
 namespace emberline {
 namespace {
 
 struct ProvisionOptions {
     std::filesystem::path roster;
-    std::filesystem::path folder = "bundles";
+    OrderDeskOptions desk{.timeout_s = 600};
+    std::vector<NodeId> retire;
     std::vector<NodeId> replace;
     std::vector<NodeId> not_founders;
     std::optional<int> slowdown;
@@ -34,37 +36,23 @@ std::string describe_founding(const Provisioned& done, const std::string& folder
         register_file);
 }
 
-std::string describe_extension(const Provisioned& done, const std::string& folder) {
+std::string describe_extension(const Provisioned& done, const std::string& folder, bool is_change) {
     std::string words =
         fmt::format("Mesh {} in {} has {}.\n", hex_name(done.mesh), folder, counted(done.registered, "node"));
     if (!done.added.empty()) {
         words += fmt::format("Added: {}.\n", listed(done.added));
     }
     if (!done.replaced.empty()) {
-        words += fmt::format("Replacement bundles: {}.\n", listed(done.replaced));
-    }
-    if (!done.voided.empty()) {
         words += fmt::format(
-            "The old bundles of {} stop working{} once the new ones are on the air.\n"
-            "If one was stolen, do not wait for that: at another console, run `emberline revoke --register "
-            "{}`.\n",
-            listed(done.voided), done.changes_key ? ", and the mesh changes its key," : "", folder);
+            "Replacement bundles: {0}. Each takes over its id, name and zones when it is switched on, and "
+            "the old unit then counts no more.\n"
+            "An old unit can still read along until you then run `emberline revoke --register {1}`.\n"
+            "If one was stolen, do not wait: run `emberline revoke ID --register {1}` now, and then this "
+            "again.\n",
+            listed(done.replaced), folder);
     }
-    if (!done.voided.empty() && !done.changes_key) {
-        words +=
-            "They can read along until that command has changed the key. It first finds out who needs it.\n";
-    }
-    if (!done.voided_earlier.empty()) {
-        words += fmt::format(
-            "The new bundles also bring the earlier orders against {}. If their replacements are not in use "
-            "yet, start those first.\n",
-            listed(done.voided_earlier));
-    }
-    if (!done.still_valid.empty()) {
-        words += fmt::format(
-            "The old bundles of {} still work, so those units must stay off.\n"
-            "If one was lost or stolen, run `emberline revoke ID --register {}`, and then this again.\n",
-            listed(done.still_valid), folder);
+    if (is_change) {
+        return words;
     }
     if (!done.skipped.empty()) {
         words += fmt::format(
@@ -97,33 +85,16 @@ std::string describe_naming(const Provisioned& done, const Roster& roster) {
                              in_quotes(done.shared_names.front()));
     }
     if (!done.not_renamed.empty()) {
-        words +=
-            fmt::format("The roster has other names, zones or places for: {}. To take them, add --rename.\n",
-                        listed(done.not_renamed));
-    }
-    if (done.outdates_consoles && done.not_renamed.empty()) {
-        words +=
-            "This register may be an old copy. Until you run this with the whole roster and --rename, the "
-            "consoles' rosters count as outdated, and they confirm no zone.\n";
-    } else if (done.outdates_consoles) {
-        words +=
-            "Until you do, or put those rows right and run this again, the consoles' rosters count as "
-            "outdated, and they confirm no zone.\n";
-    }
-    if (done.outdates_consoles && !done.not_vouched_for.empty()) {
-        words += fmt::format("The whole roster has the rows, names and zones of {} too.\n",
-                             listed(done.not_vouched_for));
+        words += fmt::format(
+            "The roster has other names, zones, places or kinds for: {}. To take them, add --rename, at a "
+            "console.\n",
+            listed(done.not_renamed));
     }
     if (!done.to_install.empty()) {
         words += fmt::format(
-            "Names, zones or the list of units have changed in these bundles: {}. Install each again, and "
-            "restart its node.\n",
+            "These consoles are of an earlier release, and may lack keys for some units' receipts: {}. "
+            "Install each one's bundle again, and restart its node.\n",
             listed(done.to_install));
-    }
-    if (!done.replacements_only.empty()) {
-        words += fmt::format(
-            "The bundles of {} are for the units that replace those. Never install them on the old ones.\n",
-            listed(done.replacements_only));
     }
     if (!done.new_tokens.empty()) {
         words += describe_new_tokens(done.new_tokens);
@@ -131,8 +102,23 @@ std::string describe_naming(const Provisioned& done, const Roster& roster) {
     return words;
 }
 
+std::string describe_change(const RosterChanged& changed) {
+    if (!changed.index) {
+        return "The mesh has this roster already.\n";
+    }
+    std::string words = fmt::format("In force after index {}, at every node.\n", *changed.index);
+    if (!changed.renamed.empty()) {
+        words += fmt::format("New names, zones, places or kinds: {}.\n", listed(changed.renamed));
+    }
+    if (!changed.retired.empty()) {
+        words += fmt::format("Retired: {}. They can read along until you run `emberline revoke`.\n",
+                             listed(changed.retired));
+    }
+    return words;
+}
+
 void tell_of_authority(const ProvisionOptions& options, const std::vector<NodeId>& missing, Output& output) {
-    const std::string folder = printable(options.folder.string());
+    const std::string folder = printable(options.desk.folder.string());
     std::string words = fmt::format(
         "The mesh in {0} has an authority key now, and each bundle there has its node's keys.\n"
         "On each unit: sudo emberline install {0}/ID, and restart it. Its data folder stays.\n"
@@ -141,12 +127,12 @@ void tell_of_authority(const ProvisionOptions& options, const std::vector<NodeId
     if (!missing.empty()) {
         words += describe_new_tokens(missing);
     }
-    output.result({{"folder", options.folder.string()}, {"missing", missing}}, words);
+    output.result({{"folder", options.desk.folder.string()}, {"missing", missing}}, words);
 }
 
 // The command that founded a mesh may be run again, so an option is wrong only if it asks for a change.
 void require_same_settings(const ProvisionOptions& options, const std::string& folder) {
-    const Register known = read_register(options.folder);
+    const Register known = read_register(options.desk.folder);
     if (std::ranges::find_first_of(options.not_founders, founders_of(known.mesh.config)) !=
         options.not_founders.end()) {
         throw InputError(fmt::format(
@@ -170,10 +156,13 @@ ExitCode run_provision(const ProvisionOptions& options, Output& output) {
     if (!roster.relay_types.empty()) {
         output.note(roster.note_on_types());
     }
-    const std::string folder = printable(options.folder.string());
-    const bool founding = !holds_mesh(options.folder);
-    if (founding && !options.replace.empty()) {
-        throw InputError(fmt::format("--replace needs the mesh's own folder as --out, and {} has no {}",
+    const std::string folder = printable(options.desk.folder.string());
+    const bool founding = !holds_mesh(options.desk.folder);
+    if (founding && !(options.replace.empty() && options.retire.empty() && !options.rename)) {
+        throw InputError(fmt::format("{} needs the mesh's own folder as --out, and {} has no {}",
+                                     options.rename           ? "--rename"
+                                     : options.retire.empty() ? "--replace"
+                                                              : "--retire",
                                      folder, register_file));
     }
     if (founding && options.adds_authority) {
@@ -191,30 +180,40 @@ ExitCode run_provision(const ProvisionOptions& options, Output& output) {
     const auto progress = [&output](std::size_t written, std::size_t total) {
         output.progress(static_cast<double>(written) / static_cast<double>(total), "writing bundles");
     };
+    const bool is_change = options.rename || !options.retire.empty();
+    RosterChanged changed;
     const auto tell = [&](const Provisioned& done) {
-        output.result({{"mesh", hex_name(done.mesh)},
-                       {"folder", options.folder.string()},
-                       {"founded", founding},
-                       {"founders", done.founders},
-                       {"added", done.added},
-                       {"replaced", done.replaced},
-                       {"voided", done.voided},
-                       {"skipped", done.skipped},
-                       {"to_install_again", done.to_install},
-                       {"missing", done.new_tokens},
-                       {"nodes", done.registered}},
-                      (founding ? describe_founding(done, folder) : describe_extension(done, folder)) +
-                          describe_naming(done, roster));
+        output.result(
+            {{"mesh", hex_name(done.mesh)},
+             {"folder", options.desk.folder.string()},
+             {"founded", founding},
+             {"founders", done.founders},
+             {"added", done.added},
+             {"replaced", done.replaced},
+             {"renamed", changed.renamed},
+             {"retired", changed.retired},
+             {"index", changed.index ? nlohmann::json(*changed.index) : nlohmann::json{}},
+             {"skipped", done.skipped},
+             {"to_install_again", done.to_install},
+             {"missing", done.new_tokens},
+             {"nodes", done.registered}},
+            (founding ? describe_founding(done, folder) : describe_extension(done, folder, is_change)) +
+                (is_change ? describe_change(changed) : "") + describe_naming(done, roster));
     };
     if (options.adds_authority) {
-        add_authority(options.folder, options.demands_proof, progress, [&](const std::set<NodeId>& missing) {
-            tell_of_authority(options, {missing.begin(), missing.end()}, output);
-        });
+        add_authority(roster, options.desk.folder, options.demands_proof, progress,
+                      [&](const std::set<NodeId>& missing) {
+                          tell_of_authority(options, {missing.begin(), missing.end()}, output);
+                      });
     } else if (founding) {
         tell(found_mesh(draw_mesh(roster, options.not_founders, options.slowdown.value_or(1)), roster,
-                        options.folder, progress, {options.demands_proof}));
+                        options.desk.folder, progress, {options.demands_proof}));
     } else {
-        extend_mesh(roster, options.replace, options.folder, progress, options.rename, tell);
+        if (is_change) {
+            require_extensible(roster, options.replace, options.desk.folder);
+            changed = change_roster(options.desk, options.rename ? &roster : nullptr, options.retire, output);
+        }
+        extend_mesh(roster, options.replace, options.desk.folder, progress, tell);
     }
     return ExitCode::ok;
 }
@@ -222,20 +221,25 @@ ExitCode run_provision(const ProvisionOptions& options, Output& output) {
 }  // namespace
 
 void add_provision_command(Command program) {
-    Command command =
-        program.subcommand({"provision", "Write each node's bundle, offline. Run it again to add nodes.",
-                            "emberline provision roster.csv --out bundles\n"
-                            "emberline provision roster.csv --out bundles --replace 214"});
+    Command command = program.subcommand(
+        {"provision", "Write each node's bundle. Run it again to add, replace, rename or retire units.",
+         "emberline provision roster.csv --out bundles\n"
+         "emberline provision roster.csv --out bundles --replace 214\n"
+         "emberline provision roster.csv --out bundles --rename --data data/1"});
     auto& options = command.state<ProvisionOptions>();
     command
         .option("ROSTER", options.roster,
                 "A table of id and role, and names, zones and places if you have them")
         .required();
-    command.option("--out", options.folder, "The mesh's folder; a new one makes a new mesh");
+    command.option("--out", options.desk.folder, "The mesh's folder; a new one makes a new mesh");
     const Option replace = command.option("--replace", options.replace,
                                           "Write these nodes' bundles anew, for replacement units");
-    const Option rename = command.flag(
-        "--rename", options.rename, "Take the roster's names and zones for nodes that have bundles already");
+    const Option rename =
+        command.flag("--rename", options.rename,
+                     "Give running units the roster's names, zones, places and kinds, through a console");
+    const Option retire =
+        command.option("--retire", options.retire, "Take these nodes off the roster, through a console")
+            .excludes(replace);
     command.option("--not-founders", options.not_founders, "Nodes that must not found the new mesh");
     command.option("--slowdown", options.slowdown, "Run the new mesh this many times slower, for slow radios")
         .between(1, slowdown_max);
@@ -243,7 +247,11 @@ void add_provision_command(Command program) {
                  "Have the new mesh sign every broadcast, even one that then takes a second frame");
     command.flag("--add-authority", options.adds_authority, "Give a mesh of release 1.0.0 its authority key")
         .excludes(replace)
-        .excludes(rename);
+        .excludes(rename)
+        .excludes(retire);
+    command.option("--timeout", options.desk.timeout_s, "The longest wait for that console")
+        .value_name("SECONDS");
+    options.desk.node.add_options(command);
     command.on_run([&options](Output& output) { return run_provision(options, output); });
 }
 

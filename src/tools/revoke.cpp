@@ -2,7 +2,6 @@
 
 #include "bundle/secrets.h"
 #include "cli/frame/wording.h"
-#include "core/service/admin/key_wrap.h"
 #include "field/provision.h"
 #include "field/unfinished_note.h"
 #include "table/text.h"
@@ -21,31 +20,16 @@ struct RevokeOptions {
     OrderDeskOptions desk{.timeout_s = 600};
 };
 
-// A second register that signs on from an earlier order would leave its change out of force for good.
-void require_current_register(const AdminHistory& history, const nlohmann::json& orders) {
-    const auto count = orders.at("count").get<std::size_t>();
-    if (count > history.orders.size() ||
-        (count > 0 && orders.at("last") != key_to_hex(name_of_admin_record(history.orders[count - 1])))) {
-        throw InputError(
-            fmt::format("the mesh's order {} is not in this register, which is an old copy: use the {} that "
-                        "signed it, or if that is lost, --update-register",
-                        count, register_file));
-    }
-}
-
-std::vector<NodeId> ids_of(const RevokeOptions& options, const Register& known,
-                           const nlohmann::json& status) {
-    const bool may_have_old_names = known.is_copy || known.may_lack_revisions ||
-                                    status.value("roster_revision", 0U) > known.names.revision;
+std::vector<NodeId> ids_of(const RevokeOptions& options, const Register& known, const MeshRecords& records) {
     std::vector<NodeId> ids;
     for (const std::string& unit : options.units) {
         const std::optional<std::uint16_t> id = parse_number<std::uint16_t>(unit);
-        if (!id && may_have_old_names) {
+        if (!id && lacks_earlier_names(records, known)) {
             throw InputError(
                 fmt::format("this register may be an old copy, in which {} is another unit: give an id",
                             in_quotes(unit)));
         }
-        const std::vector<NodeId> meant = id ? std::vector{NodeId{*id}} : known.names.called(unit);
+        const std::vector<NodeId> meant = id ? std::vector{NodeId{*id}} : known.called(unit);
         if (meant.size() > 1) {
             throw InputError(
                 fmt::format("nodes {} are all called {}: give an id", listed(meant), in_quotes(unit)));
@@ -61,40 +45,14 @@ std::vector<NodeId> ids_of(const RevokeOptions& options, const Register& known,
     return ids;
 }
 
-void require_carrier(const std::vector<NodeId>& nodes, const Register& known, const nlohmann::json& status) {
-    const auto carrier = status.at("node").get<NodeId>();
-    if (status.at("role") != "console") {
-        throw InputError(fmt::format("node {} is a relay, and only a console can carry an order",
-                                     fmt::underlying(carrier)));
-    }
-    if (status.at("signing_off") == true) {
-        throw InputError(
-            fmt::format("console {} has signed off, and sends nothing: use another, or `sign-off --undo`",
-                        fmt::underlying(carrier)));
-    }
-    if (std::ranges::count(nodes, carrier) > 0 || known.history.revoked.contains(carrier)) {
-        throw InputError(fmt::format("console {} cannot carry its own revocation: use another console",
-                                     fmt::underlying(carrier)));
-    }
-}
-
 bool has_order(const AdminHistory& history, const std::string& name) {
     return std::ranges::any_of(
         history.orders, [&](const Bytes& order) { return key_to_hex(name_of_admin_record(order)) == name; });
 }
 
-// After `go-on`, a key of that number or a greater one may be of an order that was given up.
-bool uses_newest_key(const AdminHistory& history, const nlohmann::json& orders) {
-    if (orders.at("key") != newest_key(history)) {
-        return false;
-    }
-    return history.keys.empty() ||
-           orders.at("key_name") == key_to_hex(name_of_key(history.keys.rbegin()->second));
-}
-
 // Nodes take only a key with a greater number than theirs.
-bool is_newest_key_too_low(const AdminHistory& history, const nlohmann::json& orders) {
-    return orders.at("key") >= newest_key(history) && !uses_newest_key(history, orders);
+bool is_newest_key_too_low(const AdminHistory& history, const OrderDesk& desk) {
+    return desk.status().at("orders").at("key") >= newest_key(history) && !desk.uses_newest_key(history);
 }
 
 // As after `go-on` without the only nodes that had it. Its pages are gone, so it takes a new key.
@@ -108,8 +66,7 @@ bool has_lost_key(const AdminHistory& history, const nlohmann::json& status) {
 Register sign(const RevokeOptions& options, const OrderDesk& desk, const std::vector<NodeId>& nodes) {
     const RegisterLock lock{options.desk.folder};
     Register known = lock.read();
-    const nlohmann::json& orders = desk.status().at("orders");
-    require_current_register(known.history, orders);
+    desk.inform(known, desk.records());
 
     const UnfinishedNote unfinished{options.desk.folder, "revoke"};
     const nlohmann::json note = unfinished.read();
@@ -125,15 +82,13 @@ Register sign(const RevokeOptions& options, const OrderDesk& desk, const std::ve
     // A key that was begun before more units were registered has no wraps for those.
     const bool has_begun_key = is_repeat && note.value("new_key_for", std::size_t{0}) == known.roles.size();
     change.new_key = (options.new_key && !has_begun_key) || has_lost_key(known.history, desk.status()) ||
-                     is_newest_key_too_low(known.history, orders);
+                     is_newest_key_too_low(known.history, desk) || !known.history.displaced.empty();
     if (change.new_key || !change.revoked.empty()) {
         order_change(change, known.authority, known.roles, known.history);
-        while (is_newest_key_too_low(known.history, orders)) {
+        while (is_newest_key_too_low(known.history, desk)) {
             order_change({.new_key = true, .salt = fresh_number()}, known.authority, known.roles,
                          known.history);
         }
-        std::erase_if(known.may_be_replaced,
-                      [&](NodeId node) { return std::ranges::count(nodes, node) > 0; });
         // It counts only once the register has its order.
         unfinished.write({{"order", key_to_hex(name_of_admin_record(known.history.orders.back()))},
                           {"units", begun},
@@ -144,7 +99,7 @@ Register sign(const RevokeOptions& options, const OrderDesk& desk, const std::ve
 }
 
 std::string describe_done(const RevokeOptions& options, const AdminHistory& history) {
-    if (history.orders.empty()) {
+    if (history.keys.empty()) {
         return "Nothing to do: no unit has been revoked. Name the ids of those to take out.";
     }
     const std::vector<NodeId> revoked(history.revoked.begin(), history.revoked.end());
@@ -177,11 +132,18 @@ std::string describe_reissued(const std::vector<NodeId>& nodes) {
         listed(nodes));
 }
 
+std::string describe_still_in(const std::vector<NodeId>& consoles) {
+    return fmt::format(
+        "No order is left open. But the replacement of console {} has not been on the air, so the old one is "
+        "STILL IN.\n"
+        "If that is lost, name it here, and then run `provision --replace` again. If not, nothing is left to "
+        "do.",
+        listed(consoles));
+}
+
 std::string describe_update(const AdminHistory& history) {
-    std::string words = fmt::format(
-        "The register has the mesh's {}.\n"
-        "Run `provision --rename` with the whole roster, and install the bundles that it adds or changes.",
-        counted(history.confirmed, "order"));
+    std::string words = fmt::format("The register has the mesh's {}, and all its units and names.",
+                                    counted(history.confirmed, "order"));
     if (const std::set<NodeId> again = voided_after(history, history.confirmed); !again.empty()) {
         words += fmt::format(
             "\nThe mesh lacks this register's order against {}, so those are STILL IN. Run `revoke` with "
@@ -196,20 +158,12 @@ std::string describe_update(const AdminHistory& history) {
 
 ExitCode update_register(const RevokeOptions& options, Output& output) {
     const OrderDesk desk{options.desk};
-    std::optional<FieldCensus> census;
-    if (desk.status().at("role") == "console" && desk.status().at("caught_up") == true) {
-        census = take_census(options.desk, desk, output);
-    }
     const RegisterLock lock{options.desk.folder};
     Register known = lock.read();
-    note_strangers(census.value_or(FieldCensus{}), known);
-    const nlohmann::json listing = options.desk.node.ask("GET", "/v1/orders");
-    std::vector<Bytes> orders;
-    for (const nlohmann::json& order : listing.at("orders")) {
-        orders.push_back(bytes_from_hex(order.at("signed").get<std::string>()));
-    }
+    const MeshRecords records = desk.records();
+    const std::vector<Bytes>& orders = records.orders;
     const auto key = desk.status().at("orders").at("key").get<KeyNumber>();
-    if (desk.status().at("caught_up") == false || orders.size() < key) {
+    if (desk.status().at("caught_up") == false || !records.is_whole || orders.size() < key) {
         throw InputError(
             "that node may not have all the orders yet: wait until it has caught up, or ask another");
     }
@@ -218,28 +172,18 @@ ExitCode update_register(const RevokeOptions& options, Output& output) {
     if (std::ranges::mismatch(orders, known.history.orders).in1 != orders.end()) {
         const bool had_untaken =
             std::ranges::mismatch(orders, known.history.orders).in2 != known.history.orders.end();
-        restore_orders(std::move(orders), key, known.authority, known.roles, known.history, fresh_number());
-        words = had_untaken ? "\nConsoles that got their bundles from this copy need new ones, from "
-                              "`provision --replace`."
+        restore_orders(orders, key, known.authority, known.roles, known.history, fresh_number());
+        words = had_untaken ? "\nThe mesh never took this copy's last orders. Repeat any --rename or "
+                              "--retire that did not end well."
                             : "";
     }
+    desk.inform(known, records);
     for (const std::filesystem::path& moved : set_untaken_bundles_aside(known, options.desk.folder)) {
         words += fmt::format(
             "\nMoved to {}: a bundle whose order the mesh has not taken. Start no unit that has it. If the "
             "unit that it was to replace is lost, run `provision --replace` again.",
             printable(moved.string()));
     }
-    if (!census) {
-        words += "\nWith no census, that is every relay's. To spare most, run this at a console first.";
-    }
-    known.may_lack_revisions = true;
-    known.revision_in_field = desk.status().value("roster_revision", 0U);
-    known.may_have_moved = relays_in_doubt(census.value_or(FieldCensus{}), known);
-    const std::set<NodeId> still_in = voided_after(known.history, count);
-    known.may_be_replaced = known.history.revoked;
-    std::erase_if(known.may_be_replaced, [&](NodeId node) {
-        return still_in.contains(node) || known.roles.at(node) != Role::relay;
-    });
     // A new unit must get the key that the mesh has, though `go-on` has given up a later one.
     known.history.confirmed = std::min(known.history.confirmed, count);
     recall_key(key, known.authority, known.history);
@@ -251,39 +195,10 @@ ExitCode update_register(const RevokeOptions& options, Output& output) {
     return ExitCode::ok;
 }
 
-// Hands the open orders over until the mesh has them all, and if `with_key`, their pages until it has the
-// key. Others may sign more meanwhile, and `history` follows those.
-bool see_through(const RevokeOptions& options, OrderDesk& desk, AdminHistory& history, bool with_key,
-                 Output& output) {
-    std::vector<Bytes> handed_over;
-    const auto has_taken_effect = [&] {
-        AdminHistory present = read_register(options.desk.folder).history;
-        if (std::ranges::mismatch(history.orders, present.orders).in1 != history.orders.end()) {
-            throw InputError("the register was replaced meanwhile, and has lost this order: run this again");
-        }
-        history = std::move(present);
-        const nlohmann::json& orders = desk.status().at("orders");
-        require_current_register(history, orders);
-        if (orders.at("count") == history.orders.size() && (!with_key || uses_newest_key(history, orders))) {
-            return true;
-        }
-        history.confirmed = std::min(history.confirmed, orders.at("count").get<AdminNumber>());
-        std::vector<Bytes> open = open_orders(history);
-        open.resize(open.size() - (with_key ? 0 : history.pages.size()));
-        // A console forgets them when it restarts.
-        if (std::exchange(handed_over, open) != open ||
-            (orders.at("carrying") == false && orders.at("next_key").is_null())) {
-            std::ranges::for_each(open, [&](const Bytes& order) { desk.hand_over(order); });
-        }
-        return false;
-    };
-    return desk.wait_until(has_taken_effect, output);
-}
-
 // The change of key silences whoever has no wrap, and takes their copies of the log with them. Gives what is
 // in its way, in words, or nothing.
 std::string prepare_key(const RevokeOptions& options, OrderDesk& desk, Output& output) {
-    const std::optional<FieldCensus> census = take_census(options.desk, desk, output);
+    const std::optional<std::set<NodeId>> census = take_census(options.desk, desk, output);
     if (!census) {
         return "The census of the units has not ended, and needs a longer --timeout.";
     }
@@ -295,10 +210,8 @@ std::string prepare_key(const RevokeOptions& options, OrderDesk& desk, Output& o
             order_change({.new_key = true, .salt = fresh_number()}, known.authority, known.roles,
                          known.history);
             lock.write(known);
-            output.note(
-                fmt::format("This register is an old copy, which lacks {}. They get the new key too. "
-                            "Afterwards, run `revoke --update-register`.",
-                            listed(strangers)));
+            output.note(fmt::format("This register is an old copy, which lacks {}. They get the new key too.",
+                                    listed(strangers)));
         }
     }
     if (!options.despite_gap && !voided_after(known.history, desk.status().at("orders").at("key")).empty() &&
@@ -330,8 +243,11 @@ void await_whole_log(OrderDesk& desk, Output& output) {
 
 ExitCode revoke(const RevokeOptions& options, Output& output) {
     OrderDesk desk{options.desk};
-    const std::vector<NodeId> nodes = ids_of(options, desk.known(), desk.status());
-    require_carrier(nodes, desk.known(), desk.status());
+    const MeshRecords records = desk.records();
+    Register informed = desk.known();
+    desk.inform(informed, records);
+    const std::vector<NodeId> nodes = ids_of(options, informed, records);
+    desk.require_carrier(nodes);
     if (!nodes.empty() && !options.despite_gap) {
         await_whole_log(desk, output);
     }
@@ -343,16 +259,20 @@ ExitCode revoke(const RevokeOptions& options, Output& output) {
         output.note(fmt::format("Orders count in sequence, so this also ends the old bundles of {}.",
                                 listed(std::vector<NodeId>{others.begin(), others.end()})));
     }
-    bool is_through = see_through(options, desk, history, false, output);
+    bool is_through = desk.see_through(history, false, output);
     std::string obstacle;
-    if (is_through && !uses_newest_key(history, desk.status().at("orders"))) {
+    if (is_through && !desk.uses_newest_key(history)) {
         obstacle = prepare_key(options, desk, output);
-        is_through = obstacle.empty() && see_through(options, desk, history, true, output);
+        is_through = obstacle.empty() && desk.see_through(history, true, output);
     }
     // Nobody can tell whether these are named for the old unit's sake, or the new one's.
     std::vector<NodeId> reissued = nodes;
     std::erase_if(reissued, [&](NodeId node) { return at_signing.history.revoked.contains(node); });
-    const bool done = is_through && reissued.empty();
+    // Nor whether a console with a spare is in use, or stolen.
+    const std::vector<NodeId> still_in = nodes.empty() && !options.new_key
+                                             ? consoles_with_spares(desk.records(), at_signing)
+                                             : std::vector<NodeId>{};
+    const bool done = is_through && reissued.empty() && still_in.empty();
 
     const RegisterLock lock{options.desk.folder};
     Register known = lock.read();
@@ -360,7 +280,9 @@ ExitCode revoke(const RevokeOptions& options, Output& output) {
         confirm_orders(known.history);
         lock.write(known);
     }
-    const std::string words = done ? describe_done(options, history) : describe_reissued(reissued);
+    const std::string words = done               ? describe_done(options, history)
+                              : reissued.empty() ? describe_still_in(still_in)
+                                                 : describe_reissued(reissued);
     output.result({{"done", done},
                    {"revoked", history.revoked},
                    {"orders", history.orders.size()},
@@ -384,8 +306,9 @@ void add_revoke_command(Command program) {
         {"revoke", "Shut lost or stolen units out over the air, and change the mesh's key.",
          "emberline revoke 214 --register bundles --data data/3"});
     auto& options = command.state<RevokeOptions>();
-    const Option ids = command.option("UNIT", options.units,
-                                      "Ids or names; with none, it sends the orders that are still open");
+    const Option ids = command.option(
+        "UNIT", options.units,
+        "Ids or names; with none, it shuts out replaced and retired units, and sends open orders");
     const Option new_key =
         command.flag("--new-key", options.new_key, "Change the key even if nobody is revoked");
     command

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "bundle/names_file.h"
 #include "cli/frame/wording.h"
 #include "cli/operate/log_file.h"
 #include "cli/operate/log_source.h"
@@ -43,7 +44,7 @@ std::string warning(MeshId old_mesh, LogIndex entries) {
 std::string instructions(const Bundle& mesh, const fs::path& folder) {
     return fmt::format(
         "Mesh {0} succeeds mesh {1}, and inherits its log through index {2}. Founders: {3}.\n"
-        "On every unit: stop the node, install its bundle from {4}, and then move its data folder aside.\n"
+        "On every unit: stop the node, and install its bundle from {4}, which moves its data folder aside.\n"
         "Start none before all are installed: `install` says if a unit has entries that would be lost.\n"
         "On the founders at least, before starting: emberline log import {4}/{5} --bundle BUNDLE --data DATA",
         hex_name(mesh.config.mesh), hex_name(mesh.predecessor.value()), mesh.config.inheritance.entries,
@@ -65,9 +66,18 @@ Settings settings_of(const NodeTarget& node) {
     return {config.radio.slowdown, config.credentials.policy.demands_proof};
 }
 
+FormerRoster former_roster_at(const NodeTarget& node) {
+    if (!node.bundle()) {
+        return former_roster_from_json(node.ask("GET", "/v1/orders").at("past"));
+    }
+    StoppedNode folder{*node.bundle(), node.data()};
+    return SavedLog{folder.bundle.config, folder.store.recover(), folder.store}.former_roster();
+}
+
 // Copies the chosen node's log, checking it, and makes it `mesh`'s inheritance, hashed for mesh `heir`.
 LogExtent inherit_log(const NodeTarget& node, Bundle& mesh, MeshId heir, LogExport& copy, Output& output) {
     std::optional<LogChain> chain;
+    std::vector<LogIndex> overridden;
     const LogExtent extent =
         read_log(node, {.from = 1, .stale = true}, output, [&](const LogLine& line, LogIndex newest) {
             if (!chain) {
@@ -77,6 +87,8 @@ LogExtent inherit_log(const NodeTarget& node, Bundle& mesh, MeshId heir, LogExpo
             chain->add(line.entry);
             if (line.entry.verdict == Verdict::forged) {
                 mesh.config.inherited_forged.push_back(line.entry.index);
+            } else if (line.entry.verdict == Verdict::overridden) {
+                overridden.push_back(line.entry.index);
             }
             copy.add(line, newest);
         });
@@ -85,6 +97,8 @@ LogExtent inherit_log(const NodeTarget& node, Bundle& mesh, MeshId heir, LogExpo
             "that node's log is empty; for a new mesh with no history, use `emberline provision`");
     }
     mesh.config.inheritance = chain->inheritance();
+    mesh.config.former_roster = former_roster_at(node);
+    mesh.config.former_roster.overridden = std::move(overridden);
     return extent;
 }
 

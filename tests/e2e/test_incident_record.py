@@ -91,11 +91,12 @@ def test_a_map_has_every_command_and_needs_places(make_mesh, cli, tmp_path):
             for row in exported(cli, first, "log.csv")] == [
         ("zone:north", "ask console 2", "'=sector", ""), ("", "", "", "base")]
 
-    first.stop()
     (tmp_path / "places.csv").write_text("id,role,lat,lon\n3,relay,38.5,-122.5\n")
-    cli("provision", "places.csv", "--out", "bundles", "--rename")
+    cli("provision", "places.csv", "--rename", "--data", first.data)
+    first.stop()
     cli("log", "export", "map.geojson", "--data", first.data, "--bundle", first.bundle)
-    features = json.loads((tmp_path / "map.geojson").read_text())["features"]
+    *features, change = json.loads((tmp_path / "map.geojson").read_text())["features"]
+    assert change["geometry"] is None
     assert [(each["properties"]["text"], each["properties"]["target_name"], each["geometry"]) for each in features] == [
         ("close", "gate-3", {"type": "Point", "coordinates": [-122.5, 38.5]}),
         ("close", "gate-4", None), ("hello", None, None)]

@@ -71,23 +71,38 @@ def zones_in(bundle: Path) -> dict[int, list[str]]:
 def test_founding(interrupt: Interrupt, tmp_path: Path) -> None:
     folder = tmp_path / "work/bundles"
     for answer in interrupt("provision", "roster.csv", "--out", folder, "--slowdown", 2, "--require-proof"):
-        assert sorted(path.name for path in folder.iterdir()) == ["1", "2", "mesh.json", "names.json"]
+        assert sorted(path.name for path in folder.iterdir()) == ["1", "2", "mesh.json"]
         assert [read(folder / name / "node.json")["mesh"] for name in "12"] == [answer["mesh"]] * 2
         assert zones_in(folder / "2") == {2: ["south"]}
         assert all((folder / str(founder) / "founder-entry").exists() for founder in answer["founders"])
 
 
-def test_adding_and_renaming(interrupt: Interrupt, cli: Cli, tmp_path: Path) -> None:
+def test_adding_to_a_register_of_the_last_release(interrupt: Interrupt, cli: Cli, tmp_path: Path) -> None:
     folder = tmp_path / "work/bundles"
     cli("provision", "roster.csv", "--out", folder)
-    shutil.rmtree(folder / "2")
-    (tmp_path / "roster.csv").write_text(ROSTER.replace("south", "north") + "3,console,truck,\n")
-    for answer in interrupt("provision", "roster.csv", "--out", folder, "--rename"):
-        assert (answer["added"], answer["to_install_again"], answer["missing"]) == ([3], [1, 2], [2])
-        assert [zones_in(folder / name)[2] for name in "123"] == [["north"]] * 3
-        assert read(folder / "1/node.json")["roster"] == [1, 2, 3]
-        [order] = read(folder / "mesh.json")["orders"]["signed"]
-        assert read(folder / "3/node.json")["orders"]["open"] == [order]
+    edit_document(folder / "mesh.json", lambda document: document.pop("founding"))
+    shutil.rmtree(folder / "1")
+    (tmp_path / "roster.csv").write_text(ROSTER + "3,console,truck,\n")
+    for answer in interrupt("provision", "roster.csv", "--out", folder):
+        assert (answer["added"], answer["to_install_again"], answer["missing"]) == ([3], [1], [1])
+        assert [zones_in(folder / name)[2] for name in "123"] == [["south"]] * 3
+        [enrolment] = read(folder / "mesh.json")["orders"]["enrolments"]
+        assert read(folder / "3/node.json")["orders"]["open"] == [enrolment]
+
+
+def test_renaming_and_retiring(run_killed: Cli, lone_console: LiveNode, cli: Cli, tmp_path: Path) -> None:
+    """The mesh remembers, so each place of the kill has a change of its own."""
+    for step in itertools.count(1):
+        (tmp_path / "roster.csv").write_text(f"id,role,zone\n1,console,zone-{step}\n{step + 1},relay,")
+        cli("provision", "roster.csv")
+        words = ("provision", "roster.csv", "--rename", "--retire", step + 1, "--data", lone_console.data)
+        was_killed = run_killed(step, *words).returncode == -signal.SIGKILL
+        cli(*words)
+        status = lone_console.status()
+        assert (status["zones"], status["orders"]["count"]) == ([f"zone-{step}"], 2 * step)
+        if not was_killed:
+            break
+    assert step > 5
 
 
 def test_replacing_a_console(interrupt: Interrupt, cli: Cli, tmp_path: Path) -> None:
@@ -95,10 +110,8 @@ def test_replacing_a_console(interrupt: Interrupt, cli: Cli, tmp_path: Path) -> 
     cli("provision", "roster.csv", "--out", folder)
     (folder / "1/founder-entry").unlink()
     for answer in interrupt("provision", "roster.csv", "--out", folder, "--replace", 1):
-        orders = read(folder / "mesh.json")["orders"]
-        # Once the register is saved, the bundle may be in a thief's hands, so a repeat replaces that too.
-        assert answer["voided"] == [1] and len(orders["signed"]) <= 2
-        assert read(folder / "1/node.json")["orders"]["open"] == orders["signed"] + orders["pages"]
+        assert answer["replaced"] == [1]
+        assert read(folder / "1/node.json")["orders"]["open"] == read(folder / "mesh.json")["orders"]["enrolments"]
 
 
 def test_adding_the_authority(interrupt: Interrupt, cli: Cli, tmp_path: Path) -> None:

@@ -57,7 +57,9 @@ def console(kept, make_mesh, cli):
 @pytest.mark.parametrize("kept", ALL, ids=lambda path: path.name)
 def test_a_kept_folder_opens_with_its_log_retry_keys_and_vote(kept, console):
     texts = [entry["text"] for entry in exported(kept)] + [r"\xff\x00order\xe7,"] * (kept not in WITH_REGISTER)
-    assert (console.status()["delivered"], console.status()["alarms"]) == (len(texts), [])
+    assert console.status()["delivered"] == len(texts)
+    # That mesh got its names after its founding, so it is told to put them in the log.
+    assert ["--rename" in alarm for alarm in console.status()["alarms"]] == [True] * (kept.name == "format-3")
     assert [command["index"] for command in send_history(console)] == [1, 2]
     console.send(b"new")
     assert console.texts(len(texts) + 1) == ["sound siren", "close gate", *texts[2:], "new"]
@@ -96,13 +98,11 @@ def test_a_kept_register_signs_the_next_order_and_writes_new_bundles(kept, conso
     shutil.copytree(kept / "register", tmp_path / "bundles", dirs_exist_ok=True)
     orders = console.status()["orders"]
     assert (orders["count"], orders["key"]) == (1, 1)
-    unit = "gate-2"
-    if kept.name != "format-2":  # a later register knows that it is a copy
-        assert "give an id" in cli("revoke", unit, "--data", console.data, code=2).stderr
-        unit = 2
-    assert cli("revoke", unit, "--data", console.data, "--json")["key"] == 2
+    assert cli("revoke", "gate-2", "--data", console.data, "--json")["key"] == 2
     (tmp_path / "more.csv").write_text("id,role\n4,console\n")
     assert cli("provision", "more.csv", "--json")["added"] == [4]
+    cli("provision", "more.csv", "--rename", "--data", console.data)
+    assert console.status()["alarms"] == []
 
 
 def keep_folder(program, scratch):
@@ -112,11 +112,12 @@ def keep_folder(program, scratch):
     mesh = LiveMesh(program, scratch, consoles=1, relays=0)
     try:
         (scratch / "roster.csv").write_text(ROSTER)
-        run("provision", "roster.csv", "--rename")
         mesh.start_medium()
         mesh.start()
         [console] = mesh.consoles
         send_history(console)
+        run("provision", "roster.csv")
+        run("provision", "roster.csv", "--rename", "--data", console.data)
         index = console.send(b"leave", targets="zone:north", subject="sector-3", wait="accepted")["index"]
         assert console.call("POST", f"/v1/log/{index}/failed", reason="jammed").status == 200
         console.send(b"long " * 40, targets="base", wait="delivered")

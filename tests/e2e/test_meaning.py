@@ -9,48 +9,34 @@ from typing import Any
 from live_mesh import PATIENCE_S, eventually
 
 
-def test_a_console_refuses_a_name_that_may_have_moved(make_mesh: Any, cli: Any) -> None:
-    mesh = make_mesh(consoles=1, relays=2, labels={2: "east-gate,", 3: "spare,"})
-    console = mesh.consoles[0]
-    names = console.bundle / "names.json"
-    old_names = names.read_bytes()
-    roster = mesh.folder / "moved.csv"
-    for third in ("spare", "east-gate"):
-        roster.write_text(f"id,role,name\n1,console,\n2,relay,ridge-gate\n3,relay,{third}\n")
-        cli("provision", roster, "--out", mesh.folder / "bundles", "--rename")
-    names.write_bytes(old_names)
-    mesh.start()
-    eventually(lambda: console.call("POST", "/v1/commands", b"close", targets="east-gate").refusal == (400, "invalid"))
-    assert console.send(b"close", targets=3)["state"] == "accepted"
-
-
-def test_any_node_filters_by_any_unit_until_it_hears_of_a_later_roster(make_mesh: Any, cli: Any) -> None:
+def test_a_node_filters_by_the_units_whose_zones_it_knows(make_mesh: Any, cli: Any) -> None:
     mesh = make_mesh(consoles=1, relays=3, labels={2: "gate,north", 3: "siren,", 4: "spare,"})
     mesh.start()
     console = mesh.consoles[0]
     gate, outsider, spare = mesh.relays
     for text, targets in ((b"open", 2), (b"sound", 3), (b"close", "zone:north")):
         console.send(text, targets=targets)
-    for node in (console, gate, outsider):
+    for node in (console, gate):
         node.log(3)
         eventually(lambda: node.call("GET", "/v1/log", target=2).status == 200)
         assert [entry["text"] for entry in node.call("GET", "/v1/log", target=2).lines] == ["open", "close"]
 
     roster = mesh.folder / "moved.csv"
     roster.write_text("id,role,zone\n1,console,\n2,relay,north\n3,relay,\n4,relay,north\n")
-    old_names = (console.bundle / "names.json").read_bytes()
-    cli("provision", roster, "--out", mesh.folder / "bundles", "--rename")
-    (console.bundle / "names.json").write_bytes(old_names)
-    spare.stop()
-    spare.start()
-    for node, unit in ((console, 4), (outsider, 4), (spare, 2)):
-        eventually(lambda: node.call("GET", "/v1/log", target=unit).status == 400)
-    assert len(gate.call("GET", "/v1/log", target=2).lines) == 2
+    cli("provision", roster, "--rename", "--data", console.data)
+    last = console.send(b"stop", targets="zone:north")["index"]
+    for node in mesh.nodes:
+        node.log(last)
+    for node in (console, spare):
+        assert [entry["text"] for entry in node.call("GET", "/v1/log", target=4).lines] == ["stop"]
+    for node, unit in ((outsider, 4), (spare, 2)):
+        assert node.call("GET", "/v1/log", target=unit).status == 400
+    assert len(gate.call("GET", "/v1/log", target=2).lines) == 3
     outsider.stop()
     cli("log", "--to", 4, "--bundle", outsider.bundle, "--data", outsider.data, code=2)
 
 
-def test_a_console_refuses_only_the_reads_that_span_a_command_it_cannot_place(make_mesh: Any, cli: Any) -> None:
+def test_a_relay_refuses_only_the_reads_that_span_a_command_it_cannot_place(make_mesh: Any, cli: Any) -> None:
     mesh = make_mesh(consoles=1, relays=2, labels={2: "gate,north", 3: "siren,south"})
     mesh.start()
     console = mesh.consoles[0]
@@ -61,21 +47,21 @@ def test_a_console_refuses_only_the_reads_that_span_a_command_it_cannot_place(ma
     console.send(b"hush", targets="zone:south", expiry_s="never")
     roster = mesh.folder / "moved.csv"
     roster.write_text("id,role,name,zone\n1,console,,\n2,relay,gate,east\n3,relay,siren,south\n")
-    cli("provision", roster, "--out", mesh.folder / "bundles", "--rename")
-    console.stop()
-    console.start()
+    cli("provision", roster, "--rename", "--data", console.data)
     last = console.send(b"last", targets=2)["index"]
+    siren = mesh.relays[1]
+    siren.log(last)
 
-    def texts(**options: Any) -> list[str]:
-        return [entry["text"] for entry in console.call("GET", "/v1/log", target=2, **options).lines]
+    def texts(node: Any, **options: Any) -> list[str]:
+        return [entry["text"] for entry in node.call("GET", "/v1/log", target=2, **options).lines]
 
-    eventually(lambda: console.call("GET", "/v1/log", target=2, tail=1).status == 200)
-    assert texts(tail=1) == texts(**{"from": last}) == ["last"]
-    assert texts(limit=1) == ["first"]
+    assert texts(console) == ["first", "doubted", "last"]
+    assert texts(siren, tail=1) == texts(siren, **{"from": last}) == ["last"]
+    assert texts(siren, limit=1) == ["first"]
     for options in ({}, {"tail": 2}, {"limit": 2}, {"follow": "true"}):
-        assert console.call("GET", "/v1/log", target=2, **options).refusal == (400, "invalid")
-    console.stop()
-    folder = ["--bundle", console.bundle, "--data", console.data]
+        assert siren.call("GET", "/v1/log", target=2, **options).refusal == (400, "invalid")
+    siren.stop()
+    folder = ["--bundle", siren.bundle, "--data", siren.data]
     cli("log", "--to", "gate", "--tail", 1, *folder)
     cli("log", "--to", "gate", "--tail", 2, *folder, code=2)
 
@@ -93,7 +79,7 @@ def test_a_log_in_which_an_urgent_command_passed_others_can_be_imported(make_mes
     cli("log", "import", "log.jsonl", "--bundle", siren.bundle, "--data", mesh.folder / "fresh")
 
 
-def test_a_unit_that_moved_and_lost_its_disk_cannot_tell_of_earlier_commands(make_mesh: Any, cli: Any) -> None:
+def test_a_unit_that_moved_and_lost_its_disk_knows_since_when(make_mesh: Any, cli: Any) -> None:
     mesh = make_mesh(consoles=1, relays=2, labels={2: "gate,north", 3: "spare,"})
     mesh.start()
     console, spare = mesh.consoles[0], mesh.relays[1]
@@ -101,12 +87,13 @@ def test_a_unit_that_moved_and_lost_its_disk_cannot_tell_of_earlier_commands(mak
     spare.stop()
     roster = mesh.folder / "moved.csv"
     roster.write_text("id,role,zone\n1,console,\n2,relay,north\n3,relay,north\n")
-    cli("provision", roster, "--out", mesh.folder / "bundles", "--rename")
+    cli("provision", roster, "--rename", "--data", console.data)
     shutil.rmtree(spare.data)
     spare.start()
     eventually(lambda: spare.status()["caught_up"])
     console.send(b"open", targets="zone:north")
-    assert [(entry["targets"], entry["verdict"]) for entry in spare.log(2)] == [([3], "unknown"), ([3], "applies")]
+    assert [(entry["targets"], entry["verdict"]) for entry in spare.log(3)] == [
+        ([], "applies"), ([], "order"), ([3], "applies")]
 
 
 def test_case_and_the_form_of_an_accent_do_not_split_a_zone(make_mesh: Any) -> None:

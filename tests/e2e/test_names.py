@@ -108,35 +108,7 @@ def test_a_mesh_gets_names_later_and_keeps_its_keys(make_mesh, cli):
     provision = ["provision", roster, "--out", mesh.folder / "bundles"]
     words = cli(*provision).stdout
     assert "for: 2. To take them, add --rename" in words and "1 name, the first on line 4" in words
-    assert "changed in these bundles: 1, 2." in cli(*provision, "--rename").stdout
+    mesh.start()
+    assert "places or kinds: 2." in cli(*provision, "--rename", "--data", mesh.consoles[0].data).stdout
     assert before == [(node.bundle / "node.json").read_text() for node in mesh.nodes]
-    mesh.start()
     assert "gate-2: delivered" in mesh.consoles[0].send(b"close", targets="zone:north", wait="delivered")["summary"]
-
-
-def test_a_console_with_an_outdated_roster_confirms_no_zone(make_mesh, cli):
-    mesh = make_mesh(consoles=1, relays=2, labels={2: "gate-2,north", 3: "gate-3,"})
-    console, (gate, newcomer) = mesh.consoles[0], mesh.relays
-    names = console.bundle / "names.json"
-    old_names = names.read_bytes()
-    roster = mesh.folder / "moved.csv"
-    roster.write_text("id,role,name,zone\n1,console,,\n2,relay,gate-2,north\n3,relay,gate-3,north\n")
-    cli("provision", roster, "--out", mesh.folder / "bundles", "--rename")
-    new_names = names.read_bytes()
-    names.write_bytes(old_names)
-    mesh.start()
-    eventually(lambda: any("roster is outdated" in alarm for alarm in console.status()["alarms"]))
-
-    sent = console.send(b"close", targets="zone:north")
-    report(gate, 1, "done")
-    eventually(lambda: "1 of 2 done; no word from any members" in console.command(sent)["summary"])
-    assert not console.command(sent)["confirmed"] and newcomer.log(1)[0]["targets"] == [3]
-
-    console.kill()
-    names.write_bytes(new_names)
-    console.start()
-    sent = console.send(b"open", targets="zone:north")
-    for member in (gate, newcomer):
-        report(member, 2, "done")
-    eventually(lambda: console.command(sent)["confirmed"])
-    assert console.status()["alarms"] == []

@@ -1,22 +1,19 @@
-"""The README's known issues of the register, successors and the bridge. Each test is expected to fail."""
+"""The README's known issues of successors and the bridge. Each test is expected to fail."""
 
 import contextlib
-import json
-import shutil
 import sqlite3
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 from broker import Broker
-from live_bridge import ANSWERS, COMMANDS, LOG, await_answer, await_log, end, start_bridge
+from live_bridge import ANSWERS, COMMANDS, await_answer, end, start_bridge
 from live_mesh import LiveMesh, LiveNode, eventually
 from test_open_bugs import open_bug, setting_the_scene
-from test_register import Cli, voided
+from test_register import Cli
 
 STATUS = "emberline/1/status"
-EXPIRY_S = 20
 
 
 @pytest.fixture
@@ -24,23 +21,6 @@ def broker(tmp_path: Path) -> Iterator[Broker]:
     with contextlib.closing(Broker(tmp_path)) as made:
         made.start()
         yield made
-
-
-@open_bug("orders count in sequence")
-def test_an_unused_spare_shuts_no_console_out_when_another_is_replaced(make_mesh: Callable[..., LiveMesh],
-                                                                       cli: Cli) -> None:
-    mesh = make_mesh(consoles=3, relays=6)
-    witness, in_use, replaced = mesh.consoles
-    with setting_the_scene():
-        mesh.start()
-        replaced.stop()
-        shutil.rmtree(replaced.data)
-        for console in (in_use, replaced):
-            cli("provision", "nodes.csv", "--replace", console.id)
-        replaced.start()
-        eventually(lambda: [replaced.id] in voided(witness))
-        orders = voided(witness)
-    assert [in_use.id] not in orders
 
 
 @open_bug("a node knows nothing of entries that it never heard of")
@@ -73,38 +53,6 @@ def test_every_command_that_the_broker_took_is_answered(lone_console: LiveNode, 
         await_answer(client, keys[0])
     time.sleep(5)  # those that were dropped give nothing to wait for
     assert {answer.get("retry_key") for answer in client.documents(ANSWERS)} >= set(keys)
-
-
-@open_bug("a message that its sender's library held back is the same, byte for byte, as a fresh one")
-def test_a_command_that_waited_before_the_broker_is_not_sent_as_fresh(lone_console: LiveNode, broker: Broker) -> None:
-    with setting_the_scene():
-        client, sender = broker.client(), broker.client("sender")
-        start_bridge(lone_console, broker, "--commands")
-        sender.close()
-        sender.mqtt.publish(COMMANDS, json.dumps({"retry_key": "old", "text": "open", "expiry_s": EXPIRY_S}), qos=1)
-        time.sleep(EXPIRY_S + 1)
-        sender.mqtt.reconnect()
-        sender.mqtt.loop_start()
-        answer = await_answer(client, "old")
-    assert answer["state"] in ("unsent", "in_doubt")
-
-
-@open_bug("a broker passes an entry on as the bridge wrote it")
-def test_an_entry_that_waited_at_the_broker_does_not_pass_for_fresh(lone_console: LiveNode, broker: Broker) -> None:
-    def publish_live_entry() -> int | None:
-        index = lone_console.send(b"open", expiry_s=EXPIRY_S, wait="delivered")["index"]
-        await_log(witness, index)
-        return None if witness.documents(LOG)[-1]["expired"] else index
-
-    with setting_the_scene():
-        witness, away = broker.client(), broker.client("away")
-        away.close()
-        start_bridge(lone_console, broker)
-        index = eventually(publish_live_entry)
-        eventually(lambda: lone_console.log(1, start=index)[0]["expired"])
-        back = broker.client("away")
-        await_log(back, index)
-    assert back.documents(LOG)[-1]["expired"]
 
 
 @open_bug("an entry's proof is checked with the entry before it, which may be of the same pack")

@@ -35,8 +35,6 @@ class Incident:
         # The texts that were accepted, by index, and those that each unit must be able to prove.
         self.accepted: dict[int, str] = {}
         self.meant_for: dict[LiveNode, list[int]] = {node: [] for node in mesh.nodes}
-        # A unit that starts on an empty disk cannot tell whether it was in a zone at the entries up to this one.
-        self.blank_at: dict[LiveNode, int] = {}
         self.serial = 0
         shutil.rmtree(self.register.parent)
         for node in mesh.nodes:
@@ -56,35 +54,30 @@ class Incident:
                 for node, (name, zone) in self.rows.items()]
         (self.mesh.folder / "roster.csv").write_text("\n".join(["id,role,name,zone", *rows]))
         answer = self.cli("provision", "roster.csv", *words, "--json")
-        listed = answer["added"] + answer["replaced"] + answer["to_install_again"]
+        assert not answer["to_install_again"]
         for node in self.rows:
-            if node.id not in listed or node in self.revoked:
-                continue
-            was_running = node in self.running
-            if was_running:
-                node.stop()
-            else:
+            if node.id in answer["added"] + answer["replaced"]:
+                assert node not in self.running + self.revoked
                 self.running.append(node)
-                self.blank_at[node] = max(self.accepted, default=0)
-            self.cli("install", f"bundles/{node.id}", "--to", node.bundle)
-            node.start()
-            if was_running:
-                eventually(lambda: node.status()["caught_up"])
+                self.cli("install", f"bundles/{node.id}", "--to", node.bundle)
+                node.start()
+
+    def take_roster(self) -> None:
+        self.provision("--rename", "--data", self.consoles()[0].data)
 
     def revoke_words(self, carrier: LiveNode, *words: object) -> list[object]:
         return ["revoke", *words, "--url", carrier.url, "--token-file", carrier.bundle / "api-token",
                 "--timeout", PATIENCE_S]
 
-    def take_away(self, node: LiveNode, is_stolen: bool) -> None:
+    def take_away(self, node: LiveNode) -> None:
         node.kill()
         self.running.remove(node)
         place = self.mesh.folder / f"gone/{node.id}-{self.serial}"
         place.mkdir(parents=True)
         shutil.move(node.bundle, place / "bundle")
         shutil.move(node.data, place / "data")
-        if is_stolen:
-            self.stolen.append((node, place))
-            self.meant_for[node] = []
+        self.stolen.append((node, place))
+        self.meant_for[node] = []
 
     def add(self) -> None:
         if self.spares:
@@ -95,13 +88,14 @@ class Incident:
     def rename(self) -> None:
         for node in self.chance.sample(self.running, 2):
             self.rows[node] = self.new_row(node)
-        self.provision("--rename")
+        self.take_roster()
 
     def replace(self) -> None:
         node = self.revoked.pop() if self.revoked else self.chance.choice(self.running)
         if node in self.running:
-            self.take_away(node, is_stolen=node in self.mesh.consoles)
+            self.take_away(node)
         self.provision("--replace", node.id)
+        self.consoles()[0].send(b"are you on", targets=node.id, wait="delivered")
         self.cli(*self.revoke_words(next(other for other in self.consoles() if other is not node)))
 
     def revoke(self) -> None:
@@ -125,7 +119,7 @@ class Incident:
         if first_try.wait() != 0:
             assert is_cut_short
             self.cli(*words)
-        self.take_away(node, is_stolen=True)
+        self.take_away(node)
         self.revoked.append(node)
 
     def restore(self) -> None:
@@ -133,7 +127,7 @@ class Incident:
         self.register.parent.mkdir()
         self.register.write_text(self.backup)
         self.cli(*self.revoke_words(self.chance.choice(self.consoles()), "--update-register"))
-        self.provision("--rename")
+        self.take_roster()
         self.cli(*self.revoke_words(self.chance.choice(self.consoles())))
 
     def kill(self) -> None:
@@ -145,7 +139,6 @@ class Incident:
         node = self.chance.choice(self.running)
         node.kill()
         shutil.rmtree(node.data)
-        self.blank_at[node] = max(self.accepted, default=0)
         node.start()
 
     def settle(self) -> None:
@@ -207,8 +200,8 @@ class Incident:
         self.accepted[last] = "last"
         logs = {node: node.log(last) for node in self.running}
         for node, log in logs.items():
-            for entry in log[:self.blank_at[node]]:
-                if entry["zone"] and entry["verdict"] == "unknown":
+            for entry in log:  # only its target can check a MAC
+                if entry["verdict"] == "unproven":
                     entry["verdict"] = "applies"
             assert [(log[index - 1]["text"], log[index - 1]["verdict"]) for index in self.accepted] == [
                 (text, "applies") for text in self.accepted.values()]

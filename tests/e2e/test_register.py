@@ -48,6 +48,10 @@ def voided(console: LiveNode) -> list[list[int]]:
     return [order["voided"] for order in console.call("GET", "/v1/orders").json["orders"] if order["voided"]]
 
 
+def wrap_keys(credentials: Any) -> set[str]:
+    return {credentials["own"], *credentials["generation_keys"]}
+
+
 def test_a_backup_that_misses_a_replacement_still_revokes_it(revoke: Cli, lone_console: LiveNode, cli: Cli,
                                                              tmp_path: Path) -> None:
     register = tmp_path / "bundles/mesh.json"
@@ -65,19 +69,17 @@ def test_the_recipe_on_an_old_copy_ends_well_only_once_the_thief_is_out(revoke: 
     backup = register.read_text()
     cli("provision", "roster.csv", "--replace", 2)
     stolen = read(tmp_path / "bundles/2/node.json")["credentials"]
-    revoke()
+    revoke(2)
     register.write_text(backup)
+    assert "old copy" in revoke(2, code=2).stderr
+    revoke("--update-register")
     cli("provision", "roster.csv", "--replace", 2)
     again = read(tmp_path / "bundles/2/node.json")["credentials"]
-    assert again["signing"] != stolen["signing"] and again["own"] != stolen["own"]
-    assert "old copy" in revoke(code=2).stderr
-    for _ in range(2):
-        assert "STILL IN" in revoke("--update-register").stdout
-    revoke()
-    assert voided(lone_console) == [[2], [2]]
+    assert again["signing"] != stolen["signing"] and not wrap_keys(again) & wrap_keys(stolen)
+    assert voided(lone_console) == [[2]]
 
 
-def test_a_spare_that_a_restored_register_knows_nothing_of_is_shut_out_by_the_next(
+def test_a_revocation_shuts_out_a_spare_that_a_restored_register_knows_nothing_of(
         revoke: Cli, lone_console: LiveNode, cli: Cli, tmp_path: Path) -> None:
     register = tmp_path / "bundles/mesh.json"
     revoke(2)
@@ -85,21 +87,10 @@ def test_a_spare_that_a_restored_register_knows_nothing_of_is_shut_out_by_the_ne
     cli("provision", "roster.csv", "--replace", 2)
     lost = read(tmp_path / "bundles/2/node.json")["credentials"]
     register.write_text(backup)
+    revoke(2)
     cli("provision", "roster.csv", "--replace", 2)
-    assert read(tmp_path / "bundles/2/node.json")["credentials"]["own"] != lost["own"]
-    revoke()
+    assert not wrap_keys(read(tmp_path / "bundles/2/node.json")["credentials"]) & wrap_keys(lost)
     assert lone_console.status()["orders"]["key"] > key
-
-
-def test_the_recipe_gives_no_working_console_the_bundle_of_a_spare(revoke: Cli, cli: Cli, tmp_path: Path) -> None:
-    register, bundle = tmp_path / "bundles/mesh.json", tmp_path / "bundles/2/node.json"
-    backup, working = register.read_text(), read(bundle)
-    cli("provision", "roster.csv", "--replace", 2)
-    register.write_text(backup)
-    told = revoke("--update-register").stdout
-    assert 2 in cli("provision", "roster.csv", "--rename", "--json")["to_install_again"]
-    assert all(read(bundle)[part] == working[part] for part in ("credentials", "orders"))
-    assert "2-untaken" in told
 
 
 def test_the_recipes_bundle_is_installed_over_one_with_more_orders_that_the_mesh_never_took(
@@ -149,7 +140,6 @@ def test_a_register_that_is_put_back_beside_a_note_takes_no_later_theft_for_a_re
     register.write_text(backup)
     if not has_order:
         revoke("--update-register")
-        cli("provision", "roster.csv", "--rename")
     revoke(3)
     assert voided(lone_console) == [[3], [3]]
 
@@ -157,30 +147,20 @@ def test_a_register_that_is_put_back_beside_a_note_takes_no_later_theft_for_a_re
 def test_an_old_register_revokes_nobody_by_name(revoke: Cli, lone_console: LiveNode, cli: Cli, tmp_path: Path) -> None:
     def name(second: str, third: str) -> None:
         (tmp_path / "roster.csv").write_text(f"id,role,name\n1,console,\n2,console,{second}\n3,relay,{third}\n")
-        cli("provision", "roster.csv", "--rename")
+        cli("provision", "roster.csv", "--rename", "--data", lone_console.data)
 
     register = tmp_path / "bundles/mesh.json"
     name("gate", "spare")
     backup = register.read_text()
     name("ridge", "gate")
-    lone_console.stop()
-    lone_console.start()
     register.write_text(backup)
-    assert "give an id" in revoke("gate", code=2).stderr
+    assert "old copy" in revoke("gate", code=2).stderr
     (tmp_path / "more.csv").write_text("id,role,zone\n4,relay,north\n")
     cli("provision", "more.csv")
-    assert "give an id" in revoke("gate", code=2).stderr
-    (tmp_path / "roster.csv").write_text("id,role,name,zone\n1,console,,\n2,console,ridge,\n3,relay,gate,\n4,relay,,\n")
-    cli("provision", "roster.csv", "--rename")
+    assert "old copy" in revoke("gate", code=2).stderr
+    revoke("--update-register")
     revoke("gate")
     assert voided(lone_console) == [[3]]
-
-
-def test_nor_does_a_copy_though_the_mesh_has_heard_of_no_later_names(revoke: Cli, cli: Cli, tmp_path: Path) -> None:
-    (tmp_path / "roster.csv").write_text("id,role,name\n1,console,\n2,console,\n3,relay,gate\n")
-    cli("provision", "roster.csv", "--rename")
-    shutil.copytree(tmp_path / "bundles", tmp_path / "backup")
-    assert "give an id" in revoke("gate", "--register", "backup", code=2).stderr
 
 
 def test_a_revocation_that_the_mesh_has_lost_is_sent_again(revoke: Cli, lone_console: LiveNode, tmp_path: Path) -> None:
@@ -220,7 +200,7 @@ def test_a_writer_waits_for_the_one_before_it_and_builds_on_its_register(bundles
 
 
 def test_earlier_releases_refuse_these_files_and_have_another_number(bundles: Path, cli: Cli) -> None:
-    earlier = read(KEPT / "format-2/register/mesh.json")["format"]
+    earlier = read(KEPT / "format-3/register/mesh.json")["format"]
     assert read(bundles / "mesh.json")["format"] > earlier and read(bundles / "1/node.json")["format"] > earlier
     assert not cli("--version").stdout.startswith("emberline 1.")
     edit_document(bundles / "mesh.json", lambda document: document.update(format=document["format"] + 1))
@@ -269,69 +249,19 @@ def test_a_copy_is_installed_rightly_or_refused_with_its_cause(bundles: Path, cl
     assert (tmp_path / "gate/api-token").read_text() == token
 
 
-def test_a_name_that_cannot_be_read_erases_none(bundles: Path, cli: Cli, tmp_path: Path) -> None:
-    (tmp_path / "roster.csv").write_text(ROSTER, encoding="cp1252")
-    assert "line 3" in cli("provision", "roster.csv", "--rename", code=2).stderr
-    (tmp_path / "roster.csv").write_text(ROSTER.replace("Cañada gate", "12"))
-    assert cli("provision", "roster.csv", "--rename", "--json")["to_install_again"] == []
-
-
-def test_a_restored_register_gives_out_no_revision_twice(bundles: Path, cli: Cli, tmp_path: Path) -> None:
-    backup = (bundles / "mesh.json").read_text()
-
-    def revision_with(zone: str) -> int:
-        shutil.rmtree(bundles / "1")
-        (bundles / "mesh.json").write_text(backup)
-        (tmp_path / "roster.csv").write_text(ROSTER.replace("south", zone))
-        cli("provision", "roster.csv", "--rename")
-        return read(bundles / "1/names.json")["revision"]
-
-    first = revision_with("north")
-    eventually(lambda: revision_with("east") > first)
-
-
-def test_two_rosters_share_no_revision_though_the_clock_is_behind(cli: Cli, tmp_path: Path) -> None:
-    register = tmp_path / "bundles/mesh.json"
-
-    def revision_with(zone: str) -> int:
-        (tmp_path / "roster.csv").write_text(f"id,role,zone\n1,console,\n2,relay,{zone}")
-        cli("provision", "roster.csv", *["--rename"] * register.exists())
-        return read(register)["names"]["revision"]
-
-    def restored_revision_with(zone: str) -> int:
-        shutil.rmtree(register.parent)
-        register.parent.mkdir()
-        register.write_text(backup)
-        return revision_with(zone)
-
-    revision_with("south")
-    ahead = 4 * 10**9  # as if the clock had since gone back
-    edit_document(register, lambda document: document["names"].update(revision=ahead))
-    backup = register.read_text()
-    lost = revision_with("north")
-    restored = {restored_revision_with(zone) for zone in ("east", "west", "hill")}
-    assert ahead < lost < min(restored)
-    assert len(restored) > 1  # two may meet by chance, once in 65,536 times
-
-
-def test_a_register_restored_beside_later_bundles_takes_no_zone_back(bundles: Path, cli: Cli, tmp_path: Path) -> None:
-    backup = (bundles / "mesh.json").read_text()
-    (tmp_path / "roster.csv").write_text(ROSTER.replace("south", "north"))
-    cli("provision", "roster.csv", "--rename")
-    (bundles / "mesh.json").write_text(backup)
-    assert cli("provision", "roster.csv", "--json")["to_install_again"] == []
-    assert read(bundles / "2/names.json")["units"][0]["zones"] == ["north"]
+def test_a_name_that_cannot_be_read_erases_none(lone_console: LiveNode, cli: Cli, tmp_path: Path) -> None:
+    words = ("provision", "roster.csv", "--rename", "--data", lone_console.data)
+    (tmp_path / "roster.csv").write_text("id,role,name\n1,console,Cañada post")
+    assert cli(*words, "--json")["renamed"] == [1]
+    (tmp_path / "roster.csv").write_text("id,role,name\n1,console,Cañada post", encoding="cp1252")
+    assert "line 2" in cli(*words, code=2).stderr
+    (tmp_path / "roster.csv").write_text("id,role,name\n1,console,12")
+    assert cli(*words, "--json")["renamed"] == [] and lone_console.status()["name"] == "Cañada post"
 
 
 def test_a_small_grid_in_feet_is_not_taken_for_metres(cli: Cli, tmp_path: Path) -> None:
     (tmp_path / "site.csv").write_text("id,role,x,y\n1,console,0,0\n2,relay,1000,0\n")
     assert "feet" in cli("plan", "site.csv", code=2).stderr
-
-
-def test_a_mesh_that_grows_large_tells_every_unit(bundles: Path, cli: Cli, tmp_path: Path) -> None:
-    (tmp_path / "more.csv").write_text("id,role\n" + "".join(f"{node},relay\n" for node in range(4, 131)))
-    assert cli("provision", "more.csv", "--json")["to_install_again"] == [1, 2, 3]
-    assert {read(path)["nodes_at_founding"] for path in bundles.glob("*/node.json")} == {130}
 
 
 def test_founders_are_not_replaced_before_their_mesh_may_have_begun(cli: Cli, tmp_path: Path) -> None:
@@ -387,7 +317,7 @@ def test_nobody_is_revoked_unasked_while_the_console_lacks_an_entry(lone_console
     eventually(lambda: console.status()["entries_missing"])
 
     assert "--despite-gap" in cli("revoke", 2, "--data", console.data, "--timeout", 0, code=4).stderr
-    assert "orders" not in read(tmp_path / "bundles/mesh.json")
+    assert read(tmp_path / "bundles/mesh.json")["orders"]["signed"] == []
 
 
 def test_a_successor_gives_up_no_entry_unasked_that_its_node_knows_of(mesh: LiveMesh, cli: Cli) -> None:
@@ -473,7 +403,8 @@ def test_a_new_key_reaches_the_relays_that_an_old_register_lacks(make_mesh: Call
     eventually(lambda: all(relay.status()["caught_up"] for relay in later))
     key = cli("revoke", lost.id, "--data", console.data, "--timeout", PATIENCE_S, "--json")["key"]
     eventually(lambda: all(relay.status()["orders"]["key"] == key for relay in later))
-    assert cli("provision", "nodes.csv", "--json")["added"] == [3, 4, 5]
+    cli("revoke", "--update-register", "--data", console.data)
+    assert read(register)["nodes"]["relay"] == [2, 3, 4, 5]
 
 
 def test_a_revocation_first_takes_the_last_sound_copy_of_an_entry(make_mesh: Callable[..., LiveMesh], cli: Cli) -> None:
@@ -497,7 +428,7 @@ def test_a_revocation_first_takes_the_last_sound_copy_of_an_entry(make_mesh: Cal
     assert b"the only copy" in console.call("GET", "/v1/log", limit=1, **{"from": index}).body
 
 
-@pytest.mark.parametrize("number", [2, 3])  # the revocation is order 2
+@pytest.mark.parametrize("number", [1, 2])  # the revocation is order 1
 def test_revoke_ends_well_only_on_its_own_key_and_not_on_another_with_as_great_a_number(
         revoke: Cli, lone_console: LiveNode, number: int) -> None:
     """The console is as a survivor of `go-on` that had got a key, whose order was then given up."""

@@ -78,31 +78,31 @@ def test_a_revoked_console_neither_commands_nor_reads_and_no_accepted_command_is
     assert gate.moves() == ["close"]
 
 
-def test_replacing_a_console_is_enough_to_shut_the_old_one_out(mesh, cli):
-    base, old = mesh.consoles
-    old.stop()
-    shutil.copytree(old.bundle, mesh.folder / "stolen")
-    words = cli("provision", "nodes.csv", "--replace", f"{old.id},{mesh.relays[0].id}").stdout
-    assert "The old bundles of 2 stop working" in words and "The old bundles of 3 still work" in words
-    start_afresh(old)
-    index = old.send(b"close", wait="delivered")["index"]
+def test_replacing_a_console_ends_its_commands_and_the_next_key_its_reading(mesh, order, cli):
+    base, unit = mesh.consoles
+    unit.stop()
+    stolen, fresh = shutil.copytree(unit.bundle, mesh.folder / "stolen"), unit.bundle
+    assert "can still read along" in cli("provision", "nodes.csv", "--replace", unit.id).stdout
+    assert "STILL IN" in order("revoke", base, code=1).stdout
+    start_afresh(unit)
+    index = unit.send(b"close", wait="delivered")["index"]
     assert base.log(1, index)[0]["authenticated"]
-    follow_key(mesh.consoles, 1)
 
-    old.stop()
-    old.bundle = mesh.folder / "stolen"
-    start_afresh(old)
-    eventually(lambda: any("use a later key" in alarm for alarm in old.status()["alarms"]))
-    assert old.status()["delivered"] == 0
+    def switch_to(bundle):
+        unit.stop()
+        unit.bundle = bundle
+        start_afresh(unit)
 
-
-def test_an_update_of_the_register_counts_the_order_that_a_replacement_brought(mesh, order, cli):
-    base, replaced = mesh.consoles
-    replaced.stop()
-    cli("provision", "nodes.csv", "--replace", replaced.id)
-    start_afresh(replaced)
-    follow_key(mesh.consoles, 1)
+    switch_to(stolen)
+    assert unit.submit(b"open", timeout_s=5).status != 200
+    assert all(entry["verdict"] == "forged" for entry in whole_log(base, base) if entry["text"] == "open")
+    switch_to(fresh)
     assert "STILL IN" not in order("revoke", base, "--update-register").stdout
+    order("revoke", base)
+    follow_key(mesh.nodes, 1)
+    switch_to(stolen)
+    eventually(lambda: any("use a later key" in alarm for alarm in unit.status()["alarms"]))
+    assert unit.status()["delivered"] == 0
 
 
 def test_a_console_that_is_added_after_a_revocation_commands_at_once(make_mesh, order, cli):
@@ -119,7 +119,7 @@ def test_a_console_that_is_added_after_a_revocation_commands_at_once(make_mesh, 
     late.start()
     index = late.send(b"close", targets=mesh.relays[0].id, wait="delivered")["index"]
     assert mesh.relays[0].log(1, index)[0]["authenticated"]
-    assert (base.status()["orders"]["count"], key_of(base), base.status()["newest_forged"]) == (2, 1, None)
+    assert (base.status()["orders"]["count"], key_of(base), base.status()["newest_forged"]) == (1, 1, None)
 
 
 def test_an_interrupted_revocation_is_finished_at_another_console(mesh, order):
@@ -145,45 +145,12 @@ def test_an_old_copy_of_the_register_is_refused_until_it_is_brought_up_to_date(m
     register.write_text(backup)
     assert "old copy" in order("revoke", console, second.id, code=2).stderr
     assert order("revoke", console, "--update-register", "--json") == {"orders": 1, "revoked": [first.id]}
-    doubts = {"may_be_replaced": [first.id], "may_have_moved": ANY, "may_lack_revisions": True,
-              "is_copy": True, "birth": ANY, "checksum": ANY}
-    assert json.loads(register.read_text()) == current | doubts
+    of_the_file = {"birth": ANY, "checksum": ANY}
+    assert json.loads(register.read_text()) == current | of_the_file
     assert order("revoke", console, second.id, "--json")["key"] == 2
     assert order("revoke", console, "--new-key", "--json")["key"] == 3
     listed = console.call("GET", "/v1/orders").json["orders"]
     assert [entry["voided"] for entry in listed] == [[first.id], [second.id], []]
-
-
-def test_a_console_from_an_old_copy_of_the_register_says_so_until_it_is_provisioned_again(make_mesh, order, cli):
-    mesh = make_mesh(consoles=3, relays=4)
-    base, second, third = mesh.consoles
-    rows = (mesh.folder / "nodes.csv").read_text().splitlines(keepends=True)
-
-    def provision(*consoles):
-        (mesh.folder / "some.csv").write_text("".join([rows[0], *(rows[node.id] for node in consoles), *rows[4:]]))
-        cli("provision", "some.csv")
-
-    shutil.rmtree(mesh.folder / "bundles")
-    provision(base)
-    register = mesh.folder / "bundles/mesh.json"
-    backup = register.read_text()
-    provision(base, second)
-    for node in [base, second, *mesh.relays]:
-        node.start()
-    second.send(b"first", wait="delivered")
-    register.write_text(backup)
-    provision(base, third)
-    third.start()
-    eventually(lambda: any("old copy of the register" in alarm for alarm in third.status()["alarms"]))
-    assert third.call("POST", "/v1/commands", b"close").refusal == (409, "revoked")
-
-    third.stop()
-    order("revoke", base, "--update-register")
-    cli("provision", "nodes.csv", "--replace", third.id)
-    third.start()
-    index = third.send(b"close", wait="delivered")["index"]
-    assert base.log(1, index)[0]["authenticated"]
-    assert not any("old copy" in alarm for alarm in third.status()["alarms"])
 
 
 def test_a_unit_is_revoked_by_its_name(named_mesh, order, cli):

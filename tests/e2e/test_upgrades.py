@@ -111,7 +111,7 @@ def test_an_upgrade_under_load_loses_and_doubles_nothing(emberline: Path, cli: C
         if not had_proofs:
             assert "--add-authority" in cli("provision", "nodes.csv", code=2).stderr
             cli("provision", "nodes.csv", "--add-authority")
-        listed = cli("provision", "nodes.csv", *["--rename"] * (not had_proofs), "--json")["to_install_again"]
+        listed = cli("provision", "nodes.csv", "--json")["to_install_again"]
         for node in mesh.nodes:
             if node.id in listed or not had_proofs:
                 cli("install", f"bundles/{node.id}", "--to", node.bundle)

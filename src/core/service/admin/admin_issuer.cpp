@@ -159,6 +159,14 @@ void enrol(NodeId id, Role role, const std::optional<UnitLabel>& label, AdminSal
         Enrolment{id, role, incarnation, console_key_of(authority, id), label, last_voiding(history, id)});
 }
 
+void order_amendments(const RosterLog& roster, const LabelChange& change, const Authority& authority,
+                      const std::map<NodeId, Role>& roles, AdminHistory& history) {
+    note_first_consoles(authority, roles, history);
+    const Bytes last = history.orders.empty() ? Bytes{} : history.orders.back();
+    std::ranges::move(sign_amendments(roster, change, last, authority.signing_key()),
+                      std::back_inserter(history.orders));
+}
+
 void order_retirement(std::span<const NodeId> ids, AdminSalt salt, const Authority& authority,
                       const std::map<NodeId, Role>& roles, AdminHistory& history) {
     constexpr std::size_t retired_max = 100;  // so many fit a command, whatever their generations

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "core/port/config.h"
-#include "core/service/admin/admin_record.h"
+#include "core/service/admin/amendments.h"
 #include "core/service/proof/authority.h"
 
 namespace emberline {
@@ -48,6 +48,9 @@ void note_enrolment(const Bytes& signed_enrolment, Authority& authority, std::ma
                     AdminHistory& history);
 // The orders that void or name the id end with this one. 0 if there are none.
 [[nodiscard]] AdminNumber last_order_about(const AdminHistory& history, NodeId id);
+// Signs the orders that take `roster`, which has all of the history's, to those labels.
+void order_amendments(const RosterLog& roster, const LabelChange& change, const Authority& authority,
+                      const std::map<NodeId, Role>& roles, AdminHistory& history);
 // Signs the orders that take these ids off the roster, with all their spares. The mesh's key stays.
 void order_retirement(std::span<const NodeId> ids, AdminSalt salt, const Authority& authority,
                       const std::map<NodeId, Role>& roles, AdminHistory& history);

@@ -1,0 +1,127 @@
+#include "field/roster_records.h"
+
+#include <fmt/format.h>
+
+#include <ranges>
+
+#include "bundle/secrets.h"
+#include "core/base/require.h"
+#include "core/service/admin/amendments.h"
+#include "field/naming.h"
+
+namespace emberline {
+namespace {
+
+void apply(RosterLog& roster, LogIndex index, ByteView signed_record) {
+    if (const auto enrolment = read_order_as<Enrolment>(signed_record)) {
+        roster.apply(index, *enrolment);
+    } else if (const auto record = read_order_as<UnitRecord>(signed_record)) {
+        roster.apply(index, *record);
+    }
+}
+
+RosterLog present_roster(const MeshRecords& records, const Register& known) {
+    RosterLog roster{FoundingRoster{known.mesh.config.directory, known.mesh.config.roster}};
+    for (const auto& [index, bytes] : records.in_force) {
+        apply(roster, index, ByteView{bytes});
+    }
+    return roster;
+}
+
+// Once the register's open orders are in force, and all its new units are switched on.
+RosterLog coming_roster(const MeshRecords& records, const Register& known) {
+    RosterLog roster = present_roster(records, known);
+    LogIndex index = records.in_force.empty() ? 0 : records.in_force.rbegin()->first;
+    for (const ByteView bytes : known.history.orders | std::views::drop(records.orders.size())) {
+        apply(roster, ++index, bytes);
+    }
+    for (const ByteView bytes : std::views::values(known.history.enrolments)) {
+        apply(roster, ++index, bytes);
+    }
+    return roster;
+}
+
+std::set<NodeId> all_ids(const Register& known) {
+    std::set<NodeId> ids = known.history.strangers;
+    std::ranges::copy(std::views::keys(known.roles), std::inserter(ids, ids.end()));
+    return ids;
+}
+
+// A restatement takes away every label that it does not give.
+void require_whole_roster(const Roster& roster, const Register& known) {
+    for (const NodeId id : all_ids(known)) {
+        if (!known.history.revoked.contains(id) &&
+            (roster.find(id) == nullptr || !roster.has_names || !roster.has_zones)) {
+            throw InputError(
+                fmt::format("this register is an old copy, and some bundles have later names. So {} must "
+                            "give every unit's name and zones, and it does not give those of node {}",
+                            roster.path.string(), fmt::underlying(id)));
+        }
+    }
+}
+
+}  // namespace
+
+void learn(const MeshRecords& records, Register& known) {
+    for (const Bytes& bytes : std::views::values(records.in_force)) {
+        if (read_order_as<Enrolment>(bytes)) {
+            note_enrolment(bytes, known.authority, known.roles, known.history);
+        }
+    }
+    const RosterLog roster = coming_roster(records, known);
+    known.names = roster.directory();
+    known.retired.clear();
+    std::ranges::copy_if(std::views::keys(known.roles), std::inserter(known.retired, known.retired.end()),
+                         [&](NodeId id) { return roster.holder(id).is_retired; });
+}
+
+bool lacks_earlier_names(const MeshRecords& records, const Register& known) {
+    return records.founding_revision > known.mesh.config.directory.revision &&
+           !coming_roster(records, known).restated_at();
+}
+
+std::vector<NodeId> consoles_with_spares(const MeshRecords& records, const Register& known) {
+    const RosterLog roster = present_roster(records, known);
+    std::vector<NodeId> ids;
+    for (const auto& [id, latest] : known.authority.incarnations) {
+        const Holder holder = roster.holder(id);
+        const bool is_console =
+            holder.since == 0 ? known.history.first_consoles.contains(id) : holder.role == Role::console;
+        if (is_console && holder.incarnation != latest) {
+            ids.push_back(id);
+        }
+    }
+    return ids;
+}
+
+void order_labels(const Roster& roster, const MeshRecords& records, Register& known) {
+    if (lacks_earlier_names(records, known)) {
+        require_whole_roster(roster, known);
+    }
+    const RosterLog coming = coming_roster(records, known);
+    const bool bundles_disagree =
+        std::max(records.founding_revision, known.mesh.config.directory.revision) > 0;
+    LabelChange change{.restates = bundles_disagree && !coming.restated_at(), .salt = fresh_number()};
+    const Directory wanted = name_units(coming.directory(), roster, {}).directory;
+    std::set<NodeId> ids = all_ids(known);
+    if (change.restates) {
+        std::ranges::transform(roster.units, std::inserter(ids, ids.end()), &Unit::id);
+    }
+    for (const NodeId id : ids) {
+        change.labels.push_back(wanted.label_of(id));
+    }
+    order_amendments(coming, change, known.authority, known.roles, known.history);
+}
+
+void order_retirements(std::vector<NodeId> ids, const MeshRecords& records, Register& known) {
+    const RosterLog coming = coming_roster(records, known);
+    for (const NodeId id : ids) {
+        if (!known.roles.contains(id)) {
+            throw InputError(fmt::format("this mesh has no node {}", fmt::underlying(id)));
+        }
+    }
+    std::erase_if(ids, [&](NodeId id) { return coming.holder(id).is_retired; });
+    order_retirement(ids, fresh_number(), known.authority, known.roles, known.history);
+}
+
+}  // namespace emberline

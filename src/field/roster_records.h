@@ -1,0 +1,34 @@
+// Holds a register against the roster that its mesh's log has, and signs the difference.
+#pragma once
+
+#include "core/service/roster/roster_log.h"
+#include "field/register.h"
+#include "scenario/roster.h"
+
+namespace emberline {
+
+// What a node shows of the authority's records.
+struct MeshRecords {
+    std::vector<Bytes> orders;            // by number
+    std::map<LogIndex, Bytes> in_force;   // those, and the enrolments that have counted
+    std::uint32_t founding_revision = 0;  // the highest of release 2.0.0 that any bundle is known to have
+    bool is_whole = false;                // the node knows that it lacks none
+};
+
+// In all of these, the register must have the mesh's orders.
+
+// Takes the enrolments, labels and retirements. Throws InputError for another authority's.
+void learn(const MeshRecords& records, Register& known);
+
+// A copy of a register of release 2.0.0, which lacks names that bundles have had since.
+[[nodiscard]] bool lacks_earlier_names(const MeshRecords& records, const Register& known);
+
+// Those that are still in, although the register has issued a replacement.
+[[nodiscard]] std::vector<NodeId> consoles_with_spares(const MeshRecords& records, const Register& known);
+
+// Signs the records that give the roster's labels to those of its units that the register has.
+void order_labels(const Roster& roster, const MeshRecords& records, Register& known);
+// Likewise to retire these, unless they are retired already.
+void order_retirements(std::vector<NodeId> ids, const MeshRecords& records, Register& known);
+
+}  // namespace emberline

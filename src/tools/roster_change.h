@@ -1,0 +1,19 @@
+// Changes labels and retires units in a running mesh, through one console.
+#pragma once
+
+#include "tools/order_desk.h"
+
+namespace emberline {
+
+struct RosterChanged {
+    std::vector<NodeId> renamed;
+    std::vector<NodeId> retired;
+    std::optional<LogIndex> index;  // of the last record; nothing if none was needed
+};
+
+// Gives the units the labels of `roster`, unless that is null. It also sees an earlier run's change through.
+// Throws CommandFailure if time runs out.
+[[nodiscard]] RosterChanged change_roster(const OrderDeskOptions& options, const Roster* roster,
+                                          const std::vector<NodeId>& retire, Output& output);
+
+}  // namespace emberline
