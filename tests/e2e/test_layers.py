@@ -7,6 +7,7 @@ import pytest
 TRANSPORT = ["transport/mac", "transport/live", "transport/collect", "transport/sync", "transport/send"]
 MUST_NOT_INCLUDE = {
     "link/**/*": ["transport", "service", "health"],
+    "replica/**/*": ["service"],
     "transport/*": TRANSPORT,
     **{f"{folder}/**/*": TRANSPORT[place + 1:] for place, folder in enumerate(TRANSPORT[:-1])},
 }

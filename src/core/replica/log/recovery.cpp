@@ -3,8 +3,6 @@
 #include "core/base/bits.h"
 #include "core/base/formats.h"
 #include "core/port/folder_owner.h"
-#include "core/service/command/command_body.h"
-#include "core/service/roster/installation.h"
 
 namespace emberline {
 

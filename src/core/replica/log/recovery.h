@@ -7,6 +7,9 @@
 
 namespace emberline {
 
+// Present from the loss of the log's records until the node has seen the order work again.
+inline constexpr const char* rejoining_key = "rejoining";
+
 // Says which disk format, mesh and node a data folder belongs to.
 [[nodiscard]] Records::value_type identity_record(const NodeConfig& config);
 [[nodiscard]] unsigned format_of_records(const Records& records);  // the present one if they are blank

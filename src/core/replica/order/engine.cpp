@@ -50,7 +50,7 @@ Engine::Engine(const OrderContext& context, const Recovered& recovered, Instant 
     : records_(context.writes),
       saved_(read_records(recovered.records, context.config)),
       timeline_(saved_, records_, context.log, context.config.caps, context.on_history),
-      view_change_(context.gossip_store, saved_.committed_state.view, context.config.credentials.authority),
+      view_change_(context.gossip_store, saved_.committed_state.view, context.read_go_on),
       common_{{context.config.id, context.boot},
               records_,
               context.log,

@@ -9,6 +9,7 @@
 #include "core/port/config.h"
 #include "core/replica/gossip_store.h"
 #include "core/replica/order/barred.h"
+#include "core/replica/order/go_on_record.h"
 #include "core/replica/order/order_feed.h"
 #include "core/replica/order/order_host.h"
 #include "core/replica/order/order_status.h"
@@ -32,6 +33,7 @@ struct OrderContext {
     OrderQueue* queue;  // null at a relay
     // Gets the first view of a history that an order to go on began, before the log has any entry of it.
     std::function<void(ViewNumber)> on_history = {};
+    GoOnReader read_go_on = {};
 };
 
 // Ordering's share of a founder's first data folder; none for other nodes.

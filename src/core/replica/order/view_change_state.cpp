@@ -5,7 +5,6 @@
 #include <ranges>
 
 #include "core/replica/order/codec.h"
-#include "core/service/admin/admin_record.h"
 
 namespace emberline::ordering {
 
@@ -51,8 +50,8 @@ Promise read_promise(BitReader& in, const View& view, VoterIndex voter_index, Ba
 
 }  // namespace
 
-ViewChangeState::ViewChangeState(GossipStore& gossip_store, View view, std::optional<PublicKey> authority)
-    : gossip_store_(gossip_store), authority_(authority), view_(std::move(view)) {}
+ViewChangeState::ViewChangeState(GossipStore& gossip_store, View view, GoOnReader read_go_on)
+    : gossip_store_(gossip_store), read_go_on_(std::move(read_go_on)), view_(std::move(view)) {}
 
 void ViewChangeState::start_view(const View& view) {
     const bool starts_over = view.number < view_.number;
@@ -303,10 +302,9 @@ void ViewChangeState::learn_decision() {
 }
 
 void ViewChangeState::hear_go_on(const Notice& notice) {
-    const std::optional<GoOnRecord> order = read_order_as<GoOnRecord>(notice.body);
-    if (!authority_ || !order || order->view != view_.number || order->view_name != view_.name ||
-        notice.version != order->serial || !is_order_of(*authority_, notice.body) ||
-        !gossip_store_.post(notice)) {
+    const std::optional<GoOnRecord> order = read_go_on_ ? read_go_on_(notice.body) : std::nullopt;
+    if (!order || order->view != view_.number || order->view_name != view_.name ||
+        notice.version != order->serial || !gossip_store_.post(notice)) {
         return;
     }
     GoOn go_on{.serial = order->serial};

@@ -4,6 +4,7 @@
 
 #include "core/replica/gossip_store.h"
 #include "core/replica/order/barred.h"
+#include "core/replica/order/go_on_record.h"
 #include "core/replica/order/new_boots.h"
 #include "core/replica/order/quorum.h"
 
@@ -59,7 +60,7 @@ struct GoOn {
 // notices themselves, so gossip stores converge and fall silent.
 class ViewChangeState {
 public:
-    ViewChangeState(GossipStore& gossip_store, View view, std::optional<PublicKey> authority = std::nullopt);
+    ViewChangeState(GossipStore& gossip_store, View view, GoOnReader read_go_on = {});
 
     void start_view(const View& view);
     void hear(const Notice& notice);
@@ -185,7 +186,7 @@ private:
     void learn_decision();
 
     GossipStore& gossip_store_;
-    std::optional<PublicKey> authority_;
+    GoOnReader read_go_on_;
     View view_;
     Facts facts_;
     Barred barred_;

@@ -285,6 +285,13 @@ ByteView key_list_in(ByteView payload) {
     return in.number() == key_list_kind && in.ok() ? in.rest() : ByteView{};
 }
 
+GoOnReader go_on_reader(const PublicKey& authority) {
+    return [authority](ByteView signed_order) {
+        const std::optional<GoOnRecord> record = read_order_as<GoOnRecord>(signed_order);
+        return record && is_order_of(authority, signed_order) ? record : std::nullopt;
+    };
+}
+
 bool is_order_of(const PublicKey& authority, ByteView signed_order) {
     return signed_order.size() > signature_bytes &&
            is_signed_by(authority, signed_order.first(signed_order.size() - signature_bytes),

@@ -7,6 +7,7 @@
 #include "core/port/credentials.h"
 #include "core/port/directory.h"
 #include "core/port/mesh_keys.h"
+#include "core/replica/order/go_on_record.h"
 
 namespace emberline {
 
@@ -62,16 +63,6 @@ struct KeyPage {
     bool operator==(const KeyPage&) const = default;
 };
 
-// The last resort of a view that has lost its quorum: all its voters but these now make one. It travels as a
-// notice, since the log stands still.
-struct GoOnRecord {
-    ViewNumber view = 0;
-    std::uint32_t view_name = 0;
-    std::uint64_t serial = 0;  // of two for one view, the greater counts
-    std::vector<NodeId> gone;
-    NodeId stand_in{};  // votes alone, if all are gone
-    bool operator==(const GoOnRecord&) const = default;
-};
 inline constexpr std::uint64_t go_on_serial_max = std::uint64_t{1} << 48U;
 
 using AdminRecord = std::variant<UnitRecord, KeyPage, GoOnRecord, Enrolment>;
@@ -87,6 +78,7 @@ using AdminRecord = std::variant<UnitRecord, KeyPage, GoOnRecord, Enrolment>;
 // Nothing if it is malformed. This does not check the signature, which costs far more.
 [[nodiscard]] std::optional<AdminRecord> read_order(ByteView signed_order);
 [[nodiscard]] bool is_order_of(const PublicKey& authority, ByteView signed_order);
+[[nodiscard]] GoOnReader go_on_reader(const PublicKey& authority);
 
 // A console's list of the retry keys that it has cancelled is for no application either.
 [[nodiscard]] Bytes mark_key_list(ByteView list);

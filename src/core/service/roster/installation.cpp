@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "core/replica/log/log_records.h"
+#include "core/replica/log/recovery.h"
 
 namespace emberline {
 

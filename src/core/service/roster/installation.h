@@ -5,9 +5,6 @@
 
 namespace emberline {
 
-// Present from the loss of the log's records until the node has seen the order work again.
-inline constexpr const char* rejoining_key = "rejoining";
-
 // When this node's data folder began. A unit that replaces another gets the whole log, and its
 // application must not take the old unit's commands for its own.
 class Installation {

@@ -1,6 +1,7 @@
 #include "core/replica/order/host.h"
 
 #include "core/replica/order/codec.h"
+#include "core/service/admin/admin_record.h"
 
 namespace emberline::order_test {
 
@@ -21,8 +22,15 @@ Host::Host(NodeConfig config, Disk& disk, Witness& witness, Random& random, Inst
       boot_(BootId{random.next()}),
       state_(disk.state),
       gaps_(static_cast<std::size_t>(std::ranges::count(state_.log, std::optional<Serial>{}))),
-      order_({config_, boot_, random.split(), writes_, gossip_store_, *this,
-              config_.role == Role::console ? static_cast<OrderQueue*>(this) : nullptr},
+      order_({config_,
+              boot_,
+              random.split(),
+              writes_,
+              gossip_store_,
+              *this,
+              config_.role == Role::console ? static_cast<OrderQueue*>(this) : nullptr,
+              {},
+              go_on_reader(config_.credentials.authority)},
              {.records = disk.records}, now),
       view_(order_.membership().number),
       packet_{.sender = config_.id} {
