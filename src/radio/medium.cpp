@@ -97,6 +97,10 @@ void Medium::set_paused(Station station, bool paused) {
     }
 }
 
+void Medium::hold_clock(Station station, Duration stood) {
+    air_->radios_[station].clock.origin -= stood;
+}
+
 const DriftingClock& Medium::clock(Station station) const {
     return air_->radios_[station].clock;
 }

@@ -74,6 +74,8 @@ public:
     void power_off(Station station);
     // A paused station is deaf, and its waiting sends are dropped. Its clock runs.
     void set_paused(Station station, bool paused);
+    // Its clock has stood for so long, as that of a paused virtual machine may.
+    void hold_clock(Station station, Duration stood);
     [[nodiscard]] const DriftingClock& clock(Station station) const;
 
     void configure(Station station, const RadioSettings& settings);

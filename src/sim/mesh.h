@@ -61,6 +61,9 @@ public:
     void act(ActionKind kind, NodeId node, std::size_t item = 0);
     void crash(NodeId node) { act(ActionKind::power_off, node); }
     void boot(NodeId node) { act(ActionKind::boot, node); }
+    void hold_clock(NodeId paused, Duration stood) {
+        simulation_.medium().hold_clock(station_of(paused), stood);
+    }
     // A partition, jam or mute, until heal().
     void cut(FaultKind kind, std::vector<NodeId> nodes);
     void heal() { simulation_.medium().heal(); }

@@ -163,8 +163,10 @@ Bytes untrusted_rider() {
 }
 
 TEST_F(LoneConsole, ItOffersItsTimeToANeighbourThatTrustsNoneUnlessTwoOthersDo) {
-    node->submit(now, lasting("so that it has no reason to probe"));
-    run_for(1s);
+    for (int second = 0; second < 120; ++second) {  // its first census needs hellos too
+        node->submit(now, lasting("so that it has no reason to probe"));
+        run_for(1s);
+    }
     const Stamp time = now.time_since_epoch() / stamp_tick;
     hellos->hear_rider(now, time, NodeId{2}, BootId{2}, untrusted_rider());
     const Bytes offer = hellos->rider(now, time);

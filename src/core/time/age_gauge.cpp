@@ -17,7 +17,7 @@ constexpr seconds live_age_max{10};
 constexpr Stamp slow_divisor = 10'000;  // mesh time may run slow by what a crystal does
 
 // The upper bound has the slack of a lead, which few stamps use up.
-constexpr Stamp lower_margin = 3 * clock_margin;
+constexpr Stamp lower_margin = 2 * clock_margin;
 
 // An entry's wait is rounded up to a second, and what is left of its expiry down.
 constexpr seconds rounding = 1s;

@@ -3,6 +3,8 @@
 #include <boost/container/static_vector.hpp>
 #include <utility>
 
+#include "core/base/backoff.h"
+
 namespace emberline {
 
 namespace {
@@ -17,9 +19,8 @@ constexpr Duration waiter_memory = 60s;
 constexpr int echoes_enough = 2;
 
 constexpr Duration delay_per_neighbour = 100ms;
-// Hellos that do not help, as to a neighbour that cannot hear, grow this rare.
-constexpr Duration gap_min = 500ms;
-constexpr Duration gap_max = 10s;
+// Hellos that do not help, as to a neighbour that cannot hear, grow rare.
+constexpr Backoff hello_gap{.first = 500ms, .quick_tries = 6, .longest = 10s};
 
 using Echoes = boost::container::static_vector<ClockName, echoes_max>;
 
@@ -34,6 +35,11 @@ bool ClockHandshake::can_serve(const Waiter& waiter) const {
 }
 
 void ClockHandshake::add(Waiter waiter) {
+    if (std::ranges::count(known_, waiter.name) == 0) {
+        known_.resize(std::min(known_.size(), waiters_max - 1));
+        known_.insert(known_.begin(), waiter.name);
+        tries_ = 0;
+    }
     std::erase_if(waiters_, [&](const Waiter& earlier) { return earlier.name == waiter.name; });
     waiters_.resize(std::min(waiters_.size(), waiters_max - 1));
     waiters_.insert(waiters_.begin(), waiter);
@@ -43,7 +49,7 @@ void ClockHandshake::add(Waiter waiter) {
 void ClockHandshake::drop_outdated(Instant now) {
     if (std::exchange(steps_, clock_.steps()) != clock_.steps()) {
         waiters_.clear();
-        gap_ = {};
+        tries_ = 0;
     }
     std::erase_if(waiters_, [&](const Waiter& waiter) { return now > waiter.heard + waiter_memory; });
 }
@@ -70,7 +76,7 @@ void ClockHandshake::write(Instant now, BitWriter& out) {
     }
     is_asking_ = false;
     if (std::exchange(due_, std::nullopt)) {
-        gap_ = now > said_ + waiter_memory ? gap_min : std::clamp(2 * gap_, gap_min, gap_max);
+        tries_ = now > said_ + waiter_memory ? 1 : tries_ + 1;
         said_ = now;
     }
 }
@@ -82,7 +88,7 @@ void ClockHandshake::adopt(Instant now, Rank rank) {
     }
     clock_.adopt(rank);
     is_asking_ = awaits_echo_ = false;
-    gap_ = {};
+    tries_ = 0;
     due_.reset();
 }
 
@@ -132,9 +138,10 @@ void ClockHandshake::ask(Instant now, std::size_t neighbours) {
 }
 
 void ClockHandshake::plan_hello(Instant now, std::size_t neighbours) {
-    if (!due_) {
-        const Duration delay_max = delay_per_neighbour * static_cast<Duration::rep>(neighbours);
-        due_ = std::max(now, said_ + gap_) + random_.between({}, delay_max);
+    const Duration delay_max = delay_per_neighbour * static_cast<Duration::rep>(neighbours);
+    const Instant from = tries_ > 0 ? std::max(now, said_ + hello_gap.least_after(tries_)) : now;
+    if (!due_ || *due_ > from + delay_max) {
+        due_ = from + random_.between({}, delay_max);
     }
 }
 

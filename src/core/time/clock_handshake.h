@@ -47,7 +47,8 @@ private:
     std::uint64_t steps_ = 0;      // of the clock, when they were heard
     std::optional<Instant> due_;
     Instant said_ = Instant::min();
-    Duration gap_{};
+    unsigned tries_ = 0;  // since it last heard of a new name
+    std::vector<ClockName> known_;
     bool is_asking_ = false;
     bool awaits_echo_ = false;
     bool has_heard_anyone_ = false;

@@ -10,9 +10,9 @@ enum class ClockName : std::uint32_t {};
 inline constexpr unsigned clock_name_bits = 8 * sizeof(ClockName);
 
 // A smaller move is the syncing of two nodes that follow one clock.
-inline constexpr Stamp clock_step_min = 6;
+inline constexpr Stamp clock_step_min = 10;
 // What two readings of one clock may differ by: such a move, and the errors of some hops.
-inline constexpr Stamp clock_margin = 9;
+inline constexpr Stamp clock_margin = 16;
 // Mesh time ends here, so no two clocks are further apart.
 inline constexpr Stamp clock_offset_max = Stamp{1} << 40;
 

@@ -39,7 +39,7 @@ public:
     [[nodiscard]] ClockAnnouncement announcement() const;
 
     // It has had the time to learn its neighbours' name. Before that, others might not date its commands.
-    void settle() { is_settled_ = true; }
+    void settle(bool is_settled = true) { is_settled_ = is_settled; }
     [[nodiscard]] bool is_settled() const { return is_settled_; }
 
 private:

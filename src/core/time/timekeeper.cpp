@@ -32,13 +32,17 @@ Timekeeper::Timekeeper(Order& order, const NodeConfig& config, BootId boot, Inst
     order.stamp_by(clock_);
 }
 
-void Timekeeper::look(Instant now, Stamp mesh_time, LogIndex delivered, std::size_t neighbours) {
+void Timekeeper::look(Instant now, Stamp mesh_time, LogIndex tip, std::size_t neighbours) {
     clock_.observe(now, mesh_time);
     const OrderRoles roles = order_.roles();
     const bool keeps_order_time = roles.source || (roles.voter && order_.membership().source_indexes.empty());
     if (std::exchange(steps_, clock_.steps()) != clock_.steps()) {
         coined_at_ = now;  // a source coins at once
         in_step_since_ = in_step_since_ ? std::optional{mesh_time} : std::nullopt;
+    }
+    if (roles.applicant && !roles.source && handshake_.awaits_echo()) {
+        clock_.settle(false);  // its patience counts from its admission, which shows that it is heard
+        coined_at_ = now;
     }
     name_clock(now, keeps_order_time, neighbours);
     const auto is_linked = [&](const ClockLedger::Clock& clock) { return lag_of(clock).has_value(); };
@@ -51,10 +55,10 @@ void Timekeeper::look(Instant now, Stamp mesh_time, LogIndex delivered, std::siz
     if (std::ranges::any_of(order_.clocks().clocks(), [&](const ClockLedger::Clock& clock) {
             return lag_of(clock, OwnSteps::doubted).has_value();
         })) {
-        witnessed_ = delivered;
+        witnessed_ = commit_point();
     }
     follow_isolation(mesh_time);
-    note_delivered(now, delivered);
+    note_tip(now, tip);
 }
 
 // Only the clocks that the order may use need names, and few names are soon merged.
@@ -95,9 +99,11 @@ Stamp Timekeeper::drift() const {
     return isolation_ / drift_divisor;
 }
 
-void Timekeeper::note_delivered(Instant now, LogIndex delivered) {
-    if (!sightings_.empty() &&
-        (delivered <= sightings_.back().delivered || now < sightings_.back().at + 1s)) {
+void Timekeeper::note_tip(Instant now, LogIndex tip) {
+    if (order_.is_provisional()) {
+        return;  // it may leave its history, and an index then names another entry
+    }
+    if (!sightings_.empty() && (tip <= sightings_.back().tip || now < sightings_.back().at + 1s)) {
         return;
     }
     if (sightings_.size() == sightings_max) {
@@ -112,7 +118,7 @@ void Timekeeper::note_delivered(Instant now, LogIndex delivered) {
         }
         sightings_.erase(sightings_.begin() + static_cast<std::ptrdiff_t>(least));
     }
-    sightings_.push_back({delivered, now});
+    sightings_.push_back({tip, now});
 }
 
 void Timekeeper::write_hello(Instant now, Stamp mesh_time, BitWriter& out) {
@@ -209,7 +215,7 @@ Freshness Timekeeper::freshness(Instant now, Stamp mesh_time, const Entry& entry
     const Stamp view_start = order_.membership().start;
     const std::vector<ClockLedger::Clock> makers = order_.makers_of(entry.console, entry.stamp);
     // A machine whose clock has stood seems to step too. What it missed meanwhile must not pass for young.
-    const OwnSteps steps = entry.index <= witnessed_ ? OwnSteps::believed : OwnSteps::doubted;
+    const OwnSteps steps = entry.stamp <= witnessed_ ? OwnSteps::believed : OwnSteps::doubted;
     ClockReading reading;
     bool is_linked = !makers.empty();
     for (const ClockLedger::Clock& maker : makers) {
@@ -223,7 +229,7 @@ Freshness Timekeeper::freshness(Instant now, Stamp mesh_time, const Entry& entry
                               *reading.most <= mesh_time + clock_step_min;
     reading = {reading.least.value_or(0) - drift(),
                is_linked ? std::optional{*reading.most + drift()} : std::nullopt};
-    if (const auto seen = std::ranges::lower_bound(sightings_, entry.index, {}, &Sighting::delivered);
+    if (const auto seen = std::ranges::lower_bound(sightings_, entry.index, {}, &Sighting::tip);
         seen != sightings_.end()) {
         reading.least = std::max(*reading.least, entry.stamp - any_lead_max + (now - seen->at) / stamp_tick);
     }

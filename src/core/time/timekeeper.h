@@ -21,7 +21,7 @@ public:
     void observe(Instant now, Stamp mesh_time) { clock_.observe(now, mesh_time); }
     [[nodiscard]] bool has_news() const { return steps_ != clock_.steps(); }
     // Call it about once a second, and when the order has changed.
-    void look(Instant now, Stamp mesh_time, LogIndex delivered, std::size_t neighbours);
+    void look(Instant now, Stamp mesh_time, LogIndex tip, std::size_t neighbours);
     void write_hello(Instant now, Stamp mesh_time, BitWriter& out);
     void hear_hello(Instant now, Stamp mesh_time, BootId sender, BitReader& in, std::size_t neighbours);
     [[nodiscard]] std::optional<Instant> hello_due() const { return handshake_.hello_due(); }
@@ -49,7 +49,7 @@ public:
 
 private:
     struct Sighting {
-        LogIndex delivered = 0;
+        LogIndex tip = 0;
         Instant at;
     };
 
@@ -62,7 +62,7 @@ private:
     [[nodiscard]] Stamp commit_point() const { return order_.watermarks().commit_point.through; }
     void name_clock(Instant now, bool keeps_order_time, std::size_t neighbours);
     void follow_isolation(Stamp mesh_time);
-    void note_delivered(Instant now, LogIndex delivered);
+    void note_tip(Instant now, LogIndex tip);
 
     OwnClock clock_;
     const Order& order_;
@@ -73,8 +73,8 @@ private:
     Instant coined_at_;
     std::uint64_t steps_ = 0;
     std::optional<Stamp> in_step_since_;
-    LogIndex witnessed_ = 0;  // what it had delivered when a source last shared its clock
-    Stamp isolation_ = 0;     // the longest that the commit point has lain behind, until it is live again
+    Stamp witnessed_ = 0;  // the commit point when a source last shared its clock
+    Stamp isolation_ = 0;  // the longest that the commit point has lain behind, until it is live again
     Stamp isolated_at_ = 0;
     std::vector<Sighting> sightings_;  // the oldest first, and ever sparser towards it
 };

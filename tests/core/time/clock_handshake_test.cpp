@@ -84,6 +84,18 @@ TEST_F(Handshake, TwoEchoesByOthersAreEnough) {
     EXPECT_FALSE(console.handshake.hello_due());
 }
 
+TEST_F(Handshake, ADeafNeighbourGetsFewEchoesAndHoldsUpNoOther) {
+    for (int round = 0; round < 20; ++round) {
+        console.hear(relay);
+        console.hello();
+    }
+    console.hear(relay);
+    EXPECT_GE(console.handshake.hello_due(), now + 10s);
+    Unit other{3};
+    console.hear(other);
+    EXPECT_LT(console.handshake.hello_due().value(), now + 1s);
+}
+
 TEST_F(Handshake, TheOlderNameWinsAndPassesToAllThatHadTheYounger) {
     Unit young{3, 1000 + rank_ticks};
     young.clock.coin();
