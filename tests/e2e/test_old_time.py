@@ -19,6 +19,13 @@ def age_s(node: LiveNode, index: int) -> float:
     return float(eventually(lambda: node.log(1, start=index)[0]["age_s"]))
 
 
+def is_live(node: LiveNode, index: int) -> bool:
+    """Of a command that has not expired."""
+    expiry = node.log(1, start=index)[0]["expiry"]
+    assert expiry != "expired"
+    return bool(expiry == "live")
+
+
 @pytest.mark.parametrize("thaws_after_s", [0, 2])  # while the new medium gathers its nodes, and once it has begun
 def test_a_node_that_outlives_the_field_in_a_freeze_counts_its_sleep(mesh: LiveMesh, thaws_after_s: int) -> None:
     sleeper, witness = mesh.relays[-1], mesh.consoles[0]
@@ -54,16 +61,14 @@ def test_a_live_command_does_not_read_expired_while_the_medium_is_away(mesh: Liv
     over = mesh.consoles[0].send(b"open", targets=gate.id, expiry_s=20)["index"]
     live = mesh.consoles[0].send(b"close", targets=gate.id, expiry_s=86400)["index"]
     gate.log(1, start=live)
-    eventually(lambda: gate.log(1, start=over)[0]["expired"])
+    eventually(lambda: gate.log(1, start=over)[0]["expiry"] == "expired")
     mesh.medium.kill()
     mesh.medium.wait()
     eventually(lambda: gate.status()["cut_off"])
-    assert gate.call("GET", "/v1/log", limit=1, **{"from": over}).json["expired"]
-    refusal = gate.call("GET", "/v1/log", limit=1, **{"from": live})
-    assert (refusal.status, refusal.json["error"]) == (503, "no_time")
-    with gate.open("GET", "/v1/log", follow="true", **{"from": live}) as follower:
-        mesh.start_medium()
-        assert not json.loads(follower.readline())["expired"]
+    assert gate.call("GET", "/v1/log", limit=1, **{"from": over}).json["expiry"] == "expired"
+    assert gate.call("GET", "/v1/log", limit=1, **{"from": live}).json["expiry"] == "unknown"
+    mesh.start_medium()
+    eventually(lambda: is_live(gate, live))
 
 
 def test_a_node_that_has_caught_up_after_a_power_cut_refuses_no_read(mesh: LiveMesh) -> None:
@@ -72,12 +77,12 @@ def test_a_node_that_has_caught_up_after_a_power_cut_refuses_no_read(mesh: LiveM
     for process in [*(node.process for node in mesh.nodes), mesh.medium]:
         process.kill()
         process.wait()
-    mesh.start_medium(speed=1)  # so that the node's doubt outlasts a request's patience
+    mesh.start_medium(speed=1)  # so that a wait of the node's would outlast a request's patience
     for node in mesh.nodes:
         node.start()
     eventually(lambda: console.status()["caught_up"])
     answer = console.call("GET", "/v1/log", limit=1, **{"from": index})
-    assert answer.status == 200 and answer.json["expired"]
+    assert answer.status == 200 and answer.json["expired"] and answer.json["expiry"] == "unknown"
 
 
 def test_a_follower_is_not_told_that_a_command_has_expired_while_its_node_lacks_the_time(mesh: LiveMesh) -> None:
@@ -91,16 +96,14 @@ def test_a_follower_is_not_told_that_a_command_has_expired_while_its_node_lacks_
         process.send_signal(signal.SIGSTOP)
     try:
         gate.start()
-        follower = gate.open("GET", "/v1/log", follow="true", **{"from": index})
-        assert gate.call("GET", "/v1/log", stale="true", limit=1, **{"from": index}).json["expired"]
-        bounded = gate.open("GET", "/v1/log", limit=index, **{"from": 1})
-        with bounded, pytest.raises((http.client.IncompleteRead, ConnectionResetError)):
-            bounded.read()
+        with gate.open("GET", "/v1/log", follow="true", **{"from": index}) as follower:
+            assert json.loads(follower.readline())["expiry"] == "unknown"
+        assert gate.call("GET", "/v1/log", limit=index, **{"from": 1}).lines[-1]["expiry"] == "unknown"
     finally:
         for process in others:
             process.send_signal(signal.SIGCONT)
-    with follower:
-        assert not json.loads(follower.readline())["expired"]
+    eventually(lambda: gate.status()["caught_up"])
+    assert is_live(gate, index)
 
 
 @pytest.mark.parametrize("follows", [True, False])
@@ -119,12 +122,7 @@ def test_an_expiry_that_cannot_be_judged_does_not_keep_a_later_command_from_its_
         entries = gate.log(2, start=first)
     else:
         eventually(lambda: gate.status()["delivered"] > first)
-        mesh.medium.send_signal(signal.SIGSTOP)  # so that the first read is refused, however slow it is
-        assert gate.call("GET", "/v1/log", limit=2, **{"from": first}).status == 503
-        mesh.medium.send_signal(signal.SIGCONT)
-        asked_s = gate.status()["pause"]["for_s"]
-        eventually(lambda: gate.status()["pause"]["for_s"] > asked_s + 30)
-        mesh.medium.send_signal(signal.SIGSTOP)  # and the second unless it need not wait at all
+        mesh.medium.send_signal(signal.SIGSTOP)  # so that no time can pass
         entries = gate.call("GET", "/v1/log", limit=2, **{"from": first}).lines
         mesh.medium.send_signal(signal.SIGCONT)
     assert [(entry.get("text"), entry.get("expired")) for entry in entries] == [("survey", True), ("close", False)]
@@ -157,7 +155,30 @@ def test_a_reader_that_is_there_when_its_node_thaws_is_not_told_that_a_live_comm
             gate.process.send_signal(signal.SIGCONT)
             answer = http.client.HTTPResponse(link)
             answer.begin()
-            assert not json.loads(answer.readline())["expired"]
+            assert json.loads(answer.readline())["expiry"] != "expired"
+        eventually(lambda: is_live(gate, index))
+
+
+def test_a_unit_that_was_switched_on_early_expires_no_command(emberline: Path, tmp_path: Path) -> None:
+    mesh = LiveMesh(emberline, tmp_path, consoles=2, relays=8)
+    console, gate, early = mesh.consoles[0], mesh.relays[0], mesh.relays[-1]
+    try:
+        with (tmp_path / "scenario.toml").open("a") as scenario:
+            scenario.write(f'[[fault]]\nat_s = -10\nfor_s = 200\nkind = "partition"\nnodes = [{early.id}]\n')
+        mesh.start_medium()
+        early.start()
+        eventually(lambda: early.status()["pause"]["for_s"] > 65)
+        eventually(lambda: early.status()["pause"]["for_s"] > 130)
+        for node in mesh.nodes[:-1]:
+            node.start()
+        mesh.send_until_live_at(gate)
+        index = console.send(b"close", targets=gate.id, expiry_s=120, wait="delivered")["index"]
+        eventually(lambda: is_live(gate, index) and early.status()["delivered"] >= index)
+        [entry], status = gate.log(1, start=index), gate.status()
+        assert (status["mesh_time"] - entry["stamp"]) * status["stamp_s"] > 120
+        assert entry["expiry"] == "live"
+    finally:
+        mesh.close()
 
 
 def test_the_time_of_day_is_true_on_a_slowed_radio(emberline: Path, tmp_path: Path) -> None:
