@@ -16,10 +16,11 @@ constexpr NoticeKey answer_key(NodeId voter) {
 
 }  // namespace
 
-CatchUp::CatchUp(NodeId self, const Order& order, const Log& log, const Timekeeper& time, GossipStore& gossip)
+CatchUpProof::CatchUpProof(NodeId self, const Order& order, const Log& log, const Timekeeper& time,
+                           GossipStore& gossip)
     : self_(self), order_(order), log_(log), time_(time), gossip_(gossip), calls_(gossip, call_key) {}
 
-void CatchUp::look(Instant now, Stamp mesh_time) {
+void CatchUpProof::look(Instant now, Stamp mesh_time) {
     follow_view();
     answer_call(mesh_time);
     // A reader that waits for this should then be told expiries too.
@@ -36,13 +37,13 @@ void CatchUp::look(Instant now, Stamp mesh_time) {
     }
 }
 
-void CatchUp::ask(Instant now, Stamp mesh_time, PulseRequest& pulses) {
+void CatchUpProof::ask(Instant now, Stamp mesh_time, PulseRequest& pulses) {
     if (!owed_ && asks_from_ && now >= *asks_from_) {
         (has_no_source() ? calls_ : pulses).ask(mesh_time, time_.boot_stamp(now, mesh_time) + 1);
     }
 }
 
-void CatchUp::follow_view() {
+void CatchUpProof::follow_view() {
     const Membership& view = order_.membership();
     if (std::exchange(view_, view.number) != view.number) {
         for (const NodeId voter : std::exchange(voters_, view.voter_indexes)) {
@@ -53,7 +54,7 @@ void CatchUp::follow_view() {
 
 // With no source, nothing in the order says by which clock the voters move the commit point. So each says
 // for itself that it still votes in this view, and when. No entry can follow until a majority has stopped.
-void CatchUp::answer_call(Stamp mesh_time) {
+void CatchUpProof::answer_call(Stamp mesh_time) {
     const Answered answer{calls_.asked(), view_, time_.clock_name()};
     if (answer.call == 0 || answer == answered_ || !has_no_source() || !time_.is_settled() ||
         !order_.roles().confirms) {
@@ -66,7 +67,7 @@ void CatchUp::answer_call(Stamp mesh_time) {
     hear(mesh_time, {answer_key(self_), static_cast<std::uint64_t>(mesh_time), std::move(out).take()});
 }
 
-void CatchUp::hear(Stamp mesh_time, const Notice& notice) {
+void CatchUpProof::hear(Stamp mesh_time, const Notice& notice) {
     calls_.hear(mesh_time, notice);
     follow_view();
     BitReader in{notice.body};
@@ -78,7 +79,7 @@ void CatchUp::hear(Stamp mesh_time, const Notice& notice) {
     }
 }
 
-bool CatchUp::have_voters_answered(Instant now, Stamp mesh_time) const {
+bool CatchUpProof::have_voters_answered(Instant now, Stamp mesh_time) const {
     const auto answers = std::ranges::count_if(voters_, [&](NodeId voter) {
         const auto found = gossip_.notices().find(answer_key(voter));
         if (found == gossip_.notices().end()) {

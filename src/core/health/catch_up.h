@@ -8,10 +8,11 @@ namespace emberline {
 
 // Whether this node has all that any node had delivered when it booted. No disk can show that it is the
 // newest, so a boot needs proof that the order it knows of was still the order after it began.
-class CatchUp {
+class CatchUpProof {
 public:
     // The references outlive it.
-    CatchUp(NodeId self, const Order& order, const Log& log, const Timekeeper& time, GossipStore& gossip);
+    CatchUpProof(NodeId self, const Order& order, const Log& log, const Timekeeper& time,
+                 GossipStore& gossip);
 
     void look(Instant now, Stamp mesh_time);
     // An idle order gives no proof unasked.

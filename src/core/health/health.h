@@ -63,7 +63,7 @@ private:
     HelloFeed& passenger_;
     Random random_;
     Instant booted_;
-    CatchUp catch_up_;
+    CatchUpProof catch_up_;
     Pacemaker pacemaker_;
     Contact contact_;
     DuplicateIds twins_;
