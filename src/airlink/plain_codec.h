@@ -36,6 +36,8 @@ void put(BitWriter& out, const T& value) {
         put(out, value.time_since_epoch());
     } else if constexpr (std::is_same_v<T, Bytes>) {
         out.blob(value);
+    } else if constexpr (std::is_same_v<T, std::string>) {
+        out.blob(Bytes(value.begin(), value.end()));
     } else if constexpr (InstanceOf<T, std::optional>) {
         out.flag(value.has_value());
         if (value) {

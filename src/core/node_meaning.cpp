@@ -169,7 +169,9 @@ void Node::Parts::on_entry(LogIndex index, const StoredEntry& entry) {
         own_unchecked_[index] = entry;
     } else {
         own_unchecked_.erase(index);
-        console_->on_own_entry(index, roster_.with_verdict(index, entry));
+        if (const std::optional<StoredEntry> judged = roster_.with_verdict(index, entry)) {
+            console_->on_own_entry(index, *judged);
+        }
     }
     receipts_.watch(latest_);
 }
@@ -224,7 +226,11 @@ void Node::Parts::check_own_entries() {
             roster_.watch().ask();
             return false;
         }
-        StoredEntry stored = roster_.with_verdict(index, own.second);
+        std::optional<StoredEntry> judged = roster_.with_verdict(index, own.second);
+        if (!judged) {
+            return true;  // it comes again as it joins the prefix
+        }
+        StoredEntry& stored = *judged;
         const bool is_stamped_here = !console_->book().find_stamped(stored.stamp).empty();
         // Past a gap, a replacement's first signature may be missing, so only the orders can tell.
         const bool can_judge = index >= log_.first_index() && verifier_.needs_check(index, is_stamped_here) &&

@@ -10,13 +10,13 @@ namespace emberline {
 namespace {
 
 // At equal times a fault starts before another ends, so back-to-back faults leave no gap.
-enum class Edge : std::uint8_t { copy, fault_starts, fault_ends, first_boot, offer };
+enum class Edge : std::uint8_t { copy, fault_starts, fault_ends, first_boot, rezoning, offer };
 
 struct Cue {
     TrueTime at{};
     Edge edge{};
     Station station = 0;
-    std::size_t item = 0;  // a place in the scenario's faults, or in its commands for an offer
+    std::size_t item = 0;  // a place in the scenario's faults, rezonings or commands
     auto operator<=>(const Cue&) const = default;
 };
 
@@ -40,6 +40,10 @@ std::vector<Cue> cues_of(const Scenario& scenario) {
     for (std::size_t item = 0; item < scenario.commands.size(); ++item) {
         const OfferedCommand& command = scenario.commands[item];
         cues.push_back({command.at, Edge::offer, station_of(command.console), item});
+    }
+    for (std::size_t item = 0; item < scenario.rezonings.size(); ++item) {
+        const Rezoning& rezoning = scenario.rezonings[item];
+        cues.push_back({rezoning.at, Edge::rezoning, station_of(rezoning.console), item});
     }
     std::erase_if(cues, [&](const Cue& cue) { return cue.at > scenario.duration; });
     std::ranges::sort(cues);
@@ -65,8 +69,8 @@ public:
             emit(ActionKind::copy_disk, cue.item);
         } else if (cue.edge == Edge::fault_starts) {
             replace_disk(scenario_.faults[cue.item].kind);
-        } else if (cue.edge == Edge::offer && up_ && !paused_) {
-            emit(ActionKind::submit, cue.item);
+        } else if (cue.edge >= Edge::rezoning && up_ && !paused_) {
+            emit(cue.edge == Edge::offer ? ActionKind::submit : ActionKind::rezone, cue.item);
         }
     }
 

@@ -19,10 +19,11 @@ enum class ActionKind : std::uint8_t {
     restore_disk,  // only while down: replace the data folder by the copy named `item`, needed no more
     pace_disk,     // up or down: syncs take at least `sync_time` from now on
     submit,        // only while up and not paused; `item` is a place in Scenario::commands
+    rezone,        // likewise, in Scenario::rezonings
 };
-inline constexpr std::array<std::string_view, 11> action_kind_names{
+inline constexpr std::array<std::string_view, 12> action_kind_names{
     "boot",      "power_off", "pause",        "resume",    "fill_disk", "free_disk",
-    "wipe_disk", "copy_disk", "restore_disk", "pace_disk", "submit"};
+    "wipe_disk", "copy_disk", "restore_disk", "pace_disk", "submit",    "rezone"};
 
 struct Action {
     TrueTime at{};

@@ -7,6 +7,7 @@
 #include <boost/locale/encoding_utf.hpp>
 #include <boost/regex.hpp>
 
+#include "core/base/require.h"
 #include "core/base/short_text.h"
 #include "table/text.h"
 
@@ -80,19 +81,27 @@ std::vector<std::string> LabelColumns::read_zones(const CsvReader& table) const 
     if (!zones_) {
         return {};
     }
+    try {
+        return parse_zones(table.text(*zones_));
+    } catch (const InputError& fault) {
+        table.fail(*zones_, fault.what());
+    }
+}
+
+std::vector<std::string> parse_zones(std::string_view list) {
     std::vector<std::string> cells;
-    boost::split(cells, table.text(*zones_), boost::is_any_of(",;|\n"));
+    boost::split(cells, list, boost::is_any_of(",;|\n"));
     std::set<std::string> zones;
     for (const std::string& cell : cells) {
         const std::string zone = plain_name(cell);
         if (const std::optional<std::string> fault = short_text_fault(zone)) {
-            table.fail(*zones_, "names a zone that " + *fault);
+            throw InputError("names a zone that " + *fault);
         }
         zones.insert(zone);
     }
     zones.erase("");
     if (zones.size() > zones_per_unit_max) {
-        table.fail(*zones_, fmt::format("names over {} zones", zones_per_unit_max));
+        throw InputError(fmt::format("names over {} zones", zones_per_unit_max));
     }
     return {zones.begin(), zones.end()};
 }

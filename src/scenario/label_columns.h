@@ -4,6 +4,9 @@
 
 namespace emberline {
 
+// A unit's zones as a roster lists them. Throws InputError, with words that follow the name of the list.
+[[nodiscard]] std::vector<std::string> parse_zones(std::string_view list);
+
 // A roster's columns of names, zones and kinds. All may be left out.
 class LabelColumns {
 public:

@@ -20,12 +20,17 @@ double to_milliseconds(Duration time) {
     return std::chrono::duration<double, std::milli>{time}.count();
 }
 
+std::string zone_list(const std::vector<std::string>& zones) {
+    return fmt::to_string(fmt::join(zones, ";"));
+}
+
 void save_field(const Scenario& scenario, const fs::path& folder) {
-    CsvWriter nodes{folder / "nodes.csv", {"id", "role", "x_m", "y_m"}};
+    CsvWriter nodes{folder / "nodes.csv", {"id", "role", "x_m", "y_m", "name", "zones"}};
     CsvWriter moves{folder / "moves.csv", {"t_s", "id", "x_m", "y_m"}};
     for (const ScenarioNode& node : scenario.nodes) {
         nodes.integer(underlying(node.id)).text(role_name(node.role));
-        nodes.number(node.place.x_m).number(node.place.y_m).end_row();
+        nodes.number(node.place.x_m).number(node.place.y_m);
+        nodes.text(node.label.name).text(zone_list(node.label.zones)).end_row();
         for (const Waypoint& move : node.moves) {
             moves.number(to_seconds(move.at), time_decimals).integer(underlying(node.id));
             moves.number(move.place.x_m).number(move.place.y_m).end_row();
@@ -39,7 +44,9 @@ void save_commands(const Scenario& scenario, const fs::path& folder) {
     CsvWriter table{folder / "commands.csv", {"t_s", "console", "bytes", "targets", "urgent"}};
     for (const OfferedCommand& command : scenario.commands) {
         table.number(to_seconds(command.at), time_decimals).integer(underlying(command.console));
-        table.integer(command.bytes).text(spaced_ids(command.targets));
+        table.integer(command.bytes)
+            .text(command.zone.empty() ? spaced_ids(command.targets)
+                                       : std::string{zone_prefix} + command.zone);
         table.integer(command.urgent ? 1 : 0).end_row();
     }
     table.finish();
@@ -69,13 +76,18 @@ toml::table radio_table(const RadioSpec& radio) {
     return table;
 }
 
-toml::table fault_table(const Fault& fault) {
-    toml::array nodes;
-    for (const NodeId id : fault.nodes) {
-        nodes.push_back(underlying(id));
+toml::array id_array(const std::vector<NodeId>& ids) {
+    toml::array array;
+    for (const NodeId id : ids) {
+        array.push_back(underlying(id));
     }
-    toml::table table{
-        {"at_s", to_seconds(fault.at)}, {"kind", name_of(fault.kind, fault_kind_names)}, {"nodes", nodes}};
+    return array;
+}
+
+toml::table fault_table(const Fault& fault) {
+    toml::table table{{"at_s", to_seconds(fault.at)},
+                      {"kind", name_of(fault.kind, fault_kind_names)},
+                      {"nodes", id_array(fault.nodes)}};
     if (fault.until != forever) {
         table.insert("for_s", to_seconds(fault.until - fault.at));
     }
@@ -101,14 +113,22 @@ void save_scenario(const Scenario& scenario, const fs::path& folder) {
     for (const Fault& fault : scenario.faults) {
         faults.push_back(fault_table(fault));
     }
-    const toml::table document{{"name", scenario.name},
-                               {"seed", static_cast<std::int64_t>(scenario.seed)},
-                               {"warmup_s", to_seconds(scenario.warmup)},
-                               {"duration_s", to_seconds(scenario.duration)},
-                               {"radio", radio_table(scenario.radio)},
-                               {"field", toml::table{{"nodes", "nodes.csv"}, {"moves", "moves.csv"}}},
-                               {"load", toml::table{{"commands", "commands.csv"}}},
-                               {"fault", faults}};
+    toml::table document{{"name", scenario.name},
+                         {"seed", static_cast<std::int64_t>(scenario.seed)},
+                         {"warmup_s", to_seconds(scenario.warmup)},
+                         {"duration_s", to_seconds(scenario.duration)},
+                         {"radio", radio_table(scenario.radio)},
+                         {"field", toml::table{{"nodes", "nodes.csv"}, {"moves", "moves.csv"}}},
+                         {"load", toml::table{{"commands", "commands.csv"}}},
+                         {"fault", faults}};
+    for (const Rezoning& rezoning : scenario.rezonings) {
+        document.emplace<toml::array>("rezoning")
+            .first->second.as_array()
+            ->push_back(toml::table{{"at_s", to_seconds(rezoning.at)},
+                                    {"console", underlying(rezoning.console)},
+                                    {"nodes", id_array(rezoning.nodes)},
+                                    {"zones", zone_list(rezoning.zones)}});
+    }
     std::ostringstream text;
     text << document << '\n';
     write_text_file(folder / scenario_file_name, text.str());

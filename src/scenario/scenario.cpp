@@ -36,8 +36,9 @@ Submission submission_of(const Scenario& scenario, std::size_t command) {
             .retry_key = std::to_string(command),
             .expiry = std::nullopt,
             .urgent = offered.urgent,
-            .targets = offered.targets,
-            .first_try = true};
+            .targets = offered.zone.empty() ? offered.targets : std::vector<NodeId>{},
+            .first_try = true,
+            .zone = offered.zone};
 }
 
 }  // namespace emberline

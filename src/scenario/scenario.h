@@ -77,6 +77,15 @@ struct OfferedCommand {
     std::size_t bytes = 0;
     std::vector<NodeId> targets;  // rising; each reports "done" as soon as it gets the command
     bool urgent = false;
+    std::string zone;  // if it goes to one; `targets` then has every node that is ever in it
+};
+
+// The authority moves some nodes, and gives that console the record.
+struct Rezoning {
+    TrueTime at{};
+    NodeId console{};
+    std::vector<NodeId> nodes;       // sorted, without repeats
+    std::vector<std::string> zones;  // all that they are in from then on
 };
 
 enum class FaultKind : std::uint8_t {
@@ -119,6 +128,7 @@ struct Scenario {
     std::vector<ScenarioNode> nodes;       // sorted by id
     std::vector<OfferedCommand> commands;  // in time order
     std::vector<Fault> faults;             // in order of their start
+    std::vector<Rezoning> rezonings;       // in time order
 
     // A node's place in `nodes`.
     [[nodiscard]] std::optional<std::size_t> find(NodeId id) const;

@@ -1,3 +1,4 @@
+
 #include "scenario/tables.h"
 
 #include <fmt/format.h>
@@ -8,6 +9,8 @@
 #include <sstream>
 
 #include "core/base/require.h"
+#include "core/base/short_text.h"
+#include "scenario/rezoning.h"
 #include "table/text.h"
 
 namespace emberline {
@@ -22,7 +25,19 @@ TrueTime time_in(const CsvReader& table, CsvColumn column) {
     return from_seconds(table.number(column, 0, scenario_seconds_max));
 }
 
+std::string zone_in(const CsvReader& table, CsvColumn column) {
+    const std::string_view text = table.text(column);
+    return text.starts_with(zone_prefix) ? plain_name(text.substr(zone_prefix.size())) : "";
+}
+
 std::vector<NodeId> targets_in(const CsvReader& table, CsvColumn column, const Scenario& scenario) {
+    if (const std::string zone = zone_in(table, column); !zone.empty()) {
+        std::vector<NodeId> members = ever_in_zone(scenario, zone);
+        if (members.empty()) {
+            table.fail(column, "names a zone that no node is ever in");
+        }
+        return members;
+    }
     std::set<NodeId> targets;
     std::istringstream words{std::string{table.text(column)}};
     for (std::string word; words >> word;) {
@@ -127,7 +142,8 @@ void read_commands(const std::filesystem::path& path, Scenario& scenario) {
              .console = id,
              .bytes = static_cast<std::size_t>(table.integer(bytes, 1, command_bytes_max)),
              .targets = targets ? targets_in(table, *targets, scenario) : std::vector<NodeId>{},
-             .urgent = urgent && !table.text(*urgent).empty() && table.integer(*urgent, 0, 1) == 1});
+             .urgent = urgent && !table.text(*urgent).empty() && table.integer(*urgent, 0, 1) == 1,
+             .zone = targets ? zone_in(table, *targets) : ""});
     }
     std::ranges::stable_sort(scenario.commands, {}, &OfferedCommand::at);
 }

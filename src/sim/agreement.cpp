@@ -20,12 +20,6 @@ std::pair<Stamp, NodeId> place_of(const Agreement::Command& command) {
     return {command.stamp, command.console};
 }
 
-// A target also calls an entry overridden if an urgent command to its own zone passed it.
-Verdict verdict_on_condition(const Entry& entry, NodeId reader) {
-    const bool may_be_passed = !entry.passed_by.empty() && std::ranges::count(entry.targets, reader) > 0;
-    return entry.verdict == Verdict::overridden && may_be_passed ? Verdict::unknown : entry.verdict;
-}
-
 }  // namespace
 
 void Agreement::submitted(NodeId console, Digest digest, TrueTime now, const std::string& retry_key) {
@@ -81,10 +75,10 @@ void Agreement::accepted(const Command& command) {
     }
 }
 
-void Agreement::delivered(const Entry& entry, Digest digest, NodeId reader) {
+void Agreement::delivered(const Entry& entry, Digest digest) {
     const Command command{entry.stamp, entry.console, digest};
     require(entry.index >= 1 && entry.index <= log_.size() + 1, "no node delivers past a gap");
-    const Verdict judged = verdict_on_condition(entry, reader);
+    const Verdict judged = entry.verdict;
     if (entry.index > log_.size()) {
         extend(command, entry);
         verdicts_.push_back(judged);

@@ -29,7 +29,7 @@ public:
     // The log lacks it so far. A retry at a console that has forgotten this may still send it.
     void unsent(NodeId console, Digest digest) const;
     void accepted(const Command& command);
-    void delivered(const Entry& entry, Digest digest, NodeId reader = {});
+    void delivered(const Entry& entry, Digest digest);
     // An age counts from the stamping, or for a command with targets from its submission. It may be too
     // large.
     void aged(const Entry& entry, const Freshness& freshness, TrueTime now) const;

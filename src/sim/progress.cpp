@@ -40,7 +40,7 @@ Problem gap_in_log_of(Mesh& mesh, NodeId node) {
         for (LogIndex index = reader.status(now).first_index; index <= agreement.log().size(); ++index) {
             const service::Reading reading = reader.read(now, index, {.proves_all = false});
             if (const auto* const judged = std::get_if<service::Delivery>(&reading)) {
-                agreement.delivered(judged->entry, digest_of(judged->entry.payload), node);
+                agreement.delivered(judged->entry, digest_of(judged->entry.payload));
                 agreement.aged(judged->entry, judged->freshness, mesh.now());
             } else {
                 ++missing;

@@ -96,9 +96,9 @@ void RosterCheck::apply(const Enrolment& enrolment, Roster& roster) {
     Unit& unit = roster.units[enrolment.id];
     if (enrolment.incarnation.generation > unit.generation && enrolment.own_since == unit.voided_by) {
         unit.generation = enrolment.incarnation.generation;
-        unit.is_retired = false;
-        if (enrolment.label && !std::exchange(unit.is_relabelled, true)) {
-            unit.label = *enrolment.label;
+        if ((std::exchange(unit.is_retired, false) || enrolment.label) &&
+            !std::exchange(unit.is_relabelled, true)) {
+            unit.label = enrolment.label.value_or(UnitLabel{enrolment.id, unit.label.name});
         }
     }
 }
@@ -145,9 +145,13 @@ void RosterCheck::check_senders() const {
             continue;
         }
         for (const Meaning* const older : routine[command.console]) {
-            require(older->entry.index < index || older->entry.verdict != Verdict::applies ||
-                        !meet(older->targets, meaning.targets),
-                    "no older command follows an urgent one at any unit");
+            if (older->entry.index > index && older->entry.verdict == Verdict::applies &&
+                meet(older->targets, meaning.targets)) {
+                invariant_broken(
+                    fmt::format("entry {} (command {:016x}) is older than urgent entry {} (command {:016x}), "
+                                "and follows it at a unit",
+                                older->entry.index, digest_of(older->entry.payload), index, command.digest));
+            }
         }
     }
 }

@@ -46,8 +46,8 @@ NodeConfig SimulatedRegister::enrol(NodeId id, Role role, const std::optional<Un
     return bundle_for(id);
 }
 
-void SimulatedRegister::install_new_unit(NodeId id) {
-    mesh_.host(id).install(enrol(id, roles_.at(id)));
+void SimulatedRegister::install_new_unit(NodeId id, const std::optional<UnitLabel>& label) {
+    mesh_.host(id).install(enrol(id, roles_.at(id), label));
     mesh_.host(id).disk().folder = {};
 }
 

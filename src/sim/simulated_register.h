@@ -18,7 +18,7 @@ public:
     // The bundle of a new unit with that id. `label` is for an id that the founding roster lacks.
     NodeConfig enrol(NodeId id, Role role, const std::optional<UnitLabel>& label = {}, AdminSalt salt = 0);
     // Puts such a unit, with an empty disk, in the place of one that is down.
-    void install_new_unit(NodeId id);
+    void install_new_unit(NodeId id, const std::optional<UnitLabel>& label = {});
     // Gives the open orders to a running console. False if it refuses them.
     bool hand_to(NodeId console);
     // Gives a running node an order to go on from its view, which names it as the stand-in.

@@ -97,3 +97,15 @@ def test_it_refuses_a_folder_whose_files_it_would_overwrite(cli, tmp_path):
     scenario = write_scenario(tmp_path / "scenario")
     assert "choose another output folder" in cli("cluster", "run", scenario, "--out", scenario, code=2).stderr
     assert len(rows_of(scenario / "commands.csv")) == len(LOAD)
+
+
+@pytest.mark.parametrize("player", [["sim"], ["cluster", "run", "--speed", "20"]])
+def test_a_zone_that_a_scenario_makes_is_refused_before_and_confirmed_after(emberline, tmp_path, player):
+    scenario = write_scenario(tmp_path / "scenario")
+    with open(scenario / "scenario.toml", "a") as settings:
+        settings.write('[[rezoning]]\nat_s = 5\nconsole = 1\nnodes = [4, 9]\nzones = "north"\n')
+    (scenario / "commands.csv").write_text("t_s,console,bytes,targets\n1,2,9,zone:north\n20,2,9,zone:north\n")
+    run = subprocess.run([emberline, *player, scenario, "--out", tmp_path / "record", "--json"], stdout=subprocess.PIPE)
+    assert json.loads(run.stdout)["safe"]
+    early, late = rows_of(tmp_path / "record/commands.csv")
+    assert early["refused"] == "1" and late["confirmed_s"]

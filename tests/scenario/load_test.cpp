@@ -69,9 +69,10 @@ void expect_everything(const Scenario& scenario) {
     EXPECT_EQ(scenario.nodes[1].place, (Point{0.1, -5}));
     EXPECT_THAT(scenario.nodes[0].moves,
                 ElementsAre(testing::FieldsAre(10s, Point{3, 4}), testing::FieldsAre(20s, Point{1, 2})));
-    EXPECT_THAT(scenario.commands, ElementsAre(testing::FieldsAre(1s, NodeId{2}, 1, ElementsAre(), false),
-                                               testing::FieldsAre(2'000'001us, NodeId{2}, 1024,
-                                                                  ElementsAre(NodeId{2}, NodeId{9}), true)));
+    EXPECT_THAT(scenario.commands,
+                ElementsAre(testing::FieldsAre(1s, NodeId{2}, 1, ElementsAre(), false, ""),
+                            testing::FieldsAre(2'000'001us, NodeId{2}, 1024,
+                                               ElementsAre(NodeId{2}, NodeId{9}), true, "")));
     EXPECT_THAT(
         scenario.faults,
         ElementsAre(
@@ -172,6 +173,19 @@ TEST_F(Loading, NamesTheLineOfABadRow) {
 
 TEST(Examples, TheDemoHas600Nodes) {
     EXPECT_EQ(load_scenario(EMBERLINE_SOURCE_DIR "/scenarios/demo").nodes.size(), 600);
+}
+
+TEST_F(Loading, ARezoningAndACommandToItsZoneComeBack) {
+    const std::string rezoning = "[[rezoning]]\nat_s = 3\nnodes = [9]\nzones = 'North; West'\n";
+    folder.write("commands.csv", "t_s,console,bytes,targets\n5,2,10,zone:West\n");
+    expect_refusal("seed = 1", "no node is ever in");
+    expect_refusal(rezoning + "console = 9", "not one of the scenario's consoles");
+    const std::filesystem::path copy = folder.write("unused", "").parent_path() / "copy";
+    save_scenario(load(rezoning + "console = 2"), copy);
+    const Scenario scenario = load_scenario(copy);
+    EXPECT_THAT(scenario.rezonings, ElementsAre(testing::FieldsAre(3s, NodeId{2}, ElementsAre(NodeId{9}),
+                                                                   ElementsAre("north", "west"))));
+    EXPECT_EQ(submission_of(scenario, 0).zone, "west");
 }
 
 }  // namespace

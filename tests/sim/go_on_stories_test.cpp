@@ -539,6 +539,10 @@ protected:
         ASSERT_TRUE(office.hand_to(node(2)));
         ASSERT_TRUE(
             mesh.run_until([&] { return mesh.status(voters[0]).revocation.next_key.has_value(); }, 90s));
+        // The checker is about to forget these entries, so the unit that comes back must not have one left to
+        // hand over.
+        ASSERT_TRUE(mesh.run_until(
+            [&] { return mesh.delivered_count(voters[0]) == mesh.status(voters[0]).tip.index; }, 1s));
     }
 
     std::size_t orders_in_the_log() {

@@ -78,13 +78,11 @@ public:
         std::vector<Entry> log;
         mesh.call(reader, [&](Node& one, Instant now) {
             for (LogIndex index = one.first_index(); index <= one.status(now).delivered; ++index) {
-                Entry entry = one.entry(index).value();
-                const std::optional<ProofCheck> check = one.proof_check(entry);
-                if (!check) {
+                std::optional<Entry> entry = one.entry(index);
+                if (!entry) {
                     return;
                 }
-                apply_finding(run_check(*check), entry);
-                log.push_back(std::move(entry));
+                log.push_back(std::move(*entry));
             }
         });
         return log;
@@ -131,7 +129,7 @@ TEST_F(VerdictStory, AReplacedConsolesUnsignedCommandsAreForgedAndItsSuccessorsA
     EXPECT_EQ(outcome_of(send(node(2))).proof, ProofKind::signature);
     mesh.run_for(30s);
     EXPECT_EQ(outcome_of(send(node(2))).proof, ProofKind::none);
-    verdicts.insert(verdicts.end(), 2, Verdict::applies);
+    verdicts.insert(verdicts.end(), {Verdict::applies, Verdict::unproven});
     swap(node(7));
     swap(gate, false);
     mesh.run_for(60s);
@@ -213,7 +211,7 @@ TEST_F(VerdictStory, AMacThatWasOnItsWayToTheOldGateIsNotForgedAtTheNew) {
     office.sign({.added = {{gate, Role::relay}}});
     swap(gate);
     mesh.run_for(60s);
-    EXPECT_THAT(verdicts_after_order(gate, node(2)), testing::AllOf(Not(IsEmpty()), Each(Verdict::applies)));
+    EXPECT_THAT(verdicts_after_order(gate, node(2)), testing::AllOf(Not(IsEmpty()), Each(Verdict::unproven)));
 }
 
 TEST_F(VerdictStory, AConsoleThatIsFetchingTheLogMakesNoMac) {
@@ -330,8 +328,8 @@ TEST_F(VerdictStory, ANodeThatStartedLateWaitsForTheOrderThatNamesAConsole) {
 
     mesh.cut(FaultKind::partition, {gate});
     mesh.crash(gate);
-    ASSERT_EQ(mesh.host(gate).disk().folder.records.erase("authority/order/1"),
-              1);  // as if it had yet to come
+    Records& records = mesh.host(gate).disk().folder.records;  // as if it had yet to come
+    ASSERT_EQ(records.erase("authority/order/1") + records.erase("authority/known-through"), 2U);
     mesh.boot(gate);
     mesh.run_for(2min);
     EXPECT_THAT(log_at(gate), IsEmpty());
@@ -360,7 +358,7 @@ TEST_F(VerdictStory, ANodeThatStartedLateFindsATakeoverThatCameBeforeItsOrder) {
     EXPECT_THAT(verdicts_after_order(gate, node(2)), ElementsAre(Verdict::applies, Verdict::applies));
 }
 
-TEST_F(VerdictStory, ANodeThatStartedLateHoldsBackAWrongProofForAMinuteAndThenCallsItForged) {
+TEST_F(VerdictStory, ANodeThatStartedLateHoldsBackAWrongProofUntilItKnowsAllOrders) {
     outcome_of(send(node(1)));
     swap(gate);
     mesh.call(gate, [](Node& late, Instant now) { late.start_at_present(now); });
@@ -370,10 +368,13 @@ TEST_F(VerdictStory, ANodeThatStartedLateHoldsBackAWrongProofForAMinuteAndThenCa
     misled.credentials.consoles.at(node(2)) = misled.credentials.consoles.at(node(1));
     mesh.crash(gate);
     mesh.host(gate).install(misled);
+    ASSERT_EQ(mesh.host(gate).disk().folder.records.erase("authority/known-through"), 1U);
+    mesh.cut(FaultKind::partition, {gate});
     mesh.boot(gate);
-    mesh.run_for(30s);
+    mesh.run_for(2min);
     EXPECT_THAT(log_at(gate), IsEmpty());
-    mesh.run_for(60s);
+    mesh.heal();
+    mesh.run_for(30s);
     EXPECT_THAT(log_at(gate), ElementsAre(testing::Field(&Entry::verdict, Verdict::forged)));
 }
 

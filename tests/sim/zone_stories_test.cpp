@@ -231,6 +231,17 @@ TEST_F(StaleConsoleStory, NothingOlderFollowsAnUrgentCommandAtANewMember) {
     EXPECT_TRUE(is_confirmed(settle(elsewhere).progress));
 }
 
+TEST_F(ZoneStory, NorAtAUnitThatHadTheUrgentCommandAndThenMovesToTheOlderOnesZone) {
+    // It waits until the log has two entries.
+    const Mesh::Label open = queue({.if_quiet_since = 2, .zone = "north", .subject = "drill"});
+    queue({.urgent = true, .zone = "south"});
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.delivered_count(gate) == 1; }, 3s));
+    relabel({{gate, "spare", {"north"}}});
+    EXPECT_EQ(settle(open).progress.verdict, Verdict::overridden);
+    EXPECT_THAT(naming(gate), ElementsAre(1, 3));
+    EXPECT_THAT(binding(gate), ElementsAre(1));
+}
+
 TEST_F(StaleConsoleStory, AConditionThatMissedItsTargetsNewZoneFails) {
     relabel({{gate, "spare", {"north"}}});
     send({.zone = "north"}, other_console);

@@ -8,6 +8,7 @@
 #include "airlink/link/medium_key.h"
 #include "core/service/proof/crypto.h"
 #include "scenario/provisioning.h"
+#include "scenario/rezoning.h"
 
 namespace emberline::cluster {
 
@@ -48,8 +49,11 @@ Fleet::Fleet(boost::asio::io_context& loop, const Scenario& scenario, const Flee
       on_row_(std::move(on_row)),
       on_step_(std::move(on_step)) {
     raise_descriptor_limit();
-    const std::vector<NodeConfig> configs =
-        provision(scenario, airlink::read_medium_key(options.medium.key_file));
+    const MeshKey medium_key = airlink::read_medium_key(options.medium.key_file);
+    const std::vector<NodeConfig> configs = provision(scenario, medium_key);
+    for (std::size_t item = 0; item < scenario.rezonings.size(); ++item) {
+        rezonings_.push_back(sign_rezonings(scenario, item, cluster_authority(medium_key)));
+    }
     for (std::size_t station = share_; station < configs.size(); station += shares_) {
         members_.emplace_back(loop, configs[station], station, options, on_row_);
     }
@@ -103,6 +107,9 @@ void Fleet::play(const Action& action) {
         case ActionKind::restore_disk:
             member.process.restore_disk(action.item);
             member.client.set_cursor(member.copied_cursors[action.item]);
+            break;
+        case ActionKind::rezone:
+            member.client.carry(rezonings_.at(action.item));
             break;
         case ActionKind::pace_disk:  // the medium's to play
         case ActionKind::submit:

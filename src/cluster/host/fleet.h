@@ -65,6 +65,7 @@ private:
     std::size_t shares_;
     trace::RowHandler on_row_;
     std::function<void()> on_step_;
+    std::vector<std::vector<Bytes>> rezonings_;  // the records of each
     std::deque<Member> members_;
     std::vector<Member*> unready_;  // waiting to boot, or starting
 };

@@ -8,6 +8,7 @@
 #include "core/service/admin/admin_record.h"
 #include "core/service/read/cursor.h"
 #include "daemon/api/log_line.h"
+#include "daemon/http/url.h"
 #include "scenario/tables.h"
 #include "table/text.h"
 
@@ -26,6 +27,8 @@ ApiRequest post_of(const Submission& submission) {
         std::string ids = spaced_ids(submission.targets);
         std::ranges::replace(ids, ' ', ',');
         target += fmt::format("&targets={}", ids);
+    } else if (!submission.zone.empty()) {
+        target += "&targets=" + url_encoded(std::string{zone_prefix} + submission.zone);
     }
     return {.method = "POST",
             .target = std::move(target),
@@ -137,8 +140,17 @@ void NodeClient::watch(std::size_t command, bool has_targets) {
 }
 
 void NodeClient::submit(std::size_t command, const Submission& submission) {
-    watch(command, !submission.targets.empty());
+    watch(command, !submission.targets.empty() || !submission.zone.empty());
     waiting_.emplace_back(command, post_of(submission));
+    post_waiting();
+}
+
+void NodeClient::carry(const std::vector<Bytes>& records) {
+    for (const Bytes& record : records) {
+        waiting_.emplace_back(
+            std::nullopt,
+            ApiRequest{.method = "POST", .target = "/v1/orders", .body = {record.begin(), record.end()}});
+    }
     post_waiting();
 }
 
@@ -149,9 +161,9 @@ void NodeClient::post_waiting() {
         start_call(loop_, *address_, std::move(request), [this, posted = command](const ApiReply& reply) {
             --posts_open_;
             // An answer with a ticket is no refusal: the console has the command in hand.
-            if (reply.status != 0 && reply.failure.empty() &&
+            if (posted && reply.status != 0 && reply.failure.empty() &&
                 !nlohmann::json::parse(reply.body, nullptr, false).contains("ticket")) {
-                on_row_(trace::Refused{posted});
+                on_row_(trace::Refused{*posted});
             }
             post_waiting();
         });

@@ -23,6 +23,8 @@ public:
 
     // Waits for connect() if the node is still starting.
     void submit(std::size_t command, const Submission& submission);
+    // Likewise, for records of the authority.
+    void carry(const std::vector<Bytes>& records);
     // Listens for the fate of a command that an earlier client submitted, but for what that one heard.
     void watch(std::size_t command, bool has_targets);
     void note_accepted(std::size_t command) { unaccepted_.erase(command); }
@@ -54,7 +56,7 @@ private:
     LogIndex cursor_ = 0;
     // All four are bounded by the scenario's load.
     std::set<Digest> to_confirm_;
-    std::deque<std::pair<std::size_t, ApiRequest>> waiting_;
+    std::deque<std::pair<std::optional<std::size_t>, ApiRequest>> waiting_;  // each with its command
     std::map<std::size_t, std::optional<Stamp>> unaccepted_;
     std::set<std::size_t> unconfirmed_;
     std::size_t posts_open_ = 0;

@@ -25,9 +25,6 @@ using Document = nlohmann::ordered_json;
 [[nodiscard]] Document entry_document(MeshId mesh, const Entry& entry, const Freshness& freshness);
 [[nodiscard]] Document command_document(const NodeConfig& console, const CommandReport& report,
                                         const RosterLog& roster);
-inline Document command_document(const NodeConfig& console, const CommandReport& report) {
-    return command_document(console, report, RosterLog{console});
-}
 [[nodiscard]] Document orders_in_force_document(const OrdersInForce& in_force);
 [[nodiscard]] Document status_document(const NodeConfig& config, const NodeStatus& status, Instant now);
 

@@ -48,8 +48,8 @@ void restore(DayClock& clock, const Bytes& bytes) {
 
 }  // namespace
 
-Logbook::Logbook(const std::filesystem::path& data, NodeConfig console)
-    : folder_(data / logbook_folder), console_(std::move(console)) {
+Logbook::Logbook(const std::filesystem::path& data, NodeConfig console, const RosterLog* roster)
+    : folder_(data / logbook_folder), console_(std::move(console)), roster_(roster) {
     if (exists(folder_)) {
         for (const auto& [key, bytes] : store().recover().records) {
             restore(clock_, bytes);
@@ -104,7 +104,10 @@ EntryRecord Logbook::record_of(const Entry& entry) const {
 }
 
 Bytes Logbook::receipts_of(const CommandUpdate& progress) const {
-    return bytes_of(command_document(console_, {.progress = progress}).at("receipts"));
+    static const RosterLog nameless;
+    return bytes_of(
+        command_document(console_, {.progress = progress}, roster_ != nullptr ? *roster_ : nameless)
+            .at("receipts"));
 }
 
 WriteBatch Logbook::unsaved() const {

@@ -2,6 +2,7 @@
 
 #include "core/port/config.h"
 #include "core/service/console/command.h"
+#include "core/service/roster/roster_log.h"
 #include "daemon/logbook/entry_record.h"
 #include "store/store.h"
 
@@ -13,8 +14,8 @@ inline constexpr std::string_view logbook_folder = "logbook";  // in a console's
 // which the node itself forgets after a while. Nothing on the air or in the order depends on it.
 class Logbook {
 public:
-    // Throws as Store does, if the logbook exists.
-    Logbook(const std::filesystem::path& data, NodeConfig console);
+    // Throws as Store does, if the logbook exists. `roster` is that of the running node, which outlives it.
+    Logbook(const std::filesystem::path& data, NodeConfig console, const RosterLog* roster = nullptr);
 
     void note(const DayClock::Reading& reading);
     void note(const CommandUpdate& progress);
@@ -32,6 +33,7 @@ private:
 
     std::filesystem::path folder_;
     NodeConfig console_;
+    const RosterLog* roster_;
     std::optional<Store> store_;
     DayClock clock_;
     std::map<std::string, Bytes> unsaved_spans_;

@@ -27,7 +27,7 @@ std::optional<std::string> failure_of(const auto& action) {
 LogbookKeeper::LogbookKeeper(boost::asio::io_context& loop, NodeHost& host, const std::filesystem::path& data)
     : loop_(loop),
       host_(host),
-      logbook_(data, host.config()),
+      logbook_(data, host.config(), &host.node().roster()),
       timer_(loop, host, std::bind_front(&LogbookKeeper::save, this)) {
     if (host.config().role == Role::console) {
         for (const CommandReport& report : host.node().commands(commands_known_max)) {

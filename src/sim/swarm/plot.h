@@ -22,11 +22,15 @@ enum class TwistKind : std::uint8_t {
     resend_orders,    // to that console
     replace_console,  // at its next boot, which has a new bundle and an empty disk
     go_on,            // at that node, without a minority of its voters
+    relabel,          // the record is signed, and goes to a console if one is running
+    retire,           // likewise
+    swap_unit,        // at once, for one with an enrolment and an empty disk
+    named_command,    // to a zone, or to a unit by its name
 };
-inline constexpr std::array<std::string_view, 14> twist_names{
-    "blank_twin", "copied_twin",   "twin_stops",      "damage_entry",  "damage_record",
-    "replay",     "rich_command",  "sign_off_or_on",  "keyed_command", "retry",
-    "revoke",     "resend_orders", "replace_console", "go_on"};
+inline constexpr std::array<std::string_view, 18> twist_names{
+    "blank_twin",      "copied_twin",    "twin_stops",    "damage_entry", "damage_record", "replay",
+    "rich_command",    "sign_off_or_on", "keyed_command", "retry",        "revoke",        "resend_orders",
+    "replace_console", "go_on",          "relabel",       "retire",       "swap_unit",     "named_command"};
 
 struct Twist {
     TrueTime at{};

@@ -10,11 +10,9 @@
 
 // The odds and ranges here are a test's workload, not design constants.
 namespace emberline {
-namespace {
 
 using namespace std::chrono_literals;
 
-// A change of key takes some ten seconds, and should meet the faults at every stage.
 TrueTime near_a_fault(Random& random, const Scenario& scenario) {
     if (scenario.faults.empty() || random.chance(0.3)) {
         return random.between(0s, scenario.duration);
@@ -22,8 +20,6 @@ TrueTime near_a_fault(Random& random, const Scenario& scenario) {
     const TrueTime fault = draw_one(random, scenario.faults).at;
     return std::clamp<TrueTime>(fault + random.between(-15s, 3s), 0s, scenario.duration);
 }
-
-}  // namespace
 
 void add_revocations(Random& random, Plot& plot) {
     const Scenario& scenario = plot.scenario;
@@ -73,6 +69,10 @@ void Revocations::revoke(NodeId unit) {
     office_.sign({.revoked = {unit}});
     shut_out_from_.try_emplace(unit, newest_key(office_.history()));
     watch_.reach(Branch::voter_revoked, mesh_.host(unit).is_up() && mesh_.status(unit).voter);
+    resend();
+}
+
+void Revocations::resend() {
     if (const std::optional<NodeId> console = running_console()) {
         resend_at(*console);
     }
@@ -116,9 +116,7 @@ std::optional<std::string> Revocations::see_through(Duration limit) {
     }
     const std::vector<NodeId> nodes = remaining();
     const auto lags = [&](NodeId node) { return !office_.has_taken_effect(node); };
-    if (const std::optional<NodeId> console = running_console()) {
-        resend_at(*console);
-    }
+    resend();
     if (mesh_.run_until([&] { return std::ranges::none_of(nodes, lags); }, limit)) {
         return std::nullopt;
     }

@@ -6,6 +6,8 @@
 
 namespace emberline {
 
+// A record of the authority takes up to some ten seconds, and should meet the faults at every stage.
+[[nodiscard]] TrueTime near_a_fault(Random& random, const Scenario& scenario);
 // Leaves a console, and the rest of the field in one piece.
 void add_revocations(Random& random, Plot& plot);
 
@@ -15,6 +17,8 @@ public:
 
     void revoke(NodeId unit);
     void resend_at(NodeId console);
+    void resend();  // at any console that is running
+    [[nodiscard]] SimulatedRegister& office() { return office_; }
     // Gives a console that is down a new bundle and an empty disk.
     void replace(NodeId console);
     // Throws if a node has gone back to an older key within a boot, or a void bundle has come by a later one.

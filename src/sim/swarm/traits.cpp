@@ -6,6 +6,7 @@
 #include "sim/swarm/go_on.h"
 #include "sim/swarm/plot.h"
 #include "sim/swarm/revocations.h"
+#include "sim/swarm/roster_changes.h"
 
 // The odds and ranges here are a test's workload, not design constants.
 namespace emberline {
@@ -14,7 +15,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::array<double, trait_names.size()> trait_odds{0.03, 0.06, 0.2,  0.12, 0.08, 0.25,
-                                                            0.4,  0.15, 0.25, 0.05, 0.1};
+                                                            0.4,  0.15, 0.25, 0.05, 0.1,  0.25};
 
 std::vector<NodeId> nodes_of(const Scenario& scenario, Role role) {
     std::vector<NodeId> ids;
@@ -314,6 +315,9 @@ void apply_traits(Random& random, Plot& plot) {
     }
     if (plot.traits.has(Trait::old_counters)) {
         plot.past = draw_past(random, scenario);
+    }
+    if (plot.traits.has(Trait::roster_changes)) {
+        add_roster_changes(random, plot);
     }
     std::ranges::stable_sort(scenario.commands, {}, &OfferedCommand::at);
     std::ranges::stable_sort(scenario.faults, {}, &Fault::at);

@@ -22,10 +22,11 @@ enum class Trait : std::uint8_t {
     revocations,   // units are revoked and consoles replaced, so the key changes amid the faults
     go_on,  // disks are sound; voters are called gone that are only hidden, and in the end some are destroyed
     clock_steps,  // islands keep their time through power cuts, and return with it; commands carry expiries
+    roster_changes,  // names and zones move, and units are swapped and retired, amid commands to them
 };
-inline constexpr std::array<std::string_view, 11> trait_names{
+inline constexpr std::array<std::string_view, 12> trait_names{
     "collections", "long_outage", "old_counters", "tight_caps", "lost_seconds", "retries",
-    "any_size",    "slow_disks",  "revocations",  "go_on",      "clock_steps"};
+    "any_size",    "slow_disks",  "revocations",  "go_on",      "clock_steps",  "roster_changes"};
 
 class Traits {
 public:

@@ -5,7 +5,7 @@
 #include "sim/progress.h"
 #include "sim/swarm/draw.h"
 #include "sim/swarm/go_on.h"
-#include "sim/swarm/revocations.h"
+#include "sim/swarm/roster_changes.h"
 
 namespace emberline {
 namespace {
@@ -29,6 +29,9 @@ public:
           revocations_(plot_, mesh_, watch_),
           go_on_(plot_, mesh_, watch_, Seed{seed}),
           result_(result) {
+        if (plot_.traits.has(Trait::roster_changes)) {
+            roster_.emplace(plot_, mesh_, watch_, revocations_, Seed{seed + 1});
+        }
         mesh_.on_action = [this](const Action& action) { return allows(action); };
         mesh_.on_air = [this](const AirRecord& record) { overhear(record); };
         if (options.trace) {
@@ -45,6 +48,9 @@ public:
             }
             run_to(plot_.scenario.duration);
             heal();
+            if (roster_ && !result_.failure) {
+                roster_->check_senders();
+            }
         } catch (const std::exception& broken) {
             result_.failure = broken.what();
         }
@@ -211,6 +217,12 @@ private:
             case TwistKind::replace_console:
                 to_replace_.insert(twist.node);
                 break;
+            case TwistKind::relabel:
+            case TwistKind::retire:
+            case TwistKind::swap_unit:
+            case TwistKind::named_command:
+                played = roster_.value().play(twist, [&] { return afford(twist.node, Staleness::wiped); });
+                break;
         }
         if (played) {
             watch_.say(host.config().id, twist_names.at(static_cast<std::size_t>(twist.kind)));
@@ -279,6 +291,7 @@ private:
     Watch watch_;
     Revocations revocations_;
     GoOnOperator go_on_;
+    std::optional<RosterChanges> roster_;
     TrialResult& result_;
     std::set<NodeId> forgetful_;
     std::map<NodeId, std::vector<Mesh::Label>> keyed_;

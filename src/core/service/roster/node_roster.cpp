@@ -105,10 +105,15 @@ bool NodeRoster::overrides(const Entry& entry) const {
     };
     const auto has_passed = [&](NameCode zone) { return std::ranges::count(entry.passed_by, zone) > 0; };
     const auto is_unwatched = [&](NameCode zone) { return std::ranges::count(entry.quiet_zones, zone) == 0; };
+    // A new member of its zone may have had the urgent command through a founding zone, which relays lack.
+    const auto may_follow_urgent = [&](NodeId unit) {
+        return was_in(unit, roster.index_of(entry.roster_number), has_passed) ||
+               (entry.zone && roster.was_amended(unit, entry.roster_number, entry.index));
+    };
     const auto has_changed = [&](NodeId unit) {
         return !is_left_out(entry, unit) &&
                ((entry.by_name && roster.has_lost_name(unit, entry.roster_number, entry.index)) ||
-                was_in(unit, roster.index_of(entry.roster_number), has_passed) ||
+                may_follow_urgent(unit) ||
                 (has_condition_on_targets(entry) && was_in(unit, *entry.if_quiet_since, is_unwatched)));
     };
     return std::ranges::any_of(entry.zone ? roster.members(entry.zone->name, entry.index) : entry.targets,
@@ -134,9 +139,11 @@ void NodeRoster::judge(Entry& entry) const {
     }
 }
 
-// One that the log has yet to judge may be a repeat, and its first try may apply.
-StoredEntry NodeRoster::with_verdict(LogIndex index, StoredEntry stored) const {
-    if (Entry entry = open_entry(index, stored); overrides(entry) && (stored.verdict || !try_tag_of(entry))) {
+std::optional<StoredEntry> NodeRoster::with_verdict(LogIndex index, StoredEntry stored) const {
+    if (Entry entry = open_entry(index, stored); overrides(entry)) {
+        if (!stored.verdict && try_tag_of(entry)) {
+            return std::nullopt;
+        }
         lower_verdict(entry, Verdict::overridden);
         stored.verdict = entry.verdict;
     }

@@ -31,8 +31,9 @@ public:
     [[nodiscard]] bool can_tell(const Entry& entry) const;
     // Gives it the roster's verdict. A zone's members are not on the air, so each lists itself as the target.
     void judge(Entry& entry) const;
-    // The same verdict for its console, which must know all records up to there.
-    [[nodiscard]] StoredEntry with_verdict(LogIndex index, StoredEntry stored) const;
+    // The same verdict for its console, which must know all records up to there. Nothing if that is
+    // `overridden` and the log has yet to judge the entry: it may repeat a try that applies.
+    [[nodiscard]] std::optional<StoredEntry> with_verdict(LogIndex index, StoredEntry stored) const;
 
     [[nodiscard]] bool is_target(const Entry& entry, NodeId unit) const;
     // is_target() may be wrong of this entry, as at a relay, which is not told the others' founding zones.

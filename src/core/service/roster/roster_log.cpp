@@ -61,6 +61,7 @@ bool RosterLog::apply(LogIndex index, const UnitRecord& record) {
     }
     for (const auto& [id, generation] : record.retired) {
         if (const Holder old = holder(id); generation >= old.incarnation.generation) {
+            histories_[id].changes.push_back({record.number, index});
             set_holder(id, {.incarnation = {generation},
                             .is_retired = true,
                             .since = index,
@@ -80,6 +81,7 @@ void RosterLog::end_change(LogIndex index, const UnitRecord& last) {
         if (amendment.loses_name) {
             histories_[amendment.label.id].names_lost.push_back({number_, index});
         }
+        histories_[amendment.label.id].changes.push_back({number_, index});
         histories_[amendment.label.id].is_listed = true;
         set_label(index, std::move(amendment.label));
     }
@@ -105,6 +107,7 @@ bool RosterLog::apply(LogIndex index, const Enrolment& enrolment) {
     if (!would_count(enrolment)) {
         return false;
     }
+    const bool was_retired = holder(enrolment.id).is_retired;
     set_holder(enrolment.id, {.incarnation = enrolment.incarnation,
                               .role = enrolment.role,
                               .key = enrolment.key,
@@ -112,11 +115,19 @@ bool RosterLog::apply(LogIndex index, const Enrolment& enrolment) {
                               .is_enrolled = true,
                               .own_since = enrolment.own_since,
                               .signs_first = enrolment.role == Role::console});
-    if (enrolment.label) {
+    if (enrolment.label && !was_retired) {
         added_.insert(enrolment.id);
-        if (!history_of(enrolment.id).labelled_at) {
-            set_label(index, *enrolment.label);
-        }
+    }
+    if (history_of(enrolment.id).labelled_at) {
+        return true;
+    }
+    if (enrolment.label) {
+        set_label(index, *enrolment.label);
+    } else if (was_retired) {
+        // Only a record can put a unit in a zone, or relays could not tell which commands that bears on.
+        UnitLabel label = directory_.label_of(enrolment.id);
+        label.zones.clear();
+        set_label(index, std::move(label));
     }
     return true;
 }
@@ -132,6 +143,7 @@ void RosterLog::set_holder(NodeId id, const Holder& holder) {
 
 void RosterLog::set_label(LogIndex index, UnitLabel label) {
     const NodeId id = label.id;
+    histories_[id].former_names.try_emplace(index, directory_.label_of(id).name);
     std::vector<UnitLabel>& units = directory_.units;
     auto place = std::ranges::lower_bound(units, id, {}, &UnitLabel::id);
     if (place != units.end() && place->id == id) {
@@ -226,6 +238,12 @@ std::vector<NodeId> RosterLog::called(std::string_view name) const {
     return ids;
 }
 
+std::string RosterLog::name_at(NodeId id, LogIndex index) const {
+    const std::map<LogIndex, std::string>& former = history_of(id).former_names;
+    const auto name = former.lower_bound(index);
+    return name != former.end() ? name->second : directory_.label_of(id).name;
+}
+
 std::vector<NodeId> RosterLog::members(std::string_view zone, LogIndex index) const {
     std::vector<NodeId> ids;
     for (const auto& [id, history] : histories_) {
@@ -272,11 +290,14 @@ LogIndex RosterLog::zones_known_after(NodeId id) const {
 
 // Whoever had not seen a restatement may have had any names at all.
 bool RosterLog::has_lost_name(NodeId id, AdminNumber known, LogIndex index) const {
-    const auto was_missed = [&](const Change& change) {
-        return change.number > known && change.index < index;
-    };
+    const auto was_missed = [&](const Change& change) { return change.was_missed(known, index); };
     return std::ranges::any_of(history_of(id).names_lost, was_missed) ||
            std::ranges::any_of(restatements_, was_missed);
+}
+
+bool RosterLog::was_amended(NodeId id, AdminNumber known, LogIndex index) const {
+    return std::ranges::any_of(history_of(id).changes,
+                               [&](const Change& change) { return change.was_missed(known, index); });
 }
 
 FormerRoster RosterLog::past(LogIndex entries) const {

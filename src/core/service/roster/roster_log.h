@@ -72,6 +72,8 @@ public:
     // A retired unit answers to its name only while no other does.
     [[nodiscard]] std::vector<NodeId> called(std::string_view name) const;
 
+    [[nodiscard]] std::string name_at(NodeId id, LogIndex index) const;  // empty if it had none
+
     // A retired id is in no zone. A zone is spelled as in an entry.
     [[nodiscard]] std::vector<NodeId> members(std::string_view zone, LogIndex index = end_of_log) const;
     [[nodiscard]] bool is_member(NodeId id, std::string_view zone, LogIndex index) const;
@@ -85,6 +87,7 @@ public:
     [[nodiscard]] LogIndex zones_known_after(NodeId id) const;
     // By a change that is later than number `known`, and in force at that index.
     [[nodiscard]] bool has_lost_name(NodeId id, AdminNumber known, LogIndex index) const;
+    [[nodiscard]] bool was_amended(NodeId id, AdminNumber known, LogIndex index) const;  // or retired
 
     // For a successor that inherits so many entries, but for its list of the overridden.
     [[nodiscard]] FormerRoster past(LogIndex entries) const;
@@ -96,13 +99,19 @@ private:
     struct Change {
         AdminNumber number = 0;
         LogIndex index = 0;
+
+        [[nodiscard]] bool was_missed(AdminNumber known, LogIndex at) const {
+            return number > known && index < at;
+        }
     };
     struct UnitHistory {
         std::vector<Holder> holders;  // by rising index
         std::vector<Spell> spells;
+        std::vector<Change> changes;
         std::vector<Change> names_lost;
-        std::optional<LogIndex> labelled_at;  // first, by a record
-        bool is_listed = false;               // it is on the roster, or was until it retired
+        std::map<LogIndex, std::string> former_names;  // by the last index of each
+        std::optional<LogIndex> labelled_at;           // first, by a record
+        bool is_listed = false;                        // it is on the roster, or was until it retired
     };
 
     [[nodiscard]] const UnitHistory& history_of(NodeId id) const;

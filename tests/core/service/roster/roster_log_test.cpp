@@ -73,6 +73,7 @@ TEST_F(RosterInLog, EveryNodeKnowsWhenANameWasLost) {
         EXPECT_FALSE(node->has_lost_name(gate, 2, 21));
         EXPECT_FALSE(node->has_lost_name(siren, 0, 21));
     }
+    EXPECT_EQ(roster.name_at(gate, 9) + roster.name_at(gate, 19) + roster.name_at(gate, 21), "Gate 4GATE-4");
 }
 
 TEST_F(RosterInLog, ALongChangeTakesEffectAsOne) {
@@ -162,7 +163,11 @@ TEST_F(RosterInLog, ARetiredIdIsInNoZoneUntilALaterUnitHasIt) {
     ASSERT_TRUE(retire(10, gate, 1));
     EXPECT_THAT(roster.units(), ElementsAre(NodeId{1}, siren));
     EXPECT_FALSE(roster.apply(15, Enrolment{.id = gate, .incarnation = {1}}));
-    EXPECT_TRUE(roster.apply(20, Enrolment{.id = gate, .incarnation = {2}}));
+    RosterLog unlabelled = roster;
+    EXPECT_TRUE(unlabelled.apply(20, Enrolment{.id = gate, .incarnation = {2}}));
+    EXPECT_THAT(unlabelled.members("south"), ElementsAre(siren));
+    EXPECT_TRUE(
+        roster.apply(20, Enrolment{.id = gate, .incarnation = {2}, .label = founding.label_of(gate)}));
     ASSERT_TRUE(retire(30, gate, 1));
     EXPECT_THAT(roster.members("south", 10), ElementsAre(gate, siren));
     EXPECT_THAT(roster.members("south", 16), ElementsAre(siren));
