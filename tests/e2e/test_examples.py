@@ -122,19 +122,32 @@ def test_sirens_keep_their_turns_or_stay_silent(field, repository, cli, tmp_path
         await_summary(sent, "3 of 3 done")
 
         field.cut_off(9)
-        sent = send("sound siren-4=15 siren-5=600 siren-9=1")
-        field.restart(5)
-        await_summary(sent, "1 of 3 done; failed at siren-5 (time unknown); no word from siren-9")
+        sent = send("sound siren-4=15 siren-5=150 siren-9=1")
+        field.restart(5)  # the others have kept the time
+        eventually(lambda: sounds.read_text().count("5") == 2)
+        assert seconds_since(sent) > 149.5
+        await_summary(sent, "2 of 3 done; no word from siren-9")
         field.cut_off()
-        await_summary(sent, "1 of 3 done; failed at siren-5 (time unknown), siren-9 (too late)")
-        assert sounds.read_text().split() == ["5", "9", "4", "4"]
+        await_summary(sent, "2 of 3 done; failed at siren-9 (too late)")
 
         sent = send("sound *=600")
         send("stop")
         eventually(lambda: [receipt.get("reason") for receipt in
                             field.ask(1, f"/v1/commands/{sent['ticket']}")[0]["receipts"]] == ["called off"] * 3)
-        assert sounds.read_text().split() == ["5", "9", "4", "4"]
+        assert sounds.read_text().split() == ["5", "9", "4", "4", "5"]
     finally:
         for siren in sirens.values():
             siren.kill()
             siren.wait()
+
+
+def test_a_siren_is_silent_after_a_power_cut_to_the_whole_field(mesh, repository):
+    console, unit = mesh.consoles[0], mesh.relays[0]
+    mesh.spawn(repository / "examples/sequence/siren.py", "--data", unit.data, "--state", "siren", "--within", 3600,
+               "--", "touch", "sounded", program=sys.executable)
+    sent = console.send(b"sound *=600", targets=unit.id, wait="delivered")
+    for node in mesh.nodes:
+        node.kill()
+    mesh.start()
+    assert eventually(lambda: console.command(sent)["receipts"][0].get("reason")) == "time unknown"
+    assert not (mesh.folder / "sounded").exists()
