@@ -3,6 +3,7 @@
 
 import argparse
 import os
+import sys
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("--data", required=True, help="the node's data folder")
@@ -12,6 +13,7 @@ parser.add_argument("--move-within", metavar="SECONDS", default="30", help="give
 parser.add_argument("--replay", action="store_true", help="take the last commanded position, as it always does")
 parser.add_argument("actuator", nargs="+", help='the program that moves the gate; it is given "open" or "close"')
 options = parser.parse_args()
+os.environ["PATH"] = os.pathsep.join([*os.get_exec_path(), f"{sys.path[0]}/../../build/release"])  # in a checkout
 
 os.execvp(os.environ.get("EMBERLINE", "emberline"), [
     "emberline", "act", "gate", "--actions", "open,close", "--safe", "close", "--timeout", options.move_within,

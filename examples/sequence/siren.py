@@ -4,6 +4,7 @@
 import argparse
 import os
 import shlex
+import sys
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("--data", required=True, help="the node's data folder")
@@ -11,6 +12,7 @@ parser.add_argument("--state", required=True, help="the cursor is kept in the fo
 parser.add_argument("--within", metavar="SECONDS", default="2", help="stay silent if later than this")
 parser.add_argument("horn", nargs="+", help="the program that sounds the horn, and ends within ten minutes")
 options = parser.parse_args()
+os.environ["PATH"] = os.pathsep.join([*os.get_exec_path(), f"{sys.path[0]}/../../build/release"])  # in a checkout
 
 # This horn stops by itself, so "stop" runs nothing.
 os.execvp(os.environ.get("EMBERLINE", "emberline"), [

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 #include "cli/operate/node_target.h"
 #include "core/base/short_text.h"

@@ -278,7 +278,7 @@ void LogRoutes::wait_before_beginning(const ReaderPointer& reader) {
     if (std::exchange(reader->has_waited, true)) {
         return;
     }
-    reader->exchange->after(meaning_patience, [this, reader] {
+    reader->exchange->after(meaning_patience, [reader] {
         if (!reader->begun) {
             reader->busy = true;
             reader->exchange->reply(cannot_judge(reader->next.value_or(1)));
