@@ -221,6 +221,10 @@ paths:
                 required: [orders]
                 properties:
                   orders: {type: array, items: {$ref: "#/components/schemas/Order"}}
+                  enrolments: {type: array, items: {}, description: "The `index`, `node`, `generation` and `signed` of each enrolment that counted."}
+                  whole: {type: boolean, description: This node knows all of them through its log's end.}
+                  founding_revision: {type: integer, format: int64, description: "The highest revision of the roster that release 2.0.0 wrote, as far as this node has heard."}
+                  past: {description: "The zones at each index, which `emberline successor` reads."}
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: carryOrder
@@ -404,6 +408,7 @@ components:
         number: {type: integer}
         voided: {$ref: "#/components/schemas/Ids"}
         consoles: {$ref: "#/components/schemas/Ids"}
+        index: {type: integer, format: int64, description: That of its entry.}
         signed: {type: string, description: Its bytes in hexadecimal.}
 
     Label:
@@ -413,6 +418,7 @@ components:
         node: {type: integer}
         name: {type: string, nullable: true}
         zones: {$ref: "#/components/schemas/Words"}
+        kind: {type: string, nullable: true, description: "Such as `gate`."}
         latitude: {type: number, nullable: true}
         longitude: {type: number, nullable: true}
 
@@ -423,6 +429,7 @@ components:
         node: {type: integer}
         name: {type: string, nullable: true}
         zones: {$ref: "#/components/schemas/Words"}
+        kind: {type: string, nullable: true, description: "Such as `gate`."}
         latitude: {type: number, nullable: true}
         longitude: {type: number, nullable: true}
         heard: {type: boolean, nullable: true, description: "It answered the last census; null if that was called over two minutes ago, and ended over 40 s ago."}
@@ -471,7 +478,6 @@ components:
         caught_up: {type: boolean}
         mesh_time: {type: integer, format: int64, nullable: true, description: "The present, on the scale of entries' stamps; null until the node can trust it."}
         stamp_s: {type: number, description: "The seconds in one step of a stamp."}
-        last_leap: {type: integer, format: int64, nullable: true, description: "Mesh time may have leapt at any point up to this stamp; null if the node knows of no leap."}
         installed: {type: integer, format: int64, nullable: true, description: "When its data folder began, at the latest, on that scale; null until the node knows."}
         inherited: {type: integer, format: int64, description: "The entries through this index, and their stamps, are of the mesh that this one succeeds."}
         twins: {type: array, items: {type: integer}, description: "The ids that two running units have."}
@@ -517,6 +523,7 @@ components:
             key_name: {type: string, description: "Tells apart two keys of that number, as after `go-on`."}
             next_key: {type: integer, nullable: true, description: "That of a key that waits."}
             revoked: {type: boolean}
+            standing: {type: string, enum: [holder, awaited, replaced, retired, revoked], description: "Whether this unit has its id, by the log."}
             carrying: {type: boolean, description: "This console is putting orders in the log."}
         radio:
           type: object
