@@ -65,7 +65,7 @@ private:
     void advance_soon(const ReaderPointer& reader);
     void advance(const ReaderPointer& reader, Instant now);
     void send_part(const ReaderPointer& reader, Instant now);
-    void wait_before_beginning(const ReaderPointer& reader);
+    static void wait_before_beginning(const ReaderPointer& reader);
     void stream_part(const ReaderPointer& reader, std::string lines, bool stuck, Instant now);
     // Runs `task` with the reader's last reading of the clock, or with a new one if that is stale.
     void with_clock(const ReaderPointer& reader, Instant last_read, std::function<void(Instant)> task);
