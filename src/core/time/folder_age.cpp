@@ -90,11 +90,14 @@ bool FolderAge::may_follow_submission(const Entry& entry, Pace pace) const {
     const auto ticks = [&](std::uint32_t wait_s) {
         return pace.on_clock(std::chrono::seconds{wait_s}) / stamp_tick;
     };
-    // A console that has restarted can tell this one only in mesh time.
-    const Stamp long_wait = ticks(entry.long_wait_s.value_or(0));
-    const Stamp wait = entry.waited_s == waited_unknown ? long_wait : ticks(entry.waited_s);
-    return entry.stamp - long_wait <= installed_ ||
-           wait > age_at(entry.stamp, entry.lead.value_or(ordering::usual_lead_max));
+    const std::uint32_t wait_s =
+        entry.waited_s == waited_unknown ? entry.long_wait_s.value_or(0) : entry.waited_s;
+    // A console that has restarted counts in stamps, from its commit point when the command came.
+    const bool may_be_stamps = entry.waited_s == waited_unknown;
+    const bool may_be_time = !may_be_stamps || wait_s >= waited_unknown;
+    return entry.stamp - (may_be_stamps ? ticks(wait_s) : 0) <= installed_ ||
+           (may_be_time &&
+            ticks(wait_s) > age_at(entry.stamp, entry.lead.value_or(ordering::usual_lead_max)));
 }
 
 Bytes FolderAge::record() const {

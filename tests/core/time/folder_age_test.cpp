@@ -48,6 +48,11 @@ TEST(FolderAge, ALeftoverThatLostTimeInAPowerCutIsStillOlder) {
         {.stamp = time_at(145s), .waited_s = waited_unknown, .long_wait_s = 50}, {}));
 }
 
+TEST(FolderAge, ButNotOneThatCameOnceTheOrderHadPassedTheInstallation) {
+    const Entry entry{.stamp = time_at(200s), .waited_s = waited_unknown, .long_wait_s = 90};
+    EXPECT_FALSE(after_a_restart().may_follow_submission(entry, {}));
+}
+
 TEST(FolderAge, TheTimeThatItWasOffCountsIfTheMeshKeptItsClock) {
     FolderAge age = after_a_restart();
     age.follow(std::array{era(2, 1h, 1h + 9s, true, 1h - 10s), era(1, 0s, 125s, false, 300s)});
