@@ -29,10 +29,12 @@ public:
     [[nodiscard]] bool start(NodeId console, const TargetReceipt& receipt, Slot slot);
     void hear(Incoming& frame) override;
 
-    void write(Slot slot, BitWriter& out) const override {
-        write_some(slot, choose(slot, riders_max()), out);
+    void write(Slot slot, std::size_t items_max, BitWriter& out) const override {
+        write_some(slot, choose(slot, std::min(items_max, riders_max())), out);
     }
-    void on_ridden(Slot slot) override { note_sent(slot, choose(slot, riders_max())); }
+    void on_ridden(Slot slot, std::size_t items_max) override {
+        note_sent(slot, choose(slot, std::min(items_max, riders_max())));
+    }
     // Whether one has waited long enough to need a frame of its own.
     [[nodiscard]] bool is_due(Slot slot) const;
     void compose(Slot slot, std::size_t bytes_max, BitWriter& out);
@@ -53,7 +55,7 @@ private:
         Slot due = 0;
     };
 
-    [[nodiscard]] std::size_t riders_max() const { return role_.is_heavy ? 1 : 2; }
+    [[nodiscard]] std::size_t riders_max() const { return role_.is_heavy ? 1 : items_in_a_frame_max; }
 
     void hear_item(const Origin& origin, const ReceiptItem& item);
     [[nodiscard]] bool lies_on_its_way(int distance, int senders_distance) const;

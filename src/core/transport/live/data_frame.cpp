@@ -9,6 +9,13 @@ int DataFrame::room(const Combination& mixed, const Report& told) const {
            static_cast<int>(trial.bit_count());
 }
 
+void DataFrame::seat_riders(const Combination& mixed, int watermarks_bits) {
+    rider_items_max = Piggyback::items_in_a_frame_max;
+    while (rider_items_max > 0 && room(mixed) < watermarks_bits) {
+        --rider_items_max;
+    }
+}
+
 void DataFrame::write(BitWriter& out, const Combination& mixed) const {
     if (!is_bare(mixed)) {
         write(out, mixed, report);
@@ -34,7 +41,7 @@ void DataFrame::write(BitWriter& out, const Combination& mixed, const Report& to
     if (told.is_bare) {
         write_bare_report(out, origin, told);
     } else {
-        rider.write(origin.slot, out);
+        rider.write(origin.slot, rider_items_max, out);
         write_report(out, origin, told);
         out.flag(!mixed.terms.empty());
     }

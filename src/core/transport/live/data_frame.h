@@ -14,6 +14,7 @@ struct DataFrame {
     const Piggyback& rider;
     Report report;
     std::size_t source_indexes = 0;
+    std::size_t rider_items_max = 0;
 
     // The bits that this mix leaves for watermarks. Negative if the report does not fit.
     [[nodiscard]] int room(const Combination& mixed) const { return room(mixed, report); }
@@ -23,6 +24,8 @@ struct DataFrame {
     [[nodiscard]] bool is_bare(const Combination& mixed) const {
         return !mixed.terms.empty() && room(mixed) <= 0;
     }
+    // Riders get only what the mix and the watermarks leave, so that a long one never makes frames go bare.
+    void seat_riders(const Combination& mixed, int watermarks_bits);
     void write(BitWriter& out, const Combination& mixed) const;
 
 private:

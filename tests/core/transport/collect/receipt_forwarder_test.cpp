@@ -36,8 +36,8 @@ public:
 
     ReceiptItems ride(Slot slot) {
         BitWriter out;
-        forwarder.write(slot, out);
-        forwarder.on_ridden(slot);
+        forwarder.write(slot, Piggyback::items_in_a_frame_max, out);
+        forwarder.on_ridden(slot, Piggyback::items_in_a_frame_max);
         return items_in(out, slot);
     }
 

@@ -11,10 +11,13 @@ constexpr Generation short_one = 50;
 constexpr Generation long_one = 51;
 constexpr Origin origin{NodeId{1}, BootId{5}, first_stamp_of(short_one) + 400, 1};
 
-// As long as a receipt.
 struct FullRider final : Piggyback {
-    void write(Slot /*slot*/, BitWriter& out) const override { out.bits(0, 44); }
-    void on_ridden(Slot /*slot*/) override {}
+    void write(Slot /*slot*/, std::size_t items_max, BitWriter& out) const override {
+        for (; items_max > 0; --items_max) {
+            out.bits(0, 44);
+        }
+    }
+    void on_ridden(Slot /*slot*/, std::size_t /*items_max*/) override {}
     void hear(Incoming& /*frame*/) override {}
 };
 
@@ -51,12 +54,26 @@ struct DataFrameTest : testing::Test {
                     .report = {.commit_point = {first_stamp_of(short_one) - 100, 900},
                                .holding = {first_stamp_of(short_one), 930},
                                .ranks = {{short_one, 24}, {long_one, 12}, {52, 30}, {53, 9}, {54, 26}}},
-                    .source_indexes = 12};
+                    .source_indexes = 12,
+                    .rider_items_max = 1};
 };
 
 TEST_F(DataFrameTest, LongCommandsTakeNoRoomFromTheFramesOfShortOnes) {
     EXPECT_GT(frame.room(mix_of(short_one)), 100);
     EXPECT_LT(frame.room(mix_of(long_one)), 0);
+}
+
+TEST_F(DataFrameTest, RidersGetOnlyTheRoomThatIsLeft) {
+    Combination mixed = mix_of(short_one);
+    std::vector<std::size_t> seated;
+    for (frame.rider_items_max = 0; frame.room(mixed) >= 24; mixed.symbol.push_back(1)) {
+        DataFrame full = frame;
+        full.seat_riders(mixed, 24);
+        EXPECT_GE(full.room(mixed), 24);
+        seated.push_back(full.rider_items_max);
+    }
+    seated.erase(std::unique(seated.begin(), seated.end()), seated.end());
+    EXPECT_EQ(seated, (std::vector<std::size_t>{2, 1, 0}));
 }
 
 TEST_F(DataFrameTest, ABareFrameKeepsTheRanks) {

@@ -57,8 +57,8 @@ TEST(Live, AStuckNodeAsksForALackThatItsBacklogHides) {
 }
 
 struct NoRider final : Piggyback {
-    void write(Slot /*slot*/, BitWriter& /*out*/) const override {}
-    void on_ridden(Slot /*slot*/) override {}
+    void write(Slot /*slot*/, std::size_t /*items_max*/, BitWriter& /*out*/) const override {}
+    void on_ridden(Slot /*slot*/, std::size_t /*items_max*/) override {}
     void hear(Incoming& /*frame*/) override {}
 };
 
