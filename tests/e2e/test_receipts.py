@@ -31,9 +31,10 @@ def test_a_stolen_relay_cannot_give_the_receipt_of_a_gate_that_is_off(mesh: Live
     shutil.rmtree(stolen.data)
     edit_document(stolen.bundle / "node.json", lambda bundle: bundle.update(node=gate.id))
     stolen.start()
-    answer = console.submit(b"close", targets=gate.id, wait="delivered")
-    assert answer.status != 200
+    close = console.send(b"close", targets=gate.id)
     assert stolen.log(1)[0]["targets"] == [gate.id]
+    answer = console.call("GET", f"/v1/commands/{close['ticket']}", wait="delivered", timeout_s=60)
+    assert (answer.status, answer.json["receipts"][0]["state"]) == (504, "unknown")
 
 
 def test_a_replaced_unit_does_not_confirm_for_its_replacement(mesh: LiveMesh, cli) -> None:

@@ -92,7 +92,7 @@ struct Receipt {
     bool operator==(const Receipt&) const = default;
 };
 
-// The reason that a target's node gives by itself, if an urgent command to its zone has passed the entry.
+// In receipts of disk format 3: an urgent command to the target's zone had passed the entry.
 inline constexpr std::string_view passed_reason = "overridden by an urgent command";
 
 // So that a zone's receipts do not all meet at its console, they are spread over this long for each member.

@@ -161,7 +161,6 @@ void ReceiptWriter::on_log_changed(Instant now) {
             if (entry && is_own(*entry)) {
                 turn = note(*entry, TargetReceipt::Word::delivered);
                 known_.through = entry->index;
-                report_if_passed(*entry);
             } else if (scanned_ + 1 == named) {
                 turn = {};  // it is unreadable, or leaves this unit out, which its console knows
                 known_.through = named;
@@ -179,17 +178,6 @@ void ReceiptWriter::on_log_changed(Instant now) {
     }
     if (has_news_ && (!due_ || is_named)) {
         schedule(now + outcome_wait + turn);
-    }
-}
-
-// No application acts on it or reports, and only this unit can tell its sender so.
-void ReceiptWriter::report_if_passed(Entry entry) {
-    if (entry.passed_by.empty() || entry.verdict == Verdict::overridden) {
-        return;
-    }
-    host_.roster.judge(entry);
-    if (entry.verdict == Verdict::overridden) {
-        report({entry.index, Outcome::failed, std::string{passed_reason}});
     }
 }
 

@@ -62,7 +62,6 @@ public:
 private:
     void recover(ByteView record);
     WriteId save();
-    void report_if_passed(Entry entry);
     void take_saved_reports(Instant now);
     void tell(Instant now, const EntryOutcome& outcome);
     // What has no way is owed a flood.
