@@ -20,7 +20,7 @@ from .run import Placement, Run, prepare
 
 SETTING_HELP = {
     "seed": "decides the field, the load and the faults",
-    "nodes": "9 or more",
+    "nodes": "at least 13 more than the consoles",
     "consoles": "how many of the nodes are consoles",
     "seconds": "real time for which load and faults last",
     "rate": "commands a real second",

@@ -13,7 +13,9 @@ ONE_FRAME_BYTES_MAX = 228
 
 def revoked_entries(history: History) -> set[int]:
     first, thief = history.revoked_from(), history.settings.stolen_console()
-    return {index for index, entry in history.log.items() if entry["console"] == thief and index > first}
+    later = (entry for index, entry in history.log.items() if index > first)
+    # An order is the authority's, whoever carries it.
+    return {entry["index"] for entry in later if entry["console"] == thief and entry["verdict"] != "order"}
 
 
 def no_true_command_is_forged(history: History) -> Findings:
@@ -38,6 +40,8 @@ def proofs_reach_their_targets(history: History) -> Findings:
             continue
         if (entry.get("read_as"), entry["authenticated"]) in (("applies", False), ("unproven", True)):
             yield f"node {node} gave a verdict that does not fit the proof: {entry}"
+        if history.may_lack_mac(event, entry):
+            continue
         required = history.commands.get(entry["command"], {}).get("require_proof")
         signed = required or entry["zone"] or not SURELY_SIGNED_BYTES < entry["size"] <= ONE_FRAME_BYTES_MAX
         if signed or node in entry["targets"] or entry["proof"] == "signature":
@@ -78,14 +82,19 @@ def a_revoked_unit_is_shut_out(history: History) -> Findings:
 
 
 def every_other_unit_follows_the_key(history: History) -> Findings:
-    """However often `revoke` is run, it makes one order. A node keeps its key for as long as its disk."""
+    """However often `revoke` is run, it makes one order, and one more key if it finds a unit replaced since."""
     for event in history.all("revoke"):
         yield unless(event["code"] in (0, *UNFINISHED), f"revoke ended with {event['code']}: {event['words']}")
+    further = [order["index"] for order in history.key_orders if not order["voided"]]
+    once = len(history.key_orders) - len(further) == 1 and len(further) <= len(history.enrolled)
+    once = once and all(index > enrolment for index, enrolment in zip(further, history.enrolled.values()))
+    yield unless(once, f"revoke made the orders {history.key_orders}")
+    due = len(history.orders), max((order["number"] for order in history.key_orders), default=0), False
     statuses = grouped(by_time(history.all("status")), "node")
     for node in history.settings.kept_ids():
         own = statuses.get(node, [])
         orders = own[-1]["orders"] if own else {}
-        follows = orders and (orders["count"], orders["key"], orders["revoked"]) == (1, 1, False)
+        follows = orders and (orders["count"], orders["key"], orders["revoked"]) == due
         yield unless(follows, f"node {node} ends with the orders {orders}")
         for before, after in pairwise(own):
             if before["orders"]["key"] > after["orders"]["key"] and precedes(before, after):

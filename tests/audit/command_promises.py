@@ -5,8 +5,8 @@ from collections import defaultdict
 from typing import Iterator
 
 from .history import History, by_time, grouped, precedes
-from .log_promises import SENT_FIELDS, Findings, unless
-from .plan import name_of, reason_of
+from .log_promises import SENT_FIELDS, Findings, unless, was_cancelled
+from .plan import POINT, name_of, reason_of
 from .record import Event
 
 FINAL = ("accepted", "expired", "cancelled")
@@ -20,19 +20,34 @@ def saved_answers(history: History, name: object) -> list[Event]:
     return [answer for answer in history.answers.get(name, []) if answer["body"].get("state", "saving") != "saving"]
 
 
+def is_of_another_try(history: History, before: Event, after: Event) -> bool:
+    """Whether a console that had dropped its own try now tells of the one that another console has sent."""
+    entry = history.log.get(history.index_of.get(before["command"], 0))
+    elsewhere = entry is not None and entry["console"] != before["console"]
+    return elsewhere and bool(after.get("repeat")) and after["ticket"] != before["ticket"] and not any(
+        (event["node"], event["body"]["ticket"]) == (before["console"], before["ticket"])
+        for event in history.said("accepted")
+    )
+
+
 def later_answers(history: History) -> Iterator[tuple[str, Event, Event]]:
     """Each answer about a saved command, with the next one from the same disk."""
     for name, answers in history.answers.items():
-        known = None
+        newest: dict[int, Event] = {}
         for answer in answers:
-            if known and not history.disk_changed(answer["node"], known["began"], answer["t"]):
+            known = newest.get(answer["node"])
+            same_disk = known and not history.disk_changed(answer["node"], known["began"], answer["t"])
+            if known and same_disk and not is_of_another_try(history, known["body"], answer["body"]):
                 yield str(name), known, answer
             if answer["body"].get("state", "saving") != "saving":
-                known = answer
+                newest[answer["node"]] = answer
 
 
 def accepted_is_never_lost(history: History) -> Findings:
-    kept = [{entry["command"] for entry in log} for log in history.final_logs().values()]
+    """A repeat alone does not keep a command, unless an urgent one had cancelled it."""
+    logs = history.final_logs().values()
+    kept = [{entry["command"] for entry in log if entry["verdict"] != "repeat" or was_cancelled(history, entry)}
+            for log in logs]
     for name in sorted({event["body"]["command"] for event in history.said("accepted")}):
         lacking = sum(name not in names for names in kept)
         yield unless(kept and not lacking, f"{name} was accepted, and {lacking} of {len(kept)} final logs lack it")
@@ -43,7 +58,9 @@ def accepted_has_its_place(history: History) -> Findings:
     first_accepted: dict[str, Event] = {}
     for event in history.statements:
         name, index = event["body"]["command"], event["body"]["index"]
-        if index is not None and not history.is_cancelled_retry(event["body"]):
+        if history.is_cancelled_retry(event["body"]):
+            yield unless(event["body"]["verdict"] == "overridden", f"{name} was told index {index}, which is a repeat")
+        elif index is not None and not history.is_unjudged_try(event["body"]):
             yield unless(index == history.index_of.get(name), f"{name} was told index {index}, where it is not")
         if event["body"]["state"] == "accepted":
             first_accepted.setdefault(name, event)
@@ -58,22 +75,25 @@ def accepted_has_its_place(history: History) -> Findings:
 
 
 def dropped_is_never_delivered(history: History) -> Findings:
-    """`unsent` is final too, unless another copy of the console sends what the log lacked when this one was asked."""
+    """Only another console's try, or for `unsent` another copy, may send what the log lacked when this was asked."""
     first_said = {(event["node"], event["body"]["ticket"]): event["t"] for event in reversed(history.statements)}
     for event in history.said("expired", "cancelled", "unsent"):
         name, state = event["body"]["command"], event["body"]["state"]
         index = history.index_of.get(name)
         known = first_said[event["node"], event["body"]["ticket"]]
-        asked = max((ask["began"] for ask in history.asks[name] if ask["began"] < known), default=known)
+        asks = history.asks_at(name, event["node"])
+        asked = max((ask["began"] for ask in asks if ask["began"] < known), default=known)
         by_twin = state == "unsent" and event["node"] in history.copied
+        by_twin = by_twin or (index is not None and history.log[index]["console"] != event["node"])
         excused = index and (history.sent_anew(event) or (by_twin and index > history.newest_before(asked)))
         yield unless(not index or excused, f"{name} was {state}, and is at index {index}")
 
 
 def refused_is_never_delivered(history: History) -> Findings:
+    logged = {entry["command"] for entry in history.log.values()}
     for name, answers in history.answers.items():
         if len(answers) == len(history.asks[name]) and not any("ticket" in answer["body"] for answer in answers):
-            yield unless(name not in history.index_of, f"{name} was only ever refused, and is in the log")
+            yield unless(name not in logged, f"{name} was only ever refused, and is in the log")
 
 
 def retry_keys_hold(history: History) -> Findings:
@@ -120,12 +140,12 @@ def nothing_is_dropped_without_cause(history: History) -> Findings:
 
     for event in history.said(*DROPPED):
         body, console = event["body"], event["node"]
-        command, began = history.commands[body["command"]], history.first_ask(body["command"])["began"]
+        command, began = history.commands[body["command"]], history.asks_at(body["command"], console)[0]["began"]
         expired = command["expiry_s"] and command["expiry_s"] <= history.longest_mesh_time_s(began, event["t"])
         cancelled = overtaken(event, command["targets"])
         perishable = command["expiry_s"] or (command["targets"] and not command["urgent"])
         restarted = history.rebooted(console, began, event["t"])
-        retried = (expired or cancelled) and len(history.asks[body["command"]]) > 1
+        retried = (expired or cancelled) and (len(history.asks[body["command"]]) > 1 or command["reuses"])
         # A disk that changed before the command was given is no cause alone. It may still be behind the log when
         # the console restarts, or when a copy has run, and then the console cannot tell what it has sent.
         behind = history.disk_changed(console, until=event["t"]) and (
@@ -153,7 +173,7 @@ def saved_commands_are_settled(history: History) -> Findings:
     for name, command in history.commands.items():
         saved = saved_answers(history, name)
         stolen = command["console"] == history.settings.stolen_console()
-        if saved and not stolen and not history.disk_changed(command["console"], saved[0]["began"]):
+        if saved and not stolen and not history.disk_changed(saved[0]["node"], saved[0]["began"]):
             yield unless(name in history.index_of or name in dropped, f"{name} was saved, and then vanished")
 
 
@@ -216,8 +236,11 @@ def a_saved_report_stands(history: History) -> Findings:
 
 def receipts_only_advance(history: History) -> Findings:
     for name, known, answer in later_answers(history):
-        for before, after in zip(known["body"]["receipts"], answer["body"].get("receipts", [])):
-            forward = before == after or RECEIPT_RANK[before["state"]] < RECEIPT_RANK[after["state"]]
+        later = {receipt["target"]: receipt for receipt in answer["body"].get("receipts", [])}
+        for before in known["body"]["receipts"] if "receipts" in answer["body"] else []:
+            after = later.get(before["target"], {"state": "unknown"})  # It may have left the zone meanwhile.
+            same = all(before.get(key) == after.get(key) for key in ("state", "reason"))
+            forward = same or RECEIPT_RANK[before["state"]] < RECEIPT_RANK[after["state"]]
             yield unless(forward, f"a receipt of {name} went from {before} to {after}")
 
 
@@ -230,7 +253,7 @@ def success_means_what_was_asked(history: History) -> Findings:
         logged = history.log.get(history.index_of.get(name, 0), {})
         # A revoked console that is still fetching its log cannot know that the order came first.
         spoilt = logged.get("verdict") == "overridden" or (logged.get("verdict") == "forged" and body["index"])
-        accepted = body["state"] == "accepted" and not spoilt
+        accepted = body["state"] == "accepted" and not spoilt and not history.is_cancelled_retry(body)
         reached = {
             "queued": body["state"] != "saving",
             "accepted": accepted,
@@ -240,6 +263,11 @@ def success_means_what_was_asked(history: History) -> Findings:
         yield unless(reached[answer["wait"]], f"{name} waited for {answer['wait']}, and got 200 with {body}")
 
 
+def names_of(history: History, node: int) -> set[str | None]:
+    """All that it has had."""
+    return {POINT if roster["point"] == node else name_of(node) for roster in history.rosters}
+
+
 def answers_describe_their_command(history: History) -> Findings:
     """A ticket names one command, and what is said under it is what was sent and what is in the log."""
     owners: dict[tuple[int, int], str] = {}
@@ -247,13 +275,16 @@ def answers_describe_their_command(history: History) -> Findings:
         body, name = event["body"], event["body"]["command"]
         told = body | {"targets": [receipt["target"] for receipt in body["receipts"]]}
         sent = history.commands.get(name, {})
-        same = all(told[key] == sent.get(key) for key in (*SENT_FIELDS, "targets", "urgent"))
-        same = same and all(receipt["name"] == name_of(receipt["target"]) for receipt in body["receipts"])
+        same = all(told[key] == sent.get(key) for key in (*SENT_FIELDS, "urgent"))
+        same = same and body["console"] == event["node"] and bool(history.asks_at(name, event["node"]))
+        same = same and (set(told["targets"]) <= set(sent["targets"]) if sent["by_roster"] else
+                         told["targets"] == sent["targets"])
+        same = same and all(each.get("name") in names_of(history, each["target"]) for each in body["receipts"])
         yield unless(same, f"a console said {body}, and the client sent {sent}")
         if body["state"] != "saving":
             owner = owners.setdefault((event["node"], body["ticket"]), name)
             yield unless(owner == name, f"{owner} and {name} share ticket {body['ticket']}")
-        if body["state"] == "accepted" and name in history.index_of:
+        if body["state"] == "accepted" and name in history.index_of and not history.is_unjudged_try(body):
             stamp = history.log[history.index_of[name]]["stamp"]
             yield unless(body["stamp"] == stamp, f"{name} was accepted with stamp {body['stamp']}, and has {stamp}")
 

@@ -66,11 +66,11 @@ class Saboteur:
 
     def _roll_back(self, node: Node, age_s: float) -> None:
         folder = Path(tempfile.mkdtemp(dir=self._scratch))
-        node.copy_disk(folder / "copy")
+        unit = node.copy_disk(folder / "copy")
         self._part.sleep(age_s)
         node.power_off()
         if self._may_lose_disk(node):
-            node.replace_disk(folder / "copy")
+            node.replace_disk(folder / "copy", unit)
         node.power_on()
         shutil.rmtree(folder)
 

@@ -4,7 +4,7 @@ from bisect import bisect_left
 from collections import defaultdict
 from typing import Iterable
 
-from .plan import Settings
+from .plan import FRONT, Settings
 from .record import Event
 
 CLOCK_SKEW_S = 0.5  # The most by which two machines' clocks are taken to differ.
@@ -12,6 +12,7 @@ CLOCK_SKEW_S = 0.5  # The most by which two machines' clocks are taken to differ
 MADE_UP_S = 0.5
 TICK_S = 0.00885
 STAMP_LEAD_S = 3.3  # The most by which a stamp runs ahead of mesh time.
+FETCH_BEFORE_TELLING = 128
 
 
 def grouped(events: Iterable[Event], key: str) -> dict[object, list[Event]]:
@@ -43,7 +44,17 @@ class History:
         # All that a console said of a command, asked or not.
         bodies = self.all("answer") + self.all("told")
         self.statements = by_time(e for e in bodies if "ticket" in e["body"] and not e["body"]["is_order"])
-        self.members = self.settings.zone_members()
+        self._members = self.settings.zone_members()
+        known: Event = max(self.all("orders"), key=lambda event: len(event["orders"]), default={})
+        self.orders: list[Event] = known.get("orders", [])
+        keys = {status["orders"]["key"] for status in self.all("status")}
+        self.key_orders = [order for order in self.orders if order["voided"] or order["number"] in keys]
+        changes = [order for order in self.orders if order not in self.key_orders]
+        self.rosters = [self.all("part")[0]["labels"] | {"number": 0, "index": 0}]
+        self.rosters += [asked | order for asked, order in zip(by_time(self.all("change")), changes)]
+        self.swaps = [event for event in by_time(self.all("disk")) if event["change"] == "swap"]
+        swapped = [event["node"] for event in self.swaps]
+        self.enrolled: dict[int, int] = dict(zip(swapped[:1], known.get("enrolments", [])))
         self.handed_over = grouped(self.statements + self.all("entry"), "node")
         self.log: dict[int, Event] = {}  # Each index as it was first read.
         for event in self.all("entry"):
@@ -66,22 +77,52 @@ class History:
         """Whom an entry is for. Its `targets` show a zone only as the node that was read sees it."""
         if not entry["zone"]:
             return list(entry["targets"])
-        return [member for member in self.members if member not in entry.get("zone_except", [])]
+        return [member for member in self.members(entry) if member not in entry.get("zone_except", [])]
+
+    def members(self, entry: Event) -> list[int]:
+        """Of its zone, at its index."""
+        return list(self.roster_at(entry["index"])["front"]) if entry["zone"] == FRONT else self._members
+
+    def roster_at(self, index: int) -> Event:
+        return next(roster for roster in reversed(self.rosters) if roster["index"] < index)
+
+    def may_lack_mac(self, reading: Event, entry: Event) -> bool:
+        """Whether the entry's console may have proved it to the other unit that has had the reader's id."""
+        if entry["proof"] != "macs" or (enrolment := self.enrolled.get(reading["node"])) is None:
+            return False
+        if sum(swap["t"] <= reading["booted"] for swap in self.swaps) % 2 == 0:
+            return bool(entry["index"] > enrolment)
+        ask = self.asks_at(entry["command"], entry["console"])[0]
+        return not any(
+            precedes(status, ask) and not self.disk_changed(ask["node"], status["t"])
+            for status in self.all("status") if status["node"] == ask["node"] and status["delivered"] >= enrolment
+        )
 
     def is_cancelled_retry(self, body: Event) -> bool:
         """Whether it went out though an urgent entry had cancelled its key."""
         entry = self.log.get(body["index"] or 0, {})
         return (entry.get("command"), entry.get("verdict"), entry.get("repeat_of")) == (body["command"], "repeat", None)
 
+    def is_unjudged_try(self, body: Event) -> bool:
+        """Whether its console, still fetching, told a try's own place, and said that it might prove a repeat."""
+        return body["repeat"] is None and any(
+            body["index"] is None or body["index"] == index > FETCH_BEFORE_TELLING
+            for index, entry in self.log.items()
+            if all(entry[key] == body[key] for key in ("command", "console", "stamp"))
+        )
+
     def revoked_from(self) -> float:
-        """The index of the first order."""
-        return min((index for index, entry in self.log.items() if entry["is_order"]), default=float("inf"))
+        """The index of the first order that voids a unit."""
+        return float(min((order["index"] for order in self.orders if order["voided"]), default="inf"))
 
     def said(self, *states: str) -> list[Event]:
         return [event for event in self.statements if event["body"]["state"] in states]
 
     def first_ask(self, name: str) -> Event:
         return self.asks[name][0]
+
+    def asks_at(self, name: str, console: int) -> list[Event]:
+        return [ask for ask in self.asks.get(name, []) if ask["node"] == console]
 
     def rebooted(self, node: int, since: float, until: float) -> bool:
         return any(since <= event["t"] <= until for event in self._by_node["boot"].get(node, []))
@@ -114,7 +155,8 @@ class History:
         name = statement["body"]["command"]
         if self.index_of.get(name, 0) in range(1, self.newest_before(statement["t"]) + 1):
             return False
-        return self.disk_changed(statement["node"], statement["began"], self.asks[name][-1]["began"])
+        last_ask = self.asks_at(name, statement["node"])[-1]
+        return self.disk_changed(statement["node"], statement["began"], last_ask["began"])
 
     def final_logs(self) -> dict[int, list[Event]]:
         """What each node gave when it was read from the start, after everything had healed."""

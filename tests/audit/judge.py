@@ -8,6 +8,7 @@ from . import authority_promises as authority
 from . import command_promises as commands
 from . import log_promises as logs
 from . import node_promises as nodes
+from . import roster_promises as roster
 from . import time_promises as times
 from . import unit_promises as units
 from .figures import Figure
@@ -25,6 +26,8 @@ PROMISES: list[Callable[[History], logs.Findings]] = [
     commands.accepted_has_its_place,
     logs.no_skip_or_repeat,
     logs.delivered_once,
+    logs.only_a_retry_is_a_repeat,
+    logs.the_inbox_is_exact,
     logs.prefix_is_kept,
     logs.everyone_catches_up,
     nodes.a_cut_off_node_pauses,
@@ -41,6 +44,10 @@ PROMISES: list[Callable[[History], logs.Findings]] = [
     logs.verdicts_follow_the_log,
     units.one_console_wins_a_hand_off,
     units.a_zone_names_its_members,
+    roster.a_change_is_made_once,
+    roster.a_name_reaches_its_holder,
+    roster.a_sender_awaits_whom_the_entry_names,
+    roster.a_replaced_unit_confirms_nothing,
     units.the_table_of_units_is_true,
     units.the_record_keeps_true_receipts,
     authority.no_true_command_is_forged,
@@ -58,6 +65,7 @@ PROMISES: list[Callable[[History], logs.Findings]] = [
     times.only_a_caught_up_node_answers,
     times.delivering_has_recent_evidence,
     times.a_chosen_expiry_travels,
+    times.a_live_command_is_never_called_expired,
     times.no_age_is_too_small,
     logs.stale_entries_are_marked,
     logs.ages_are_possible,
@@ -107,6 +115,9 @@ def describe(history: History, verdicts: list[Verdict], figures: list[Figure]) -
         f"  commands  {dict(Counter(states.values()))}",
         f"  faults    {dict(faults)}; nodes that said so: {felt}",
         f"  disks     lost by voters {sorted(voters)} and consoles {sorted(harmed & set(consoles))}",
+        f"  roster    {len(history.rosters) - 1} changes; enrolled, by index: {history.enrolled}",
+        f"  entries   {dict(Counter(entry['verdict'] for entry in history.log.values()))}",
+        f"  expiries  {dict(Counter(event['entry']['expiry'] for event in history.all('entry')))}",
         *map(str, verdicts),
         *map(str, figures),
         f"Replay: python3 -m tests.audit run --seed {history.settings.seed} {options}",

@@ -10,9 +10,10 @@ Findings = Iterator[str | None]
 
 ENTRY_FIELDS = (
     "mesh", "command", "digest", "console", "if_quiet_since", "verdict", "stamp", "waited_s", "hash", "expires_after_s",
-    "retry_tag", "zone", "subject", "proof",
+    "retry_tag", "zone", "subject", "proof", "cursor", "repeat_of", "roster_number",
 )
-SENT_FIELDS = ("digest", "console", "if_quiet_since", "zone", "subject")
+SENT_FIELDS = ("digest", "if_quiet_since", "zone", "subject")
+NOT_YET = ("catching_up", "behind_cursor")
 PACK_BYTES_MAX = 220
 AGE_ROUNDING_S = 10  # "A few" seconds, at most.
 SURELY_STALE_S = 20  # An entry is stale after 10 s, and its age may be rounded up by a few.
@@ -25,7 +26,7 @@ def unless(holds: object, complaint: str) -> str | None:
 def one_order(history: History) -> Findings:
     for event in history.all("entry"):
         entry, first = event["entry"], history.log[event["entry"]["index"]]
-        same = all(entry[field] == first[field] for field in ENTRY_FIELDS)
+        same = all(entry.get(field) == first.get(field) for field in ENTRY_FIELDS)
         same = same and history.reached(entry) == history.reached(first)
         yield None if same else f"node {event['node']} gave {entry}, and another {first}"
 
@@ -64,7 +65,12 @@ def only_what_was_sent(history: History) -> Findings:
             continue
         sent = history.commands.get(entry["command"])
         same = sent and all(entry[field] == sent[field] for field in SENT_FIELDS)
-        same = same and history.reached(entry) in possible_targets(history, history.commands[entry["command"]])
+        same = same and bool(history.asks_at(entry["command"], entry["console"]))
+        if sent and sent["by_roster"]:
+            meant = set(sent["targets"])
+            same = same and set(history.reached(entry)) <= meant and not meant & set(entry.get("zone_except", []))
+        elif sent:
+            same = same and history.reached(entry) in possible_targets(history, sent)
         yield unless(same, f"entry {index} is {entry}, and the client sent {sent}")
 
 
@@ -80,13 +86,40 @@ def no_skip_or_repeat(history: History) -> Findings:
 def delivered_once(history: History) -> Findings:
     for name, entries in grouped(history.counted.values(), "command").items():
         yield unless(len(entries) == 1, f"{name} is at indexes {[entry['index'] for entry in entries]}")
+
+
+def was_cancelled(history: History, entry: Event) -> bool:
+    """Whether an urgent entry before it, of its console and for a target of its, came after its first try."""
+    sent = history.commands[entry["command"]]
+    for index, other in history.counted.items():
+        if index < entry["index"] and other.get("overtaken") and other["console"] == entry["console"]:
+            rival = history.commands.get(other["command"], {})
+            if rival.get("urgent") and not sent["urgent"] and set(rival["targets"]) & set(sent["targets"]):
+                if history.newest_before(history.first_ask(entry["command"])["began"]) < index:
+                    return True
+    return False
+
+
+def only_a_retry_is_a_repeat(history: History) -> Findings:
+    """Other bytes under a used key are a new command. A console owns no entry that another sent."""
     for index, entry in history.log.items():
         if entry["verdict"] == "repeat":
             first = history.index_of.get(entry["command"], index)
-            was_cancelled = any(other.get("overtaken") and set(history.reached(other)) & set(history.reached(entry))
-                                for place, other in history.counted.items() if place < index)
-            true = entry["repeat_of"] == first if first < index else entry["repeat_of"] is None and was_cancelled
+            true = entry["repeat_of"] == first if first < index else (
+                entry["repeat_of"] is None and was_cancelled(history, entry))
             yield unless(true, f"entry {index} is called a repeat of {entry['repeat_of']}")
+    for event in history.statements:
+        body, name = event["body"], event["body"]["command"]
+        if body["repeat"]:
+            began = history.first_ask(name)["began"]
+            again = len(history.asks[name]) > 1 or history.disk_changed(event["node"], began, event["t"])
+            yield unless(again, f"{name} was tried once, and is called a repeat")
+        elif body["repeat"] is False and (entry := history.log.get(body["index"] or 0, {})):
+            yield unless(entry["console"] == event["node"], f"console {event['node']} took {body['index']} for its own")
+    for answer in history.all("answer"):
+        if history.commands[answer["command"]]["reuses"] and "ticket" not in answer["body"]:
+            busy = answer["status"] in (401, 429, 503) or answer["body"]["error"] == "past_log"
+            yield unless(busy, f"{answer['command']} is a new command under a used key, and got {answer['body']}")
 
 
 def prefix_is_kept(history: History) -> Findings:
@@ -118,17 +151,38 @@ def everyone_catches_up(history: History) -> Findings:
         yield unless(length == end > 0, f"node {node} ends with {length} of {end} entries: {summaries.get(node)}")
 
 
+def lost_its_name(history: History, entry: Event) -> bool:
+    """Whether a change that its console had not seen took the name from its target."""
+    return bool(history.commands.get(entry["command"], {}).get("by_roster")) and not entry["zone"] and any(
+        entry["targets"] == [before["point"]] != [after["point"]]
+        for before, after in pairwise(history.rosters)
+        if after["number"] > entry["roster_number"] and after["index"] < entry["index"]
+    )
+
+
+def changed_zone(history: History, entry: Event) -> bool:
+    """Whether a target joined or left a zone since the condition's index. The condition may then fail."""
+    return any(
+        set(entry["targets"]) & (set(before["front"]) ^ set(after["front"]))
+        for before, after in pairwise(history.rosters)
+        if entry["if_quiet_since"] < after["index"] < entry["index"]
+    )
+
+
 def verdicts_follow_the_log(history: History) -> Findings:
     last_named: dict[int | str, int] = {}
     revoked_from, thief = history.revoked_from(), history.settings.stolen_console()
     for index, entry in sorted(history.counted.items()):
         since, subject = entry["if_quiet_since"], [entry["subject"]] if entry["subject"] else []
         overridden = since is not None and any(last_named.get(one, 0) > since for one in subject or entry["targets"])
-        due = "overridden" if overridden else "applies"
+        due = "overridden" if overridden or lost_its_name(history, entry) else "applies"
+        if since is not None and not subject and entry["verdict"] == "overridden" and changed_zone(history, entry):
+            due = "overridden"
         if not entry["is_order"] and not (entry["console"] == thief and index > revoked_from):
             if since is not None or entry["verdict"] != due:
                 yield unless(entry["verdict"] == due, f"entry {index} is {entry['verdict']}, and should be {due}")
-        last_named.update(dict.fromkeys(subject + (history.members if entry["zone"] else entry["targets"]), index))
+        named = history.members(entry) if entry["zone"] else entry["targets"]
+        last_named.update(dict.fromkeys(subject + named, index))
     for event in history.statements:
         body = event["body"]
         if body["verdict"] and body["command"] in history.index_of and not history.is_cancelled_retry(body):
@@ -167,6 +221,28 @@ def foreign_cursors_are_refused(history: History) -> Findings:
     for event in history.all("foreign_cursor"):
         # 401 is another node that has taken over the port of one just killed.
         yield unless(event["error"] == "other_mesh" or event["status"] == 401, f"another mesh's cursor got {event}")
+    for event in history.all("other_history"):
+        refused = event["error"] in ("other_history", *NOT_YET) or event["status"] == 401
+        yield unless(refused, f"a place in another history got {event}")
+
+
+def the_inbox_is_exact(history: History) -> Findings:
+    """Between two cursors it gives all that name its unit and apply, in order, and nothing else."""
+    index_of = {entry["cursor"]: index for index, entry in history.log.items()}
+    for event in history.all("inbox"):
+        node, after = event["node"], index_of.get(event["after"], 0)
+        if event["status"] != 200:
+            behind = event["error"] != "behind_cursor" or after > history.newest_before(event["booted"])
+            fair = event["status"] == 401 or (event["error"] in NOT_YET and behind)
+            yield unless(fair, f"node {node} refused the true cursor of {after} with {event['error']}")
+            continue
+        through = index_of.get(event["through"], 0)
+        spanned = (history.log[index] for index in range(after + 1, through + 1) if index in history.log)
+        own = (entry for entry in spanned if entry["verdict"] == "applies" and node in history.reached(entry))
+        due = [entry["index"] for entry in own
+               if entry["index"] in event["indexes"] or not history.may_lack_mac(event, entry)]
+        complaint = f"node {node} gave {event['indexes']} after {after} through {through}, and not {due}"
+        yield unless(event["indexes"] == due and event["is_sound"] and after <= through, complaint)
 
 
 def nothing_dies_or_halts(history: History) -> Findings:

@@ -25,7 +25,11 @@ class Part:
     nodes: dict[int, Node]
     voters_ever: set[int]
     newest_index: int = 0  # The furthest that any reader has got.
+    cursors: dict[int, str] = field(default_factory=dict)  # Of each index that any reader has got.
     stopping: threading.Event = field(default_factory=threading.Event)
+
+    def console_ids(self) -> list[int]:
+        return [node for node in self.settings.console_ids() if node in self.nodes]
 
     def sleep(self, seconds: float = RETRY_S) -> None:
         if self.stopping.wait(max(seconds, 0)):

@@ -19,8 +19,12 @@ NODE_FAULTS = ("kill", "pause", "wipe", "rollback", "disk_full")
 RADIO_FAULTS = ("partition", "jam", "mute")
 ZONE = "sirens"
 ZONE_EXTRAS = 3  # Members that are no gates. Two gates are members too, so that zones meet conditions and urgency.
+FRONT = "front"  # A zone whose members change,
+POINT = "point"  # and a name that moves,
+MOVERS = 3  # among so many relays.
 SUBJECTS = ("sector-1", "sector-2")
 UNIT_OFFER_SHARE = 0.1  # Of the rate, for zones and for hand-offs each.
+ROAMING_SHARE = 0.25
 
 
 @dataclass(frozen=True)
@@ -58,9 +62,41 @@ class Settings:
     def revoke_at_s(self) -> float:
         return self.chance("revocation").uniform(0.2, 0.6) * self.seconds
 
+    def gate_ids(self) -> list[int]:
+        return self.chance("load").sample(self.node_ids(), min(GATES, self.nodes))
+
     def zone_members(self) -> list[int]:
-        gates = self.chance("load").sample(self.node_ids(), min(GATES, self.nodes))
-        return sorted({*gates[:2], *self.chance("zone").sample(self.node_ids(), min(ZONE_EXTRAS, self.nodes))})
+        extras = self.chance("zone").sample(self.node_ids(), min(ZONE_EXTRAS, self.nodes))
+        return sorted({*self.gate_ids()[:2], *extras})
+
+    def mover_ids(self) -> list[int]:
+        free = sorted(set(self.kept_ids()) - {*self.console_ids(), *self.gate_ids(), *self.zone_members()})
+        return sorted(self.chance("movers").sample(free, MOVERS))
+
+    def burnt_ids(self) -> list[int]:
+        """The stolen units that no command names. They are at the front until they are retired."""
+        return sorted(set(self.stolen_ids()) - {*self.gate_ids(), *self.zone_members()})
+
+
+@dataclass(frozen=True)
+class Labels:
+    """The part of the roster that changes."""
+
+    point: int
+    front: list[int]
+
+
+def founding_labels(settings: Settings) -> Labels:
+    movers = settings.mover_ids()
+    return Labels(movers[0], sorted(movers[1:] + settings.burnt_ids()))
+
+
+def next_labels(settings: Settings, chance: random.Random, labels: Labels) -> Labels:
+    movers = settings.mover_ids()
+    while True:
+        front = chance.sample(movers, chance.randint(1, len(movers))) + settings.burnt_ids()
+        if (drawn := Labels(chance.choice(movers), sorted(front))) != labels:
+            return drawn
 
 
 @dataclass(frozen=True)
@@ -85,6 +121,8 @@ class Offer:
     zone: str | None = None  # Then the targets are its members.
     subject: str | None = None
     require_proof: bool = False
+    by_roster: bool = False  # It is for the front or the point, so the targets are all whom that can mean.
+    roams: bool = False  # Its key is a UUID, and each try goes to another console.
 
 
 def shuffled_rounds(chance: random.Random, cards: list[str]) -> Iterator[str]:
@@ -106,17 +144,26 @@ def grid(settings: Settings) -> list[tuple[int, int]]:
     return [(cell % side * SPACING_M, cell // side * SPACING_M) for cell in range(settings.nodes)]
 
 
+def draw_places(settings: Settings, chance: random.Random) -> dict[int, tuple[int, int]]:
+    return dict(zip(settings.node_ids(), chance.sample(grid(settings), settings.nodes)))
+
+
+def write_roster(settings: Settings, labels: Labels, path: Path) -> None:
+    roles = dict.fromkeys([*settings.console_ids(), settings.stolen_console()], "console")
+    zones = dict.fromkeys(settings.zone_members(), ZONE) | dict.fromkeys(labels.front, FRONT)
+    rows = [
+        f"{node},{roles.get(node, 'relay')},{x},{y},{POINT if node == labels.point else name_of(node)},"
+        f"{zones.get(node, '')}\n"
+        for node, (x, y) in draw_places(settings, settings.chance("field")).items()
+    ]
+    path.write_text("id,role,x_m,y_m,name,zone\n" + "".join(rows))
+
+
 def write_scenario(settings: Settings, folder: Path) -> list[Fault]:
     """Gives the radio's faults."""
     chance, cells = settings.chance("field"), grid(settings)
-    places = dict(zip(settings.node_ids(), chance.sample(cells, len(cells))))
-    consoles = settings.console_ids()
-    roles, members = dict.fromkeys([*consoles, settings.stolen_console()], "console"), settings.zone_members()
-    rows = [
-        f"{node},{roles.get(node, 'relay')},{x},{y},{name_of(node)},{ZONE if node in members else ''}\n"
-        for node, (x, y) in places.items()
-    ]
-    (folder / "nodes.csv").write_text("id,role,x_m,y_m,name,zone\n" + "".join(rows))
+    places, consoles = draw_places(settings, chance), settings.console_ids()
+    write_roster(settings, founding_labels(settings), folder / "nodes.csv")
     goals = {console: chance.choice(cells) for console in consoles}
     rows = [f"{1 + math.dist(places[node], (x, y)) / DRIVE_M_S:.0f},{node},{x},{y}\n" for node, (x, y) in goals.items()]
     (folder / "moves.csv").write_text("t_s,id,x_m,y_m\n" + "".join(rows))
@@ -165,17 +212,17 @@ def process_faults(settings: Settings, voters: list[int]) -> Iterator[Fault]:
 
 
 def offers(settings: Settings) -> list[Offer]:
-    streams = (plain_offers, zone_offers, hand_offs, stolen_offers)
+    streams = (plain_offers, zone_offers, hand_offs, stolen_offers, roaming_offers)
     return sorted((offer for stream in streams for offer in stream(settings)), key=lambda offer: offer.at_s)
 
 
-def moments(chance: random.Random, settings: Settings) -> Iterator[tuple[int, float]]:
+def moments(chance: random.Random, settings: Settings, share: float = UNIT_OFFER_SHARE) -> Iterator[tuple[int, float]]:
     at_s = 0.0
     for number in itertools.count(1):
         if at_s >= settings.seconds:
             return
         yield number, at_s
-        at_s += chance.expovariate(settings.rate * UNIT_OFFER_SHARE)
+        at_s += chance.expovariate(settings.rate * share)
 
 
 def zone_offers(settings: Settings) -> Iterator[Offer]:
@@ -201,6 +248,17 @@ def stolen_offers(settings: Settings) -> Iterator[Offer]:
     for number, at_s in moments(chance, settings):
         offer = draw_offer(chance, at_s, f"t{number}", settings.stolen_console(), settings.zone_members())
         yield replace(offer, quiet_for=None)
+
+
+def roaming_offers(settings: Settings) -> Iterator[Offer]:
+    """These meet changes of the roster between their tries."""
+    chance, movers = settings.chance("roaming offers"), settings.mover_ids()
+    for number, at_s in moments(chance, settings, ROAMING_SHARE):
+        offer = draw_offer(chance, at_s, f"r{number}", chance.choice(settings.console_ids()), movers)
+        if (aim := chance.choice([FRONT, POINT, None])) is not None:
+            offer = replace(offer, targets=tuple(sorted(movers + settings.burnt_ids())), quiet_for=None,
+                            zone=FRONT if aim == FRONT else None, by_roster=True)
+        yield replace(offer, urgent=False, roams=True)
 
 
 def plain_offers(settings: Settings) -> Iterator[Offer]:

@@ -8,7 +8,7 @@ import signal
 import subprocess
 import threading
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from .record import Event, Recorder
@@ -81,6 +81,16 @@ class Address:
     token: str
     disk: int
     booted: float
+    replaced_by: int | None
+
+
+@dataclass(frozen=True)
+class Unit:
+    """The hardware that has a node's id."""
+
+    bundle: Path
+    data: Path
+    replaced_by: int | None = None  # An index by which another unit had been enrolled.
 
 
 @dataclass(frozen=True)
@@ -95,20 +105,33 @@ class Sleeper:
 
 class Node(Process):
     def __init__(self, node: int, command: list[str], bundle: Path, data: Path, output: Path, recorder: Recorder):
-        command = command + ["--bundle", str(bundle), "--listen", "127.0.0.1:0", "--json", "--data", str(data)]
+        command = command + ["--listen", "127.0.0.1:0", "--json", "--bundle", str(bundle), "--data", str(data)]
         super().__init__(f"node {node}", command, output, recorder)
         self.id = node
         self.disk = 0  # Counts the changes of disk.
         self._data = data
         self._booted = 0.0
         self._sleeper: Sleeper | None = None
-        self._token = (bundle / "api-token").read_text().strip()
+        self._fit(Unit(bundle, data))
 
     def address(self) -> Address | None:
         with self._lock:
             if not self.greeting:
                 return None
-            return Address(self.id, self.greeting["url"].removeprefix("http://"), self._token, self.disk, self._booted)
+            host = self.greeting["url"].removeprefix("http://")
+            return Address(self.id, host, self._token, self.disk, self._booted, self._unit.replaced_by)
+
+    def swap(self, unit: Unit) -> Unit | None:
+        """Puts another unit in this one's place and gives this one, unless a copy of it is running."""
+        with self._lock:
+            if self._sleeper:
+                return None
+            before = replace(self._unit, data=self._data)
+            self.power_off()
+            self._fit(unit)
+            self._note_change("swap", unit.data)
+            self.power_on()
+            return before
 
     def limit_file_size(self, limit: int) -> None:
         with self._lock:
@@ -120,17 +143,21 @@ class Node(Process):
                 if not limit:
                     self._recorder.write("disk_filled", node=self.id)
 
-    def copy_disk(self, copy: Path) -> None:
+    def copy_disk(self, copy: Path) -> Unit:
         """Copies the folder of a frozen process, which is what a crash at that instant would leave."""
         with self._lock:
             self._freeze_and_copy(copy)
             self.send(signal.SIGCONT)
+            unit = self._unit
         sync_folder(copy)
+        return unit
 
-    def replace_disk(self, copy: Path | None) -> None:
-        """With the power off, empties the folder or puts an old copy in its place."""
+    def replace_disk(self, copy: Path | None, copy_of: Unit | None = None) -> None:
+        """With the power off, empties the folder or puts an old copy of this same unit's in its place."""
         with self._lock:
             assert self._child is None
+            if copy_of not in (None, self._unit):
+                return
             self._note_change("rollback" if copy else "wipe", self._data)
             if self._data.exists():
                 shutil.rmtree(self._data)
@@ -165,6 +192,11 @@ class Node(Process):
             else:
                 self._recorder.write("disk_freed", node=self.id)
                 self.send(signal.SIGCONT)
+
+    def _fit(self, unit: Unit) -> None:
+        self._unit = unit
+        self._token = (unit.bundle / "api-token").read_text().strip()
+        self.command[-3] = str(unit.bundle)
 
     def _freeze_and_copy(self, copy: Path) -> None:
         self.send(signal.SIGSTOP)

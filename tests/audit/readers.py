@@ -21,6 +21,7 @@ STATUS_FIELDS = (
 REPORTS: list[list[str]] = [["done"], ["done"], ["done", "failed"], ["failed", "done"], []]
 COMMANDS_REMEMBERED = 4096
 ROAM_AFTER = 7  # Entries read at one node before a roaming reader moves on.
+OTHER_HASH = "0123456789abcdef"
 TAIL = 60  # Entries that a poller of the log asks for.
 
 
@@ -33,6 +34,7 @@ def with_shared_verdict(entry: Event) -> Event:
 def note_entry(part: Part, reader: str | None, address: Address, began: float, entry: Event) -> None:
     part.recorder.write("entry", reader=reader, node=address.node, booted=address.booted, began=began,
                         entry=with_shared_verdict(entry))
+    part.cursors[entry["index"]] = entry["cursor"]
     part.newest_index = max(part.newest_index, entry["index"])
 
 
@@ -41,16 +43,17 @@ class Cursor:
 
     def __init__(self, part: Part) -> None:
         self.index = 0
+        self._cursor = ""
         self.names: set[str] = set()
         self.reader = uuid.uuid4().hex[:12]
         self._part = part
 
     def options(self) -> Event:
-        return {"mesh": self._part.mesh, "from": self.index + 1}
+        return {"after": self._cursor} if self.index % 2 else {"mesh": self._part.mesh, "from": self.index + 1}
 
     def take(self, address: Address, began: float, entry: Event) -> None:
         note_entry(self._part, self.reader, address, began, entry)
-        self.index = entry["index"]
+        self.index, self._cursor = entry["index"], entry["cursor"]
         self.names.add(entry["command"])
 
 
@@ -77,6 +80,9 @@ class Application:
 
     def _report(self, address: Address, entry: Event) -> None:
         """The bytes and the node choose, so every boot reports alike. Some get none, and some a contrary second."""
+        if address.replaced_by is not None and entry["index"] > address.replaced_by:
+            api.request(address, f"/v1/log/{entry['cursor']}/done", b"", stale="true")
+            return
         lot, choice = divmod(int(entry["digest"], 16) + self._node, len(REPORTS))
         outcomes, stale = REPORTS[choice], lot % 2 == 0
         if outcomes:
@@ -88,7 +94,7 @@ class Application:
                 return
 
     def _post(self, address: Address, entry: Event, outcome: str, stale: bool) -> tuple[int, str | None]:
-        path, began = f"/v1/log/{entry['index']}/{outcome}", time.time()
+        path, began = f"/v1/log/{entry['cursor' if entry['index'] % 2 else 'index']}/{outcome}", time.time()
         reason = {"reason": reason_of(self._node, entry["command"])} if outcome == "failed" else {}
         status, body = api.request(address, path, b"", mesh=self._part.mesh, stale=str(stale).lower(), **reason)
         self._part.recorder.write(
@@ -112,6 +118,40 @@ def roam(part: Part) -> None:
             status, body = api.request(address, "/v1/log", mesh=other_mesh, limit=1)
             if status:
                 part.recorder.write("foreign_cursor", node=address.node, status=status, error=body.get("error"))
+            if cursor.index:
+                options = {"from": cursor.index + 1, "after_hash": OTHER_HASH}
+                status, lines = api.whole_list(address, "/v1/log", limit=1, **options)
+                if status:
+                    error = lines[0].get("error") if lines else None
+                    part.recorder.write("other_history", node=address.node, status=status, error=error)
+
+
+def read_inbox(part: Part, node: int) -> None:
+    """An actuator that reads and follows by turns. It keeps its cursor whatever becomes of the node's disk."""
+    after: Event = {}
+    for follows in itertools.cycle([False, False, True]):
+        address, began = part.reach(node), time.time()
+        if follows:
+            status, lines = 200, list(itertools.islice(api.lines(address, "/v1/inbox", follow="true", **after), 2))
+        else:
+            status, lines = api.whole_list(address, "/v1/inbox", **after)
+        if lines or (status and not follows):
+            last = lines[-1] if lines else {}
+            part.recorder.write(
+                "inbox", node=node, booted=address.booted, began=began, status=status, error=last.get("error"),
+                after=after.get("after"), through=last.get("cursor"), follows=follows,
+                is_sound=(follows or "end" in last) and all(line.get("authenticated", True) for line in lines),
+                indexes=[line["index"] for line in lines if "index" in line],
+            )
+            after = {"after": last["cursor"]} if "cursor" in last else after
+        part.sleep(STATUS_GAP_S if status == 200 else RETRY_S)
+
+
+def read_orders(part: Part, console: int) -> None:
+    while (answer := api.request(part.reach(console), "/v1/orders"))[0] != 200:
+        part.sleep()
+    orders = [{key: order[key] for key in ("number", "index", "voided")} for order in answer[1]["orders"]]
+    part.recorder.write("orders", orders=orders, enrolments=[each["index"] for each in answer[1]["enrolments"]])
 
 
 def poll_log(part: Part, node: int) -> None:
@@ -181,7 +221,7 @@ def export_record(part: Part, console: int) -> None:
     while (answer := api.whole_list(part.reach(console), "/v1/log", record="true"))[0] != 200:
         part.sleep()
     for entry in answer[1]:
-        if entry["console"] == console:
+        if entry["console"] == console and entry["verdict"] != "repeat":
             receipts = entry["receipts"] or []
             part.recorder.write("exported", node=console, began=began, command=entry["command"], receipts=receipts)
 

@@ -12,7 +12,7 @@ UNFINISHED = (3, 4)  # Exit codes: unreachable, and not decided yet.
 
 def revoke(part: Part, program: Path, field: Path, start: float) -> None:
     settings = part.settings
-    chance, consoles = settings.chance("revoker"), [node for node in settings.console_ids() if node in part.nodes]
+    chance, consoles = settings.chance("revoker"), part.console_ids()
     part.sleep_until(start + settings.revoke_at_s())
     while True:
         address, began = part.reach(chance.choice(consoles)), time.time()

@@ -13,6 +13,7 @@ from .mistakes import make_mistakes
 from .part import Part
 from .plan import Offer, Settings
 from .processes import Node, Process
+from .quartermaster import Quartermaster, install
 from .record import Recorder
 from .revoker import revoke
 from .senders import Sender
@@ -40,11 +41,14 @@ def prepare(program: Path, settings: Settings, field: Path) -> None:
     radio_faults = [asdict(fault) for fault in plan.write_scenario(settings, field)]
     provision = [str(program), "provision", "nodes.csv", "--out", "bundles", "--json"]
     mesh = json.loads(subprocess.run(provision, cwd=field, check=True, capture_output=True).stdout)
+    for node in settings.mover_ids():
+        install(program, field, node, str(node))
     # A medium writes its key when it first starts.
     medium = make_medium(program, field, "127.0.0.1:0", settings, field, Recorder(Path("/dev/null")))
     medium.power_on()
     medium.power_off()
     document = {"settings": asdict(settings), "mesh": mesh["mesh"], "founders": mesh["founders"], "radio": radio_faults}
+    document["labels"] = asdict(plan.founding_labels(settings))
     (field / "audit.json").write_text(json.dumps(document))
 
 
@@ -88,15 +92,17 @@ class Run:
         story.join(lead_s + self._part.settings.seconds + self._placement.patience_s)
         if story.is_alive():
             self._part.recorder.write("stuck", stage=self._stage)
-        for thread in [self._part.spawn(readers.read_whole_log, self._part, node) for node in self._kept]:
+        threads = [self._part.spawn(readers.read_orders, self._part, console) for console in self._consoles]
+        for thread in threads + [self._part.spawn(readers.read_whole_log, self._part, node) for node in self._kept]:
             thread.join(self._placement.patience_s / len(self._part.nodes) + 10)
 
     def _boot(self) -> None:
         place, part = self._placement, self._part
         address = self._start_medium() if place.runs_medium else place.medium
         command = [str(place.program), "node", "--medium", address, "--medium-key", str(place.field / "medium.key")]
+        movers = part.settings.mover_ids()
         for number in place.nodes:
-            bundle = place.field / "bundles" / str(number)
+            bundle = place.field / ("units" if number in movers else "bundles") / str(number)
             data, output = place.data / str(number), place.out / f"node-{number}.log"
             part.nodes[number] = node = Node(number, command, bundle, data, output, part.recorder)
             if place.replacement:
@@ -112,6 +118,8 @@ class Run:
             part.spawn(readers.watch_commands, part, console)
         for member in set(part.settings.zone_members()) & set(part.nodes):
             part.spawn(readers.give_states, part, member)
+        for target in {*part.settings.gate_ids(), *part.settings.zone_members(), *movers} & set(self._kept):
+            part.spawn(readers.read_inbox, part, target)
         if (watcher := part.settings.console_ids()[-1]) in part.nodes:
             part.spawn(readers.watch_units, part, watcher)
         part.spawn(readers.roam, part)
@@ -132,11 +140,11 @@ class Run:
         while not self._placement.start_at and not all(readers.read_status(part, c)["source"] for c in self._consoles):
             part.sleep()
         start = self._placement.start_at or time.time()
-        revokes = part.settings.console_ids()[0] in self._consoles
-        revoker = [part.spawn(revoke, part, self._placement.program, self._placement.field, start)] if revokes else []
+        has_register = part.settings.console_ids()[0] in self._consoles
+        technicians = [part.spawn(self._change_the_mesh, start)] if has_register else []
         senders = self._load_under_faults(start)
-        self._stage = "revoking the stolen units"
-        part.gather(revoker)
+        self._stage = "revoking the stolen units and changing the roster"
+        part.gather(technicians)
         while not all(readers.read_status(part, console)["orders"]["key"] for console in self._consoles):
             part.sleep()
         self._stage = "emptying the consoles' queues"
@@ -154,6 +162,20 @@ class Run:
         self._stage = "exporting the record"
         for console in self._consoles:
             readers.export_record(part, console)
+
+    def _change_the_mesh(self, start: float) -> None:
+        """A part that is started again knows neither the labels nor the units that it left, so it only revokes."""
+        part, place = self._part, self._placement
+        threads = [part.spawn(revoke, part, place.program, place.field, start)]
+        if place.start_at and place.start_at < time.time():
+            part.gather(threads)
+            return
+        quartermaster = Quartermaster(part, place.program, place.field.resolve())
+        threads.append(part.spawn(quartermaster.relabel, start))
+        if not place.start_at:
+            threads.append(part.spawn(quartermaster.swap, start, place.data))
+        part.gather(threads)
+        quartermaster.retire()
 
     def _load_under_faults(self, start: float) -> list[Sender]:
         """A part that is started again leaves out what was due before."""

@@ -2,11 +2,12 @@
 
 import threading
 import time
+import uuid
 from dataclasses import replace
 
 from . import api
 from .part import Part
-from .plan import DEFAULT_EXPIRY_S, Offer, name_of
+from .plan import DEFAULT_EXPIRY_S, POINT, Offer, name_of
 from .processes import Address
 from .record import Event, identify
 
@@ -21,30 +22,41 @@ class Sender:
         self._part = part
         self._offer = offer
         self._chance = part.settings.chance(offer.name)
-        self._disk: int | None = None  # The one that it last submitted to.
+        self._console = offer.console  # The one that it last submitted to,
+        self._disk: int | None = None  # and on which disk.
         self._accepted = False
         self._ticket: int | None = None
         condition = None if offer.quiet_for is None else max(newest_index - offer.quiet_for, 0)
+        since = part.cursors.get(condition, condition) if condition and condition % 2 else condition
+        self._key = key or (str(uuid.uuid5(uuid.NAMESPACE_OID, offer.name)) if offer.roams else offer.name)
         self._options: Event = {
-            "retry_key": key or offer.name,
+            "retry_key": self._key,
             "first_try": str(key is None).lower(),
             "urgent": str(offer.urgent).lower(),
             **({} if offer.expiry_s == DEFAULT_EXPIRY_S else {"expiry_s": offer.expiry_s or "never"}),
             **({"targets": self._spell_targets()} if offer.targets else {}),
             **({"subject": offer.subject} if offer.subject else {}),
             **({"require_proof": "true"} if offer.require_proof else {}),
-            **({} if condition is None else {"if_quiet_since": condition}),
+            **({} if condition is None else {"if_quiet_since": since}),
         }
         part.recorder.write(
             "command", **identify(offer.payload), console=offer.console, targets=offer.targets, urgent=offer.urgent,
             if_quiet_since=condition, expiry_s=offer.expiry_s, reuses=key, zone=offer.zone, subject=offer.subject,
-            require_proof=offer.require_proof,
+            require_proof=offer.require_proof, by_roster=offer.by_roster,
         )
 
     def _spell_targets(self) -> str:
         if self._offer.zone:
             return f"zone:{self._offer.zone}"
-        return ",".join(name_of(target) if target % 2 else str(target) for target in self._offer.targets)
+        if self._offer.by_roster:
+            return POINT
+        movers = self._part.settings.mover_ids()
+        return ",".join(name_of(one) if one % 2 and one not in movers else str(one) for one in self._offer.targets)
+
+    def _move_on(self) -> None:
+        if self._offer.roams:
+            others = [console for console in self._part.console_ids() if console != self._console]
+            self._console = self._chance.choice(others or [self._console])
 
     def try_once(self) -> None:
         """A stolen console's commands may never be settled."""
@@ -54,7 +66,7 @@ class Sender:
         """Ends once the command is settled, or refused at first asking. It retries on whatever disk the console has."""
         wait = self._offer.wait
         while True:
-            first, address = self._disk is None, self._part.reach(self._offer.console)
+            first, address = self._disk is None, self._part.reach(self._console)
             status, body = self._submit(address, wait)
             if body.get("state") in SETTLED:
                 if self._chance.randrange(REUSE_ONE_IN) == 0:
@@ -64,21 +76,25 @@ class Sender:
                 wait = "accepted"
             elif first and status and "ticket" not in body:
                 return
+            self._move_on()
             self._part.sleep()
 
     def see_through_and_doubt(self, calm: threading.Event) -> None:
         """Some senders act as if the answer had been lost, and retry as soon as the console has another disk."""
         self.see_through()
+        if self._offer.roams and self._accepted:
+            self._move_on()
+            self.see_through()
         doubts = self._chance.randrange(DOUBT_ONE_IN) == 0
         while doubts and self._accepted and not calm.is_set():
             self._part.sleep()
-            if self._part.nodes[self._offer.console].disk != self._disk:
+            if self._part.nodes[self._console].disk != self._disk:
                 self.see_through()
 
     def ask_again(self) -> None:
         """Asks long afterwards, until no doubt is left. On another disk, a dropped command's key would send it anew."""
         while self._ticket is not None:
-            address = self._part.reach(self._offer.console)
+            address = self._part.reach(self._console)
             if self._accepted or address.disk == self._disk:
                 _, body = self._submit(address, "accepted")
             else:
@@ -91,7 +107,7 @@ class Sender:
 
     def _submit(self, address: Address, wait: str) -> tuple[int, Event]:
         began, self._disk = time.time(), address.disk
-        self._part.recorder.write("ask", command=self._offer.name, began=began)
+        self._part.recorder.write("ask", command=self._offer.name, node=address.node, began=began)
         status, body = api.request(
             address, "/v1/commands", self._offer.payload, wait=wait, timeout_s=WAIT_S, **self._options
         )
@@ -113,4 +129,4 @@ class Sender:
         """Other bytes under the same key are another command."""
         name = f"{self._offer.name}-impostor"
         impostor = replace(self._offer, name=name, payload=f"{name}|".encode())
-        Sender(self._part, impostor, 0, key=self._offer.name).see_through()
+        Sender(self._part, impostor, 0, key=self._key).see_through()

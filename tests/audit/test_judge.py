@@ -13,6 +13,7 @@ from .record import condense, read_records
 
 
 SETTINGS = Settings(nodes=4, consoles=1, speed=4)  # Console 4 and relay 3 are stolen.
+LABELS = {"point": 2, "front": [2]}
 STORY_AGE_S = 61
 STAMPS = {1: 1, 2: 1, 3: 6800, 4: 6801, 5: 13600}
 OLD_KEY = {"count": 0, "key": 0, "revoked": False}
@@ -27,7 +28,8 @@ class Story:
 
     def __init__(self):
         self.events = []
-        self.add("part", settings=asdict(SETTINGS), mesh="m", founders=[1, 2], radio=[])
+        self.add("part", settings=asdict(SETTINGS), mesh="m", founders=[1, 2], radio=[], labels=LABELS)
+        self.add("orders", orders=[{"number": 1, "index": 8, "voided": [3, 4]}], enrolments=[])
         self.read(2, last=0, status=503, error="catching_up")
         self.status(2, delivered=0, caught_up=False, summary="Paused", heard=1, view=0)
         self.submit("open", 1, expiry_s=20, wait="queued", state="queued")
@@ -37,7 +39,7 @@ class Story:
         self.answer("ajar", 2, status=410, error="cancelled", state="cancelled", cancelled_by=3)
         self.submit("maybe", 4, condition=1, status=409, error="overridden", index=3, verdict="overridden")
         self.submit("late", 5, expiry_s=1, status=410, error="expired", state="expired")
-        self.submit("impostor", None, reuses="open", status=409)
+        self.submit("impostor", None, reuses="open", status=429)
         self.add("report", node=2, command="close", outcome="done")
         self.report("close", "done", 200)
         self.report("close", "failed", 409)
@@ -64,18 +66,18 @@ class Story:
 
     def command(self, name, **fields):
         plain = {"console": 1, "targets": [2], "urgent": False, "if_quiet_since": None, "expiry_s": None,
-                 "reuses": None, "zone": None, "subject": None, "require_proof": False}
+                 "reuses": None, "zone": None, "subject": None, "require_proof": False, "by_roster": False}
         self.add("command", command=name, digest=name, **plain | fields)
 
-    def answer(self, name, ticket, wait="accepted", status=200, receipt="unknown", **fields):
+    def answer(self, name, ticket, wait="accepted", status=200, receipt="unknown", node=1, **fields):
         sent = self.find("command", command=name)[0]
         body = {"ticket": ticket, "command": name, "digest": name, "state": "accepted", "index": None, "verdict": None,
-                "console": 1, "urgent": sent["urgent"], "if_quiet_since": sent["if_quiet_since"],
+                "console": node, "repeat": False, "urgent": sent["urgent"], "if_quiet_since": sent["if_quiet_since"],
                 "stamp": STAMPS.get(fields.get("index")), "error": "timed_out",
                 "cancelled_by": None, "confirmed": False, "zone": None, "subject": None, "is_order": False,
-                "overtook": [], "receipts": [{"target": 2, "state": receipt, "name": "unit-2"}], **fields}
-        self.add("ask", command=name)
-        self.add("answer", command=name, node=1, wait=wait, status=status, body=body if ticket else {"error": "no"})
+                "overtook": [], "receipts": [{"target": 2, "state": receipt, "name": "point"}], **fields}
+        self.add("ask", command=name, node=node)
+        self.add("answer", command=name, node=node, wait=wait, status=status, body=body if ticket else {"error": "no"})
 
     def deliver(self, node, index, name, **fields):
         self.add("entry", reader=node, node=node, entry={
@@ -85,7 +87,8 @@ class Story:
             "if_quiet_since": 1 if name == "maybe" else None, "verdict": "overridden" if name == "maybe" else "applies",
             "hash": name, "age_s": STORY_AGE_S if name == "close" else None, "catch_up": True, "waited_s": 0,
             "text_is_plain": True, "zone": None, "subject": None, "proof": "signature", "authenticated": True,
-            "is_order": False, **fields,
+            "is_order": False, "cursor": f"at-{index}", "age_min_s": 0, "age_max_s": None,
+            "expiry": "expired" if name == "open" else "live", **fields,
         })
 
     def status(self, node, delivered=3, **fields):
@@ -168,7 +171,8 @@ class LongerStory(Story):
     def __init__(self):
         super().__init__()
         self.add("state", node=2, state="shut", battery=80)
-        self.add("units", node=1, rows=[{"node": 2, "name": "unit-2", "state": "shut", "battery": 84,
+        self.add("units", node=1, rows=[{"node": 2, "name": "point", "state": "shut", "battery": 84,
+                                         "battery_age_s": 1, "state_age_s": 1,
                                          "last_command": {"index": 2, "verdict": "applies", "receipt": "done"}}])
         self.add("exported", node=1, command="close", receipts=[{"target": 2, "state": "done"}])
         self.log("mine", targets=[], subject="sector", if_quiet_since=3)
@@ -187,9 +191,39 @@ class LongerStory(Story):
     def log(self, name, **fields):
         index = len(self.find("entry", node=1)) + 1
         self.command(name, **{key: fields[key] for key in fields.keys() & self.find("command")[0].keys()})
-        self.add("ask", command=name)
+        self.add("ask", command=name, node=fields.get("console", 1))
         for node in (1, 2):
             self.deliver(node, index, name, **fields | ({"targets": [node]} if "zone" in fields else {}))
+
+
+class RosterStory(LongerStory):
+    """Then the name moves to node 1 under a command, and node 1 joins the front. Node 2 is swapped. A retry lands."""
+
+    def __init__(self):
+        super().__init__()
+        self.add("change", point=1, front=[1, 2])
+        self.log("change", targets=[], is_order=True, verdict="order")
+        self.add("provision", code=0, index=11, words="")
+        self.log("crossed", by_roster=True, roster_number=0, verdict="overridden")
+        self.log("advance", targets=[1, 2], zone="front", by_roster=True)
+        self.add("disk", node=2, change="swap")
+        self.log("enrolment", targets=[], is_order=True, verdict="order")
+        self.log("shut", expiry_s=3600, expires_after_s=3600)
+        self.tell_of_shut(8)
+        self.tell_of_shut(1, node=2, repeat=True)
+        for node in (1, 2):
+            self.deliver(node, 16, "shut", console=2, verdict="repeat", repeat_of=15, expires_after_s=3600)
+            self.status(node, delivered=16, heard=10, orders=NEW_KEY | {"count": 2})
+        self.add("orders", orders=[*self.find("orders")[0]["orders"], {"number": 2, "index": 11, "voided": []}],
+                 enrolments=[14])
+        self.add("inbox", node=2, status=200, error=None, after="at-2", through="at-16", follows=False, is_sound=True,
+                 indexes=[6, 10, 13, 15])
+
+    def tell_of_shut(self, ticket, **fields):
+        self.answer("shut", ticket, **{"index": 15, "stamp": 13615} | fields)
+
+    def order_again(self, **fields):
+        self.find("orders")[-1]["orders"].append({"number": 3, "index": 17, "voided": []} | fields)
 
 
 DOCTORINGS = [
@@ -321,10 +355,49 @@ LATER_DOCTORINGS = [
     ("answers describe their command", lambda s: s.find("answer")[-1]["body"]["receipts"][0].update(name="unit-1")),
 ]
 
+ROSTER_DOCTORINGS = [
+    ("one order", lambda s: s.entries("shut")[1]["entry"].update(cursor="other")),
+    ("only what was sent", lambda s: s.edit_entries("advance", console=2)),
+    ("only what was sent", lambda s: s.edit_entries("advance", zone_except=[1])),
+    ("accepted is never lost", lambda s: s.edit_entries("shut", verdict="repeat", repeat_of=None)),
+    ("accepted has its place", lambda s: s.tell_of_shut(1, node=2, index=16, stamp=13616, repeat=None)),
+    ("delivered once", lambda s: s.edit_entries("shut", verdict="applies")),
+    ("only a retry is a repeat", lambda s: s.edit_entries("shut", repeat_of=13)),
+    ("only a retry is a repeat", lambda s: s.edit_entries("advance", verdict="repeat", repeat_of=10)),
+    ("only a retry is a repeat", lambda s: s.edit_entries("close", overtaken=[7]) or
+        s.edit_entries("secret", verdict="repeat", repeat_of=None)),
+    ("only a retry is a repeat", lambda s: s.edit_answer("maybe", repeat=True)),
+    ("only a retry is a repeat", lambda s: s.edit_answer("shut", repeat=False)),
+    ("only a retry is a repeat", lambda s: s.find("answer", command="impostor")[0].update(status=409)),
+    ("retry keys hold", lambda s: s.tell_of_shut(2, node=2, repeat=True)),
+    ("the inbox is exact", lambda s: s.find("inbox")[0]["indexes"].remove(13)),
+    ("the inbox is exact", lambda s: s.find("inbox")[0]["indexes"].append(16)),
+    ("the inbox is exact", lambda s: s.find("inbox")[0]["indexes"].insert(1, 9)),
+    ("the inbox is exact", lambda s: s.find("inbox")[0].update(is_sound=False)),
+    ("the inbox is exact", lambda s: s.find("inbox")[0].update(status=409, error="other_history")),
+    ("the inbox is exact", lambda s: s.find("inbox")[0].update(status=503, error="behind_cursor", booted=s.now())),
+    ("foreign cursors are refused", lambda s: s.add("other_history", node=1, status=200, error=None)),
+    ("verdicts follow the log", lambda s: s.edit_entries("crossed", roster_number=2)),
+    ("a zone names its members", lambda s: s.find("change")[0].update(front=[2])),
+    ("a change is made once", lambda s: s.order_again()),
+    ("a change is made once", lambda s: s.find("provision")[0].update(index=12)),
+    ("a change is made once", lambda s: s.add("provision", code=5, index=None, words="")),
+    ("a name reaches its holder", lambda s: s.edit_entries("crossed", verdict="applies", roster_number=2)),
+    ("a sender awaits whom the entry names", lambda s: s.answer("advance", 7, index=13)),
+    ("a replaced unit confirms nothing", lambda s: s.tell_of_shut(8, receipt="done")),
+    ("every other unit follows the key", lambda s: s.order_again(voided=[3])),
+    ("no age is too small", lambda s: s.edit_entries("close", age_max_s=50)),
+    ("a live command is never called expired", lambda s: s.edit_entries("shut", expiry="expired", expired=True)),
+    ("a live command is never called expired", lambda s: s.edit_entries("shut", expiry="unknown")),
+    ("a live command is never called expired",
+        lambda s: s.edit_entries("shut", expiry="unknown", expired=True, age_max_s=9)),
+    ("a live command is never called expired", lambda s: s.edit_entries("shut", age_min_s=600)),
+]
+
 
 def test_an_honest_record_tests_every_promise_and_keeps_it():
-    assert Story().broken() == []
-    assert [str(v) for v in judge(History(LongerStory().events)) if v.violations or not v.cases] == []
+    assert Story().broken() == LongerStory().broken() == []
+    assert [str(v) for v in judge(History(RosterStory().events)) if v.violations or not v.cases] == []
 
 
 @pytest.mark.parametrize("promise, doctor", DOCTORINGS)
@@ -341,8 +414,15 @@ def test_a_doctored_longer_record_is_caught(promise, doctor):
     assert promise in story.broken()
 
 
+@pytest.mark.parametrize("promise, doctor", ROSTER_DOCTORINGS)
+def test_a_doctored_record_of_changes_and_retries_is_caught(promise, doctor):
+    story = RosterStory()
+    doctor(story)
+    assert promise in story.broken()
+
+
 def test_every_promise_has_a_doctored_record():
-    doctored = {promise for promise, _ in DOCTORINGS + LATER_DOCTORINGS}
+    doctored = {promise for promise, _ in DOCTORINGS + LATER_DOCTORINGS + ROSTER_DOCTORINGS}
     assert doctored == {promise.__name__.replace("_", " ") for promise in PROMISES}
 
 

@@ -29,11 +29,12 @@ def only_a_caught_up_node_answers(history: History) -> Findings:
     """Reads, reports and unknown tickets get `catching_up` until the status says otherwise, and never afterwards."""
     unknown_tickets = [answer for answer in history.all("answer") if answer["body"].get("error") == "unknown_ticket"]
     reports = [report for report in history.all("reported") if not report["stale"]]
+    inboxes = [read for read in history.all("inbox") if not read["follows"]]
     statuses = by_time(history.all("status"))
     first_ready = {(status["node"], status["booted"]): status for status in reversed(statuses) if status["caught_up"]}
     unready = sorted((status for status in statuses if not status["caught_up"]), key=itemgetter("began"))
     last_unready = {(status["node"], status["booted"]): status for status in unready}
-    for event in history.all("read") + reports + unknown_tickets:
+    for event in history.all("read") + inboxes + reports + unknown_tickets:
         boot = event["node"], event["booted"]
         if event.get("error") == "catching_up":
             had = boot in first_ready and precedes(first_ready[boot], event)
@@ -48,9 +49,29 @@ def no_age_is_too_small(history: History) -> Findings:
         entry = event["entry"]
         least_s = history.least_time_since_s(entry["stamp"], event["began"])
         least_s += max(entry["waited_s"] - ROUNDING_S, 0) if history.reached(entry) else 0
-        if entry["age_s"] is not None and least_s > 0:
-            complaint = f"node {event['node']} gave {entry['index']} an age of {entry['age_s']}, after {least_s:.1f} s"
-            yield unless(entry["age_s"] >= least_s, complaint)
+        for age in ("age_s", "age_max_s"):
+            if entry[age] is not None and least_s > 0:
+                complaint = f"node {event['node']} gave {entry['index']} the {age} {entry[age]} after {least_s:.1f} s"
+                yield unless(entry[age] >= least_s, complaint)
+
+
+def a_live_command_is_never_called_expired(history: History) -> Findings:
+    """Nor is a least age too great. An expiry is `unknown` only if the bounds on the age leave it open."""
+    for event in history.all("entry"):
+        entry = event["entry"]
+        if entry["command"] not in history.asks:
+            continue
+        oldest_s = history.longest_mesh_time_s(history.first_ask(entry["command"])["began"], event["t"])
+        least_s, most_s = entry["age_min_s"], float("inf") if entry["age_max_s"] is None else entry["age_max_s"]
+        chosen_s, left_s = history.commands[entry["command"]]["expiry_s"], entry["expires_after_s"]
+        holds = least_s <= min(oldest_s, most_s) and entry["expired"] == (entry["expiry"] != "live")
+        if entry["expiry"] != "live" and None in (chosen_s, left_s):
+            holds = False
+        elif entry["expiry"] == "expired":
+            holds = holds and chosen_s <= oldest_s
+        elif entry["expiry"] == "unknown":
+            holds = holds and least_s <= chosen_s + ROUNDING_S and left_s <= most_s + ROUNDING_S
+        yield None if holds else f"node {event['node']} gave {entry}, which is at most {oldest_s:.1f} s old"
 
 
 def is_from_before_a_power_cut(history: History, reading: Event) -> bool:

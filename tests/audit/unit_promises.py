@@ -2,9 +2,10 @@
 
 from itertools import combinations
 
+from .command_promises import names_of
 from .history import History, grouped
 from .log_promises import Findings, unless
-from .plan import name_of
+from .record import Event
 
 BATTERY_ROUNDING = 5
 OUTCOMES = ("done", "failed")
@@ -34,17 +35,27 @@ def reports_of(history: History) -> set[tuple[int, str, str]]:
     return {(event["node"], event["command"], event["outcome"]) for event in history.all("report")}
 
 
+def has_true_battery(row: Event, state: Event, states: list[Event]) -> bool:
+    """A receipt brings a state alone. The row must then say that its battery is of another age."""
+    if row["battery"] is None:
+        return bool(row["battery_age_s"] != row["state_age_s"])
+    sources = [state] if row["battery_age_s"] == row["state_age_s"] else states
+    return any(abs(source["battery"] - row["battery"]) <= BATTERY_ROUNDING and source["t"] <= state["t"]
+               for source in sources)
+
+
 def the_table_of_units_is_true(history: History) -> Findings:
     """A row has a state that its own unit gave, and the outcome that its unit reported for a command that names it."""
-    batteries = {(event["node"], event["state"]): event["battery"] for event in history.all("state")}
+    given = {(event["node"], event["state"]): event for event in history.all("state")}
+    states = grouped(history.all("state"), "node")
     reports = reports_of(history)
     for event in history.all("units"):
         for row in event["rows"]:
             node, last = row["node"], row["last_command"]
-            holds = row["name"] == name_of(node)
+            holds = row["name"] in names_of(history, node)
             if row["state"]:
-                battery = batteries.get((node, row["state"]))
-                holds = holds and battery is not None and abs(battery - row["battery"]) <= BATTERY_ROUNDING
+                holds = holds and (node, row["state"]) in given
+                holds = holds and has_true_battery(row, given[node, row["state"]], states[node])
             if last and (entry := history.log.get(last["index"])):
                 holds = holds and node in history.reached(entry) and last["verdict"] == entry["verdict"]
                 if last["receipt"] in OUTCOMES:
@@ -60,7 +71,7 @@ def the_record_keeps_true_receipts(history: History) -> Findings:
         for target, state in states.items():
             if state in OUTCOMES:
                 yield unless((target, name, state) in reports, f"the record has {name} {state} at node {target}")
-        for told in statements.get(name, []):
+        for told in (each for each in statements.get(name, []) if each["node"] == event["node"]):
             if told["t"] < event["began"] and not history.disk_changed(event["node"], told["began"], event["t"]):
                 for receipt in told["receipts"]:
                     if receipt["state"] in OUTCOMES:
