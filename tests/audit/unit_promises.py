@@ -38,7 +38,7 @@ def reports_of(history: History) -> set[tuple[int, str, str]]:
 def has_true_battery(row: Event, state: Event, states: list[Event]) -> bool:
     """A receipt brings a state alone. The row must then say that its battery is of another age."""
     if row["battery"] is None:
-        return bool(row["battery_age_s"] != row["state_age_s"])
+        return row["battery_age_s"] is None or row["battery_age_s"] != row["state_age_s"]
     sources = [state] if row["battery_age_s"] == row["state_age_s"] else states
     return any(abs(source["battery"] - row["battery"]) <= BATTERY_ROUNDING and source["t"] <= state["t"]
                for source in sources)

@@ -1,0 +1,1 @@
+"""The audit in real time. See docs/maintainers/audit.md."""
