@@ -11,6 +11,9 @@ namespace emberline {
 namespace {
 
 constexpr std::size_t forgotten_spans_max = 8;
+// That makes about 90 writes in three days.
+constexpr Stamp saving_gap_min = std::chrono::seconds{2} / stamp_tick;
+constexpr Stamp saving_share = 8;
 constexpr std::size_t spans_max = 255;
 constexpr std::uint64_t spans_follow = ordering::stamp_max + 1;  // where format 3 has its first leap
 
@@ -45,6 +48,13 @@ bool FolderAge::follow(std::span<const Era> eras) {
         thin_out(eras);
     }
     return has_changed;
+}
+
+bool FolderAge::note_uptime(Duration uptime) {
+    const Stamp age = age_at_boot_ + surely_passed(uptime / stamp_tick);
+    const bool is_due = age >= age_saved_ + std::max(saving_gap_min, age_saved_ / saving_share);
+    age_saved_ = is_due ? age : age_saved_;
+    return is_due;
 }
 
 bool FolderAge::note(const Era& era) {
@@ -104,6 +114,7 @@ Bytes FolderAge::record() const {
     BitWriter out;
     write_stamp(out, installed_);
     out.number(spans_follow);
+    write_stamp(out, age_saved_);
     out.number(spans_.size());
     for (const Span& span : spans_) {
         write_name(out, span.clock);
@@ -134,6 +145,7 @@ std::optional<FolderAge> FolderAge::read(ByteView record, Stamp commit_point, Pa
 }
 
 void FolderAge::read_spans(BitReader& in, Stamp commit_point) {
+    age_at_boot_ = age_saved_ = read_stamp(in);
     spans_.resize(static_cast<std::size_t>(in.number_up_to(spans_max)));
     for (Span& span : spans_) {
         span = {read_name(in), read_stamp(in), read_stamp(in), in.flag()};
@@ -144,6 +156,7 @@ void FolderAge::read_spans(BitReader& in, Stamp commit_point) {
     }
     if (!in.ok()) {
         spans_.clear();
+        age_at_boot_ = age_saved_ = 0;
     }
 }
 

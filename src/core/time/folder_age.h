@@ -32,6 +32,8 @@ public:
 
     // Call it whenever the commit point has moved. True if the record has changed.
     bool follow(std::span<const Era> eras);
+    // So that the time also counts in which the order stands. True ever more rarely: the record is then due.
+    bool note_uptime(Duration uptime);
 
     [[nodiscard]] Stamp installed() const { return installed_; }
     [[nodiscard]] bool may_follow_submission(const Entry& entry, Pace pace) const;
@@ -55,6 +57,7 @@ private:
 
     Stamp installed_;
     Stamp age_at_boot_ = 0;
+    Stamp age_saved_ = 0;
     std::vector<Span> spans_;
 };
 

@@ -26,6 +26,7 @@ public:
     void hear_hello(Instant now, Stamp mesh_time, BootId sender, BitReader& in, std::size_t neighbours);
     [[nodiscard]] std::optional<Instant> hello_due() const { return handshake_.hello_due(); }
 
+    [[nodiscard]] Duration uptime(Instant now) const { return now - booted_; }
     [[nodiscard]] ClockName clock_name() const { return clock_.name(); }
     [[nodiscard]] bool is_settled() const { return clock_.is_settled(); }
     // A mesh time in this boot since which it has followed, without a step, a clock that the order uses or

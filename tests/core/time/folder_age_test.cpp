@@ -53,6 +53,18 @@ TEST(FolderAge, ButNotOneThatCameOnceTheOrderHadPassedTheInstallation) {
     EXPECT_FALSE(after_a_restart().may_follow_submission(entry, {}));
 }
 
+TEST(FolderAge, TheTimeThatItRanWithoutAnOrderCountsAndIsSeldomSaved) {
+    FolderAge age = after_a_restart();
+    int writes = 0;
+    for (Duration uptime{}; uptime <= 72h; uptime += 1s) {
+        writes += age.note_uptime(uptime) ? 1 : 0;
+    }
+    EXPECT_LT(writes, 100);
+    age = FolderAge::read(age.record(), time_at(130s), {}).value();
+    age.follow(std::array{era(2, 140s, 150s, true, 130s)});
+    EXPECT_FALSE(may_be_older(age, 145s, 254));
+}
+
 TEST(FolderAge, TheTimeThatItWasOffCountsIfTheMeshKeptItsClock) {
     FolderAge age = after_a_restart();
     age.follow(std::array{era(2, 1h, 1h + 9s, true, 1h - 10s), era(1, 0s, 125s, false, 300s)});

@@ -37,7 +37,11 @@ void Installation::look(Instant now, Stamp mesh_time, const Timekeeper& time, bo
     if (is_new) {
         age_.emplace(time.last_stamp_before_boot(now, mesh_time));
     }
-    if (age_ && (age_->follow(time.eras(now, mesh_time)) || is_new)) {
+    if (!age_) {
+        return;
+    }
+    const bool has_changed = age_->follow(time.eras(now, mesh_time));
+    if (age_->note_uptime(time.uptime(now)) || has_changed || is_new) {
         writes_.put(installed_key, age_->record());
     }
 }
