@@ -30,4 +30,6 @@ Two things were missed at first. Our own clients used bare indexes to begin with
 It is the log's filter for this unit, less all that does not apply. A bounded read ends with a line of its own, since Python's line iterator takes a cut for the end. `/v1/log` has no such line: every client takes each of its lines for an entry.
 An inbox alone is not enough for a gate. A "close" that the node cannot judge must still bar an earlier "open", and its sender waits for an answer. So the end line names the newest such entry, and `emberline act` then reads the log.
 
+Playing a swap on real processes showed that the old unit's inbox went on giving it the commands for its replacement. It now ends at the index where the unit loses its id.
+
 **Cost.** The cursor adds 47 bytes to an entry's line of about 520 over HTTP, and a byte for each further digit of its index.

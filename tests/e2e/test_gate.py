@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 from live_mesh import eventually
+from test_roster_changes import Field
 
 
 class Gate:
@@ -255,3 +256,31 @@ def test_after_a_power_cut_an_expiry_is_unknown_so_it_closes_and_does_not_open(g
     gate.mesh.start()
     gate.start()
     assert (receipt_of(gate, answer), gate.moves()) == (receipt, moves)
+
+
+def test_a_swapped_gate_closes_and_the_old_unit_is_commanded_no_more(make_mesh, cli, repository):
+    field = Field(make_mesh(consoles=3, relays=6), cli)
+    field.found()
+    field.rows[8] = "relay,,south"
+    field.provision()
+    field.switch_on(field.new)
+    field.await_enrolment(field.new)
+    field.base.send("open", targets="zone:north", wait="delivered")
+    field.gate.kill()
+    old = field.gate.bundle, field.gate.data
+    field.base.send("close", targets="zone:north")
+    field.provision("--replace", field.gate.id)
+    field.switch_on(field.gate)
+    gate = Gate(field.mesh, repository / "examples/gate/gate.py")
+    gate.start()
+    assert eventually(gate.moves) == ["close"]
+
+    field.await_enrolment(field.gate)
+    gate.kill()
+    field.gate.kill()
+    field.gate.bundle, field.gate.data = old
+    field.gate.start()
+    for target in field.gate.id, "zone:north":
+        field.gate.log(field.base.send("open for the new unit", targets=target)["index"])
+    eventually(lambda: field.gate.status()["caught_up"])
+    assert [line.get("text") for line in field.gate.call("GET", "/v1/inbox").lines] == ["open", "close", None]

@@ -15,7 +15,10 @@ Reading Judge::read(Instant now, LogIndex index, const Interest& interest) const
     if (interest.filter.doubts(*entry, from_.roster)) {
         return Filtered::cannot_tell;
     }
-    if (!interest.filter.matches(*entry, from_.roster)) {
+    // Once a unit has lost its id, commands to that are for another.
+    const bool has_lost_id =
+        interest.filter.unit == self && has_ended(from_.roster.history().standing_of(from_.config, index));
+    if (has_lost_id || !interest.filter.matches(*entry, from_.roster)) {
         return Filtered::out;
     }
     const bool wants_proof =
