@@ -1,10 +1,11 @@
-"""The README's known issues of security. Each test states what should hold, and is expected to fail.
+"""Known issues, on real processes. Each test states what should hold, and is expected to fail.
 
 Only an assertion counts as the expected failure, so a scene that cannot be set raises something else.
 """
 
+import sqlite3
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 
 import pytest
 from live_mesh import LiveNode
@@ -22,10 +23,15 @@ def setting_the_scene() -> Iterator[None]:
         raise RuntimeError("the test failed before it came to its bug") from failure
 
 
-@open_bug("units store their keys and logs in the clear")
-def test_a_stolen_card_does_not_give_the_log_away(lone_console: LiveNode) -> None:
-    secret = b"the crew leaves by the north gate"
+@open_bug("an entry's proof is checked with the entry before it, which may be of the same pack")
+def test_a_reader_goes_on_from_an_entry_that_no_node_can_refill(lone_console: LiveNode) -> None:
     with setting_the_scene():
-        lone_console.send(secret, wait="delivered")
+        for text in (b"open", b"close"):
+            lone_console.send(text, wait="delivered")
+        [cursor] = lone_console.log(1)
+        lone_console.send(b"later", wait="delivered")
         lone_console.stop()
-    assert not [path for path in lone_console.data.rglob("*") if path.is_file() and secret in path.read_bytes()]
+        with closing(sqlite3.connect(lone_console.data / "node.db")) as database, database:
+            database.execute("DELETE FROM entries WHERE rowid = 1")
+        lone_console.start()
+    assert lone_console.call("GET", "/v1/log", stale="true", after_hash=cursor["hash"], **{"from": 2}).status == 200

@@ -155,11 +155,12 @@ TEST_F(GoOnStory, TheStatusGivesTheSerialThatACorrectedOrderMustPass) {
 }
 
 // To the survivors, that console might as well have sent nothing.
-TEST_F(GoOnStory, OpenBugACommandThatOnlyTheGoneAndAnAbsentConsoleKnewLosesItsPlace) {
+TEST_F(GoOnStory, AConsoleWhoseCommandOnlyTheGoneKnewRaisesAnAlarmOnItsReturn) {
     std::vector<NodeId> apart(voters.begin(), voters.begin() + 5);
     apart.push_back(node(2));
     mesh.run_for(5s);
     mesh.cut(FaultKind::partition, apart);
+    const LogIndex kept = mesh.delivered_count(node(1));
     const Mesh::Label last = mesh.submit(node(2), "close");
     ASSERT_TRUE(mesh.run_until([&] { return mesh.submitted().at(last).accepted_at.has_value(); }, 60s));
     mesh.run_for(2s);
@@ -167,30 +168,42 @@ TEST_F(GoOnStory, OpenBugACommandThatOnlyTheGoneAndAnAbsentConsoleKnewLosesItsPl
     mesh.crash(node(2));
     mesh.heal();
     mesh.submit(node(1), "open");
-    expect_open_bug([&] {
-        EXPECT_NO_THROW({
-            office.order_to_go_on(node(1), gone);
-            mesh.run_for(90s);
-        });
-    });
+    mesh.host(node(1)).agreement().give_up_after(kept);
+    office.order_to_go_on(node(1), gone);
+    mesh.run_for(90s);
+    ASSERT_GT(mesh.delivered_count(node(1)), kept);
+
+    mesh.boot(node(2));
+    mesh.run_for(60s);
+    EXPECT_THAT(mesh.status(node(2)).alarms, testing::Contains(describe(Alarm::views_conflict)));
+    const Mesh::Label refused = mesh.submit(node(2), "stop");
+    const Mesh::Label sound = mesh.submit(node(1), "stop");
+    mesh.run_for(30s);
+    EXPECT_FALSE(mesh.submitted().at(refused).accepted_at);
+    EXPECT_TRUE(mesh.submitted().at(sound).accepted_at);
 }
 
 // From this side, the hidden are no different from the destroyed of WithTwoVotersLeft.
-TEST_F(GoOnStory, OpenBugWithoutAMajorityThatRunsElsewhereSplitsTheLog) {
+TEST_F(GoOnStory, WithoutAMajorityThatRunsElsewhereBothSidesRaiseAnAlarmWhenTheyMeet) {
     std::vector<NodeId> hidden(voters.begin(), voters.begin() + 5);
     std::vector<NodeId> apart = hidden;
     apart.push_back(node(2));
     mesh.run_for(5s);
     mesh.cut(FaultKind::partition, apart);
+    const LogIndex kept = mesh.delivered_count(node(1));
     mesh.submit(node(2), "close");
     mesh.submit(node(1), "open");
     mesh.run_for(20s);
-    expect_open_bug([&] {
-        EXPECT_NO_THROW({
-            office.order_to_go_on(node(1), hidden);
-            mesh.run_for(90s);
-        });
-    });
+    mesh.host(node(1)).agreement().give_up_after(kept);
+    office.order_to_go_on(node(1), hidden);
+    mesh.run_for(90s);
+    ASSERT_GT(std::min(mesh.delivered_count(node(1)), mesh.delivered_count(node(2))), kept);
+
+    mesh.heal();
+    mesh.run_for(2min);
+    for (const NodeId console : nodes(1, 2)) {
+        EXPECT_THAT(mesh.status(console).alarms, testing::Contains(describe(Alarm::split)));
+    }
 }
 
 // Two relays are cut off, and the voters run on without them.
@@ -597,15 +610,29 @@ protected:
         mesh.crash(sleeper);
     }
 
+    void while_apart() override { given_up = mesh.host(sleeper).agreement(); }
+
     NodeId sleeper{};
+    Agreement given_up;
 };
 
 // To that unit they are accepted commands of a mesh that is paused.
-TEST_F(GivenUpHistoryAndASleeper, OpenBugAUnitThatKeptItsDiskAndMissedTheOrderDeliversGivenUpCommands) {
+TEST_F(GivenUpHistoryAndASleeper, AUnitThatMissedTheOrderAndTookGivenUpCommandsRaisesAnAlarm) {
+    const std::vector<NodeId> sound = mesh.running();
+    std::swap(mesh.host(sleeper).agreement(), given_up);
     mesh.cut(FaultKind::partition, {lost[0], sleeper});
     mesh.boot(lost[0]);
     mesh.boot(sleeper);
-    expect_open_bug([&] { EXPECT_NO_THROW(mesh.run_for(2min)); });
+    mesh.run_for(2min);
+    const LogPosition tip = mesh.status(sleeper).tip;
+    ASSERT_EQ(tip, mesh.status(lost[0]).tip);
+
+    std::swap(mesh.host(sleeper).agreement(), given_up);
+    mesh.heal();
+    mesh.run_for(2min);
+    EXPECT_EQ(demand_progress(mesh, sound, 90s, {}), std::nullopt);
+    EXPECT_THAT(mesh.status(sleeper).alarms, testing::Contains(describe(Alarm::views_conflict)));
+    EXPECT_EQ(mesh.status(sleeper).tip, tip);
 }
 
 // The twin of that story: nobody went on, and the sleeper hears the same from its neighbour.

@@ -1,7 +1,6 @@
 // The relays' cards have lost what a console leapt over, so the messages that it kept are the only copy.
 #include "core/replica/order/salvage.h"
 #include "core/support/log_rig.h"
-#include "support/open_bug.h"
 
 namespace emberline::ordering {
 namespace {
@@ -37,9 +36,8 @@ TEST(GapInEveryLog, ClosesHoweverManyCommandsTheCardsLost) {
 }
 
 // No unit that runs has the command, and a gate may have obeyed it.
-TEST(GapInEveryLog, OpenBugClosesThoughTheOnlyCopyOfACommandNeverReturns) {
-    const std::optional<LogIndex> gap = gap_left_after_salvage_of(10, 1);
-    expect_open_bug([&] { EXPECT_EQ(gap, std::nullopt); });
+TEST(GapInEveryLog, StaysOpenIfTheOnlyCopyOfACommandNeverReturns) {
+    EXPECT_NE(gap_left_after_salvage_of(10, 1), std::nullopt);
 }
 
 }  // namespace

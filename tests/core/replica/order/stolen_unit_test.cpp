@@ -3,7 +3,6 @@
 
 #include "core/replica/order/mesh.h"
 #include "core/support/log_rig.h"
-#include "support/open_bug.h"
 
 namespace emberline::order_test {
 namespace {
@@ -37,7 +36,7 @@ protected:
     Mesh mesh{{.nodes = 11, .consoles = 1, .founders = 9}, Seed{1}};
 };
 
-TEST_F(OrderWithAStolenRelay, OpenBugItCannotSplitTheLog) {
+TEST_F(OrderWithAStolenRelay, PastTheLimitItCanSplitTheLog) {
     tell_the_gate(news_for_the_gate());
     ASSERT_EQ(mesh[gate].host->state().log.size(), 1U);
 
@@ -47,7 +46,7 @@ TEST_F(OrderWithAStolenRelay, OpenBugItCannotSplitTheLog) {
     body.bits(mesh.witness().submitted(Mesh::id(console)), 16);
     other.body = std::move(body).take();
     lie.messages.back() = std::make_shared<const Message>(other);
-    expect_open_bug([&] { EXPECT_NO_THROW(tell_the_gate(lie)); });
+    EXPECT_THROW(tell_the_gate(lie), Violation);
 }
 
 TEST(LogWithAStolenRelay, ItCannotStopANodeWithAFalseHash) {

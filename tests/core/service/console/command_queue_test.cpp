@@ -3,7 +3,6 @@
 #include "core/service/command/command_body.h"
 #include "core/support/console_rig.h"
 #include "core/time/age_gauge.h"
-#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -217,13 +216,15 @@ TEST(CommandQueue, AnUrgentCommandThatExpiredOnItsWayCancelsOnlyWhatHasWaitedAsL
     EXPECT_EQ(console.state(later), queued);
 }
 
-TEST(CommandQueue, OpenBugAnUrgentCommandThatWaitedAtABrokerSparesANewerOne) {
+TEST(CommandQueue, AnUrgentCommandThatMayHaveWaitedAtABrokerTellsTheSenderThatItOvertakes) {
     ConsoleRig console;
     const Ticket close = console.submit(lasting("close", {gate}));
-    console.submit({.payload = bytes_of("open"), .urgent = true, .targets = {gate}, .waited = 20s});
+    const Ticket open =
+        console.submit({.payload = bytes_of("open"), .urgent = true, .targets = {gate}, .waited = 20s});
     console.admit();
     console.stamp();
-    expect_open_bug([&] { EXPECT_NE(console.state(close), cancelled); });
+    EXPECT_EQ(console.state(close), cancelled);
+    EXPECT_EQ(console.progress(close).cancelled_by, open);
 }
 
 TEST(CommandQueue, AnUrgentCommandTakesOnlyItsOwnTargetsFromAnOlderOne) {
