@@ -138,8 +138,10 @@ void Watch::check_ages(NodeId node, LogIndex delivered) {
     for (const LogIndex index : {delivered, 1 + ages_checked_++ % delivered}) {
         if (const Entry* const entry = agreement.entry_of_all_histories(index)) {
             Freshness freshness;
-            mesh_.call(node, [&](Node& reader, Instant now) { freshness = reader.freshness(now, *entry); });
-            agreement.aged(*entry, freshness, mesh_.now());
+            mesh_.call(node, [&](Node& reader, Instant now) {
+                freshness = reader.freshness(now, *entry);
+                agreement.aged(*entry, freshness, mesh_.now());
+            });
             reach(Branch::read_as_expired, freshness.expiry == Expiry::expired);
             reach(Branch::dated_across_a_step, freshness.age_max && !freshness.since_stamp);
         }
