@@ -24,14 +24,11 @@ void SimulatedRegister::sign(const UnitChange& change) {
 }
 
 void SimulatedRegister::relabel(std::vector<UnitLabel> labels, bool restates) {
-    sign({});  // which notes the first consoles
     RosterLog roster{FoundingRoster{founding_}};
     for (LogIndex index = 0; const Bytes& record : history_.orders) {
         roster.apply(++index, read_order_as<UnitRecord>(record).value());
     }
-    const Bytes last = history_.orders.empty() ? Bytes{} : history_.orders.back();
-    std::ranges::move(sign_amendments(roster, {std::move(labels), restates}, last, authority_.signing_key()),
-                      std::back_inserter(history_.orders));
+    order_amendments(roster, {std::move(labels), restates}, authority_, roles_, history_);
 }
 
 void SimulatedRegister::retire(const std::vector<NodeId>& units) {

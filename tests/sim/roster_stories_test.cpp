@@ -175,6 +175,44 @@ TEST_F(RosterStory, AndHandsOverNothingToAZoneWhileItMayLackARecord) {
     EXPECT_THAT(naming(gate), IsEmpty());
 }
 
+TEST_F(RosterStory, DamageAroundAChangeLosesNoneOfAUnitsPast) {
+    send({.zone = "south"});
+    relabel({{gate, "spare", {"north"}}});
+    send({.zone = "south"});
+    mesh.crash(gate);
+    ASSERT_TRUE(mesh.host(gate).disk().damage_record());
+    mesh.host(gate).disk().folder.records.erase("authority/order/1");
+    mesh.boot(gate);
+    mesh.run_for(30s);
+    send({.zone = "north"});
+    EXPECT_THAT(binding(gate), ElementsAre(1, 4));
+}
+
+TEST_F(RosterStory, AUnitThatNobodyHearsMovesAllTheSame) {
+    mesh.cut(FaultKind::mute, {gate});
+    relabel({{gate, "spare", {"north"}}});
+    send({.zone = "north"});
+    mesh.run_for(30s);
+    const auto delivered = static_cast<std::size_t>(mesh.status(gate).delivered == 2);
+    EXPECT_THAT(binding(gate), testing::SizeIs(delivered)) << "what it has, it hands over";
+    heal_after_restart_of({});
+    EXPECT_THAT(binding(gate), ElementsAre(2));
+}
+
+TEST_F(RosterStory, ASpareAndARezonedUnitConfirmAfterTwoChangesOfKey) {
+    mesh.host(spare).install(office.enrol(node(3), Role::relay));
+    for (const AdminSalt salt : {1U, 2U}) {
+        office.sign({.new_key = true, .salt = salt});
+        carry_records();
+    }
+    relabel({{gate, "spare", {"north"}}});
+    mesh.crash(node(3));
+    mesh.boot(spare);
+    ASSERT_TRUE(comes_to_be(spare, Standing::holder));
+    mesh.run_for(10s);
+    EXPECT_TRUE(is_confirmed(send({.zone = "north"}).progress));
+}
+
 class GivenUpRoster : public RosterStory {
 protected:
     GivenUpRoster() : RosterStory(24) {}
@@ -206,6 +244,53 @@ TEST_F(GivenUpRoster, AnOrderToGoOnGivesUpRecordsAndTheUnitEnrolsAgain) {
     ASSERT_TRUE(comes_to_be(unit, Standing::holder));
     EXPECT_THAT(send({.zone = "north"}).progress.receipts, ElementsAre(Receipt{node(3), done}));
     EXPECT_TRUE(is_confirmed(send({.targets = {unit}}).progress));
+}
+
+class LargeChange : public testing::Test {
+protected:
+    LargeChange() { warm_up(mesh); }
+
+    Duration time_to_accept(bool urgent) {
+        const Mesh::Submitted& close =
+            mesh.submitted().at(mesh.submit(node(1), {.payload = {urgent}, .urgent = urgent}));
+        EXPECT_TRUE(mesh.run_until([&] { return close.accepted_at.has_value(); }, 60s));
+        return close.accepted_at.value_or(forever) - close.at;
+    }
+
+    const Scenario scenario = incident_field();
+    Mesh mesh{scenario};
+    SimulatedRegister office{scenario, mesh};
+};
+
+TEST_F(LargeChange, NoCommandWaitsForAllOfIt) {
+    std::vector<UnitLabel> labels;
+    for (const NodeId id : nodes(1, 1200)) {
+        labels.push_back({id, std::string(unit_name_bytes_max, 'g'), {"west"}});
+    }
+    office.relabel(labels);
+    ASSERT_TRUE(office.hand_to(node(1)));
+    mesh.run_for(1s);
+    EXPECT_LT(to_seconds(time_to_accept(true)), 4);
+    EXPECT_LT(to_seconds(time_to_accept(false)), 4);
+    EXPECT_FALSE(office.has_taken_effect(node(1)));
+    EXPECT_TRUE(mesh.run_until([&] { return office.has_taken_effect(node(100)); }, 2min));
+}
+
+TEST_F(LargeChange, TwelveConsolesSendFewEnrolmentsTwice) {
+    const std::vector<NodeId> voters = mesh.status(node(1)).voters;
+    std::vector<NodeId> fresh = nodes(13, 100);
+    std::erase_if(fresh, [&](NodeId unit) { return std::ranges::count(voters, unit) > 0; });
+    for (const NodeId unit : fresh) {
+        mesh.crash(unit);
+        office.install_new_unit(unit);
+        mesh.boot(unit);
+    }
+    const auto is_holder = [&](NodeId unit) {
+        return mesh.status(unit).revocation.standing == Standing::holder;
+    };
+    ASSERT_TRUE(mesh.run_until([&] { return std::ranges::all_of(fresh, is_holder); }, 2min));
+    mesh.run_for(60s);
+    EXPECT_LE(mesh.delivered_count(node(1)), fresh.size() * 5 / 4);
 }
 
 TEST(ManyConsoles, TwoHundredAreOnTheRosterAndAnyOfThemSends) {

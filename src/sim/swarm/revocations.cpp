@@ -89,9 +89,8 @@ void Revocations::resend_at(NodeId console) {
 }
 
 void Revocations::replace(NodeId console) {
-    office_.sign({.replaced = {console}, .added = {{console, Role::console}}});
-    mesh_.host(console).install(office_.bundle_for(console));
-    mesh_.host(console).disk().folder = {};
+    office_.sign({.revoked = {console}});
+    office_.install_new_unit(console);
     watch_.reach(Branch::console_replaced);
 }
 

@@ -73,10 +73,15 @@ ViewNumber AdminChain::history_of(const NoticeKey& key) {
     return static_cast<ViewNumber>(key.detail >> serial_bits);
 }
 
-void AdminChain::enter_history(ViewNumber history) {
-    for (auto later = by_index_.upper_bound(log_.state().tip.index); later != by_index_.end(); ++later) {
+void AdminChain::forget_after(LogIndex index) {
+    for (auto later = by_index_.upper_bound(index); later != by_index_.end(); ++later) {
         drop(later->second);
     }
+    link_up();
+}
+
+void AdminChain::enter_history(ViewNumber history) {
+    forget_after(log_.state().tip.index);
     const ViewNumber left = std::exchange(history_, history);
     for (const auto& [slot, held] : held_) {
         gossip_store_.retire(key_in(left, slot));
@@ -85,7 +90,6 @@ void AdminChain::enter_history(ViewNumber history) {
     BitWriter record;
     record.number(history);
     writes_.put(history_record, std::move(record).take());
-    link_up();
 }
 
 bool AdminChain::follows(AdminNumber number, LogIndex index) const {

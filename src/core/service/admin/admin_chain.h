@@ -41,6 +41,7 @@ public:
     // An order to go on has begun that history. Records past the log's tip are forgotten. One that an earlier
     // history tells of is then handed on, since its index means nothing here.
     void enter_history(ViewNumber history);
+    void forget_after(LogIndex index);
     [[nodiscard]] ViewNumber history() const { return history_; }
     // Asks the consoles to put a UnitRecord or an enrolment in the log.
     void hand_on(ByteView signed_record) { keep(signed_record, unplaced); }

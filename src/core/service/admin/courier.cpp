@@ -20,9 +20,10 @@ AdminNumber follows(const AdminRecord& record) {
 
 void Courier::add(std::span<const Bytes> signed_orders, Instant turn) {
     for (const Bytes& bytes : signed_orders) {
-        const std::optional<AdminRecord> order = read_order(bytes);
-        if (order && !std::holds_alternative<GoOnRecord>(*order) &&
-            std::ranges::count(parcels_, bytes, &Parcel::bytes) == 0) {
+        if (const auto held = std::ranges::find(parcels_, bytes, &Parcel::bytes); held != parcels_.end()) {
+            held->turn = held->turn == Instant::min() ? held->turn : turn;
+        } else if (const std::optional<AdminRecord> order = read_order(bytes);
+                   order && !std::holds_alternative<GoOnRecord>(*order)) {
             parcels_.push_back({bytes, *order, turn});
         }
     }
@@ -72,25 +73,31 @@ void Courier::introduce(Instant now) {
     }
 }
 
-void Courier::step(Instant now, bool locked_out) {
+void Courier::step(Instant now, bool is_awaited, bool locked_out) {
     std::erase_if(parcels_, [&](const Parcel& parcel) { return is_spent(parcel); });
+    const bool changes_keys = std::ranges::any_of(parcels_, [](const Parcel& parcel) {
+        const auto* const order = std::get_if<UnitRecord>(&parcel.order);
+        return order != nullptr && !(order->voided.empty() && order->consoles.empty());
+    });
+    bool has_queued = false;
     for (Parcel& parcel : parcels_) {
         const bool is_page = std::holds_alternative<KeyPage>(parcel.order);
         if (now < parcel.turn || (is_page && follows(parcel.order) > chain_.count())) {
             continue;
         }
-        if (state_of(parcel).value_or(CommandState::expired) > CommandState::accepted ||
-            came_too_early(parcel)) {
-            // A new console's own commands count only after the order that names it.
-            send(now, parcel, !is_page);
+        // A new console's own commands count only after the record that names it. Of the others, admission
+        // sets the pace, and a command waits behind one at most.
+        const bool urgent =
+            !is_page && (is_awaited || (changes_keys && std::holds_alternative<UnitRecord>(parcel.order)));
+        if ((urgent || !has_queued) &&
+            (state_of(parcel).value_or(CommandState::expired) > CommandState::accepted ||
+             came_too_early(parcel))) {
+            send(now, parcel, urgent);
         }
         if (!is_page && locked_out) {
             chain_.hand_on(parcel.bytes);
         }
-        // Admission sets the pace, and a command waits behind one page at most.
-        if (is_page && state_of(parcel) < CommandState::pending) {
-            return;
-        }
+        has_queued = has_queued || (!urgent && state_of(parcel) < CommandState::pending);
     }
 }
 

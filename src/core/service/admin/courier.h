@@ -12,13 +12,14 @@ public:
     Courier(Console& console, AdminChain& chain, const KeyStore& keys)
         : console_(console), chain_(chain), keys_(keys) {}
 
-    // It passes over those that it has already, and any that is not for the log.
-    // Every console hears of one that is handed on, so each waits for its `turn`.
+    // It passes over any that is not for the log.
+    // Every console hears of one that is handed on, so each waits for its `turn`. A later call moves that,
+    // while another console makes progress.
     void add(std::span<const Bytes> signed_orders, Instant turn = Instant::min());
     [[nodiscard]] bool is_busy() const { return !parcels_.empty(); }
     // A console that is `locked_out` of the view, as by a rival with its id, leaves the unit orders to the
     // others.
-    void step(Instant now, bool locked_out);
+    void step(Instant now, bool is_awaited, bool locked_out);
     // Call it until the log has an introduction.
     void introduce(Instant now);
     void give_up() { parcels_.clear(); }

@@ -85,7 +85,7 @@ void Revocation::step(Instant now, Order& order) {
     }
     const bool carries = courier_ && courier_->is_busy();
     if (carries) {
-        courier_->step(now, order.roles().outbid || is_barred_by_others_);
+        courier_->step(now, standing() == Standing::awaited, order.roles().outbid || is_barred_by_others_);
     }
     deadline_ = (changes_key && (!is_revoked_ || !barred_.removes_seats)) || carries
                     ? std::optional{now + look_gap}
@@ -93,6 +93,10 @@ void Revocation::step(Instant now, Order& order) {
 }
 
 void Revocation::follow_news(Instant now, Order& order) {
+    // The records came with the key that it has left, and would come back into force if it told of them.
+    if (keys_.number() < std::exchange(key_in_use_, keys_.number())) {
+        chain_.forget_after(0);
+    }
     std::ignore = chain_.take_news();
     std::ignore = keys_.take_news();
     revoked_since_ = is_revoked_ ? revoked_since_ : now;

@@ -49,6 +49,7 @@ private:
     const NodeConfig& config_;
     AdminChain& chain_;
     KeyStore keys_;
+    KeyNumber key_in_use_ = 0;
     std::optional<Courier> courier_;
     std::set<NodeId> leaving_;  // voided by the orders that the next key follows
     Barred barred_;
