@@ -1,6 +1,6 @@
 # Retries that outlive a console's disk
 
-The tag's width, the index and its life have changed since: see [bugs/retry-key-forgotten-early.md](bugs/retry-key-forgotten-early.md).
+[The log now judges retries](log-judges-retries.md), and the search below is gone. The tag's width, the index and its life have changed since: see [bugs/retry-key-forgotten-early.md](bugs/retry-key-forgotten-early.md).
 
 ## The problem
 
