@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "sim/progress.h"
+#include "sim/swarm/clients.h"
 #include "sim/swarm/draw.h"
 #include "sim/swarm/go_on.h"
 #include "sim/swarm/roster_changes.h"
@@ -28,6 +29,7 @@ public:
           watch_(mesh_, options, budget_, result),
           revocations_(plot_, mesh_, watch_),
           go_on_(plot_, mesh_, watch_, Seed{seed}),
+          clients_(mesh_, Seed{seed + 1}),
           result_(result) {
         if (plot_.traits.has(Trait::roster_changes)) {
             roster_.emplace(plot_, mesh_, watch_, revocations_, Seed{seed + 1});
@@ -48,6 +50,9 @@ public:
             }
             run_to(plot_.scenario.duration);
             heal();
+            result_.failure =
+                result_.failure ? result_.failure : clients_.find_fault(revocations_.remaining());
+            watch_.reach(Branch::command_repeated, clients_.has_seen_repeat());
             if (roster_ && !result_.failure) {
                 roster_->check_senders();
             }
@@ -195,11 +200,11 @@ private:
                 break;
             case TwistKind::keyed_command:
                 if (host.is_running()) {
-                    keyed_[twist.node].push_back(mesh_.submit(twist.node, draw_keyed_command()));
+                    clients_.send(twist.node);
                 }
                 break;
             case TwistKind::retry:
-                played = host.is_running() && retry_at(twist.node);
+                played = host.is_running() && clients_.retry_at(twist.node);
                 break;
             case TwistKind::revoke:
                 revocations_.revoke(twist.node);
@@ -251,29 +256,6 @@ private:
         return submission;
     }
 
-    Submission draw_keyed_command() {
-        std::string text = fmt::format("keyed {:x}", random_.next());
-        Submission submission{.retry_key = text, .first_try = random_.chance(0.7)};
-        text.resize(random_.chance(0.5) ? text.size() : usual_command_bytes, '.');
-        submission.payload.assign(text.begin(), text.end());
-        submission.expiry = random_.chance(0.5) ? std::optional{draw_span(random_, 1s, 30s)} : std::nullopt;
-        return submission;
-    }
-
-    // Any answer but "expired" may have been lost on its way. After that one, a further try is a new command.
-    bool retry_at(NodeId console) {
-        std::vector<Mesh::Label>& labels = keyed_[console];
-        std::erase_if(labels, [&](Mesh::Label label) {
-            return mesh_.submitted().at(label).progress.state == CommandState::expired;
-        });
-        if (labels.empty()) {
-            return false;
-        }
-        const Mesh::Label label = draw_one(random_, labels);
-        mesh_.retry(label);
-        return true;
-    }
-
     // Keeps an even sample of all frames so far.
     void overhear(const AirRecord& record) {
         watch_.see_frame(record);
@@ -292,9 +274,9 @@ private:
     Revocations revocations_;
     GoOnOperator go_on_;
     std::optional<RosterChanges> roster_;
+    RetryingClients clients_;
     TrialResult& result_;
     std::set<NodeId> forgetful_;
-    std::map<NodeId, std::vector<Mesh::Label>> keyed_;
     std::set<NodeId> to_damage_;
     std::set<NodeId> damaged_;  // in an entry
     std::set<NodeId> to_replace_;

@@ -21,6 +21,7 @@ enum class Branch : std::uint8_t {
     command_cancelled,
     command_overridden,
     command_refused,
+    command_repeated,
     log_refilled,
     disk_failing,
     crash_in_a_write,
@@ -44,15 +45,16 @@ enum class Branch : std::uint8_t {
     unit_swapped,
     name_moved_first,
 };
-inline constexpr std::array<std::string_view, 32> branch_names{
-    "forced_view_change", "second_proposal",     "voter_replaced",     "source_dropped",
-    "command_restamped",  "command_in_doubt",    "command_expired",    "command_cancelled",
-    "command_overridden", "command_refused",     "log_refilled",       "disk_failing",
-    "crash_in_a_write",   "every_node_down",     "voter_wiped",        "voter_rolled_back",
-    "twin_booted",        "entry_damaged",       "records_damaged",    "frame_replayed",
-    "too_many_wipes",     "unicast_collection",  "stamping_held_back", "key_changed",
-    "key_answered",       "voter_revoked",       "console_replaced",   "voters_destroyed",
-    "read_as_expired",    "dated_across_a_step", "unit_swapped",       "name_moved_first"};
+inline constexpr std::array<std::string_view, 33> branch_names{
+    "forced_view_change", "second_proposal",  "voter_replaced",      "source_dropped",
+    "command_restamped",  "command_in_doubt", "command_expired",     "command_cancelled",
+    "command_overridden", "command_refused",  "command_repeated",    "log_refilled",
+    "disk_failing",       "crash_in_a_write", "every_node_down",     "voter_wiped",
+    "voter_rolled_back",  "twin_booted",      "entry_damaged",       "records_damaged",
+    "frame_replayed",     "too_many_wipes",   "unicast_collection",  "stamping_held_back",
+    "key_changed",        "key_answered",     "voter_revoked",       "console_replaced",
+    "voters_destroyed",   "read_as_expired",  "dated_across_a_step", "unit_swapped",
+    "name_moved_first"};
 
 struct TrialOptions {
     std::optional<std::size_t> nodes;  // otherwise the seed draws a small mesh
