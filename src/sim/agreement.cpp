@@ -22,9 +22,11 @@ std::pair<Stamp, NodeId> place_of(const Agreement::Command& command) {
 
 }  // namespace
 
-void Agreement::submitted(NodeId console, Digest digest, TrueTime now) {
+void Agreement::submitted(NodeId console, Digest digest, TrueTime now, const std::string& retry_key) {
     last_submitted_[{console, digest}] = now;
-    ++undelivered_[{console, digest}];
+    if (retry_key.empty() || keys_tried_[{console, digest}].insert(retry_key).second) {
+        ++undelivered_[{console, digest}];
+    }
 }
 
 bool Agreement::take_submission(NodeId console, Digest digest) {
@@ -100,10 +102,8 @@ void Agreement::extend(const Command& command, const Entry& entry) {
     if (!log_.empty() && place_of(command) < place_of(log_.back())) {
         invariant_broken(fmt::format("{} follows {}", describe(command), describe(log_.back())));
     }
-    // A console sends the authority's orders unasked, and a repeat of one does nothing. A copy of its
-    // disk may send a ticket again, so the fault search's clients check the log's repeats.
-    if (!has_admin_mark(entry.payload) && entry.verdict != Verdict::repeat &&
-        !take_submission(command.console, command.digest)) {
+    // A console sends the authority's orders unasked, and a repeat of one does nothing.
+    if (!has_admin_mark(entry.payload) && !take_submission(command.console, command.digest)) {
         invariant_broken(fmt::format("{} is a repeat, is void or was never submitted", describe(command)));
     }
     awaited_.erase(command);

@@ -22,8 +22,8 @@ public:
         auto operator<=>(const Command&) const = default;
     };
 
-    // Once for each ticket.
-    void submitted(NodeId console, Digest digest, TrueTime now);
+    // All tries of one retry key are one command, whatever the console has forgotten between them.
+    void submitted(NodeId console, Digest digest, TrueTime now, const std::string& retry_key = {});
     // It expired or was cancelled, so nobody may deliver it.
     void withdrawn(NodeId console, Digest digest);
     // The log lacks it so far. A retry at a console that has forgotten this may still send it.
@@ -82,6 +82,7 @@ private:
     std::map<std::pair<NodeId, Digest>, TrueTime> last_submitted_;
     std::map<std::pair<NodeId, Digest>, std::size_t> undelivered_;
     std::set<Command> awaited_;  // accepted, and past the log's end
+    std::map<std::pair<NodeId, Digest>, std::set<std::string>> keys_tried_;
     std::set<NodeId> copied_;
     SavedCopies copies_;
     AgeCheck ages_;

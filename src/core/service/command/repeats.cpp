@@ -108,7 +108,7 @@ EarlierTry Repeats::before_sending(Entry entry) const {
         const std::optional<TryTag> other_tag = try_tag_of(other);
         if (!stored || (other_tag && have_same_hash(*other_tag, tag)) ||
             std::ranges::count(marks_in(other), mark_of(tag, entry.payload)) > 0) {
-            return {Kind::unknown};
+            return {Kind::unknown, other.index};
         }
     }
     return earlier;
@@ -139,7 +139,7 @@ EarlierTry Repeats::search(TryMark mark, LogIndex end, const std::function<Kind(
     for (const LogIndex index : index_.find(mark, end)) {
         const std::optional<StoredEntry> stored = read_(index);
         if (!stored && index > log_.base.index) {
-            return {Kind::not_yet};
+            return {Kind::not_yet, index};
         }
         if (const Kind kind = stored ? weigh(open_entry(index, *stored)) : Kind::none; kind != Kind::none) {
             return {kind, index};

@@ -1,19 +1,41 @@
 #include "core/service/console/admissions.h"
 
+#include <utility>
+
 #include "core/service/command/command_body.h"
 #include "core/service/console/command_record.h"
 
 namespace emberline {
 
+namespace {
+
+constexpr const char* hole_key = "console/hole";
+constexpr const char* known_base_key = "console/known-base";
+
+std::optional<LogIndex> index_under(const char* key, const Records& records) {
+    const auto record = records.find(key);
+    return record == records.end() ? std::nullopt
+                                   : std::optional{BitReader{record->second}.number_up_to(log_index_max)};
+}
+
+Bytes encode_index(LogIndex index) {
+    BitWriter out;
+    out.number(index);
+    return std::move(out).take();
+}
+
+}  // namespace
+
 Admissions::Admissions(const Records& records, bool is_damaged, const OwnLog& log, WriteQueue& writes)
-    : log_(log), writes_(writes), unknown_through_(log.inherited) {
+    : log_(log),
+      writes_(writes),
+      unknown_through_(index_under(hole_key, records).value_or(log.inherited)),
+      base_(log.state.base.index),
+      known_base_(std::min(base_, index_under(known_base_key, records).value_or(0))) {
     if (const auto record = records.find(last_id_key); record != records.end()) {
         BitReader in{record->second};
         const CommandId last = read_command_id(in, console_stamp_order);
         last_ = in.ok() ? std::optional{last} : std::nullopt;
-    }
-    if (const auto record = records.find(hole_key); record != records.end()) {
-        unknown_through_ = BitReader{record->second}.number_up_to(log_index_max);
     }
     if (is_damaged) {
         doubt_through(log_index_max);  // until an admission says where the log ends
@@ -22,9 +44,12 @@ Admissions::Admissions(const Records& records, bool is_damaged, const OwnLog& lo
 
 void Admissions::doubt_through(LogIndex index) {
     unknown_through_ = index;
-    BitWriter out;
-    out.number(index);
-    writes_.put(hole_key, std::move(out).take());
+    writes_.put(hole_key, encode_index(index));
+}
+
+void Admissions::set_known_base(LogIndex index) {
+    known_base_ = index;
+    writes_.put(known_base_key, encode_index(index));
 }
 
 void Admissions::on_accepted(const CommandId& id) {
@@ -34,23 +59,33 @@ void Admissions::on_accepted(const CommandId& id) {
     writes_.put(last_id_key, std::move(out).take());
 }
 
-bool Admissions::on_admitted(std::optional<CommandId> last) {
+// A damaged disk may know the last command, and have lost earlier ones.
+bool Admissions::on_admitted(std::optional<CommandId> last, LogIndex newest_own) {
     is_admitted_ = true;
     ++count_;
     tip_ = log_.state.tip.index;
     first_clock_.reset();
-    if ((last && last != last_) || unknown_through_ > tip_) {
-        doubt_through(last ? tip_ : log_.inherited);
-    }
-    if (last == last_) {
+    if (last == last_ && unknown_through_ <= tip_) {
         return true;
     }
     has_lost_accepted_ = has_lost_accepted_ || (last_ && (!last || last->stamp < last_->stamp));
+    doubt_through(last ? tip_ : log_.inherited);
+    if (newest_own < known_base_) {
+        set_known_base(0);
+    }
     if (last) {
         on_accepted(*last);
         others_seen_in_ = count_;
     }
     return !last;
+}
+
+void Admissions::on_log_changed() {
+    const LogIndex before = std::exchange(base_, log_.state.base.index);
+    if (before != base_ && before == known_base_ && judged_ >= unknown_through_) {
+        set_known_base(base_);
+    }
+    judged_ = log_.state.judged.index;
 }
 
 void Admissions::on_clock(Stamp clock, Stamp stable) {

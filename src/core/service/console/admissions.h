@@ -6,7 +6,6 @@
 namespace emberline {
 
 inline constexpr const char* last_id_key = "console/last-id";
-inline constexpr const char* hole_key = "console/hole";
 
 // What a console learns by being admitted as a source: whether its disk knows all that was sent under its id,
 // and whether its log is up to date.
@@ -21,8 +20,10 @@ public:
     Admissions(const Records& records, bool is_damaged, const OwnLog& log, WriteQueue& writes);
 
     void on_accepted(const CommandId& id);
-    // False if this disk did not know the log's last command of this console's.
-    bool on_admitted(std::optional<CommandId> last);
+    // False if this disk may lack some of the log's commands of this console's. `newest_own` is the index of
+    // the last entry that it stamped, so that any of those is later.
+    bool on_admitted(std::optional<CommandId> last, LogIndex newest_own);
+    void on_log_changed();
     void on_clock(Stamp clock, Stamp stable);
     void on_dropped() { is_admitted_ = false; }
 
@@ -34,6 +35,8 @@ public:
     [[nodiscard]] bool knows_own_entries() const {
         return is_admitted_ && log_.state.judged.index >= unknown_through_;
     }
+    // A console that started late has given up entries, and may not know those of its own among them.
+    [[nodiscard]] bool knows_own_skipped() const { return log_.state.base.index <= known_base_; }
     // A console that was paused or cut off does not know that it was dropped. So this holds only once the
     // voters have counted a clock that it published after that moment, and it has judged all that it knows
     // of.
@@ -46,6 +49,7 @@ public:
 
 private:
     void doubt_through(LogIndex index);
+    void set_known_base(LogIndex index);
 
     const OwnLog& log_;
     WriteQueue& writes_;
@@ -53,7 +57,10 @@ private:
     std::uint64_t count_ = 0;
     std::uint64_t others_seen_in_ = 0;  // the last admission that showed a command of another disk's
     LogIndex tip_ = 0;
-    LogIndex unknown_through_;          // entries up to here may be another disk's
+    LogIndex unknown_through_;  // entries up to here may be another disk's
+    LogIndex base_;             // the log's, when it last changed
+    LogIndex judged_ = 0;       // likewise
+    LogIndex known_base_;       // this disk knew all its id's entries through here, as it gave them up
     std::optional<Stamp> first_clock_;  // of this admission
     Stamp clock_ = 0;
     Stamp stable_ = 0;

@@ -234,6 +234,17 @@ std::vector<BookedCommand*> CommandBook::find_stamped(Stamp stamp) const {
     return all_with(by_stamp_, stamp);
 }
 
+// A command that was only found in the log has the id of no boot.
+LogIndex CommandBook::newest_stamped_entry() const {
+    LogIndex newest = 0;
+    for (const auto& [stamp, command] : by_stamp_) {
+        if (command->id.value().boot != BootId{}) {
+            newest = std::max(newest, command->progress.index.value_or(0));
+        }
+    }
+    return newest;
+}
+
 std::uint64_t CommandBook::next_sequence() const {
     return commands_.empty() ? 0 : commands_.rbegin()->first + 1;
 }

@@ -50,6 +50,8 @@ public:
     [[nodiscard]] std::map<std::uint64_t, BookedCommand>& by_sequence() { return commands_; }
     [[nodiscard]] const std::map<std::uint64_t, BookedCommand>& by_sequence() const { return commands_; }
     [[nodiscard]] std::uint64_t next_sequence() const;
+    // The index of the last entry that this disk has stamped and remembers; 0 for none.
+    [[nodiscard]] LogIndex newest_stamped_entry() const;
     [[nodiscard]] bool has_lost_records() const { return lost_records_; }
 
     void on_durable();

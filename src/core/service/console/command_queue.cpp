@@ -8,6 +8,7 @@
 
 #include "core/base/deadline.h"
 #include "core/service/command/command_body.h"
+#include "core/service/console/tagging.h"
 
 namespace emberline {
 
@@ -199,6 +200,7 @@ void CommandQueue::stop_holding(Ticket ticket) {
 }
 
 void CommandQueue::on_log_changed() {
+    admissions_.on_log_changed();
     renew_patience(latest_);
     for (auto next = early_.begin(); next != early_.end();) {
         BookedCommand& command = *book_.find((next++)->first);
@@ -220,12 +222,18 @@ void CommandQueue::on_log_changed() {
     settle_claims();
 }
 
+// Whatever part of the log it lacks: only this console can have sent one, and its disk knows all that it has.
+bool CommandQueue::knows_all_tries(const BookedCommand& command) const {
+    return !is_uuid(command.submission.retry_key) && knows_own_entries() && admissions_.knows_own_skipped();
+}
+
 // Of one that the log, as far as it is judged, does not show. Every boot tags a command that has a key. One
 // that has none would have shown as a lookalike.
 bool CommandQueue::is_in_no_log(const BookedCommand& command) const {
     const bool has_read =
         command.submitted ? admissions_.has_read_log_since(command.taken) : admissions_.has_read_log();
-    return has_read && !log_.withholds_entries() && log_.state.base.index == 0 && !command.from_format_1 &&
+    return has_read && !log_.withholds_entries() &&
+           (log_.state.base.index == 0 || knows_all_tries(command)) && !command.from_format_1 &&
            (has_key(command) || !command.has_lookalike);
 }
 
@@ -353,7 +361,7 @@ void CommandQueue::on_admitted(Instant now, std::optional<CommandId> last) {
         accept_through(*last);
     }
     // If this disk knows the log's last command, it knows every stamp that came to anything.
-    const bool disk_is_current = admissions_.on_admitted(last);
+    const bool disk_is_current = admissions_.on_admitted(last, book_.newest_stamped_entry());
     std::vector<BookedCommand*> unsettled = std::exchange(inherited_, {});
     unsettled.insert(unsettled.end(), pending_.begin(), pending_.end());
     pending_.clear();
@@ -431,7 +439,8 @@ std::optional<Entry> CommandQueue::entry_to_send(Instant now, BookedCommand& com
             return std::nullopt;
         }
         TryTag tag = tries_.tag_of(command);
-        tag.is_checked = earlier.kind == EarlierTry::Kind::none;
+        tag.is_checked =
+            earlier.kind == EarlierTry::Kind::none || (earlier.index == 0 && knows_all_tries(command));
         entry.retry_tag = packed(tag);
     }
     overtaker_.mark_claimed(command);

@@ -75,6 +75,7 @@ private:
     [[nodiscard]] bool knows_whether_new(const BookedCommand& urgent) const;
     [[nodiscard]] bool is_retry(const BookedCommand& urgent) const;
     void settle_claims();
+    [[nodiscard]] bool knows_all_tries(const BookedCommand& command) const;
     [[nodiscard]] bool is_in_no_log(const BookedCommand& command) const;
     void settle_doubts();
     void send_again(Instant now, BookedCommand& command);

@@ -102,7 +102,7 @@ std::optional<SubmitResult> Console::answer_retry(Instant now, const Submission&
         const EarlierTry earlier = tries_.earlier_try({.submission = submission});
         if (earlier.kind == EarlierTry::Kind::not_yet && earlier.index > 0) {
             return refused(
-                Refusal::disk_failing,  // no other node would know an earlier release's tag
+                Refusal::disk_failing,
                 fmt::format("this retry key may belong to entry {}, which is being refilled", earlier.index));
         }
         if (earlier.kind == EarlierTry::Kind::logged ||
@@ -145,8 +145,8 @@ void Console::on_own_entry(LogIndex index, const StoredEntry& stored) {
     const bool is_judged = !try_tag_of(entry) || stored.verdict || index <= log_.state.base.index;
     BookedCommand* const command = command_stamped(entry);
     if (command == nullptr) {
-        if (index <= log_.state.judged.index && !entry.retry_tag) {
-            note_lookalikes(entry);
+        if (index <= log_.state.judged.index && (!entry.retry_tag || entry.verdict == Verdict::forged)) {
+            note_unbooked(entry);
         }
         return;
     }
@@ -173,12 +173,17 @@ bool Console::place(BookedCommand& command, LogIndex index) {
     return first.has_value();
 }
 
-// A lost disk sent it, or another copy of this console.
-void Console::note_lookalikes(const Entry& entry) {
+// A lost disk sent it, or another copy of this console. The log's index finds it, unless it is one of these.
+void Console::note_unbooked(const Entry& entry) {
     for (auto& [sequence, command] : book_.by_sequence()) {
-        if (is_unplaced(command) && command.submission.retry_key.empty() &&
-            has_content_of(command.submission, entry)) {
-            queue_.note_lookalike(command);
+        if (!entry.retry_tag) {
+            if (is_unplaced(command) && !has_key(command) && has_content_of(command.submission, entry)) {
+                queue_.note_lookalike(command);
+            }
+        } else if (command.progress.state == CommandState::in_doubt &&
+                   !is_uuid(command.submission.retry_key) && tries_.is_entry_of(command, entry)) {
+            command.is_judged = true;  // this console is shut out, so no try of it can count
+            note_entry(command, entry, Verdict::forged, true);
         }
     }
 }

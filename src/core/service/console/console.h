@@ -36,7 +36,7 @@ private:
     [[nodiscard]] std::optional<SubmitResult> answer_retry(Instant now, const Submission& submission);
     [[nodiscard]] std::optional<SubmitResult> check(const Submission& submission) const;
     [[nodiscard]] BookedCommand* command_stamped(const Entry& entry) const;
-    void note_lookalikes(const Entry& entry);
+    void note_unbooked(const Entry& entry);
     // Another try of it is at that index. False while that entry is being refilled.
     bool place(BookedCommand& command, LogIndex index);
     void note_entry(BookedCommand& command, const Entry& entry, std::optional<Verdict> verdict, bool is_news);

@@ -511,6 +511,87 @@ TEST_F(Retry, AFalseFirstTryMakesNoSecondCommand) {
     EXPECT_FALSE(spare.progress(retry).may_be_repeat);
 }
 
+class RetryAtPresent : public Retry {
+protected:
+    // The first two entries are other consoles'.
+    void SetUp() override {
+        log.resize(2);
+        admit(original);
+    }
+
+    void skip(ConsoleRig& console) {
+        console.log.base.index = console.log.judged.index = console.log.tip.index = log.size();
+        for (LogIndex index = 1; index <= log.size(); ++index) {
+            console.disk.entries[index] = {};
+        }
+        console.queue().on_log_changed();
+        console.sync();
+    }
+
+    // What becomes of a retry that expires before the console's next admission.
+    CommandState end_of_retry(const std::string& key) {
+        original.boot();
+        const Ticket retry = original.submit(keyed(key));
+        original.queue().expire(original.now += 1min);
+        admit(original);
+        catch_up(original);
+        original.be_heard();
+        return original.state(retry);
+    }
+};
+
+TEST_F(RetryAtPresent, AConsoleThatKnewItsEntriesAsItSkippedEndsItsDoubts) {
+    skip(original);
+    EXPECT_EQ(end_of_retry("a"), unsent);
+}
+
+TEST_F(RetryAtPresent, ItStaysInDoubtIfItMayHaveSkippedWhatACopySent) {
+    admit(spare);
+    send(spare, first_try(keyed("a")));
+    skip(original);
+    EXPECT_EQ(end_of_retry("a"), in_doubt);
+    log.emplace_back();
+    skip(original);
+    EXPECT_EQ(end_of_retry("b"), in_doubt);
+}
+
+TEST_F(RetryAtPresent, ItSearchesForWhatACopySentLater) {
+    skip(original);
+    send(original, keyed("own"));
+    catch_up(original);
+    admit(spare);
+    send(spare, first_try(keyed("a")));
+    EXPECT_EQ(end_of_retry("a"), accepted);
+    EXPECT_EQ(end_of_retry("b"), unsent);
+}
+
+TEST_F(RetryAtPresent, ItVouchesOnlyForKeysThatAreItsOwn) {
+    skip(original);
+    for (const std::string& key : {uuid(1), std::string{"a"}}) {
+        original.submit(first_try(keyed(key)));
+        EXPECT_EQ(try_tag_of(open_entry(3, original.stamp_entry())).value().is_checked, key == "a");
+    }
+    EXPECT_EQ(end_of_retry(uuid(2)), in_doubt);
+}
+
+TEST_F(Retry, ADamagedDiskThatKnowsTheLastCommandDeniesNoEarlierOne) {
+    const Ticket earlier = original.submit({.payload = bytes_of("open"), .expiry = 1h});
+    const Bytes while_queued = original.disk.records.at(command_key(earlier));
+    original.now += 1min;
+    admit(original);
+    order_next(original);
+    send(original, lasting("close"));
+    catch_up(original);
+    original.disk.records[command_key(earlier)] = while_queued;
+    original.boot(true);
+    original.sync();
+    original.boot();
+    admit(original);
+    EXPECT_EQ(original.state(earlier), in_doubt);
+    catch_up(original);
+    EXPECT_EQ(original.progress(earlier).index, 1U);
+}
+
 TEST_F(Retry, ACommandOfFormat1MayBeInTheLogWithNoTag) {
     const Ticket ticket = original.submit(keyed("a"));
     original.disk.records.at(command_key(ticket)).pop_back();  // all that format 2 added
