@@ -25,8 +25,9 @@ std::pair<Stamp, NodeId> place_of(const Agreement::Command& command) {
 void Agreement::submitted(NodeId console, Digest digest, TrueTime now, const std::string& retry_key) {
     last_submitted_[{console, digest}] = now;
     if (retry_key.empty() || keys_tried_[{console, digest}].insert(retry_key).second) {
-        ++undelivered_[{console, digest}];
+        ++uncounted_[{console, digest}];
     }
+    ++undelivered_[{console, digest}];
 }
 
 bool Agreement::take_submission(NodeId console, Digest digest) {
@@ -102,9 +103,16 @@ void Agreement::extend(const Command& command, const Entry& entry) {
     if (!log_.empty() && place_of(command) < place_of(log_.back())) {
         invariant_broken(fmt::format("{} follows {}", describe(command), describe(log_.back())));
     }
-    // A console sends the authority's orders unasked, and a repeat of one does nothing.
-    if (!has_admin_mark(entry.payload) && !take_submission(command.console, command.digest)) {
+    // A console sends the authority's orders unasked, and a repeat of one does nothing. A forged try uses up
+    // no key.
+    const std::pair words{command.console, command.digest};
+    if (!has_admin_mark(entry.payload) && entry.verdict != Verdict::repeat &&
+        (!take_submission(command.console, command.digest) ||
+         (--uncounted_[words] < 0 && !voided_.contains(command.console)))) {
         invariant_broken(fmt::format("{} is a repeat, is void or was never submitted", describe(command)));
+    }
+    if (uncounted_[words] == 0) {
+        uncounted_.erase(words);
     }
     awaited_.erase(command);
     if (!awaited_.empty() && place_of(*awaited_.begin()) < place_of(command)) {

@@ -80,8 +80,9 @@ private:
     std::vector<Entry> entries_;
     bool has_one_history_ = true;
     std::map<std::pair<NodeId, Digest>, TrueTime> last_submitted_;
-    std::map<std::pair<NodeId, Digest>, std::size_t> undelivered_;
-    std::set<Command> awaited_;  // accepted, and past the log's end
+    std::map<std::pair<NodeId, Digest>, std::size_t> undelivered_;  // tries
+    std::map<std::pair<NodeId, Digest>, std::int64_t> uncounted_;   // commands
+    std::set<Command> awaited_;                                     // accepted, and past the log's end
     std::map<std::pair<NodeId, Digest>, std::set<std::string>> keys_tried_;
     std::set<NodeId> copied_;
     SavedCopies copies_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/base/require.h"
+#include "core/service/console/tagging.h"
 #include "scenario/provisioning.h"
 
 namespace emberline {
@@ -97,7 +98,9 @@ Mesh::Label Mesh::submit(NodeId console, Submission submission) {
                          submission.expiry || !submission.targets.empty() || !submission.zone.empty(),
                          submission.urgent};
     if (!submission.retry_key.empty()) {
+        submitted_[label].tag = tag_of(submission, console, 0);
         keyed_[label] = submission;
+        keyed_[label].first_try = false;
     }
     simulation_.submit(station_of(console), std::move(submission), label);
     return label;

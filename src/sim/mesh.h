@@ -4,6 +4,7 @@
 
 #include <string>
 
+#include "core/service/command/try_tag.h"
 #include "sim/simulation.h"
 
 namespace emberline {
@@ -40,6 +41,7 @@ public:
         CommandUpdate progress;
         std::optional<TrueTime> accepted_at;
         bool restamped = false;
+        std::optional<TryTag> tag;  // if it has a key, so that the log may have another try in its place
     };
 
     // No node has booted yet. The scenario's script plays as time passes; its duration does not apply.

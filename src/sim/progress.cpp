@@ -51,6 +51,19 @@ Problem gap_in_log_of(Mesh& mesh, NodeId node) {
                         : blame(mesh, node, fmt::format("cannot read {} entries back", missing));
 }
 
+bool has_try(Mesh& mesh, NodeId node, const TryTag& tag) {
+    bool is_found = false;
+    mesh.call(node, [&](Node& reader, Instant now) {
+        for (LogIndex index = reader.status(now).delivered; index > 0 && !is_found; --index) {
+            const service::Reading reading = reader.read(now, index, {.proves_all = false});
+            const auto* const judged = std::get_if<service::Delivery>(&reading);
+            const std::optional<TryTag> other = judged != nullptr ? try_tag_of(judged->entry) : std::nullopt;
+            is_found = other && have_same_hash(*other, tag);
+        }
+    });
+    return is_found;
+}
+
 Problem lost_command_of(Mesh& mesh, NodeId console, bool forgetful) {
     std::multiset<Digest> logged;
     for (const Agreement::Command& command : mesh.host(console).agreement().log()) {
@@ -67,12 +80,14 @@ Problem lost_command_of(Mesh& mesh, NodeId console, bool forgetful) {
             continue;
         }
         const auto found = logged.find(command.digest);
-        if (found == logged.end()) {
+        if (command.tag ? !has_try(mesh, console, *command.tag) : found == logged.end()) {
             return blame(mesh, console,
                          fmt::format("has lost the command of {:.3f} s, last seen {}", to_seconds(command.at),
                                      command_state_names.at(static_cast<std::size_t>(state))));
         }
-        logged.erase(found);
+        if (!command.tag) {
+            logged.erase(found);
+        }
     }
     return std::nullopt;
 }

@@ -54,8 +54,8 @@ def test_a_copy_of_a_sleeping_console_neither_doubles_nor_denies_its_commands(st
 
     console.process.send_signal(signal.SIGCONT)
     eventually(lambda: all(console.command(each)["state"] == "accepted" for each in (lasting, expiring)))
-    console.send(b"last")
-    assert mesh.relays[0].texts(3) == ["open gate 7", "open gate 8", "last"]
+    log = mesh.relays[0].log(console.send(b"last")["index"])
+    assert [entry["text"] for entry in log if entry["verdict"] != "repeat"] == ["open gate 7", "open gate 8", "last"]
 
 
 def test_a_waiting_request_keeps_its_command_however_many_others_settle(lone_console):

@@ -63,7 +63,9 @@ CommandUpdate told_progress(const BookedCommand& command) {
     progress.is_in_log = command.saved_in_log;
     progress.may_be_repeat =
         progress.is_in_log && (!command.is_judged || progress.index != command.progress.index);
-    progress.is_repeat = progress.is_repeat && !progress.may_be_repeat;
+    if (progress.may_be_repeat && std::exchange(progress.is_repeat, false) && command.own_stamp) {
+        progress.stamp = command.own_stamp;
+    }
     if (progress.verdict == Verdict::applies) {
         progress.verdict = command.saved_verdict;  // any other must keep its sender from hearing of success
     }

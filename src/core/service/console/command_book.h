@@ -16,6 +16,7 @@ struct BookedCommand : CommandRecord {
     std::vector<Receipt> saved_receipts;
     std::optional<LogIndex> saved_index;
     std::optional<Verdict> saved_verdict;
+    std::optional<Stamp> own_stamp;  // it goes with `saved_index` until another try's index is saved
     bool saved_in_log = false;
     Admissions::Moment taken;
     // An entry with no tag may be this command's. That is so of any whose doubt is older than this boot.

@@ -151,8 +151,10 @@ void Console::on_own_entry(LogIndex index, const StoredEntry& stored) {
         return;
     }
     const bool is_news = is_judged && !std::exchange(command->is_judged, true);
-    command->seems_new = command->seems_new || is_first_try(*command) ||
-                         (!is_uuid(command->submission.retry_key) && queue_.knows_own_entries());
+    if (!log_.state.gaps.empty() &&
+        (is_first_try(*command) || (!is_uuid(command->submission.retry_key) && queue_.knows_own_entries()))) {
+        command->seems_new = true;
+    }
     if (!stored.repeat_of) {
         note_entry(*command, entry, stored.verdict, is_news);
     } else if (*stored.repeat_of == 0 || !place(*command, *stored.repeat_of)) {
@@ -165,6 +167,7 @@ bool Console::place(BookedCommand& command, LogIndex index) {
     const std::optional<StoredEntry> first = log_.read(index);
     if (first) {
         has_found_tries_ = true;
+        command.own_stamp = command.progress.stamp;
         command.is_judged = true;
         command.progress.is_repeat = true;
         command.progress.index.reset();

@@ -263,7 +263,8 @@ TEST_F(Retry, ARetryWaitsForNoSearchAndTellsNoIndexThatMayChange) {
     order_next(spare);
     send(spare, keyed("b"));
     EXPECT_THAT(acts(), ElementsAre("open", "open"));
-    spare.console->on_own_entry(2, log[1]);  // past the gap
+    spare.log.gaps.add({1, 1});
+    spare.console->on_own_entry(2, log[1]);
     EXPECT_EQ(spare.state(retry), accepted);
     spare.boot();
     EXPECT_EQ(spare.progress(retry).index, std::nullopt);
@@ -502,7 +503,8 @@ TEST_F(Retry, AFalseFirstTryMakesNoSecondCommand) {
     order_next(spare);
     send_elsewhere(open);
     EXPECT_THAT(acts(), ElementsAre("open"));
-    spare.console->on_own_entry(2, log[1]);  // past the gap
+    spare.log.gaps.add({1, 1});
+    spare.console->on_own_entry(2, log[1]);
     spare.sync();
     EXPECT_EQ(spare.progress(retry).index, 2U);
     EXPECT_TRUE(spare.progress(retry).may_be_repeat);
