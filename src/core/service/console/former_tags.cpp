@@ -95,8 +95,7 @@ void take_former_keys(const Records& records, WriteQueue& writes, TryIndex& inde
             index.add(stem_of(*tag), place);
         }
     }
-    for (const char* prefix :
-         {"console/keys/", "console/logged/", "console/overtaken/", "console/known-base"}) {
+    for (const char* prefix : {"console/keys/", "console/logged/", "console/overtaken/"}) {
         for (const auto& [record, bytes] : records_under(records, prefix)) {
             writes.erase(record);
         }
