@@ -310,7 +310,7 @@ components:
       type: object
       required: [target, state]
       properties:
-        target: {type: integer, description: "In a zone, 0 stands for any members that an outdated roster lacks. It stays `unknown`."}
+        target: {type: integer}
         state: {$ref: "#/components/schemas/ReceiptState"}
         name: {type: string}
         reason: {type: string}
@@ -438,8 +438,6 @@ components:
         battery_age_s: {type: number, nullable: true}
         state: {type: string, nullable: true}
         state_age_s: {type: number, nullable: true, description: "The age of the last answer or receipt that vouched for `state`."}
-        checks_proofs: {type: boolean, nullable: true, description: "In that answer, its bundle had keys from the authority."}
-        zones_code: {type: string, nullable: true, description: "A hash of the zones in that bundle; empty if it had none."}
         last_command_known: {type: boolean, description: "False if this console lacks that part of the log."}
         last_command:
           type: object
@@ -483,10 +481,10 @@ components:
         twins: {type: array, items: {type: integer}, description: "The ids that two running units have."}
         disputed: {type: array, items: {type: integer}, description: "The ids that have been installed twice, and so confirm nothing."}
         read_only: {type: boolean, description: The token of this request can only read.}
-        checks_proofs: {type: boolean, description: "Its bundle has the keys for that."}
+        checks_proofs: {type: boolean, description: "Always true."}
         demands_proof: {type: boolean, description: "Its mesh signs every broadcast."}
         provisioned_slowdown: {type: integer, description: "Its bundle's slow-down, which a simulated medium does not heed."}
-        roster_revision: {type: integer, format: int64, description: "The highest in any bundle that this node has heard of."}
+        roster_revision: {type: integer, format: int64, description: "Not 0 if an earlier release had changed the roster."}
         newest_forged: {type: integer, format: int64, nullable: true, description: "The index of the newest forged entry seen since it started."}
         cut_off: {type: boolean}
         disk_failing: {type: boolean}

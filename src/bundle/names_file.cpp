@@ -8,8 +8,6 @@ namespace emberline {
 
 namespace {
 
-constexpr const char* first_zones_key = "first_zones";
-
 nlohmann::json labels_to_json(const std::vector<UnitLabel>& labels) {
     nlohmann::json units = nlohmann::json::array();
     for (const UnitLabel& unit : labels) {
@@ -28,23 +26,12 @@ nlohmann::json labels_to_json(const std::vector<UnitLabel>& labels) {
 }  // namespace
 
 nlohmann::json directory_to_json(const Directory& directory) {
-    nlohmann::json document{{"revision", directory.revision},
-                            {"names_revision", directory.names_revision},
-                            {"units", labels_to_json(directory.units)}};
-    if (directory.first_zones) {
-        document[first_zones_key] = labels_to_json(*directory.first_zones);
-    }
-    return document;
+    return {{"revision", directory.revision}, {"units", labels_to_json(directory.units)}};
 }
 
 Directory directory_from_json(const nlohmann::json& document) {
-    Directory directory{.revision = document.value("revision", 0U),
-                        .names_revision = document.value("names_revision", 0U)};
+    Directory directory{.revision = document.value("revision", 0U)};
     std::ranges::transform(document.at("units"), std::back_inserter(directory.units), label_from_json);
-    if (document.contains(first_zones_key)) {
-        std::ranges::transform(document.at(first_zones_key),
-                               std::back_inserter(directory.first_zones.emplace()), label_from_json);
-    }
     return directory;
 }
 

@@ -96,7 +96,7 @@ void add_export(Command command) {
     add_stale_flag(command, options.range);
     options.node.add_options_for_stopped_too(command);
     command.on_run([&options](Output& output) {
-        LogExport file{options.file, output, read_directory(options.node)};
+        LogExport file{options.file, output, read_directory(options.node), read_past_zones(options.node)};
         options.range.with_record = true;
         const LogExtent log = read_log(options.node, options.range, output,
                                        [&](const LogLine& line, LogIndex newest) { file.add(line, newest); });

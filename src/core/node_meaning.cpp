@@ -259,6 +259,7 @@ void Node::Parts::look_at_meaning(Instant now) {
         roster_.watch().look(now, health_.is_caught_up() && transport_->status(now).neighbours > 0);
     }
     roster_.watch().step();
+    config_.nodes_added = roster_.history().units_added();
     if (!own_unchecked_.empty()) {
         check_own_entries();
     }

@@ -23,7 +23,6 @@ Bundle BundleMaker::new_bundle(NodeId id) const {
     config.id = id;
     config.role = known_.roles.at(id);
     config.directory = config.directory.share_of(id, config.role);
-    config.directory.first_zones.reset();
     config.former_roster = config.former_roster.share_of(id, config.role);
     if (config.role == Role::relay) {
         config.roster.clear();

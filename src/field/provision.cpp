@@ -79,12 +79,19 @@ std::vector<Unit> units_to_enrol(const Register& known, const Roster& roster, st
     return units;
 }
 
+bool was_ever_retired(const AdminHistory& history, NodeId id) {
+    return std::ranges::any_of(history.orders, [id](const Bytes& order) {
+        return read_order_as<UnitRecord>(order).value().retired.contains(id);
+    });
+}
+
 void enrol_unit(const Unit& unit, Register& known) {
     const bool is_new = !known.roles.contains(unit.id) || known.untold.added.contains(unit.id);
     (is_new ? known.untold.added : known.untold.replaced).insert(unit.id);
     known.retired.erase(unit.id);
-    const auto label =
-        known.is_founding_unit(unit.id) ? std::nullopt : std::optional{known.names.label_of(unit.id)};
+    const bool has_founding_label =
+        known.is_founding_unit(unit.id) && !was_ever_retired(known.history, unit.id);
+    const auto label = has_founding_label ? std::nullopt : std::optional{known.names.label_of(unit.id)};
     enrol(unit.id, unit.role, label, fresh_number(), known.authority, known.roles, known.history);
 }
 

@@ -46,7 +46,7 @@ RosterChanged changes_after(std::size_t orders, const MeshRecords& records) {
     std::optional<LogIndex> last;
     for (const auto& [index, bytes] : records.in_force) {
         const std::optional<UnitRecord> record = read_order_as<UnitRecord>(bytes);
-        if (!record || record->number <= orders) {
+        if (!record || record->number <= orders || (record->amended.empty() && record->retired.empty())) {
             continue;
         }
         last = index;

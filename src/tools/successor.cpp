@@ -2,7 +2,6 @@
 
 #include <nlohmann/json.hpp>
 
-#include "bundle/names_file.h"
 #include "cli/frame/wording.h"
 #include "cli/operate/log_file.h"
 #include "cli/operate/log_source.h"
@@ -66,14 +65,6 @@ Settings settings_of(const NodeTarget& node) {
     return {config.radio.slowdown, config.credentials.policy.demands_proof};
 }
 
-FormerRoster former_roster_at(const NodeTarget& node) {
-    if (!node.bundle()) {
-        return former_roster_from_json(node.ask("GET", "/v1/orders").at("past"));
-    }
-    StoppedNode folder{*node.bundle(), node.data()};
-    return SavedLog{folder.bundle.config, folder.store.recover(), folder.store}.former_roster();
-}
-
 // Copies the chosen node's log, checking it, and makes it `mesh`'s inheritance, hashed for mesh `heir`.
 LogExtent inherit_log(const NodeTarget& node, Bundle& mesh, MeshId heir, LogExport& copy, Output& output) {
     std::optional<LogChain> chain;
@@ -97,7 +88,7 @@ LogExtent inherit_log(const NodeTarget& node, Bundle& mesh, MeshId heir, LogExpo
             "that node's log is empty; for a new mesh with no history, use `emberline provision`");
     }
     mesh.config.inheritance = chain->inheritance();
-    mesh.config.former_roster = former_roster_at(node);
+    mesh.config.former_roster = read_past_zones(node);
     mesh.config.former_roster.overridden = std::move(overridden);
     return extent;
 }

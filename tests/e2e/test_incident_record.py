@@ -91,7 +91,7 @@ def test_a_map_has_every_command_and_needs_places(make_mesh, cli, tmp_path):
             for row in exported(cli, first, "log.csv")] == [
         ("zone:north", "ask console 2", "'=sector", ""), ("", "", "", "base")]
 
-    (tmp_path / "places.csv").write_text("id,role,lat,lon\n3,relay,38.5,-122.5\n")
+    (tmp_path / "places.csv").write_text("id,role,lat,lon,zone\n3,relay,38.5,-122.5,south\n")
     cli("provision", "places.csv", "--rename", "--data", first.data)
     first.stop()
     cli("log", "export", "map.geojson", "--data", first.data, "--bundle", first.bundle)
@@ -100,4 +100,4 @@ def test_a_map_has_every_command_and_needs_places(make_mesh, cli, tmp_path):
     assert [(each["properties"]["text"], each["properties"]["target_name"], each["geometry"]) for each in features] == [
         ("close", "gate-3", {"type": "Point", "coordinates": [-122.5, 38.5]}),
         ("close", "gate-4", None), ("hello", None, None)]
-    assert [each["properties"]["target_from"] for each in features] == ["today's roster", "today's roster", None]
+    assert [each["properties"]["target_from"] for each in features] == ["command", "command", None]

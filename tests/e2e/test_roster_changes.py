@@ -246,6 +246,24 @@ def test_a_change_that_could_not_finish_is_finished_at_another_console(field: Fi
     assert field.truck.status()["orders"]["count"] == 1
 
 
+def test_a_change_that_lands_with_a_later_order_tells_its_own_index(field: Field) -> None:
+    relays = [field.gate, field.other, field.siren, field.relay]
+    eventually(lambda: field.base.status()["caught_up"])
+    for node in relays:
+        node.stop()
+    field.rows[6] = "siren,siren,north"
+    field.change("--rename", "--timeout", 0, code=4)
+    field.cli("revoke", "--new-key", "--data", field.base.data, "--timeout", 0, code=4)
+    register = field.folder / "mesh.json"
+    before = register.read_text()
+    again = field.mesh.spawn("provision", "roster.csv", "--rename", "--data", field.base.data, "--json")
+    eventually(lambda: register.read_text() != before)
+    for node in relays:
+        node.start()
+    told = json.loads(again.stdout.read())["index"]
+    assert [order["index"] == told for order in field.base.call("GET", "/v1/orders").json["orders"]] == [True, False]
+
+
 def test_a_wrong_change_is_refused_before_anything_is_written(field: Field) -> None:
     before = (field.folder / "mesh.json").read_text()
     field.rows |= {6: "siren,siren,north", 8: "relay,,"}

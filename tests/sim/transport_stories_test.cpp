@@ -1,5 +1,6 @@
 // The two things that ordering needs its transport to get right. tools/node_rules.toml breaks each.
 #include "scenario/provisioning.h"
+#include "sim/simulated_register.h"
 #include "sim/stories.h"
 
 namespace emberline {
@@ -28,6 +29,31 @@ TEST(TransportStory, AVoteThatTravelsByUnicastCountsOnlyOnceItsVoterHasSavedIt) 
 
     std::ranges::for_each(voters, [&](NodeId voter) { mesh.act(ActionKind::free_disk, voter); });
     EXPECT_TRUE(makes_progress(mesh, 90s));
+}
+
+TEST(TransportStory, AMeshThatGrowsLargeBeginsToCollectWithNoRestart) {
+    Scenario scenario = field(ribbon_of(48), 3);
+    add_load(scenario, nodes(1, 3), 1, 0s, 120s);
+    std::vector<NodeConfig> configs = provision_run(scenario);
+    for (NodeConfig& config : configs) {
+        config.nodes_at_founding = thrifty_nodes_min - 1;
+    }
+    Mesh mesh{scenario, {{.configs = configs}}};
+    SimulatedRegister office{scenario, mesh};
+    std::size_t unicasts = 0;
+    mesh.on_air = [&](const AirRecord& record) { unicasts += record.purpose == Purpose::unicast ? 1 : 0; };
+    warm_up(mesh);
+    mesh.run_for(30s);
+    ASSERT_EQ(unicasts, 0);
+
+    mesh.crash(node(48));
+    office.install_new_unit(node(48), UnitLabel{node(48)});  // with a label, it counts as a further unit
+    mesh.boot(node(48));
+    mesh.run_for(120s);
+    EXPECT_GT(unicasts, 0);
+    EXPECT_TRUE(std::ranges::all_of(mesh.submitted(),
+                                    [](const Mesh::Submitted& one) { return one.accepted_at.has_value(); }));
+    EXPECT_TRUE(makes_progress(mesh, 30s));
 }
 
 // Console 3 takes over console 1's source index, while relays still keep what console 1 stamped past the cut.

@@ -90,12 +90,12 @@ fs::path draft_for(const fs::path& path, const Directory& units) {
 
 }  // namespace
 
-LogExport::LogExport(const fs::path& path, Output& output, Directory units)
+LogExport::LogExport(const fs::path& path, Output& output, Directory units, FormerRoster past)
     : path_(path),
       draft_(draft_for(path, units)),
       output_(output),
       file_(create_file(draft_)),
-      writer_(file_, format_named_by(path), std::move(units)) {}
+      writer_(file_, format_named_by(path), std::move(units), std::move(past)) {}
 
 LogExport::~LogExport() {
     std::error_code gone_already;

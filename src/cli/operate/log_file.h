@@ -13,7 +13,8 @@ namespace emberline {
 // synced.
 class LogExport {
 public:
-    LogExport(const std::filesystem::path& path, Output& output, Directory units = {});
+    LogExport(const std::filesystem::path& path, Output& output, Directory units = {},
+              FormerRoster past = {});
     ~LogExport();
     LogExport(const LogExport&) = delete;
     LogExport& operator=(const LogExport&) = delete;

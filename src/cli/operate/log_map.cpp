@@ -1,6 +1,7 @@
 #include "cli/operate/log_map.h"
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "core/base/names.h"
 #include "core/base/require.h"
@@ -31,14 +32,25 @@ Document properties_of(const LogLine& line, const Directory& units) {
     return properties;
 }
 
-// Without the sender's receipts, a zone's members are those that this roster gives it.
-nlohmann::json receipts_of(const LogLine& line, const Directory& units) {
+// Empty if the node cannot tell, or the entry is later than `past`.
+std::vector<NodeId> members_then(const Entry& entry, const FormerRoster& past) {
+    std::set<NodeId> ids;
+    for (const ZoneSpell& spell : past.spells) {
+        if (entry.index > past.known_after && spell.lasts_at(entry.index) &&
+            spell.zone == entry.zone.value().name) {
+            ids.insert(spell.unit);
+        }
+    }
+    return {ids.begin(), ids.end()};
+}
+
+nlohmann::json receipts_of(const LogLine& line, const std::vector<NodeId>& members) {
     if (line.record && !line.record->receipts.empty()) {
         return nlohmann::json::parse(line.record->receipts);
     }
     const auto& zone = line.entry.zone;
     auto receipts = nlohmann::json::array();
-    for (const NodeId target : zone ? units.members_of(zone->name) : line.entry.targets) {
+    for (const NodeId target : zone ? members : line.entry.targets) {
         if (!zone || std::ranges::count(zone->except, target) == 0) {
             receipts.push_back({{"target", target}});
         }
@@ -56,13 +68,18 @@ void require_places(const Directory& units) {
     }
 }
 
-LogMap::LogMap(std::ostream& out, const Directory& units) : out_(out), units_(units) {
+LogMap::LogMap(std::ostream& out, const Directory& units, FormerRoster past)
+    : out_(out), units_(units), past_(std::move(past)) {
     out_ << R"({"type":"FeatureCollection","features":[)" << '\n';
 }
 
 void LogMap::write(const LogLine& line) {
     Document properties = properties_of(line, units_);
-    const nlohmann::json receipts = receipts_of(line, units_);
+    const auto& zone = line.entry.zone;
+    const std::vector<NodeId> members = zone ? members_then(line.entry, past_) : std::vector<NodeId>{};
+    const bool goes_by_today = zone && members.empty();
+    const nlohmann::json receipts =
+        receipts_of(line, goes_by_today ? units_.members_of(zone->name) : members);
     if (receipts.empty()) {
         write_feature(std::nullopt, properties);
     }
@@ -71,7 +88,7 @@ void LogMap::write(const LogLine& line) {
         properties["target"] = unit.id;
         properties["target_name"] = text_or_null(unit.name);
         properties["target_from"] =
-            line.entry.zone && !receipt.contains("state") ? "today's roster" : "command";
+            goes_by_today && !receipt.contains("state") ? "today's roster" : "command";
         properties["receipt"] = text_or_null(receipt.value("state", ""));
         properties["reason"] = text_or_null(receipt.value("reason", ""));
         write_feature(unit.place, properties);

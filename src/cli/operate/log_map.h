@@ -2,6 +2,7 @@
 
 #include <ostream>
 
+#include "core/port/former_roster.h"
 #include "daemon/api/log_line.h"
 
 namespace emberline {
@@ -12,8 +13,8 @@ void require_places(const Directory& units);
 // Writes entries as GeoJSON (RFC 7946): a point for each target of each command, where the roster has it.
 class LogMap {
 public:
-    // Both must outlive it.
-    LogMap(std::ostream& out, const Directory& units);
+    // The first two must outlive it.
+    LogMap(std::ostream& out, const Directory& units, FormerRoster past);
 
     void write(const LogLine& line);
     void finish();
@@ -23,6 +24,7 @@ private:
 
     std::ostream& out_;
     const Directory& units_;
+    FormerRoster past_;
     bool is_first_ = true;
 };
 

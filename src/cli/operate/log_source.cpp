@@ -267,6 +267,14 @@ LogExtent log_extent(const NodeTarget& node) {
     return extent_of(SavedLog{config, folder.store.recover(), folder.store}, config);
 }
 
+FormerRoster read_past_zones(const NodeTarget& node) {
+    if (!node.bundle()) {
+        return former_roster_from_json(node.ask("GET", "/v1/orders").at("past"));
+    }
+    const auto folder = open_used_folder(*node.bundle(), node.data());
+    return SavedLog{folder->bundle.config, folder->store.recover(), folder->store}.former_roster();
+}
+
 Directory read_directory(const NodeTarget& node) {
     if (node.bundle()) {
         const auto folder = open_used_folder(*node.bundle(), node.data());

@@ -31,6 +31,8 @@ struct LogExtent {
 
 [[nodiscard]] LogExtent log_extent(const NodeTarget& node);
 [[nodiscard]] Directory read_directory(const NodeTarget& node);
+// The zones under which its entries were sent, as far as it knows them.
+[[nodiscard]] FormerRoster read_past_zones(const NodeTarget& node);
 
 // `newest` is the last index that the node had delivered when the reading began.
 using EntryHandler = std::function<void(const LogLine& line, LogIndex newest)>;

@@ -108,7 +108,7 @@ void write_row(CsvWriter& table, const LogLine& line, const Directory& units) {
 
 }  // namespace
 
-LogWriter::LogWriter(std::ostream& out, std::string format, Directory units)
+LogWriter::LogWriter(std::ostream& out, std::string format, Directory units, FormerRoster past)
     : out_(out), format_(std::move(format)), units_(std::move(units)) {
     if (format_ == "csv") {
         table_.emplace(out_, std::initializer_list<std::string_view>{
@@ -116,7 +116,7 @@ LogWriter::LogWriter(std::ostream& out, std::string format, Directory units)
                                  "payload_hex", "mesh", "time_utc", "time_from", "receipts", "authenticated",
                                  "subject", "console_name"});
     } else if (format_ == "geojson") {
-        map_.emplace(out_, units_);
+        map_.emplace(out_, units_, std::move(past));
     }
 }
 

@@ -12,7 +12,7 @@ namespace emberline {
 // harmless.
 class LogWriter {
 public:
-    LogWriter(std::ostream& out, std::string format, Directory units);
+    LogWriter(std::ostream& out, std::string format, Directory units, FormerRoster past = {});
 
     void write(const LogLine& line);
     // Throws std::system_error if anything could not be written.

@@ -41,13 +41,16 @@ struct NodeConfig {
     Inheritance inheritance;
     std::vector<LogIndex> inherited_forged;  // those that were forged in the old mesh, rising
     RadioTiming radio;
-    int provisioned_slowdown = 1;       // the bundle's, where `radio` has a simulated medium's
-    std::size_t nodes_at_founding = 0;  // or when it last grew by much
+    int provisioned_slowdown = 1;  // the bundle's, where `radio` has a simulated medium's
+    std::size_t nodes_at_founding = 0;
+    std::size_t nodes_added = 0;  // since; a running node counts them from its log
     Caps caps;
     Directory directory;
     std::vector<NodeId> roster;  // at a console: all that were provisioned when it was, rising; else empty
     FormerRoster former_roster;
     OrdersAtIssue orders;
+
+    [[nodiscard]] std::size_t mesh_size() const { return nodes_at_founding + nodes_added; }
     InstallationNonce installation{};  // in no bundle: the host draws and keeps it
 };
 

@@ -14,28 +14,6 @@ std::vector<std::string> zone_spellings(const UnitLabel& unit) {
     return {zones.begin(), zones.end()};
 }
 
-// A console may have any earlier roster, so a name counts as soon as it is free, and not once it is taken.
-// A name that is new cannot mislead, since a console refuses one that it does not know.
-void Directory::revise_from(const Directory& before) {
-    std::set<std::string> names;
-    bool moves_name = false;
-    bool moves_zone = false;
-    for (const UnitLabel& old : before.units) {
-        const UnitLabel unit = label_of(old.id);
-        names.insert(plain_name(old.name));
-        moves_name = moves_name || (!old.name.empty() && plain_name(unit.name) != plain_name(old.name));
-        moves_zone = moves_zone || unit.zones != old.zones;
-    }
-    for (const UnitLabel& unit : units) {
-        const UnitLabel old = before.label_of(unit.id);
-        moves_name =
-            moves_name || (old.name.empty() && !unit.name.empty() && names.contains(plain_name(unit.name)));
-        moves_zone = moves_zone || unit.zones != old.zones;
-    }
-    revision = before.revision + (moves_name || moves_zone ? 1 : 0);
-    names_revision = moves_name ? revision : before.names_revision;
-}
-
 void Directory::add(UnitLabel unit) {
     if (unit != UnitLabel{unit.id}) {
         units.push_back(std::move(unit));
@@ -48,9 +26,6 @@ UnitLabel Directory::label_of(NodeId id) const {
 }
 
 std::string Directory::name_of(NodeId id) const {
-    if (id == no_node) {
-        return "any members that this console's outdated roster lacks";
-    }
     const std::string name = label_of(id).name;
     return name.empty() ? fmt::format("node {}", fmt::underlying(id)) : name;
 }
@@ -81,18 +56,10 @@ Directory Directory::share_of(NodeId id, Role role) const {
     if (role == Role::console) {
         return *this;
     }
-    Directory own{.revision = revision, .names_revision = names_revision};
+    Directory own{.revision = revision};
     UnitLabel label = label_of(id);
     label.place.reset();
     own.add(std::move(label));
-    if (revision == 0) {
-        own.first_zones.emplace();
-        for (const UnitLabel& unit : units) {
-            if (unit.id != id && !unit.zones.empty()) {
-                own.first_zones->push_back({.id = unit.id, .zones = unit.zones});
-            }
-        }
-    }
     return own;
 }
 

@@ -36,15 +36,9 @@ struct UnitLabel {
 // A console's has every unit with a name, a zone or a place, and a relay's only itself.
 struct Directory {
     std::vector<UnitLabel> units;  // by rising id
-    // Rises with each change that would make a console with an earlier roster wrong.
+    // Not 0 if an earlier release had changed the roster, by carrying bundles around.
     std::uint32_t revision = 0;
-    // The last revision at which a unit lost its name, or came to share one.
-    std::uint32_t names_revision = 0;
-    // A relay's, while the roster is the first: the ids and zones of the other units that are in any.
-    std::optional<std::vector<UnitLabel>> first_zones;
 
-    // Sets both, for a roster that replaces `before`.
-    void revise_from(const Directory& before);
     // Takes units by rising id, and skips one with nothing but its id.
     void add(UnitLabel unit);
     // A unit that is not listed has no name and no zone.

@@ -54,8 +54,6 @@ void add_status(Document& document, const UnitStatus& status) {
     document["battery_age_s"] = seconds_or_null(status.battery_age);
     document["state"] = text_or_null(printable(status.state.text));
     document["state_age_s"] = seconds_or_null(status.state_age);
-    document["checks_proofs"] = status.bundle ? Document(status.bundle->has_keys) : Document{};
-    document["zones_code"] = status.bundle ? Document(status.bundle->zones_code) : Document{};
     document["last_command"] = status.last_command ? last_command_document(*status.last_command) : Document{};
     document["last_command_known"] = status.knows_last_command;
 }

@@ -15,7 +15,7 @@ const WARNINGS = {
 const NO_ENTRY = { index: 0, hash: null, cursor: null };
 let newest = NO_ENTRY;
 
-function entryRow(entry, status) {
+function entryRow(entry) {
   const facts = [
     entry.time && `${entry.time_estimated ? "about " : ""}${timeOfDay(entry.time)}`,
     entry.verdict === "order" ? "for the mesh itself" : `from ${nameOf(entry.console)}`,
@@ -23,7 +23,7 @@ function entryRow(entry, status) {
     entry.repeat_of && `first at index ${entry.repeat_of}`,
     entry.if_quiet_since !== null && `if quiet since index ${entry.if_quiet_since}`,
     entry.expires_after_s !== null && `expiry ${spanOf(entry.expires_after_s)}`,
-    status.checks_proofs && entry.proof === "none" && entry.verdict !== "forged" && "unsigned",
+    entry.proof === "none" && entry.verdict !== "forged" && "unsigned",
   ];
   return element("tr", entry.verdict,
     element("td", "", entry.index),
@@ -63,7 +63,7 @@ export async function extendLog(status) {
     entries = oldestWanted <= status.delivered ? await read(`tail=${ENTRIES_SHOWN}`) : [];
   }
   for (const entry of entries) {
-    log.prepend(entryRow(entry, status));
+    log.prepend(entryRow(entry));
     newest = entry;
   }
   [...log.children].slice(ENTRIES_SHOWN).forEach((row) => row.remove());

@@ -25,6 +25,8 @@ struct AdminHistory {
     bool operator==(const AdminHistory&) const = default;
 };
 
+// `replaced` and `added` give the orders of release 2.0.0, which bundles still bring. Only the simulator
+// signs those.
 struct UnitChange {
     std::vector<NodeId> revoked;   // their bundles are void
     std::vector<NodeId> replaced;  // likewise, and they get new ones

@@ -157,7 +157,7 @@ void Census::keep_the_air(Instant now, Stamp mesh_time) {
 }
 
 std::size_t Census::nodes() const {
-    return std::max(host_.config.nodes_at_founding, host_.units().size());
+    return std::max(host_.config.mesh_size(), host_.units().size());
 }
 
 void Census::join(Instant now, Stamp mesh_time, const CensusCall& call) {

@@ -76,11 +76,6 @@ void write_report(BitWriter& out, const UnitReport& report, Texts& spelled) {
     if (report.receipt == ReceiptState::failed) {
         write_text(out, report.reason, spelled);
     }
-    out.flag(report.bundle != BundleFacts{});
-    if (report.bundle != BundleFacts{}) {
-        out.flag(report.bundle.has_keys);
-        write_text(out, report.bundle.zones_code, spelled);
-    }
 }
 
 UnitReport read_report(BitReader& in, Texts& spelled) {
@@ -102,9 +97,6 @@ UnitReport read_report(BitReader& in, Texts& spelled) {
     }
     if (report.receipt == ReceiptState::failed) {
         report.reason = read_text(in, spelled);
-    }
-    if (in.flag()) {
-        report.bundle = {in.flag(), read_text(in, spelled)};
     }
     return report;
 }

@@ -25,7 +25,6 @@ struct UnitReport {
     LogIndex index = 0;  // of the last entry that named it; 0 if none has
     ReceiptState receipt = ReceiptState::delivered;
     std::string reason;
-    BundleFacts bundle;
     LogMark mark{};                        // at `index`
     std::optional<UnitIdentity> identity;  // a shared result has no room for these
     bool operator==(const UnitReport&) const = default;

@@ -1,7 +1,6 @@
 #include "core/service/census/unit_status.h"
 
 #include <fmt/format.h>
-#include <xxhash.h>
 
 #include "core/base/short_text.h"
 
@@ -15,12 +14,6 @@ std::optional<std::string> state_fault(const UnitState& state) {
         return "a battery's level is a percentage, from 0 to 100";
     }
     return std::nullopt;
-}
-
-std::string code_of_zones(const UnitLabel& unit) {
-    const std::string zones = fmt::to_string(fmt::join(unit.zones, ";"));
-    const auto code = static_cast<std::uint32_t>(XXH3_64bits(zones.data(), zones.size()));
-    return zones.empty() ? "" : fmt::format("{:08x}", code);
 }
 
 }  // namespace emberline

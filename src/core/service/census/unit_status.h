@@ -18,16 +18,6 @@ struct UnitState {
 // Why it cannot travel, in words; nothing if it can.
 [[nodiscard]] std::optional<std::string> state_fault(const UnitState& state);
 
-// What the register cannot know of a unit: which of its bundles was installed.
-struct BundleFacts {
-    bool has_keys = true;    // from the authority
-    std::string zones_code;  // as code_of_zones() gives it
-    bool operator==(const BundleFacts&) const = default;
-};
-
-// A short hash of the unit's zones; empty if it has none.
-[[nodiscard]] std::string code_of_zones(const UnitLabel& unit);
-
 struct LastCommand {
     Entry entry;
     ReceiptState receipt = ReceiptState::unknown;
@@ -42,7 +32,6 @@ struct UnitStatus {
     UnitState state;
     std::optional<Duration> state_age;    // when the unit last stood by that text
     std::optional<Duration> battery_age;  // older if a receipt brought the text
-    std::optional<BundleFacts> bundle;    // as of then
     std::optional<LastCommand> last_command;
     bool knows_last_command = true;  // false if it may lie in a part of the log that this console lacks
 };
