@@ -24,9 +24,7 @@ Bundle BundleMaker::new_bundle(NodeId id) const {
     config.role = known_.roles.at(id);
     config.directory = config.directory.share_of(id, config.role);
     config.former_roster = config.former_roster.share_of(id, config.role);
-    if (config.role == Role::relay) {
-        config.roster.clear();
-    }
+    config.roster = config.role == Role::console ? known_.ids() : std::vector<NodeId>{};
     bundle.api_token = fresh_token();
     bundle.read_token = fresh_token();
     config.credentials = issuer_.credentials_for(id);

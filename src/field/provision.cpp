@@ -119,6 +119,22 @@ void note_consoles_to_renew(Register& known, const fs::path& folder) {
     }
 }
 
+// A console that is yet to be installed then misses an added unit that never comes on. No entry's meaning
+// depends on this list.
+void list_units_for_consoles(const Register& known, const fs::path& folder) {
+    for (const auto& [id, role] : known.roles) {
+        std::optional<Bundle> bundle =
+            role == Role::console ? find_bundle(bundle_folder(folder, id)) : std::nullopt;
+        if (bundle && bundle->config.mesh == known.mesh.config.mesh) {
+            std::vector<NodeId> ids;
+            std::ranges::set_union(bundle->config.roster, known.ids(), std::back_inserter(ids));
+            if (std::exchange(bundle->config.roster, ids) != ids) {
+                update_bundle(bundle_folder(folder, id), *bundle);
+            }
+        }
+    }
+}
+
 void write_untold_bundles(const Register& known, const fs::path& folder, const BundleProgress& progress) {
     const UntoldBundles& untold = known.untold;
     const BundleMaker maker{known};
@@ -247,6 +263,7 @@ Provisioned extend_mesh(const Roster& roster, std::span<const NodeId> replace, c
     }
     lock.write(known);
     write_untold_bundles(known, folder, progress);
+    list_units_for_consoles(known, folder);
 
     const UntoldBundles told = std::exchange(known.untold, {});
     Provisioned result{.mesh = known.mesh.config.mesh,

@@ -56,9 +56,13 @@ std::vector<NodeId> Register::called(std::string_view name) const {
     return ids;
 }
 
+std::vector<NodeId> Register::ids() const {
+    const auto all = std::views::keys(roles);
+    return {all.begin(), all.end()};
+}
+
 void Register::fix_founding_roster() {
-    const auto ids = std::views::keys(roles);
-    mesh.config.roster.assign(ids.begin(), ids.end());
+    mesh.config.roster = ids();
     mesh.config.directory = names;
 }
 

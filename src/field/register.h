@@ -32,6 +32,7 @@ struct Register {
     [[nodiscard]] bool is_founding_unit(NodeId id) const {
         return std::ranges::binary_search(mesh.config.roster, id);
     }
+    [[nodiscard]] std::vector<NodeId> ids() const;  // rising
     // Without the retired, as a console finds them.
     [[nodiscard]] std::vector<NodeId> called(std::string_view name) const;
     // Makes the present units and names the founding roster.

@@ -47,6 +47,21 @@ std::set<NodeId> all_ids(const Register& known) {
     return ids;
 }
 
+// Those that the mesh's roster has or has had, with the register's open orders.
+std::set<NodeId> listed_ids(const MeshRecords& records, const Register& known) {
+    std::set<NodeId> ids = known.history.strangers;
+    ids.insert(known.mesh.config.roster.begin(), known.mesh.config.roster.end());
+    std::ranges::copy(std::views::keys(known.history.readers),
+                      std::inserter(ids, ids.end()));  // enrolled, or retired
+    for (const Bytes& bytes : known.history.orders) {
+        const UnitRecord order = read_order_as<UnitRecord>(bytes).value();
+        for (const Amendment& amendment : order.amended) {
+            ids.insert(amendment.label.id);
+        }
+    }
+    return ids;
+}
+
 // A restatement takes away every label that it does not give.
 void require_whole_roster(const Roster& roster, const Register& known) {
     for (const NodeId id : all_ids(known)) {
@@ -94,21 +109,25 @@ std::vector<NodeId> consoles_with_spares(const MeshRecords& records, const Regis
     return ids;
 }
 
-void order_labels(const Roster& roster, const MeshRecords& records, Register& known) {
-    if (lacks_earlier_names(records, known)) {
+void order_labels(const Roster& roster, bool renames, const MeshRecords& records, Register& known) {
+    if (renames && lacks_earlier_names(records, known)) {
         require_whole_roster(roster, known);
     }
     const RosterLog coming = coming_roster(records, known);
     const bool bundles_disagree =
         std::max(records.founding_revision, known.mesh.config.directory.revision) > 0;
-    LabelChange change{.restates = bundles_disagree && !coming.restated_at(), .salt = fresh_number()};
-    const Directory wanted = name_units(coming.directory(), roster, {}).directory;
+    LabelChange change{.restates = renames && bundles_disagree && !coming.restated_at(),
+                       .salt = fresh_number()};
     std::set<NodeId> ids = all_ids(known);
-    if (change.restates) {
-        std::ranges::transform(roster.units, std::inserter(ids, ids.end()), &Unit::id);
-    }
+    const std::vector<NodeId> fixed(renames ? ids.end() : ids.begin(), ids.end());
+    const Directory wanted = name_units(coming.directory(), roster, fixed).directory;
+    const std::set<NodeId> listed = listed_ids(records, known);
+    std::ranges::transform(roster.units, std::inserter(ids, ids.end()), &Unit::id);
     for (const NodeId id : ids) {
         change.labels.push_back(wanted.label_of(id));
+        if (!listed.contains(id)) {
+            change.unlisted.insert(id);
+        }
     }
     order_amendments(coming, change, known.authority, known.roles, known.history);
 }

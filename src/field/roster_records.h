@@ -26,8 +26,9 @@ void learn(const MeshRecords& records, Register& known);
 // Those that are still in, although the register has issued a replacement.
 [[nodiscard]] std::vector<NodeId> consoles_with_spares(const MeshRecords& records, const Register& known);
 
-// Signs the records that give the roster's labels to those of its units that the register has.
-void order_labels(const Roster& roster, const MeshRecords& records, Register& known);
+// Signs the records that list every unit of the register and of `roster`, so that one is missed even if it
+// never comes on. Those that the register has already keep their labels, unless `renames`.
+void order_labels(const Roster& roster, bool renames, const MeshRecords& records, Register& known);
 // Likewise to retire these, unless they are retired already.
 void order_retirements(std::vector<NodeId> ids, const MeshRecords& records, Register& known);
 

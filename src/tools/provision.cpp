@@ -42,6 +42,11 @@ std::string describe_extension(const Provisioned& done, const std::string& folde
     if (!done.added.empty()) {
         words += fmt::format("Added: {}.\n", listed(done.added));
     }
+    if (!done.added.empty() && !is_change) {
+        words +=
+            "The mesh learns of each when it is switched on. To have it miss one that never is, run this "
+            "again with --rename, at a console.\n";
+    }
     if (!done.replaced.empty()) {
         words += fmt::format(
             "Replacement bundles: {0}. Each takes over its id, name and zones when it is switched on, and "
@@ -108,7 +113,8 @@ std::string describe_change(const RosterChanged& changed) {
     }
     std::string words = fmt::format("In force after index {}, at every node.\n", *changed.index);
     if (!changed.renamed.empty()) {
-        words += fmt::format("New names, zones, places or kinds: {}.\n", listed(changed.renamed));
+        words +=
+            fmt::format("Listed, or with new names, zones, places or kinds: {}.\n", listed(changed.renamed));
     }
     if (!changed.retired.empty()) {
         words += fmt::format("Retired: {}. They can read along until you run `emberline revoke`.\n",
@@ -180,7 +186,8 @@ ExitCode run_provision(const ProvisionOptions& options, Output& output) {
     const auto progress = [&output](std::size_t written, std::size_t total) {
         output.progress(static_cast<double>(written) / static_cast<double>(total), "writing bundles");
     };
-    const bool is_change = options.rename || !options.retire.empty();
+    const bool is_change =
+        !founding && (options.rename || !options.retire.empty() || options.desk.node.is_named());
     RosterChanged changed;
     const auto tell = [&](const Provisioned& done) {
         output.result(
@@ -211,7 +218,7 @@ ExitCode run_provision(const ProvisionOptions& options, Output& output) {
     } else {
         if (is_change) {
             require_extensible(roster, options.replace, options.desk.folder);
-            changed = change_roster(options.desk, options.rename ? &roster : nullptr, options.retire, output);
+            changed = change_roster(options.desk, roster, options.rename, options.retire, output);
         }
         extend_mesh(roster, options.replace, options.desk.folder, progress, tell);
     }

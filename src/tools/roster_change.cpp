@@ -12,14 +12,14 @@ OrderDesk reach_console(const OrderDeskOptions& options) {
     try {
         return OrderDesk{options};
     } catch (const CommandFailure& failure) {
-        throw CommandFailure(failure.code(), fmt::format("--rename and --retire go through the log, so they "
+        throw CommandFailure(failure.code(), fmt::format("changes to the roster go through the log, so they "
                                                          "need a running console, by --data or --url: {}",
                                                          failure.what()));
     }
 }
 
 AdminHistory sign(const OrderDeskOptions& options, const OrderDesk& desk, const MeshRecords& records,
-                  const Roster* roster, const std::vector<NodeId>& retire) {
+                  const Roster& roster, bool renames, const std::vector<NodeId>& retire) {
     const RegisterLock lock{options.folder};
     Register known = lock.read();
     desk.inform(known, records);
@@ -31,9 +31,7 @@ AdminHistory sign(const OrderDeskOptions& options, const OrderDesk& desk, const 
             listed(std::vector<NodeId>{open.begin(), open.end()})));
     }
     note_strangers(listed_units(options, desk), known);
-    if (roster != nullptr) {
-        order_labels(*roster, records, known);
-    }
+    order_labels(roster, renames, records, known);
     order_retirements(retire, records, known);
     learn(records, known);
     lock.write(known);
@@ -62,7 +60,7 @@ RosterChanged changes_after(std::size_t orders, const MeshRecords& records) {
 
 }  // namespace
 
-RosterChanged change_roster(const OrderDeskOptions& options, const Roster* roster,
+RosterChanged change_roster(const OrderDeskOptions& options, const Roster& roster, bool renames,
                             const std::vector<NodeId>& retire, Output& output) {
     OrderDesk desk = reach_console(options);
     desk.require_carrier(retire);
@@ -78,7 +76,7 @@ RosterChanged change_roster(const OrderDeskOptions& options, const Roster* roste
     if (!desk.wait_until(knows_roster, output)) {
         give_up("Nothing was signed, since this console has not caught up.");
     }
-    AdminHistory history = sign(options, desk, before, roster, retire);
+    AdminHistory history = sign(options, desk, before, roster, renames, retire);
     if (!desk.see_through(history, false, output)) {
         give_up("The change is signed, but not yet in force.");
     }

@@ -11,9 +11,9 @@ struct RosterChanged {
     std::optional<LogIndex> index;  // of the last record; nothing if none was needed
 };
 
-// Gives the units the labels of `roster`, unless that is null. It also sees an earlier run's change through.
-// Throws CommandFailure if time runs out.
-[[nodiscard]] RosterChanged change_roster(const OrderDeskOptions& options, const Roster* roster,
+// Lists the new units of `roster`, and if `renames`, gives the others its labels. It also sees an earlier
+// run's change through. Throws CommandFailure if time runs out.
+[[nodiscard]] RosterChanged change_roster(const OrderDeskOptions& options, const Roster& roster, bool renames,
                                           const std::vector<NodeId>& retire, Output& output);
 
 }  // namespace emberline

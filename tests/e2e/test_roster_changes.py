@@ -99,6 +99,17 @@ def test_added_units_are_commanded_and_give_receipts_at_old_and_new_consoles(fie
     assert field.base.status()["alarms"] == field.new.status()["alarms"] == []
 
 
+@pytest.mark.parametrize("is_added_offline_first", [False, True])
+def test_added_units_that_never_come_on_are_missed(field: Field, is_added_offline_first: bool) -> None:
+    field.rows |= {8: "gate,,north", 9: "relay,,"}
+    if is_added_offline_first:
+        field.provision()
+        assert json.loads((field.folder / "1/node.json").read_text())["roster"][-2:] == [8, 9]
+    assert field.change()["renamed"] == [8, 9] and field.change("--rename")["index"] is None
+    assert [receipt["target"] for receipt in field.base.send("close", targets="zone:north")["receipts"]] == [4, 5, 8]
+    assert "2 silent" in field.cli("nodes", "--data", field.base.data, code=1).stdout
+
+
 def test_names_and_zones_move_at_one_index_and_history_stays(field: Field) -> None:
     before = field.base.send("open", targets="zone:north", wait="delivered")
     field.rows |= {4: "gate,west-gate,south", 5: "gate,east-gate,north", 6: "siren,siren,north"}

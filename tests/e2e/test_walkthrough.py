@@ -30,7 +30,8 @@ def test_its_commands_close_the_gates_and_print_what_it_shows(emberline, reposit
             output = outputs.pop(0)
         else:
             assert all(line in output for line in text.splitlines()), output
-    features = json.loads((tmp_path / "incident.geojson").read_text())["features"]
+    *features, change, moved = json.loads((tmp_path / "incident.geojson").read_text())["features"]
+    assert (change["geometry"], moved["properties"]["target_name"]) == (None, "gate-3")
     assert [(feature["geometry"], feature["properties"]["target_name"], feature["properties"]["receipt"])
             for feature in features] == [({"type": "Point", "coordinates": [-122.478, 38.513]}, "gate-2", "done"),
                                          ({"type": "Point", "coordinates": [-122.4755, 38.5125]}, "gate-3", "done")]

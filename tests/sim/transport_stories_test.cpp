@@ -52,7 +52,7 @@ TEST(TransportStory, AMeshThatGrowsLargeBeginsToCollectWithNoRestart) {
     mesh.run_for(120s);
     EXPECT_GT(unicasts, 0);
     EXPECT_TRUE(std::ranges::all_of(mesh.submitted(),
-                                    [](const Mesh::Submitted& one) { return one.accepted_at.has_value(); }));
+                                    [](const auto& one) { return one.second.accepted_at.has_value(); }));
     EXPECT_TRUE(makes_progress(mesh, 30s));
 }
 

@@ -26,6 +26,8 @@ public:
     [[nodiscard]] std::vector<nlohmann::json> ask_lines(
         const std::string& target, std::chrono::seconds patience = answer_patience) const;
 
+    // Whether it is another than this machine's own.
+    [[nodiscard]] bool is_named() const { return cluster_ || url_ || data_ != NodeTarget{}.data_; }
     [[nodiscard]] const std::filesystem::path& data() const { return data_; }
     [[nodiscard]] bool is_by_data() const { return !cluster_ && !url_; }
     [[nodiscard]] const std::optional<std::filesystem::path>& bundle() const { return bundle_; }

@@ -26,7 +26,8 @@ std::vector<Bytes> sign_amendments(const RosterLog& roster, const LabelChange& c
         const UnitLabel old = roster.directory().label_of(wanted.id);
         const Amendment amendment{as_recorded(wanted),
                                   !old.name.empty() && plain_name(old.name) != plain_name(wanted.name)};
-        if (!change.restates && amendment.label == as_recorded(old) && !roster.is_being_amended(wanted.id)) {
+        if (!change.restates && !change.unlisted.contains(wanted.id) && amendment.label == as_recorded(old) &&
+            !roster.is_being_amended(wanted.id)) {
             continue;
         }
         record.amended.push_back(amendment);
