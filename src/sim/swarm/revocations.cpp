@@ -113,7 +113,8 @@ std::optional<std::string> Revocations::see_through(Duration limit) {
     if (office_.history().orders.empty()) {
         return std::nullopt;
     }
-    const std::vector<NodeId> nodes = remaining();
+    std::vector<NodeId> nodes = remaining();
+    std::erase_if(nodes, [this](NodeId node) { return !mesh_.host(node).is_up(); });  // it was destroyed
     const auto lags = [&](NodeId node) { return !office_.has_taken_effect(node); };
     resend();
     if (mesh_.run_until([&] { return std::ranges::none_of(nodes, lags); }, limit)) {
