@@ -32,17 +32,17 @@ The open bugs are the README's [known issues](../README.md#known-issues). These 
 - A console's own census for moved units, on 600 nodes or a slowed radio. A unit that goes back to an old bundle after that census.
 - A rezoned node on a one-way link may never get its zone's date, and its followers would wait. Damage at the boot of a rezoning may erase the old zone's past.
 - An empty folder of the second release with a revised bundle once read `unknown` for a "close" that was sent while it was off.
-- Lists of cancelled keys go before their urgent command, and are untried on 600 nodes. A node that starts at the present between two tries that are both on their way calls the second `applies`: see [log-judges-retries.md](log-judges-retries.md). An emptied console from an old register may call the retry of its own forged entry `applies`, if another unit holds its id.
+- Lists of cancelled keys go before their urgent command, and are untried on 600 nodes. A node that starts at the present between two tries that are both on their way calls the second `applies`: see [log-judges-retries.md](log-judges-retries.md).
 - One rezoned relay of 12 gave no receipt in 150 s on 300 nodes, after two changes of key. Three simulated runs without those did not show it.
-- Receipts while a mesh grows past 130 units and its bundles disagree on the size. Receipts of a zone on 600 real processes.
+- Receipts of a zone on 600 real processes.
 
 ## The operator's tools
 
-- Two live copies of one register, two restores in a row, and mixed interrupted runs of `--replace`, `revoke` and `--rename`.
+- Mixed interrupted runs of `--replace`, `revoke` and `--rename`.
 - A console from an old copy of the register that missed a change of key says first that the mesh is not founded.
-- `revoke` under load on 300 nodes or more may need over its default 600 s, and is untried on a log of 72 hours. `census_for_key` waits for a smaller age, which a slower census does not have. A console that started at the present cannot vouch for skipped entries before a change of key.
-- `go-on`'s advice is not refused at a returning unit that has the alarm of two views. A damaged `node.json` skips `install`'s check for a successor.
-- Installing from a FAT stick. On FAT or a network share, the register's time of birth may change, and it would pass for a copy.
+- `revoke` under load on 300 nodes or more may need over its default 600 s, and is untried on a log of 72 hours. A console that started at the present cannot vouch for skipped entries before a change of key.
+- `go-on`'s advice is not refused at a returning unit that has the alarm of two views.
+- Installing from a FAT stick. On FAT or a network share, the register's time of birth may change, and an interrupted `revoke` would then sign its order again.
 - The probe of a card does not excuse a full quota.
 - After one revocation, a node once said that another network was busy on its channel.
 - The installed packages under systemd, where the bridge's service now changes a file's owner.

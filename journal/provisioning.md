@@ -56,6 +56,21 @@ Twelve consoles, and every unit with a name and one of 20 zones. These are the f
 
 The register doubles, since it has the founding roster and the present one. The times were 1.9 and 124.7 s then, and 11.3 and 47.7 s now, in single runs on a disk that others kept busy. They say nothing.
 
+## Two things that the first version lost
+
+- **An added unit that never came on was missed by nobody,** and its zone could be confirmed without it, since only its own enrolment listed it. An audit found that. With a console in reach, `provision` now lists new units by a record.
+  Offline it can only add their ids to the consoles' bundles that are still in the folder. Giving each new bundle its whole batch's enrolments would bring N² back.
+- **The mesh's size came from bundles,** which are no longer rewritten. Counting enrolments at each boot was not enough: 100 units and 160 added ones cost 1.07 frames a node, since none had restarted. Nodes now follow the count as they run.
+
+## Leads that were tried
+
+| lead | outcome |
+| --- | --- |
+| A damaged `node.json` skips `install`'s check for a successor. | Real. `install` now goes by the data folder's seal. |
+| Two live copies of one register. | The loser is refused, and its revocation is signed again. |
+| An emptied console from an old register calls its retry `applies`. | Not seen: it is never accepted. |
+| Two restores in a row. | `test_random_operations.py` with two rounds passes. |
+
 ## What stays
 
 The register still notes its time of birth. The plan was to delete that, but `revoke` needs it to tell a repeat from a new theft when a backup is put back beside its note, and the stolen spare was never on the air.

@@ -49,4 +49,4 @@ def test_what_cannot_be_answered_or_carried_is_refused(named_mesh):
     assert [row["name"] for row in console.call("GET", "/v1/roster").lines] == [
         "base", None, "Gate 3", "siren-4", "siren-5", "gate-6", None]
     assert gate.call("GET", "/v1/roster").lines == [
-        {"node": 3, "name": "Gate 3", "zones": ["gates", "north"], "latitude": None, "longitude": None}]
+        {"node": 3, "name": "Gate 3", "zones": ["gates", "north"], "kind": None, "latitude": None, "longitude": None}]

@@ -234,6 +234,11 @@ def test_a_unit_to_which_an_old_register_gave_a_spent_generation_says_so(field: 
     field.await_enrolment(node)
     (field.folder / "mesh.json").write_text(backup)
     swap()
+    for _ in range(2 if role == "console" else 0):  # before it can know, and again on an emptied disk
+        assert node.submit("open", retry_key="0b0c6f0e-5c1d-4c56-9d3a-2f4f6a8b1c11", timeout_s=8).status != 200
+        node.kill()
+        shutil.rmtree(node.data)
+        node.start()
     eventually(lambda: has_alarm(node, "old copy of the register"))
     assert field.base.submit("close", targets=node.id, wait="delivered", timeout_s=5).status != 200
     assert role == "relay" or node.submit("close").refusal == (409, "revoked")
@@ -273,6 +278,31 @@ def test_a_change_that_lands_with_a_later_order_tells_its_own_index(field: Field
         node.start()
     told = json.loads(again.stdout.read())["index"]
     assert [order["index"] == told for order in field.base.call("GET", "/v1/orders").json["orders"]] == [True, False]
+
+
+def test_of_two_live_registers_the_one_that_loses_the_race_says_so_and_loses_no_revocation(field: Field) -> None:
+    shutil.copytree(field.folder, field.mesh.folder / "second")
+    field.truck.send("first", wait="delivered")
+    others = [field.base, field.gate, field.other, field.siren, field.relay]
+    for node in field.truck, *others:
+        node.stop()
+    field.truck.start()  # alone, so that it can stamp nothing
+    at_truck = ("--register", "second", "--data", field.truck.data)
+    field.cli("revoke", 7, *at_truck, "--timeout", 0, code=4)
+    field.truck.kill()
+    for node in field.truck, *others:
+        node.start()
+    field.rows[6] = "siren,siren,north"
+    field.truck.log(field.change("--rename")["index"])
+    eventually(lambda: field.truck.status()["caught_up"])
+    assert "old copy" in field.cli("revoke", 7, *at_truck, code=2).stderr
+    assert "STILL IN" in field.cli("revoke", "--update-register", *at_truck).stdout
+    assert field.cli("revoke", *at_truck, "--json")["revoked"] == [7]
+
+    assert "old copy" in field.change("--rename", code=2)["error"]
+    field.revoke("--update-register")
+    assert field.change("--rename")["index"] is None
+    assert reached(field.base, "zone:north") == [4, 5, 6] and field.relay.status()["orders"]["key"] == 0
 
 
 def test_a_wrong_change_is_refused_before_anything_is_written(field: Field) -> None:
