@@ -26,14 +26,13 @@ The open bugs are the README's [known issues](../README.md#known-issues). These 
 ## Commands, zones and receipts
 
 - `Verifier::look_again` walks the rest of the log in one go, which may stall a node.
-- An outdated console on a slowed radio, where an urgent command to a zone may always cancel the others; an urgent command behind one that is held for a search; stalls of under 250 ms.
+- An urgent command behind one that is held for a search; stalls of under 250 ms.
 - The table of units picks a moved unit's last command by the console's own dates. A unit that restarts every few seconds may keep its `done` held.
 - Urgent retries with keys, mixed with held conditions, across restarts. Retries after 4,096 commands on a damaged log.
 - A console's own census for moved units, on 600 nodes or a slowed radio. A unit that goes back to an old bundle after that census.
-- A rezoned node on a one-way link may never get its zone's date, and its followers would wait. Damage at the boot of a rezoning may erase the old zone's past.
 - An empty folder of the second release with a revised bundle once read `unknown` for a "close" that was sent while it was off.
 - Lists of cancelled keys go before their urgent command, and are untried on 600 nodes. A node that starts at the present between two tries that are both on their way calls the second `applies`: see [log-judges-retries.md](log-judges-retries.md).
-- One rezoned relay of 12 gave no receipt in 150 s on 300 nodes, after two changes of key. Three simulated runs without those did not show it.
+- One rezoned relay of 12 gave no receipt in 150 s on 300 nodes, after two changes of key. That was before the roster moved to the log. A story of 14 nodes with both changes does not show it.
 - Receipts of a zone on 600 real processes.
 
 ## The operator's tools
