@@ -22,6 +22,7 @@ REPORTS: list[list[str]] = [["done"], ["done"], ["done", "failed"], ["failed", "
 COMMANDS_REMEMBERED = 4096
 ROAM_AFTER = 7  # Entries read at one node before a roaming reader moves on.
 OTHER_HASH = "0123456789abcdef"
+POLLS_A_SECOND = 50  # Of the log, and of the metrics. One process can make no more.
 TAIL = 60  # Entries that a poller of the log asks for.
 
 
@@ -166,7 +167,7 @@ def poll_log(part: Part, node: int) -> None:
             "read", node=node, booted=address.booted, began=began, first=first, status=status,
             last=entries[-1]["index"] if entries else 0, error=lines[0].get("error") if lines else None,
         )
-        part.sleep(STATUS_GAP_S if status == 200 else RETRY_S)
+        part.sleep(max(STATUS_GAP_S, len(part.nodes) / POLLS_A_SECOND) if status == 200 else RETRY_S)
 
 
 def read_whole_log(part: Part, node: int) -> None:
@@ -231,7 +232,7 @@ def count_frames(part: Part, node: int) -> None:
         address = part.reach(node)
         if (count := api.metric(address, "emberline_frames_sent_total")) is not None:
             part.recorder.write("frames", node=node, booted=address.booted, count=count)
-        part.sleep(FRAMES_GAP_S)
+        part.sleep(max(FRAMES_GAP_S, len(part.nodes) / POLLS_A_SECOND))
 
 
 def watch_commands(part: Part, console: int) -> None:

@@ -13,6 +13,7 @@ from datetime import datetime
 
 INF = float("inf")
 RECONNECT_S = 2
+WHOLE_FIELD = ("blackout", "staggered", "dark", "cards")  # No running node carries the clock across these.
 FIXED = [
     "mesh", "console", "digest", "stamp", "hash", "zone", "zone_except", "subject", "if_quiet_since", "repeat_of",
     "cursor", "waited_s", "expires_after_s", "retry_tag", "proof"
@@ -294,6 +295,12 @@ class Judge:
                 spans.append((event["t"], next(ends, INF)))
         return [(since, until + RECONNECT_S) for since, until in spans]
 
+    def uncounted(self, node, installed, until):
+        """The part of a folder's age that nobody can tell it: its time off in cuts to the whole field, and unsaved."""
+        cuts = [e["t"] for e in self.of["fault"] if e["what"] in WHOLE_FIELD and installed < e["t"] < until]
+        spells = [next(spell for spell in self.spells(node, "off", ["on"]) if spell[0] > cut) for cut in cuts]
+        return sum(on - off + max(2 * self.slow, (off - installed) / 8) for off, on in spells)
+
     def check_ages(self):
         darks = [(e["nodes"][0], e["t"]) for e in self.of["fault"] if e["what"] == "dark"]
         wiped = {(e["node"], e["disk"]): e["t"] for e in self.of["disk"] if not e["old"]}
@@ -307,10 +314,9 @@ class Judge:
         }
         clockless = {node: self.radio_outages(node) for node in self.field["ids"]}
         caught_up, in_step, facts = defaultdict(lambda: INF), defaultdict(lambda: INF), {}
-        whole = ("blackout", "staggered", "dark", "cards")  # no running node carries the clock across these
         power_cuts = [
             (e["t"], next((m["t"] for m in self.of["on"] if m["t"] > e["t"]), INF)) for e in self.of["fault"]
-            if e["what"] in whole
+            if e["what"] in WHOLE_FIELD
         ]
         for event, status in self.statuses:
             if status["caught_up"]:
@@ -381,8 +387,9 @@ class Judge:
                 self.expect(entry["before_installation"], rule, event, words)
             elif taken - waited < wiped.get(disk, -INF) and aimed:
                 self.expect(entry["before_installation"], "waiting_command_passes_for_new", event, words)
-            elif caught_up[disk] < began and self.at_least(caught_up[disk], began) >= waited:
-                self.expect(not entry["before_installation"], "new_entry_passes_for_old", event, words)
+            elif caught_up[disk] < began and (lived := self.at_least(caught_up[disk], began) - waited) >= 0:
+                may_be = entry["before_installation"] and lived < self.uncounted(disk[0], caught_up[disk], stamped)
+                self.expect(not entry["before_installation"] or may_be, "new_entry_passes_for_old", event, words)
             if entry.get("time") and not entry["time_estimated"] and "wall" in self.field:
                 told = (
                     datetime.fromisoformat(entry["time"].replace("Z", "+00:00")).timestamp() - self.field["wall"]
