@@ -86,11 +86,14 @@ class History:
     def roster_at(self, index: int) -> Event:
         return next(roster for roster in reversed(self.rosters) if roster["index"] < index)
 
+    def is_by_old_unit(self, reading: Event) -> bool:
+        return reading["node"] in self.enrolled and sum(swap["t"] <= reading["booted"] for swap in self.swaps) % 2 == 0
+
     def may_lack_mac(self, reading: Event, entry: Event) -> bool:
         """Whether the entry's console may have proved it to the other unit that has had the reader's id."""
         if entry["proof"] != "macs" or (enrolment := self.enrolled.get(reading["node"])) is None:
             return False
-        if sum(swap["t"] <= reading["booted"] for swap in self.swaps) % 2 == 0:
+        if self.is_by_old_unit(reading):
             return bool(entry["index"] > enrolment)
         ask = self.asks_at(entry["command"], entry["console"])[0]
         return not any(

@@ -169,6 +169,15 @@ def changed_zone(history: History, entry: Event) -> bool:
     )
 
 
+def may_follow_urgent(history: History, entry: Event) -> bool:
+    """Whether an urgent command to another zone passed it, and a change unknown to its console relabelled a member."""
+    return bool(entry["zone"] and entry.get("passed_by")) and any(
+        set(history.members(entry)) & ({*before["front"]} ^ {*after["front"]} | {before["point"]} ^ {after["point"]})
+        for before, after in pairwise(history.rosters)
+        if after["number"] > entry.get("roster_number", 0) and after["index"] < entry["index"]
+    )
+
+
 def verdicts_follow_the_log(history: History) -> Findings:
     last_named: dict[int | str, int] = {}
     revoked_from, thief = history.revoked_from(), history.settings.stolen_console()
@@ -176,7 +185,8 @@ def verdicts_follow_the_log(history: History) -> Findings:
         since, subject = entry["if_quiet_since"], [entry["subject"]] if entry["subject"] else []
         overridden = since is not None and any(last_named.get(one, 0) > since for one in subject or entry["targets"])
         due = "overridden" if overridden or lost_its_name(history, entry) else "applies"
-        if since is not None and not subject and entry["verdict"] == "overridden" and changed_zone(history, entry):
+        is_in_doubt = since is not None and not subject and changed_zone(history, entry)
+        if entry["verdict"] == "overridden" and (is_in_doubt or may_follow_urgent(history, entry)):
             due = "overridden"
         if not entry["is_order"] and not (entry["console"] == thief and index > revoked_from):
             if since is not None or entry["verdict"] != due:
@@ -237,7 +247,8 @@ def the_inbox_is_exact(history: History) -> Findings:
             yield unless(fair, f"node {node} refused the true cursor of {after} with {event['error']}")
             continue
         through = index_of.get(event["through"], 0)
-        spanned = (history.log[index] for index in range(after + 1, through + 1) if index in history.log)
+        last = min(through, history.enrolled[node]) if history.is_by_old_unit(event) else through
+        spanned = (history.log[index] for index in range(after + 1, last + 1) if index in history.log)
         own = (entry for entry in spanned if entry["verdict"] == "applies" and node in history.reached(entry))
         due = [entry["index"] for entry in own
                if entry["index"] in event["indexes"] or not history.may_lack_mac(event, entry)]

@@ -8,11 +8,14 @@ gives (`clock` events), and "at most so long" on that and the machine's clock.
 import bisect
 import json
 import sys
+import tomllib
 from collections import Counter, defaultdict
 from datetime import datetime
 
 INF = float("inf")
 RECONNECT_S = 2
+ROUND_TRIP_S = 5
+MADE_UP_S = 0.5  # The lag that each medium may make up.
 WHOLE_FIELD = ("blackout", "staggered", "dark", "cards")  # No running node carries the clock across these.
 FIXED = [
     "mesh", "console", "digest", "stamp", "hash", "zone", "zone_except", "subject", "if_quiet_since", "repeat_of",
@@ -87,6 +90,9 @@ class Judge:
                 self.by_digest[account["digest"]]["told"].append((event, account))
         self.clock = sorted(self.of["clock"], key=lambda e: e["t"])
         self.clock_ends, self.clock_starts = [e["t"] for e in self.clock], [e["t0"] for e in self.clock]
+        self.media_away = [
+            (e["t"], self.mended(e) + RECONNECT_S) for e in self.of["fault"] if e["what"] in ("medium", "dark")
+        ]
         self.boots = {(e["node"], e["boot"]): e["t"] for e in self.of["on"]}
         had = [(e, d["index"]) for e, d in self.readings] + [(e, s["delivered"]) for e, s in self.statuses]
         self.had = defaultdict(lambda: Highest([]), {disk: Highest((e["t"], n) for e, n in pairs) for disk, pairs in
@@ -110,7 +116,8 @@ class Judge:
         """A medium that has fallen behind makes up for it, so its time can pass faster than the machine's."""
         before, after = bisect.bisect_right(self.clock_ends, since) - 1, bisect.bisect_left(self.clock_starts, until)
         before, after = self.clock[max(before, 0)], self.clock[min(after, len(self.clock) - 1)]
-        return max(until - since, after["true"] - before["true"])
+        outages = sum(began < until and since < ended for began, ended in self.media_away)
+        return max(until - since + MADE_UP_S * (outages + bool(outages)), after["true"] - before["true"])
 
     def spells(self, node, begins, ends):
         times = sorted(e["t"] for kind in ends for e in self.of[kind] if e["node"] == node)
@@ -286,13 +293,32 @@ class Judge:
                 owed = self.anyone_had.before(self.boots[node, event["boot"]])
                 self.expect(max(got, default=0) >= owed, "no_short_answer", event, lambda: f"{got} lacks {owed}")
 
+    def mended(self, fault):
+        return next((e["t"] for e in self.of["mended"] if e["t"] > fault["t"] and e["nodes"] == fault["nodes"]), INF)
+
+    def unheard_boots(self, node):
+        """A new boot's clock is joined to the mesh's by a round trip, which a muted node cannot make."""
+        faults = [e for e in self.of["fault"] if e["what"] == "mute" and node in e["nodes"]]
+        spans = [(e["t"], self.mended(e)) for e in faults]
+        for fault in tomllib.loads(self.field["air"]).get("fault", []):
+            if fault["kind"] == "mute" and node in fault["nodes"]:
+                spans.append((self.moment(fault["at_s"]) - 1, self.moment(fault["at_s"] + fault["for_s"])))
+        boots = [t for (other, _), t in self.boots.items() if other == node]
+        return [(boot, until + ROUND_TRIP_S * self.slow) for since, until in spans for boot in boots
+                if since - ROUND_TRIP_S * self.slow < boot < until]
+
+    def moment(self, at_s):
+        """When the medium's scenario, which begins at -10 s, reached this time."""
+        first = self.clock[0]
+        due = at_s + 10 - (first["t"] - self.start) + first["true"]
+        return next((e["t"] for e in self.clock if e["true"] >= due), INF)
+
     def radio_outages(self, node):
         """When no radio answered it, and the moment after that it takes to connect again."""
         spans = self.spells(node, "frozen", ["thawed"]) + [(e["t"] - 1, e["t"]) for e in self.of["healed"]]
         for event in self.of["fault"]:
             if event["what"] in ("medium", "dark", "unplug") and node in event["nodes"]:
-                ends = (e["t"] for e in self.of["mended"] if e["t"] > event["t"] and e["nodes"] == event["nodes"])
-                spans.append((event["t"], next(ends, INF)))
+                spans.append((event["t"], self.mended(event)))
         return [(since, until + RECONNECT_S) for since, until in spans]
 
     def uncounted(self, node, installed, until):
@@ -312,7 +338,7 @@ class Judge:
             + [(t, t + 0.5) for (m, _), t in self.boots.items() if m == n]
             for n in self.field["ids"]
         }
-        clockless = {node: self.radio_outages(node) for node in self.field["ids"]}
+        clockless = {node: self.radio_outages(node) + self.unheard_boots(node) for node in self.field["ids"]}
         caught_up, in_step, facts = defaultdict(lambda: INF), defaultdict(lambda: INF), {}
         power_cuts = [
             (e["t"], next((m["t"] for m in self.of["on"] if m["t"] > e["t"]), INF)) for e in self.of["fault"]
