@@ -7,6 +7,7 @@ from pathlib import Path
 from .part import Part
 
 TRY_S = 10  # Short, so that it is often run again, and at another console.
+CENSUS_UNITS_S = 4  # But a try must outlast a census.
 UNFINISHED = (3, 4)  # Exit codes: unreachable, and not decided yet.
 
 
@@ -17,7 +18,7 @@ def revoke(part: Part, program: Path, field: Path, start: float) -> None:
     while True:
         address, began = part.reach(chance.choice(consoles)), time.time()
         command = [str(program), "revoke", *map(str, settings.stolen_ids()), "--register", str(field / "bundles")]
-        command += ["--url", f"http://{address.host}", "--timeout", str(TRY_S)]
+        command += ["--url", f"http://{address.host}", "--timeout", str(max(TRY_S, settings.nodes // CENSUS_UNITS_S))]
         command += ["--token-file", str(field / "bundles" / str(address.node) / "api-token")]
         result = subprocess.run(command, capture_output=True, text=True)
         part.recorder.write(

@@ -323,8 +323,9 @@ class Judge:
 
     def uncounted(self, node, installed, until):
         """The part of a folder's age that nobody can tell it: its time off in cuts to the whole field, and unsaved."""
-        cuts = [e["t"] for e in self.of["fault"] if e["what"] in WHOLE_FIELD and installed < e["t"] < until]
-        spells = [next(spell for spell in self.spells(node, "off", ["on"]) if spell[0] > cut) for cut in cuts]
+        cuts = [e for e in self.of["fault"] if e["what"] in WHOLE_FIELD and installed < e["t"] < until]
+        spells = [(off, on) for off, on in self.spells(node, "off", ["on"])
+                  if any(cut["t"] < off < self.mended(cut) for cut in cuts)]
         return sum(on - off + max(2 * self.slow, (off - installed) / 8) for off, on in spells)
 
     def check_ages(self):
