@@ -107,6 +107,10 @@ void Census::look(Instant now, Stamp mesh_time) {
     if (telling_ && round_ && round_->has_answered()) {
         host_.on_told(*std::exchange(telling_, std::nullopt));
     }
+    call_if_wanted(now, mesh_time);
+}
+
+void Census::call_if_wanted(Instant now, Stamp mesh_time) {
     if (!wanted_since_ || (gathered_ && !latest_.only_identities)) {
         return;
     }
@@ -184,6 +188,7 @@ void Census::join(Instant now, Stamp mesh_time, const CensusCall& call) {
     gathered_.reset();
     if (call.caller == self) {
         gathered_.emplace();
+        holders_.clear();
         kept_air_at_.reset();
         gather(now, setting.own);
     }
@@ -228,6 +233,16 @@ void Census::gather(Instant now, const Answers& answers) {
     table_.take(latest_, answers);
 }
 
+// Detours make copies, so a neighbour may hand over many known answers before a new one.
+void Census::note_holder(Instant now, NodeId sender, const CensusPiggyback& rider) {
+    if (!rider.has_more) {
+        holders_.erase(sender);
+    } else if (std::uint8_t& serial = holders_[sender];
+               rider.parent != no_node && std::exchange(serial, rider.serial) != rider.serial) {
+        last_answer_ = now;
+    }
+}
+
 // Many answers that lack together are more likely held up at one node than never given.
 Duration Census::quiet_needed() const {
     const auto answered_before = [&](const auto& row) {
@@ -237,7 +252,7 @@ Duration Census::quiet_needed() const {
         table_.finished() > 0
             ? static_cast<std::size_t>(std::ranges::count_if(table_.rows(), answered_before))
             : nodes();
-    return gathered_->size() + lacking_few >= expected ? quiet_end : long_quiet_end;
+    return gathered_->size() + (holders_.empty() ? lacking_few : 0) >= expected ? quiet_end : long_quiet_end;
 }
 
 bool Census::has_newly_silent() const {
@@ -359,6 +374,7 @@ void Census::hear_rider(Instant now, Stamp mesh_time, NodeId sender, BootId /*bo
         round_->hear(now, sender, *heard);
         if (gathered_) {
             gather(now, heard->answers);
+            note_holder(now, sender, *heard);
         } else if (host_.config.role == Role::console) {
             table_.take(latest_, heard->answers);
         }

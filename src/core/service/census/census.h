@@ -60,10 +60,12 @@ private:
         bool is_gathering = false;
     };
 
+    void call_if_wanted(Instant now, Stamp mesh_time);
     void join(Instant now, Stamp mesh_time, const CensusCall& call);
     [[nodiscard]] Answers answer_to(const CensusCall& call, bool is_first_answer);
     void drop_replaced(Answers& answers) const;
     void gather(Instant now, const Answers& answers);
+    void note_holder(Instant now, NodeId sender, const CensusPiggyback& rider);
     [[nodiscard]] std::optional<Instant> due() const;
     [[nodiscard]] Duration quiet_needed() const;
     [[nodiscard]] bool is_anothers_under_way(Instant now, Stamp mesh_time) const;
@@ -87,6 +89,8 @@ private:
     std::set<Stamp> told_at_;  // the calls at which it stood by that
     std::optional<Instant> booted_;
     std::optional<UnitIdentity> telling_;  // in its latest answer, until that is on its way
+
+    std::map<NodeId, std::uint8_t> holders_;  // neighbours that have more answers, with their last serials
 
     CensusTable table_;
     std::map<NodeId, DatedState> receipted_;

@@ -150,6 +150,7 @@ Bytes encode_rider(const CensusPiggyback& rider) {
     out.number(static_cast<std::uint64_t>(rider.place.level), level_order);
     out.flag(rider.forwarder);
     out.flag(rider.wants_result);
+    out.flag(rider.has_more);
     out.bits(static_cast<std::uint64_t>(rider.parent), node_bits);
     out.bits(rider.serial, serial_bits);
     write_answers(out, rider.answers);
@@ -168,6 +169,7 @@ std::optional<CensusPiggyback> decode_rider(ByteView bytes) {
                                     static_cast<int>(in.number_up_to(census_level_max, level_order))},
                           .forwarder = in.flag(),
                           .wants_result = in.flag(),
+                          .has_more = in.flag(),
                           .parent = static_cast<NodeId>(in.bits(node_bits)),
                           .serial = static_cast<std::uint8_t>(in.bits(serial_bits)),
                           .answers = read_answers(in)};

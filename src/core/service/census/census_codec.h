@@ -52,6 +52,7 @@ struct CensusPiggyback {
     CensusPlace place;
     bool forwarder = false;
     bool wants_result = false;
+    bool has_more = false;    // its sender holds answers besides these
     NodeId parent = no_node;  // that is to take the answers over, and acknowledge them
     std::uint8_t serial = 0;
     Answers answers;

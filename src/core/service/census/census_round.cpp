@@ -212,6 +212,7 @@ std::optional<CensusPiggyback> CensusRound::say(Instant now) {
         return std::nullopt;
     }
     rider.place = place_;
+    rider.has_more = !waiting_.empty() || (!batch_.empty() && rider.parent == no_node);
     return rider;
 }
 

@@ -64,6 +64,7 @@ RC_GTEST_PROP(CensusCodec, EveryFieldComesBack, (std::uint64_t seed)) {
                           .place = {2, census_level_max},
                           .forwarder = random.chance(0.5),
                           .wants_result = random.chance(0.5),
+                          .has_more = random.chance(0.5),
                           .parent = gate,
                           .serial = static_cast<std::uint8_t>(seed),
                           .acknowledgements = {{NodeId{65535}, 255}}};
@@ -195,6 +196,25 @@ TEST(Census, OneWhoseTimeRunsOutWhileAnswersComeCallsNobodySilent) {
     EXPECT_FALSE(caller.census.is_wanted());
     EXPECT_EQ(caller.census.status_of(NodeId{100}, caller.time()).heard, true);
     EXPECT_EQ(caller.census.status_of(NodeId{500}, caller.time()).heard, std::nullopt);
+}
+
+TEST(Census, ItGoesOnWhileANeighbourHandsOverWhatItHolds) {
+    CensusRig caller{console, Role::console};
+    caller.census.want(caller.now, caller.time(), false);
+    CensusPiggyback batch{.call = caller.run_for(1s).at(0).call,
+                          .place = {0, 1},
+                          .has_more = true,
+                          .parent = console,
+                          .answers = {{gate, std::nullopt}}};
+    for (int copies = 0; copies < 5; ++copies) {
+        ++batch.serial;
+        caller.hear(gate, batch);
+        caller.run_for(15s);
+        EXPECT_TRUE(caller.census.is_wanted());
+    }
+    caller.hear(gate, batch);
+    caller.run_for(10s);
+    EXPECT_FALSE(caller.census.is_wanted()) << "one that cannot hear the caller repeats itself for ever";
 }
 
 TEST(Census, TheLaterOfAReceiptsStateAndACensussIsShown) {
