@@ -1,6 +1,6 @@
 # Leads for the next testers
 
-The open bugs are the README's [known issues](../README.md#known-issues). These are suspicions, most from reading the code, that nobody has yet tried to reproduce. Strike one when it has been tried.
+The open bugs are the [known issues](../docs/operators/known-issues.md). These are suspicions, most from reading the code, that nobody has yet tried to reproduce. Strike one when it has been tried.
 
 ## The order and the disks
 

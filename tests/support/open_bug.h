@@ -1,4 +1,4 @@
-// For the tests of the README's known issues.
+// For the tests of docs/operators/known-issues.md.
 #pragma once
 
 #include <gtest/gtest-spi.h>
