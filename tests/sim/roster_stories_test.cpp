@@ -29,8 +29,8 @@ protected:
         mesh.boot(unit);
     }
 
-    void boot_spare_as(NodeId id, Role role, std::optional<UnitLabel> label = {}) {
-        mesh.host(spare).install(office.enrol(id, role, std::move(label)));
+    void boot_spare_as(NodeId id, Role role, const std::optional<UnitLabel>& label = {}) {
+        mesh.host(spare).install(office.enrol(id, role, label));
         mesh.boot(spare);
     }
 
@@ -252,7 +252,7 @@ protected:
 
     Duration time_to_accept(bool urgent) {
         const Mesh::Submitted& close =
-            mesh.submitted().at(mesh.submit(node(1), {.payload = {urgent}, .urgent = urgent}));
+            mesh.submitted().at(mesh.submit(node(1), {.payload = Bytes(urgent ? 1 : 2), .urgent = urgent}));
         EXPECT_TRUE(mesh.run_until([&] { return close.accepted_at.has_value(); }, 60s));
         return close.accepted_at.value_or(forever) - close.at;
     }
