@@ -15,7 +15,7 @@ The open bugs are the [known issues](../docs/operators/known-issues.md). These a
 - After a power cut, a wiped voter counts as absent until its whole refill ends.
 - Under long collection waits, answers to NACKs cost twice as much, so a debt feeds itself. `NackTimer`'s 3 s and admission's 5 s take no account of that wait.
 - If `go-on` keeps an order and gives up its pages, and no console is left, a new one may lack the survivors' key.
-- A field that leaps as it starts knows of no break, so `last_leap` and times of day miss that leap. Symbols of a checkpoint that is not yet whole are passed on before the order has judged it.
+- Symbols of a checkpoint that is not yet whole are passed on before the order has judged it.
 - A card's stalls of over 8 s are not remembered. The count of orders names no history. A lost console whose records were damaged may keep its commands' old indexes.
 - Once, 7 s after `go-on` on a slowed radio, a node that had caught up answered `catching_up`. Five more such runs did not. A bounded read gets that code whenever it cannot yet judge an entry.
 - A border node may starve the units behind it after `go-on`.
@@ -53,3 +53,4 @@ The open bugs are the [known issues](../docs/operators/known-issues.md). These a
 - The gate's mark on its actuator, under systemd.
 - Three gaps between sirens were 1.4 to 1.8 s in place of 3, on a loaded machine.
 - A siren is silent for the whole of a refill.
+- Read, not tried: a command whose sender's `waited_s` spans a step of mesh time, and which then outlives its console's restart, may pass for newer than a unit that was installed during that wait.

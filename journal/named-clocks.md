@@ -29,7 +29,40 @@ All but the last were weighed on paper.
 - **A new source has no clock until it names one.** Letting it inherit the ledger's newest would save a pulse at each admission, but its watermark would then speak for a clock that it may not follow.
 - **Only consoles offer names.** If every relay did, each would rename once for every hop between it and the winner.
 - **With no source, the voters answer for themselves,** in nine notices. Nothing in the order says by which clock they move the commit point.
-- **The installation is a place in the order.** The rule that a command which had *waited* at its console since before a swap was also `before_installation` needed the folder's age across steps, and three fixes. No earlier folder can have delivered such a command, and its age says how long it waited.
+- **A folder keeps what each clock read at its installation.** The first draft made the installation a mere place in the order. That is simpler, but let a command that had waited since before a swap pass for new, which 2.0.0 promised against.
 - **`age_s` and `expired` keep their meanings,** since programs take a known age as a sign of news, and do nothing if `expired`. The bounds and the three answers are new fields.
 
-A machine whose clock stands while it is paused breaks every such design until it hears a frame. It then seems to have stepped, and the handshake mends that within seconds, since the newer measurement wins.
+- **A node doubts a step that no source shares.** A machine whose clock stands while it is paused breaks every such design until it hears a frame. It then seems to have stepped, and would take all that it missed for young. So it gives those no upper bound until the handshake has run. The price is that a command in flight at a true step reads `unknown` for that long.
+
+## What went wrong on real processes
+
+| seen in the clients' record | cause |
+| --- | --- |
+| Ages too small by tenths of a second, on all four seeds with the medium | The checker. Its reference was the length of a lone unit's pause, which had come to be counted by the machine's clock, and so ran on while the medium waited a second for a killed node. The first guess, a console that postdated its commands, was wrong |
+| One console's commands `unknown` everywhere for 4 s | It had restarted, and sent under a name of its own. By reading: echoes had backed off to 10 s after earlier boots, and its patience had run out before its admission. A new name now resets the backoff, and patience counts from the admission. It has not been seen since |
+| A late command `before_installation` at a founder | The folder's age was taken from its commit point, which had stood. It now saves its uptime, about 90 times in three days |
+
+A story found a lower bound of 133 s on a new entry: a node had noted that index in a history that it then left.
+
+## The leads
+
+"A field that leaps as it starts knows of no break" was real: it is `RestartStory.NorIfThatLeapCameAsTheFieldBooted`, which now passes. The gate's own clock went with the old gate.
+
+## Results and cost
+
+The six seeds 770811 to 770816 break no rule on ages, expiries or installations, by the checker as ported for three expiries. They were also the seeds that were debugged on. 500 fresh seeds of `clock_steps`, from 35,310,000, ordered 32,223 commands with no failure.
+
+Commands and labels gain nothing. By the format, a hello gains about 3 bytes, and a checkpoint 8 for a clock in use and 12 for each of up to four retired ones. Each admission and each step costs a source one pulse.
+
+These are one seed, 144654. The new build has all the other changes of this release too, so they do not show what named clocks cost by themselves:
+
+| | 2.0.0 | new |
+| --- | --- | --- |
+| `blackout`: until delivery resumes | 25.0 s | 20.9 s |
+| `blackout`: frames a node for each command | 0.580 | 0.609, over the promised 0.6 |
+| `idle`: frames a node and second | 0.109 | 0.100 |
+| `idle`: the slowest command | 2.29 s | 3.07 s, over the required 3 |
+
+## What stays unknown
+
+A command of a folder's first 2 s may be from before it, since an entry tells its wait in whole seconds and omits a usual lead. A cure would add bytes to every command with targets, so that test still fails as expected.
