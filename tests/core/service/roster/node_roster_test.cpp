@@ -134,6 +134,7 @@ TEST_F(RosterAtNode, AnAnswerOfAnotherLogOrHistoryProvesNothing) {
     hear(stray);
     EXPECT_TRUE(roster->watch().may_lack_some());
 
+    hear(whole);
     whole.hear(*this);
     roster->enter_history(9);
     hear(whole);
