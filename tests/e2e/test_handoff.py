@@ -1,7 +1,8 @@
-"""The hand-off example across a change of mesh."""
+"""Hand-offs in races, and across a change of mesh."""
 
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 from live_mesh import eventually
 
@@ -31,3 +32,24 @@ def test_after_a_successor_a_lost_holders_replacement_frees_its_sector(mesh, cli
     assert hand(holder, "release") == 0
     survivor.log(2)
     assert hand(survivor, "take") == 0
+
+
+def test_a_console_that_is_behind_a_takes_condition_gives_no_second_holder(mesh):
+    holder, late = mesh.consoles
+    eventually(lambda: holder.status()["caught_up"] and late.status()["caught_up"])
+    with ThreadPoolExecutor() as pool:  # so that its log surely lacks entry 1
+        second = pool.submit(late.submit, "take", subject="sector-3", if_quiet_since=1)
+        assert holder.send("take", subject="sector-3", if_quiet_since=0)["index"] == 1
+        assert second.result().status != 200
+    late.log(1)
+    assert late.submit("take", subject="sector-3", if_quiet_since=1).refusal == (409, "held")
+
+
+def test_the_condition_that_a_refusal_advises_holds_after_a_race(mesh):
+    holder, loser = mesh.consoles
+    eventually(lambda: holder.status()["caught_up"] and loser.status()["caught_up"])
+    loser.log(holder.send("take", subject="sector-3", if_quiet_since=0)["index"])
+    assert loser.submit("take", subject="sector-3", if_quiet_since=0).refusal == (409, "overridden")
+    holder.log(2)
+    advised = holder.submit("release", subject="sector-3").json["message"].split()[-1]
+    assert holder.submit("release", subject="sector-3", if_quiet_since=advised).status == 200

@@ -5,6 +5,8 @@
 #include <nlohmann/json.hpp>
 
 #include "core/base/require.h"
+#include "core/service/console/command.h"
+#include "core/time/pace.h"
 #include "daemon/api/documents.h"
 #include "daemon/api/handoff.h"
 #include "daemon/api/metrics.h"
@@ -114,6 +116,8 @@ void Api::route(const HttpRequest& request, const ExchangePointer& exchange) {
 void Api::submit(const Call& call) {
     submit_with_handoff(host_.loop(),
                         {.console = host_.config().id,
+                         .delivered = [this] { return host_.delivered(); },
+                         .log_patience = Pace{host_.config().radio}.real(condition_patience),
                          .read_log = std::bind_front(&LogRoutes::read, &log_),
                          .submit = std::bind_front(&CommandRoutes::submit, &commands_)},
                         call.request, call.exchange);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <boost/algorithm/string.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <nlohmann/json.hpp>
 #include <set>
 
@@ -17,6 +18,8 @@
 namespace emberline {
 namespace {
 
+constexpr std::chrono::milliseconds log_poll_interval{50};
+
 struct Handoff {
     std::string verb;
     bool is_exact = false;  // or it differs in case or spaces, and would not count
@@ -28,11 +31,11 @@ struct Handoff {
 class Holders {
 public:
     void apply(const nlohmann::json& entry) {
+        newest_cursor_ = entry.at("cursor");  // even one that is overridden overrides an older condition
         if (entry.at("verdict") != "applies" && entry.at("verdict") != "unproven") {
             return;
         }
         newest_ = entry.at("index");
-        newest_cursor_ = entry.at("cursor");
         const NodeId sender = entry.at("console");
         const bool takes = entry.at("text") == "take";
         const NodeId from = takes ? no_node : sender;
@@ -111,18 +114,26 @@ std::optional<Handoff> read_handoff(HttpRequest& request) {
     return handoff;
 }
 
-}  // namespace
-
-void submit_with_handoff(boost::asio::io_context& loop, const HandoffRoutes& routes, HttpRequest request,
-                         const ExchangePointer& exchange) {
-    const std::optional<Handoff> handoff = read_handoff(request);
-    if (!handoff) {
-        return routes.submit(request, exchange);
+void check_and_submit(boost::asio::io_context& loop, const HandoffRoutes& routes, const Handoff& handoff,
+                      HttpRequest request, const ExchangePointer& exchange, WallTime began) {
+    // The queue would wait for the entry that the condition names, which may be another console's "take".
+    const bool is_past_log = handoff.condition > routes.delivered();
+    if (is_past_log && WallClock::now() - began < routes.log_patience) {
+        const auto timer = std::make_shared<boost::asio::steady_timer>(loop, log_poll_interval);
+        timer->async_wait([=, &loop, kept = timer](boost::system::error_code /*never cancelled*/) {
+            check_and_submit(loop, routes, handoff, request, exchange, began);
+        });
+        return;
     }
     const auto holders = std::make_shared<Holders>();
     const auto on_line = [holders](std::string_view line) { holders->apply(nlohmann::json::parse(line)); };
-    const auto on_end = [=, began = WallClock::now()](std::optional<HttpResponse> refusal) mutable {
-        refusal = refusal ? refusal : holders->refusal(routes.console, *handoff);
+    const auto on_end = [=](std::optional<HttpResponse> refusal) mutable {
+        if (!refusal && is_past_log) {
+            refusal = error_response(HttpStatus::bad_request, "past_log",
+                                     "this console's log lacks the entry that the condition names, so it "
+                                     "cannot tell who holds the subject");
+        }
+        refusal = refusal ? refusal : holders->refusal(routes.console, handoff);
         if (refusal) {
             return exchange->reply(std::move(*refusal));
         }
@@ -133,8 +144,19 @@ void submit_with_handoff(boost::asio::io_context& loop, const HandoffRoutes& rou
             exchange->reply(error_response(HttpStatus::bad_request, "invalid", error.what()));
         }
     };
-    routes.read_log({.method = "GET", .query = {{"from", "1"}, {"subject", handoff->subject}}},
+    routes.read_log({.method = "GET", .query = {{"from", "1"}, {"subject", handoff.subject}}},
                     make_inner_exchange(loop, on_line, on_end));
+}
+
+}  // namespace
+
+void submit_with_handoff(boost::asio::io_context& loop, const HandoffRoutes& routes, HttpRequest request,
+                         const ExchangePointer& exchange) {
+    if (const std::optional<Handoff> handoff = read_handoff(request)) {
+        check_and_submit(loop, routes, *handoff, std::move(request), exchange, WallClock::now());
+    } else {
+        routes.submit(request, exchange);
+    }
 }
 
 }  // namespace emberline

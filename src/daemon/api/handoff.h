@@ -15,6 +15,8 @@ namespace emberline {
 
 struct HandoffRoutes {
     NodeId console{};
+    std::function<LogIndex()> delivered;
+    std::chrono::duration<double> log_patience{};  // for the entry that a condition names
     HttpHandler read_log;
     HttpHandler submit;
 };
