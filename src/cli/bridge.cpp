@@ -83,6 +83,7 @@ BridgePlan plan_of(const BridgeOptions& options, const Broker& broker, const Cur
             .topics = topics_of(options, cursor.node, mesh),
             .cursor = cursor,
             .first_index = std::max(first, from),
+            .nodes_first_index = first,
             .takes_commands = options.commands};
 }
 

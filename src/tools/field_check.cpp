@@ -50,7 +50,7 @@ bool read_whole_log(const OrderDeskOptions& options, OrderDesk& desk, Output& ou
     constexpr LogIndex entries_at_once = 1024;
     const auto last = desk.status().at("delivered").get<LogIndex>();
     auto next = desk.status().at("first_index").get<LogIndex>();
-    std::string start = next > 1 ? fmt::format("&from={}", next) : "";
+    std::string start;
     // An answer ends at a damaged entry, and the next is refused until that is refilled.
     const auto read_on = [&] {
         if (desk.status().at("entries_missing") != 0) {

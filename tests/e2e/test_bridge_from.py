@@ -1,12 +1,13 @@
 """A bridge's `--from` is an index of one history."""
 
+import shutil
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 import pytest
 from broker import Broker
-from live_bridge import end, send, start_bridge
+from live_bridge import arguments, end, send, start_bridge
 from live_mesh import LiveMesh, LiveNode, eventually
 from test_cursors import GIVEN_UP, Split
 
@@ -52,3 +53,32 @@ def test_it_holds_while_its_history_does(lone_console: LiveNode, broker: Broker)
     send(lone_console, 1)
     eventually(lambda: client.documents("emberline/1/log")[-1]["index"] == 4)
     assert {entry["index"] for entry in client.documents("emberline/1/log")} == {3, 4}
+
+
+def test_past_a_go_on_it_is_refused_for_good(mesh: LiveMesh, cli: Any, broker: Broker) -> None:
+    split = Split(mesh, cli)
+    split.part("open")
+    split.go_on()
+    split.grow_to(5)
+    bridge = mesh.spawn(*arguments(split.console, broker, "--from", 5))
+    assert bridge.wait(30) == 2
+
+
+def test_it_is_not_needed_at_a_node_that_started_at_the_present_after_a_go_on(
+        mesh: LiveMesh, cli: Any, broker: Broker) -> None:
+    split, client = Split(mesh, cli), broker.client()
+    split.part("open")
+    split.go_on()
+    split.grow_to(5)
+    for node in split.survivors:  # so that the entries are history, and no longer live traffic
+        node.log(5)
+        node.stop()
+        node.start()
+    unit = split.unit
+    shutil.rmtree(unit.data)
+    cli("log", "start-at-present", "--give-up-history", unit.id, "--bundle", unit.bundle, "--data", unit.data)
+    unit.start()
+    eventually(lambda: unit.status()["caught_up"] and unit.status()["first_index"] == 6)
+    mesh.spawn(*arguments(unit, broker))
+    split.grow_to(6)
+    assert eventually(lambda: client.documents(f"emberline/{unit.id}/log"))[0]["index"] == 6

@@ -24,6 +24,7 @@ struct BridgePlan {
     Topics topics;
     OwnCursor cursor;
     LogIndex first_index = 1;  // the broker's cursor takes it no further back
+    LogIndex nodes_first_index = 1;
     bool takes_commands = false;
 };
 

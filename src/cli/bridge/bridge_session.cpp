@@ -189,8 +189,12 @@ void BridgeSession::read_log() {
         return;
     }
     reading_ = true;
-    std::string target = fmt::format("/v1/log?mesh={}&from={}&limit={}&follow=true&record=true",
-                                     url_encoded(plan_.topics.mesh), published_ + 1, entries_per_read);
+    std::string target = fmt::format("/v1/log?mesh={}&limit={}&follow=true&record=true",
+                                     url_encoded(plan_.topics.mesh), entries_per_read);
+    // After a go-on, a node that started late takes its own first index only if that is left unsaid.
+    if (published_ + 1 != plan_.nodes_first_index || !acknowledged_.hash.empty()) {
+        target += fmt::format("&from={}", published_ + 1);
+    }
     target += acknowledged_.hash.empty() ? "" : "&after_hash=" + url_encoded(acknowledged_.hash);
     start_call(
         loop_, plan_.node, {.target = target},
@@ -198,6 +202,11 @@ void BridgeSession::read_log() {
             reading_ = false;
             if (reply.is_refusal("other_history") || reply.is_refusal("behind_cursor")) {
                 start_over();
+            }
+            if (reply.is_refusal("ambiguous_index")) {
+                throw InputError(
+                    "--from is past the point of a go-on, where an index may name either side's entry; leave "
+                    "it out, and give a new --cursor");
             }
             if (reply.is_refusal("catching_up") || reply.is_refusal("refilling") ||
                 is_worth_repeating(reply)) {
@@ -219,6 +228,9 @@ void BridgeSession::publish_entry(std::string_view line) {
     auto entry = nlohmann::ordered_json::parse(line, nullptr, false);
     if (!entry.is_object()) {
         throw CommandFailure(ExitCode::unreachable, "the node's answer was cut short");
+    }
+    if (entry.value("index", LogIndex{0}) != published_ + 1) {
+        throw CommandFailure(ExitCode::unreachable, "the node has started at the present");
     }
     const Bookmark taken{++published_, entry.value("hash", "")};
     mqtt_.publish(plan_.topics["log"], timeless(std::move(entry)).dump(), Retain::no, [this, taken] {
