@@ -24,6 +24,22 @@ The first version only went on from its cursor. After a reboot, an output pin wo
 
 Several of the old rules coped with a node that said `expired` when it did not know. They became one: on `unknown`, take only the safe action.
 
+## What a test from outside found
+
+The question was whether a gate can open when that is no longer wanted. It could, in five ways. The first three had one cause: the saved last move was trusted without asking whether its command still held.
+
+| scene | cure |
+| --- | --- |
+| A unit that had opened gate 4 got gate 5's bundle. It repeated "open" at its boot, and its cursor was past gate 5's "close". | The state names its id, and is dropped with it. |
+| A retired gate's zone was closed. Its inbox showed nothing, so its next boot opened it, and so did the unit that brought the id back. | The inbox's end tells `newest_off_roster`. Leaving the earlier entries out would have lost an old "close" too. |
+| A boot repeated an "open" whose expiry had passed, which the manual offered as the guard against that. | It reads that entry again. |
+| The 5 s of lacking nothing could be over before a late "open" came, at a node that never knew it was away. | They also count from that command. |
+| An "open" with a start time was obeyed while cut off. | Only events are. A relay can still take 100 s to notice a cut. |
+
+No real boot had ever repeated a move: the boot's id was read by its file's size, which in `/proc` is 0. The unit tests supplied their own id. That hid every repeat of an "open" above until it was fixed.
+
+The last two scenes were shown against a stand-in for the node. So were two lesser faults: a "close" that failed was never tried at a later boot, and a boot that repeated no move went on reporting the old position.
+
 ## Measured
 
 Four processes on a simulated medium in real time, release 2.0.0 and this one alternately, three times each, with eight commands a run. The machine was busy with other work, and the new program was built with `-O1`, so these are rough.

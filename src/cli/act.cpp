@@ -5,9 +5,9 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "bundle/private_files.h"
 #include "cli/act/actuator.h"
 #include "cli/act/program_runner.h"
+#include "cli/bridge/boot_clock.h"
 #include "cli/commands.h"
 #include "cli/operate/node_target.h"
 #include "daemon/http/url.h"
@@ -105,7 +105,7 @@ void await_command(const NodeTarget& node, const std::string& after, Seconds mos
          .now_s = [] { return Seconds{WallClock::now().time_since_epoch()}.count(); },
          .sleep = [](double seconds) { std::this_thread::sleep_for(Seconds{seconds}); },
          .note = note,
-         .boot = read_one_line("/proc/sys/kernel/random/boot_id")}};
+         .boot = this_boot()}};
     for (;;) {
         try {
             const Seconds wait{actuator.step()};

@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -284,3 +285,69 @@ def test_a_swapped_gate_closes_and_the_old_unit_is_commanded_no_more(make_mesh, 
         field.gate.log(field.base.send("open for the new unit", targets=target)["index"])
     eventually(lambda: field.gate.status()["caught_up"])
     assert [line.get("text") for line in field.gate.call("GET", "/v1/inbox").lines] == ["open", "close", None]
+
+
+def reboot(gate):
+    """Its state then looks as it does after a boot of the machine."""
+    eventually(lambda: not json.loads(gate.saved.read_text())["owed"])
+    gate.kill()
+    boot = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+    gate.saved.write_text(gate.saved.read_text().replace(boot, "earlier"))
+
+
+def moves_once_settled(gate):
+    eventually(lambda: gate.node.status()["caught_up"])
+    gate.start("--open-within", 3600)
+    time.sleep(15)  # three times its wait for a later command
+    return gate.moves()
+
+
+def test_a_unit_that_takes_another_gates_id_takes_that_gates_position(make_mesh, cli, repository):
+    field = Field(make_mesh(consoles=3, relays=6), cli)
+    field.found()
+    gate = Gate(field.mesh, repository / "examples/gate/gate.py")
+    field.base.send("close", targets=field.other.id)
+    gate.start("--open-within", 3600)
+    assert gate.order("open", wait="confirmed").status == 200
+    reboot(gate)
+    for node in field.gate, field.other:
+        node.kill()
+    field.provision("--replace", field.other.id)
+    field.switch_on(field.other)
+    gate.node = field.other
+    gate.start()
+    eventually(lambda: len(gate.moves()) > 1)
+    assert gate.moves() == ["open", "close"]
+
+
+@pytest.mark.parametrize("comes_back", [False, True])
+def test_a_gate_whose_zone_was_closed_while_it_was_retired_does_not_open(make_mesh, cli, repository, comes_back):
+    field = Field(make_mesh(consoles=3, relays=6), cli)
+    field.found()
+    gate = Gate(field.mesh, repository / "examples/gate/gate.py")
+    gate.start("--open-within", 3600)
+    field.base.send("open", targets="zone:north")
+    eventually(lambda: gate.saved.exists() and json.loads(gate.saved.read_text())["position"] == "open")
+    reboot(gate)
+    field.change("--retire", field.gate.id)
+    field.gate.log(field.base.send("close", targets="zone:north")["index"])
+    if comes_back:
+        field.gate.kill()
+        gate.saved.unlink()
+        field.provision("--replace", field.gate.id)
+        field.switch_on(field.gate)
+        field.await_enrolment(field.gate)
+    assert moves_once_settled(gate) == ["open"]
+    if comes_back:
+        assert gate.order("open", wait="confirmed").status == 200
+
+
+@pytest.mark.parametrize("expiry_s, moves", [(60, ["open"]), (3600, ["open", "open"])])
+def test_a_boot_repeats_an_open_only_until_its_expiry(gate, expiry_s, moves):
+    gate.start()
+    assert gate.order("close", wait="confirmed").status == 200
+    opening = gate.order("open", expiry_s=expiry_s, wait="confirmed")
+    assert opening.status == 200
+    reboot(gate)
+    eventually(lambda: gate.node.log(1, start=opening.json["index"])[0]["age_min_s"] > 60)
+    assert moves_once_settled(gate) == ["close", *moves]

@@ -62,7 +62,7 @@ Actuator::Actuator(Topic topic, double late_max_s, TopicState saved, Surrounding
       interrupted_(state_.begun),
       cursor_(state_.cursors.empty() ? "" : state_.cursors.back()) {
     state_.topic = std::move(topic);
-    if (has_lost_position()) {
+    if (std::exchange(state_.boot, around_.boot) != around_.boot) {
         state_.position = unknown_position;
     }
     around_.save(state_);
@@ -76,6 +76,7 @@ void Actuator::on_outage() {
 
 double Actuator::step() {
     view_ = view_node(around_.node);
+    serve(view_.id);
     is_settled_ =
         lacking_nothing_.has_lasted(view_.lacks_nothing, around_.now_s(), settle_s * view_.slowdown);
     if (!view_.is_caught_up) {
@@ -92,9 +93,24 @@ double Actuator::step() {
         state_.position = unknown_position;
     }
     const double wait_s = deal_with(reading);
-    regain_position(is_settled_ && reading.commands.empty());
+    const bool is_quiet = is_settled_ && reading.commands.empty();
+    if (is_quiet && has_lost_position() && !may_repeat_move(reading)) {
+        state_.last_move = {};
+        around_.save(state_);
+    }
+    regain_position(is_quiet);
     pay_reports();
     return state_.owed.empty() && !has_lost_position() ? wait_s : std::min(wait_s, poll_s);
+}
+
+// Another unit's cursor has passed this one's commands by, and its last move was not meant for this place.
+void Actuator::serve(NodeId unit) {
+    if (state_.unit != no_node && state_.unit != unit) {
+        state_ = {.topic = state_.topic, .boot = state_.boot};
+        cursor_.clear();
+        on_outage();
+    }
+    state_.unit = unit;
 }
 
 InboxReading Actuator::look() {
@@ -178,7 +194,14 @@ double Actuator::deal_with(const InboxReading& reading) {
 bool Actuator::is_last_word(const Pending& command, const InboxReading& reading) {
     const bool has_held = holding_safe_.has_lasted(command.is_safe && !view_.is_refilling, around_.now_s(),
                                                    safe_held_s * view_.slowdown);
-    return command.request.start_s || reading.live >= command.index || is_settled_ || has_held;
+    // A node that was frozen or cut off may never have known that it lacked this one, nor know of the next.
+    if (std::exchange(awaited_, command.cursor) != command.cursor) {
+        awaiting_ = {};
+    }
+    const bool has_waited =
+        command.is_safe || awaiting_.has_lasted(true, around_.now_s(), settle_s * view_.slowdown);
+    return command.request.start_s || reading.live >= command.index || (is_settled_ && has_waited) ||
+           has_held;
 }
 
 // A busy node always has something that it has yet to save.
@@ -189,7 +212,8 @@ bool Actuator::has_all_it_knows_of() const {
          view.delivered < known && around_.now_s() < deadline_s; view = view_node(around_.node)) {
         around_.sleep(close_poll_s);
     }
-    return view.delivered >= known && !view.is_refilling;
+    // A siren keeps its turn though the mesh is gone. A position can wait for a mesh that could call it off.
+    return view.delivered >= known && !view.is_refilling && (state_.topic.once || view.is_in_touch);
 }
 
 // The last look before a move, since any request or write may have taken long.
@@ -224,9 +248,12 @@ std::string Actuator::move(const Pending& command) {
     std::string failure = around_.run(command);
     state_.position = failure.empty() ? command.request.action : unknown_position;
     state_.last_move = {};
-    if (failure.empty() && !state_.topic.once) {
-        state_.last_move = {
-            around_.boot, command.request.action, {command.payload.begin(), command.payload.end()}};
+    if ((failure.empty() || command.is_safe) && !state_.topic.once) {
+        state_.last_move = {around_.boot,
+                            command.request.action,
+                            {command.payload.begin(), command.payload.end()},
+                            command.index,
+                            command.has_expiry ? command.cursor : ""};
     }
     return failure;
 }
@@ -235,17 +262,32 @@ bool Actuator::has_lost_position() const {
     return !state_.last_move.boot.empty() && state_.last_move.boot != around_.boot;
 }
 
+bool Actuator::was_last_move_safe() const {
+    return !state_.topic.safe.empty() && state_.last_move.action == state_.topic.safe;
+}
+
+bool Actuator::may_repeat_move(const InboxReading& reading) const {
+    const LastMove& last = state_.last_move;
+    return was_last_move_safe() ||
+           (last.index > reading.off_roster &&
+            (last.expiring.empty() || is_surely_unexpired(around_.node, last.expiring)));
+}
+
 void Actuator::regain_position(bool is_last_word) {
-    const bool is_safe = !state_.topic.safe.empty() && state_.last_move.action == state_.topic.safe;
+    const bool is_safe = was_last_move_safe();
     const bool has_waited = lacking_safe_position_.has_lasted(is_safe && !view_.is_refilling, around_.now_s(),
                                                               safe_held_s * view_.slowdown);
     if (!has_lost_position() || !(is_last_word || has_waited)) {
         return;
     }
-    const Bytes payload = state_.last_move.payload;
-    around_.note("after a boot: " + state_.last_move.action);
-    if (const std::string failure = move(
-            {.payload = {payload.begin(), payload.end()}, .request = {.action = state_.last_move.action}});
+    const LastMove last = state_.last_move;
+    around_.note("after a boot: " + last.action);
+    if (const std::string failure = move({.index = last.index,
+                                          .cursor = last.expiring,
+                                          .payload = {last.payload.begin(), last.payload.end()},
+                                          .request = {.action = last.action},
+                                          .is_safe = is_safe,
+                                          .has_expiry = !last.expiring.empty()});
         !failure.empty()) {
         around_.note(failure);
     }
@@ -273,7 +315,7 @@ void Actuator::owe(const Pending& command, bool is_done, std::string reason) {
 
 // If the card is full it goes on from memory, and a restart repeats the last move at worst.
 void Actuator::advance_to(const std::string& cursor, bool has_moved) {
-    if (!has_moved && (state_.topic.safe.empty() || state_.last_move.action != state_.topic.safe)) {
+    if (!has_moved && !was_last_move_safe()) {
         state_.last_move = {};  // it is no longer what was last asked for
     }
     cursor_ = cursor;

@@ -40,6 +40,7 @@ private:
         std::optional<double> since_s_;
     };
 
+    void serve(NodeId unit);
     [[nodiscard]] InboxReading look();
     [[nodiscard]] double deal_with(const InboxReading& reading);
     // Whether no command that supersedes it is likely to be on its way.
@@ -50,6 +51,8 @@ private:
     [[nodiscard]] std::optional<std::string> obey(const Pending& command);
     [[nodiscard]] std::string move(const Pending& command);
     [[nodiscard]] bool has_lost_position() const;
+    [[nodiscard]] bool was_last_move_safe() const;
+    [[nodiscard]] bool may_repeat_move(const InboxReading& reading) const;
     void regain_position(bool is_last_word);
     void pass_over(std::span<const Pending> commands, const Pending* except = nullptr);
     void owe(const Pending& command, bool is_done, std::string reason);
@@ -65,11 +68,13 @@ private:
     std::string interrupted_;  // what `begun` was at the start
     std::string cursor_;       // past the saved one only by entries that mean nothing here
     std::string end_;
+    std::string awaited_;                    // the cursor of the last command that was due
     std::optional<LogIndex> found_through_;  // what the log held when this process or its node started
     bool has_read_ = false;
     bool is_settled_ = false;
     Spell lacking_nothing_;
     Spell holding_safe_;
+    Spell awaiting_;
     Spell doubting_;
     Spell lacking_safe_position_;
 };

@@ -75,6 +75,9 @@ Ruling rule_on(const Pending& chosen, const Limits& limits) {
     if (chosen.expiry == Expiry::expired || (!chosen.is_safe && has_waited_too_long)) {
         return {Ruling::Kind::refuse, too_old};
     }
+    if (!chosen.is_safe && chosen.precedes_absence) {
+        return {Ruling::Kind::refuse, "off the roster since"};
+    }
     Ruling ruling = chosen.request.start_s ? rule_on_start(chosen, limits) : rule_on_age(chosen, limits);
     if (!chosen.is_safe && chosen.expiry == Expiry::unknown && ruling.kind != Ruling::Kind::refuse) {
         return {Ruling::Kind::doubt, "may have expired"};

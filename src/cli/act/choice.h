@@ -19,13 +19,15 @@ struct Pending {
     bool is_proven = false;
     bool applies = false;  // false if the node cannot tell
     Expiry expiry = Expiry::unknown;
+    bool has_expiry = false;
     double age_min_s = 0;
     std::optional<double> age_max_s;
     std::optional<double> waited_s;  // at its console
     double stamped_s = 0;            // in mesh time
     std::optional<double> late_s;    // past its start time
     bool before_installation = false;
-    bool restores = false;  // it was in the log when the unit started, so it is the position to take
+    bool precedes_absence = false;  // the unit has been off the roster since, where no later command named it
+    bool restores = false;          // it was in the log when the unit started, so it is the position to take
 };
 
 // Of an unsafe action, and of a start time. A siren out of its turn sends people the wrong way.

@@ -32,6 +32,14 @@ std::vector<Json> lines_of(const ApiReply& reply) {
     return lines;
 }
 
+// A node that has caught up has all that it ever gave, so it is never just behind a cursor.
+bool is_given_up(const ApiReply& reply) {
+    constexpr std::array refusals{"other_history", "other_mesh", "behind_cursor", "before_first_index",
+                                  "invalid"};
+    return !reply.ok() &&
+           std::ranges::any_of(refusals, [&](const char* refusal) { return reply.is_refusal(refusal); });
+}
+
 std::optional<double> wait_of(const Json& entry) {
     return field_of<double>(entry, entry.at("waited_s") == waited_unknown ? "long_wait_s" : "waited_s");
 }
@@ -73,6 +81,7 @@ std::optional<Pending> pending_of(const Json& entry, const NodeView& view, const
         .applies = verdict == "applies" && entry.at("authenticated") == true,
         .expiry =
             from_name<Expiry>(entry.at("expiry").get<std::string>(), expiry_names).value_or(Expiry::unknown),
+        .has_expiry = !entry.at("expires_after_s").is_null(),
         .age_min_s = entry.at("age_min_s"),
         .age_max_s = field_of<double>(entry, "age_max_s"),
         .waited_s = wait_of(entry),
@@ -96,23 +105,25 @@ NodeView view_node(const NodeCall& node) {
                   .newest = status.at("newest_index"),
                   .is_refilling = status.at("entries_missing") > 0,
                   .stamp_s = status.at("stamp_s")};
-    view.lacks_nothing =
-        !view.is_refilling && view.newest <= view.delivered && status.at("backlog") == 0 &&
+    view.is_in_touch =
         status.at("pause").is_null() && status.at("cut_off") == false &&
         (status.at("radio").at("neighbours") > 0 || status.at("voters") == Json::array({view.id}));
+    view.lacks_nothing =
+        view.is_in_touch && !view.is_refilling && view.newest <= view.delivered && status.at("backlog") == 0;
     return view;
+}
+
+bool is_surely_unexpired(const NodeCall& node, const std::string& cursor) {
+    const ApiReply reply = node("GET", "/v1/log?limit=1&from=" + url_encoded(cursor));
+    return !is_given_up(reply) && Json(lines_of(reply)).at(0).at("expiry") == "live";
 }
 
 std::optional<InboxReading> read_inbox(const NodeCall& node, const NodeView& view, const std::string& after,
                                        const Topic& topic, std::span<const Topic> others) {
     const std::string start = after.empty() ? "" : "&after=" + url_encoded(after);
     const ApiReply reply = node("GET", "/v1/inbox?follow=false" + start);
-    // A node that has caught up has all that it ever gave, so it is never just behind.
-    for (const char* const refusal :
-         {"other_history", "other_mesh", "behind_cursor", "before_first_index", "invalid"}) {
-        if (!reply.ok() && !after.empty() && reply.is_refusal(refusal)) {
-            return std::nullopt;
-        }
+    if (!after.empty() && is_given_up(reply)) {
+        return std::nullopt;
     }
     std::vector<Json> entries = lines_of(reply);
     if (entries.empty() || !entries.back().contains("end")) {
@@ -120,7 +131,9 @@ std::optional<InboxReading> read_inbox(const NodeCall& node, const NodeView& vie
     }
     const Json end = std::move(entries.back());
     entries.pop_back();
-    InboxReading reading{.end = end.at("cursor"), .live = field_of<LogIndex>(end, "newest_live").value_or(0)};
+    InboxReading reading{.end = end.at("cursor"),
+                         .live = field_of<LogIndex>(end, "newest_live").value_or(0),
+                         .off_roster = field_of<LogIndex>(end, "newest_off_roster").value_or(0)};
     if (!end.at("newest_unjudged")
              .is_null()) {  // nobody may obey those, but they bar an unsafe action, and their senders wait
         entries = lines_of(node("GET", fmt::format("/v1/log?target={}{}", fmt::underlying(view.id), start)));
@@ -131,6 +144,7 @@ std::optional<InboxReading> read_inbox(const NodeCall& node, const NodeView& vie
     }
     for (const Json& entry : entries) {
         if (std::optional<Pending> pending = pending_of(entry, view, topic, others)) {
+            pending->precedes_absence = pending->index <= reading.off_roster;
             reading.commands.push_back(std::move(*pending));
         }
     }

@@ -14,9 +14,9 @@ namespace emberline::act {
 // NOLINTBEGIN(misc-use-internal-linkage): the library finds them by their arguments' namespace
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Topic, name, actions, safe, once)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Report, cursor, is_done, reason)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LastMove, boot, action, payload)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TopicState, topic, cursors, has_gone_back, owed, position, last_move,
-                                   timely, begun)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LastMove, boot, action, payload, index, expiring)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TopicState, topic, unit, boot, cursors, has_gone_back, owed, position,
+                                   last_move, timely, begun)
 // NOLINTEND(misc-use-internal-linkage)
 
 namespace {

@@ -14,11 +14,14 @@ struct Report {
     std::string reason;
 };
 
-// The move that gave the unit its position. An output may lose that with its power, so each boot repeats it.
+// The move that gave the unit its position, or a safe one that failed to. An output may lose its position
+// with its power, so each boot repeats this.
 struct LastMove {
     std::string boot;  // of the machine; empty if there is no such move
     std::string action;
     Bytes payload;
+    LogIndex index = 0;
+    std::string expiring;  // its cursor, if it has an expiry
 };
 
 inline constexpr const char* unknown_position = "unknown";
@@ -26,6 +29,8 @@ inline constexpr const char* unknown_position = "unknown";
 // All that survives a kill.
 struct TopicState {
     Topic topic;
+    NodeId unit = no_node;  // whose commands these are: the machine may later be given another's bundle
+    std::string boot;       // of the machine, when this was saved
     // Every command through the last has been dealt with. The others are to go back to, if the node gives up
     // the history of that one.
     std::vector<std::string> cursors;

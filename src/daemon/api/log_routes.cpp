@@ -53,6 +53,19 @@ Document index_or_null(std::optional<LogIndex> index) {
     return index ? Document(*index) : Document{};
 }
 
+// Commands to a retired id's zones leave it out, and a unit that has lost its id gets none.
+std::optional<LogIndex> newest_off_roster(const RosterLog& roster, const NodeConfig& config, LogIndex last) {
+    if (has_ended(roster.standing_of(config, last + 1))) {
+        return last;
+    }
+    for (LogIndex index = last + 1; index > 0; index = roster.holder(config.id, index).since) {
+        if (roster.holder(config.id, index).is_retired) {
+            return std::min(index, last);
+        }
+    }
+    return std::nullopt;
+}
+
 HttpResponse cannot_judge(LogIndex index) {
     return error_response(
         HttpStatus::unavailable, "catching_up",
@@ -371,6 +384,8 @@ void LogRoutes::finish(const ReaderPointer& reader, Instant now) {
     const Document end{{"end", true},
                        {"cursor", cursor_text(*cursor)},
                        {"newest_live", index_or_null(newest_live(now, reader->last))},
+                       {"newest_off_roster", index_or_null(newest_off_roster(host_.node().roster(),
+                                                                             host_.config(), reader->last))},
                        {"newest_unjudged", index_or_null(reader->newest_unjudged)}};
     reader->exchange->stream(to_line(end), [reader] { reader->exchange->end_stream(); });
 }

@@ -207,6 +207,67 @@ TEST(Gate, ButAnOpenOnlyIfThatIsKnownToBeTheLastWord) {
     }
 }
 
+TEST(Gate, ABootThatRepeatsNoMoveLeavesThePositionUnknown) {
+    UnitRig gate;
+    gate.add("open");
+    gate.step();
+    gate.add("close", expired);
+    gate.step();
+    gate.reboot();
+    gate.step_at({0, 6, 30});
+    EXPECT_EQ(std::pair(gate.moves, gate.state), std::pair(Words{"open"}, std::string{"unknown"}));
+}
+
+TEST(Gate, AUnitThatIsGivenAnotherIdTakesThatGatesPosition) {
+    UnitRig gate;
+    gate.add("close", to_others);
+    gate.add("open");
+    gate.step();
+    std::swap(gate.log[0]["targets"], gate.log[1]["targets"]);
+    gate.status["node"] = 5;
+    gate.reboot();
+    gate.step_at({0, 6, 30});
+    EXPECT_EQ(gate.moves, (Words{"open", "close"}));
+}
+
+TEST(Gate, ACloseThatFailedIsTriedOnceAtEachBoot) {
+    UnitRig gate;
+    gate.program_failure = "stuck";
+    gate.add("close");
+    gate.step_at({0, 6, 30});
+    gate.reboot();
+    gate.step_at({31, 37, 60, 90});
+    EXPECT_EQ(gate.moves.size(), 2U);
+    gate.program_failure.clear();
+    gate.reboot();
+    gate.step_at({91, 97, 120});
+    EXPECT_EQ(std::pair(gate.moves, gate.state), std::pair(Words(3, "close"), std::string{"close"}));
+}
+
+TEST(Gate, ALateOpenWaitsEvenIfItsNodeNeverKnewThatItWasAway) {
+    UnitRig gate;
+    gate.step_at({6});
+    gate.add("open", both(catch_up, aged(30)));
+    gate.step_at({40, 44});
+    gate.add("close", both(catch_up, aged(20)));
+    gate.step();
+    EXPECT_EQ(gate.moves, Words{"close"});
+}
+
+TEST(Gate, AnOpenAtASetTimeNeedsAMeshThatCouldHaveCalledItOff) {
+    for (const Json& trouble : {Json{{"cut_off", true}}, Json{{"pause", "voters"}}, Json::object()}) {
+        UnitRig gate;
+        gate.add(R"({"action": "open", "start_s": 600})");
+        gate.step();
+        gate.status.update(trouble);
+        for (const double time_s : {600, 603}) {
+            gate.status["mesh_time"] = time_s;
+            gate.step_at({time_s});
+        }
+        EXPECT_EQ(gate.reports, Words{trouble.empty() ? "1 done" : "1 too late"});
+    }
+}
+
 TEST(Gate, ARunningGateRefusesAnOpenThatComesLateAndARestartDoesNotUndoThat) {
     UnitRig gate;
     gate.add("open", aged(61));

@@ -160,6 +160,7 @@ private:
         Json end{{"end", true},
                  {"cursor", log.empty() ? Json("start") : log.back()["cursor"]},
                  {"newest_live", nullptr},
+                 {"newest_off_roster", nullptr},
                  {"newest_unjudged", nullptr}};
         ApiReply reply{.status = 200};
         for (Json entry : std::span{log}.subspan(*after)) {
