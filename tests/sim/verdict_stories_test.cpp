@@ -162,6 +162,33 @@ TEST_F(VerdictStory, AForgedEntryAnswersNoRetryAtTheReplacement) {
 }
 
 // The order stands still meanwhile, so the emptied console takes the retry before it can know of its end.
+TEST_F(VerdictStory, ARevokedConsoleOnAnEmptyDiskFindsItsRetryBehindTheOrder) {
+    const std::vector<NodeId> voters{node(3), node(4), node(5), node(6), node(7)};
+    for (const NodeId voter : voters) {
+        mesh.act(ActionKind::pause, voter);
+    }
+    office.sign({.revoked = {node(2)}});
+    ASSERT_TRUE(office.hand_to(node(1)));
+    mesh.run_for(1s);
+    const Submission open{.payload = Bytes(9, '.'), .retry_key = "a", .expiry = 3s, .targets = {gate}};
+    const Mesh::Label label = mesh.submit(node(2), open);
+    mesh.run_for(1s);
+    mesh.crash(node(2));
+    mesh.act(ActionKind::wipe_disk, node(2));
+    mesh.boot(node(2));
+    mesh.retry(label);
+    mesh.run_for(5s);
+    ASSERT_EQ(progress_of(label).state, CommandState::in_doubt);
+
+    for (const NodeId voter : voters) {
+        mesh.act(ActionKind::resume, voter);
+    }
+    mesh.run_for(30s);
+    ASSERT_THAT(verdicts_after_order(gate, node(2)), ElementsAre(Verdict::forged));
+    EXPECT_EQ(progress_of(label).state, CommandState::accepted);
+    EXPECT_EQ(progress_of(label).verdict, Verdict::forged);
+}
+
 TEST_F(VerdictStory, ARevokedConsolesForgedTryDoesNotStopItsRetryElsewhere) {
     const std::vector<NodeId> voters{node(3), node(4), node(5), node(6), node(7)};
     for (const NodeId voter : voters) {
@@ -176,19 +203,11 @@ TEST_F(VerdictStory, ARevokedConsolesForgedTryDoesNotStopItsRetryElsewhere) {
                           .targets = {gate}};
     const Mesh::Label label = mesh.submit(node(2), open);
     mesh.run_for(1s);
-    mesh.crash(node(2));
-    mesh.act(ActionKind::wipe_disk, node(2));
-    mesh.boot(node(2));
-    mesh.retry(label);
-    mesh.run_for(5s);
-    ASSERT_EQ(progress_of(label).state, CommandState::expired);
-
     for (const NodeId voter : voters) {
         mesh.act(ActionKind::resume, voter);
     }
     mesh.run_for(30s);
     ASSERT_THAT(verdicts_after_order(gate, node(2)), ElementsAre(Verdict::forged));
-    EXPECT_EQ(progress_of(label).state, CommandState::expired);
     EXPECT_FALSE(outcome_of(mesh.submit(node(1), open)).is_repeat);
     EXPECT_THAT(verdicts_after_order(gate, node(1)), ElementsAre(Verdict::applies));
 }
