@@ -73,7 +73,7 @@ std::vector<CommandReport> Node::commands(std::size_t count_max) const {
 // An order that voids this console may come before a command that is in the order already. Its sender hears
 // of that place only with the index, which comes with the verdict, unless this console has skipped the entry.
 CommandUpdate Node::Parts::as_told(CommandUpdate progress) const {
-    if (progress.state != CommandState::accepted || progress.is_in_log || !progress.stamp) {
+    if (progress.state != CommandState::accepted || progress.index || !progress.stamp) {
         return progress;
     }
     if (log_.first_index() > 1 && !roster_.watch().may_lack_some() && !revocation_.is_void()) {

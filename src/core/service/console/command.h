@@ -112,7 +112,6 @@ struct CommandUpdate {
     std::map<NodeId, std::string> reasons;  // of the targets that failed and gave one
     bool is_conditional = false;
     bool is_repeat = false;  // the log has another try, and the above are that one's; or it has cancelled one
-    bool is_in_log = false;  // even if `index` waits until the console knows that it is no repeat
     bool may_be_repeat = false;  // the log before its entry has a gap
     bool operator==(const CommandUpdate&) const = default;
 };

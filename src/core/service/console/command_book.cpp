@@ -60,9 +60,8 @@ CommandUpdate told_progress(const BookedCommand& command) {
     CommandUpdate progress = command.progress;
     progress.state = command.told;
     progress.index = command.saved_index;
-    progress.is_in_log = command.saved_in_log;
     progress.may_be_repeat =
-        progress.is_in_log && (!command.is_judged || progress.index != command.progress.index);
+        command.saved_in_log && (!command.is_judged || progress.index != command.progress.index);
     if (progress.may_be_repeat && std::exchange(progress.is_repeat, false) && command.own_stamp) {
         progress.stamp = command.own_stamp;
     }

@@ -169,7 +169,8 @@ bool Console::place(BookedCommand& command, LogIndex index) {
         has_found_tries_ = true;
         command.own_stamp = command.progress.stamp;
         command.is_judged = true;
-        command.progress.is_repeat = true;
+        // With no key, the only other try is one that a copy of this disk has sent as well.
+        command.progress.is_repeat = has_key(command) || command.id;
         command.progress.index.reset();
         note_entry(command, open_entry(index, *first), first->verdict, true);
     }

@@ -32,7 +32,11 @@ ProofKind weakest_proof(const Entry& entry) {
     if (!entry.targets.empty()) {
         return fits_with(ProofKind::macs, maced_body_bytes_max) ? ProofKind::macs : ProofKind::signature;
     }
-    return fits_with(ProofKind::none, unproven_body_bytes_max) ? ProofKind::none : ProofKind::signature;
+    // A short tag takes a byte more than an earlier release's, and no payload must need a second frame for
+    // that.
+    const std::size_t more = try_tag_of(entry).value_or(TryTag{}).is_short ? 1 : 0;
+    return fits_with(ProofKind::none, unproven_body_bytes_max + more) ? ProofKind::none
+                                                                      : ProofKind::signature;
 }
 
 Bytes proven_text(MeshId mesh, std::span<const Entry> message) {
