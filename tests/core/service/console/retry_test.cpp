@@ -9,6 +9,7 @@
 #include "core/service/proof/leftovers.h"
 #include "core/service/roster/addressing.h"
 #include "core/support/console_rig.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -929,6 +930,18 @@ TEST_F(Retry, EntriesOfEarlierReleasesAreNoRepeats) {
         }
     }
     EXPECT_EQ(acts().size(), log.size());
+}
+
+// Its entry is the same under any key, or none. So the retry of "a" and the new "b" get one answer.
+TEST_F(Retry, OpenBugAKeyOfTheFirstReleaseHoldsOnAnotherDisk) {
+    log.push_back({.stamp = 5, .body = bytes_of("open")});
+    last = CommandId{.stamp = 5};
+    admit(spare);
+    catch_up(spare);
+    spare.submit(keyed("b"));
+    ASSERT_TRUE(spare.stamp());
+    spare.submit(keyed("a"));
+    expect_open_bug([&] { EXPECT_FALSE(spare.queue().has_next()); });
 }
 
 TEST_F(Retry, TheKeysThatFormat2FoundInTheLogStillHold) {

@@ -1,0 +1,61 @@
+# The log judges retries
+
+## The problem
+
+Release 2.0.0 let [each console search the log](retries.md) for its own keys. On real processes, "open", an urgent "close", and the first retried at another console reopened the gate.
+The search also needed rules on clocks and leaps to let a fresh command pass it, and a Bloom filter of cancelled keys that could drop a new one.
+
+## The design
+
+An entry's tag hashes its key, its words as typed and, unless the key is a UUID, its console. Every node keeps an index of tags, and calls a later entry with the same tag and words a `repeat`.
+A console still looks in its log first, but only to spare the air.
+
+| question | options | choice |
+| --- | --- | --- |
+| how old entries keep their verdicts, since two consoles may both have used the key "1" | a marker entry, which a late node lacks. A new form of body | the form. It uses flags that no release set together, and a padding bit |
+| forged entries | check each proof as it is judged, which is a signature at every node. Check the earlier entry only when tags match | the second |
+| a first try with MACs, which only its targets can check | count it. Or count it only if it names every target of the later one | the second, since a forger could copy a tag onto other targets. Entries that cancel keys, and remainders, are always signed |
+| over 64 cancelled keys | lists after the urgent entry: a disk that is lost in between lets their retries through. Lists before it, which it names | before. The urgent command then waits for one message of five frames for each 175 keys |
+| a cancelled key on the air | its tag: a short one would match one of 8,192 listed keys once in 130,000 commands. A hash of tag and payload | the hash |
+| how long a key holds | 72 hours of mesh time, which steps. A number of entries | 8,000,000 entries |
+| subjects whose codes clash | longer codes. Follow the links and compare texts | texts, for entries with a new tag. So a condition on a subject always has one |
+
+## The tag's width
+
+600 nodes in the simulator, 30 commands a second at the peak. Seed 501 served to choose. Each cell is p99 in seconds, and cost.
+
+| tag | `size220-peak` | `peak`, about 200 bytes |
+| --- | --- | --- |
+| release 2.0.0: 30 bits in 4 bytes | 3.32, 0.441 | 3.61, 0.488 |
+| always 30 bits, in 5 bytes | 3.65, 0.435 | 3.46, 0.484 |
+| always 46 bits, in 7 bytes, with a body of 227 allowed | 6.89, 0.483 | 3.59, 0.491 |
+| **46 bits unless the body would pass 225** | 3.65, 0.435 | 3.59, 0.491 |
+
+The two losers were one-line changes to `Packer::fit_tag` and `weakest_proof`. On the fresh seeds 611 to 613, against the release, the worst seed and the mean were:
+
+| scenario | p99, release | p99, now | cost, release | cost, now |
+| --- | --- | --- | --- | --- |
+| `size220-peak` | 3.81 (3.61) | 3.90 (3.66) | 0.480 (0.469) | 0.491 (0.471) |
+| `peak` | 3.96 (3.61) | 3.69 (3.47) | 0.484 (0.481) | 0.484 (0.476) |
+| `short-sizes` | 2.99 (2.53) | 2.66 (2.38) | 0.520 (0.518) | 0.520 (0.518) |
+
+That build was `b8d0765d` and a little, so it also had the changes to strays and receipts. Both builds miss the target of 3.5 s at `peak`.
+
+A thousand equal payloads with short tags still risk one false match at 0.05%. Those are broadcasts of 219 to 221 bytes, and the last two sizes that fit a frame with targets.
+
+The index was timed alone, three times, with the 2.6 million keys of 72 hours at ten a second: 3.4 µs to add one, 9.5 to 10.9 µs to look one up, and 0.23 to 0.25 s to load.
+It takes 21 MB on disk, as much in memory, and as much again in the store's copy of the records. 76 of 100,000 look-ups read an entry in vain.
+
+## What failed
+
+- **Deleting `first_try`** (`b8d0765d`, `52f6791d`). Without it every ticket must speak for its own try. A retry that timed out at an emptied console then read `expired`, with its first try in the log, and a client would send it again under a new key. Every urgent command had to await its verdict before it cancelled. Only the client knows that a key is new, so the word came back as a hint. The log ignores it.
+- **"A repeat cancels nothing", taken literally.** An urgent "close" waits at a cut-off console with an older "open", and its retry lands from another console. The original is then the repeat, and the "open" would follow it. So a console spares older commands only if the logged try was surely submitted before its own.
+- **Dropping the hole that damage opens.** `lost_page_write.py` then showed accepted commands with no key as `unsent`. The rule is back, with a test. So is the record of what a console knew as it skipped the log, without which it stays in doubt for ever.
+- **Counting a listed key as seen, whatever follows.** That drops what is left of a command that lost only some targets. A flag in its tag now spares it.
+- The estimate was 550 fewer lines. The console, command and log folders grew by about 400, the split of the queue included.
+
+## What is left
+
+- A node that started at the present goes by one bit: the console had read its whole log. If it starts between two tries that are both on their way, it calls the second `applies`. It has not seen the first, so it acts once.
+- A console that lacks part of the log cannot set that bit for a UUID, and such a node says `unknown`.
+- Only its own console finds a tag of an earlier release, and only once it has the entry. The first release has no tags.
