@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <utility>
 
 #include "bundle/founder_entry.h"
 #include "bundle/secrets.h"

@@ -1,6 +1,8 @@
 // A mesh's register holds all that is needed to add nodes later. It never goes on a unit.
 #pragma once
 
+#include <algorithm>
+
 #include "bundle/bundle.h"
 #include "core/service/admin/admin_issuer.h"
 #include "store/files.h"

@@ -48,7 +48,7 @@ std::set<NodeId> all_ids(const Register& known) {
 }
 
 // Those that the mesh's roster has or has had, with the register's open orders.
-std::set<NodeId> listed_ids(const MeshRecords& records, const Register& known) {
+std::set<NodeId> listed_ids(const Register& known) {
     std::set<NodeId> ids = known.history.strangers;
     ids.insert(known.mesh.config.roster.begin(), known.mesh.config.roster.end());
     std::ranges::copy(std::views::keys(known.history.readers),
@@ -121,7 +121,7 @@ void order_labels(const Roster& roster, bool renames, const MeshRecords& records
     std::set<NodeId> ids = all_ids(known);
     const std::vector<NodeId> fixed(renames ? ids.end() : ids.begin(), ids.end());
     const Directory wanted = name_units(coming.directory(), roster, fixed).directory;
-    const std::set<NodeId> listed = listed_ids(records, known);
+    const std::set<NodeId> listed = listed_ids(known);
     std::ranges::transform(roster.units, std::inserter(ids, ids.end()), &Unit::id);
     for (const NodeId id : ids) {
         change.labels.push_back(wanted.label_of(id));

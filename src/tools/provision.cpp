@@ -153,6 +153,18 @@ void require_same_settings(const ProvisionOptions& options, const std::string& f
     }
 }
 
+void require_no_change(const ProvisionOptions& options, const std::string& folder) {
+    for (const auto& [is_given, option] : {std::pair{!options.replace.empty(), "--replace"},
+                                           {!options.retire.empty(), "--retire"},
+                                           {options.rename, "--rename"},
+                                           {options.adds_authority, "--add-authority"}}) {
+        if (is_given) {
+            throw InputError(fmt::format("{} needs the mesh's own folder as --out, and {} has no {}", option,
+                                         folder, register_file));
+        }
+    }
+}
+
 ExitCode run_provision(const ProvisionOptions& options, Output& output) {
     const Roster roster = read_roster(options.roster);
     roster.require_trusted_labels();
@@ -164,18 +176,9 @@ ExitCode run_provision(const ProvisionOptions& options, Output& output) {
     }
     const std::string folder = printable(options.desk.folder.string());
     const bool founding = !holds_mesh(options.desk.folder);
-    if (founding && !(options.replace.empty() && options.retire.empty() && !options.rename)) {
-        throw InputError(fmt::format("{} needs the mesh's own folder as --out, and {} has no {}",
-                                     options.rename           ? "--rename"
-                                     : options.retire.empty() ? "--replace"
-                                                              : "--retire",
-                                     folder, register_file));
-    }
-    if (founding && options.adds_authority) {
-        throw InputError(fmt::format("--add-authority needs the mesh's own folder as --out, and {} has no {}",
-                                     folder, register_file));
-    }
-    if (!founding && !options.adds_authority) {
+    if (founding) {
+        require_no_change(options, folder);
+    } else if (!options.adds_authority) {
         require_same_settings(options, folder);
     }
     if (founding && roster.units.size() > voters_max && !can_spread_founders(roster.units)) {

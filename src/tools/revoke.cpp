@@ -280,9 +280,8 @@ ExitCode revoke(const RevokeOptions& options, Output& output) {
         confirm_orders(known.history);
         lock.write(known);
     }
-    const std::string words = done               ? describe_done(options, history)
-                              : reissued.empty() ? describe_still_in(still_in)
-                                                 : describe_reissued(reissued);
+    const std::string doubt = reissued.empty() ? describe_still_in(still_in) : describe_reissued(reissued);
+    const std::string words = done ? describe_done(options, history) : doubt;
     output.result({{"done", done},
                    {"revoked", history.revoked},
                    {"orders", history.orders.size()},

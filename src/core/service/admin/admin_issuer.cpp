@@ -91,6 +91,16 @@ void note_retirements(const UnitRecord& order, AdminHistory& history) {
     }
 }
 
+// Another copy of the register may have retired spares that this one never knew.
+void count_past_retired(const UnitRecord& order, Authority& authority, std::map<NodeId, Role>& roles) {
+    for (const auto& [id, generation] : order.retired) {
+        roles.try_emplace(id, Role::relay);
+        if (generation > 0 && generation > authority.incarnations[id].generation) {
+            authority.incarnations[id] = {generation};
+        }
+    }
+}
+
 void sign_key_pages(const Authority& authority, const std::map<NodeId, Role>& roles, AdminHistory& history) {
     const auto number = static_cast<KeyNumber>(history.orders.size());
     const MeshKey key = key_made_by(authority, history.orders.back());
@@ -293,12 +303,7 @@ void restore_orders(std::vector<Bytes> orders, KeyNumber key_in_use, Authority& 
                 roles[console] = Role::console;
             }
         }
-        for (const auto& [id, generation] : order->retired) {
-            roles.try_emplace(id, Role::relay);
-            if (generation > 0 && generation > current.incarnations[id].generation) {
-                current.incarnations[id] = {generation};
-            }
-        }
+        count_past_retired(*order, current, roles);
         note_retirements(*order, restored);
         if (order->number == key_in_use) {
             restored.keys[key_in_use] = key_made_by(authority, bytes);
