@@ -1,0 +1,25 @@
+"""A node that has slept through a change of medium cannot tell how much time has passed."""
+
+import signal
+import time
+
+import pytest
+from live_mesh import SPEED, LiveMesh
+
+FROZEN_S = 10
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it takes the most that can have passed for the least")
+def test_it_calls_no_live_command_expired(mesh: LiveMesh) -> None:
+    gate, expiry_s = mesh.relays[-1], FROZEN_S * (SPEED - 1)
+    mesh.send_until_live_at(gate)
+    index = mesh.consoles[0].send(b"open", targets=gate.id, expiry_s=expiry_s)["index"]
+    gate.log(1, start=index)
+    gate.process.send_signal(signal.SIGSTOP)
+    mesh.medium.kill()
+    mesh.medium.wait()
+    mesh.start_medium(speed=1)
+    time.sleep(FROZEN_S)
+    gate.process.send_signal(signal.SIGCONT)
+    gate.log(1, start=mesh.consoles[0].send(b"tick")["index"])
+    assert gate.log(1, start=index)[0]["expiry"] != "expired"
