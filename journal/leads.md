@@ -21,13 +21,13 @@ The open bugs are the [known issues](../docs/operators/known-issues.md). These a
 - A border node may starve the units behind it after `go-on`.
 - The hub judges the debt by the consoles' balances, which show 29 on an even field that keeps the bound.
 - Three stories fail on some other seeds than theirs, so any change on the air can trip them: `AMinuteOfThreeCommands…` on 4 of 10, `ALoadThatComesAndGoes…` on 1 of 5, and `ABusyMeshOnTheSameChannel…` on 2 of 96. `ACardThatHasStalledBefore…` and `AQuarterOfTheFieldRefills…` are near their limits.
-- On another draw, `TheAlarmNamesTwinsThatStandTogether…` kept its alarm for over 4 minutes, and `AfterABurstOfCommandsToAllRelays…` took 248 unicasts for 132. Neither is traced.
+- On another draw, `AfterABurstOfCommandsToAllRelays…` took 248 unicasts for 132, which is not traced. (A twin's alarm that lasted too long was real, and is [fixed](installation-nonces.md#bugs-on-the-way).)
 
 ## Commands, zones and receipts
 
 - `Verifier::look_again` walks the rest of the log in one go, which may stall a node.
 - An urgent command behind one that is held for a search; stalls of under 250 ms.
-- The table of units picks a moved unit's last command by the console's own dates. A unit that restarts every few seconds may keep its `done` held.
+- The table of units picks a moved unit's last command by the console's own dates.
 - Urgent retries with keys, mixed with held conditions, across restarts. Retries after 4,096 commands on a damaged log.
 - A console's own census for moved units, on 600 nodes or a slowed radio. A unit that goes back to an old bundle after that census.
 - An empty folder of the second release with a revised bundle once read `unknown` for a "close" that was sent while it was off.

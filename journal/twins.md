@@ -1,5 +1,7 @@
 # Two units with one id
 
+Later, [each installation got a nonce](installation-nonces.md), which also shows twins that never run at once.
+
 ## The problem
 
 A bundle installed twice, or a replaced unit left on, went unnoticed. One unit's "done" confirmed a gate that the other had reported failed. Twins of a voter took the vote from each other every 2.7 s.
