@@ -216,7 +216,7 @@ LogExtent read_saved_log(StoppedNode& folder, const LogRange& range, Output& out
             fmt::format("that node was started at index {}, and has no entry {}", log.first_index(), first));
     }
     note_what_is_missing(extent_of(log, config), range, output);
-    const Logbook* const logbook = range.with_record ? &folder.logbook() : nullptr;
+    const Logbook* const logbook = range.with_record ? &folder.logbook(log.roster()) : nullptr;
     const LogIndex last = log.delivered();
     WriteQueue unsaved;
     if (range.after_hash ? first - 1 > last || log.entry(first - 1).hash != range.after_hash

@@ -22,8 +22,8 @@ StoppedNode::StoppedNode(Handover handover, const fs::path& bundle_folder, const
     handover_.finish();  // the store gives each file that it makes to the folder's owner
 }
 
-const Logbook& StoppedNode::logbook() {
-    Logbook& logbook = logbook_.emplace(data_folder_, bundle.config);
+const Logbook& StoppedNode::logbook(const RosterLog& roster) {
+    Logbook& logbook = logbook_.emplace(data_folder_, bundle.config, &roster);
     WriteQueue never_saved;
     const CommandBook book{store.recover().records, never_saved, Seed{}};
     for (const auto& [sequence, command] : book.by_sequence()) {

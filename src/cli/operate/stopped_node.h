@@ -15,8 +15,8 @@ public:
     StoppedNode(const StoppedNode&) = delete;
     StoppedNode& operator=(const StoppedNode&) = delete;
 
-    // With the receipts that the node had saved and its logbook had not.
-    [[nodiscard]] const Logbook& logbook();
+    // With the receipts that the node had saved and its logbook had not. `roster` names their targets.
+    [[nodiscard]] const Logbook& logbook(const RosterLog& roster);
 
 private:
     // So that the handover begins before the folder is opened.
