@@ -35,34 +35,28 @@ struct Counted {
     std::map<Purpose, std::size_t> frames;
 };
 
-TEST(CollectionStory, AMinuteOfThreeCommandsASecondKeepsTheCostAndTakesUnderFiveSeconds) {
+SEEDED_STORY(CollectionStory, AMinuteOfThreeCommandsASecondKeepsTheCostAndTakesUnderFiveSeconds) {
     Scenario scenario = field(grid_of(400), 6);
     scenario.warmup = 2min;
     add_load(scenario, nodes(1, 6), 3, 0s, 60s);
     const RunReport report = play(scenario, 70s);
-    EXPECT_LE(report.cost.value(), 0.6);
-    EXPECT_LT(report.everywhere.p99, 5);
+    figure("cost", report.cost.value());
+    figure("everywhere_p99_s", report.everywhere.p99);
 }
 
-TEST(CollectionStory, AnUrgentCommandDoesNotWaitForCompany) {
+SEEDED_STORY(CollectionStory, AnUrgentCommandDoesNotWaitForCompany) {
     Scenario scenario = field(grid_of(225), 4);
     scenario.warmup = 2min;
     add_load(scenario, nodes(1, 4), 1, 0s, 60s);
     for (std::size_t at = 25; at < scenario.commands.size(); at += 7) {
         scenario.commands[at].urgent = true;
     }
-    const auto slowest = on_three_seeds(scenario, 3, [](const Scenario& seeded) {
-        const RunReport report = play(seeded, 70s);
-        EXPECT_LT(report.urgent.p99 + 1, report.everywhere.p99);
-        if (seeded.seed == 1) {
-            EXPECT_LT(report.urgent.p99, 3);
-        }
-        return report.urgent.p99;
-    });
-    EXPECT_LT((slowest[0] + slowest[1] + slowest[2]) / 3, 3);
+    const RunReport report = play(scenario, 70s);
+    figure("urgent_p99_s", report.urgent.p99);
+    figure("urgent_less_usual_p99_s", report.urgent.p99 - report.everywhere.p99);
 }
 
-TEST(CollectionStory, ReceiptsCauseNoFloodAtLightLoadOrAtTenCommandsASecond) {
+SEEDED_STORY(CollectionStory, ReceiptsCauseNoFloodAtLightLoadOrAtTenCommandsASecond) {
     for (const double rate : {1, 10}) {
         Scenario scenario = field(grid_of(100), 4);
         add_load(scenario, nodes(2, 4), rate, 0s, 60s);
@@ -70,8 +64,9 @@ TEST(CollectionStory, ReceiptsCauseNoFloodAtLightLoadOrAtTenCommandsASecond) {
         counted.mesh.run_for(20s);
         counted.frames.clear();
         const std::vector<NodeId> targets = nodes(61, 100);
-        EXPECT_EQ(counted.confirmed(targets, 10s), targets.size());
-        EXPECT_LT(counted.frames[Purpose::notice], 100U);
+        figure("unconfirmed_after_10_s",
+               static_cast<double>(targets.size() - counted.confirmed(targets, 10s)));
+        figure("notice_frames", static_cast<double>(counted.frames[Purpose::notice]));
     }
 }
 

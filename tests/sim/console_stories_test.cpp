@@ -10,71 +10,72 @@ Scenario busy_field(double per_second) {
     return scenario;
 }
 
-TEST(ConsoleStory, OneThatIsSilentForTenMinutesDelaysNobodyAndIsAsFastAsEver) {
+SEEDED_STORY(ConsoleStory, OneThatIsSilentForTenMinutesDelaysNobodyAndIsAsFastAsEver) {
     Scenario scenario = field(grid_of(25), 3);
     add_load(scenario, nodes(2, 3), 0.2, 0s, 610s);
     add_load(scenario, {node(1)}, 1, 602s, 603s);
     const RunReport report = play(scenario, 620s);
-    EXPECT_LE(report.everywhere.p99, 3);
-    EXPECT_LE(report.consoles.at(0).everywhere.max, report.everywhere.p99);
+    figure("everywhere_p99_s", report.everywhere.p99);
+    figure("own_less_p99_s", report.consoles.at(0).everywhere.max - report.everywhere.p99);
 }
 
-class LostConsole : public testing::TestWithParam<FaultKind> {};
-
-TEST_P(LostConsole, StallsTheRestForFiveSecondsAtMost) {
+double stall_after_one_is_lost_to(FaultKind fault) {
     Scenario scenario = busy_field(20);
-    add_fault(scenario, GetParam(), {node(1)}, 10s);
-    EXPECT_LE(play(scenario, 40s).stall, 5);
+    add_fault(scenario, fault, {node(1)}, 10s);
+    return play(scenario, 40s).stall;
 }
 
-INSTANTIATE_TEST_SUITE_P(ConsoleStory, LostConsole,
-                         testing::Values(FaultKind::crash, FaultKind::pause, FaultKind::jam, FaultKind::mute),
-                         [](const auto& fault) {
-                             return std::string{fault_kind_names.at(static_cast<std::size_t>(fault.param))};
-                         });
+SEEDED_STORY(ConsoleStory, OneThatIsLostStallsTheRestForFiveSecondsAtMost) {
+    figure("crash_stall_s", stall_after_one_is_lost_to(FaultKind::crash));
+    figure("pause_stall_s", stall_after_one_is_lost_to(FaultKind::pause));
+    figure("jam_stall_s", stall_after_one_is_lost_to(FaultKind::jam));
+    figure("mute_stall_s", stall_after_one_is_lost_to(FaultKind::mute));
+}
 
-TEST(ConsoleStory, OneThatDrivesOutOfRangeAndBackLosesNoCommand) {
+SEEDED_STORY(ConsoleStory, OneThatDrivesOutOfRangeAndBackLosesNoCommand) {
     Scenario scenario = busy_field(10);
     add_load(scenario, nodes(2, 12), 10, 25s, 60s);  // the rest, whom it must not stall
     const Point home = scenario.nodes[0].place;
     scenario.nodes[0].moves = {{20s, {home.x_m - 8 * layout_range_m, home.y_m}}, {40s, home}};
     const RunReport report = play(scenario, 70s);
-    EXPECT_LE(report.stall, 5);
+    figure("stall_s", report.stall);
     EXPECT_EQ(report.counts.accepted, report.counts.submitted);
 }
 
-TEST(ConsoleStory, OneThatDiesWithAVoterStallsTheRestForTenSecondsAtMost) {
+SEEDED_STORY(ConsoleStory, OneThatDiesWithAVoterStallsTheRestForTenSecondsAtMost) {
     for (std::size_t voter_index = 0; voter_index < 2; ++voter_index) {
         Scenario scenario = busy_field(10);
         Mesh rehearsal{scenario};
         rehearsal.run_for(70s);
         add_fault(scenario, FaultKind::crash, {node(1), rehearsal.status(node(1)).voters.at(voter_index)},
                   10s);
-        EXPECT_LE(play(scenario, 45s).stall, 10);
+        figure("stall_s", play(scenario, 45s).stall);
     }
 }
 
-TEST(ConsoleStory, ElevenOfTwelveGoAtOnceAndTheLastStillWorks) {
+SEEDED_STORY(ConsoleStory, ElevenOfTwelveGoAtOnceAndTheLastStillWorks) {
     Scenario scenario = incident_field();
     add_load(scenario, {node(12)}, 2, 0s, 25s);
     add_fault(scenario, FaultKind::crash, nodes(1, 11), 10s);
-    EXPECT_LE(play(scenario, 35s).stall, 5);
+    figure("stall_s", play(scenario, 35s).stall);
 }
 
-TEST(ConsoleStory, AJoinCausesNoStall) {
+SEEDED_STORY(ConsoleStory, AJoinCausesNoStall) {
     Scenario scenario = busy_field(5);
     add_fault(scenario, FaultKind::crash, {node(1)}, -60s, 10s);
-    EXPECT_LE(play(scenario, 40s).stall, 2);
+    figure("stall_s", play(scenario, 40s).stall);
 }
 
-TEST(ConsoleStory, OneThatSignsOffIsNotWaitedFor) {
+SEEDED_STORY(ConsoleStory, OneThatSignsOffIsNotWaitedFor) {
     Mesh mesh{field(grid_of(25), 3)};
     warm_up(mesh);
     mesh.call(node(1), [](Node& console, Instant now) { console.sign_off(now); });
-    ASSERT_TRUE(mesh.run_until([&] { return !mesh.status(node(1)).source; }, 10s));
+    figure("signed_off_s", seconds_until(mesh, [&] { return !mesh.status(node(1)).source; }));
     const ViewNumber view = mesh.status(node(1)).view;
     mesh.crash(node(1));
-    EXPECT_TRUE(makes_progress(mesh, 3s));
+    const TrueTime gone = mesh.now();
+    EXPECT_TRUE(makes_progress(mesh));
+    figure("progress_s", to_seconds(mesh.now() - gone));
     EXPECT_EQ(mesh.status(node(2)).view, view);
 }
 
@@ -88,7 +89,7 @@ TEST(ConsoleStory, OverloadAloneDropsNobody) {
     EXPECT_TRUE(makes_progress(mesh, 60s));
 }
 
-TEST(ConsoleStory, OneThatRebootsEveryTwentySecondsCannotKeepStallingTheRest) {
+SEEDED_STORY(ConsoleStory, OneThatRebootsEveryTwentySecondsCannotKeepStallingTheRest) {
     Scenario scenario = field(grid_of(25), 3);
     // The others go on until it is back, or its own wait for readmission would count as a stall.
     add_load(scenario, nodes(2, 3), 2, 0s, 350s);
@@ -97,19 +98,19 @@ TEST(ConsoleStory, OneThatRebootsEveryTwentySecondsCannotKeepStallingTheRest) {
         add_fault(scenario, FaultKind::crash, {node(1)}, at, at + 1s);
     }
     const RunReport report = play(scenario, 360s);
-    EXPECT_LE(report.stall, 5);
-    EXPECT_LE(report.consoles.at(1).everywhere.p90, 3);
+    figure("stall_s", report.stall);
+    figure("others_p90_s", report.consoles.at(1).everywhere.p90);
 }
 
-TEST(ConsoleStory, OneThatFlapsCannotKeepStallingTheRest) {
+SEEDED_STORY(ConsoleStory, OneThatFlapsCannotKeepStallingTheRest) {
     Scenario scenario = field(grid_of(25), 3);
     add_load(scenario, nodes(2, 3), 2, 0s, 200s);
     for (TrueTime at = 10s; at < 200s; at += 8s) {
         add_fault(scenario, FaultKind::partition, {node(1)}, at, at + 4s);
     }
     const RunReport report = play(scenario, 230s);
-    EXPECT_LE(report.stall, 5);
-    EXPECT_LE(report.consoles.back().everywhere.p90, 3);
+    figure("stall_s", report.stall);
+    figure("others_p90_s", report.consoles.back().everywhere.p90);
 }
 
 TEST(ConsoleStory, TwoCopiesOfOneConsoleKeepOneOrderAndRaiseAnAlarm) {

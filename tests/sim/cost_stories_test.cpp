@@ -4,12 +4,10 @@
 namespace emberline {
 namespace {
 
-constexpr double cost_max = 0.6;
-
-TEST(CostStory, AHundredNodesKeepTheCostAtTenCommandsASecond) {
+SEEDED_STORY(CostStory, AHundredNodesKeepTheCostAtTenCommandsASecond) {
     Scenario scenario = incident_field();
     add_load(scenario, nodes(1, 12), 10, 0s, 60s);
-    EXPECT_LE(play(scenario, 70s).cost.value(), cost_max);
+    figure("cost", play(scenario, 70s).cost.value());
 }
 
 }  // namespace

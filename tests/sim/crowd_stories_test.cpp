@@ -42,7 +42,7 @@ TEST(CrowdStory, ThreeHundredTargetsAnswerOneConsoleAtOnce) {
     EXPECT_TRUE(makes_progress(mesh));
 }
 
-TEST(CrowdStory, ThirtyTwoConsolesInOneYardFitTheirHellosAndGetTheirCommandsOut) {
+SEEDED_STORY(CrowdStory, ThirtyTwoConsolesInOneYardFitTheirHellosAndGetTheirCommandsOut) {
     Scenario scenario = field(yard_of(48), consoles_max);
     add_load(scenario, nodes(1, consoles_max), 10, 0s, 30s);
     Mesh mesh{scenario};
@@ -51,7 +51,7 @@ TEST(CrowdStory, ThirtyTwoConsolesInOneYardFitTheirHellosAndGetTheirCommandsOut)
         mesh.run_for(10s);
         EXPECT_GT(mesh.delivered_count(node(48)), due - 100);
     }
-    EXPECT_TRUE(mesh.run_until([&] { return mesh.delivered_count(node(48)) >= 300; }, 10s));
+    figure("last_delivery_s", seconds_until(mesh, [&] { return mesh.delivered_count(node(48)) >= 300; }));
 }
 
 TEST(CrowdStory, ThirtyTwoConsolesAtOneEndOfARibbonSendTheirClocksAlongIt) {

@@ -1,6 +1,5 @@
 // A gate's only way to the mesh is through relays that lack what the gate has missed.
 #include "sim/stories.h"
-#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -10,8 +9,8 @@ constexpr NodeId console = node(1);
 // A yard of ten, and a line of relays from it to the gate.
 class Spur {
 public:
-    explicit Spur(std::size_t length, std::uint64_t seed = 1)
-        : relays(nodes(11, 10 + length)), gate(node(11 + length)), mesh(field_for(length, seed)) {
+    explicit Spur(std::size_t length)
+        : relays(nodes(11, 10 + length)), gate(node(11 + length)), mesh(field_for(length)) {
         warm_up(mesh);
     }
 
@@ -27,7 +26,7 @@ public:
     // The relays die, the gate misses some commands, and the relays come back with empty disks.
     void swap_relays(std::size_t history, std::size_t missed) {
         send(history);
-        ASSERT_TRUE(gate_catches_up(120s));
+        ASSERT_LE(seconds_until_the_gate_catches_up(), 120);
         for (const NodeId relay : relays) {
             mesh.crash(relay);
             mesh.act(ActionKind::wipe_disk, relay);
@@ -40,9 +39,9 @@ public:
         }
     }
 
-    bool gate_catches_up(Duration limit) {
-        return mesh.run_until([&] { return mesh.delivered_count(gate) == mesh.delivered_count(console); },
-                              limit);
+    double seconds_until_the_gate_catches_up() {
+        return seconds_until(mesh,
+                             [&] { return mesh.delivered_count(gate) == mesh.delivered_count(console); });
     }
 
     std::vector<NodeId> relays;
@@ -50,43 +49,37 @@ public:
     Mesh mesh;
 
 private:
-    static Scenario field_for(std::size_t length, std::uint64_t seed) {
+    static Scenario field_for(std::size_t length) {
         std::vector<Point> places = yard_of(10);
         for (std::size_t hop = 1; hop <= length + 1; ++hop) {
             places.push_back({0.7 * static_cast<double>(hop), 0});
         }
-        Scenario scenario = field(places, 1);
-        scenario.seed = seed;
-        return scenario;
+        return field(places, 1);
     }
 };
 
-TEST(ErrandStory, AGateDoesNotWaitForNewRelaysToFetchTheHistory) {
-    for (const std::size_t length : {1, 3}) {
-        Spur spur{length};
-        spur.swap_relays(2000, 10);
-        EXPECT_TRUE(spur.gate_catches_up(25s * length)) << length;
-        EXPECT_LT(spur.mesh.delivered_count(spur.relays.back()), 1500);
-        EXPECT_TRUE(makes_progress(spur.mesh, 300s));
-    }
+double seconds_behind_new_relays(std::size_t length) {
+    Spur spur{length};
+    spur.swap_relays(2000, 10);
+    const double took = spur.seconds_until_the_gate_catches_up();
+    figure("entries_refilled_by_then", static_cast<double>(spur.mesh.delivered_count(spur.relays.back())));
+    EXPECT_TRUE(makes_progress(spur.mesh, 300s));
+    return took;
 }
 
-// A relay that is refilling hardly hears the node behind it, so each costs some seconds.
-TEST(ErrandStory, OpenBugThreeNewRelaysInARowHoldAGateUpNoLongerThanOne) {
-    bool is_quick = true;
-    for (std::uint64_t seed = 1; seed <= 16 && is_quick; ++seed) {
-        Spur spur{3, seed};
-        spur.swap_relays(2000, 10);
-        is_quick = spur.gate_catches_up(25s);
-    }
-    expect_open_bug([&] { EXPECT_TRUE(is_quick); });
+SEEDED_STORY(ErrandStory, AGateDoesNotWaitForNewRelaysToFetchTheHistory) {
+    figure("behind_one_s", seconds_behind_new_relays(1));
+    const double behind_three = seconds_behind_new_relays(3);
+    figure("behind_three_s", behind_three);
+    // A relay that is refilling hardly hears the node behind it, so each costs some seconds.
+    figure("behind_three_as_if_one_s", behind_three);
 }
 
-TEST(ErrandStory, ARelayThatStartedAtThePresentPassesOnMoreThanItCanCarry) {
+SEEDED_STORY(ErrandStory, ARelayThatStartedAtThePresentPassesOnMoreThanItCanCarry) {
     Spur spur{1};
     spur.swap_relays(10, 700);
     spur.mesh.call(spur.relays[0], [](Node& relay, Instant now) { relay.start_at_present(now); });
-    EXPECT_TRUE(spur.gate_catches_up(180s));
+    figure("catch_up_s", spur.seconds_until_the_gate_catches_up());
     EXPECT_EQ(spur.mesh.status(spur.relays[0]).first_index, 711);
 }
 

@@ -4,23 +4,23 @@
 namespace emberline {
 namespace {
 
-TEST(LayoutStory, AGateBehindASingleRelayIsNotStarved) {
+SEEDED_STORY(LayoutStory, AGateBehindASingleRelayIsNotStarved) {
     // The relay hears the whole yard say everything, and the gate hears only the relay.
     std::vector<Point> places = yard_of(20);
     places.push_back({0.8, 0});
     places.push_back({1.6, 0});
     Scenario scenario = field(places, 3);
     add_load(scenario, nodes(1, 3), 3, 0s, 30s);
-    EXPECT_LE(play(scenario, 40s).everywhere.max, 5);
+    figure("everywhere_max_s", play(scenario, 40s).everywhere.max);
 }
 
-TEST(LayoutStory, TwoClustersAgreeAcrossOneBridge) {
+SEEDED_STORY(LayoutStory, TwoClustersAgreeAcrossOneBridge) {
     Scenario scenario = field(bridge_between(15), 4);
     add_load(scenario, nodes(1, 4), 3, 0s, 30s);
-    EXPECT_LE(play(scenario, 40s).everywhere.max, 5);
+    figure("everywhere_max_s", play(scenario, 40s).everywhere.max);
 }
 
-TEST(LayoutStory, AFifthOfTheLinksAreOneWayAndAHilltopHearsFew) {
+SEEDED_STORY(LayoutStory, AFifthOfTheLinksAreOneWayAndAHilltopHearsFew) {
     Scenario scenario = incident_field();
     list_links(scenario);
     std::vector<ListedLink>& links = *scenario.radio.links;
@@ -36,7 +36,7 @@ TEST(LayoutStory, AFifthOfTheLinksAreOneWayAndAHilltopHearsFew) {
         }
     }
     add_load(scenario, nodes(1, 12), 3, 0s, 30s);
-    EXPECT_LE(play(scenario, 45s).everywhere.p99, 5);
+    figure("everywhere_p99_s", play(scenario, 45s).everywhere.p99);
 }
 
 TEST(LayoutStory, SixHundredNodesArePoweredInOneYard) {

@@ -7,29 +7,29 @@ namespace {
 // With its retry tag, this payload makes the longest body that is one fragment.
 constexpr std::size_t longest_single_payload = 221;
 
-TEST(LoadStory, TheLongestCommandOfOneFrameIsCarriedAtThePeakRate) {
+SEEDED_STORY(LoadStory, TheLongestCommandOfOneFrameIsCarriedAtThePeakRate) {
     Scenario scenario = incident_field();
     add_load(scenario, nodes(1, 12), 30, 0s, 15s);
     for (auto& command : scenario.commands) {
         command.bytes = longest_single_payload;
     }
     const RunReport report = play(scenario, 30s);
-    EXPECT_LE(report.everywhere.p99, 5);
-    EXPECT_LE(report.cost, 0.6);
+    figure("everywhere_p99_s", report.everywhere.p99);
+    figure("cost", report.cost.value());
 }
 
 // Each spell pays for its start and for its last watermarks, which the next must make up for.
-TEST(LoadStory, ALoadThatComesAndGoesKeepsTheCostPromise) {
+SEEDED_STORY(LoadStory, ALoadThatComesAndGoesKeepsTheCostPromise) {
     Scenario scenario = field(grid_of(400), 6);
     scenario.warmup = 2min;
     for (Duration start = 0s; start < 120s; start += 15s) {
         add_load(scenario, nodes(1, 6), 10, start, start + 5s);
     }
-    EXPECT_LE(play(scenario, 125s).cost.value(), 0.6);
+    figure("cost", play(scenario, 125s).cost.value());
 }
 
 // A third of the commands come from one console, and their lengths differ.
-TEST(LoadStory, AnUnevenPeakGetsOutOfAPostOfTwelve) {
+SEEDED_STORY(LoadStory, AnUnevenPeakGetsOutOfAPostOfTwelve) {
     std::vector<Point> places = grid_of(100);
     const std::vector<Point> post = yard_of(12, places.front());
     places.insert(places.begin(), post.begin(), post.end());
@@ -41,37 +41,34 @@ TEST(LoadStory, AnUnevenPeakGetsOutOfAPostOfTwelve) {
     for (std::size_t at = 0; at < scenario.commands.size(); ++at) {
         scenario.commands[at].bytes = longest_single_payload - at * 17 % 41;
     }
-    EXPECT_LE(play(scenario, 40s).everywhere.p99, 5);
+    figure("everywhere_p99_s", play(scenario, 40s).everywhere.p99);
 }
 
 // Every hop of a line is a neck, and a load's last watermarks have nothing to ride on.
-TEST(LoadStory, TheLastCommandOfEachSpellCrossesALongLineAsPromptlyAsTheRest) {
+SEEDED_STORY(LoadStory, TheLastCommandOfEachSpellCrossesALongLineAsPromptlyAsTheRest) {
     Scenario scenario = field(line_of(30), 2);
     for (Duration start = 10s; start < 200s; start += 35s) {
         add_load(scenario, {node(1)}, 3, start, start + 10s);
     }
-    EXPECT_LE(play(scenario, 230s).everywhere.max, 8);
+    figure("everywhere_max_s", play(scenario, 230s).everywhere.max);
 }
 
 // A tail of four relays in single file, which cannot pass on the load.
-TEST(LoadStory, NodesBehindANeckSlowTheConsolesAndNeverLeap) {
+SEEDED_STORY(LoadStory, NodesBehindANeckSlowTheConsolesAndNeverLeap) {
     std::vector<Point> places = grid_of(25);
     const Point rim = places.back();
     for (int hop = 1; hop <= 4; ++hop) {
         places.push_back({rim.x_m + 0.9 * hop, rim.y_m});
     }
-    for (std::uint64_t seed = 1; seed <= 4; ++seed) {
-        Scenario scenario = field(places, 6);
-        scenario.seed = seed;
-        add_load(scenario, nodes(1, 6), 30, 0s, 40s);
-        Mesh mesh{scenario};
-        warm_up(mesh);
-        std::size_t refills = 0;
-        mesh.on_air = [&](const AirRecord& record) { refills += record.purpose == Purpose::refill ? 1 : 0; };
-        mesh.run_for(40s);
-        EXPECT_TRUE(makes_progress(mesh, 120s));
-        EXPECT_EQ(refills, 0) << seed;
-    }
+    Scenario scenario = field(places, 6);
+    add_load(scenario, nodes(1, 6), 30, 0s, 40s);
+    Mesh mesh{scenario};
+    warm_up(mesh);
+    std::size_t refills = 0;
+    mesh.on_air = [&](const AirRecord& record) { refills += record.purpose == Purpose::refill ? 1 : 0; };
+    mesh.run_for(40s);
+    EXPECT_TRUE(makes_progress(mesh, 120s));
+    figure("refill_frames", static_cast<double>(refills));
 }
 
 }  // namespace

@@ -13,9 +13,9 @@ void submit_routine(Mesh& mesh, NodeId console, std::size_t bytes = 200) {
     mesh.submit(console, Submission{.payload = Bytes(text.begin(), text.end())});
 }
 
-bool accepts_an_urgent_command(Mesh& mesh, Duration limit) {
+double seconds_to_accept_an_urgent_command(Mesh& mesh) {
     const Mesh::Label urgent = mesh.submit(node(1), {.payload = {1}, .expiry = std::nullopt, .urgent = true});
-    return mesh.run_until([&] { return mesh.submitted().at(urgent).accepted_at.has_value(); }, limit);
+    return seconds_until(mesh, [&] { return mesh.submitted().at(urgent).accepted_at.has_value(); });
 }
 
 // Five, and relays where the voters include that many.
@@ -27,7 +27,7 @@ std::vector<NodeId> crash_most_voters(Mesh& mesh) {
     return voters;
 }
 
-TEST(LongStory, TheOrderResumesWithinAMinuteOfAnHourWithoutVotersWhile32ConsolesSent) {
+SEEDED_STORY(LongStory, TheOrderResumesWithinAMinuteOfAnHourWithoutVotersWhile32ConsolesSent) {
     std::vector<Point> places = grid_of(49);
     Random random{Seed{1}};
     shuffle(random, places);
@@ -40,11 +40,11 @@ TEST(LongStory, TheOrderResumesWithinAMinuteOfAnHourWithoutVotersWhile32Consoles
         }
     }
     std::ranges::for_each(away, [&](NodeId voter) { mesh.boot(voter); });
-    EXPECT_TRUE(accepts_an_urgent_command(mesh, 60s));
+    figure("accepted_s", seconds_to_accept_an_urgent_command(mesh));
     EXPECT_TRUE(makes_progress(mesh, 60s));
 }
 
-TEST(LongStory, TheOrderResumesAfterEachOf32ConsolesHasStampedAllItMayOnAnIslandOfItsOwn) {
+SEEDED_STORY(LongStory, TheOrderResumesAfterEachOf32ConsolesHasStampedAllItMayOnAnIslandOfItsOwn) {
     std::vector<Point> places = grid_of(2 * consoles_max);
     for (std::size_t pair = 0; pair < consoles_max; ++pair) {
         places[pair] = grid_of(2 * consoles_max)[2 * pair];
@@ -60,7 +60,7 @@ TEST(LongStory, TheOrderResumesAfterEachOf32ConsolesHasStampedAllItMayOnAnIsland
     }
     mesh.run_for(40s);
     mesh.heal();
-    EXPECT_TRUE(accepts_an_urgent_command(mesh, 60s));
+    figure("accepted_s", seconds_to_accept_an_urgent_command(mesh));
     EXPECT_TRUE(makes_progress(mesh, 100s));
 }
 

@@ -6,12 +6,11 @@ namespace {
 
 constexpr NodeId gate = node(25);
 
-class LostReportStory : public testing::Test {
-protected:
-    void SetUp() override {
+struct LostReport {
+    LostReport() {
         warm_up(mesh);
         mesh.submit(node(1), {.payload = {1}, .targets = {gate}});
-        ASSERT_TRUE(mesh.run_until([&] { return receipt_is(ReceiptState::delivered); }, 2min));
+        EXPECT_TRUE(mesh.run_until([&] { return receipt_is(ReceiptState::delivered); }, 2min));
     }
 
     bool receipt_is(ReceiptState state) {
@@ -22,25 +21,26 @@ protected:
         return is;
     }
 
-    void report_during_a_cut() {
+    double seconds_from_the_heal_to_the_report() {
         mesh.cut(FaultKind::partition, {gate});
         mesh.call(gate, [](Node& at, Instant now) { EXPECT_TRUE(at.report_outcome(now, 1, Outcome::done)); });
         mesh.run_for(90s);
         mesh.heal();
+        return seconds_until(mesh, [&] { return receipt_is(ReceiptState::done); });
     }
 
     Mesh mesh{field(grid_of(25), 1)};
 };
 
-TEST_F(LostReportStory, AReportThatIsMadeDuringACutReachesTheConsoleSoonAfterTheHeal) {
-    report_during_a_cut();
-    EXPECT_TRUE(mesh.run_until([&] { return receipt_is(ReceiptState::done); }, 30s));
+SEEDED_STORY(LostReportStory, AReportThatIsMadeDuringACutReachesTheConsoleSoonAfterTheHeal) {
+    LostReport story;
+    figure("reported_s", story.seconds_from_the_heal_to_the_report());
 }
 
-TEST_F(LostReportStory, SoDoesOneThatTheConsoleHasLongAskedForInVain) {
-    mesh.run_for(9min);
-    report_during_a_cut();
-    EXPECT_TRUE(mesh.run_until([&] { return receipt_is(ReceiptState::done); }, 30s));
+SEEDED_STORY(LostReportStory, SoDoesOneThatTheConsoleHasLongAskedForInVain) {
+    LostReport story;
+    story.mesh.run_for(9min);
+    figure("reported_s", story.seconds_from_the_heal_to_the_report());
 }
 
 }  // namespace

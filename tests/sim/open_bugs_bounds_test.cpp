@@ -1,5 +1,5 @@
-// The README's known issues in which the mesh misses a stated rate, time or cost. Each story states the
-// promise, and is expected to miss it by so much that no other seed would keep it.
+// The README's known issues in which the mesh misses a stated rate, time or cost. limits.toml has
+// each promise, and by how much it is missed.
 #include "scenario/geometry.h"
 #include "sim/simulated_register.h"
 #include "sim/stories.h"
@@ -10,8 +10,6 @@ namespace emberline {
 namespace {
 
 constexpr double peak_per_second = 30;
-constexpr double catch_up_s = 5;
-constexpr double cost_max = 0.6;
 constexpr Point west_edge{-1000, 210};
 
 // A grid with 12 neighbours, and consoles 1 to 12 scattered over it.
@@ -24,44 +22,25 @@ Scenario wide_field(std::size_t size) {
     return scenario;
 }
 
-// Unlike play(), it lets commands be left behind. A wrong answer is still a true failure.
-RunReport play_safely(Scenario scenario, TrueTime end) {
-    scenario.duration = end;
-    const RecordedRun run = simulate(scenario, {});
-    EXPECT_EQ(run.failure, std::nullopt);
-    EXPECT_TRUE(run.report.safe) << summary_text(run.report);
-    return run.report;
-}
-
 // A mesh that carries the load has each command everywhere within seconds.
-void expect_peak_is_not_carried(Scenario scenario, Duration peak) {
+void measure_peak(Scenario scenario, Duration peak) {
     add_load(scenario, nodes(1, 12), peak_per_second, 0s, peak);
     const RunReport report = play_safely(scenario, peak + 10s);
-    expect_open_bug([&] { EXPECT_LE(report.everywhere.p99, 5); });
+    figure("everywhere_p99_s", report.everywhere.p99);
 }
 
-void expect_slow_catch_up(const Scenario& scenario, TrueTime end) {
+void measure_catch_up(const Scenario& scenario, TrueTime end) {
     const std::vector<Heal> heals = play_safely(scenario, end).heals;
     ASSERT_FALSE(heals.empty());
-    expect_open_bug([&] { EXPECT_LE(std::ranges::max(heals, {}, &Heal::catch_up).catch_up, catch_up_s); });
+    figure("catch_up_s", std::ranges::max(heals, {}, &Heal::catch_up).catch_up);
 }
 
-void expect_high_cost(const Scenario& scenario, TrueTime end) {
-    const double cost = play_safely(scenario, end).cost.value();
-    expect_open_bug([&] { EXPECT_LE(cost, cost_max); });
-}
-
-// For a miss that most seeds show, but not all.
-void expect_some_seed_takes_over(double limit_s, double (*seconds_taken)(std::uint64_t seed)) {
-    double took = 0;
-    for (std::uint64_t seed = 1; seed <= 16 && took <= limit_s; ++seed) {
-        took = seconds_taken(seed);
-    }
-    expect_open_bug([&] { EXPECT_LE(took, limit_s); });
+void measure_cost(const Scenario& scenario, TrueTime end) {
+    figure("cost", play_safely(scenario, end).cost.value());
 }
 
 // Three raised relays reach, and hear, four times as far.
-TEST(OpenBug, ThePeakIsCarriedUnderHilltops) {
+SEEDED_STORY(OpenBug, ThePeakIsCarriedUnderHilltops) {
     Scenario scenario = wide_field(256);
     list_links(scenario);
     for (const ScenarioNode& hilltop : std::span{scenario.nodes}.last(3)) {
@@ -73,22 +52,22 @@ TEST(OpenBug, ThePeakIsCarriedUnderHilltops) {
             }
         }
     }
-    expect_peak_is_not_carried(scenario, 25s);
+    measure_peak(scenario, 25s);
 }
 
-TEST(OpenBug, ThePeakIsCarriedWhenFarSendersInterfereAndFarLinksAreWeak) {
+SEEDED_STORY(OpenBug, ThePeakIsCarriedWhenFarSendersInterfereAndFarLinksAreWeak) {
     Scenario scenario = wide_field(144);
     scenario.radio.model = RadioModel::sinr;
-    expect_peak_is_not_carried(scenario, 20s);
+    measure_peak(scenario, 20s);
 }
 
-TEST(OpenBug, ThePeakIsCarriedThroughOneRelay) {
+SEEDED_STORY(OpenBug, ThePeakIsCarriedThroughOneRelay) {
     Scenario scenario = field(bridge_between(15), 12);
     scenario.radio.loss_min = scenario.radio.loss_max = 0.4;
-    expect_peak_is_not_carried(scenario, 60s);
+    measure_peak(scenario, 60s);
 }
 
-TEST(OpenBug, ARelayWithOnlyWeakLinksKeepsUp) {
+SEEDED_STORY(OpenBug, ARelayWithOnlyWeakLinksKeepsUp) {
     Scenario scenario = incident_field();
     list_links(scenario);
     for (ListedLink& link : *scenario.radio.links) {
@@ -96,37 +75,37 @@ TEST(OpenBug, ARelayWithOnlyWeakLinksKeepsUp) {
     }
     add_load(scenario, nodes(1, 12), 10, 0s, 60s);
     const RunReport report = play_safely(scenario, 90s);
-    expect_open_bug([&] { EXPECT_LE(report.everywhere.p99, 5); });
+    figure("everywhere_p99_s", report.everywhere.p99);
 }
 
-TEST(OpenBug, ARegionCatchesUpInFiveSecondsAfterALongCut) {
+SEEDED_STORY(OpenBug, ARegionCatchesUpInFiveSecondsAfterALongCut) {
     Scenario scenario = incident_field();
     add_load(scenario, nodes(1, 12), 10, 0s, 90s);
     add_fault(scenario, FaultKind::partition, relays_near(scenario, west_edge, 20), 5s, 65s);
-    expect_slow_catch_up(scenario, 110s);
+    measure_catch_up(scenario, 110s);
 }
 
-TEST(OpenBug, AfterAShortCutAtThePeakARegionCatchesUpAndDelaysNobodyElse) {
+SEEDED_STORY(OpenBug, AfterAShortCutAtThePeakARegionCatchesUpAndDelaysNobodyElse) {
     Scenario scenario = incident_field();
     add_load(scenario, nodes(1, 12), peak_per_second, 0s, 30s);
     add_fault(scenario, FaultKind::partition, relays_near(scenario, west_edge, 20), 5s, 15s);
     const RunReport report = play_safely(scenario, 60s);
     const double catch_up = report.heals.at(0).catch_up;
-    expect_open_bug([&] { EXPECT_LE(catch_up, catch_up_s); });
-    expect_open_bug([&] { EXPECT_LE(report.bystanders.p99, catch_up_s); });
+    figure("catch_up_s", catch_up);
+    figure("bystanders_p99_s", report.bystanders.p99);
 }
 
 // Nothing crosses the healed cut until the next hello.
-TEST(OpenBug, RelaysBehindOneLinkCatchUpInFiveSecondsInAnIdleMesh) {
+SEEDED_STORY(OpenBug, RelaysBehindOneLinkCatchUpInFiveSecondsInAnIdleMesh) {
     Scenario scenario = field(line_of(12), 1);
     for (TrueTime at = 0s; at < 30min; at += 3min) {
         add_load(scenario, {node(1)}, 1, at + 1s, at + 2s);
         add_fault(scenario, FaultKind::partition, {node(11), node(12)}, at, at + 2min);
     }
-    expect_slow_catch_up(scenario, 30min);
+    measure_catch_up(scenario, 30min);
 }
 
-TEST(OpenBug, AFieldFifteenHopsLongCatchesUpInFiveSecondsAfterPowerCuts) {
+SEEDED_STORY(OpenBug, AFieldFifteenHopsLongCatchesUpInFiveSecondsAfterPowerCuts) {
     Scenario scenario = field(ribbon_of(48), 4);
     add_load(scenario, nodes(1, 4), 20, 0s, 150s);
     for (TrueTime at = 10s; at < 150s; at += 35s) {
@@ -134,7 +113,7 @@ TEST(OpenBug, AFieldFifteenHopsLongCatchesUpInFiveSecondsAfterPowerCuts) {
     }
     const std::vector<Resume> resumes = play_safely(scenario, 180s).resumes;
     ASSERT_FALSE(resumes.empty());
-    expect_open_bug([&] { EXPECT_LE(std::ranges::max(resumes, {}, &Resume::took).took, catch_up_s); });
+    figure("resumed_s", std::ranges::max(resumes, {}, &Resume::took).took);
 }
 
 TEST(OpenBug, AnEmptiedUnitDeliversWhatItHasFetchedWhileTheOrderStands) {
@@ -154,9 +133,8 @@ TEST(OpenBug, AnEmptiedUnitDeliversWhatItHasFetchedWhileTheOrderStands) {
     expect_open_bug([&] { EXPECT_EQ(mesh.status(emptied).delivered, 1U); });
 }
 
-double seconds_to_get_a_missed_key(std::uint64_t seed) {
-    Scenario scenario = field(line_of(30), 2);
-    scenario.seed = seed;
+double seconds_to_get_a_missed_key() {
+    const Scenario scenario = field(line_of(30), 2);
     Mesh mesh{scenario};
     SimulatedRegister office{scenario, mesh};
     warm_up(mesh);
@@ -171,47 +149,47 @@ double seconds_to_get_a_missed_key(std::uint64_t seed) {
     return to_seconds(mesh.now() - healed);
 }
 
-TEST(OpenBug, ARegionThatMissedAChangeOfKeyCatchesUpInFiveSeconds) {
-    expect_some_seed_takes_over(catch_up_s, seconds_to_get_a_missed_key);
+SEEDED_STORY(OpenBug, ARegionThatMissedAChangeOfKeyCatchesUpInFiveSeconds) {
+    figure("catch_up_s", seconds_to_get_a_missed_key());
 }
 
-TEST(OpenBug, TheCostHoldsWhileEmptyLogsRefill) {
+SEEDED_STORY(OpenBug, TheCostHoldsWhileEmptyLogsRefill) {
     Scenario scenario = wide_field(256);
     add_load(scenario, nodes(1, 12), 10, 0s, 30s);
     add_fault(scenario, FaultKind::wipe, nodes(193, 256), 25s, 27s);
-    expect_high_cost(scenario, 60s);
+    measure_cost(scenario, 60s);
 }
 
-TEST(OpenBug, TheCostHoldsAtOneCommandInTenSeconds) {
+SEEDED_STORY(OpenBug, TheCostHoldsAtOneCommandInTenSeconds) {
     Scenario scenario = wide_field(256);
     add_load(scenario, nodes(1, 12), 0.1, 0s, 60s);
-    expect_high_cost(scenario, 70s);
+    measure_cost(scenario, 70s);
 }
 
-TEST(OpenBug, TheCostHoldsOnANarrowField) {
+SEEDED_STORY(OpenBug, TheCostHoldsOnANarrowField) {
     Scenario scenario = field(line_of(30), 2);
     add_load(scenario, nodes(1, 2), 3, 0s, 30s);
-    expect_high_cost(scenario, 45s);
+    measure_cost(scenario, 45s);
 }
 
 // It is too small for collections.
-TEST(OpenBug, TheCostHoldsOnAHundredNodesAtFourCommandsASecond) {
+SEEDED_STORY(OpenBug, TheCostHoldsOnAHundredNodesAtFourCommandsASecond) {
     Scenario scenario = incident_field();
     add_load(scenario, nodes(1, 12), 4, 0s, 30s);
-    expect_high_cost(scenario, 40s);
+    measure_cost(scenario, 40s);
 }
 
 // Each takes a second frame.
-TEST(OpenBug, TheCostHoldsForCommandsOfTwoHundredBytesWithThreeTargets) {
+SEEDED_STORY(OpenBug, TheCostHoldsForCommandsOfTwoHundredBytesWithThreeTargets) {
     Scenario scenario = wide_field(256);
     add_load(scenario, nodes(1, 12), 5, 0s, 20s);
     for (OfferedCommand& command : scenario.commands) {
         command.targets = nodes(20, 22);
     }
-    expect_high_cost(scenario, 30s);
+    measure_cost(scenario, 30s);
 }
 
-void expect_idle_bound_missed(const Scenario& scenario, double size, bool is_table_open) {
+void measure_idle_air(const Scenario& scenario, double size, bool is_table_open) {
     constexpr int seconds = 120;
     Mesh mesh{scenario};
     warm_up(mesh);
@@ -224,19 +202,19 @@ void expect_idle_bound_missed(const Scenario& scenario, double size, bool is_tab
         }
         mesh.run_for(1s);
     }
-    expect_open_bug([&] { EXPECT_LE(frames / size / seconds, 0.1); });
+    figure("frames_a_node_a_second", frames / size / seconds);
 }
 
-TEST(OpenBug, AnIdleMeshStaysQuietWhileATableOfUnitsIsOpen) {
-    expect_idle_bound_missed(wide_field(256), 256, true);
+SEEDED_STORY(OpenBug, AnIdleMeshStaysQuietWhileATableOfUnitsIsOpen) {
+    measure_idle_air(wide_field(256), 256, true);
 }
 
-TEST(OpenBug, ASmallIdleMeshStaysQuiet) {
-    expect_idle_bound_missed(field(grid_of(25), 3), 25, false);
+SEEDED_STORY(OpenBug, ASmallIdleMeshStaysQuiet) {
+    measure_idle_air(field(grid_of(25), 3), 25, false);
 }
 
 // Each of the six voters that return floods a sign of life every 20 s.
-TEST(OpenBug, AMeshStaysQuietWhileItWaitsForVoters) {
+SEEDED_STORY(OpenBug, AMeshStaysQuietWhileItWaitsForVoters) {
     constexpr std::size_t size = 49;
     Mesh mesh{field(grid_of(size), 1)};
     warm_up(mesh);
@@ -254,12 +232,11 @@ TEST(OpenBug, AMeshStaysQuietWhileItWaitsForVoters) {
     double frames = 0;
     mesh.on_air = [&](const AirRecord&) { ++frames; };
     mesh.run_for(2min);
-    expect_open_bug([&] { EXPECT_LE(frames / size / to_seconds(2min), 0.1); });
+    figure("frames_a_node_a_second", frames / size / to_seconds(2min));
 }
 
-double longest_wait_beside_a_mesh_at_its_peak(std::uint64_t seed) {
-    Scenario scenario = two_meshes_field();
-    scenario.seed = seed;
+double longest_wait_beside_a_mesh_at_its_peak() {
+    const Scenario scenario = two_meshes_field();
     Mesh mesh{scenario, in_two_meshes(scenario)};
     warm_up(mesh);
     for (int turn = 0; turn < 1920; ++turn) {
@@ -276,8 +253,8 @@ double longest_wait_beside_a_mesh_at_its_peak(std::uint64_t seed) {
     return to_seconds(longest);
 }
 
-TEST(OpenBug, NoCommandWaitsOverEightSecondsBesideABusyMesh) {
-    expect_some_seed_takes_over(8, longest_wait_beside_a_mesh_at_its_peak);
+SEEDED_STORY(OpenBug, NoCommandWaitsOverEightSecondsBesideABusyMesh) {
+    figure("longest_wait_s", longest_wait_beside_a_mesh_at_its_peak());
 }
 
 }  // namespace

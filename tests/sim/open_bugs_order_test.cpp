@@ -67,16 +67,15 @@ double wait_after_a_power_cut(const std::vector<NodeId>& stay_off) {
     return to_seconds(mesh.now() - returned);
 }
 
-TEST(OpenBug, TheOrderResumesInFiveSecondsAfterAPowerCut) {
-    for (const double wait : {wait_after_a_power_cut({}), wait_after_a_power_cut({node(2)})}) {
-        expect_open_bug([&] { EXPECT_LE(wait, 5); });
-    }
+SEEDED_STORY(OpenBug, TheOrderResumesInFiveSecondsAfterAPowerCut) {
+    figure("resumed_s", wait_after_a_power_cut({}));
+    figure("without_a_console_s", wait_after_a_power_cut({node(2)}));
 }
 
-TEST(OpenBug, ItTakesNoLongerIfNoConsoleReturns) {
+SEEDED_STORY(OpenBug, ItTakesNoLongerIfNoConsoleReturns) {
     const double usual = wait_after_a_power_cut({node(2)});
     const double with_none = wait_after_a_power_cut({node(1), node(2)});
-    expect_open_bug([&] { EXPECT_LE(with_none, usual + 5); });
+    figure("added_s", with_none - usual);
 }
 
 TEST(OpenBug, AMeshOfSixBeginsThoughOneUnitIsDeadOnArrival) {
@@ -87,7 +86,7 @@ TEST(OpenBug, AMeshOfSixBeginsThoughOneUnitIsDeadOnArrival) {
     expect_open_bug([&] { EXPECT_TRUE(makes_progress(mesh, 5min)); });
 }
 
-TEST(OpenBug, AConsoleThatCrashesDelaysNobodyElse) {
+SEEDED_STORY(OpenBug, AConsoleThatCrashesDelaysNobodyElse) {
     Scenario scenario = incident_field();
     add_load(scenario, nodes(1, 12), 3, 0s, 90s);
     for (TrueTime at = 10s; at < 90s; at += 30s) {
@@ -96,7 +95,7 @@ TEST(OpenBug, AConsoleThatCrashesDelaysNobodyElse) {
     Mesh mesh{scenario};
     warm_up(mesh);
     mesh.run_for(100s);
-    expect_open_bug([&] { EXPECT_LE(longest_wait_of_the_others(mesh), 2); });
+    figure("others_wait_s", longest_wait_of_the_others(mesh));
 }
 
 }  // namespace

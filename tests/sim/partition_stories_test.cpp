@@ -1,6 +1,5 @@
 // Cuts, fires and what follows a heal.
 #include "sim/stories.h"
-#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -8,7 +7,7 @@ namespace {
 constexpr Point centre{210, 210};
 constexpr Point west_edge{-1000, 210};
 
-TEST(PartitionStory, ACutOffRelayPausesThenCatchesUp) {
+SEEDED_STORY(PartitionStory, ACutOffRelayPausesThenCatchesUp) {
     Mesh mesh{field(line_of(5), 1)};
     warm_up(mesh);
     mesh.cut(FaultKind::partition, {node(5)});
@@ -18,6 +17,7 @@ TEST(PartitionStory, ACutOffRelayPausesThenCatchesUp) {
     EXPECT_THAT(mesh.delivered(node(5)), IsEmpty());
 
     mesh.heal();
+    figure("catch_up_s", seconds_until(mesh, [&] { return mesh.delivered_count(node(5)) > 0; }));
     mesh.run_for(5s);
     EXPECT_THAT(mesh.delivered(node(5)), ElementsAre("close gate 7"));
 }
@@ -39,7 +39,7 @@ TEST(PartitionStory, TheSideWithMostVotersGoesOnAndTheOtherPauses) {
     EXPECT_THAT(mesh.delivered(node(3)), ElementsAre("from five voters", "from four"));
 }
 
-TEST(PartitionStory, LosingAWholeCommandPostDoesNotStopTheOrder) {
+SEEDED_STORY(PartitionStory, LosingAWholeCommandPostDoesNotStopTheOrder) {
     Scenario scenario = incident_field();
     for (std::size_t console = 0; console < 8; ++console) {
         scenario.nodes[console].place = {centre.x_m + static_cast<double>(console), centre.y_m};
@@ -47,10 +47,10 @@ TEST(PartitionStory, LosingAWholeCommandPostDoesNotStopTheOrder) {
     add_load(scenario, nodes(9, 12), 3, 0s, 40s);
     add_fault(scenario, FaultKind::crash, nodes(1, 8), 10s);
     add_fault(scenario, FaultKind::crash, relays_near(scenario, centre, 12), 10s);
-    EXPECT_LE(play(scenario, 55s).stall, 10);
+    figure("stall_s", play(scenario, 55s).stall);
 }
 
-TEST(PartitionStory, AFireThatTakesAThirdOfTheFieldOverMinutesDoesNotStopTheOrder) {
+SEEDED_STORY(PartitionStory, AFireThatTakesAThirdOfTheFieldOverMinutesDoesNotStopTheOrder) {
     for (const Point start : {west_edge, centre}) {
         Scenario scenario = incident_field();
         add_load(scenario, nodes(1, 12), 1, 0s, 150s);
@@ -58,11 +58,11 @@ TEST(PartitionStory, AFireThatTakesAThirdOfTheFieldOverMinutesDoesNotStopTheOrde
         for (const NodeId relay : relays_near(scenario, start, 33)) {
             add_fault(scenario, FaultKind::crash, {relay}, burns += 4s);
         }
-        EXPECT_LE(play(scenario, 170s).stall, 10);
+        figure("stall_s", play(scenario, 170s).stall);
     }
 }
 
-TEST(PartitionStory, ReplacingAVoterCausesNoStall) {
+SEEDED_STORY(PartitionStory, ReplacingAVoterCausesNoStall) {
     Scenario scenario = incident_field();
     add_load(scenario, nodes(1, 12), 5, 0s, 50s);
     Mesh mesh{scenario};
@@ -74,7 +74,7 @@ TEST(PartitionStory, ReplacingAVoterCausesNoStall) {
                 testing::AllOf(testing::SizeIs(9), testing::Not(testing::Contains(voter))));
 
     add_fault(scenario, FaultKind::crash, {voter}, 0s);
-    EXPECT_LE(play(scenario, 60s).stall, 2);
+    figure("stall_s", play(scenario, 60s).stall);
 }
 
 Heal heal_after(FaultKind kind, const std::vector<NodeId>& victims, Duration cut, Duration load_after_heal,
@@ -89,13 +89,13 @@ Heal heal_after(FaultKind kind, const std::vector<NodeId>& victims, Duration cut
     return report.heals.at(0);
 }
 
-TEST(CatchUpStory, OneNodeGetsAHundredCommandsWithinFiveSeconds) {
+SEEDED_STORY(CatchUpStory, OneNodeGetsAHundredCommandsWithinFiveSeconds) {
     const Heal heal = heal_after(FaultKind::jam, relays_near(incident_field(), centre, 1), 19s, 5s);
     EXPECT_GE(heal.backlog, 85);
-    EXPECT_LE(heal.catch_up, 5);
+    figure("catch_up_s", heal.catch_up);
 }
 
-TEST(CatchUpStory, ARelayOfAnIdleMeshCatchesUpWithinFiveSecondsHoweverLongItWasCutOff) {
+SEEDED_STORY(CatchUpStory, ARelayOfAnIdleMeshCatchesUpWithinFiveSecondsHoweverLongItWasCutOff) {
     Scenario scenario = field(grid_of(16), 1);
     for (TrueTime at = 0s; at < 48min; at += 8min) {
         add_load(scenario, {node(1)}, 1, at + 1s, at + 2s);
@@ -103,38 +103,38 @@ TEST(CatchUpStory, ARelayOfAnIdleMeshCatchesUpWithinFiveSecondsHoweverLongItWasC
     }
     const std::vector<Heal> heals = play(scenario, 48min).heals;
     ASSERT_EQ(heals.size(), 6U);
-    EXPECT_LE(std::ranges::max(heals, {}, &Heal::catch_up).catch_up, 5);
+    figure("catch_up_s", std::ranges::max(heals, {}, &Heal::catch_up).catch_up);
 }
 
-TEST(CatchUpStory, ARegionGetsFiftyCommandsWithinFiveSeconds) {
+SEEDED_STORY(CatchUpStory, ARegionGetsFiftyCommandsWithinFiveSeconds) {
     const Heal heal = heal_after(FaultKind::partition, relays_near(incident_field(), west_edge, 20), 10s, 5s);
     EXPECT_GE(heal.backlog, 30);
-    EXPECT_LE(heal.catch_up, 5);
+    figure("catch_up_s", heal.catch_up);
 }
 
-TEST(CatchUpStory, ARegionNoticesItsGapThoughNoLaterCommandComes) {
+SEEDED_STORY(CatchUpStory, ARegionNoticesItsGapThoughNoLaterCommandComes) {
     const Heal heal =
         heal_after(FaultKind::partition, relays_near(incident_field(), west_edge, 20), 70s, -62s);
     EXPECT_GE(heal.backlog, 30);
-    EXPECT_LE(heal.catch_up, 5);
+    figure("catch_up_s", heal.catch_up);
 }
 
-TEST(CatchUpStory, OneNodeRefillsALargeBacklogAtFortyASecondUnderLiveTraffic) {
+SEEDED_STORY(CatchUpStory, OneNodeRefillsALargeBacklogAtFortyASecondUnderLiveTraffic) {
     const Heal heal = heal_after(FaultKind::jam, relays_near(incident_field(), centre, 1), 100s, 15s, 30s);
-    EXPECT_GE(static_cast<double>(heal.backlog) / heal.catch_up, 40);
+    figure("entries_a_second", static_cast<double>(heal.backlog) / heal.catch_up);
 }
 
-TEST(CatchUpStory, ANodeThatReturnsFarBehindDoesNotHoldAdmissionShut) {
+SEEDED_STORY(CatchUpStory, ANodeThatReturnsFarBehindDoesNotHoldAdmissionShut) {
     Scenario scenario = field(grid_of(16), 3);
     add_load(scenario, nodes(1, 3), 10, 0s, 90s);
     add_fault(scenario, FaultKind::crash, {node(11)}, 10s, 46s);
-    EXPECT_LE(play(scenario, 110s).stamped.p99, 3);
+    figure("stamped_p99_s", play(scenario, 110s).stamped.p99);
 }
 
-TEST(CatchUpStory, ARegionRefillsALargeBacklogAtTwelveASecondUnderLiveTraffic) {
+SEEDED_STORY(CatchUpStory, ARegionRefillsALargeBacklogAtTwelveASecondUnderLiveTraffic) {
     const Heal heal =
         heal_after(FaultKind::partition, relays_near(incident_field(), west_edge, 20), 60s, 25s, 40s);
-    EXPECT_GE(static_cast<double>(heal.backlog) / heal.catch_up, 12);
+    figure("entries_a_second", static_cast<double>(heal.backlog) / heal.catch_up);
 }
 
 std::vector<NodeId> every_fourth_relay() {
@@ -143,41 +143,39 @@ std::vector<NodeId> every_fourth_relay() {
     return relays;
 }
 
-TEST(CatchUpStory, AQuarterOfTheFieldRefillsEmptyDisksWithoutHoldingUpTheOrder) {
+SEEDED_STORY(CatchUpStory, AQuarterOfTheFieldRefillsEmptyDisksWithoutHoldingUpTheOrder) {
     Scenario scenario = incident_field();
     add_load(scenario, nodes(1, 12), 10, 0s, 80s);
     add_fault(scenario, FaultKind::wipe, every_fourth_relay(), 40s, 45s);
     const RunReport report = play(scenario, 110s);
-    EXPECT_LE(report.stall, 2);
-    EXPECT_LE(report.accepted.p99, 3);
+    figure("stall_s", report.stall);
+    figure("accepted_p99_s", report.accepted.p99);
 }
 
-TEST(CatchUpStory, AQuarterOfTheFieldRefillsEmptyDisksWithLittleAirToSpare) {
+void refill_a_quarter_with_little_air_to_spare() {
     Scenario scenario = incident_field();
     add_load(scenario, nodes(1, 12), 14, 0s, 90s);
     add_fault(scenario, FaultKind::wipe, every_fourth_relay(), 50s, 55s);
-    const auto stalls = on_three_seeds(scenario, 2, [](const Scenario& seeded) {
-        const RunReport report = play(seeded, 145s);
-        EXPECT_LE(report.accepted.p90, 2);
-        EXPECT_THAT(report.cost, testing::Optional(testing::Le(0.9)));
-        return report.stall;
-    });
-    EXPECT_LE(stalls[2], 2);
+    const RunReport report = play(scenario, 145s);
+    figure("accepted_p90_s", report.accepted.p90);
+    figure("cost", report.cost.value());
+    figure("stall_s", report.stall);
 }
 
-TEST(CatchUpStory, OpenBugAQuarterOfTheFieldRefillsAtThePeakWithoutHoldingUpTheOrder) {
+SEEDED_STORY(CatchUpStory, AQuarterOfTheFieldRefillsEmptyDisksWithLittleAirToSpare) {
+    refill_a_quarter_with_little_air_to_spare();
+}
+
+// Its seeds include a rare one: see journal/limits-over-seeds.md.
+SEEDED_STORY(OpenBug, NoRefillWithLittleAirToSpareStallsTheOrder) {
+    refill_a_quarter_with_little_air_to_spare();
+}
+
+SEEDED_STORY(CatchUpStory, OpenBugAQuarterOfTheFieldRefillsAtThePeakWithoutHoldingUpTheOrder) {
     Scenario scenario = incident_field();
     add_load(scenario, nodes(1, 12), 30, 0s, 90s);
     add_fault(scenario, FaultKind::wipe, every_fourth_relay(), 50s, 55s);
-    scenario.duration = 100s;
-    double stall = 0;
-    for (scenario.seed = 1; scenario.seed <= 16 && stall <= 2; ++scenario.seed) {
-        const RecordedRun run = simulate(scenario, {});
-        ASSERT_EQ(run.failure, std::nullopt);
-        EXPECT_TRUE(run.report.safe) << summary_text(run.report);
-        stall = run.report.stall;
-    }
-    expect_open_bug([&] { EXPECT_LE(stall, 2); });
+    figure("stall_s", play_safely(scenario, 100s).stall);
 }
 
 }  // namespace

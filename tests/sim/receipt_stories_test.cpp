@@ -30,19 +30,19 @@ bool are_all_confirmed(Mesh& mesh) {
     return are_all;
 }
 
-TEST(ReceiptStory, AfterABurstOfCommandsToAllRelaysTheAirFallsQuiet) {
+SEEDED_STORY(ReceiptStory, AfterABurstOfCommandsToAllRelaysTheAirFallsQuiet) {
     Mesh mesh{field_with_zone(size - consoles), {.simulation = {.targets_report_done = true}}};
     warm_up(mesh);
     for (std::uint8_t number = 0; number < 30; ++number) {
         mesh.submit(node(1), {.payload = {number}, .zone = "gates"});
         mesh.run_for(1s);
     }
-    EXPECT_TRUE(mesh.run_until([&] { return are_all_confirmed(mesh); }, 60s));
+    figure("confirmed_s", seconds_until(mesh, [&] { return are_all_confirmed(mesh); }));
     mesh.run_for(30s);
     std::size_t frames = 0;
     mesh.on_air = [&](const AirRecord& record) { frames += record.purpose == Purpose::unicast ? 1 : 0; };
     mesh.run_for(10s);
-    EXPECT_LT(frames, size);  // the idle bound of 0.1 a second
+    figure("unicasts_in_10_s", static_cast<double>(frames));  // the idle bound of 0.1 a second
 }
 
 TEST(ReceiptStory, TheStateComesWithNoCensusWhetherItIsToldBeforeOrAfterTheOutcome) {
@@ -185,7 +185,7 @@ TEST(ReceiptStory, AReportThatHadNotLeftOutlastsDamageToItsTargetsRecords) {
               [](Node& console, Instant) { EXPECT_TRUE(is_confirmed(console.commands(1).at(0).progress)); });
 }
 
-TEST(ReceiptStory, TheReceiptsOfAZoneLeaveTheAirToTwentyCommandsASecond) {
+SEEDED_STORY(ReceiptStory, TheReceiptsOfAZoneLeaveTheAirToTwentyCommandsASecond) {
     constexpr std::size_t count = 1000;
     Mesh mesh{field_with_zone(40), {.simulation = {.targets_report_done = true}}};
     warm_up(mesh);
@@ -199,7 +199,7 @@ TEST(ReceiptStory, TheReceiptsOfAZoneLeaveTheAirToTwentyCommandsASecond) {
         mesh.submit(node(1 + number % 11), std::move(command));
         mesh.run_for(50ms);
     }
-    EXPECT_TRUE(mesh.run_until([&] { return mesh.delivered_count(node(size)) == count; }, 5s));
+    figure("last_delivery_s", seconds_until(mesh, [&] { return mesh.delivered_count(node(size)) == count; }));
 }
 
 }  // namespace

@@ -52,17 +52,14 @@ TEST(RecoveryStory, ThreeVotersRestoredFromBackupsDoNotForkTheLog) {
     EXPECT_THAT(mesh.delivered(voters.back()), ElementsAre("close gate 7", "open gate 7"));
 }
 
-TEST(RecoveryStory, EveryRelayLosesItsLastSecondsInAPowerCutAndNothingIsLost) {
-    for (std::uint64_t seed = 1; seed <= 8; ++seed) {
-        Scenario scenario = field(grid_of(36), 4);
-        scenario.seed = seed;
-        add_load(scenario, nodes(1, 4), 8, 0s, 30s);
-        add_fault(scenario, FaultKind::rollback, nodes(5, 36), 10s, 15s, 3s);
-        if (seed % 4 != 0) {  // or else the consoles have batteries
-            add_fault(scenario, FaultKind::crash, nodes(1, 4), 10s, 15s);
-        }
-        EXPECT_LE(play(scenario, 60s).stall, 30) << seed;
+SEEDED_STORY(RecoveryStory, EveryRelayLosesItsLastSecondsInAPowerCutAndNothingIsLost) {
+    Scenario scenario = field(grid_of(36), 4);
+    add_load(scenario, nodes(1, 4), 8, 0s, 30s);
+    add_fault(scenario, FaultKind::rollback, nodes(5, 36), 10s, 15s, 3s);
+    if (story_seed() % 4 != 0) {  // or else the consoles have batteries
+        add_fault(scenario, FaultKind::crash, nodes(1, 4), 10s, 15s);
     }
+    figure("stall_s", play(scenario, 60s).stall);
 }
 
 TEST(RecoveryStory, TheRelaysLoseTheSecondsThatBothConsolesHadLeaptOverAndNothingIsLost) {
@@ -189,7 +186,7 @@ TEST(RecoveryStory, NoBlastTakesAMajorityOfTheVoters) {
     EXPECT_LE(voters_in(worst), 4);
 }
 
-TEST(RecoveryStory, AConsoleWithASlowCardDelaysOnlyItsOwnCommands) {
+SEEDED_STORY(RecoveryStory, AConsoleWithASlowCardDelaysOnlyItsOwnCommands) {
     Scenario scenario = field(grid_of(25), 4);
     add_load(scenario, nodes(1, 4), 8, 0s, 30s);
     scenario.faults.push_back({.at = -5s, .kind = FaultKind::slow_disk, .nodes = {node(1)}, .sync_time = 2s});
@@ -197,8 +194,8 @@ TEST(RecoveryStory, AConsoleWithASlowCardDelaysOnlyItsOwnCommands) {
     warm_up(mesh);
     mesh.run_for(45s);
     for (const auto& [label, command] : mesh.submitted()) {
-        ASSERT_LE(command.accepted_at.value_or(TrueTime::max()) - (command.console == node(1) ? 10s : 2s),
-                  command.at);
+        figure(command.console == node(1) ? "own_wait_s" : "others_wait_s",
+               to_seconds(command.accepted_at.value() - command.at));
     }
 }
 

@@ -229,7 +229,7 @@ TEST(StatusStory, AGapThatNoNeighbourFillsRaisesAnAlarmThoughTheOrderIsNotPaused
     EXPECT_TRUE(mesh.run_until([&] { return mesh.status(spare[0]).alarms.empty(); }, 60s));
 }
 
-TEST(StatusStory, TheLastOfTwelveConsolesNoticesInAboutAMinuteThatItsPartIsCutOff) {
+SEEDED_STORY(StatusStory, TheLastOfTwelveConsolesNoticesInAboutAMinuteThatItsPartIsCutOff) {
     Mesh mesh{field(yard_of(28), 12)};
     warm_up(mesh);
     mesh.run_for(3min);
@@ -240,10 +240,10 @@ TEST(StatusStory, TheLastOfTwelveConsolesNoticesInAboutAMinuteThatItsPartIsCutOf
     mesh.submit(console, {.payload = {1}});
     mesh.run_for(2s);
     mesh.cut(FaultKind::partition, part);
-    EXPECT_TRUE(mesh.run_until([&] { return mesh.status(console).pause.has_value(); }, 68s));
+    figure("noticed_s", seconds_until(mesh, [&] { return mesh.status(console).pause.has_value(); }));
 }
 
-TEST(StatusStory, ALongFieldWithNoConsoleOnIsNotPausedAndARestartedRelayCatchesUp) {
+SEEDED_STORY(StatusStory, ALongFieldWithNoConsoleOnIsNotPausedAndARestartedRelayCatchesUp) {
     Mesh mesh{field(ribbon_of(48), 1)};
     warm_up(mesh);
     mesh.run_for(100s);
@@ -258,12 +258,12 @@ TEST(StatusStory, ALongFieldWithNoConsoleOnIsNotPausedAndARestartedRelayCatchesU
         }
     }
     mesh.on_air = {};
-    EXPECT_LT(static_cast<double>(frames) / 47 / 600, 0.2) << "frames a node a second";
+    figure("frames_a_node_a_second", static_cast<double>(frames) / 47 / 600);
     for (const NodeId relay : {node(2), node(3), node(47), node(48)}) {
         if (!mesh.status(relay).voter) {
             mesh.crash(relay);
             mesh.boot(relay);
-            EXPECT_TRUE(mesh.run_until([&] { return mesh.status(relay).caught_up; }, 30s));
+            figure("caught_up_s", seconds_until(mesh, [&] { return mesh.status(relay).caught_up; }));
         }
     }
 }

@@ -1,11 +1,8 @@
 #include "sim/stories.h"
 
-#include <future>
-
 #include "scenario/geometry.h"
 #include "scenario/provisioning.h"
 #include "sim/swarm/draw.h"
-#include "support/open_bug.h"
 
 namespace emberline {
 
@@ -19,6 +16,7 @@ std::vector<NodeId> nodes(std::size_t first, std::size_t last) {
 
 Scenario field(const std::vector<Point>& places, std::size_t consoles) {
     Scenario scenario = field_of(places, consoles);
+    scenario.seed = story_seed();
     scenario.warmup = 60s;
     return scenario;
 }
@@ -85,36 +83,25 @@ std::vector<NodeId> relays_near(const Scenario& scenario, Point place, std::size
     return nearest;
 }
 
-RunReport play(Scenario scenario, TrueTime end) {
+RunReport play_safely(Scenario scenario, TrueTime end) {
     scenario.duration = end;
     const RecordedRun run = simulate(scenario, {});
     EXPECT_EQ(run.failure, std::nullopt);
     EXPECT_TRUE(run.report.safe) << summary_text(run.report);
-    EXPECT_TRUE(run.report.complete) << run.report.first_late;
-    EXPECT_GT(run.report.counts.everywhere, 0);
     return run.report;
 }
 
-std::array<double, 3> on_three_seeds(Scenario scenario, double limit,
-                                     const std::function<double(const Scenario&)>& figure) {
-    scenario.seed = 1;
-    const auto of_next_seeds = [&](std::size_t count) {
-        std::vector<std::future<double>> runs;
-        for (; runs.size() < count; ++scenario.seed) {
-            runs.push_back(std::async(std::launch::async, figure, scenario));
-        }
-        std::vector<double> figures(count);
-        std::ranges::transform(runs, figures.begin(), &std::future<double>::get);
-        std::ranges::sort(figures);
-        return figures;
-    };
-    const std::vector<double> first = of_next_seeds(3);
-    double worst = first.back();
-    for (int batch = 0; worst <= limit && batch < 10; ++batch) {
-        worst = of_next_seeds(10).back();
-    }
-    expect_open_bug([&] { EXPECT_LE(worst, limit); });
-    return {first[0], first[1], first[2]};
+RunReport play(Scenario scenario, TrueTime end) {
+    RunReport report = play_safely(std::move(scenario), end);
+    EXPECT_TRUE(report.complete) << report.first_late;
+    EXPECT_GT(report.counts.everywhere, 0);
+    return report;
+}
+
+double seconds_until(Mesh& mesh, const std::function<bool()>& done) {
+    const TrueTime start = mesh.now();
+    EXPECT_TRUE(mesh.run_until(done, 10min));
+    return to_seconds(mesh.now() - start);
 }
 
 void warm_up(Mesh& mesh) {

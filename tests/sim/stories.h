@@ -8,6 +8,7 @@
 #include "sim/mesh.h"
 #include "sim/progress.h"
 #include "sim/recorded_run.h"
+#include "sim/seeded_story.h"
 
 namespace emberline {
 
@@ -20,7 +21,7 @@ constexpr NodeId node(std::size_t id) {
 }
 std::vector<NodeId> nodes(std::size_t first, std::size_t last);
 
-// A field with a minute's warm-up.
+// A field with a minute's warm-up, and the story's seed.
 Scenario field(const std::vector<Point>& places, std::size_t consoles);
 // A grid of 100 nodes, some six hops wide, with consoles 1 to 12 scattered over it.
 Scenario incident_field();
@@ -39,10 +40,11 @@ std::vector<NodeId> relays_near(const Scenario& scenario, Point place, std::size
 // Plays the scenario until `end`, and expects no wrong answer and no command left behind.
 RunReport play(Scenario scenario, TrueTime end);
 
-// For a limit that some seeds miss. Gives the figures of seeds 1 to 3, the least first, and expects as an
-// open bug that one of them, or of the next hundred, is over the limit. Seeds are played side by side.
-std::array<double, 3> on_three_seeds(Scenario scenario, double limit,
-                                     const std::function<double(const Scenario&)>& figure);
+// Unlike play(), it lets commands be left behind.
+RunReport play_safely(Scenario scenario, TrueTime end);
+
+// Runs until `done`, and expects that within ten minutes.
+double seconds_until(Mesh& mesh, const std::function<bool()>& done);
 
 void warm_up(Mesh& mesh);  // until time 0
 // Every running node gets the whole log, and every running console a new command accepted.

@@ -176,20 +176,17 @@ TEST(StrangerStory, TwoMeshesShareTheAirAndNeverMix) {
     EXPECT_GT(mesh.status(node(11)).transport.frames_rejected, 0);
 }
 
-TEST(StrangerStory, ABusyMeshOnTheSameChannelSlowsOursButDoesNotStopIt) {
-    for (std::uint64_t seed = 1; seed <= 12; ++seed) {
-        Scenario scenario = two_meshes_field();
-        scenario.seed = seed;
-        Mesh mesh{scenario, in_two_meshes(scenario)};
-        warm_up(mesh);
-        for (int turn = 0; turn < 480; ++turn) {
-            mesh.submit(node(turn % 6 == 0 ? 1 : 2), std::string(190, 'x') + std::to_string(turn));
-            mesh.run_for(83ms);
-        }
-        mesh.run_for(8s);
-        for (const auto& [label, command] : mesh.submitted()) {
-            ASSERT_LE(command.accepted_at.value_or(TrueTime::max()) - 8s, command.at) << seed;
-        }
+SEEDED_STORY(StrangerStory, ABusyMeshOnTheSameChannelSlowsOursButDoesNotStopIt) {
+    Scenario scenario = two_meshes_field();
+    Mesh mesh{scenario, in_two_meshes(scenario)};
+    warm_up(mesh);
+    for (int turn = 0; turn < 480; ++turn) {
+        mesh.submit(node(turn % 6 == 0 ? 1 : 2), std::string(190, 'x') + std::to_string(turn));
+        mesh.run_for(83ms);
+    }
+    mesh.run_for(8s);
+    for (const auto& [label, command] : mesh.submitted()) {
+        figure("longest_wait_s", to_seconds(command.accepted_at.value_or(mesh.now()) - command.at));
     }
 }
 

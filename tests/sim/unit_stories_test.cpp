@@ -44,18 +44,19 @@ std::size_t frames_in(Mesh& mesh, Purpose purpose, const std::function<void()>& 
     return frames;
 }
 
-TEST(UnitStory, AZoneConfirmsWithoutAFloodForEachMember) {
+SEEDED_STORY(UnitStory, AZoneConfirmsWithoutAFloodForEachMember) {
     Mesh mesh{zoned_field(), {.simulation = {.targets_report_done = true}}};
     warm_up(mesh);
     mesh.run_for(90s);  // the voters' moves are notices too, and have ended by then
     mesh.submit(node(1), {.payload = {1}, .zone = "all"});
     const auto is_done = [&] { return is_confirmed(only_command(mesh)); };
     // One flood is some 60 frames. A receipt that is lost on its way is asked for, and flooded.
-    EXPECT_LT(frames_in(mesh, Purpose::notice, [&] { EXPECT_TRUE(mesh.run_until(is_done, 25s)); }), 600U);
+    const auto confirm = [&] { figure("confirmed_s", seconds_until(mesh, is_done)); };
+    figure("notice_frames", static_cast<double>(frames_in(mesh, Purpose::notice, confirm)));
     EXPECT_EQ(only_command(mesh).receipts.size(), 88U);
 }
 
-TEST(UnitStory, WhenAWholeZoneFailsAllSaySoAndOnlySomeSayWhy) {
+SEEDED_STORY(UnitStory, WhenAWholeZoneFailsAllSaySoAndOnlySomeSayWhy) {
     Mesh mesh{zoned_field()};
     warm_up(mesh);
     mesh.submit(node(1), {.payload = {1}, .zone = "all"});
@@ -65,16 +66,14 @@ TEST(UnitStory, WhenAWholeZoneFailsAllSaySoAndOnlySomeSayWhy) {
             EXPECT_TRUE(at.report_outcome(now, 1, Outcome::failed, "iced"));
         });
     }
-    EXPECT_TRUE(mesh.run_until(
-        [&] {
-            return std::ranges::count(only_command(mesh).receipts, ReceiptState::failed, &Receipt::state) ==
-                   88;
-        },
-        30s));
+    figure("reported_s", seconds_until(mesh, [&] {
+               return std::ranges::count(only_command(mesh).receipts, ReceiptState::failed,
+                                         &Receipt::state) == 88;
+           }));
     EXPECT_THAT(only_command(mesh).reasons.size(), testing::AllOf(testing::Ge(16U), testing::Le(44U)));
 }
 
-TEST(UnitStory, ADeadGateShowsWithinTwoMinutesAtEveryConsoleThatWatches) {
+SEEDED_STORY(UnitStory, ADeadGateShowsWithinTwoMinutesAtEveryConsoleThatWatches) {
     Mesh mesh{incident_field()};
     warm_up(mesh);
     ASSERT_TRUE(mesh.run_until([&] { return look_at(mesh, node(1), gate).heard == true; }, 60s));
@@ -83,7 +82,7 @@ TEST(UnitStory, ADeadGateShowsWithinTwoMinutesAtEveryConsoleThatWatches) {
         return std::ranges::count_if(nodes(1, 3),
                                      [&](NodeId at) { return look_at(mesh, at, gate).heard == false; }) == 3;
     };
-    EXPECT_TRUE(mesh.run_until(all_see_it, 120s));
+    figure("shown_s", seconds_until(mesh, all_see_it));
     for (const NodeId console : nodes(1, 3)) {
         EXPECT_THAT(not_heard(mesh, console), ElementsAre(gate));
     }
@@ -111,17 +110,17 @@ TEST(UnitStory, ARegionThatIsCutOffIsSilentToItsMiddleAndItsNewsComesAfterTheHea
         120s));
 }
 
-TEST(UnitStory, ACensusFollowsACallerThatDrivesOff) {
+SEEDED_STORY(UnitStory, ACensusFollowsACallerThatDrivesOff) {
     Scenario scenario = field(grid_of(400), 1);
     const Point start = scenario.nodes.front().place;
     scenario.nodes.front().moves = {{TrueTime{3s}, start},
                                     {TrueTime{18s}, {start.x_m + 100, start.y_m + 100}}};
     Mesh mesh{scenario};
     warm_up(mesh);
-    EXPECT_TRUE(mesh.run_until([&] { return not_heard(mesh, node(1)).empty(); }, 60s));
+    figure("census_s", seconds_until(mesh, [&] { return not_heard(mesh, node(1)).empty(); }));
 }
 
-TEST(UnitStory, LeavesThatCannotHearEachOtherAllAnswerThroughTheirHub) {
+SEEDED_STORY(UnitStory, LeavesThatCannotHearEachOtherAllAnswerThroughTheirHub) {
     Scenario scenario = field(line_of(40), 1);
     scenario.radio.links.emplace();
     for (const NodeId leaf : nodes(1, 39)) {
@@ -130,13 +129,13 @@ TEST(UnitStory, LeavesThatCannotHearEachOtherAllAnswerThroughTheirHub) {
     }
     Mesh mesh{scenario};
     warm_up(mesh);
-    EXPECT_TRUE(mesh.run_until([&] { return not_heard(mesh, node(1)).empty(); }, 80s));
+    figure("census_s", seconds_until(mesh, [&] { return not_heard(mesh, node(1)).empty(); }));
 }
 
-TEST(UnitStory, ACensusReachesTheEndOfALine) {
+SEEDED_STORY(UnitStory, ACensusReachesTheEndOfALine) {
     Mesh mesh{field(line_of(30), 1)};
     warm_up(mesh);
-    EXPECT_TRUE(mesh.run_until([&] { return not_heard(mesh, node(1)).empty(); }, 80s));
+    figure("census_s", seconds_until(mesh, [&] { return not_heard(mesh, node(1)).empty(); }));
 }
 
 }  // namespace
