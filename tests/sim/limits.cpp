@@ -13,12 +13,12 @@ namespace emberline {
 namespace {
 
 constexpr std::array<std::string_view, 3> kind_names{"at_most", "under", "at_least"};
-constexpr int number_max = 1'000'000;
+constexpr int seed_max = 1'000'000;
 
 // How much worse than a recorded miss a mere redraw may come out.
 Spread with_margin(Spread miss, Limit::Kind kind) {
     const double worse = kind == Limit::Kind::at_least ? -1 : 1;
-    const double spread = std::abs(miss.worst - miss.median);
+    const double spread = miss.worst == miss.median ? 0 : std::abs(miss.worst - miss.median);
     return {miss.median + worse * std::max(spread, std::abs(miss.median) / 10),
             miss.worst + worse * std::max(2 * spread, std::abs(miss.worst) / 5)};
 }
@@ -32,7 +32,7 @@ const toml::table& table_in(const toml::node& node) {
 
 double number_of(const Settings& settings, std::string_view key) {
     settings.expect(key);
-    return settings.number(key, -number_max, number_max).value();
+    return settings.number(key, -HUGE_VAL, HUGE_VAL).value();
 }
 
 Limit read_limit(const Settings& row) {
@@ -59,10 +59,10 @@ StoryLimits read_story(const toml::table& rows) {
         const std::string key{name.str()};
         if (key == "seeds") {
             const Settings seeds{table_in(row), key, {"first", "last"}};
-            const std::int64_t first = seeds.integer("first", 1, number_max).value_or(1);
+            const std::int64_t first = seeds.integer("first", 1, seed_max).value_or(1);
             seeds.expect("last");
             story.first_seed = static_cast<std::uint64_t>(first);
-            story.last_seed = static_cast<std::uint64_t>(seeds.integer("last", first, number_max).value());
+            story.last_seed = static_cast<std::uint64_t>(seeds.integer("last", first, seed_max).value());
         } else {
             story.figures[key] =
                 read_limit({table_in(row), key, {"at_most", "under", "at_least", "promise", "miss"}});

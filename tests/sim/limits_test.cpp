@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
+
 namespace emberline {
 namespace {
 
@@ -29,6 +31,12 @@ TEST(Limits, AMissOfTheMedianMayNotGrowAndMustGoOnceItIsCured) {
     EXPECT_TRUE(limit.objection_to({16, 17.9, 50}));
     EXPECT_TRUE(limit.objection_to({15.9, 18, 50}));
     EXPECT_TRUE(limit.objection_to({40, 40, 40}));
+}
+
+TEST(Limits, AMissMayBeThatSomethingNeverHappens) {
+    const Limit limit{.value = 5, .miss = Spread{HUGE_VAL, HUGE_VAL}};
+    EXPECT_FALSE(limit.objection_to({6, HUGE_VAL, HUGE_VAL}));
+    EXPECT_TRUE(limit.objection_to({5, 5, 5}));
 }
 
 TEST(Limits, EveryStoryOfTheTableExists) {
