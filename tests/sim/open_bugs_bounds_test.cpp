@@ -1,4 +1,4 @@
-// The README's known issues in which the mesh misses a stated rate, time or cost. limits.toml has
+// The known issues in which the mesh misses a stated rate, time or cost. limits.toml has
 // each promise, and by how much it is missed.
 #include "scenario/geometry.h"
 #include "sim/simulated_register.h"

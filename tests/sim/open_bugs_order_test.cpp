@@ -1,4 +1,4 @@
-// The README's known issues in which the order stops or stalls. Each story states the promise, and is
+// The known issues in which the order stops or stalls. Each story states the promise, and is
 // expected to miss it.
 #include "core/base/require.h"
 #include "sim/stories.h"

@@ -1,4 +1,4 @@
-// The README's known issues in which a reader is misled, or told late. Each story states the promise, and is
+// The known issues in which a reader is misled, or told late. Each story states the promise, and is
 // expected to miss it.
 #include "sim/stories.h"
 #include "support/open_bug.h"

@@ -53,7 +53,7 @@ void play_on_seeds(const std::string& name, const std::function<void()>& story) 
     const auto table = read_limits(EMBERLINE_SOURCE_DIR "/tests/sim/limits.toml");
     ASSERT_TRUE(table.contains(name)) << "limits.toml lacks this story";
     StoryLimits limits = table.at(name);
-    const char* const only = std::getenv("STORY_SEED");
+    const char* const only = std::getenv("STORY_SEED");  // NOLINT(concurrency-mt-unsafe): no thread yet
     if (only != nullptr) {
         limits.first_seed = limits.last_seed = std::stoull(only);
     }
@@ -73,7 +73,8 @@ void play_on_seeds(const std::string& name, const std::function<void()>& story) 
         const std::vector<double>& figures = stated[row];
         ASSERT_EQ(figures.size(), plays.size()) << "not every seed has stated " << row;
         std::cout << "figure " << name << ' ' << row << ": " << limit.describe(figures) << '\n';
-        if (const auto objection = limit.objection_to(figures); objection && only == nullptr) {
+        const bool can_judge = only == nullptr || !limit.miss;
+        if (const auto objection = limit.objection_to(figures); objection && can_judge) {
             ADD_FAILURE() << row << ": " << *objection;
         }
     }

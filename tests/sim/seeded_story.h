@@ -14,7 +14,7 @@ std::uint64_t story_seed();
 // States a figure of this seed. Of several by one name, the worst counts.
 void figure(const std::string& name, double value);
 
-// Plays each seed in a thread of its own. With STORY_SEED set it plays only that one, and judges no figure.
+// Plays each seed in a thread of its own. With STORY_SEED set it plays only that one, and judges no miss.
 void play_on_seeds(const std::string& name, const std::function<void()>& story);
 
 }  // namespace emberline
