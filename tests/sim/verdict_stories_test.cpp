@@ -1,7 +1,6 @@
 // What nodes and senders make of commands while units are replaced.
 #include "sim/simulated_register.h"
 #include "sim/stories.h"
-#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -290,16 +289,11 @@ void FetchingConsole::play() {
 }
 
 // On a few seeds the refill holds the order up for all of the 10 s, and nothing is told.
-TEST(VerdictSeeds, AConsoleThatIsFetchingTheLogKnowsWhichOfItsCommandsAreForged) {
-    int stalled = 0;
-    for (std::uint64_t seed = 1; seed <= 5 || (stalled == 0 && seed <= 200); ++seed) {
-        FetchingConsole story{seed};
-        story.play();
-        EXPECT_THAT(story.told, Each(Verdict::forged)) << seed;
-        stalled += story.told.empty() ? 1 : 0;
-    }
-    EXPECT_LE(stalled, 2);
-    expect_open_bug([&] { EXPECT_EQ(stalled, 0); });
+SEEDED_STORY(VerdictSeeds, AConsoleThatIsFetchingTheLogKnowsWhichOfItsCommandsAreForged) {
+    FetchingConsole story{story_seed()};
+    story.play();
+    EXPECT_THAT(story.told, Each(Verdict::forged));
+    figure("stalled", story.told.empty() ? 1 : 0);
 }
 
 // The order lies in the console's gap, and no notice brings it before the console has been admitted.
