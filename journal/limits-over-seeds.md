@@ -1,9 +1,9 @@
 # Limits are judged over seeds
 
 **Problem.** Most stories compared one seed with a limit. Any change to the air redraws every run, so such a story trips for no reason,
-or passes by luck. Known misses were hunted over up to 100 seeds, and had no upper bound at all.
+or passes by luck. Known misses were hunted over up to 200 seeds, and had no upper bound at all.
 
-**Choice.** The limits moved, unchanged, to `tests/sim/limits.toml`, whose head states the rules. Its 88 stories take about 7,400 CPU-s
+**Choice.** The limits moved, unchanged, to `tests/sim/limits.toml`, whose head states the rules. Its 89 stories take about 7,400 CPU-s
 at `-O1` on a busy machine, which is four minutes of 32 cores. The story of an hour without voters plays only two seeds, at 115 CPU-s each.
 
 | option | verdict |
@@ -31,7 +31,7 @@ That one seed stalls in three builds suggests a cause in what the seed fixes ear
 
 ## What eight seeds showed
 
-Seeds that missed when the table was made, in stories that one seed had passed. For 2.0.0, the same stories were linked to its libraries.
+Seeds that missed when the table was made, in stories that 2.0.0 passes on one seed. For 2.0.0, the same stories were linked to its libraries.
 
 | story | limit | seeds that miss, and the worst | 2.0.0 |
 | --- | --- | --- | --- |
@@ -40,8 +40,10 @@ Seeds that missed when the table was made, in stories that one seed had passed. 
 | receipts missing after 10 s | 0 | 1: one of 40 | none |
 | a spell's last command along a line | 8 s | 1: 12.1 s | none: 4.0 s |
 | the longest command of one frame, at the peak | 5 s | 8: 12.5 s | none: 2.3 s |
-| three commands a second on 400 nodes | 5 s | 7: 5.8 s | OLDMIN |
+| three commands a second on 400 nodes | 5 s | 7: 5.8 s | 3: 5.7 s |
 
-The last two missed in the median, so they got no recorded miss. LASTTWO
+The last two missed in the median, so they got no recorded miss. b25eaf3d cured the first of them.
+The second still fails: its median is 5.09 s after that commit, 5.15 s before, and 4.95 s in 2.0.0.
+That commit's redraw also took away the missing receipt, and a stall of 2.2 s on seed 1 of the refill, so those rows have no miss.
 
 Four overloaded fields record `inf`: their p99 lies beyond the end of the run. Those rows show a cure, but no worsening.
