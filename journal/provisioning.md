@@ -62,6 +62,25 @@ The register doubles, since it has the founding roster and the present one. The 
   Offline it can only add their ids to the consoles' bundles that are still in the folder. Giving each new bundle its whole batch's enrolments would bring N² back.
 - **The mesh's size came from bundles,** which are no longer rewritten. Counting enrolments at each boot was not enough: 100 units and 160 added ones cost 1.07 frames a node, since none had restarted. Nodes now follow the count as they run.
 
+That does not cure the first minutes. On 260 real processes the same run cost 0.91. The simulator shows why, on a grid of 260 with two commands a second from 60 s on. These are frames a node for each command, on one seed:
+
+| half minute that ends at | 90 s | 120 s | 150 s | 180 s | 240 s | 300 s | notice frames in the first minute |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| all are founding units | 0.73 | 0.57 | 0.55 | 0.48 | 0.49 | 0.52 | 2,760 |
+| 160 enrol at once | 1.02 | 0.83 | 0.68 | 0.51 | 0.56 | 0.56 | 53,058 |
+
+Each enrolment is flooded as a notice, put in the log, and held as a notice again. The data frames stay high for two minutes more. The likely cause is that the flood crowds out the first hellos, 1,140 against 17,240, but that was not traced.
+Sending an enrolment to a console by unicast would save the flood. It is a known issue.
+
+## On the air
+
+| record | bytes | in force after, on seven real processes at a tenth lost, in one run |
+| --- | --- | --- |
+| a replacement's enrolment | 116 | |
+| an added unit's, with a name and a zone | 135 | |
+| one unit's new name and zone | 117 | 0.3 s |
+| those of 597 units, in 14 records | 14,133 | 3.7 s |
+
 ## Leads that were tried
 
 | lead | outcome |
