@@ -17,3 +17,6 @@ since its last turn that cannot have waited. A freshness is never judged on a re
 **Cost.** After such a restart, ages are too large by the medium's absence. No real radio has a medium.
 
 **Tests.** `test_a_node_that_outlives_the_field_in_a_freeze_counts_its_sleep` and four of `Switchboards`.
+
+**A fifth cause** showed once ages had a lower bound. The audit found one that was 4.7 s too large, since the new medium had run below its speed while a node was frozen. Each turn now says how long its medium has run, on both clocks.
+Only the time before that still counts at full speed, so a node that sleeps through two slow media can still be ahead. `test_slower_medium.py` has the case.

@@ -107,11 +107,13 @@ private:
         if (turn.era == era_) {
             return std::max(turn.true_time - *true_time_, Duration{});
         }
-        // This medium's time says nothing of the last one's. The most that can have passed keeps ages true.
+        // This medium knows nothing of the time before it. The most that can have passed then keeps ages
+        // true.
         const double speed = std::max<double>(speed_max_, turn.speed_max);
         const auto [reading, wall] = last_sure_;
-        return std::max(reading + std::chrono::ceil<Duration>((WallClock::now() - wall) * speed) - now_,
-                        Duration{});
+        const auto unknown = WallClock::now() - wall - turn.tenure.on_the_wall;
+        const Duration before = std::max(std::chrono::ceil<Duration>(unknown * speed), Duration{});
+        return std::max(reading + before + turn.tenure.in_the_mesh - now_, Duration{});
     }
 
     void hand_over(const RadioEvent& event) {

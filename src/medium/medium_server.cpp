@@ -149,6 +149,9 @@ private:
     }
 
     [[nodiscard]] double speed_max() const override { return options_.speed; }
+    [[nodiscard]] Tenure tenure(TrueTime now, WallTime wall) const override {
+        return pace_ ? pace_->tenure(now, wall) : Tenure{};
+    }
 
     void send(const UdpEndpoint& to, ByteView message) override { outbox_.add(to, message); }
 

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "airlink/link/messages.h"
 #include "airlink/link/timing.h"
 #include "scenario/scenario.h"
 
@@ -12,7 +13,8 @@ namespace emberline::airlink {
 class Pace {
 public:
     // `speed` is the most mesh seconds to a second on the wall.
-    Pace(double speed, TrueTime now, WallTime wall) : speed_(speed), origin_(now), origin_on_wall_(wall) {}
+    Pace(double speed, TrueTime now, WallTime wall)
+        : speed_(speed), start_(now), origin_(now), origin_on_wall_(wall) {}
 
     // How far mesh time may have got by `wall`. A short lag is made up later. A longer one is given up, so
     // that the mesh does not race after a stall.
@@ -28,11 +30,16 @@ public:
         return origin_on_wall_ + std::chrono::ceil<WallDuration>((time - origin_) / speed_);
     }
 
+    [[nodiscard]] Tenure tenure(TrueTime now, WallTime wall) const {
+        return {now - start_, std::chrono::floor<Duration>(wall - origin_on_wall_)};
+    }
+
 private:
     // Longer than the hiccups of a busy host's scheduler and disk.
     static constexpr Duration lag_max = std::chrono::milliseconds{500};
 
     double speed_;
+    TrueTime start_;
     TrueTime origin_;
     WallTime origin_on_wall_;
 };

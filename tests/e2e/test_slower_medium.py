@@ -1,15 +1,13 @@
-"""A node that has slept through a change of medium cannot tell how much time has passed."""
+"""A node that has slept through a change of medium is told how long the new one has run."""
 
 import signal
 import time
 
-import pytest
 from live_mesh import SPEED, LiveMesh
 
 FROZEN_S = 10
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it takes the most that can have passed for the least")
 def test_it_calls_no_live_command_expired(mesh: LiveMesh) -> None:
     gate, expiry_s = mesh.relays[-1], FROZEN_S * (SPEED - 1)
     mesh.send_until_live_at(gate)

@@ -9,7 +9,7 @@ namespace emberline::airlink {
 
 namespace {
 
-constexpr std::uint8_t link_version = 2;
+constexpr std::uint8_t link_version = 3;
 
 // Authenticated but not sent. Naming the sender stops a datagram from being reflected back at it.
 std::array<std::uint8_t, 2> context_of(LinkEnd sender) {
