@@ -12,7 +12,6 @@ CLOCK_SKEW_S = 0.5  # The most by which two machines' clocks are taken to differ
 MADE_UP_S = 0.5
 TICK_S = 0.00885
 STAMP_LEAD_S = 3.3  # The most by which a stamp runs ahead of mesh time.
-FETCH_BEFORE_TELLING = 128
 
 
 def grouped(events: Iterable[Event], key: str) -> dict[object, list[Event]]:
@@ -105,14 +104,6 @@ class History:
         """Whether it went out though an urgent entry had cancelled its key."""
         entry = self.log.get(body["index"] or 0, {})
         return (entry.get("command"), entry.get("verdict"), entry.get("repeat_of")) == (body["command"], "repeat", None)
-
-    def is_unjudged_try(self, body: Event) -> bool:
-        """Whether its console, still fetching, told a try's own place, and said that it might prove a repeat."""
-        return body["repeat"] is None and any(
-            body["index"] is None or body["index"] == index > FETCH_BEFORE_TELLING
-            for index, entry in self.log.items()
-            if all(entry[key] == body[key] for key in ("command", "console", "stamp"))
-        )
 
     def revoked_from(self) -> float:
         """The index of the first order that voids a unit."""

@@ -11,6 +11,7 @@ from .processes import Address, Node
 from .record import Recorder
 
 RETRY_S = 0.2
+WHOLE_READS_MAX = 4  # With hundreds at once, each is so slow that its node hangs up.
 
 
 class Stopped(Exception):
@@ -26,6 +27,7 @@ class Part:
     voters_ever: set[int]
     newest_index: int = 0  # The furthest that any reader has got.
     cursors: dict[int, str] = field(default_factory=dict)  # Of each index that any reader has got.
+    whole_reads: threading.Semaphore = field(default_factory=lambda: threading.Semaphore(WHOLE_READS_MAX))
     stopping: threading.Event = field(default_factory=threading.Event)
 
     def console_ids(self) -> list[int]:

@@ -23,6 +23,7 @@ COMMANDS_REMEMBERED = 4096
 ROAM_AFTER = 7  # Entries read at one node before a roaming reader moves on.
 OTHER_HASH = "0123456789abcdef"
 POLLS_A_SECOND = 50  # Of the log, and of the metrics. One process can make no more.
+STATUSES_A_SECOND = 250
 TAIL = 60  # Entries that a poller of the log asks for.
 
 
@@ -173,9 +174,10 @@ def poll_log(part: Part, node: int) -> None:
 def read_whole_log(part: Part, node: int) -> None:
     while not read_status(part, node)["caught_up"]:
         part.sleep()
-    address, cursor, began = part.reach(node), Cursor(part), time.time()
-    for entry in api.lines(address, "/v1/log", **cursor.options()):
-        cursor.take(address, began, entry)
+    with part.whole_reads:
+        address, cursor, began = part.reach(node), Cursor(part), time.time()
+        for entry in api.lines(address, "/v1/log", **cursor.options()):
+            cursor.take(address, began, entry)
     part.recorder.write("final_log", node=node, reader=cursor.reader)
 
 
@@ -195,7 +197,7 @@ def read_status(part: Part, node: int) -> Event:
 def poll_status(part: Part, node: int) -> None:
     while True:
         read_status(part, node)
-        part.sleep(STATUS_GAP_S)
+        part.sleep(max(STATUS_GAP_S, len(part.nodes) / STATUSES_A_SECOND))
 
 
 def give_states(part: Part, node: int) -> None:
