@@ -217,7 +217,7 @@ class RosterStory(LongerStory):
         self.add("orders", orders=[*self.find("orders")[0]["orders"], {"number": 2, "index": 11, "voided": []}],
                  enrolments=[14])
         self.add("inbox", node=2, status=200, error=None, after="at-2", through="at-16", follows=False, is_sound=True,
-                 indexes=[6, 10, 13, 15])
+                 indexes=[6, 10, 13, 15], booted=self.find("disk")[0]["t"])
 
     def tell_of_shut(self, ticket, **fields):
         self.answer("shut", ticket, **{"index": 15, "stamp": 13615} | fields)
@@ -373,6 +373,7 @@ ROSTER_DOCTORINGS = [
     ("the inbox is exact", lambda s: s.find("inbox")[0]["indexes"].remove(13)),
     ("the inbox is exact", lambda s: s.find("inbox")[0]["indexes"].append(16)),
     ("the inbox is exact", lambda s: s.find("inbox")[0]["indexes"].insert(1, 9)),
+    ("the inbox is exact", lambda s: s.find("inbox")[0].update(booted=0)),
     ("the inbox is exact", lambda s: s.find("inbox")[0].update(is_sound=False)),
     ("the inbox is exact", lambda s: s.find("inbox")[0].update(status=409, error="other_history")),
     ("the inbox is exact", lambda s: s.find("inbox")[0].update(status=503, error="behind_cursor", booted=s.now())),

@@ -39,7 +39,7 @@ def has_true_battery(row: Event, state: Event, states: list[Event]) -> bool:
     """A receipt brings a state alone. The row must then say that its battery is of another age."""
     if row["battery"] is None:
         return row["battery_age_s"] is None or row["battery_age_s"] != row["state_age_s"]
-    sources = [state] if row["battery_age_s"] == row["state_age_s"] else states
+    sources = [state] if row["battery_age_s"] == row["state_age_s"] is not None else states
     return any(abs(source["battery"] - row["battery"]) <= BATTERY_ROUNDING and source["t"] <= state["t"]
                for source in sources)
 

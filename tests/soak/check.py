@@ -670,7 +670,7 @@ class Judge:
         alike = [q for q in given if q["state"] == unit["state"]]
         if unit["battery"] is None:
             return alike and (unit["battery_age_s"] is None or unit["battery_age_s"] != unit["state_age_s"])
-        sources = alike if unit["battery_age_s"] == unit["state_age_s"] else given
+        sources = alike if unit["battery_age_s"] == unit["state_age_s"] is not None else given
         return alike and any(abs(q["battery"] - unit["battery"]) <= 5 for q in sources)
 
     def check_receipts(self):
