@@ -25,7 +25,7 @@ ROSTER = """id,role,latitude,longitude,name,zone
 3,relay,41.202,-8.6,gate-3,gates
 """
 # A reader works these out from the present, and they are not on the disk.
-PASSING = {"age_s", "catch_up", "expired"}
+PASSING = {"age_s", "age_min_s", "age_max_s", "since_stamp_s", "expiry", "catch_up", "expired"}
 
 
 def send_history(console):
@@ -97,8 +97,9 @@ def test_a_kept_mesh_has_its_names_and_conditions(console):
 def test_a_kept_register_signs_the_next_order_and_writes_new_bundles(kept, console, cli, tmp_path):
     shutil.copytree(kept / "register", tmp_path / "bundles", dirs_exist_ok=True)
     orders = console.status()["orders"]
-    assert (orders["count"], orders["key"]) == (1, 1)
-    assert cli("revoke", "gate-2", "--data", console.data, "--json")["key"] == 2
+    count = 1 if kept.name < "format-4" else 2  # its names are an order too
+    assert (orders["count"], orders["key"]) == (count, count)
+    assert cli("revoke", "gate-2", "--data", console.data, "--json")["key"] == count + 1
     (tmp_path / "more.csv").write_text("id,role\n4,console\n")
     assert cli("provision", "more.csv", "--json")["added"] == [4]
     cli("provision", "more.csv", "--rename", "--data", console.data)

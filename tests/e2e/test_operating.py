@@ -34,7 +34,7 @@ def test_exit_codes_tell_scripts_what_happened(stranded_console, cli):
     assert "at most 1024 bytes" in cli("send", "--file", "/dev/zero", *where, code=2).stderr
     status = cli("status", *where, "--json", code=1)
     assert status["pause"]["cause"] == "founding" and status["pause"]["waiting_for"]
-    assert "emberline provision" in cli("status", *where, code=1).stdout
+    assert "hears no other node, so it cannot tell" in cli("status", *where, code=1).stdout
     stranded_console.kill()
     assert "no answer" in cli("status", *where, code=3).stderr
     assert "no node is running" in cli("send", "x", "--data", "nowhere", code=3).stderr
