@@ -353,7 +353,7 @@ components:
         end: {type: boolean}
         cursor: {type: string, description: "Of the log's last entry, whomever that names."}
         newest_live: {type: integer, format: int64, nullable: true, description: "The newest of the log's last 32 entries that is not `catch_up`."}
-        newest_off_roster: {type: integer, format: int64, nullable: true, description: "The newest index at which this id was retired, or this unit had lost it. What was commanded before may have been superseded unseen."}
+        newest_off_roster: {type: integer, format: int64, nullable: true, description: "The newest index at which this id was retired, this unit had lost it, or the log did not yet have its zones. What was commanded before may have been superseded unseen."}
         newest_unjudged: {type: integer, format: int64, nullable: true, description: "The newest entry to this unit that was left out as `unproven` or `unknown`."}
 
     Entry:

@@ -26,12 +26,13 @@ Several of the old rules coped with a node that said `expired` when it did not k
 
 ## What a test from outside found
 
-The question was whether a gate can open when that is no longer wanted. It could, in five ways. The first three had one cause: the saved last move was trusted without asking whether its command still held.
+The question was whether a gate can open when that is no longer wanted. It could, in six ways. Three shared a cause: the saved last move was trusted without asking whether its command still held.
 
 | scene | cure |
 | --- | --- |
 | A unit that had opened gate 4 got gate 5's bundle. It repeated "open" at its boot, and its cursor was past gate 5's "close". | The state names its id, and is dropped with it. |
 | A retired gate's zone was closed. Its inbox showed nothing, so its next boot opened it, and so did the unit that brought the id back. | The inbox's end tells `newest_off_roster`. Leaving the earlier entries out would have lost an old "close" too. |
+| A gate that 2.0.0 had moved out of a closed zone was swapped after the upgrade. It knew nothing of that zone, and took an older "open" to its id. | The same field covers the time before the roster was in the log. |
 | A boot repeated an "open" whose expiry had passed, which the manual offered as the guard against that. | It reads that entry again. |
 | The 5 s of lacking nothing could be over before a late "open" came, at a node that never knew it was away. | They also count from that command. |
 | An "open" with a start time was obeyed while cut off. | Only events are. A relay can still take 100 s to notice a cut. |

@@ -17,6 +17,7 @@ from typing import Any
 
 import pytest
 from live_mesh import LiveMesh, LiveNode, eventually
+from test_open_bugs import open_bug, setting_the_scene
 from test_roster_changes import MACED, Cli, Field, has_alarm, reached
 from test_upgrades import without_owner
 
@@ -136,6 +137,31 @@ def test_a_backup_of_that_release_takes_no_label_away_and_revokes_nobody_by_name
     field.cli("install", "bundles/1", "--to", field.base.bundle)
     field.base.start()
     assert reached(field.base, "zone:north") == [4, 6, 8]
+
+
+def upgrade_and_swap(field: Field, unit: LiveNode) -> tuple[int, list[Any]]:
+    """Gives the index at which the roster entered the log, and the new unit's inbox."""
+    start(field, field.provision()["to_install_again"])
+    eventually(lambda: field.base.status()["caught_up"])
+    restated = field.change("--rename")["index"]
+    unit.kill()
+    field.provision("--replace", unit.id)
+    field.switch_on(unit)
+    field.await_enrolment(unit)
+    eventually(lambda: unit.call("GET", "/v1/inbox").status == 200)
+    return restated, unit.call("GET", "/v1/inbox").lines
+
+
+def test_a_swapped_gate_is_told_that_commands_to_its_former_zone_may_have_passed_it_by(field: Field) -> None:
+    restated, inbox = upgrade_and_swap(field, field.other)
+    assert inbox[-1]["newest_off_roster"] == restated
+
+
+@open_bug("release 2.0.0 kept no record of when a unit's zones changed")
+def test_a_swapped_gate_gets_its_zones_close_from_before_the_upgrade(field: Field, tmp_path: Path) -> None:
+    with setting_the_scene():
+        _, inbox = upgrade_and_swap(field, field.gate)
+    assert json.loads((tmp_path / "record.json").read_text())["last"] in [line.get("index") for line in inbox]
 
 
 if __name__ == "__main__":
