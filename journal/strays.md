@@ -28,6 +28,8 @@ If both orders work, or neither, nobody can know, and both sides only raise the 
 
 The lineage first went into the clear label. A node proves a frame of another wire format by opening it, and must find the label's end for that. So a longer label silenced that alarm. The two bytes now end the sealed body.
 
+"A working order is a majority" is false after a `go-on`. A console that had gone on alone in the drill was running as nine sound nodes came back from a power cut. All nine halted, and stayed so once it was off. So nobody halts for a side that went on without it. The price is that a stray of a mesh that has itself gone on is only shunned, and does not halt.
+
 Two stories tripped on the changed air, with nobody shunned:
 
 - `AConsoleThatHearsOfItsAdmissionLate…` reached its scene on 8 of seeds 1 to 16 before, and on 7 after. It now plays sixteen.

@@ -3,7 +3,15 @@
 import shutil
 
 import pytest
-from live_mesh import eventually
+from live_mesh import PATIENCE_S, eventually
+
+
+def start_on_new_cards(nodes, stick):
+    for node in nodes:
+        shutil.rmtree(node.data)
+        shutil.rmtree(node.bundle)
+        shutil.copytree(stick / str(node.id), node.bundle)
+        node.start()
 
 
 @pytest.mark.parametrize(("place", "drill_commands", "fire_commands"), [(-1, 3, 6), (-1, 6, 1), (1, 3, 6)],
@@ -18,11 +26,7 @@ def test_a_unit_left_from_a_drill_halts_alone(make_mesh, place, drill_commands, 
         stray.log(1, start=console.send(b"drill")["index"])
     for node in mesh.nodes:
         node.kill()
-    for node in sound:
-        shutil.rmtree(node.data)
-        shutil.rmtree(node.bundle)
-        shutil.copytree(stick / str(node.id), node.bundle)
-        node.start()
+    start_on_new_cards(sound, stick)
     for _ in range(fire_commands):
         console.send(b"fire", wait="delivered")
 
@@ -43,3 +47,34 @@ def test_a_unit_left_from_a_drill_halts_alone(make_mesh, place, drill_commands, 
     stray.start()
     assert stray.log(1, start=close)[0]["hash"] == console.log(1, start=close)[0]["hash"]
     eventually(lambda: not shuns())
+
+
+def test_one_that_went_on_alone_in_the_drill_halts_no_mesh_that_returns_from_a_power_cut(make_mesh, cli):
+    mesh = make_mesh(consoles=2, relays=8)
+    stick = shutil.copytree(mesh.folder / "bundles", mesh.folder / "stick")
+    mesh.start()
+    console, stray = mesh.consoles
+    sound = [console, *mesh.relays]
+    stray.log(console.send(b"drill")["index"])
+    for node in sound:
+        node.kill()
+    gone = sorted(set(stray.status()["voters"]) - {stray.id})
+    eventually(lambda: sorted(stray.status()["voters_missing"]) == gone)
+    cli("go-on", "--data", stray.data, "--view", stray.status()["view"], "--gone", ",".join(map(str, gone)),
+        "--timeout", PATIENCE_S)
+    stray.kill()
+    start_on_new_cards(sound, stick)
+    for node in sound:
+        node.log(console.send(b"fire")["index"])
+    for node in sound:
+        node.kill()
+    stray.start()
+    stray.send(b"alone")
+    for node in sound:
+        node.start()
+    eventually(lambda: console.status()["halted"] or console.status()["source"])
+    assert not console.status()["halted"]
+    close = console.send(b"close")["index"]
+    for node in sound:
+        assert not node.status()["halted"]
+        assert node.texts(close) == ["fire"] * len(sound) + ["close"]

@@ -94,17 +94,20 @@ void ForkWatch::hear_claim(Instant now, const Origin& origin, const Claim& claim
     }
     update(now, origin.node, stray);
     if (shuns(origin.node) && claim.objection && claim.objection->order_works && !order_works(now)) {
-        give_way(now, origin.node, stray);
+        give_way(now, origin, stray);
     }
 }
 
-void ForkWatch::give_way(Instant now, NodeId node, const Stray& stray) {
+void ForkWatch::give_way(Instant now, const Origin& origin, const Stray& stray) {
+    // After an order to go on, even one unit's order works, so that shows no majority of this node's voters.
+    const bool has_gone_on_apart =
+        are_of_two_histories(origin.view, 0) && are_of_two_histories(origin.view, order_.membership().number);
     if (order_.start_over(now)) {
         strays_.clear();
         first_moved_.reset();
         has_news_ = true;
-    } else {
-        log_.halt_for(node, stray.differs_at.value_or(log_.tip().index));
+    } else if (!has_gone_on_apart) {
+        log_.halt_for(origin.node, stray.differs_at.value_or(log_.tip().index));
     }
 }
 

@@ -53,7 +53,7 @@ private:
     [[nodiscard]] Stray known(NodeId node) const;
     void update(Instant now, NodeId node, Stray stray);
     void compare_logs(Instant now, NodeId node, const Claim& claim, Stray& stray);
-    void give_way(Instant now, NodeId node, const Stray& stray);
+    void give_way(Instant now, const Origin& origin, const Stray& stray);
 
     OrderFeed& order_;
     LogFeed& log_;
