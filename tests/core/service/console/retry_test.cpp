@@ -944,6 +944,14 @@ TEST_F(Retry, OpenBugAKeyOfTheFirstReleaseHoldsOnAnotherDisk) {
     expect_open_bug([&] { EXPECT_FALSE(spare.queue().has_next()); });
 }
 
+TEST_F(Retry, OpenBugAKeyOfTheSecondReleaseHoldsOnADiskThatHasYetToReadTheLog) {
+    log.push_back(with_former_tag(entry_of(keyed("a")), former_tags_of(keyed("a"), 0)[0]));
+    last = CommandId{.stamp = 5};
+    admit(spare);
+    spare.submit(keyed("a"));
+    expect_open_bug([&] { EXPECT_FALSE(spare.queue().has_next()); });
+}
+
 TEST_F(Retry, TheKeysThatFormat2FoundInTheLogStillHold) {
     Entry entry = entry_of(keyed("a"));
     entry.retry_tag = former_tags_of(keyed("a"), 0)[1];
