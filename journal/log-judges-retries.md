@@ -52,6 +52,7 @@ It takes 21 MB on disk, as much in memory, and as much again in the store's copy
 - **"A repeat cancels nothing", taken literally.** An urgent "close" waits at a cut-off console with an older "open", and its retry lands from another console. The original is then the repeat, and the "open" would follow it. So a console spares older commands only if the logged try was surely submitted before its own.
 - **Dropping the hole that damage opens.** `lost_page_write.py` then showed accepted commands with no key as `unsent`. The rule is back, with a test. So is the record of what a console knew as it skipped the log, without which it stays in doubt for ever.
 - **Counting a listed key as seen, whatever follows.** That drops what is left of a command that lost only some targets. A flag in its tag now spares it.
+- **Letting 221 bytes take a second frame,** for the fifth byte. Its load story then had a p99 of 10.5 s, for a limit of 5. A body with a short tag may now have 226 bytes, and the story passes.
 - The estimate was 550 fewer lines. The console, command and log folders grew by about 400, the split of the queue included.
 
 ## What is left

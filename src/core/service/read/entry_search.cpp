@@ -38,7 +38,10 @@ bool has_names_of(const EntryFilter& filter, const Entry& entry) {
 }  // namespace
 
 bool EntryFilter::matches(const Entry& entry, const NodeRoster& roster) const {
-    return (!unit || roster.is_target(entry, *unit)) && has_names_of(*this, entry);
+    // A repeat has no links, so a search could not find it either.
+    const bool is_filtering = unit || !zone.empty() || !subject.empty();
+    return !(is_filtering && entry.verdict == Verdict::repeat) && (!unit || roster.is_target(entry, *unit)) &&
+           has_names_of(*this, entry);
 }
 
 bool EntryFilter::doubts(const Entry& entry, const NodeRoster& roster) const {
