@@ -53,6 +53,8 @@ It takes 21 MB on disk, as much in memory, and as much again in the store's copy
 - **Dropping the hole that damage opens.** `lost_page_write.py` then showed accepted commands with no key as `unsent`. The rule is back, with a test. So is the record of what a console knew as it skipped the log, without which it stays in doubt for ever.
 - **Counting a listed key as seen, whatever follows.** That drops what is left of a command that lost only some targets. A flag in its tag now spares it.
 - **Letting 221 bytes take a second frame,** for the fifth byte. Its load story then had a p99 of 10.5 s, for a limit of 5. A body with a short tag may now have 226 bytes, and the story passes.
+- **Cancelling a zone's command that cannot leave out all the units that passed it.** Nine urgent commands to other units then dropped it. It now goes, and is overridden if its zone gains a member.
+- **Calling a retry `unknown` whenever a name had moved and the first try had MACs.** It was sent again each time. That verdict is now only for two tries on their way at once. A forger's copy can still pass for the first try of a command by name from a console that lacks part of the log, once the roster has changed.
 - The estimate was 550 fewer lines. The console, command and log folders grew by about 400, the split of the queue included.
 
 ## What is left

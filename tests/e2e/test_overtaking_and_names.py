@@ -2,13 +2,8 @@
 
 import uuid
 
-import pytest
 from live_mesh import eventually
 from test_roster_changes import MACED, Field, field  # noqa: F401
-
-
-def open_bug(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
 def leave_alone(field: Field):  # noqa: F811
@@ -25,7 +20,6 @@ def fate(console, sent):
     return console.command(sent)
 
 
-@open_bug("units outside the zone count towards the 8 that it may leave out")
 def test_urgent_commands_to_other_units_cancel_no_zones_command(field: Field):  # noqa: F811
     others = leave_alone(field)
     sent = field.truck.send("close", targets="zone:north", wait="queued")
@@ -36,7 +30,6 @@ def test_urgent_commands_to_other_units_cancel_no_zones_command(field: Field):  
     assert fate(field.truck, sent)["state"] == "accepted"
 
 
-@open_bug("its retry is sent, reads unknown at every node, and is called accepted")
 def test_a_long_command_to_a_name_that_has_moved_is_not_sent_again(field: Field):  # noqa: F811
     options = {"targets": "east-gate", "retry_key": uuid.uuid4(), "wait": "delivered"}
     first = field.base.send(MACED, **options)
@@ -46,7 +39,6 @@ def test_a_long_command_to_a_name_that_has_moved_is_not_sent_again(field: Field)
     assert (again["index"], again["repeat"]) == (first["index"], True)
 
 
-@open_bug("it takes the urgent entry that names its key for a sign of another try")
 def test_a_single_try_that_is_cancelled_is_no_repeat(field: Field):  # noqa: F811
     others = leave_alone(field)
     sent = field.truck.send("open", targets=4, retry_key="once", expiry_s=5, wait="queued")

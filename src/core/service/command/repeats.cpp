@@ -35,7 +35,11 @@ Kind as_try_of(const Entry& later, const TryTag& tag, const Entry& first) {
         return Kind::logged;
     }
     if (first.proof.kind == ProofKind::macs) {
-        return later.by_name ? Kind::unknown : Kind::none;  // a new target cannot check those
+        // A new target cannot check those. A forger copies a tag on its way, after its console has looked.
+        if (!first.by_name || !later.by_name || first.roster_number == later.roster_number) {
+            return Kind::none;
+        }
+        return tag.is_checked ? Kind::unknown : Kind::logged;
     }
     return first_tag->is_remainder || later.by_name || (!tag.is_short && !first_tag->is_short) ? Kind::logged
                                                                                                : Kind::none;

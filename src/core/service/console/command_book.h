@@ -23,7 +23,6 @@ struct BookedCommand : CommandRecord {
     bool has_lookalike = false;
     // The targets of urgent commands that passed this one to a zone, which by the roster are no members.
     std::set<NodeId> strangers;
-    Ticket passed_by = 0;              // the last of those commands
     std::vector<Ticket> countermands;  // urgent commands that overtake it if its stamp proves void
     std::set<TryMark> overtaken;       // by this one, which is urgent
     std::size_t marks_listed = 0;      // how many of those it has put into lists

@@ -111,7 +111,9 @@ void CommandQueue::give_up(BookedCommand& command, CommandState ending) {
         return;
     }
     dequeue(command);
-    if (!is_first_try(command) && (earlier.kind == EarlierTry::Kind::not_yet || !is_in_no_log(command))) {
+    // A leftover gets here only from a disk that knows all that it has sent.
+    const bool is_sure = is_in_no_log(command) || (!command.submitted && knows_all_tries(command));
+    if (!is_first_try(command) && (!is_sure || earlier.index > 0)) {
         ending = CommandState::in_doubt;
         may_have_doubts_ = true;
     } else if (!is_first_try(command) || !command.submitted) {
@@ -126,7 +128,6 @@ bool CommandQueue::settle_by(const EarlierTry& earlier, BookedCommand& command) 
     }
     dequeue(command);
     withdraw_all_targets(command);
-    command.progress.is_repeat = true;
     book_.set_state(command, CommandState::unsent);
     return true;
 }
@@ -256,7 +257,7 @@ void CommandQueue::settle_doubts() {
         if (earlier.kind == EarlierTry::Kind::not_yet ||
             (command.submitted && !admissions_.has_read_log_since(command.taken))) {
             may_have_doubts_ = true;
-        } else if (is_in_no_log(command)) {
+        } else if (earlier.index == 0 && is_in_no_log(command)) {
             book_.set_state(command, CommandState::unsent);
         }
     }

@@ -228,7 +228,8 @@ BookedCommand* Console::command_stamped(const Entry& entry) const {
 void Console::note_entry(BookedCommand& command, const Entry& entry, std::optional<Verdict> verdict,
                          bool is_news) {
     CommandUpdate& progress = command.progress;
-    if (!entry.if_quiet_since && (verdict == Verdict::applies || verdict == Verdict::unknown)) {
+    if (!entry.if_quiet_since &&
+        (verdict == Verdict::applies || (verdict == Verdict::unknown && log_.state.base.index > 0))) {
         verdict.reset();  // its receipts will tell
     }
     if (!is_news && progress.index && (!verdict || progress.verdict)) {

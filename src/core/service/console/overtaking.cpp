@@ -37,7 +37,6 @@ void note_strangers(BookedCommand& routine, const BookedCommand& urgent) {
         if (!std::ranges::binary_search(routine.submission.targets, target) &&
             routine.strangers.size() <= targets_max) {
             routine.strangers.insert(target);
-            routine.passed_by = urgent.progress.ticket;
         }
     }
 }
@@ -190,23 +189,23 @@ bool Overtaker::keep_clear(BookedCommand& routine, Entry& entry) const {
             entry.roster_number = routine.submission.roster_number;
         }
     }
-    std::optional<Ticket> uncleared;
     if (!routine.strangers.empty()) {
         std::vector<NodeId>& except = entry.zone.value().except;
-        except.insert(except.end(), routine.strangers.begin(), routine.strangers.end());
-        std::ranges::sort(except);
-        if (except.size() > exceptions_max(routine.submission)) {
-            uncleared = routine.passed_by;
+        if (except.size() + routine.strangers.size() <= exceptions_max(routine.submission)) {
+            except.insert(except.end(), routine.strangers.begin(), routine.strangers.end());
+            std::ranges::sort(except);
+        } else {
+            // No zone has that name. But any that has passed it has it overridden if its own gains a member.
+            entry.passed_by.push_back(code_of(""));
+            entry.roster_number = routine.submission.roster_number;
         }
     }
-    if (entry.passed_by.size() > passed_by_max) {
-        uncleared = std::ranges::max(countermanded_zones_ | std::views::values).ticket;
+    if (entry.passed_by.size() <= passed_by_max) {
+        return true;
     }
-    if (uncleared) {
-        routine.progress.cancelled_by = uncleared;
-        withdraw_all_targets(routine);
-    }
-    return !uncleared;
+    routine.progress.cancelled_by = std::ranges::max(countermanded_zones_ | std::views::values).ticket;
+    withdraw_all_targets(routine);
+    return false;
 }
 
 }  // namespace emberline

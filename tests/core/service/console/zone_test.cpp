@@ -126,7 +126,7 @@ TEST(Zone, AVoidStampDoesNotHideThatAnEarlierUrgentOneHasPassed) {
               std::pair(CommandState::pending, CommandState::accepted));
 }
 
-TEST(Zone, ACommandThatCannotLeaveOutAllWhoPassedItIsCancelled) {
+TEST(Zone, ACommandThatCannotLeaveOutAllWhoPassedItRestsOnTheRoster) {
     ConsoleRig rig;
     rig.admit();
     const Ticket crowded = rig.submit(to_north(lasting("open"), 2));
@@ -134,8 +134,8 @@ TEST(Zone, ACommandThatCannotLeaveOutAllWhoPassedItIsCancelled) {
         rig.submit(urgent("close", {static_cast<NodeId>(10 + unit)}));
         rig.stamp();
     }
-    EXPECT_EQ(rig.stamp(), std::nullopt);
-    EXPECT_EQ(rig.state(crowded), CommandState::cancelled);
+    EXPECT_THAT(open_entry(1, rig.stamp_entry()).passed_by, ElementsAre(code_of("")));
+    EXPECT_EQ(rig.state(crowded), CommandState::pending);
 }
 
 TEST(Zone, ACommandNamesEveryZoneWhoseUrgentCommandPassedIt) {
