@@ -156,6 +156,7 @@ std::vector<NodeId> Mesh::running() {
 
 void Mesh::on_submitted(Label label, const SubmitResult& result) {
     submitted_.at(label).refusal = result.refusal;
+    submitted_.at(label).is_repeated = result.repeated;
 }
 
 void Mesh::on_progress(Label label, TrueTime at, const CommandUpdate& update) {

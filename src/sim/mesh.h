@@ -42,6 +42,7 @@ public:
         std::optional<TrueTime> accepted_at;
         bool restamped = false;
         std::optional<TryTag> tag;  // if it has a key, so that the log may have another try in its place
+        bool is_repeated = false;   // its console answered with an earlier try's ticket
     };
 
     // No node has booted yet. The scenario's script plays as time passes; its duration does not apply.

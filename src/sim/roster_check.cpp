@@ -14,6 +14,20 @@ bool meet(const std::set<NodeId>& some, const std::set<NodeId>& others) {
     return std::ranges::find_first_of(some, others) != some.end();
 }
 
+// A retry that made no entry of its own has the place of the first try at the console that made it.
+Mesh::Label place_of(const Mesh& mesh, Mesh::Label label, const Entry& entry) {
+    const Mesh::Submitted& command = mesh.submitted().at(label);
+    if (command.is_repeated || command.progress.is_repeat) {
+        for (const auto& [first, other] : mesh.submitted()) {
+            if (other.tag == command.tag && other.digest == command.digest &&
+                other.console == entry.console) {
+                return first;
+            }
+        }
+    }
+    return label;
+}
+
 }  // namespace
 
 RosterCheck::RosterCheck(const Scenario& scenario, Mesh& mesh) : mesh_(mesh) {
@@ -119,7 +133,7 @@ void RosterCheck::check_applying(const Meaning& meaning) const {
 }
 
 void RosterCheck::check_senders() const {
-    std::map<NodeId, std::vector<const Meaning*>> routine;  // by console, oldest first
+    std::map<NodeId, std::map<Mesh::Label, const Meaning*>> routine;  // by console
     for (const auto& [label, command] : mesh_.submitted()) {
         const CommandUpdate& told = command.progress;
         const LogIndex index = told.index.value_or(log_.size());
@@ -141,11 +155,12 @@ void RosterCheck::check_senders() const {
         require(told.verdict || told.is_conditional || meaning.entry.verdict != Verdict::overridden,
                 "a sender is told that the roster has overridden its command");
         if (!command.is_urgent) {
-            routine[command.console].push_back(&meaning);
+            routine[command.console][label] = &meaning;
             continue;
         }
-        for (const Meaning* const older : routine[command.console]) {
-            if (older->entry.index > index && older->entry.verdict == Verdict::applies &&
+        const Mesh::Label place = place_of(mesh_, label, meaning.entry);
+        for (const auto& [its_place, older] : routine[meaning.entry.console]) {
+            if (its_place < place && older->entry.index > index && older->entry.verdict == Verdict::applies &&
                 meet(older->targets, meaning.targets)) {
                 invariant_broken(
                     fmt::format("entry {} (command {:016x}) is older than urgent entry {} (command {:016x}), "

@@ -290,7 +290,12 @@ private:
 
 TrialResult run_trial(std::uint64_t seed, const TrialOptions& options) {
     TrialResult result;
-    Trial{seed, options, result}.run();
+    try {
+        Trial{seed, options, result}.run();
+    } catch (const std::exception& broken) {
+        // The last look at a mesh that has broken can break again.
+        result.failure = result.failure.value_or(broken.what());
+    }
     return result;
 }
 
