@@ -29,7 +29,6 @@ The open bugs are the [known issues](../docs/operators/known-issues.md). These a
 - An urgent command behind one that is held for a search; stalls of under 250 ms.
 - The table of units picks a moved unit's last command by the console's own dates.
 - Urgent retries with keys, mixed with held conditions, across restarts. Retries after 4,096 commands on a damaged log.
-- A console's own census for moved units, on 600 nodes or a slowed radio. A unit that goes back to an old bundle after that census.
 - An empty folder of the second release with a revised bundle once read `unknown` for a "close" that was sent while it was off.
 - Lists of cancelled keys go before their urgent command, and are untried on 600 nodes. A node that starts at the present between two tries that are both on their way calls the second `applies`: see [log-judges-retries.md](log-judges-retries.md).
 - One rezoned relay of 12 gave no receipt in 150 s on 300 nodes, after two changes of key. That was before the roster moved to the log. A story of 14 nodes with both changes does not show it.
