@@ -50,7 +50,7 @@ It takes 21 MB on disk, as much in memory, and as much again in the store's copy
 
 - **Deleting `first_try`** (`b8d0765d`, `52f6791d`). Without it every ticket must speak for its own try. A retry that timed out at an emptied console then read `expired`, with its first try in the log, and a client would send it again under a new key. Every urgent command had to await its verdict before it cancelled. Only the client knows that a key is new, so the word came back as a hint. The log ignores it.
 - **"A repeat cancels nothing", taken literally.** An urgent "close" waits at a cut-off console with an older "open", and its retry lands from another console. The original is then the repeat, and the "open" would follow it. So a console spares older commands only if the logged try was surely submitted before its own.
-- **Dropping the hole that damage opens.** `lost_page_write.py` then showed accepted commands with no key as `unsent`. The rule is back, with a test. So is the record of what a console knew as it skipped the log, without which it stays in doubt for ever.
+- **Dropping the hole that damage opens.** A trial in which a card lost a page's write then showed accepted commands with no key as `unsent`. The rule is back, with a test. So is the record of what a console knew as it skipped the log, without which it stays in doubt for ever.
 - **Counting a listed key as seen, whatever follows.** That drops what is left of a command that lost only some targets. A flag in its tag now spares it.
 - **Letting 221 bytes take a second frame,** for the fifth byte. Its load story then had a p99 of 10.5 s, for a limit of 5. A body with a short tag may now have 226 bytes, and the story passes.
 - **Cancelling a zone's command that cannot leave out all the units that passed it.** Nine urgent commands to other units then dropped it. It now goes, and is overridden if its zone gains a member.

@@ -8,7 +8,7 @@
 
 | option | result |
 | --- | --- |
-| Sign every broadcast. | Rejected on an earlier study's figures: a cost of 0.80, and 16.8 commands a second. |
+| Sign every broadcast. | Rejected on the figures of an earlier, throwaway trial: a cost of 0.80, and 16.8 commands a second. |
 | Keep `applies`, and tell readers to check `authenticated`. | That was the bug. |
 | A verdict, `unproven`. | Chosen. No bytes on the air or on disk. |
 | The same, but entries that an earlier release delivered keep `applies`, so that their exports do not change. | Built (`Finding::judged_earlier`, in the commit "Judge an entry in one place"), then deleted. It took a record, an upgraded node and a refilled one disagreed, and the manual's one rule was false on old entries. |

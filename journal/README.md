@@ -1,0 +1,159 @@
+# The journal
+
+Each topic tells of one design decision: the problem, the options with their numbers, and what failed. Its figures and words are those of its day.
+[Architecture](../docs/maintainers/architecture.md) has the present design, and [performance](../docs/maintainers/performance.md) the present figures.
+
+[bugs/](bugs) has pages on single bugs, and [leads.md](leads.md) the suspicions that are still to be tried.
+
+Older topics say *parcel* for message, *piece* for fragment, *mark* for watermark, *frontier* for commit point, *lane* for source index, *batch* for generation, *recipe* for coding vector, *plea* for NACK, *round* for collection and *errand* for unicast.
+
+## The order
+
+| topic | verdict |
+| --- | --- |
+| [Where ordering departs from DRIFT](drift.md) | Lamport clocks that ride on other frames stay. Voters and views are added, so that a dead console cannot stop all. |
+| [Checkpoints, and cuts that few nodes can fill](checkpoints-and-cuts.md) | A node enters a new view at once, and takes a checkpoint if it is further behind. |
+| [How long to wait for a console](patience.md) | The wait follows measured delays. Each simpler rule stalled longer, or dropped live consoles. |
+| [Consoles that keep restarting, or save slowly](failing-consoles.md) | One that has just stalled others waits for admission, and a slow card stamps ahead. |
+| [Choosing and replacing voters](choosing-voters.md) | A roll call, then volunteers. Voters stand five hops apart, since at three one blast took most. |
+| [Choosing founders, and using their entry once](founders.md) | Up to 31, spread by place. `install` moves the entry, so that it is used once. |
+| [What a console may stamp while the order is paused](long-pauses.md) | Stamping stops 18 s after the oldest waiting message. With no such bound, a pause became final. |
+| [Shutting a unit out](revocation.md) | Signed orders in the log, and a wrapped key for each unit. The key changes in 17 to 25 s. |
+| [A unit with another history](strays.md) | The side whose order works wins. Before, one stray halted every node in its range. |
+| [Where the fault model ends](fault-model.md) | Cases that a unit cannot tell from harmless ones are stated limits, with tests of what follows. |
+
+## Disks
+
+| topic | verdict |
+| --- | --- |
+| [The store: SQLite, and seals](store.md) | SQLite beat LMDB on bytes and on damage. Checksums missed lost commits, so each is sealed. |
+| [Old disks, and cards that lose their last seconds](old-disks.md) | Consoles testify after a power cut. Its quorum of seven was later withdrawn, after forks. |
+| [Rebuilding a gap that is in every log](salvage.md) | Consoles keep what they skip. Stops fell from 40 in 1,000 seeds to none. |
+| [Verifying a refill, and trusting a copy](log-refill.md) | Each entry carries its hash's low bits, and is delivered at once. The mesh proves an imported copy. |
+
+## Commands
+
+| topic | verdict |
+| --- | --- |
+| [The log judges retries](log-judges-retries.md) | Every node calls a later try a `repeat`, at any console. Deleting `first_try` failed. |
+| [Retries that outlive a console's disk](retries.md) | Superseded by the row above: each console searched the log for its own keys. |
+| ["Cancelled" and an old disk](cancellation.md) | A routine command with targets is not sent after a restart, so "cancelled" is prompt and true. |
+| [What travels with a command](command-body.md) | A fourth kind of body, with a short head. Only an expiry that the sender chose travels. |
+| [Packing short commands](packing.md) | Commands wait for company only in a busy or waking mesh. At 100 a second, p99 fell from 130 s to 2.5. |
+| [Proofs in a frame that is already full](proofs.md) | A signature where it is free, and else a MAC of five bytes for each target. Eight were too slow. |
+
+## The roster and receipts
+
+| topic | verdict |
+| --- | --- |
+| [The roster is in the log](roster-in-the-log.md) | Only changes go in the log, over a founding roster. One reaches 600 nodes in about 3 s. |
+| [Provisioning with the roster in the log](provisioning.md) | Orders need a console, and enrolments do not. A relay's bundle fell from 60 kB to 3.7. |
+| [Zones, subjects and finding entries](zones.md) | A zone travels as its name. Entries link back by name, so a filter need not scan. |
+| [Two spellings of one name](look-alike-names.md) | `provision` refuses a second spelling. More folding would have changed old commands' targets. |
+| [Reading tables](tables.md) | One strict reader finds the delimiter and the header together, and refuses what is ambiguous. |
+| [Receipts](receipts.md) | Unicast in free air, and otherwise riding on data frames. A flood for each broke the budget. |
+| [Proven receipts, and a nonce for each installation](installation-nonces.md) | A MAC and a nonce replace the hold of 3 s. Confirming is about 2 s quicker, and still misses its target. |
+| [Two units with one id](twins.md) | Running twins prove it by answering each other. Nonces were added later. |
+| [The table of units](census.md) | A census along a tree, only while somebody looks. An open table breaks the idle bound. |
+| [The census keeps what it has acknowledged](census-custody.md) | Slow down, and never drop. A ring of 1,532 is heard whole, where 777 were. |
+
+## Time and health
+
+| topic | verdict |
+| --- | --- |
+| [Mesh time](mesh-time.md) | Every node jumps to any clock that it hears ahead. There is no root. |
+| [Named clocks](named-clocks.md) | The order says which clock made each stamp, and an expiry may be `unknown`. This replaced guesses about leaps. |
+| [A delivery's age](ages.md) | A stamp's lead is bounded, and a suspend counts. Its trusted time gave way to named clocks. |
+| [Expiry on a clock that stops](stopped-clock.md) | A command is dated by its wait on the machine's clock. |
+| [Answering only after catching up](catching-up.md) | Every boot treats its disk as old. Its proof by trusted time gave way to named clocks. |
+| [A status that is true](true-status.md) | The commit point dates the evidence, and consoles probe neighbours by lot. |
+
+## Slots and the backbone
+
+| topic | verdict |
+| --- | --- |
+| [Slots: protecting the worst-off listener](slots.md) | Every node owns slots, chosen for the worst-off listener. Prototypes carried 29 a second, against 13 by carrier sense. |
+| [Hellos](hellos.md) | Free for 90 s, and then about one in 36 s. The schedule is saved through a power cut. |
+| [The backbone](backbone.md) | About 37% of nodes forward. Each thinner variant cost more in misses. |
+| [Followers and claims](claims.md) | A swamped node claims ten slots for one supplier. One hilltop fell from 95 s to 2.6, but a strip stays slow. |
+| [Crowds and posts](crowds.md) | Guests from 40 neighbours on. Consoles at a post get reserved slots, and a pool by demand. |
+| [Weak links](weak-links.md) | Fewer slots and a slower pace carry 8 to 11 a second. Random slots collapse. |
+| [Bad draws](bad-draws.md) | Reporting jammed slots gained nothing. Each field had a cause of its own. |
+| [Nodes that nobody hears](unheard.md) | Dead ends own one slot, and starving nodes speak in a free one. Slow seeds fell from 15 of 80 to 2 of 120. |
+| [One scheduler](scheduler.md) | Senders bid with a priority and a patience, in place of two lists kept by hand. |
+
+## Frames and coding
+
+| topic | verdict |
+| --- | --- |
+| [The nonce and the label](nonce-and-label.md) | The boot and the slot make the nonce, at no bytes and with no disk. |
+| [Coding: recoded batches, and how a frame names its mix](coding.md) | Relays mix whatever rows they have, over GF(16), and most factors are implied. |
+| [Beliefs, and which batch a slot is spent on](batch-choice.md) | Reports go stale sharply. A second generation is mixed in only where it fits. |
+| [A body of 225 bytes in one frame](one-frame.md) | Every other part shrinks, and yields to a long symbol. |
+| [Room in a frame: why peaks of real commands were slow](room-in-a-frame.md) | Room mattered more than beliefs. Long fragments get a generation of their own. |
+| [Marks on air: exact, in the room that is left](marks-on-air.md) | Counts go as differences from a base, and are never guessed. |
+
+## Load and cost
+
+| topic | verdict |
+| --- | --- |
+| [Holding the cost: one balance, and a price for speed](budget.md) | Neighbours share one balance, which prices only watermarks. Ten of 56 incidents still cost over 0.6. |
+| [Admission: one total, shared by water-filling](admission.md) | Consoles share 33 fragments a second, less as the backlog grows. Loops that seek the pace lost. |
+| [Congestion: why delivery collapsed, and what keeps it moving](congestion.md) | Slow nodes heard plenty, but little that was new. Each traced cause got a rule. |
+| [Hurrying marks at moderate load](hurrying-marks.md) | Other relays send when their watermarks lead. More airtime buys little. |
+| [Ordering at light load: rounds of errands](light-load.md) | Flood first, and then collect clocks by unicast. Ordering first lost. |
+| [Cheaper collections](collections.md) | A flash of short frames, a tree of consoles, and a wait that follows the balance. |
+| [Keeping collections in step](collections-in-step.md) | A fixed beat gained nothing. A collection is within a fifth of its floor, and most targets are missed. |
+
+## Repair
+
+| topic | verdict |
+| --- | --- |
+| [Spreading notices](notice-gossip.md) | All send at once, and overheard copies silence them. A head start for forwarders was four times slower. |
+| [Catching up: checkpoints and coded refill](catch-up.md) | Blocks of 16 entries are coded, and a lone node books slots: 42 to 49 entries a second. |
+| [Quicker catch-up](quicker-catch-up.md) | Brief checkpoints, and short gaps go first. A cut at the peak still misses its target. |
+| [Mass reboots](mass-reboots.md) | Reports start at the first unsolved generation, and refill yields to a lagging order. |
+| [Many refills at once](mass-refill.md) | Refill pays a price that rises as the air fills. No refill of a quarter of the field fits the budget. |
+| [Meshes that never recovered](stuck-meshes.md) | Rare stalls of the fault search, each traced. Equal ranks hid different rows, so reports carry a hash. |
+
+## Clients
+
+| topic | verdict |
+| --- | --- |
+| [The API's shape](http-api.md) | The body is the command, only success is a 2xx, and a reader is a cursor. |
+| [TLS on the API](api-tls.md) | Each node is its own authority, on the same port. |
+| [The safe way to read](safe-reads.md) | One judge, a cursor, an inbox and the verdict `unproven`. Signing every broadcast costs too much. |
+| [`emberline act`](act.md) | A client in the same program has the rules of the gate and the siren. A swapped gate takes its last position. |
+| [The MQTT bridge](bridge.md) | The cursor is kept in a file and at the broker. Senders echo a clock, since MQTT dates nothing. |
+| [What the page may say of a command](page-rows.md) | Each press is a new command, and only its row repeats it. |
+| [Times of day and receipts in an export](logbook.md) | Each console dates stamps by its own clock, at no airtime. |
+
+## Real links
+
+| topic | verdict |
+| --- | --- |
+| [Real radios](real-radios.md) | The node's clock runs slower by a whole factor. No hardware was tried. |
+| [UDP on real networks](real-networks.md) | Four faults of a modelled switch are cured. Frames are copied only while multicast is held back. |
+
+## Testing and measuring
+
+| topic | verdict |
+| --- | --- |
+| [The first version, and the baselines](first-version.md) | MPL is either quick or steady, so both settings are baselines. It carries 5 a second at best. |
+| [What a benchmark's commands are](benchmark-load.md) | They carry keys, targets and receipts, and incidents are judged together. |
+| [Judging a run](judging-a-run.md) | A node counts if it is connected from the submit until it delivers. |
+| [One medium for two kinds of run](medium.md) | One rule of reception serves the disc and `sinr`, in the simulator and the cluster. |
+| [Checking the medium against theory and ns-3](medium-validation.md) | It matches theory. It is harsher than ns-3 on collisions, and kinder to a late, strong frame. |
+| [Who keeps the time when every node is a process](lockstep.md) | The medium does, in lockstep, with 200 µs of lookahead. |
+| [One record from machines that may fail](run-traces.md) | Each process keeps a trace, and a merge replays them. |
+| [The simulator's speed](simulator-speed.md) | A sixth was gained, where half was the aim. Reading ahead was removed again. |
+| [The fault search](fault-search.md) | It checks every step, reads the disks, and lays traits over a plot. 100,000 passing seeds had missed real bugs. |
+| [Tests for the bugs that stay open](open-bug-tests.md) | Each states the promise, and must fail. |
+| [Limits are judged over seeds](limits-over-seeds.md) | One table, played on eight seeds. That showed misses which one seed had hidden. |
+
+## The code
+
+| topic | verdict |
+| --- | --- |
+| [The layers of the core](layers.md) | Moves and renames with identical frames. The watches of voters and the gatherers were not merged. |
+| [Tooling](tooling.md) | Debian's tools only. Precompiled headers and `-O1` nearly halve a build. |
